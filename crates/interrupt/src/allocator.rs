@@ -5,7 +5,7 @@
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ptr::null_mut;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use tikv_jemallocator::Jemalloc;
 
@@ -13,26 +13,26 @@ use crate::scope::{note_allocation, note_release};
 
 const LARGE_BYTES: usize = 1 << 20;
 
-static HELD_IN_LARGE: AtomicUsize = AtomicUsize::new(0);
+static ALL_RESERVED: AtomicUsize = AtomicUsize::new(0);
 
 thread_local! {
-    /// The part of that which this thread has reserved and not yet allocated.
+    /// This thread's part of that.
     static RESERVED: Cell<usize> = const { Cell::new(0) };
 }
 
 /// It never unwinds itself, which no allocator may. It returns null, and `handle_alloc_error` unwinds.
 pub struct Allocator;
 
-/// All of the process's allocations of a MiB or more. Unlike its resident size, this counts what is about to be written.
-pub fn large_bytes() -> usize {
-    HELD_IN_LARGE.load(Relaxed)
+/// The allocations of a MiB or more that have been granted, and that jemalloc may not know of yet.
+pub fn reserved_bytes() -> usize {
+    ALL_RESERVED.load(SeqCst)
 }
 
-/// For a budget that is about to grant an allocation: it counts in [`large_bytes`] from now on, and not only once the
-/// system has mapped it, which on a busy machine is much later.
+/// For a budget that is about to grant an allocation: it counts in [`reserved_bytes`] until the system has mapped it,
+/// which on a busy machine is much later.
 pub fn reserve(asked_bytes: usize) {
     if asked_bytes >= LARGE_BYTES {
-        HELD_IN_LARGE.fetch_add(asked_bytes, Relaxed);
+        ALL_RESERVED.fetch_add(asked_bytes, SeqCst);
         RESERVED.set(RESERVED.get() + asked_bytes);
     }
 }
@@ -42,23 +42,14 @@ fn resized(old_bytes: usize, new_bytes: usize, resize: impl FnOnce() -> *mut u8)
     let is_granted = note_allocation(new_bytes);
     let pointer = if is_granted { resize() } else { null_mut() };
     if new_bytes >= LARGE_BYTES {
-        let allocated_bytes = if pointer.is_null() { 0 } else { new_bytes };
-        HELD_IN_LARGE.fetch_add(allocated_bytes.wrapping_sub(RESERVED.take()), Relaxed);
+        ALL_RESERVED.fetch_sub(RESERVED.take(), SeqCst);
     }
     if !pointer.is_null() {
-        released(old_bytes);
+        note_release(old_bytes);
     } else if is_granted {
         note_release(new_bytes);
     }
     pointer
-}
-
-#[inline]
-fn released(bytes: usize) {
-    note_release(bytes);
-    if bytes >= LARGE_BYTES {
-        HELD_IN_LARGE.fetch_sub(bytes, Relaxed);
-    }
 }
 
 // SAFETY: each method either passes its arguments on to jemalloc, or fails by returning null.
@@ -77,7 +68,7 @@ unsafe impl GlobalAlloc for Allocator {
     }
 
     unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
-        released(layout.size());
+        note_release(layout.size());
         unsafe { Jemalloc.dealloc(pointer, layout) }
     }
 }
@@ -102,7 +93,7 @@ mod tests {
     use super::*;
     use crate::{Budget, Scope};
 
-    /// More than all other tests hold, and never touched.
+    /// It is never touched.
     const BYTES: usize = 1 << 30;
 
     #[test]
@@ -110,12 +101,10 @@ mod tests {
         for is_granted in [true, false] {
             let budget = Budget::new(move |demand| {
                 reserve(demand.asked_bytes);
-                is_granted && large_bytes() >= BYTES
+                is_granted && reserved_bytes() == BYTES
             });
             let held = Scope::new(budget).run(|| black_box(Vec::<u8>::with_capacity(BYTES)));
-            assert_eq!((held.is_ok(), large_bytes() / BYTES), (is_granted, usize::from(is_granted)));
-            drop(held);
-            assert!(large_bytes() < BYTES);
+            assert_eq!((held.is_ok(), reserved_bytes()), (is_granted, 0));
         }
     }
 }

@@ -15,7 +15,7 @@ mod budget;
 mod charge;
 mod scope;
 
-pub use allocator::{Allocator, large_bytes, reserve};
+pub use allocator::{Allocator, reserve, reserved_bytes};
 pub use budget::{Budget, Demand};
 pub use charge::Charge;
 pub use scope::{Interrupted, Scope, check, current_address, shielded};

@@ -1,4 +1,4 @@
-//! When jemalloc gives freed memory back to the system. journal/allocator.md has the measurements.
+//! What jemalloc holds, and when it gives freed memory back to the system. journal/allocator.md has the measurements.
 
 #![allow(unsafe_code, reason = "jemalloc is configured through a C symbol and a C function")]
 
@@ -39,10 +39,16 @@ pub fn choose_arena(cores: usize) -> bool {
 }
 
 fn create_arena() -> Option<u32> {
-    let (mut arena, mut length, name) = (0_u32, size_of::<u32>(), c"arenas.create".as_ptr());
-    // SAFETY: `name` ends in NUL, and jemalloc writes no more than `length` bytes to `arena`.
-    let failure = unsafe { tikv_jemalloc_sys::mallctl(name, (&raw mut arena).cast(), &raw mut length, null_mut(), 0) };
-    (failure == 0).then_some(arena)
+    read(c"arenas.create")
+}
+
+/// What is in use or has been freed and kept, whether or not it has been written to yet. 0 if jemalloc does not tell.
+pub fn heap_bytes() -> u64 {
+    // Its figures are those of the last `epoch`.
+    control(c"epoch", Some(1_u64));
+    let names = [c"stats.arenas.4096.pactive", c"stats.arenas.4096.pdirty", c"arenas.page"];
+    let [active, dirty, page_bytes] = names.map(|name| read::<usize>(name).unwrap_or(0) as u64);
+    (active + dirty) * page_bytes
 }
 
 pub fn release() -> bool {
@@ -57,6 +63,13 @@ pub fn use_huge_pages(on: bool) {
     }
 }
 
+fn read<T: Default>(name: &CStr) -> Option<T> {
+    let (mut value, mut length, name) = (T::default(), size_of::<T>(), name.as_ptr());
+    // SAFETY: `name` ends in NUL, and jemalloc writes no more than `length` bytes to `value`, which is a number.
+    let failure = unsafe { tikv_jemalloc_sys::mallctl(name, (&raw mut value).cast(), &raw mut length, null_mut(), 0) };
+    (failure == 0).then_some(value)
+}
+
 fn control<T>(name: &CStr, mut value: Option<T>) -> bool {
     let (value, length) = value.as_mut().map_or((null_mut(), 0), |value| (&raw mut *value, size_of::<T>()));
     // SAFETY: `name` ends in NUL, nothing is read back, and jemalloc checks `length` against the setting's type.
@@ -69,5 +82,15 @@ mod tests {
     fn jemalloc_knows_the_controls() {
         assert!(super::keep_freed_memory() && super::release());
         assert!((0..4).all(|_| super::choose_arena(24)));
+    }
+
+    #[test]
+    fn the_heap_counts_what_has_not_been_written_to() {
+        const BYTES: usize = 1 << 30;
+        // SAFETY: any size may be asked for.
+        let block = unsafe { tikv_jemalloc_sys::malloc(BYTES) };
+        assert!(super::heap_bytes() >= BYTES as u64);
+        // SAFETY: it is jemalloc's, and is not used again.
+        unsafe { tikv_jemalloc_sys::free(block) };
     }
 }

@@ -1,7 +1,8 @@
 //! Watches the size of the process. Pools see only what operators admit to, and a worker that the kernel kills takes
 //! all its outputs with it. So there are three steps. Near the limit, freed memory goes back to the system. If that is
-//! not enough, the worker is *squeezed*: what can go to the disk does, and then the cache is emptied. Beyond the limit,
-//! the largest task is failed. What grows too fast for that meets the [`Ceiling`].
+//! not enough, the worker is *squeezed*: what can go to the disk does, and then the cache is emptied. The [`Ceiling`]
+//! keeps tasks within the limit. If the process passes it all the same, or a task within its share finds no room, the
+//! largest task is failed.
 
 use std::io;
 use std::sync::Arc;
@@ -11,9 +12,9 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::mpsc;
 
+use super::size::{committed_bytes, resident_bytes};
 use super::{Ceiling, allocator};
 
-pub(super) const OVERRUN_PERCENT: u64 = 108;
 /// About the fastest that one thread can touch new memory. It says how soon to look again.
 const GROWTH_BYTES_PER_S: f64 = 4e9;
 const LOOK_AT_MOST_EVERY: Duration = Duration::from_millis(4);
@@ -101,21 +102,26 @@ impl Watch {
 
     /// Returns when to look again.
     fn look(&mut self, busy: bool) -> Duration {
-        let (mut resident, awaited) = (resident_bytes(), self.ceiling.awaited_bytes.load(Relaxed));
-        if resident + awaited > self.percent(90) {
+        let awaited = self.ceiling.awaited_bytes.load(Relaxed);
+        // Whoever waits does so for room beside what others have yet to write.
+        let measure = || if awaited > 0 { committed_bytes() + awaited } else { resident_bytes() };
+        let mut size = measure();
+        if size > self.percent(90) {
             self.set_tight(true);
             allocator::release();
-            resident = resident_bytes();
-        } else if busy && resident < self.percent(25) {
+            size = measure();
+        } else if busy && size < self.percent(25) {
             self.set_tight(false);
         }
-        self.ceiling.resident_bytes.store(resident, Relaxed);
-        (self.squeeze)(resident + awaited > self.percent(90));
-        if resident > self.percent(OVERRUN_PERCENT) && Instant::now() >= self.quiet_until {
+        (self.squeeze)(size > self.percent(90));
+        let resident = if awaited > 0 { resident_bytes() } else { size };
+        self.ceiling.known_bytes.fetch_max(resident, Relaxed);
+        let is_overrun = self.ceiling.has_starved_task.swap(false, Relaxed) || resident > self.ceiling.memory_bytes;
+        if is_overrun && Instant::now() >= self.quiet_until {
             self.quiet_until = Instant::now() + SETTLE;
             let _ = self.overruns.try_send(resident);
         }
-        let headroom = self.ceiling.memory_bytes.saturating_sub(resident + awaited) as f64;
+        let headroom = self.ceiling.memory_bytes.saturating_sub(size) as f64;
         let soonest = Duration::from_secs_f64(headroom / GROWTH_BYTES_PER_S / f64::from(self.cores));
         soonest.clamp(LOOK_AT_MOST_EVERY, LOOK_AT_LEAST_EVERY)
     }
@@ -129,12 +135,4 @@ impl Watch {
     fn percent(&self, percent: u64) -> u64 {
         self.ceiling.memory_bytes / 100 * percent
     }
-}
-
-/// 0 where the system does not tell.
-pub fn resident_bytes() -> u64 {
-    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let kibibytes =
-        status.lines().find_map(|line| line.strip_prefix("VmRSS:")?.strip_suffix("kB")?.trim().parse().ok());
-    kibibytes.unwrap_or(0) << 10
 }

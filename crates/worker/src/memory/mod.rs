@@ -4,11 +4,13 @@ mod allocator;
 mod ceiling;
 mod guard;
 mod pool;
+mod size;
 
 pub use allocator::{choose_arena, use_huge_pages};
 pub use ceiling::Ceiling;
-pub use guard::{Guard, resident_bytes};
+pub use guard::Guard;
 pub use pool::{TaskMemory, TaskPool};
+pub use size::resident_bytes;
 
 use crate::Settings;
 
