@@ -11,7 +11,7 @@ worker. DataFusion's memory pool does not prevent that. It counts only what oper
 | Budgets | Operators, outputs and the cache of table data each have a part. Outputs beyond theirs go to the disk. |
 | Shares | An operator that can spill does so at its slot's share. One that cannot may borrow what is free, since it would fail otherwise. No task fails within its own share. |
 | A frugal retry | A task that ran out is run again with operators that can spill: a sort for a hash join, and a whole sort for a top-k. The fourth failure fails the query with `OUT_OF_MEMORY`. |
-| The guard | A thread watches the resident size. At 90% it gives back freed memory, then moves outputs to the disk, then empties the cache. At 108% it fails the largest task. |
+| The guard | A thread watches the resident size. At 90% it gives back freed memory, then moves outputs to the disk, then empties the cache. Beyond 100% it fails the largest task. |
 
 The fast operators cannot spill, and are tried first. That wastes an attempt when data is larger than was planned for,
 and costs nothing otherwise. (They [spill from within](spilling.md) now, and a retry keeps its plan.)

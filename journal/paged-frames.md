@@ -34,6 +34,6 @@ Aggregates with a state of their own now move a queue of two stacks over typed s
 - A result that grows with its frame, as `array_agg`'s does, would be made for a whole partition at once. So such a call is charged 32 KB a row, which pages all but small partitions.
 - Large offsets that jump at random read every page for each batch. That finishes, slowly.
 
-## Still DataFusion's
-Row by row, and with a whole partition in memory unless the frame slides: aggregates with `DISTINCT` over a constant frame; `lag` and `lead` with `IGNORE NULLS`, a computed offset or
-default, or a nested value; `ntile` of a computed number; and keys that are `real` or nested. One such call takes the others of its window with it. Exact sums beyond 10^37 also go row by row.
+## The last kinds
+`lag` and `lead` of any arguments, and `ntile`, look things up in the same pages. With `DISTINCT`, a frame that reaches an end of its partition counts only the row
+of each value that is nearest to that end, which a sort finds. Any other constant frame keeps one set of values, row by row, and that must fit in memory. Exact sums beyond 10^37 also go row by row.

@@ -18,6 +18,10 @@ def repeated(column: str, times: int) -> str:
     return f"rpad({column}, CAST({times} * length({column}) AS integer), {column})"
 
 
+def many(expression: str, count: int) -> str:
+    return ", ".join(expression.format(number) for number in range(count))
+
+
 # Each handles several times the memory of the two workers together.
 LARGE = {
     "sort in one task": """
@@ -57,11 +61,38 @@ LARGE = {
 }
 TOO_LARGE = {
     "accounted": f"SELECT length(string_agg({repeated('l_comment', 5)}, '')) FROM lineitem",
-    # This window keeps all its rows, and tells no memory pool.
-    "unaccounted": f"""SELECT max(text || last) FROM (
-        SELECT text, lead(text, length(text) % 3) OVER () AS last
-        FROM (SELECT {repeated("l_comment", 10)} AS text FROM lineitem)
-    )""",
+    # All the arguments are there at once for a batch of rows, and no memory pool is told.
+    "unaccounted": f"SELECT max(greatest({many('rpad(l_comment, 1000 + {}, l_comment)', 60)})) FROM lineitem",
+}
+# Four tasks of each would take twice a worker's memory, and tell no pool.
+GROWING = {
+    "in large steps": f"greatest({many('rpad(s, 1000 + {}, s)', 60)})",
+    "in small steps and then a large one": f"cardinality(concat({many('repeat(id + {}, 12)', 200)}))",
+}
+ROWS, WIDTH = 700_000, 400
+REST = "max(s) OVER (ORDER BY {} ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING)"
+# Each with the number of its rows that have no value.
+TEXTS = {
+    "lag": ("lag(s) OVER (ORDER BY id)", 1),
+    "ordered by a double": (REST.format("CAST(id AS double)"), 0),
+    "ordered by a real": (REST.format("CAST(id AS real)"), 0),
+    "ordered by an array": (REST.format("ARRAY[id]"), 0),
+    "lag by a column": ("lag(s, least(g + 1, 1)) OVER (ORDER BY id)", 1),
+    "lag with a column as its default": ("lag(s, 1, s) OVER (ORDER BY id)", 0),
+    "lag that ignores NULLs": ("lag(if(id < 10 OR id > 600000, s)) IGNORE NULLS OVER (ORDER BY id)", 1),
+    "lag by many rows": ("lag(s, 600000) OVER (ORDER BY id)", 600_000),
+    "lag to rows all over": ("lag(s, if(g < 40, id * g / 40, 0)) OVER (ORDER BY id)", 0),
+    "computed tiles": ("if(ntile(g + 1) OVER (ORDER BY id) > 0, s)", 0),
+    "running count of distinct values": ("if(count(DISTINCT s) OVER (ORDER BY id) = id + 1, s)", 0),
+    "sliding count of distinct values": (
+        "if(count(DISTINCT g / 10) OVER (ORDER BY id ROWS 600000 PRECEDING) = least(id / 10 + 1, 100), s)",
+        0,
+    ),
+}
+ASOF = "SELECT b.s AS c FROM t a ASOF JOIN t b MATCH_CONDITION (a.id >= b.id) ON {}"
+SPILLING = {name: (f"SELECT {text} AS c FROM t", nulls) for name, (text, nulls) in TEXTS.items()} | {
+    "ASOF join": (ASOF.format("a.g = b.g"), 0),
+    "ASOF join without keys": (ASOF.format("true"), 0),
 }
 # Holds a few megabytes, and tells its pool, for as long as it is left to run.
 BYSTANDER = "SELECT max(n) FROM (SELECT count(*) AS n FROM generate_series(1, 1000000000000) GROUP BY value % 100000)"
@@ -130,6 +161,15 @@ def test_a_grouping_above_a_window_spills(new_cluster, tables, write_table):
     assert outcome(client, sql) == oracle.rows(sql)
 
 
+@pytest.mark.parametrize(("select", "nulls"), SPILLING.values(), ids=SPILLING.keys())
+def test_every_window_and_join_spills(select, nulls, new_cluster, tables, write_table):
+    text = f"md5(i::varchar) || repeat('-', {WIDTH - 32})"
+    write_table("t", f"SELECT i AS id, i % 1000 AS g, {text} AS s FROM range({ROWS}) t(i)", 20_480)
+    client = new_cluster(tables, worker={"memory": LIMIT}).start(1, 1).client()
+
+    assert outcome(client, f"SELECT count(*), sum(length(c)) FROM ({select})") == [(ROWS, (ROWS - nulls) * WIDTH)]
+
+
 def test_a_cube_of_eight_columns_spills(new_cluster, tables, write_table):
     def cube(columns: int) -> list[tuple] | str:
         keys = ", ".join(f"c{n}" for n in range(columns))
@@ -182,6 +222,21 @@ def test_a_query_beside_it_is_not_blamed(sql, new_cluster):
 
     status = client.status(bystander)
     assert (status["state"], status["stats"]["tasks_rerun"]) == ("running", 0)
+
+
+@pytest.mark.parametrize("value", GROWING.values(), ids=GROWING.keys())
+def test_tasks_that_grow_at_once_keep_a_worker_within_its_machine(value, new_cluster, tables, write_table):
+    """The machine is a tenth larger, as docs/operations.md asks."""
+    memory, one_each = 1024 * MIB, {"split_bytes": 1000, "single_task_bytes": 0}
+    write_table("t", "SELECT i AS id, md5(i::varchar) AS s FROM range(4 * 8192) t(i)", 8192)
+    cluster = new_cluster(tables, coordinator=one_each, worker={"cores": 4, "memory": memory}).start(1, 1)
+    client, worker = cluster.client(), cluster.workers[0]
+    assert outcome(client, f"SELECT count({value}) FROM t WHERE id % 32 = 0") == [(1024,)]
+
+    # Tasks that are tried again may happen to run one after another.
+    assert outcome(client, f"SELECT count({value}) FROM t") in ([(4 * 8192,)], "MEMORY_LIMIT_EXCEEDED")
+
+    assert memory / 3 < memory_bytes(worker.pid, "VmHWM") <= memory / 0.9
 
 
 def test_results_that_nobody_reads_keep_a_worker_within_its_memory_and_are_whole_when_read(new_cluster, tpch):

@@ -108,7 +108,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [An idle node took a token whose key had been withdrawn](security-withdrawn-oidc-key.md)
 
 ## A node ends
-- **Open:** [One query can take a worker a fifth past `--memory`](exec-06-worker-passes-its-memory.md)
+- [One query can take a worker a fifth past `--memory`](exec-06-worker-passes-its-memory.md)
 - [Three range joins and a `GROUP BY` ended the worker, and their `EXPLAIN` the coordinator](exec-09-guessed-size-makes-millions-of-partitions.md)
 - [Results that nobody read took a worker far beyond its memory](faults-08-paused-results-outgrow-a-worker.md)
 - [Several scans of many files at once end a coordinator](known-09-wide-scans-add-up.md)
@@ -160,7 +160,6 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A write to a warehouse whose bucket may only be read was committing for ever](writes-read-only-warehouse.md)
 
 ## Other promises
-- **Open:** [Some windows, and `ASOF` joins, fail for memory where their neighbours spill](exec-07-operators-that-do-not-spill.md)
 - **Open:** [A crash is not counted if its query has no owner at that moment](faults-crash-without-owner.md)
 - **Open:** [In a fleet of more than 32, a query can fail for good if most workers cannot read its tables](faults-few-sound-in-large-fleet.md)
 - **Open:** [A worker that cannot read the tables is set aside late, and several such are not at all](faults-sick-tables-not-set-aside.md)
@@ -171,6 +170,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - **Open:** [The bound of a range that joins fails for a row that a comparison to its left drops](sql-guarded-bound-fails.md)
 - [An expression failed on a part of a group that a join was about to drop](exec-02-filter-leaves-half-a-group.md)
 - [One lost worker failed a plain join with `NOT_REPEATABLE`](exec-03-filtered-scan-is-not-repeatable.md)
+- [Some windows, and `ASOF` joins, fail for memory where their neighbours spill](exec-07-operators-that-do-not-spill.md)
 - [A grouping above a window failed for memory under a small `--spill-bytes`, on an idle worker](exec-10-grouping-of-sorted-rows.md)
 - [A `CUBE` of many columns failed for memory instead of spilling](exec-11-cube-holds-all-its-sets.md)
 - [`HAVING sum(n) <> 0` did not guard a division by `sum(n)`](exec-12-select-list-is-computed-before-its-filter.md)

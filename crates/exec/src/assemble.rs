@@ -28,14 +28,14 @@ use holdfast_plan::template::{Exec, Expr, Template};
 use holdfast_protocol::{ErrorCode, Generation, QueryError, StageId};
 use holdfast_scan::ScanExec;
 
-use super::band_join;
 use super::barrier::BarrierExec;
 use super::broadcast::{Broadcast, Charged};
 use super::stand_in::{take_over, with_inputs, yielding};
 use super::subquery_filter::push_into_scan;
 use super::union::ConcatExec;
 use super::{
-    DECODING, Input, TaskCounters, TaskEnv, aggregate, join, leaf, range_partition, runtime_filter, sort, top_n, window,
+    DECODING, Input, TaskCounters, TaskEnv, aggregate, asof_join, band_join, join, leaf, range_partition,
+    runtime_filter, sort, top_n, window,
 };
 
 pub struct Assembler {
@@ -94,7 +94,7 @@ impl Assembler {
         operator.for_each(&mut |part| recursive |= matches!(part.action, Action::Recursive { .. }));
         if recursive {
             // A dynamic filter that one round left behind would be wrong for the next.
-            return take_over(plan, &[join::stand_in, sort::stand_in])?
+            return take_over(plan, &[asof_join::stand_in, join::stand_in, sort::stand_in, window::stand_in])?
                 .transform_up(|operator| Ok(self.finish(operator)))
                 .data();
         }
@@ -106,7 +106,7 @@ impl Assembler {
             true => plan,
             false => FilterPushdown::new_post_optimization().optimize(plan, self.context.session_config().options())?,
         };
-        let offers = [band_join::stand_in, join::stand_in, sort::stand_in, window::stand_in];
+        let offers = [asof_join::stand_in, band_join::stand_in, join::stand_in, sort::stand_in, window::stand_in];
         take_over(plan, &offers)?.transform_up(|operator| Ok(self.finish(operator))).data()
     }
 

@@ -1,5 +1,6 @@
 //! What our operators have in common.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{Array, ArrayRef, RecordBatch, RecordBatchOptions};
@@ -69,4 +70,13 @@ pub fn conform(batch: RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
     });
     let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
     Ok(RecordBatch::try_new_with_options(Arc::clone(schema), columns.collect::<Result<_, _>>()?, &options)?)
+}
+
+/// `test` holds for some start of the range, and for nothing after that.
+pub fn first_not(Range { mut start, mut end }: Range<usize>, test: impl Fn(usize) -> bool) -> usize {
+    while start < end {
+        let middle = start.midpoint(end);
+        (start, end) = if test(middle) { (middle + 1, end) } else { (start, middle) };
+    }
+    start
 }

@@ -4,6 +4,7 @@
 //! has a sibling to wait for, to share state with or to steal work from.
 
 mod aggregate;
+mod asof_join;
 mod assemble;
 mod band_join;
 mod barrier;

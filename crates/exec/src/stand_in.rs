@@ -62,12 +62,6 @@ pub fn original(operator: &Exec) -> &Exec {
     operator.downcast_ref::<StandIn>().map_or(operator, |stand_in| original(&stand_in.original))
 }
 
-/// The rows of `rows`, with all that is known of those of `original`, such as their order.
-pub fn posing_as(original: &Exec, rows: Exec) -> Exec {
-    let run: Run = Arc::new(move |_, context| Ok(rows.execute(0, context)?.boxed()));
-    Arc::new(StandIn { original: Arc::clone(original), run })
-}
-
 pub fn with_inputs(operator: Exec, inputs: Vec<Exec>) -> Result<Exec> {
     operator.replace_children(inputs, ReplaceChildrenOptions::new(ChildrenPropertiesMode::Recompute))
 }

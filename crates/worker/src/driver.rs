@@ -246,7 +246,8 @@ impl Driver {
             && self.guard.blames(bytes)
         {
             let size = human_readable_size(resident_bytes as usize);
-            let message = format!("the worker grew to {size}, which left no room in its --memory, and this was its largest task");
+            let message =
+                format!("the worker grew to {size}, which left no room in its --memory, and this was its largest task");
             self.fail(&query, attempt, Failure::OutOfMemory(QueryError::new(ErrorCode::OutOfMemory, message)));
         }
     }

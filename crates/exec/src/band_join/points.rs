@@ -6,6 +6,8 @@ use datafusion::arrow::array::{Array, ArrayRef, UInt32Array, make_comparator};
 use datafusion::arrow::compute::{SortOptions, sort_to_indices, take};
 use datafusion::common::Result;
 
+use crate::batches::first_not;
+
 /// A column in order, without its NULLs.
 pub struct Points {
     values: ArrayRef,
@@ -30,13 +32,4 @@ impl Points {
         let bounded = (0..lows.len()).filter(|row| lows.is_valid(*row) && highs.is_valid(*row));
         Ok(bounded.map(key_range).filter(|(_, key_range)| !key_range.is_empty()).collect())
     }
-}
-
-/// `test` holds for some start of the range, and for nothing after that.
-fn first_not(Range { mut start, mut end }: Range<usize>, test: impl Fn(usize) -> bool) -> usize {
-    while start < end {
-        let middle = start.midpoint(end);
-        (start, end) = if test(middle) { (middle + 1, end) } else { (start, middle) };
-    }
-    start
 }

@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 
 use super::Keys;
-use crate::batches::Batches;
+use crate::batches::{Batches, first_not};
 use crate::spill::{Spilled, joined};
 
 struct Run {
@@ -67,11 +67,6 @@ fn rows_up_to(rows: &RecordBatch, bound: &RecordBatch, keys: &Keys) -> Result<us
     let comparators =
         keys.0.iter().map(|(key, options)| make_comparator(rows.column(*key), bound.column(*key), *options));
     let comparators: Vec<_> = comparators.try_collect()?;
-    let (mut low, mut high) = (0, rows.num_rows());
-    while low < high {
-        let middle = low.midpoint(high);
-        let order = comparators.iter().map(|compare| compare(middle, 0)).find(|order| order.is_ne());
-        if order.is_some_and(|order| order.is_gt()) { high = middle } else { low = middle + 1 }
-    }
-    Ok(low)
+    let order = |row| comparators.iter().map(|compare| compare(row, 0)).find(|order| order.is_ne());
+    Ok(first_not(0..rows.num_rows(), |row| order(row).is_none_or(|order| order.is_lt())))
 }

@@ -7,7 +7,7 @@ use datafusion::arrow::array::{ArrayRef, RecordBatch};
 use datafusion::common::{DataFusionError, Result, internal_datafusion_err};
 use datafusion::execution::TaskContext;
 use holdfast_functions::window::PageStore;
-use holdfast_shuffle::{Body, Draft, Layout, Route, Staging};
+use holdfast_shuffle::{Body, Draft, Layout, Route, Staging, without_slack};
 
 use super::SpilledBytes;
 use super::files::{Contents, Folder, Frame};
@@ -50,5 +50,9 @@ impl PageStore for PageFile {
         let mut bodies: Vec<_> = blocks.iter().map(|(rows, bytes)| Body { rows: *rows, bytes }).collect();
         let page = self.layout.as_ref().expect("a page was put").decode(&mut bodies);
         Ok(page.map_err(|error| DataFusionError::External(Box::new(error)))?.columns().to_vec())
+    }
+
+    fn detached(&self, values: ArrayRef) -> Result<ArrayRef> {
+        Ok(Arc::clone(without_slack(&RecordBatch::try_from_iter([("", values)])?)?.0.column(0)))
     }
 }

@@ -140,12 +140,6 @@ impl Cutter {
         Ok((before, spilled))
     }
 
-    /// The rows that have been in no chunk.
-    pub fn into_rest(mut self) -> Batches {
-        self.put_back();
-        stream::iter(self.inputs.into_iter().rev()).flatten().boxed()
-    }
-
     /// Leaves pending only the rows of earlier chunks.
     fn put_back(&mut self) {
         let (all, mut wanted) = (self.pending.clone(), self.done);

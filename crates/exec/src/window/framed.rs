@@ -1,4 +1,4 @@
-//! Any aggregate or chosen value of any frame, over a partition of any size.
+//! Any aggregate of any frame, and any function that looks at other rows, over a partition of any size.
 //!
 //! One that does not fit in memory is written to the disk as pages, which are then read as the frames reach them.
 
@@ -21,6 +21,7 @@ use itertools::chain;
 use super::chunk::Chunk;
 use super::cutter::{Needs, Together};
 use super::function::{Function, Summary};
+use super::totals::Arguments;
 use crate::spill::PageFile;
 
 /// The frames, their edges, and the blocks of a segment tree.
@@ -54,7 +55,7 @@ impl AnyFrame {
     pub fn of_constant_frame(
         window: &dyn WindowExpr,
         call: impl FnOnce(Frame, &[SortOptions]) -> Option<Framed>,
-        filter: Option<Expr>,
+        Arguments { values, filter }: Arguments,
         input: &Schema,
     ) -> Option<Self> {
         let (frame, keys) = (window.get_window_frame(), window.order_by());
@@ -69,7 +70,7 @@ impl AnyFrame {
         let arguments = chain![
             [start_offset, end_offset, start_limit, end_limit, filter.unwrap_or_else(|| lit(true))],
             keys.iter().map(|key| Arc::clone(&key.expr)),
-            window.expressions(),
+            values,
         ];
         Some(Self::new(call(Frame { units, start, end, exclusion: Exclusion::NoOthers }, &order)?, arguments.collect()))
     }

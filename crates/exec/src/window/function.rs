@@ -20,6 +20,7 @@ use holdfast_plan::template::Expr;
 
 use super::chunk::Chunk;
 use super::cutter::{Needs, Together};
+use super::distinct::FirstRows;
 use super::frame::Frame;
 use super::picks::{Choice, Pick, Shift};
 use super::ranks::{Rank, Ranking, Tiles};
@@ -60,19 +61,20 @@ pub enum Summary {
     Pages,
 }
 
-pub fn of(call: &dyn WindowExpr, input: &Schema) -> Option<Box<dyn Function>> {
+pub fn of(call: &dyn WindowExpr, input: &Schema, firsts: &mut FirstRows) -> Option<Box<dyn Function>> {
     let frame = Frame::of(call, input);
     if let Some(function) = window_function(call) {
         if let Some(framed) = Framed::of(function.fun()) {
             return Some(Box::new(AnyFrame::new(framed.clone(), function.args().to_vec())));
         }
-        let pick = |frame, order: &_| {
-            Framed::of_pick(function.fun().name(), function.ignore_nulls(), frame, order)
+        let general = |frame, order: &_| {
+            Framed::of_window_function(function.fun().name(), function.ignore_nulls(), frame, order)
                 .filter(|_| !function.is_reversed())
         };
+        let arguments = Arguments { values: function.args().to_vec(), filter: None };
         return either(
             of_window_function(function, frame, input),
-            AnyFrame::of_constant_frame(call, pick, None, input),
+            AnyFrame::of_constant_frame(call, general, arguments, input),
         );
     }
     let (function, filter) = match call.as_any().downcast_ref::<PlainAggregateWindowExpr>() {
@@ -82,12 +84,14 @@ pub fn of(call: &dyn WindowExpr, input: &Schema) -> Option<Box<dyn Function>> {
             (sliding.get_aggregate_expr(), sliding.filter_expr())
         }
     };
-    if function.is_distinct() {
-        return None;
-    }
-    let aggregate = |frame, order: &_| Some(Framed::of_aggregate(function.fun().name(), frame, order));
-    let special = frame.and_then(|frame| of_aggregate(function, filter.cloned(), frame, input));
-    either(special, AnyFrame::of_constant_frame(call, aggregate, filter.cloned(), input))
+    let plain = firsts.without_distinct(function, filter, call.get_window_frame(), input);
+    let (function, filter) = plain.as_ref().map_or((function, filter), |(function, filter)| (function, Some(filter)));
+    let general =
+        |frame, order: &_| Some(Framed::of_aggregate(function.fun().name(), function.is_distinct(), frame, order));
+    let arguments = || Arguments { values: function.expressions(), filter: filter.cloned() };
+    let special =
+        frame.filter(|_| !function.is_distinct()).and_then(|it| of_aggregate(function, arguments(), it, input));
+    either(special, AnyFrame::of_constant_frame(call, general, arguments(), input))
 }
 
 /// The general way is slower, and takes only what the special one has no memory for.
@@ -123,11 +127,10 @@ fn of_window_function(call: &WindowUDFExpr, frame: Option<Frame>, input: &Schema
 
 fn of_aggregate(
     function: &AggregateFunctionExpr,
-    filter: Option<Expr>,
+    arguments: Arguments,
     frame: Frame,
     input: &Schema,
 ) -> Option<Box<dyn Function>> {
-    let arguments = Arguments { values: function.expressions(), filter };
     if frame.is_whole_partition() && function.groups_accumulator_supported() {
         return Some(Box::new(OfPartition::new(function.clone(), arguments)));
     }

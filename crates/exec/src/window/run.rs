@@ -10,7 +10,6 @@ use datafusion::arrow::array::{ArrayRef, RecordBatch, UInt32Array};
 use datafusion::arrow::compute::take;
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
-use datafusion::physical_plan::windows::BoundedWindowAggExec;
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_plan::template::Exec;
 
@@ -19,12 +18,9 @@ use super::chunk::Chunk;
 use super::cutter::{Cut, Cutter, Needs, Together};
 use super::function::Summary;
 use crate::batches::{BATCH_ROWS, Batches, sliced};
-use crate::leaf;
 use crate::spill::{Spilled, joined};
-use crate::stand_in::{posing_as, with_inputs};
 
 pub struct Run {
-    operator: Exec,
     context: Arc<TaskContext>,
     window: Window,
     cutter: Cutter,
@@ -40,18 +36,14 @@ struct SummedUp {
 }
 
 impl Run {
-    pub fn start(operator: Exec, window: Window, context: Arc<TaskContext>) -> Result<Batches> {
-        let input = operator.children()[0].execute(0, Arc::clone(&context))?.boxed();
+    pub fn start(input: &Exec, window: Window, context: Arc<TaskContext>) -> Result<Batches> {
+        let input = window.firsts.add_to(input, &window.keys.partition)?.execute(0, Arc::clone(&context))?.boxed();
         let (cutter, values) = (Cutter::new(input, window.keys.clone(), &context), vec![None; window.functions.len()]);
-        let run = Self { operator, context, window, cutter, values, summed_up: Vec::new() };
-        let steps = stream::try_unfold(Some(run), async |run| match run {
-            Some(run) => run.step().await,
-            None => Ok(None),
-        });
-        Ok(steps.try_flatten().boxed())
+        let run = Self { context, window, cutter, values, summed_up: Vec::new() };
+        Ok(stream::try_unfold(run, Self::step).try_flatten().boxed())
     }
 
-    async fn step(mut self) -> Result<Option<(Batches, Option<Self>)>> {
+    async fn step(mut self) -> Result<Option<(Batches, Self)>> {
         loop {
             let needs = self.unsettled().map(|at| self.window.functions[at].needs()).fold(Needs::default(), Needs::and);
             let most_rows = self.summed_up.last().map_or(usize::MAX, |rows| rows.rows_left);
@@ -59,7 +51,7 @@ impl Run {
                 Cut::End => return Ok(None),
                 Cut::Chunk(chunk) => {
                     let rows = stream::iter(sliced(self.apply(&chunk)?, BATCH_ROWS)).map(Ok).boxed();
-                    return Ok(Some((rows, Some(self))));
+                    return Ok(Some((rows, self)));
                 }
                 Cut::TooLarge => {}
             }
@@ -67,9 +59,8 @@ impl Run {
             let functions: Vec<_> = self.unsettled().filter(|at| all[*at].needs().together == needs.together).collect();
             if needs.together != Together::Nothing && functions.iter().all(|at| all[*at].summary().is_some()) {
                 self.sum_up(needs.together, functions).await?;
-            } else if let Err(refusal) = self.cutter.insist() {
-                let slides = needs.together == Together::Partitions && self.operator.is::<BoundedWindowAggExec>();
-                return if slides { Ok(Some((self.hand_over()?, None))) } else { Err(refusal) };
+            } else {
+                self.cutter.insist()?;
             }
         }
     }
@@ -79,7 +70,7 @@ impl Run {
     }
 
     fn apply(&mut self, chunk: &Chunk) -> Result<RecordBatch> {
-        let mut columns = chunk.own_rows().columns().to_vec();
+        let mut columns = chunk.own_rows().columns()[..self.window.schema.fields().len() - self.values.len()].to_vec();
         for (function, value) in self.window.functions.iter_mut().zip(&self.values) {
             columns.push(match value {
                 Some(value) => take(value, &UInt32Array::from(vec![0; chunk.own.len()]), None)?,
@@ -131,12 +122,5 @@ impl Run {
             }
         }
         Ok(())
-    }
-
-    /// DataFusion's operator is slow, but holds only the rows between one and its far neighbour. It takes all partitions from here on.
-    fn hand_over(self) -> Result<Batches> {
-        let input = self.operator.children()[0];
-        let rest = posing_as(input, leaf::from_stream(input.schema(), self.cutter.into_rest())?);
-        Ok(with_inputs(Arc::clone(&self.operator), vec![rest])?.execute(0, self.context)?.boxed())
     }
 }

@@ -72,6 +72,14 @@ pub(crate) fn has_small_state(function: &AggregateUDF, is_distinct: bool) -> boo
     !is_distinct && function.inner().downcast_ref().is_none_or(Aggregate::has_small_state)
 }
 
+/// Whether its state is small, and with `DISTINCT` it takes arguments of these types for equal only if their bits are.
+pub fn is_distinct_by_bits(function: &AggregateUDF, arguments: &[DataType]) -> bool {
+    // The binder has given `count` and the totals keys in place of their arguments. The others make their own.
+    let is_own_key = |data_type| values::type_of(data_type).is_ok_and(|ty| !crate::ops::has_key(&ty));
+    has_small_state(function, false)
+        && (matches!(function.name(), "count" | "sum" | "avg") || arguments.iter().all(is_own_key))
+}
+
 /// `None` for `count`, `min`, `max` and exact totals, and for a call with `DISTINCT` or `ORDER BY`.
 pub fn moving_frames(call: &AggregateFunctionExpr, arguments: Vec<DataType>) -> Option<Box<dyn MovingFrames>> {
     let function = match call.fun().name() {

@@ -1,4 +1,4 @@
-//! Aggregates over a frame that moves, for the few windows that are left to DataFusion's operator. `moving` has the rest.
+//! Aggregates over a frame that moves, row by row: for `DISTINCT`, and for DataFusion's operator. `moving` has the rest.
 //!
 //! DataFusion subtracts each value that leaves the frame. A large one has rounded the small ones away by then, and an
 //! infinity leaves NaN behind for good. Here a frame's result is only ever made from the values that are in it.

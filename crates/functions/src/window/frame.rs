@@ -68,6 +68,9 @@ impl Bound {
 }
 
 impl Frame {
+    pub(super) const WHOLE_PARTITION: Self =
+        Self { units: Units::Rows, start: Bound::Unbounded, end: Bound::Unbounded, exclusion: Exclusion::NoOthers };
+
     pub(super) fn needs_peers(self) -> bool {
         matches!(self.exclusion, Exclusion::Group | Exclusion::Ties)
             || self.units == Units::Groups

@@ -2,7 +2,7 @@
 //! that cross, or with an `ORDER BY` among an aggregate's arguments.
 //!
 //! To DataFusion such a call is a function of the whole partition, and all that it needs is among its arguments.
-//! Tasks also compute DataFusion's own frames this way, where they have no quicker one.
+//! Tasks also compute all other calls this way, where they have no quicker one.
 
 use std::sync::{Arc, LazyLock};
 
@@ -56,6 +56,17 @@ pub(super) enum Function {
         from_end: bool,
         ignores_nulls: bool,
     },
+    /// `lead` if it goes forwards, and otherwise `lag`.
+    Shift {
+        goes_forwards: bool,
+        ignores_nulls: bool,
+    },
+    /// `ntile`
+    Tile,
+    /// An aggregate with `DISTINCT`, over frames from which nothing is excluded and whose ends seldom move back.
+    SlidingDistinct {
+        name: String,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -107,6 +118,15 @@ impl Function {
         let is_pick = matches!(name, "first_value" | "last_value" | "nth_value" | "nth_value_by_row");
         is_pick.then_some(Self::Pick { from_end: name == "last_value", ignores_nulls })
     }
+
+    /// Its name, and whether it has `DISTINCT`.
+    fn aggregate(&self) -> Option<(&str, bool)> {
+        match self {
+            Self::Aggregate { name, is_distinct } => Some((name, *is_distinct)),
+            Self::SlidingDistinct { name } => Some((name, true)),
+            _ => None,
+        }
+    }
 }
 
 impl Framed {
@@ -114,14 +134,22 @@ impl Framed {
         function.inner().downcast_ref()
     }
 
-    /// `name` is the one that the aggregate has in plans.
-    pub fn of_aggregate(name: &str, frame: Frame, order: &[SortOptions]) -> Self {
-        Self::new(Function::Aggregate { name: name.to_owned(), is_distinct: false }, frame, order)
+    /// For a constant frame. `name` is the one that the aggregate has in plans.
+    pub fn of_aggregate(name: &str, is_distinct: bool, frame: Frame, order: &[SortOptions]) -> Self {
+        let name = name.to_owned();
+        let function =
+            if is_distinct { Function::SlidingDistinct { name } } else { Function::Aggregate { name, is_distinct } };
+        Self::new(function, frame, order)
     }
 
-    /// `None` unless the function gives one value of its frame.
-    pub fn of_pick(name: &str, ignores_nulls: bool, frame: Frame, order: &[SortOptions]) -> Option<Self> {
-        Some(Self::new(Function::pick(name, ignores_nulls)?, frame, order))
+    /// `None` for a function that ranks its rows.
+    pub fn of_window_function(name: &str, ignores_nulls: bool, frame: Frame, order: &[SortOptions]) -> Option<Self> {
+        let function = match name.trim_end_matches("_by_row") {
+            name @ ("lag" | "lead") => Function::Shift { goes_forwards: name == "lead", ignores_nulls },
+            "ntile" => Function::Tile,
+            _ => return Some(Self::new(Function::pick(name, ignores_nulls)?, frame, order)),
+        };
+        Some(Self::new(function, Frame::WHOLE_PARTITION, order))
     }
 
     fn new(function: Function, frame: Frame, order: &[SortOptions]) -> Self {
@@ -131,8 +159,12 @@ impl Framed {
 
     /// Whether each result, or the state that it is made from, may hold all the rows of its frame.
     pub fn grows_with_its_frame(&self) -> bool {
-        matches!(&self.function, Function::Aggregate { name, is_distinct }
-            if !has_small_state(&aggregate::function(name), *is_distinct))
+        match &self.function {
+            Function::Aggregate { name, is_distinct } => !has_small_state(&aggregate::function(name), *is_distinct),
+            // It has one state for all frames.
+            Function::SlidingDistinct { name } => !has_small_state(&aggregate::function(name), false),
+            _ => false,
+        }
     }
 
     pub(super) fn first_order(&self) -> SortOptions {
@@ -150,7 +182,7 @@ impl Framed {
     }
 
     pub(super) fn aggregate(&self, all: &[ArrayRef]) -> Result<segment_tree::Function> {
-        let Function::Aggregate { name, is_distinct } = &self.function else { unreachable!("it picks a value") };
+        let (name, is_distinct) = self.function.aggregate().expect("it is an aggregate");
         let own = self.own(all);
         let fields =
             own.iter().enumerate().map(|(n, column)| Field::new(n.to_string(), column.data_type().clone(), true));
@@ -161,7 +193,7 @@ impl Framed {
             .schema(Arc::new(Schema::new(fields.collect_vec())))
             .alias(name)
             .order_by(keys.collect())
-            .with_distinct(*is_distinct);
+            .with_distinct(is_distinct);
         function.build().map(Arc::new)
     }
 }
@@ -178,11 +210,9 @@ impl WindowUDFImpl for Framed {
 
     fn field(&self, args: WindowUDFFieldArgs) -> Result<FieldRef> {
         let own = self.own(args.input_fields());
-        let result = match &self.function {
-            Function::Aggregate { name, .. } => {
-                aggregate::function(name).return_field(&own[..own.len() - self.call_order.len()])?
-            }
-            Function::Pick { .. } => Arc::clone(&own[0]),
+        let result = match self.function.aggregate() {
+            Some((name, _)) => aggregate::function(name).return_field(&own[..own.len() - self.call_order.len()])?,
+            None => Arc::clone(&own[0]),
         };
         Ok(Arc::new(Field::new(args.name(), result.data_type().clone(), true)))
     }

@@ -1,7 +1,8 @@
 //! Window functions.
 //!
 //! With constant counts they are DataFusion's, which tasks recognize and compute in a stream. Ours take a count from
-//! each row, and see a whole partition at once.
+//! each row. Tasks compute those as [`Framed`] calls, so the evaluator here, which sees a whole partition at once, is what
+//! that is tested against.
 
 mod forest;
 mod frame;
@@ -9,6 +10,7 @@ mod framed;
 mod pages;
 mod partitions;
 mod segment_tree;
+mod sliding;
 
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
@@ -153,18 +155,20 @@ impl Evaluator {
         let candidates = candidates(values, self.ignores_nulls);
         let source = |row: usize| {
             let offset = offsets.map_or(Some(1), |offsets| offsets.is_valid(row).then(|| offsets.value(row)));
-            let place = match offset.and_then(|offset| usize::try_from(offset).ok()) {
-                None => return Err(invalid_value("the offset of lag or lead must be neither NULL nor negative")),
-                Some(0) => return Ok((0, row)),
-                Some(rows) if self.function == ByRow::Lag => {
-                    candidates.partition_point(|at| *at < row).checked_sub(rows)
-                }
-                Some(rows) => Some(candidates.partition_point(|at| *at <= row) + rows - 1),
+            let place = match distance(offset)? {
+                0 => return Ok((0, row)),
+                rows if self.function == ByRow::Lag => candidates.partition_point(|at| *at < row).checked_sub(rows),
+                rows => Some(candidates.partition_point(|at| *at <= row) + rows - 1),
             };
             Ok(place.and_then(|place| candidates.get(place)).map_or((1, row), |at| (0, *at)))
         };
         Ok(interleave(&[values, &defaults], &(0..values.len()).map(source).collect::<Result<Vec<_>>>()?)?)
     }
+}
+
+fn distance(offset: Option<i64>) -> Result<usize> {
+    let rows = offset.and_then(|offset| usize::try_from(offset).ok());
+    rows.ok_or_else(|| invalid_value("the offset of lag or lead must be neither NULL nor negative"))
 }
 
 fn positive(count: i64, what: &str) -> Result<usize> {
@@ -177,6 +181,14 @@ fn tile(row: usize, rows: usize, tiles: usize) -> i64 {
     1 + if row < (size + 1) * larger { row / (size + 1) } else { (row - larger) / size } as i64
 }
 
+/// `places` has each row's number in its partition, and the rows of that partition.
+fn tiles(counts: &ArrayRef, places: impl Iterator<Item = (usize, usize)>) -> Result<ArrayRef> {
+    let of_row = |(count, (row, rows)): (Option<i64>, _)| {
+        count.map(|count| Ok(tile(row, rows, positive(count, "the number of tiles")?))).transpose()
+    };
+    Ok(Arc::new(counts.as_primitive::<Int64Type>().iter().zip(places).map(of_row).collect::<Result<Int64Array>>()?))
+}
+
 impl PartitionEvaluator for Evaluator {
     fn uses_window_frame(&self) -> bool {
         self.function == ByRow::NthValue
@@ -186,11 +198,7 @@ impl PartitionEvaluator for Evaluator {
         if self.function != ByRow::Ntile {
             return self.shifted(arguments);
         }
-        let tiles = arguments[0].as_primitive::<Int64Type>().iter().enumerate();
-        let of_row = |row, tiles| Ok(tile(row, rows, positive(tiles, "the number of tiles")?));
-        Ok(Arc::new(
-            tiles.map(|(row, tiles)| tiles.map(|it| of_row(row, it)).transpose()).collect::<Result<Int64Array>>()?,
-        ))
+        tiles(&arguments[0], (0..rows).map(|row| (row, rows)))
     }
 
     fn evaluate_ranges(&mut self, arguments: &[ArrayRef], frames: &[Range<usize>]) -> Result<ArrayRef> {

@@ -19,6 +19,9 @@ pub trait PageStore: Send {
     fn put(&mut self, columns: Vec<ArrayRef>) -> Result<()>;
 
     fn get(&mut self, page: usize) -> Result<Vec<ArrayRef>>;
+
+    /// The same values, which no longer hold on to much more of their page than themselves.
+    fn detached(&self, values: ArrayRef) -> Result<ArrayRef>;
 }
 
 pub struct Pages {
@@ -76,8 +79,15 @@ impl Pages {
             page = row.filter(|row| !self.rows_of(page).contains(row)).map_or(page, |row| self.page_of(row));
             (page, row.map(|row| (row - self.starts[page]) as u64))
         };
-        let places = rows.map(place).collect();
-        let values = |page, rows| Ok(vec![take(&self.columns(page)?[column], &UInt64Array::from(rows), None)?]);
+        let places = rows.map(place).collect_vec();
+        let is_scattered = places.iter().map(|(page, _)| page).dedup().unique().nth(PAGES_IN_USE).is_some();
+        let values = |page, rows| {
+            let values = take(&self.columns(page)?[column], &UInt64Array::from(rows), None)?;
+            Ok(vec![match &self.store {
+                Some(store) if is_scattered => store.detached(values)?,
+                _ => values,
+            }])
+        };
         Ok(by_page(places, values)?.remove(0))
     }
 

@@ -4,8 +4,8 @@ use std::cmp::Ordering;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Int64Array, make_comparator};
-use arrow::compute::SortOptions;
+use arrow::array::{Array, ArrayRef, AsArray, Int64Array, make_comparator, new_null_array};
+use arrow::compute::{SortOptions, cast, interleave};
 use arrow::datatypes::Int64Type;
 use datafusion::common::Result;
 use itertools::{Itertools, chain};
@@ -14,7 +14,8 @@ use super::forest::Forest;
 use super::frame::{Current, Pieces};
 use super::framed::{FILTER, Framed, Function};
 use super::pages::{PageStore, Pages, last_value};
-use super::positive;
+use super::sliding::Sliding;
+use super::{distance, positive, tiles};
 
 // The columns of a page. The first three are sorted. One that the call has no use for is all zeros.
 /// The number of the row's group of peers.
@@ -32,17 +33,21 @@ pub struct Partitions {
     /// Of the last row so far: its keys, its `GROUP` and its `PRESENT`.
     last: (Vec<ArrayRef>, i64, i64),
     forest: Option<Forest>,
+    sliding: Option<Sliding>,
 }
 
 impl Partitions {
     /// Without a store it takes one page, of any number of partitions. With one, any number of pages of one partition.
     pub fn new(call: &Framed, store: Option<Box<dyn PageStore>>) -> Self {
-        Self { call: call.clone(), pages: Pages::new(store, KEY + 1), last: (Vec::new(), 0, 0), forest: None }
+        let pages = Pages::new(store, KEY + 1);
+        Self { call: call.clone(), pages, last: (Vec::new(), 0, 0), forest: None, sliding: None }
     }
 
     /// The memory that it holds.
     pub fn bytes(&self) -> usize {
-        self.pages.bytes() + self.forest.as_ref().map_or(0, Forest::bytes)
+        self.pages.bytes()
+            + self.forest.as_ref().map_or(0, Forest::bytes)
+            + self.sliding.as_ref().map_or(0, Sliding::bytes)
     }
 
     /// Adds a page of at least one row. `all` has the values of all the call's arguments.
@@ -51,11 +56,15 @@ impl Partitions {
         let zeros: ArrayRef = Arc::new(Int64Array::from(vec![0; all[FILTER].len()]));
         let groups = if self.call.frame.needs_peers() { self.groups(keys, zeros.len())? } else { Arc::clone(&zeros) };
         let present = match self.call.function {
-            Function::Pick { ignores_nulls: true, .. } => self.present(&own[0]),
+            Function::Pick { ignores_nulls: true, .. } | Function::Shift { ignores_nulls: true, .. } => {
+                self.present(&own[0])
+            }
             _ => Arc::clone(&zeros),
         };
         let key = if self.call.frame.needs_key() { Arc::clone(&keys[0]) } else { zeros };
-        self.pages.push(chain![[groups, present, key, Arc::clone(&all[FILTER])], own.iter().cloned()].collect())
+        // The offset and the default are those of the current row.
+        let kept = if matches!(self.call.function, Function::Shift { .. }) { &own[..1] } else { own };
+        self.pages.push(chain![[groups, present, key, Arc::clone(&all[FILTER])], kept.iter().cloned()].collect())
     }
 
     fn groups(&mut self, keys: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
@@ -100,7 +109,62 @@ impl Partitions {
                 let positions = self.call.own(all).get(1).map(AsArray::as_primitive);
                 self.pick(&frames, positions, from_end, ignores_nulls)
             }
+            Function::Shift { goes_forwards, ignores_nulls } => {
+                self.shift(self.call.own(all), &current, goes_forwards, ignores_nulls)
+            }
+            Function::Tile => {
+                let places = (first_row..).zip(partitions).map(|(row, rows)| (row - rows.start, rows.len()));
+                tiles(&self.call.own(all)[0], places)
+            }
+            Function::SlidingDistinct { .. } => {
+                let sliding = match &mut self.sliding {
+                    Some(sliding) => sliding,
+                    none => none.insert(Sliding::new(self.call.aggregate(all)?, self.call.frame)),
+                };
+                sliding.aggregate(frames.into_iter().map(|[rows, ..]| rows), &mut self.pages)
+            }
         }
+    }
+
+    /// The nth value after each row or before it, and otherwise its default. `own` has its value, its n and that default.
+    fn shift(
+        &mut self,
+        own: &[ArrayRef],
+        current: &Current,
+        goes_forwards: bool,
+        ignores_nulls: bool,
+    ) -> Result<ArrayRef> {
+        let side = |(row, all): (usize, &Range<usize>)| {
+            [if goes_forwards { row + 1..all.end } else { all.start..row }, 0..0, 0..0]
+        };
+        let sides = (current.first_row..).zip(current.partitions).map(side).collect_vec();
+        let sides = if ignores_nulls { self.among_present(&sides)? } else { sides };
+        let offsets = own.get(1).map(AsArray::as_primitive::<Int64Type>);
+        let (mut picked, mut sources) = (Vec::new(), Vec::new());
+        for (at, [mut candidates, ..]) in sides.into_iter().enumerate() {
+            let rows = offsets.map_or(Ok(1), |offsets| distance(offsets.is_valid(at).then(|| offsets.value(at))))?;
+            let place = rows.checked_sub(1).and_then(|skipped| match goes_forwards {
+                true => candidates.nth(skipped),
+                false => candidates.nth_back(skipped),
+            });
+            picked.push(place);
+            sources.push((
+                if place.is_some() {
+                    0
+                } else if rows == 0 {
+                    1
+                } else {
+                    2
+                },
+                at,
+            ));
+        }
+        let others = self.values(picked, ignores_nulls)?;
+        let defaults = match own.get(2) {
+            Some(defaults) => cast(defaults, others.data_type())?,
+            None => new_null_array(others.data_type(), sources.len()),
+        };
+        Ok(interleave(&[&others, &own[0], &defaults], &sources)?)
     }
 
     /// The first, the last or the nth value of each frame.
@@ -122,7 +186,12 @@ impl Partitions {
             })
         };
         let picked = frames.iter().zip(among_present.as_deref().unwrap_or(frames)).enumerate().map(pick);
-        let mut picked = picked.collect::<Result<Vec<_>>>()?;
+        let picked = picked.collect::<Result<Vec<_>>>()?;
+        self.values(picked, ignores_nulls)
+    }
+
+    /// Those of the rows with these numbers. If it ignores NULLs, only the rows that have a value are numbered.
+    fn values(&mut self, mut picked: Vec<Option<usize>>, ignores_nulls: bool) -> Result<ArrayRef> {
         if ignores_nulls {
             let earlier = Int64Array::from_iter_values(picked.iter().flatten().map(|place| *place as i64));
             let anywhere = vec![0..self.pages.rows(); earlier.len()];

@@ -182,3 +182,27 @@ async fn a_band_join_that_is_refused_memory_executes_its_held_side_only_once() {
         check(&world, single(), ("rows of a join", 1), &sql).await;
     }
 }
+
+/// Runs of peers, of NULLs and of rows without a match are longer than a batch. Peers have the same values.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_asof_join_takes_its_right_side_piece_by_piece() {
+    let world = World::new().await;
+    let right = format!("(select *, i / 9000 as coarse, i / 3 * 2 as fine from {MANY})");
+    for comparison in ["<", "<=", ">", ">="] {
+        for (own, other, on) in [
+            ("i", "fine", "true"),
+            ("i / 7000", "coarse", "a.k = b.k"),
+            ("k", "k", "a.s = b.s and a.g = b.g + 1"),
+            ("f", "f", "a.g = b.g"),
+            ("amount", "amount", "a.i = b.i + 30000"),
+        ] {
+            let join = format!("asof join {right} b match_condition (a.{own} {comparison} b.{other}) on {on}");
+            check(&world, single(), ("sort", 2), &format!("select a.i, b.{other} + 0 from {MANY} a {join}")).await;
+        }
+    }
+    for (left, right) in [("facts", "nothing"), ("nothing", "facts"), ("facts", "dims")] {
+        let join = format!("{left} a asof join {right} b match_condition (a.id > b.id) on a.k = b.k");
+        world.check(&format!("select a.id, b.id from {join}")).await;
+        world.check(&format!("select count(*) from {join}")).await;
+    }
+}

@@ -150,6 +150,59 @@ async fn frames_of_computed_offsets_and_exclusions() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn keys_that_are_reals_arrays_or_rows() {
+    let functions = "rank() over w, cume_dist() over w, count(late) over w, max(s) over w";
+    let windows = [
+        "order by cast(f as real) desc nulls first range between current row and unbounded following",
+        "order by cast(x as real) range between 1.5 preceding and 0.25 following",
+        "order by cast(f as real) nulls first range between 1 following and 3 following",
+        "order by if(g > 0, array[f, k]) groups between 1 preceding and 1 following",
+        "order by row(s, cast(f as real)) desc",
+    ];
+    check(functions, &windows).await;
+    let world = World::new().await;
+    for key in ["cast(f as real)", "array[f, null]", "if(g > 0, row(s, f))", "map(array[g], array[f])", "null"] {
+        let sql = format!("select i, {functions} from {ROWS} window w as (partition by {key} order by k)");
+        world.check_with([("single", single()), ("spilling", with_little_memory(single()))], &sql).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn shifts_and_tiles_of_any_arguments() {
+    let computed = "lag(s, g) over w, lead(k, i * 7919 % 20000, i) over w, lag(late, 1, k) over w,
+        lead(array[s], 2) over w, lag(row(k, s), 9000, row(1, s)) over w, lead(null, g) over w,
+        lead(i, 9223372036854775807) over w, ntile(nullif(g, 0) * 3) over w, ntile(i + 1) over w";
+    check(computed, &["order by i", "order by f desc, i rows 1 preceding"]).await;
+    let skipping = "lag(late) ignore nulls over w, lead(late, 9000, -1) ignore nulls over w,
+        lead(s, g, 'none') ignore nulls over w, lag(k, i * 7919 % 20000, i) ignore nulls over w";
+    check(skipping, &["order by i", "order by k, i desc"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn distinct_values() {
+    let calls = "count(distinct f) over w, count(distinct i / 3) filter (where k > 70) over w, row_number() over w,
+        count(distinct s, g) over w, sum(distinct late) over w, avg(distinct amount) over w, max(distinct x) over w";
+    let windows = [
+        "order by i desc",
+        "order by k, i rows between unbounded preceding and 2 preceding",
+        "order by i rows between 1 following and unbounded following",
+        "order by i rows between 9000 preceding and 2 following",
+        "order by i rows between 3 following and 4 following",
+    ];
+    check(calls, &windows).await;
+    // DataFusion goes through all the values of a frame for each of its rows.
+    let others = "count(distinct k) over w, sum(distinct x) over w, bitwise_xor_agg(distinct late) over w,
+        count(distinct null) over w, cardinality(array_agg(distinct g) filter (where k > 70) over w)";
+    let world = World::new().await;
+    for window in
+        ["", "order by late groups between current row and unbounded following", "order by k range 2 preceding"]
+    {
+        let sql = format!("select i, {others} from {ROWS} where i % 7 = 0 window w as (partition by i / 999 {window})");
+        world.check_with([("single", single()), ("spilling", with_little_memory(single()))], &sql).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn no_rows_and_no_columns() {
     let world = World::new().await;
     world.check("select sum(k) over (order by id), lead(k) over (order by id) from nothing").await;

@@ -27,7 +27,8 @@ const LONGEST_SETTLE: Duration = Duration::from_secs(5);
 const IDLE: Duration = Duration::from_secs(10);
 
 pub struct Guard {
-    overruns: mpsc::Receiver<u64>,
+    ceiling: Arc<Ceiling>,
+    overruns: mpsc::Receiver<()>,
     busy: Arc<AtomicBool>,
     thread: Thread,
     /// The size of the last task that had to go, and when.
@@ -49,7 +50,7 @@ impl Guard {
         let is_busy = busy.clone();
         let thread = thread::Builder::new().name("memory".into()).spawn(move || watch.run(&is_busy))?;
         ceiling.guard.get_or_init(|| thread.thread().clone());
-        Ok(Self { overruns, busy, thread: thread.thread().clone(), blamed: None })
+        Ok(Self { ceiling, overruns, busy, thread: thread.thread().clone(), blamed: None })
     }
 
     /// Whether any task runs.
@@ -61,7 +62,15 @@ impl Guard {
 
     /// The size of the process, each time that a task must go.
     pub async fn overrun(&mut self) -> Option<u64> {
-        self.overruns.recv().await
+        loop {
+            self.overruns.recv().await?;
+            // The task that did it may have been refused since, and be gone.
+            allocator::release();
+            let resident = resident_bytes();
+            if self.ceiling.has_starved_task.swap(false, Relaxed) || resident > self.ceiling.memory_bytes {
+                return Some(resident);
+            }
+        }
     }
 
     /// Whether the largest task, which is of this size, is to go for an overrun.
@@ -81,7 +90,7 @@ struct Watch {
     /// Whether the process has lately been near its limit, or has yet to run a task.
     tight: bool,
     quiet_until: Instant,
-    overruns: mpsc::Sender<u64>,
+    overruns: mpsc::Sender<()>,
 }
 
 impl Watch {
@@ -116,10 +125,10 @@ impl Watch {
         (self.squeeze)(size > self.percent(90));
         let resident = if awaited > 0 { resident_bytes() } else { size };
         self.ceiling.known_bytes.fetch_max(resident, Relaxed);
-        let is_overrun = self.ceiling.has_starved_task.swap(false, Relaxed) || resident > self.ceiling.memory_bytes;
+        let is_overrun = self.ceiling.has_starved_task.load(Relaxed) || resident > self.ceiling.memory_bytes;
         if is_overrun && Instant::now() >= self.quiet_until {
             self.quiet_until = Instant::now() + SETTLE;
-            let _ = self.overruns.try_send(resident);
+            let _ = self.overruns.try_send(());
         }
         let headroom = self.ceiling.memory_bytes.saturating_sub(size) as f64;
         let soonest = Duration::from_secs_f64(headroom / GROWTH_BYTES_PER_S / f64::from(self.cores));
