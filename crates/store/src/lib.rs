@@ -25,7 +25,7 @@ pub use address::{Address, Volume};
 use counted::Counted;
 pub use counted::{Requests, requests};
 pub use transport::Transport;
-pub use unfinished::collect_unfinished_uploads;
+pub use unfinished::UnfinishedUploads;
 pub use vended::Properties;
 
 /// How long a request is retried while S3 is throttling or down. It outlasts a restart of the service.

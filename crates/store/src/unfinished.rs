@@ -1,6 +1,7 @@
 //! Uploads whose writer died. No listing of objects shows them, but they take up space until someone removes them.
 
-use std::io::ErrorKind;
+use std::fs;
+use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
@@ -16,29 +17,55 @@ use serde::Deserialize;
 
 use crate::{Address, Properties, RETRY_FOR, Transport, Volume, s3};
 
-/// Is asked of an upload's key, relative to the store.
-type Filter = Box<dyn Fn(&Path) -> bool + Send + Sync>;
+/// Those that were found below an address.
+pub struct UnfinishedUploads(Found);
 
-/// Removes the unfinished uploads below `url` that were begun by `cutoff`, on the store's clock, and whose keys are
-/// `ours`. Says how many there were.
-///
-/// Removing one whose writer still lives fails that upload, and no age shows that it does not.
-pub async fn collect_unfinished_uploads(
-    url: &str,
-    cutoff: SystemTime,
-    ours: impl Fn(&Path) -> bool + Send + Sync + 'static,
-) -> Result<usize> {
-    let (address, ours): (_, Filter) = (Address::parse(url).map_err(failed)?, Box::new(ours));
-    match &address.volume {
-        Volume::S3(name) => {
-            let bucket = s3::connect(name, Transport::new(RETRY_FOR), &Properties::default())?;
-            abort_uploads(&bucket, &address.path, cutoff.into(), ours).await
-        }
-        // Azure drops them itself after a week. On Google's cloud a lifecycle rule must.
-        Volume::Azure { .. } | Volume::Gcs(_) => Ok(0),
-        Volume::Disk => {
-            let staged = StagedFiles { root: format!("/{}", address.path).into(), cutoff, ours };
-            tokio::task::spawn_blocking(move || staged.remove_in(&staged.root)).await?.map_err(failed)
+/// Each has its key, relative to the address.
+enum Found {
+    Uploads { bucket: AmazonS3, uploads: Vec<(Path, Upload)> },
+    Staged { root: PathBuf, files: Vec<(Path, PathBuf)> },
+    Nothing,
+}
+
+impl UnfinishedUploads {
+    /// Lists those that were begun by `cutoff`, on the store's clock.
+    pub async fn find(url: &str, cutoff: SystemTime) -> Result<Self> {
+        let address = Address::parse(url).map_err(failed)?;
+        Ok(Self(match &address.volume {
+            Volume::S3(name) => {
+                let bucket = s3::connect(name, Transport::new(RETRY_FOR), &Properties::default())?;
+                Found::Uploads { uploads: find_uploads(&bucket, &address.path, cutoff.into()).await?, bucket }
+            }
+            // Azure drops them itself after a week. On Google's cloud a lifecycle rule must.
+            Volume::Azure { .. } | Volume::Gcs(_) => Found::Nothing,
+            Volume::Disk => {
+                let root = PathBuf::from(format!("/{}", address.path));
+                let find = move || find_staged(&root, cutoff).map(|files| Found::Staged { root, files });
+                tokio::task::spawn_blocking(find).await?.map_err(failed)?
+            }
+        }))
+    }
+
+    /// Says how many were garbage. Removing one whose writer still lives fails that upload, and no age shows that it does not.
+    pub async fn remove(self, is_garbage: impl Fn(&Path) -> bool) -> Result<usize> {
+        match self.0 {
+            Found::Uploads { bucket, mut uploads } => {
+                uploads.retain(|(key, _)| is_garbage(key));
+                for (_, upload) in &uploads {
+                    match bucket.abort_multipart(&Path::parse(&upload.key)?, &upload.upload_id).await {
+                        Ok(()) | Err(Error::NotFound { .. }) => {}
+                        Err(error) => return Err(error),
+                    }
+                }
+                Ok(uploads.len())
+            }
+            Found::Staged { root, mut files } => {
+                files.retain(|(key, _)| is_garbage(key));
+                let remove =
+                    move || files.iter().try_for_each(|(_, file)| remove_staged(&root, file)).map(|()| files.len());
+                tokio::task::spawn_blocking(remove).await?.map_err(failed)
+            }
+            Found::Nothing => Ok(0),
         }
     }
 }
@@ -48,43 +75,38 @@ fn failed(source: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> Error 
 }
 
 /// A folder stages each put as `name#n`, and renames it when it is whole.
-struct StagedFiles {
-    root: PathBuf,
-    cutoff: SystemTime,
-    ours: Filter,
+fn find_staged(root: &std::path::Path, cutoff: SystemTime) -> io::Result<Vec<(Path, PathBuf)>> {
+    let key_of = |file: &std::path::Path| {
+        let (key, number) = file.strip_prefix(root).ok()?.to_str()?.rsplit_once('#')?;
+        number.parse::<u64>().ok().and(Path::parse(key).ok())
+    };
+    let (mut folders, mut files) = (vec![root.to_owned()], Vec::new());
+    while let Some(folder) = folders.pop() {
+        for entry in if_found(fs::read_dir(folder))?.into_iter().flatten() {
+            let Some(entry) = if_found(entry)? else { break };
+            if if_found(entry.file_type())?.is_some_and(|kind| kind.is_dir()) {
+                folders.push(entry.path());
+            } else if let Some(key) = key_of(&entry.path())
+                && if_found(entry.metadata().and_then(|it| it.modified()))?.is_some_and(|time| time <= cutoff)
+            {
+                files.push((key, entry.path()));
+            }
+        }
+    }
+    Ok(files)
 }
 
-impl StagedFiles {
-    fn remove_in(&self, folder: &std::path::Path) -> std::io::Result<usize> {
-        let mut removed = 0;
-        for entry in std::fs::read_dir(folder)? {
-            removed += match self.remove_entry(&entry?) {
-                Err(error) if error.kind() == ErrorKind::NotFound => 0,
-                other => other?,
-            };
-        }
-        Ok(removed)
-    }
+fn remove_staged(root: &std::path::Path, file: &std::path::Path) -> io::Result<()> {
+    if_found(fs::remove_file(file))?;
+    // This fails, as it should, at the first folder that has anything else in it.
+    _ = file.ancestors().skip(1).take_while(|folder| *folder != root).try_for_each(fs::remove_dir);
+    Ok(())
+}
 
-    fn remove_entry(&self, entry: &std::fs::DirEntry) -> std::io::Result<usize> {
-        let path = entry.path();
-        if entry.file_type()?.is_dir() {
-            let removed = self.remove_in(&path)?;
-            if removed > 0 {
-                // This fails, as it should, if anything else is in the folder.
-                _ = std::fs::remove_dir(path);
-            }
-            return Ok(removed);
-        }
-        if !self.key_of(&path).is_some_and(|key| (self.ours)(&key)) || entry.metadata()?.modified()? > self.cutoff {
-            return Ok(0);
-        }
-        std::fs::remove_file(path).map(|()| 1)
-    }
-
-    fn key_of(&self, file: &std::path::Path) -> Option<Path> {
-        let (key, number) = file.strip_prefix(&self.root).ok()?.to_str()?.rsplit_once('#')?;
-        number.parse::<u64>().ok().and(Path::parse(key).ok())
+fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        other => other.map(Some),
     }
 }
 
@@ -109,25 +131,17 @@ struct Upload {
     initiated: Option<DateTime<Utc>>,
 }
 
-async fn abort_uploads(bucket: &AmazonS3, prefix: &Path, cutoff: DateTime<Utc>, ours: Filter) -> Result<usize> {
+async fn find_uploads(bucket: &AmazonS3, prefix: &Path, cutoff: DateTime<Utc>) -> Result<Vec<(Path, Upload)>> {
     let client = ReqwestConnector::default().connect(&ClientOptions::new().with_allow_http(true))?;
     let prefix = if prefix.as_ref().is_empty() { String::new() } else { format!("{prefix}/") };
     let mut query = vec![("uploads", String::new()), ("prefix", prefix.clone())];
-    let is_ours = |upload: &Upload| upload.key.strip_prefix(&prefix).is_some_and(|key| ours(&key.into()));
-    let mut aborted = 0;
+    let mut found = Vec::new();
     loop {
         let page = list_uploads(bucket, &client, &query).await?;
-        for upload in
-            page.uploads.iter().filter(|upload| is_ours(upload) && upload.initiated.is_some_and(|time| time <= cutoff))
-        {
-            match bucket.abort_multipart(&Path::parse(&upload.key)?, &upload.upload_id).await {
-                Ok(()) => aborted += 1,
-                Err(Error::NotFound { .. }) => {}
-                Err(error) => return Err(error),
-            }
-        }
+        let old = page.uploads.into_iter().filter(|upload| upload.initiated.is_some_and(|time| time <= cutoff));
+        found.extend(old.filter_map(|upload| Some((upload.key.strip_prefix(&prefix)?.into(), upload))));
         if !page.is_truncated {
-            return Ok(aborted);
+            return Ok(found);
         }
         query.truncate(2);
         query.extend([("key-marker", page.next_key_marker), ("upload-id-marker", page.next_upload_id_marker)]);
@@ -164,7 +178,7 @@ mod tests {
     async fn without_signatures_nobody_is_asked_for_credentials() {
         const IS_CHILD: &str = "HOLDFAST_TEST_UNSIGNED";
         if std::env::var_os(IS_CHILD).is_some() {
-            collect_unfinished_uploads("s3://bucket/store", SystemTime::now(), |_| true).await.unwrap();
+            UnfinishedUploads::find("s3://bucket/store", SystemTime::now()).await.unwrap();
             return;
         }
         let server = TcpListener::bind("127.0.0.1:0").unwrap();

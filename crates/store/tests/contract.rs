@@ -4,7 +4,7 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures::TryStreamExt;
-use holdfast_store::{collect_unfinished_uploads, open, requests};
+use holdfast_store::{UnfinishedUploads, open, requests};
 use object_store::path::Path;
 use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode};
 
@@ -108,7 +108,9 @@ async fn an_unfinished_upload_is_invisible_and_collectable() {
         upload.put_part(vec![7; 5 << 20].into()).await.unwrap();
         assert_eq!(keys(store, "q").await, ["q/kept"]);
 
-        let collect = async |age, ours| collect_unfinished_uploads(url, SystemTime::now() - age, ours).await.unwrap();
+        let collect = async |age, ours| {
+            UnfinishedUploads::find(url, SystemTime::now() - age).await.unwrap().remove(ours).await.unwrap()
+        };
         let abandoned: fn(&_) -> bool = |key: &object_store::path::Path| key.as_ref() == "q/abandoned";
         assert_eq!(collect(Duration::from_secs(3600), abandoned).await, 0);
         assert_eq!(collect(Duration::ZERO, |_| false).await, 0);

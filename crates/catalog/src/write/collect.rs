@@ -25,9 +25,8 @@ impl Catalog {
         let garbage: Vec<_> = files.filter(|path| writer_of(path).is_some_and(&is_garbage)).collect();
         let removed = self.delete(&folder, garbage).await?;
         // Not every service lists them, and credentials that were vended for the table are not used for this.
-        let is_ours = |path: &Path| writer_of(path).is_some();
-        if let Err(error) = holdfast_store::collect_unfinished_uploads(&write.folder, SystemTime::now(), is_ours).await
-        {
+        let uploads = holdfast_store::UnfinishedUploads::find(&write.folder, SystemTime::now());
+        if let Err(error) = async { uploads.await?.remove(|path| writer_of(path).is_some()).await }.await {
             tracing::debug!(%error, folder = write.folder, "unfinished uploads were not collected");
         }
         Ok(removed)

@@ -19,6 +19,7 @@ use holdfast_protocol::keys::{
     self, CLOCK, FOOTERS, OUTPUTS, PAGES, STATEMENTS, names_a_statement, names_a_table, names_an_attempt,
 };
 use holdfast_protocol::{Attempt, QueryError, QueryId, QueryLog, QueryState};
+use holdfast_store::UnfinishedUploads;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
@@ -197,10 +198,9 @@ impl Collector {
 
     async fn sweep_uploads(&self) -> Result<(), LedgerError> {
         let cutoff = self.store_time_before(STRAY_LIFETIME.min(self.retention().max(Duration::from_secs(30))));
-        // A query that is accepted after this has begun no upload by the cutoff.
+        let uploads = UnfinishedUploads::find(&self.service.settings.store, cutoff).await?;
         let live: HashSet<QueryId> = self.service.ledger.live_queries().await?.into_iter().map(|it| it.id).collect();
-        let is_garbage = move |key: &Path| is_ours(key) && query_of(key).is_none_or(|query| !live.contains(&query));
-        holdfast_store::collect_unfinished_uploads(&self.service.settings.store, cutoff, is_garbage).await?;
+        uploads.remove(|key| is_ours(key) && query_of(key).is_none_or(|query| !live.contains(&query))).await?;
         Ok(())
     }
 
