@@ -51,6 +51,8 @@ class Transport:
         """Tries the coordinators in turn until one says yes or no, the time is up, or `stop` is set."""
         stop = stop or threading.Event()
         started, timeout, probe = time.monotonic(), FIRST_TIMEOUT_SECONDS, FIRST_PROBE_SECONDS
+        # A coordinator that is frozen, or behind a gateway, may get to it after another has said no.
+        is_on_its_way = False
         while True:
             pause = random.uniform(0.15, 0.5)
             refusal, silence = None, None
@@ -65,6 +67,7 @@ class Transport:
                     timeout *= 2 if isinstance(error, ReadTimeoutError) else 1
                     silence = silence or errors.OperationalError(f"no answer from {url}: {error}", retryable=True)
                     silence.is_unsettled = True
+                    is_on_its_way |= not isinstance(error, NewConnectionError)
                     continue
                 self._has_answered = True
                 if response.status < 300:
@@ -72,7 +75,9 @@ class Transport:
                     return response
                 refusal = _error(url, response)
                 if response.status not in TRY_ANOTHER:
+                    refusal.is_unsettled |= is_on_its_way and method == "PUT"
                     raise refusal
+                is_on_its_way |= refusal.code is None
                 if (seconds := response.headers.get("Retry-After", "")).isdigit():
                     pause = max(pause, int(seconds))
             patience = self._retry_seconds if self._has_answered else min(self._retry_seconds, FIRST_ANSWER_SECONDS)

@@ -61,8 +61,8 @@ def follow(node: Node, document: dict) -> dict:
     return document
 
 
-def interrupted_shell(cluster: Cluster, sql: str, catch) -> str:
-    command = [paths.BINARY, "sql", "--url", cluster.urls()[0], "--id", "q", "-c", sql]
+def interrupted_shell(cluster: Cluster, sql: str, catch, *options: str) -> str:
+    command = [paths.BINARY, "sql", "--url", cluster.urls()[0], "--id", "q", "-c", sql, *options]
     shell = subprocess.Popen(command, stderr=subprocess.PIPE, text=True)
     catch.wait()
     shell.send_signal(signal.SIGINT)
@@ -140,9 +140,10 @@ def test_trinos_cancel_by_id_answers_204_exactly_if_the_write_never_takes_effect
     assert stopped_at == COMMITTING or is_untouched(cluster)
 
 
-def test_ctrl_c_in_the_shell_cancels_a_write_that_is_being_accepted(cluster, trap):
+@pytest.mark.parametrize("options", [[], ["--detach"]], ids=["attached", "detached"])
+def test_ctrl_c_in_the_shell_cancels_a_write_that_is_being_accepted(cluster, trap, options):
     catch = trap.catch(ACCEPTING, "before")
-    assert "Cancelled q" in interrupted_shell(cluster, DROP, catch)
+    assert "Cancelled q" in interrupted_shell(cluster, DROP, catch, *options)
     catch.release()
     assert cluster.client().wait_ended("q")["state"] == "cancelled" and is_untouched(cluster)
 
@@ -175,3 +176,20 @@ def test_a_client_that_gives_up_names_its_write_and_invites_no_second_run(cluste
     error, said = python.exception(), shell.result().stderr
     assert not error.retryable and error.query_id in ids and error.query_id in str(error)
     assert "run again" not in said and any(id in said for id in ids)
+
+
+def test_a_refusal_settles_no_write_that_a_frozen_coordinator_has_yet_to_read(cluster):
+    [sound], frozen = cluster.coordinators, cluster.add_coordinator()
+    frozen.freeze()
+    urls, insert = f"{frozen.url},{sound.url}", "INSERT INTO w.default.later VALUES 1"
+
+    def errors(urls: str, name: str) -> list[str]:
+        command = [paths.BINARY, "sql", "--url", urls, "--id", f"shell-{name}", "-c", insert]
+        with pytest.raises(holdfast.ProgrammingError) as python:
+            holdfast.connect(urls).sql(insert, id=f"python-{name}")
+        return [subprocess.run(command, capture_output=True, text=True).stderr, str(python.value)]
+
+    for said in errors(urls, "unsettled"):
+        assert "TABLE_NOT_FOUND" in said and "-unsettled" in said and "may yet take effect" in said
+    for said in errors(sound.url, "settled"):
+        assert "TABLE_NOT_FOUND" in said and "may yet" not in said

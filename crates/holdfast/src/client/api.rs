@@ -173,6 +173,8 @@ impl Api {
     async fn call(&self, method: Method, path: String, body: Option<Value>) -> Result<Reply, Error> {
         let (started, mut timeout, mut failures) = (Instant::now(), FIRST_TIMEOUT, 0);
         let (mut pauses, mut probe) = (BACKOFF.pauses(), FIRST_PROBE);
+        // A coordinator that is frozen, or behind a gateway, may get to it after another has said no.
+        let mut is_on_its_way = false;
         loop {
             let index = self.current.get();
             let request = self.http.request(method.clone(), format!("{}/v1/{path}", self.urls[index]));
@@ -180,20 +182,28 @@ impl Api {
             let outcome = tokio::select! {
                 outcome = exchange(request.timeout(timeout)) => outcome,
                 silence = self.falls_silent(index, probe), if self.urls.len() > 1 => {
-                    self.has_sent.set(true);
+                    is_on_its_way = true;
                     probe *= 2;
                     Err(silence)
                 }
             };
-            self.has_sent.update(|has_sent| has_sent || !outcome.as_ref().is_err_and(reqwest::Error::is_connect));
+            is_on_its_way |= outcome.as_ref().is_err_and(|error| !error.is_connect());
+            self.has_sent.update(|has_sent| has_sent || is_on_its_way || outcome.is_ok());
             let (error, pause) = match outcome {
                 Ok(reply) => {
                     self.has_connected.set(true);
-                    match reply.status.as_u16() {
-                        200..300 => return Ok(reply),
-                        429 | 502..=504 => (reply.error(), reply.retry_after),
-                        _ => return Err(reply.error()),
+                    if reply.status.is_success() {
+                        return Ok(reply);
                     }
+                    let error = match reply.error() {
+                        Error::Refused(body) if is_on_its_way && method == Method::PUT => Error::Unavailable(body),
+                        error => error,
+                    };
+                    if !matches!(reply.status.as_u16(), 429 | 502..=504) {
+                        return Err(error);
+                    }
+                    is_on_its_way |= matches!(error, Error::Malformed(_));
+                    (error, reply.retry_after)
                 }
                 Err(error) => {
                     if error.is_timeout() && !error.is_connect() {

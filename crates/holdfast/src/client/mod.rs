@@ -161,10 +161,11 @@ pub async fn sql(settings: SqlSettings) -> anyhow::Result<ExitCode> {
     for sql in statements {
         let Some(submission) = state.apply(sql)? else { continue };
         let id = settings.id.clone().unwrap_or_else(fresh_id);
-        if settings.detach {
-            session.detach(&id, &submission).await?;
-            println!("{id}");
-        } else if let Some(code) = session.run(&id, &submission).await?.exit_code() {
+        let ending = match settings.detach {
+            true => session.detach(&id, &submission).await?,
+            false => session.run(&id, &submission).await?,
+        };
+        if let Some(code) = ending.exit_code() {
             return Ok(code);
         }
     }

@@ -57,8 +57,15 @@ impl Session {
         .await
     }
 
-    pub async fn detach(&self, id: &QueryId, submission: &Submission) -> anyhow::Result<()> {
-        self.api.submit(id, submission).await.map(drop).map_err(|error| self.advise(id, error.into()))
+    /// Prints the id once the query is accepted.
+    pub async fn detach(&self, id: &QueryId, submission: &Submission) -> anyhow::Result<Ending> {
+        tokio::select! {
+            biased;
+            _ = ctrl_c() => return self.cancel(id, may_write(&submission.sql)).await,
+            submitted = self.api.submit(id, submission) => submitted.map_err(|error| self.advise(id, error.into()))?,
+        };
+        println!("{id}");
+        Ok(Ending::Complete)
     }
 
     pub async fn attach(&self, id: &QueryId, from_page: Option<u64>) -> anyhow::Result<Ending> {
@@ -95,10 +102,14 @@ impl Session {
         drop(screen);
         match outcome {
             None => self.cancel(id, submits_write).await,
-            Some(Ok(printed)) => {
-                progress.summarize(&self.api, id, printed, elapsed).await;
-                Ok(if printed.is_cut_short { Ending::CutShort } else { Ending::Complete })
-            }
+            // Once Ctrl-C has been listened for, one that nobody waits for is lost, and the next statement would run.
+            Some(Ok(printed)) => tokio::select! {
+                biased;
+                _ = ctrl_c() => self.cancel(id, submits_write).await,
+                () = progress.summarize(&self.api, id, printed, elapsed) => {
+                    Ok(if printed.is_cut_short { Ending::CutShort } else { Ending::Complete })
+                }
+            },
             Some(Err(error)) => match error.downcast_ref::<io::Error>() {
                 Some(error) if error.kind() == ErrorKind::BrokenPipe => Ok(Ending::OutputClosed),
                 _ => Err(self.advise(id, error)),

@@ -87,7 +87,11 @@ async fn run_statements(session: &Session, state: &mut State, input: &str) -> an
         let ending = session.run(&id, &submission).await?;
         if matches!(ending, Ending::CutShort | Ending::OutputClosed) {
             // Nobody will read the rest, which may be most of the work.
-            session.api.cancel(&id).await?;
+            tokio::select! {
+                biased;
+                _ = tokio::signal::ctrl_c() => break,
+                cancelled = session.api.cancel(&id) => cancelled?,
+            };
         }
         match ending {
             Ending::CutShort => eprintln!("There are more. \\limit 0 shows all the rows of the next query."),
