@@ -8,6 +8,7 @@ import signal
 import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from urllib.request import Request, urlopen
 
 import pytest
 
@@ -105,3 +106,25 @@ def test_a_query_whose_version_has_gone_fails_and_may_be_run_again(new_cluster, 
         client.result(stranded)
     assert (failure.value.code, failure.value.retryable) == ("VERSION_GONE", True)
     assert client.query("SELECT count(*) FROM nation WHERE n_name > 'B'").rows == [(23,)]
+
+
+def test_a_paused_result_goes_on_for_a_reader_at_a_coordinator_of_an_earlier_version(new_cluster, tpch):
+    """Going back, the readers come to a release that tells an owner of them only under its own version's number."""
+    cluster = new_cluster(tpch).start(1, 1)
+    [owner], client = cluster.coordinators, cluster.client()
+    sql = "SELECT value, CAST(value AS varchar) FROM generate_series(1, 200000)"
+    query = client.submit(sql, id="q", limits={"result_max_unread_size": "1kB"})["id"]
+    client.wait_for(query, lambda status: status["waiting_for"] == "reader")
+
+    def call(name: str, body: bytes) -> None:
+        request = Request(f"{owner.url}/internal/15/{name}", body, {"holdfast-addressee": owner.id})
+        urlopen(request).close()
+
+    def has_ended() -> bool:
+        # The query, the length of its log as the reader knows it, and the page.
+        call("wait", b"\x01q\x01\x7f")
+        return client.status(query)["state"] == "complete"
+
+    call("read", b"\x01q\x00")
+    wait_until(has_ended, "the result to go on")
+    assert client.result(query).table.num_rows == 200_000

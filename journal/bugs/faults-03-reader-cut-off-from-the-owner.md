@@ -6,7 +6,7 @@ Kind: hang. State: fixed.
 **Cause.** Only a direct call told the owner of a reader.
 
 **Fix.** A coordinator whose call fails puts the reader into its heartbeat, which the owner reads from the ledger. In an upgrade the call
-goes to the path of the owner's engine version, which has had no test on two versions.
+goes to the path of the owner's engine version. [Going back](faults-going-back-stalls-a-result.md) has an entry of its own.
 
 **Cost.** A heartbeat carries up to 256 readers while calls fail. That part of it is read only by its own engine version.
 

@@ -11,7 +11,7 @@ ahead.
 before each time that it writes it, and every 10 s. It raises it for each worker that links, and the worker must find it. The sibling is a
 coordinator on a copy of the store: each start leaves a stamp there, which the ledger names. A coordinator that starts has a running one do
 all this first, so that the cluster survives the mistake and the newcomer does not. Two that start at once on two copies of the
-store [can still both pass](faults-two-starts-on-two-copies.md). A peer's late write can set the store's number back. A worker is then
+store [could still both pass](faults-two-starts-on-two-copies.md). A peer's late write can set the store's number back. A worker is then
 refused once, and is given a new number, or the one that the store has if that takes no writes.
 
 **Cost.** A link waits for a write to the ledger and three requests to the store, which links share, and for 3 s at most, or 1.4 s once those are known to be down. A start takes some ten requests more, and up to a second if every peer is frozen. A store that is restored from a backup is refused

@@ -1,14 +1,17 @@
-# Two coordinators that start at once on two copies of the store are both let in
-Kind: promise. State: open.
+# Two coordinators that started at once on two copies of the store were both let in
+Kind: promise. State: fixed.
 
-**Showed.** The stamp of one was held up while the other started on a copy. Both ran on. No worker links to both, but a result that is stored
-through one cannot be read through the other. The next start on the copy with the lower stamp is refused.
+**Showed.** The stamp of one was held up while the other started on a copy. Both ran on, and a result that was stored through one could not be read
+through the other.
 
-**Cause.** A coordinator checks the ledger's stamp and then names its own, in two steps. It starts after 2 s even if the store has not taken
-its stamp, and never checks again.
+**Cause.** A coordinator checked the ledger's stamp and then named its own, in two steps. It starts after 2 s even if the store has not taken
+its stamp, and never checked again.
 
-**Fix.** Checking while it runs would stop every coordinator of a sound cluster whose store lost or hid one empty object, which is worse. To
-try: name a stamp only on the condition that the ledger still has the one that was checked, check again if it has not, and exit only if this
-coordinator has never stamped. The ledger has no such write yet.
+**Fix.** A stamp has one successor, which is created in the ledger on the condition that there is none. Whoever loses checks the winner's stamp, and exits
+if its store lacks that. Only a coordinator that has never stamped exits: otherwise a sound cluster would stop when its store lost one empty object. For the
+same reason a running coordinator that a newcomer on a copy could not call is not stopped.
 
-**Test.** `tests/known_issues/test_ledger.py::test_of_two_coordinators_that_start_at_once_on_two_copies_of_the_store_one_exits`
+**Cost.** A start takes some ten more requests to the ledger, and a listing of `cluster/`. New: `cluster/stamp-after.N` in the ledger, for a moment.
+
+**Test.** `tests/faults/test_mistakes.py::test_of_two_coordinators_that_start_at_once_on_two_copies_of_the_store_one_exits`, and
+`crates/ledger/tests/contract/pairing.rs`

@@ -8,7 +8,7 @@ Kind: promise. State: fixed.
 **Fix.** Whoever refuses a write looks for [announcements](writes-30-cancel-says-stopped.md) of it. With one there, a 429 becomes a 503. The
 sibling is a final refusal, such as a 400 because the table has just gone: that forestalls the query, and is answered with it, failed. A
 query that only reads is not announced, since that would add a round trip to every dashboard. Its coordinator tells its peers of the doubt,
-and if it cannot, [the 429 is still given](known-read-refused-after-503.md).
+and [they ask before a 429](known-read-refused-after-503.md).
 
 **Cost.** A write that is refused costs the ledger two writes and two more reads. There is a new call between coordinators, `doubt`.
 

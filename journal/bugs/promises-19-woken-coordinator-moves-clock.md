@@ -13,8 +13,8 @@ Its start is now its first reading. Another: each coordinator that woke came bac
 Now it goes on from the end of its 2 s or from the ledger's time, whichever is later. A third: one that woke wrote a heartbeat with the
 end of its 2 s, read that back as the ledger's time, and took 2 s more. The same rule ends that, and an answer that a pause has held up is ignored.
 
-**Cost.** Results expire 2 s later. The clock stands still while the ledger is down, and runs slow while a call takes it over a second. What is
-left is [an entry of its own](promises-time-limit-comes-early.md). A census reads one more key.
+**Cost.** Results expire 2 s later. The clock stands still while the ledger is down, and runs slow while a call takes it over a second. What was
+left has [an entry of its own](promises-time-limit-comes-early.md). A census reads one more key.
 
 **Test.** `tests/faults/test_clocks.py::test_a_coordinator_that_wakes_ages_nothing_that_its_replacement_began`, and the tests of
 `crates/ledger/src/clock.rs`

@@ -172,3 +172,21 @@ def test_a_coordinator_that_wakes_ages_nothing_that_its_replacement_began(new_cl
     assert time.monotonic() - began > seconds - 3
     wait_until(lambda: client.request("GET", f"/v1/queries/{ended}").status == 410, "its expiry")
     assert time.monotonic() - began > seconds
+
+
+@pytest.mark.parametrize("limit", ["query_max_run_time", "query_max_execution_time"])
+@pytest.mark.parametrize("owner", ["stays", "is lost"])
+def test_a_coordinator_that_wakes_as_its_replacement_starts_shortens_no_time_limit(new_cluster, tpch, limit, owner):
+    """The clock is hurried only if it wakes within 2 s of the start."""
+    seconds, cluster = 10, new_cluster(tpch, coordinator={"takeover_after_ms": 60_000})
+    old = cluster.add_coordinator()
+    old.freeze()
+    time.sleep(3)
+    new, began = cluster.add_coordinator(), time.monotonic()
+    query = Client([new.url]).submit(SQL, limits={limit: f"{seconds}s"})["id"]
+    old.thaw()
+    if owner == "is lost":
+        new.kill()
+
+    assert cluster.client().wait_ended(query)["error"]["code"] == "EXCEEDED_TIME_LIMIT"
+    assert time.monotonic() - began >= seconds

@@ -1,5 +1,6 @@
 """An operator's mistake is refused, and destroys nothing: the wrong store, the wrong ledger, a ledger from a backup."""
 
+import contextlib
 import os
 import shutil
 import time
@@ -221,6 +222,27 @@ def test_a_coordinator_on_a_copy_is_refused_and_the_others_carry_on(new_cluster,
         cluster.start(1, 0)
     refused(cluster, f"the {name} .*is an old copy", **{name: copy})
     assert cluster.start(1, 1).client().query("SELECT sum(n) FROM records").rows == [(6,)]
+
+
+def test_of_two_coordinators_that_start_at_once_on_two_copies_of_the_store_one_exits(new_cluster, tpch, s3, tmp_path):
+    with Trap(s3.endpoint) as trap:
+        cluster = new_cluster(tpch, store=s3.new_url(), env=s3_env(trap.url))
+        cluster.start(1, 0).coordinators[0].kill()
+        bucket, _, prefix = cluster.store.removeprefix("s3://").partition("/")
+        (tmp_path / "copy" / "cluster").mkdir(parents=True)
+        for name in s3.objects(f"{cluster.store}/cluster"):
+            s3.client.download_file(bucket, f"{prefix}/cluster/{name}", tmp_path / "copy" / "cluster" / name)
+        stamp = trap.catch("PUT .*/cluster/stamp-", "before")
+        nodes = [cluster.add_coordinator()]
+        stamp.wait()
+        # It is the one that is refused if the first has sent its stamp again meanwhile.
+        with contextlib.suppress(RuntimeError):
+            nodes.append(cluster.add_coordinator(store=f"file://{tmp_path}/copy"))
+        stamp.release()
+
+        wait_until(lambda: len(cluster.coordinators) < 2, "one to exit", timeout=30)
+        assert len(cluster.coordinators) == 1
+        assert all(node.alive or "the store is an old copy" in node.process.tail() for node in nodes)
 
 
 def test_a_ledger_and_a_store_may_be_moved(new_cluster, tables, tmp_path):

@@ -5,6 +5,8 @@ from collections.abc import Iterator
 import pytest
 
 from harness import Client, wait_until
+from harness.known_issues import Submission
+from harness.system.process import free_port
 from harness.system.relay import Relay
 
 SQL = "SELECT count(*) FROM nation WHERE n_name > 'B'"
@@ -69,3 +71,23 @@ def test_no_429_is_given_after_another_coordinator_has_said_503(new_cluster, tpc
     assert 429 in [put(full, f"filler-{number}") for number in range(20)]
     relay.hold()
     assert [put(slow, "q"), put(full, "q"), put(full, "another")] == [503, 503, 429]
+
+
+def test_no_429_follows_the_503_of_a_coordinator_that_cannot_tell_its_peer(new_cluster, tpch, etcd, relay):
+    cluster = new_cluster(tpch, ledger=etcd.new_url(), coordinator={"takeover_after_ms": 60_000})
+    # Nobody listens at the address that its peers know.
+    port = free_port()
+    cluster.add_coordinator(max_running_adhoc=0, max_queued=1, advertise="http://127.0.0.1:9", port=port)
+    url = f"http://127.0.0.1:{port}"
+    slow = cluster.add_coordinator(ledger=through(relay, cluster.ledger))
+    wait_until(lambda: Submission(url, SQL).wait() == 429, "its queue to fill")
+    wait_until(lambda: Submission(slow.url, SQL).wait() == 201, "the other to accept")
+    relay.hold()
+    assert Submission(slow.url, SQL, id="q").wait() == 503
+
+    assert Submission(url, SQL, id="q").wait() == 503
+    wait_until(lambda: Submission(url, SQL).wait() == 429, "another query to be refused")
+    slow.freeze()
+    assert Submission(url, SQL, id="q").wait() == 503
+    slow.kill()
+    wait_until(lambda: Submission(url, SQL).wait() == 429, "a refusal that waits for no peer that has exited", timeout=30)

@@ -1,21 +1,23 @@
 //! The other coordinators, and the requests that one makes of another.
 //!
-//! No answer depends on these requests: each one only saves time, and its caller falls back on the ledger.
+//! No result depends on these requests: each one only saves time, and its caller falls back on the ledger.
 
 use std::error::Error;
+use std::fmt::Display;
 use std::io;
 use std::iter::successors;
 use std::sync::Arc;
 use std::time::Duration;
 
-use holdfast_protocol::{ENGINE_VERSION, NodeId, QueryId, codec};
+use holdfast_protocol::{ENGINE_VERSION, Heartbeat, NodeId, QueryId, codec};
 use holdfast_retry::{SilentPeers, Unanswered};
 use holdfast_scheduler::owner::NodeState;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 
-/// The last part of the path `/internal/<engine version>/...`. A node of another version answers 404.
+/// The last part of the path `/internal/<engine version>/...`. A node of another version answers 404, but for the calls that
+/// readers and refusals need during an upgrade: `WAIT`, `READ` and `MAY_ACCEPT`, whose encodings must never change.
 pub mod calls {
     pub const SUBMIT: &str = "submit";
     pub const VIEW: &str = "view";
@@ -25,12 +27,14 @@ pub mod calls {
     pub const CHANGED: &str = "changed";
     pub const WITHDRAW: &str = "withdraw";
     pub const DOUBT: &str = "doubt";
+    pub const MAY_ACCEPT: &str = "may-accept";
     pub const STAMP: &str = "stamp";
     pub const DETECT: &str = "detect";
 }
 
 /// How long a client waits for a coordinator that may be frozen.
 pub const BRIEFLY: Duration = Duration::from_millis(400);
+const WAIT_FOR_BUSY_PEER: Duration = Duration::from_secs(2);
 const AVOID_SILENT_FOR: Duration = Duration::from_secs(5);
 const PROBE_EVERY: Duration = Duration::from_millis(150);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(100);
@@ -39,7 +43,11 @@ pub fn path(call: &str) -> String {
     path_in(ENGINE_VERSION, call)
 }
 
-fn path_in(engine_version: u32, call: &str) -> String {
+pub fn route_of_every_version(call: &str) -> String {
+    path_in("{version}", call)
+}
+
+fn path_in(engine_version: impl Display, call: &str) -> String {
     format!("/internal/{engine_version}/{call}")
 }
 
@@ -106,8 +114,7 @@ impl Membership {
         self.call_at(node, &path(call), request).await
     }
 
-    /// Tells a query's owner that a page has been asked for. Every version takes this call as it is, and during an upgrade
-    /// the readers of the old version's queries come to the new one.
+    /// Tells a query's owner that a page has been asked for. An earlier release takes that only under its own version.
     pub async fn tell_of_reader(&self, owner: NodeId, query: &QueryId, page: u64) -> Option<()> {
         let version = self.members.borrow().iter().find(|member| member.id == owner)?.engine_version;
         tokio::time::timeout(BRIEFLY, self.call_at(owner, &path_in(version, calls::READ), &(query, page))).await.ok()?
@@ -119,6 +126,17 @@ impl Membership {
         tokio::select! {
             reply = post(&self.client, format!("{url}{path}"), node, request) => reply,
             _ = members.wait_for(|members| answering(members, node).is_none()) => None,
+        }
+    }
+
+    /// True unless the peer says that it will not accept the query, or has exited.
+    pub async fn may_accept(&self, peer: &Heartbeat, query: &QueryId) -> bool {
+        let asking = post(&self.client, peer.url.clone() + &path(calls::MAY_ACCEPT), peer.id, query);
+        let has_a_pulse = answering(&self.members.borrow(), peer.id).is_some();
+        match tokio::time::timeout(if has_a_pulse { WAIT_FOR_BUSY_PEER } else { BRIEFLY }, asking).await {
+            Ok(Some(answer)) => answer,
+            // A firewall can refuse a connection too, so the heartbeat must have stopped as well.
+            _ => has_a_pulse || !self.has_exited(peer.id, &peer.url).await,
         }
     }
 

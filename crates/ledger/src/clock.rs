@@ -33,6 +33,10 @@ pub struct Steady {
     pub started: Duration,
     /// How far `now` is ahead of the ledger's clock, for having counted while that stood still.
     pub lead: Duration,
+    /// How much of `now` was not counted, but added to catch up with a peer.
+    pub hurried: Duration,
+    /// How far the ledger's clock may have been hurried since a date that this node has not watched from.
+    pub lease: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -46,7 +50,8 @@ struct Count {
 
 impl Count {
     fn starting(at: Instant, time: Duration) -> Self {
-        Self { at, steady: Steady { now: time, started: time, lead: Duration::ZERO }, seen: time }
+        let steady = Steady { now: time, started: time, lead: Duration::ZERO, hurried: Duration::ZERO, lease: LEASE };
+        Self { at, steady, seen: time }
     }
 
     fn steady(&self, at: Instant) -> Steady {
@@ -71,7 +76,9 @@ impl Count {
         self.steady.lead += self.latest(asked).saturating_sub(self.earliest(asked).max(heard));
         self.seen = self.seen.max(heard);
         let lag = heard.saturating_sub(self.latest(now));
-        self.steady.now += if lag < LEAP_FROM { lag.min(LARGEST_STEP) } else { lag };
+        let step = if lag < LEAP_FROM { lag.min(LARGEST_STEP) } else { lag };
+        self.steady.now += step;
+        self.steady.hurried += step;
     }
 }
 
@@ -136,7 +143,7 @@ mod tests {
         assert_eq!(count.latest(start), ORIGIN + LARGEST_STEP);
         count.observe(start, start, ORIGIN + 5 * HOUR);
         count.observe(start, start, ORIGIN);
-        assert_eq!(count.latest(start), ORIGIN + 5 * HOUR);
+        assert_eq!((count.latest(start), count.steady(start).hurried), (ORIGIN + 5 * HOUR, 5 * HOUR));
     }
 
     #[test]

@@ -21,6 +21,7 @@ pub const ID: &str = "cluster/id";
 pub const PAIRING: &str = "cluster/pairing";
 pub const SEQUENCE: &str = "cluster/sequence";
 pub const STAMP: &str = "cluster/stamp";
+pub const STAMP_AFTER: &str = "cluster/stamp-after.";
 pub const TIME: &str = "cluster/time";
 pub const REWOUND: &str = "cluster/rewound";
 
@@ -80,6 +81,10 @@ pub fn audit(query: &QueryId, accepted_at_us: i64) -> String {
 
 pub fn verdict(query: &QueryId, token: &str) -> String {
     format!("{VERDICT}{query}.{token}")
+}
+
+pub fn stamp_after(number: u64) -> String {
+    format!("{STAMP_AFTER}{number}")
 }
 
 pub fn swept(duty: &str) -> String {

@@ -21,6 +21,7 @@
 //! | `cluster/id`, `cluster/pairing` | The ledger's name, and the marker of its store. | for ever |
 //! | `cluster/sequence`, `cluster/time`, `cluster/rewound` | What shows that the ledger has not gone back in time, or that it has. | for ever |
 //! | `cluster/stamp` | What shows that the store is no old copy. | for ever |
+//! | `cluster/stamp-after.<number>` | The one stamp that may follow that one. | until it has |
 //! | `cluster/swept.<duty>` | When the collector last did that. | for ever |
 //!
 //! `format` declares the values, in an encoding that every later version can read and add to.

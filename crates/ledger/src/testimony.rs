@@ -2,17 +2,19 @@
 //!
 //! The store holds the ledger's sequence number, and a ledger with a lower one is behind. The ledger holds the number of
 //! the latest *stamp*, an empty object that each coordinator puts in the store when it starts, and a store without that
-//! one is behind. So a copy is found out as soon as the original has been used.
+//! one is behind. So a copy is found out as soon as the original has been used. Each stamp has only one successor, so of
+//! two coordinators that start at once on two copies, one finds that it is behind.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use holdfast_protocol::keys::{SEQUENCE, stamp};
+use bytes::Bytes;
+use holdfast_protocol::keys::{CLUSTER, SEQUENCE, stamp, stamp_in};
 use object_store::ObjectStoreExt;
 use tokio::sync::Mutex;
 
-use crate::kv::{Read, Write};
+use crate::kv::{Create, Read, Write};
 use crate::log::mark;
 use crate::{Ledger, LedgerError, keys};
 
@@ -30,6 +32,8 @@ pub(crate) struct Testimony {
     told: AtomicU64,
     /// When the first try to tell it began, of those since the last that succeeded.
     trying_since: std::sync::Mutex<Option<Instant>>,
+    /// From then on this node's store is the real one, even if it should lose a stamp.
+    has_stamped: AtomicBool,
 }
 
 impl Testimony {
@@ -67,34 +71,78 @@ impl Ledger {
     }
 
     pub(crate) async fn tell_store(&self) -> Result<(), LedgerError> {
+        if !self.testimony.has_stamped.load(Relaxed) {
+            return self.stamp_store().await;
+        }
         let _turn = self.testimony.turn.lock().await;
         self.testify(0).await.map(drop)
     }
 
-    pub(crate) async fn stamp_store(&self) -> Result<(), LedgerError> {
+    async fn stamp_store(&self) -> Result<(), LedgerError> {
         let _turn = self.testimony.turn.lock().await;
-        let number = self.testify(rand::random_range(1..=LONGEST_STEP)).await?;
-        self.store.put(&stamp(number).into(), "".into()).await?;
-        let before = self.read_mark(keys::STAMP).await?;
-        self.gate.back_end.write(vec![Write::Raise(keys::STAMP.into(), number)]).await?;
-        if before != number {
-            let _ = self.store.delete(&stamp(before.min(number)).into()).await;
+        loop {
+            let before = match self.testimony.has_stamped.load(Relaxed) {
+                true => self.latest_stamp().await?,
+                false => self.check_stamp().await?,
+            };
+            let number = self.testify(rand::random_range(1..=LONGEST_STEP)).await?;
+            self.store.put(&stamp(number).into(), "".into()).await?;
+            let (key, value) = (keys::stamp_after(before), Bytes::copy_from_slice(&number.to_be_bytes()));
+            self.gate.back_end.create(Create { key, value, fence: None, then: Vec::new() }).await?;
+            if self.latest_stamp().await? == number {
+                self.testimony.has_stamped.store(true, Relaxed);
+                let _ = self.remove_stamps_before(number).await;
+                return Ok(());
+            }
+        }
+    }
+
+    /// A successor is chosen first and made the latest afterwards, by whoever finds it.
+    async fn latest_stamp(&self) -> Result<u64, LedgerError> {
+        let mut number = self.read_mark(keys::STAMP).await?;
+        loop {
+            // In this order, because a stamp that is no longer the latest can be given a successor again.
+            let reads = [Read::Get(keys::stamp_after(number)), Read::Mark(keys::STAMP.into())];
+            let [successor, latest] = self.gate.back_end.read_each(reads).await?.map(|mut found| found.pop());
+            number = match (successor.map(mark).transpose()?, latest.map_or(Ok(0), mark)?) {
+                (_, latest) if latest != number => latest,
+                (Some(successor), _) if successor > number => {
+                    self.gate.back_end.write(vec![Write::Raise(keys::STAMP.into(), successor)]).await?;
+                    successor
+                }
+                _ => return Ok(number),
+            };
+        }
+    }
+
+    async fn remove_stamps_before(&self, latest: u64) -> Result<(), LedgerError> {
+        let [successors] = self.gate.back_end.read_each([Read::Keys(keys::STAMP_AFTER.into())]).await?;
+        for pair in successors {
+            if keys::id_in::<u64>(&pair.key, keys::STAMP_AFTER).is_some_and(|number| number < latest) {
+                self.gate.back_end.write(vec![Write::Delete(pair.key)]).await?;
+            }
+        }
+        for object in self.store.list_with_delimiter(Some(&CLUSTER.into())).await?.objects {
+            if stamp_in(object.location.as_ref()).is_some_and(|number| number < latest) {
+                self.store.delete(&object.location).await?;
+            }
         }
         Ok(())
     }
 
-    pub(crate) async fn check_stamp(&self) -> Result<(), LedgerError> {
+    /// Returns the latest stamp, if the store has it.
+    pub(crate) async fn check_stamp(&self) -> Result<u64, LedgerError> {
         let mut number = 0;
         for _ in 0..LOOKS_FOR_STAMP {
-            number = self.read_mark(keys::STAMP).await?;
+            number = self.latest_stamp().await?;
             if number == 0 || self.read_text(&stamp(number)).await?.is_some() {
-                return Ok(());
+                return Ok(number);
             }
-            if self.read_mark(keys::STAMP).await? == number {
+            if self.latest_stamp().await? == number {
                 tokio::time::sleep(BETWEEN_LOOKS).await;
             }
         }
-        match self.read_mark(keys::STAMP).await? == number {
+        match self.latest_stamp().await? == number {
             true => Err(LedgerError::OldStore(stamp(number))),
             false => Err(LedgerError::Unavailable("other coordinators keep starting".into())),
         }

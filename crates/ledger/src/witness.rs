@@ -33,7 +33,6 @@ pub struct Witness {
     telling: Option<JoinHandle<Result<(), LedgerError>>>,
     told_at: Instant,
     untold: bool,
-    unstamped: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -47,7 +46,7 @@ impl Witness {
     pub(crate) async fn start(ledger: Ledger) -> Result<Self, LedgerError> {
         // The store is written last, so it is read first.
         let (seen, asked) = (Marks { sequence: ledger.sequence_in_store().await?, seconds: 0 }, Instant::now());
-        let mut witness = Self { ledger, seen, telling: None, told_at: asked, untold: false, unstamped: true };
+        let mut witness = Self { ledger, seen, telling: None, told_at: asked, untold: false };
         witness.seen = witness.condemn_if_rewound(witness.read_marks().await).await?;
         witness.ledger.check_stamp().await?;
         witness.tell_store();
@@ -111,20 +110,18 @@ impl Witness {
     }
 
     fn tell_store(&mut self) {
-        let (ledger, unstamped) = (self.ledger.clone(), self.unstamped);
-        let telling = async move { if unstamped { ledger.stamp_store().await } else { ledger.tell_store().await } };
+        let ledger = self.ledger.clone();
+        let telling = async move { ledger.tell_store().await };
         (self.telling, self.told_at, self.untold) = (Some(tokio::spawn(telling)), Instant::now(), false);
     }
 
-    /// Fails only if the store has shown the ledger to be behind.
+    /// Fails only if the ledger or the store has turned out to be behind.
     fn note_telling(&mut self, outcome: Result<Result<(), LedgerError>, JoinError>) -> Result<(), LedgerError> {
         self.telling = None;
         match outcome {
-            Ok(Err(LedgerError::Rewound)) => return Err(LedgerError::Rewound),
-            Ok(Ok(())) => self.unstamped = false,
-            Ok(Err(_)) | Err(_) => {}
+            Ok(Err(error)) if error.is_final() => Err(error),
+            _ => Ok(()),
         }
-        Ok(())
     }
 
     async fn read_marks(&self) -> Result<Marks, LedgerError> {

@@ -16,6 +16,8 @@ pub const STATEMENTS: &str = "statements";
 pub const FOOTERS: &str = "footers";
 /// Holds one folder for each day, of the statements that ended or were refused then.
 pub const AUDIT: &str = "audit";
+/// Holds what ties the store to its ledger.
+pub const CLUSTER: &str = "cluster";
 /// Names the ledger that the store belongs to.
 pub const PAIRING: &str = "cluster/pairing";
 /// How far that ledger is known to have got.
@@ -26,6 +28,10 @@ pub const CLOCK: &str = "cluster/clock";
 /// An empty object that only the ledger's own store has, and no earlier copy of that.
 pub fn stamp(number: u64) -> String {
     format!("cluster/stamp-{number}")
+}
+
+pub fn stamp_in(key: &str) -> Option<u64> {
+    key.rsplit_once('-')?.1.parse().ok().filter(|number| stamp(*number) == key)
 }
 
 pub fn output(query: &QueryId, id: AttemptId) -> String {

@@ -26,4 +26,4 @@ mod time;
 pub use counters::{Counters, Event};
 pub use policy::upload_part_bytes;
 pub use sabotage::Sabotage;
-pub use time::Time;
+pub use time::{Skew, Time};

@@ -7,6 +7,17 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Time(u64);
 
+/// How a coordinator's [`Time`] differs from the ledger's clock, and from the time that has really passed.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Skew {
+    /// How far it is ahead of the ledger's clock.
+    pub lead: Duration,
+    /// How much has been added to it to catch up with peers.
+    pub hurried: Duration,
+    /// The most by which a date in the ledger can seem older than it is.
+    pub lease: Duration,
+}
+
 impl Time {
     pub const fn from_micros(micros: u64) -> Self {
         Self(micros)

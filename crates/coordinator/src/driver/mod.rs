@@ -17,14 +17,14 @@ use std::time::Duration;
 use bytes::Bytes;
 pub use commit::{Commits, Try};
 pub use effects::{Effects, StepMemory};
-use holdfast_ledger::{Clock, Found};
+use holdfast_ledger::{Clock, Found, Steady};
 use holdfast_planner::Fleet;
 use holdfast_protocol::{
     AttemptId, Envelope, Epoch, Forecast, NodeId, Output, PlanStep, QueryError, QueryId, QueryLog, ToCoordinator,
 };
-use holdfast_scheduler::Time;
 use holdfast_scheduler::owner::{Action, AppendOutcome, CommitOutcome, NodeState, Scheduler};
 use holdfast_scheduler::peers::Company;
+use holdfast_scheduler::{Skew, Time};
 use links::{Links, Outbox};
 pub use search::StoreSearch;
 use tokio::sync::{mpsc, oneshot};
@@ -147,7 +147,8 @@ impl Engine {
             };
             let (started, steady) = (std::time::Instant::now(), self.clock.steady());
             let now = steady.now.into();
-            self.scheduler.handle_clock(steady.started.into(), steady.lead);
+            let Steady { lead, hurried, lease, .. } = steady;
+            self.scheduler.handle_clock(steady.started.into(), Skew { lead, hurried, lease });
             if ticked {
                 self.scheduler.handle_tick(now);
                 self.rooms.retain(|query, _| self.scheduler.owns(query));

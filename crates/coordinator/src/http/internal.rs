@@ -12,7 +12,7 @@ use holdfast_protocol::{ErrorCode, QueryId, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::membership::{ADDRESSEE, calls, path};
+use crate::membership::{ADDRESSEE, calls, path, route_of_every_version};
 use crate::service::{QueryService, Request};
 
 type Service = Arc<QueryService>;
@@ -29,15 +29,19 @@ pub fn router() -> Router<Service> {
         .route(&path(calls::WITHDRAW), call(async |service: Service, (user, query)| service.withdraw(&user, &query)))
         .route(&path(calls::DOUBT), call(async |service: Service, query: QueryId| service.in_doubt.note(&query)))
         .route(
+            &route_of_every_version(calls::MAY_ACCEPT),
+            call(async |service: Service, query: QueryId| service.may_accept(&query)),
+        )
+        .route(
             &path(calls::STAMP),
             call(async |service: Service, (): ()| service.ledger.leave_copies_behind().await.is_ok()),
         )
         .route(&path(calls::DETECT), call(async |service: Service, (): ()| service.detect_now.notify_one()))
         .route(
-            &path(calls::READ),
+            &route_of_every_version(calls::READ),
             call(async |service: Service, (query, page)| service.driver.reader_at(query, page).await),
         )
-        .route(&path(calls::WAIT), call(wait))
+        .route(&route_of_every_version(calls::WAIT), call(wait))
         .route(CREDENTIALS_PATH, post(credentials))
         .layer(DefaultBodyLimit::max(2 * MAX_BODY_BYTES))
 }

@@ -118,7 +118,7 @@ impl QueryService {
         let submitted = match may_write(&request.submission.sql) {
             // A task of its own, so that a client that hangs up leaves no announcement behind.
             true => tokio::spawn(self.clone().submit_write(request)).await.unwrap_or_else(|panic| Err(crashed(&panic))),
-            false => self.place(&request).await,
+            false => self.submit_read(&request).await,
         };
         self.metrics.submitted(submitted.as_ref().map(|submitted| submitted.created), started.elapsed());
         submitted

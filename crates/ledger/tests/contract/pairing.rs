@@ -2,11 +2,14 @@
 
 use std::sync::Arc;
 
+use futures::TryStreamExt;
 use futures::future::join_all;
 use holdfast_ledger::kv::{self, Write};
 use holdfast_ledger::{Ledger, LedgerError};
-use object_store::ObjectStoreExt;
+use holdfast_protocol::keys::{stamp, stamp_in};
 use object_store::memory::InMemory;
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
 
 use crate::on_each_back_end;
 
@@ -54,6 +57,55 @@ async fn what_the_first_release_or_a_stranger_left_is_refused() {
 
         kv::open(url).unwrap().write(vec![Write::Put("ended/q".into(), "\x01\x03ada".into())]).await.unwrap();
         assert!(matches!(pair(url, &store, "").await, Err(LedgerError::OldFormat)));
+    })
+    .await;
+}
+
+async fn contents(store: &InMemory) -> Vec<Path> {
+    store.list(None).map_ok(|object| object.location).try_collect().await.unwrap()
+}
+
+#[tokio::test]
+async fn of_two_copies_of_a_store_that_are_used_at_once_one_wins_for_all_its_nodes() {
+    on_each_back_end(async |url| {
+        let store = Arc::new(InMemory::new());
+        pair(url, &store, "").await.unwrap();
+        let copies = [Arc::new(store.fork()), store];
+        let ledgers = copies.iter().cycle().take(6).map(|store| Ledger::open(url, store.clone()).unwrap());
+        // A node may start before it has stamped, and then it is one of its rounds that fails.
+        let passes = async |ledger: Ledger| ledger.pair("").await.is_ok() && has_stamped(&ledger).await;
+        let passed = join_all(ledgers.map(passes)).await;
+        assert!(passed == [true, false].repeat(3) || passed == [false, true].repeat(3), "{passed:?}");
+    })
+    .await;
+}
+
+async fn has_stamped(ledger: &Ledger) -> bool {
+    loop {
+        match ledger.leave_copies_behind().await {
+            Err(error) if !error.is_final() => {}
+            outcome => return outcome.is_ok(),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_stamp_whose_coordinator_was_lost_before_it_was_the_latest_counts_and_goes() {
+    on_each_back_end(async |url| {
+        let (store, kv) = (Arc::new(InMemory::new()), kv::open(url).unwrap());
+        pair(url, &store, "").await.unwrap();
+        let copy = Arc::new(store.fork());
+        let first = contents(&store).await.iter().find_map(|key| stamp_in(key.as_ref())).unwrap();
+        store.put(&stamp(first + 1).into(), "".into()).await.unwrap();
+        let successor = Write::Put(format!("cluster/stamp-after.{first}"), (first + 1).to_be_bytes().to_vec().into());
+        kv.write(vec![Write::Raise("cluster/sequence".into(), first + 1), successor]).await.unwrap();
+
+        assert!(matches!(pair(url, &copy, "").await, Err(LedgerError::OldStore(_))));
+        let ledger = Ledger::open(url, store.clone()).unwrap();
+        ledger.pair("").await.unwrap();
+        ledger.leave_copies_behind().await.unwrap();
+        assert_eq!(contents(&store).await.iter().filter_map(|key| stamp_in(key.as_ref())).count(), 1);
+        assert_eq!(kv.count("cluster/stamp-after.".into()).await.unwrap(), 0);
     })
     .await;
 }

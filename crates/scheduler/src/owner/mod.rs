@@ -48,7 +48,7 @@ use self::store_rate::StoreRate;
 use self::triage::Triage;
 use self::unowned::Inquiries;
 use crate::budget::{Pacer, Shares};
-use crate::{Counters, Event, Sabotage, Time};
+use crate::{Counters, Event, Sabotage, Skew, Time};
 
 /// A gap between two events that only a pause of this process explains, given that ticks come every 50 ms.
 const OWN_PAUSE: Duration = Duration::from_millis(700);
@@ -62,8 +62,7 @@ struct Shared {
     me: NodeId,
     now: Time,
     started: Time,
-    /// How far `now` is ahead of the ledger's clock.
-    clock_lead: Duration,
+    skew: Skew,
     /// When a worker last said hello.
     last_arrival: Time,
     /// This node has a notice, so its successors must be able to carry on from the ledger at any moment.
@@ -117,7 +116,7 @@ impl Scheduler {
             me,
             now,
             started: now,
-            clock_lead: Duration::ZERO,
+            skew: Skew::default(),
             last_arrival: now,
             leaving: false,
             fleet: Fleet::new(me),
@@ -149,9 +148,9 @@ impl Scheduler {
         }
     }
 
-    /// Says when this node first reached the ledger, and how far `now` has got ahead of the ledger's clock since.
-    pub fn handle_clock(&mut self, started: Time, lead: Duration) {
-        (self.shared.started, self.shared.clock_lead) = (started, lead);
+    /// Says when this node first reached the ledger, and how `now` has strayed since.
+    pub fn handle_clock(&mut self, started: Time, skew: Skew) {
+        (self.shared.started, self.shared.skew) = (started, skew);
     }
 
     /// Starts a query whose acceptance this node has just written. Call it once at most for a query: attempts are

@@ -174,7 +174,7 @@ impl Query {
             breadth: stage.tasks().len().min(shared.fleet.placement.workers()) as u32,
             standing: self.workload.standing(shared, stage),
             waits_for_store: self.workload.waits_for_store(stage.id()),
-            time_left_ms: self.time_limit(shared).saturating_sub(self.recorder.age(shared.now)).as_millis() as u64,
+            time_left_ms: self.time_left(shared).as_millis() as u64,
         }
     }
 }

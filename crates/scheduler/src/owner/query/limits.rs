@@ -13,14 +13,18 @@ const MOST_COMMIT_BYTES: u64 = 128 << 20;
 const BYTES_BESIDE_A_DESCRIPTION: u64 = 256;
 
 impl Query {
-    pub(super) fn time_limit(&self, shared: &Shared) -> Duration {
+    pub(super) fn time_left(&self, shared: &Shared) -> Duration {
+        self.time_limit(shared).saturating_sub(self.recorder.run_time(shared.now, shared.skew))
+    }
+
+    fn time_limit(&self, shared: &Shared) -> Duration {
         self.context().limits.run_ms.map_or(Duration::MAX, Duration::from_millis).min(shared.settings.time_limit)
     }
 
     pub(super) fn passed_limit(&self, shared: &Shared) -> Option<QueryError> {
         let (limits, stats) = (&self.context().limits, self.stats());
-        let age_ms = self.recorder.age_ms(shared.now);
-        let executed_ms = stats.admitted_ms.map_or(0, |admitted_ms| age_ms.saturating_sub(admitted_ms));
+        let age_ms = self.recorder.run_time(shared.now, shared.skew).as_millis() as u64;
+        let executed_ms = self.recorder.execution_time(shared.now, shared.skew).as_millis() as u64;
         let result_bytes = self.recorder.base().published_bytes + self.result_bytes();
         let run_ms = Some(self.time_limit(shared).as_millis() as u64);
         let seconds: fn(u64) -> String = |ms| format!("{} s", ms as f64 / 1000.0);

@@ -168,7 +168,7 @@ impl Query {
     }
 
     fn from_log(shared: &Shared, log: &QueryLog, epoch: Epoch) -> Self {
-        let recorder = ProfileRecorder::new(log, shared.now, shared.clock_lead);
+        let recorder = ProfileRecorder::new(log, shared.now, shared.skew, epoch > Epoch::FIRST);
         let mut query = Self {
             acceptance: log.acceptance.clone(),
             phase: if log.is_committing() { Phase::Committing } else { Phase::Running },
@@ -246,7 +246,7 @@ impl Query {
 
     pub fn admit(&mut self, shared: &Shared) {
         self.is_admitted = true;
-        self.recorder.admit(shared.now);
+        self.recorder.admit(shared.now, shared.skew);
         // A query writes nothing while it waits.
         if self.checkpoints.is_overdue(shared.now) {
             self.confirm_ownership();

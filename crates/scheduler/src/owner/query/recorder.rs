@@ -8,7 +8,7 @@ use holdfast_protocol::{
 };
 
 use super::attempts::{Attempts, Running};
-use crate::Time;
+use crate::{Skew, Time};
 
 /// Of ordinary attempts, and again of the others, and of marks.
 const TIMELINE_LIMIT: usize = 2000;
@@ -16,6 +16,8 @@ const TIMELINE_LIMIT: usize = 2000;
 #[derive(Debug)]
 pub(super) struct ProfileRecorder {
     accepted: Time,
+    since_acceptance: Stopwatch,
+    since_admission: Option<Stopwatch>,
     /// What earlier owners recorded, and what is counted nowhere else.
     base: QueryStats,
     ordinary: Vec<AttemptSpan>,
@@ -25,10 +27,31 @@ pub(super) struct ProfileRecorder {
     marks: Vec<Mark>,
 }
 
+/// For the time limits. It counts only time that has surely passed, whatever the ledger's clock has done.
+#[derive(Debug)]
+struct Stopwatch {
+    started: Time,
+    hurried: Duration,
+}
+
+impl Stopwatch {
+    fn since(date: Time, now: Time, skew: Skew) -> Self {
+        Self { started: (date + skew.lease).min(now), hurried: skew.hurried }
+    }
+
+    fn read(&self, now: Time, skew: Skew) -> Duration {
+        (now - self.started).saturating_sub(skew.hurried.saturating_sub(self.hurried))
+    }
+}
+
 impl ProfileRecorder {
-    pub fn new(log: &QueryLog, now: Time, clock_lead: Duration) -> Self {
+    pub fn new(log: &QueryLog, now: Time, skew: Skew, is_taken_over: bool) -> Self {
+        let accepted = (Time::from_micros(log.acceptance.context.ledger_time_us.max(0) as u64) + skew.lead).min(now);
+        let admitted = log.stats.admitted_ms.map(|ms| accepted + Duration::from_millis(ms));
         Self {
-            accepted: (Time::from_micros(log.acceptance.context.ledger_time_us.max(0) as u64) + clock_lead).min(now),
+            accepted,
+            since_acceptance: Stopwatch::since(if is_taken_over { accepted } else { now }, now, skew),
+            since_admission: admitted.map(|admitted| Stopwatch::since(admitted, now, skew)),
             base: log.stats,
             ordinary: Vec::new(),
             stride: 1,
@@ -49,12 +72,21 @@ impl ProfileRecorder {
         self.age(now).as_millis() as u64
     }
 
+    pub fn run_time(&self, now: Time, skew: Skew) -> Duration {
+        self.since_acceptance.read(now, skew)
+    }
+
+    pub fn execution_time(&self, now: Time, skew: Skew) -> Duration {
+        self.since_admission.as_ref().map_or(Duration::ZERO, |it| it.read(now, skew))
+    }
+
     pub fn base(&self) -> &QueryStats {
         &self.base
     }
 
     /// Only its first admission counts, under whichever owner.
-    pub fn admit(&mut self, now: Time) {
+    pub fn admit(&mut self, now: Time, skew: Skew) {
+        self.since_admission.get_or_insert(Stopwatch::since(now, now, skew));
         self.base.admitted_ms = self.base.admitted_ms.or(Some(self.age_ms(now)));
     }
 
