@@ -138,3 +138,16 @@ def test_a_refused_execute_has_its_statement_in_its_line(new_cluster, tpch):
     client.request("POST", "/v1/statement", b"EXECUTE p", headers=prepared)
     [line] = wait_until(lambda: audit_log(client), "the line", interval=0.2)
     assert (line["state"], line["sql"]) == ("refused", "SELECT nothing")
+
+
+def test_a_final_refusal_outlasts_its_coordinator_while_the_store_is_full(new_cluster, tpch, s3, proxy):
+    cluster = new_cluster(tpch, store=s3.new_url(), env=proxy.env, coordinator={"sweep_seconds": 1}).start(1, 0)
+    proxy.set(full=True)
+    assert cluster.client().request("PUT", "/v1/queries/q", {"sql": "TABLE secret"}).status == 400
+    cluster.coordinators[0].kill()
+    proxy.set(full=False)
+
+    cluster.add_coordinator()
+    [line] = wait_until(lambda: audit_log(cluster.client()), "its line", timeout=30)
+    assert (line["id"], line["sql"], line["error_code"]) == ("q", "TABLE secret", "TABLE_NOT_FOUND")
+    wait_until(lambda: not list(cluster.folder.glob("ledger/refused/*")), "the ledger to forget it")

@@ -6,10 +6,13 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 ## Lost or damaged data
 - **Open:** [With SeaweedFS's catalog a `RENAME` that races another change to its new name can lose a table from the catalog](writes-15-seaweedfs-renames-race.md)
 - [`up`, a worker and the embedded ledger deleted files that they had not made](faults-17-nodes-delete-strangers-files.md)
+- [The collector deleted a stranger's `statements/acme/20240131` from the store's bucket](faults-collector-deletes-statements.md)
+- [A ledger and a store in one folder were accepted, and overwrote each other](faults-ledger-and-store-in-one-folder.md)
 - [A ledger that had lost its last second was accepted, and an `INSERT` was made twice](known-11-rewound-ledger-unnoticed.md)
 - [`up --dir "my data"` kept its ledger and store in `my%20data`](promises-08-up-dir-with-a-space.md)
 - [A coordinator that woke expired fresh results, and failed fresh queries for their time limit](promises-19-woken-coordinator-moves-clock.md)
 - [A burst of `USE` made the audit log drop final refusals](security-06-audit-drops-refusals.md)
+- [While the store took no writes, a final refusal was lost from the audit log with its coordinator](security-refusal-lost-with-its-coordinator.md)
 - [`CREATE OR REPLACE` with another partitioning left a table that Trino misread and Spark could not open](writes-01-replace-with-other-partitioning.md)
 - [Behind a redirect an `INSERT` was `complete`, and wrote nothing](writes-02-redirect-counts-as-commit.md)
 - [`DROP TABLE "a+b"` dropped and purged `"a b"`](writes-03-plus-in-a-name.md)
@@ -35,6 +38,8 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [Through REST `DROP SCHEMA` was `complete`, and the schema lived on](writes-24-drop-schema-is-not-made.md)
 - [Ctrl-C said that a write was stopped before it was accepted, and it took effect](writes-30-cancel-says-stopped.md)
 - [Trino's cancel answered 204, and the `DROP` took effect](writes-31-trino-cancel-answers-204.md)
+- [Ctrl-C with `--detach` left a write to take effect unnamed, and between two statements it was ignored](writes-ctrl-c-is-lost.md)
+- [The shell and Python reported a write as refused, and a frozen coordinator then made it](writes-refused-while-on-its-way.md)
 - [A `RENAME` that was made said `TABLE_NOT_FOUND`, and moved the next table of its new name](writes-rename-moves-a-successor.md)
 - [Through REST two racing `DROP SCHEMA`s were both `complete`](writes-two-drops-of-a-schema.md)
 
@@ -141,12 +146,14 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [With `queries_at_once = 2` and one query running, nothing else started](faults-12-queries-at-once-leaves-room.md)
 - [Submissions for a catalog that is down keep the same user's others waiting](faults-15-one-catalog-blocks-planning.md)
 - [A query whose large record the store refuses to give never ends, and cannot be cancelled](faults-16-unreadable-record.md)
+- [Going back to an earlier release stalled a paused result](faults-going-back-stalls-a-result.md)
 - [The test of the winner rule now and then waited in vain for a zombie's pages](faults-sabotaged-zombie-says-nothing.md)
 - [A result never ended for a reader that asked seldom, on a worker that was short of memory](faults-seldom-reader.md)
 - [After a cascade had ended, a query rebuilt one task every 32 s on an idle fleet](known-01-backoff-outlasts-a-cascade.md)
 - [Cancelled searches with look-around kept a worker's memory, or a coordinator's core](known-02-unstoppable-searches.md)
 - [One user, within the share, can fill the ledger with tombstones](known-14-tombstones-fill-the-ledger.md)
 - [One user could fill the ledger with writes that were refused or cancelled before their acceptance](known-forestalled-writes-fill-the-ledger.md)
+- [While the store was full, one user could use up the ledger's overflow](known-one-user-takes-the-overflow.md)
 - [Restores served an owner's queries in the order of their ids](known-restores-by-id.md)
 - [A `--stable` coordinator answers 503 for ever to wrong SQL that takes over 5 s to plan](promises-12-front-door-never-refuses.md)
 - [A write never ended if its owner alone lost the store as it committed](promises-21-cut-off-owner-keeps-commit.md)
@@ -164,9 +171,6 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - **Open:** [In a fleet of more than 32, a query can fail for good if most workers cannot read its tables](faults-few-sound-in-large-fleet.md)
 - **Open:** [A worker that cannot read the tables is set aside late, and several such are not at all](faults-sick-tables-not-set-aside.md)
 - **Open:** [Scans of small row groups are not shared, though the store is the limit](faults-small-row-groups-not-shared.md)
-- **Open:** [Two coordinators that start at once on two copies of the store are both let in](faults-two-starts-on-two-copies.md)
-- **Open:** [A query that only reads can get 503, then 429 from another coordinator, and run all the same](known-read-refused-after-503.md)
-- **Open:** [A time limit can come up to 2 s early if a frozen coordinator wakes just as its replacement starts](promises-time-limit-comes-early.md)
 - **Open:** [The bound of a range that joins fails for a row that a comparison to its left drops](sql-guarded-bound-fails.md)
 - [An expression failed on a part of a group that a join was about to drop](exec-02-filter-leaves-half-a-group.md)
 - [One lost worker failed a plain join with `NOT_REPEATABLE`](exec-03-filtered-scan-is-not-repeatable.md)
@@ -181,8 +185,10 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [`up`, run again right after SIGKILL, exited with "Address already in use"](faults-14-up-finds-its-port-taken.md)
 - [While the store was full, a query with a log of over 3 KiB never expired, and its pages stayed](faults-19-full-store-keeps-results.md)
 - [A query that others had crowded out of memory could fail with the final `MEMORY_LIMIT_EXCEEDED`](faults-crowded-out-is-final.md)
+- [A `.DS_Store` in the ledger's folder stopped the audit log for good](faults-hidden-file-stops-the-audit-log.md)
 - [A coordinator whose clock was ahead failed writes to a folder ledger, and a killed one left a file there for ten minutes](faults-scratch-files-age-by-the-wall-clock.md)
 - [A slow worker that had been set aside was given tasks again while it was still slow](faults-slow-worker-taken-back.md)
+- [Two coordinators that started at once on two copies of the store were both let in](faults-two-starts-on-two-copies.md)
 - [A condition failed on a dropped row in a join without keys, in an outer join's `ON`, or by an overflow](known-04-guarded-condition-fails.md)
 - [One worker's absurd CPU clock failed queries for good, and filled their bills](known-06-absurd-cpu-time.md)
 - [Each takeover gave a query its whole `query_max_execution_time` again](known-13-takeover-resets-execution-time.md)
@@ -190,6 +196,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [Four ways to starve a query, or to run a task needlessly](known-17-failing-seeds.md)
 - [A task that had run out of memory waited for a place for as long as its worker was crowded](known-hungry-task-starves.md)
 - [A query failed with `OUTPUT_LOST` though a live worker had the output](known-output-lost-beside-its-holder.md)
+- [A query that only reads could get 503, then 429 from another coordinator, and run all the same](known-read-refused-after-503.md)
 - [Python's recipe for resuming raised if the last page had been acknowledged](promises-09-python-resume-after-last-page.md)
 - [The shell refused `SET SESSION` for limits, and showed the time zone as their value](promises-10-shell-session-has-no-limits.md)
 - [Each loss of a coordinator let more queries run than `queries_at_once`](promises-14-takeovers-pass-queries-at-once.md)
@@ -203,6 +210,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [Audit lines, expiry and the removal of files waited behind the deletion of every expired page](promises-28-audit-waits-behind-the-sweep.md)
 - [With `AWS_SKIP_SIGNATURE`, the collector asked the cloud's metadata service for credentials](promises-29-unsigned-store-asks-for-credentials.md)
 - [An output that is saved after its query has ended can stay in the store for minutes](promises-late-outputs-stay.md)
+- [A time limit came up to 2 s early if a frozen coordinator woke just as its replacement started](promises-time-limit-comes-early.md)
 - [A user with no rights filled the store with writes that never started](security-17-held-writes-fill-store.md)
 - [A type of over 16 levels gives `INTERNAL`, or a view that cannot be read](security-24-deep-types.md)
 - [Planning panicked on a lambda that gives a boolean key of an outer join](sql-10-lambda-on-join-key.md)

@@ -11,7 +11,8 @@ its stamp, and never checked again.
 if its store lacks that. Only a coordinator that has never stamped exits: otherwise a sound cluster would stop when its store lost one empty object. For the
 same reason a running coordinator that a newcomer on a copy could not call is not stopped.
 
-**Cost.** A start takes some ten more requests to the ledger, and a listing of `cluster/`. New: `cluster/stamp-after.N` in the ledger, for a moment.
+**Cost.** A start takes some ten more requests to the ledger, and a listing of `cluster/`. New in the ledger: `cluster/stamp-after.N`, and `cluster/stamp-drawn.N`,
+which keeps two from drawing one number.
 
 **Test.** `tests/faults/test_mistakes.py::test_of_two_coordinators_that_start_at_once_on_two_copies_of_the_store_one_exits`, and
 `crates/ledger/tests/contract/pairing.rs`

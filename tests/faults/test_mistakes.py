@@ -112,12 +112,32 @@ def test_the_collector_deletes_only_what_has_a_name_of_its_own_making(new_cluste
         return paths
 
     theirs = plant("records/2024/a.parquet", "pages/q/deeper/s0-t0-e1-a0", "outputs/q/notes", "archive/take#1")
+    theirs += plant("statements/acme/20240131", "statements/monthly/sql")
     for _ in range(2):
         ours = plant(
             f"records/2024/{'ab' * 32}", "pages/q/s0-t0-e1-a0", "outputs/q/s0-t0-e1-a0", "pages/r/s0-t0-e1-a0#1"
         )
+        ours += plant(f"statements/trino_{'0' * 24}/123")
         wait_until(lambda ours=ours: not any(path.exists() for path in ours), "a sweep", timeout=30)
     assert all(path.exists() for path in theirs)
+
+
+def test_one_folder_for_the_ledger_and_the_store_is_refused(new_cluster, tables, tmp_path):
+    (tmp_path / "link").symlink_to(tmp_path)
+    cluster = new_cluster(tables, ledger=f"file://{tmp_path}/state", store=f"file://{tmp_path}/link/state/")
+    refused(cluster, "--ledger and --store are one folder")
+
+
+def test_hidden_files_in_the_ledgers_folder_stop_neither_the_audit_log_nor_expiry(new_cluster, tables):
+    cluster = new_cluster(tables, coordinator={"sweep_seconds": 1, "retention_seconds": 1}).start(1, 1)
+    hidden = [cluster.folder / "ledger" / table / ".DS_Store" for table in ("audit", "history", "graves")]
+    for path in hidden:
+        path.parent.mkdir(exist_ok=True)
+        path.write_bytes(b"\0\0\0\1Bud1")
+    query = cluster.client().submit("SELECT 1")["id"]
+    wait_until(lambda: list(cluster.folder.glob("store/audit/*/*.jsonl")), "its line", timeout=30)
+    wait_until(lambda: cluster.client().request("GET", f"/v1/queries/{query}").status == 410, "its expiry")
+    assert all(path.exists() for path in hidden)
 
 
 def sequence_in_store(cluster: Cluster) -> int:

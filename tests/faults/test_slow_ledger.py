@@ -90,4 +90,4 @@ def test_no_429_follows_the_503_of_a_coordinator_that_cannot_tell_its_peer(new_c
     slow.freeze()
     assert Submission(url, SQL, id="q").wait() == 503
     slow.kill()
-    wait_until(lambda: Submission(url, SQL).wait() == 429, "a refusal that waits for no peer that has exited", timeout=30)
+    wait_until(lambda: Submission(url, SQL).wait() == 429, "a refusal, since the peer has exited", timeout=30)

@@ -9,7 +9,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use holdfast_ledger::{ENDED_QUERY_BYTES, INLINE_RECORD_BYTES, Ledger, LiveQuery, TOMBSTONE_BYTES};
+use holdfast_ledger::{ENDED_QUERY_BYTES, INLINE_RECORD_BYTES, Ledger, LiveQuery, Share, TOMBSTONE_BYTES};
 use holdfast_protocol::QueryId;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -91,18 +91,19 @@ impl LedgerQuota {
         }
     }
 
-    /// The size above which the user's next acceptance must go to the store.
-    pub fn inline_limit_bytes(&self, user: &str) -> usize {
-        self.limit_beyond(self.usage.lock().users.get(user).map_or(0, |used| used.live_bytes))
+    /// For the user's next acceptance.
+    pub fn share(&self, user: &str) -> Share {
+        let live_bytes = self.usage.lock().users.get(user).map_or(0, |used| used.live_bytes);
+        Share { user: user.into(), inline_bytes: self.limit_beyond(live_bytes) }
     }
 
     /// The same for a later record of a query that has been charged.
-    pub fn inline_limit_bytes_at(&self, query: &QueryId, position: u32) -> usize {
+    pub fn share_at(&self, query: &QueryId, position: u32) -> Share {
         let Usage { users, live } = &mut *self.usage.lock();
-        let Some(charge) = live.get_mut(query) else { return INLINE_RECORD_BYTES };
+        let Some(charge) = live.get_mut(query) else { return Share::default() };
         charge.last_limit.take_if(|(last, _)| *last != position);
         let limit = self.limit_beyond(users.get(&charge.user).map_or(0, |used| used.live_bytes));
-        charge.last_limit.get_or_insert((position, limit)).1
+        Share { user: charge.user.clone(), inline_bytes: charge.last_limit.get_or_insert((position, limit)).1 }
     }
 
     fn limit_beyond(&self, live_bytes: u64) -> usize {

@@ -47,6 +47,8 @@ pub enum StartError {
     Store(#[from] holdfast_store::OpenError),
     #[error("--ledger: {0}")]
     Ledger(#[from] LedgerError),
+    #[error("--ledger and --store are one folder, in which each would overwrite the other; give each its own")]
+    SharedFolder,
     #[error("{}", .0.message)]
     Catalogs(QueryError),
     #[error("cannot start the planning threads: {0}")]
@@ -60,6 +62,9 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     let listener = Listener::bind(&settings.node).await?;
     let (notice_routes, notices) = holdfast_net::notices(&settings.node)?;
     let address = Address::parse(&settings.store)?;
+    if Address::parse(&settings.ledger).is_ok_and(|it| it.below(&address).is_some_and(|way| way.as_ref().is_empty())) {
+        return Err(StartError::SharedFolder);
+    }
     // Before the store is opened, which would make its folder among the tables.
     let catalogs = Catalogs::open(&settings.catalog_urls(), Some(&address)).map_err(StartError::Catalogs)?;
     let store = holdfast_store::open(&settings.store)?;

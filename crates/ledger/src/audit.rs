@@ -2,15 +2,25 @@
 //!
 //! A query joins it in the same step that retires it, so none can end unrecorded, whichever coordinator is lost. It
 //! stays, past its own expiry if need be, until somebody says that the record is in the store.
+//!
+//! A statement that is refused has no log. Its line waits here only if the store has not taken it.
 
+use bytes::Bytes;
 use holdfast_protocol::{Origin, QueryLog};
 
-use crate::kv::{MAX_WRITES, Read, Write};
+use crate::kv::{MAX_WRITES, Pair, Read, Write};
 use crate::outline::{AND_MORE, abridge_names};
 use crate::{Digest, Ledger, LedgerError, abridge_to, format, keys};
 
 /// While the store takes no writes, the queue has this much for each query that ends.
 const KEPT_SQL_BYTES: usize = 2 << 10;
+const MOST_REFUSALS: u64 = 8192;
+
+pub struct KeptRefusal {
+    key: String,
+    pub day: String,
+    pub line: Bytes,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Unaudited {
@@ -56,6 +66,29 @@ impl Ledger {
         let oldest = Read::Range { prefix: keys::AUDIT.into(), from: keys::AUDIT.into(), limit };
         let [pairs] = self.kv.read_each([oldest]).await?;
         pairs.iter().map(|pair| format::decode(&pair.value)).collect()
+    }
+
+    /// Returns false if there is no room.
+    pub async fn keep_refusal(&self, day: &str, line: Bytes) -> Result<bool, LedgerError> {
+        if self.kv.count(keys::REFUSED.into()).await? >= MOST_REFUSALS {
+            return Ok(false);
+        }
+        let key = format!("{}{day}.{:016x}", keys::REFUSED, rand::random::<u64>());
+        self.kv.write(vec![Write::Put(key, line)]).await.map(|()| true)
+    }
+
+    pub async fn kept_refusals(&self, limit: usize) -> Result<Vec<KeptRefusal>, LedgerError> {
+        let oldest = Read::Range { prefix: keys::REFUSED.into(), from: keys::REFUSED.into(), limit };
+        let [pairs] = self.kv.read_each([oldest]).await?;
+        let read = |Pair { key, value }| Some(KeptRefusal { day: keys::id_in(&key, keys::REFUSED)?, key, line: value });
+        Ok(pairs.into_iter().filter_map(read).collect())
+    }
+
+    pub async fn forget_refusals(&self, refusals: &[KeptRefusal]) -> Result<(), LedgerError> {
+        for some in refusals.chunks(MAX_WRITES) {
+            self.kv.write(some.iter().map(|refusal| Write::Delete(refusal.key.clone())).collect()).await?;
+        }
+        Ok(())
     }
 
     pub async fn mark_audited(&self, queries: &[Unaudited]) -> Result<(), LedgerError> {

@@ -14,6 +14,7 @@ pub const OVERFLOW: &str = "overflow/";
 pub const OWNER: &str = "owner/";
 pub const HISTORY: &str = "history/";
 pub const AUDIT: &str = "audit/";
+pub const REFUSED: &str = "refused/";
 pub const VERDICT: &str = "verdict/";
 pub const GRAVES: &str = "graves/";
 pub const HEARTBEAT: &str = "heartbeat/";
@@ -21,7 +22,7 @@ pub const ID: &str = "cluster/id";
 pub const PAIRING: &str = "cluster/pairing";
 pub const SEQUENCE: &str = "cluster/sequence";
 pub const STAMP: &str = "cluster/stamp";
-pub const STAMP_AFTER: &str = "cluster/stamp-after.";
+pub const STAMPS: &str = "cluster/stamp-";
 pub const TIME: &str = "cluster/time";
 pub const REWOUND: &str = "cluster/rewound";
 
@@ -45,6 +46,11 @@ pub fn overflow(query: &QueryId) -> String {
 /// The prefix of one value's parts.
 pub fn overflow_value(query: &QueryId, checksum: &[u8]) -> String {
     format!("{}{}.", overflow(query), hex::encode(checksum))
+}
+
+/// What follows a value's prefix in the key that says whose it is. It sorts before the parts.
+pub fn overflow_owner(user: &str) -> String {
+    format!("+{}", hex::encode(&Sha256::digest(user)[..8]))
 }
 
 pub fn owner(query: &QueryId) -> String {
@@ -84,7 +90,17 @@ pub fn verdict(query: &QueryId, token: &str) -> String {
 }
 
 pub fn stamp_after(number: u64) -> String {
-    format!("{STAMP_AFTER}{number}")
+    format!("{STAMPS}after.{number}")
+}
+
+pub fn stamp_drawn(number: u64) -> String {
+    format!("{STAMPS}drawn.{number}")
+}
+
+/// The number in a key of either kind.
+pub fn stamp_in(key: &str) -> Option<u64> {
+    let number = key.rsplit_once('.')?.1.parse().ok()?;
+    [stamp_after(number), stamp_drawn(number)].iter().any(|made| made == key).then_some(number)
 }
 
 pub fn swept(duty: &str) -> String {

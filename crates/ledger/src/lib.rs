@@ -7,13 +7,14 @@
 //! | `announced/<query>.<time>.<random>` | The outline of a write that may be about to be accepted. | until that is known |
 //! | `live/<query>` | The acceptance record. These keys are the index of live queries, so it cannot miss one. | until retired |
 //! | `log/<query>.<position>` | Each later record. | until retired |
-//! | `overflow/<query>.<checksum>.<part>` | A large record's value, if the store would not take it. | until retired |
+//! | `overflow/<query>.<checksum>.<part>` | A large record's value, if the store would not take it, and whose it is. | until retired |
 //! | `owner/<query>` | A hint that spares a round of failure detection the reading of every log. | until retired |
 //! | `ended/<query>` | What is left of the log once it is retired, and later a tombstone. Fences all appends. | until forgotten |
 //! | `ack/<query>` | The acknowledged page. | until expired |
 //! | `history/<age>.<query>` | A digest for listings, newest first. Read from the far end, the queue for expiry. | until expired |
 //! | `user-history/<user>.<age>.<query>` | The same digest, so that listing one user's queries reads no others. | until expired |
 //! | `audit/<time>.<query>` | What the audit log is to say of a retired query. | until that is in the store |
+//! | `refused/<day>.<random>` | The audit log's line for a final refusal, if the store has not taken it in time. | until that is in the store |
 //! | `verdict/<query>.<token>` | How a retired write ended, and which attempts it prepared. | until its files are collected |
 //! | `graves/<time>.<query>` | The queries that expired together. The queue for forgetting. | until forgotten |
 //! | `user-graves/<user>.<query>` | Nothing. It is there to count one user's tombstones. | until forgotten |
@@ -21,7 +22,7 @@
 //! | `cluster/id`, `cluster/pairing` | The ledger's name, and the marker of its store. | for ever |
 //! | `cluster/sequence`, `cluster/time`, `cluster/rewound` | What shows that the ledger has not gone back in time, or that it has. | for ever |
 //! | `cluster/stamp` | What shows that the store is no old copy. | for ever |
-//! | `cluster/stamp-after.<number>` | The one stamp that may follow that one. | until it has |
+//! | `cluster/stamp-drawn.<number>`, `cluster/stamp-after.<number>` | That a stamp is some coordinator's, and the one stamp that may follow it. | until there is a later one |
 //! | `cluster/swept.<duty>` | When the collector last did that. | for ever |
 //!
 //! `format` declares the values, in an encoding that every later version can read and add to.
@@ -52,12 +53,12 @@ mod witness;
 use std::sync::Arc;
 
 pub use announcements::Announcement;
-pub use audit::Unaudited;
+pub use audit::{KeptRefusal, Unaudited};
 pub use clock::{Clock, Steady};
 pub use error::LedgerError;
 pub use expiry::TOMBSTONE_BYTES;
 pub use heartbeats::Census;
-pub use log::{Appended, Found, INLINE_RECORD_BYTES, LiveQuery, Reading};
+pub use log::{Appended, Found, INLINE_RECORD_BYTES, LiveQuery, Reading, Share};
 use object_store::ObjectStore;
 pub use outline::{abridge, abridge_to};
 pub use retire::{Digest, ENDED_QUERY_BYTES, shrink};

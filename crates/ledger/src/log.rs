@@ -15,6 +15,20 @@ use crate::{Ledger, LedgerError, format, keys};
 /// A thousand queued queries of this size fill a sixteenth of etcd's default quota.
 pub const INLINE_RECORD_BYTES: usize = 128 << 10;
 
+/// What a record may take of the ledger.
+pub struct Share {
+    /// Whose part of the overflow it takes, if the store refuses it.
+    pub user: String,
+    /// A larger one is moved to the store.
+    pub inline_bytes: usize,
+}
+
+impl Default for Share {
+    fn default() -> Self {
+        Self { user: String::new(), inline_bytes: INLINE_RECORD_BYTES }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Appended {
     /// This very record is at the position, whether this try or an earlier one put it there.
@@ -52,23 +66,24 @@ pub struct LiveQuery {
 impl Ledger {
     /// Writes a record if its position is free. Position 0 accepts the query. After an error the outcome is unknown.
     pub async fn append(&self, query: &QueryId, position: u32, record: &Record) -> Result<Appended, LedgerError> {
-        Ok(self.append_within(query, position, record, INLINE_RECORD_BYTES).await?.0)
+        Ok(self.append_within(query, position, record, &Share::default()).await?.0)
     }
 
-    /// Like `append`, but moves the record to the store from a smaller size on. Also says how many bytes the ledger
+    /// Like `append`, but within one user's share. Also says how many bytes the ledger
     /// itself was given.
     pub async fn append_within(
         &self,
         query: &QueryId,
         position: u32,
         record: &Record,
-        inline_limit_bytes: usize,
+        share: &Share,
     ) -> Result<(Appended, u64), LedgerError> {
         let takes_ownership =
             record.entries.iter().any(|entry| matches!(entry, Entry::Accepted(_) | Entry::Claimed { .. }));
+        let stored = self.pack(query, record, share.inline_bytes, Lifetime::UntilRetired { user: &share.user }).await?;
         let create = Create {
             key: keys::record(query, position),
-            value: format::encode(&self.pack(query, record, inline_limit_bytes, Lifetime::UntilRetired).await?),
+            value: format::encode(&stored),
             // Retiring frees every position again. Without the fence, a zombie could take one and believe it.
             fence: Some(keys::ended(query)),
             then: takes_ownership.then(|| owner_hint(query, record.writer)).into_iter().collect(),

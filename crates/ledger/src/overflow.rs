@@ -16,25 +16,34 @@ use crate::{Ledger, LedgerError, keys, names_a_record};
 /// Well within the 1.5 MiB that etcd takes in one request.
 const PART_BYTES: usize = 256 << 10;
 /// Of all queries together: an eighth of etcd's default quota.
-const MOST_PARTS: u64 = 1024;
+const MOST_PARTS: usize = 1024;
 /// A value whose query is not live may belong to an acceptance that is still being written.
 const STRAY_LIFETIME: Duration = Duration::from_secs(600);
 
 impl Ledger {
-    /// Returns false if there is no room. Part 0 says when the value was written, and the others are its bytes.
+    /// Returns false if there is no room. Part 0 says when the value was written, and the others are its bytes. Beside
+    /// them an empty key says whose it is.
     pub(crate) async fn put_overflow(
         &self,
+        user: &str,
         query: &QueryId,
         checksum: &[u8],
         value: &Bytes,
     ) -> Result<bool, LedgerError> {
-        if self.kv.count(keys::OVERFLOW.into()).await? + value.len().div_ceil(PART_BYTES) as u64 >= MOST_PARTS {
+        let ([found], owner) =
+            (self.kv.read_each([Read::Keys(keys::OVERFLOW.into())]).await?, keys::overflow_owner(user));
+        let own: BTreeSet<&str> = found.iter().filter_map(|pair| pair.key.strip_suffix(&owner)).collect();
+        let values = Vec::from_iter(found.iter().filter_map(|pair| value_of(&pair.key)));
+        // A user's parts count twice, so that each leaves as much room as it takes.
+        let taken = values.len() + values.iter().filter(|value| own.contains(*value)).count();
+        if taken + value.len().div_ceil(PART_BYTES) >= MOST_PARTS {
             return Ok(false);
         }
         let (prefix, written_at) = (keys::overflow_value(query, checksum), self.clock.now_us().to_be_bytes());
         let parts = value.chunks(PART_BYTES).map(|part| value.slice_ref(part));
         for (number, part) in (0..).zip([Bytes::copy_from_slice(&written_at)].into_iter().chain(parts)) {
-            self.kv.write(vec![Write::Put(numbered(&prefix, number), part)]).await?;
+            let owner = (number == 0).then(|| Write::Hint(format!("{prefix}{owner}"), Bytes::new()));
+            self.kv.write([Write::Put(numbered(&prefix, number), part)].into_iter().chain(owner).collect()).await?;
         }
         Ok(true)
     }
@@ -64,7 +73,7 @@ impl Ledger {
     }
 }
 
-/// The prefix of a part's value, unless the key is a stranger's file in the ledger's folder.
+/// The prefix of a part's value, unless the key is an owner's, or a stranger's file in the ledger's folder.
 fn value_of(part: &str) -> Option<&str> {
     let [_, checksum, number] = part.split('.').collect::<Vec<_>>()[..] else { return None };
     part.strip_suffix(number).filter(|_| names_a_record(checksum) && number.parse::<u32>().is_ok())

@@ -49,10 +49,12 @@ impl Default for Room {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Lifetime {
+#[derive(Clone, Copy)]
+pub(crate) enum Lifetime<'a> {
     /// A live query waits for the value, so the ledger's overflow takes it if the store does not.
-    UntilRetired,
+    UntilRetired {
+        user: &'a str,
+    },
     UntilExpired,
 }
 
@@ -97,7 +99,7 @@ impl Ledger {
         query: &QueryId,
         value: &(impl Format + Outline + Sync),
         inline_limit_bytes: usize,
-        lifetime: Lifetime,
+        lifetime: Lifetime<'_>,
     ) -> Result<Stored, LedgerError> {
         let packed = pack_inline(value).await?;
         if packed.len() <= inline_limit_bytes {
@@ -107,8 +109,11 @@ impl Ledger {
         let path = object(query, &checksum);
         let mut put = pin!(self.store.put(&path, packed.clone().into()));
         let outcome = timeout(STORE_PATIENCE, &mut put).await.ok();
-        let is_placed = matches!(outcome, Some(Ok(_)))
-            || (lifetime == Lifetime::UntilRetired && self.put_overflow(query, &checksum, &packed).await?);
+        let is_placed = match (&outcome, lifetime) {
+            (Some(Ok(_)), _) => true,
+            (_, Lifetime::UntilRetired { user }) => self.put_overflow(user, query, &checksum, &packed).await?,
+            (_, Lifetime::UntilExpired) => false,
+        };
         if !is_placed {
             match outcome {
                 Some(refusal) => refusal?,

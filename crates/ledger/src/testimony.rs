@@ -14,7 +14,7 @@ use holdfast_protocol::keys::{CLUSTER, SEQUENCE, stamp, stamp_in};
 use object_store::ObjectStoreExt;
 use tokio::sync::Mutex;
 
-use crate::kv::{Create, Read, Write};
+use crate::kv::{Create, Created, MAX_WRITES, Read, Write};
 use crate::log::mark;
 use crate::{Ledger, LedgerError, keys};
 
@@ -86,9 +86,12 @@ impl Ledger {
                 false => self.check_stamp().await?,
             };
             let number = self.testify(rand::random_range(1..=LONGEST_STEP)).await?;
+            // Two copies must never get the same stamp.
+            if self.create_mark(keys::stamp_drawn(number), rand::random()).await? == Created::No {
+                continue;
+            }
             self.store.put(&stamp(number).into(), "".into()).await?;
-            let (key, value) = (keys::stamp_after(before), Bytes::copy_from_slice(&number.to_be_bytes()));
-            self.gate.back_end.create(Create { key, value, fence: None, then: Vec::new() }).await?;
+            self.create_mark(keys::stamp_after(before), number).await?;
             if self.latest_stamp().await? == number {
                 self.testimony.has_stamped.store(true, Relaxed);
                 let _ = self.remove_stamps_before(number).await;
@@ -116,12 +119,9 @@ impl Ledger {
     }
 
     async fn remove_stamps_before(&self, latest: u64) -> Result<(), LedgerError> {
-        let [successors] = self.gate.back_end.read_each([Read::Keys(keys::STAMP_AFTER.into())]).await?;
-        for pair in successors {
-            if keys::id_in::<u64>(&pair.key, keys::STAMP_AFTER).is_some_and(|number| number < latest) {
-                self.gate.back_end.write(vec![Write::Delete(pair.key)]).await?;
-            }
-        }
+        let [pairs] = self.gate.back_end.read_each([Read::Keys(keys::STAMPS.into())]).await?;
+        let old = pairs.into_iter().filter(|pair| keys::stamp_in(&pair.key).is_some_and(|number| number < latest));
+        self.gate.back_end.write(old.take(MAX_WRITES).map(|pair| Write::Delete(pair.key)).collect()).await?;
         for object in self.store.list_with_delimiter(Some(&CLUSTER.into())).await?.objects {
             if stamp_in(object.location.as_ref()).is_some_and(|number| number < latest) {
                 self.store.delete(&object.location).await?;
@@ -171,6 +171,11 @@ impl Ledger {
         self.testimony.told.store(number, Relaxed);
         *self.testimony.trying_since() = None;
         Ok(number)
+    }
+
+    async fn create_mark(&self, key: String, number: u64) -> Result<Created, LedgerError> {
+        let value = Bytes::copy_from_slice(&number.to_be_bytes());
+        self.gate.back_end.create(Create { key, value, fence: None, then: Vec::new() }).await
     }
 
     async fn read_mark(&self, key: &str) -> Result<u64, LedgerError> {

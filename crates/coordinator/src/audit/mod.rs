@@ -2,7 +2,8 @@
 //!
 //! An accepted query gets its line when it has ended, by way of the ledger, so no loss can drop it. A statement that
 //! never became a query has nothing in the ledger, and a flood of them must not fill it: its line goes straight to the
-//! store, together with all others that are waiting. A line may be written twice, and is read once.
+//! store, together with all others that are waiting. Only a final refusal that the store does not take in time goes by way of
+//! the ledger. A line may be written twice, and is read once.
 
 mod files;
 mod line;
@@ -13,14 +14,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use files::Files;
-use holdfast_protocol::QueryError;
+use holdfast_ledger::Ledger;
+use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_retry::Backoff;
 pub use line::Statement;
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
-pub use transfer::transfer_ended_queries;
+pub use transfer::{transfer_ended_queries, transfer_refusals};
 
 use self::line::Line;
 
@@ -37,6 +39,7 @@ const MAX_WAITING_BYTES: usize = 32 << 20;
 const LONG_LINES_BYTES: usize = 8 << 20;
 /// So much of each line does not count towards that.
 const ORDINARY_LINE_BYTES: usize = 2 << 10;
+const LONGEST_LINE_IN_LEDGER_BYTES: usize = 4 << 10;
 const PERIOD: Duration = Duration::from_secs(3600);
 
 pub struct AuditLog {
@@ -68,10 +71,26 @@ impl AuditLog {
         }
     }
 
-    /// A final refusal is in the store before its client hears of it. One that invites another try is not waited for,
-    /// since those come in floods, just when the store may be the trouble.
-    pub async fn refused(&self, statement: Statement<'_>, error: &QueryError) {
-        self.record(statement, Some(error)).await;
+    /// A final refusal is durable before its client hears of it, or else the client is to be given this function's error.
+    /// One that invites another try is not waited for, since those come in floods, just when the store may be the trouble.
+    pub async fn refused(
+        &self,
+        ledger: &Ledger,
+        statement: Statement<'_>,
+        error: &QueryError,
+    ) -> Result<(), QueryError> {
+        if self.record(statement, Some(error)).await || error.code.retryable() {
+            return Ok(());
+        }
+        let line = Some(Line::without_query(statement, Some(error), false))
+            .filter(|line| line.json.len() <= LONGEST_LINE_IN_LEDGER_BYTES)
+            .unwrap_or_else(|| Line::without_query(statement, Some(error), true));
+        match ledger.keep_refusal(&line.day.to_string(), line.json.into()).await? {
+            true => Ok(()),
+            false => {
+                Err(QueryError::new(ErrorCode::StoreUnavailable, "the audit log cannot be written; try again later"))
+            }
+        }
     }
 
     /// A statement such as `USE` or `PREPARE`, which reads no rows.
@@ -84,12 +103,12 @@ impl AuditLog {
         self.files.write(&[self.line(statement, Some(error))]).await
     }
 
-    async fn record(&self, statement: Statement<'_>, refusal: Option<&QueryError>) {
+    /// Returns whether the line is known to be in the store.
+    async fn record(&self, statement: Statement<'_>, refusal: Option<&QueryError>) -> bool {
         let is_final = refusal.is_some_and(|error| !error.code.retryable());
         let room_bytes = if is_final { 2 * MAX_WAITING_BYTES } else { MAX_WAITING_BYTES };
-        if self.add(self.line(statement, refusal), room_bytes) > HURRY_BYTES || is_final {
-            self.flush().await;
-        }
+        let (is_added, waiting_bytes) = self.add(self.line(statement, refusal), room_bytes);
+        (waiting_bytes > HURRY_BYTES || is_final) && self.flush().await && is_added
     }
 
     fn line(&self, statement: Statement, refusal: Option<&QueryError>) -> Line {
@@ -107,24 +126,25 @@ impl AuditLog {
             .unwrap_or_else(|| Line::without_query(statement, refusal, true))
     }
 
-    /// Waits, though not for long, until all lines so far are in the store.
-    pub async fn flush(&self) {
+    /// Waits, though not for long, until all lines so far are in the store. Returns whether they are.
+    pub async fn flush(&self) -> bool {
         let ever = self.waiting.lock().ever;
         self.hurry.notify_one();
-        let _ = timeout(LONGEST_WAIT, self.written.subscribe().wait_for(|written| *written >= ever)).await;
+        timeout(LONGEST_WAIT, self.written.subscribe().wait_for(|written| *written >= ever)).await.is_ok()
     }
 
-    /// Gives the bytes that are waiting.
-    fn add(&self, line: Line, room_bytes: usize) -> usize {
+    /// Gives whether there was room, and the bytes that are waiting.
+    fn add(&self, line: Line, room_bytes: usize) -> (bool, usize) {
         let mut waiting = self.waiting.lock();
-        if waiting.bytes > room_bytes {
-            waiting.dropped += 1;
-        } else {
+        let has_room = waiting.bytes <= room_bytes;
+        if has_room {
             waiting.bytes += line.json.len();
             waiting.ever += 1;
             waiting.lines.push(line);
+        } else {
+            waiting.dropped += 1;
         }
-        waiting.bytes
+        (has_room, waiting.bytes)
     }
 
     pub async fn run(self: Arc<Self>) {
@@ -150,7 +170,7 @@ impl AuditLog {
 mod tests {
     use futures::TryStreamExt;
     use futures::future::join_all;
-    use holdfast_protocol::{ErrorCode, Origin};
+    use holdfast_protocol::Origin;
     use object_store::memory::InMemory;
 
     use super::*;
@@ -171,7 +191,7 @@ mod tests {
         let (filler, denied) = ("\x01".repeat(65_000), QueryError::new(ErrorCode::PermissionDenied, "no"));
         let flood =
             (0..100 * senders).map(|it| log.changed_session(statement(&origins[it % senders], it as i64, &filler)));
-        tokio::join!(join_all(flood), log.refused(statement(&origins[0], 999_999, "TABLE secret"), &denied));
+        tokio::join!(join_all(flood), log.record(statement(&origins[0], 999_999, "TABLE secret"), Some(&denied)));
         tokio::spawn(log.clone().run());
         log.written.subscribe().changed().await.unwrap();
         let lines: Vec<_> = log.files.read(Default::default()).await.unwrap().try_collect().await.unwrap();

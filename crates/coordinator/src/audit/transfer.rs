@@ -1,4 +1,4 @@
-//! From the ledger's queue of ended queries to the audit log.
+//! From the ledger's queues of ended queries and of refusals to the audit log.
 
 use futures::{StreamExt, stream};
 use holdfast_ledger::{Found, Ledger, LedgerError, Unaudited};
@@ -22,6 +22,21 @@ pub async fn transfer_ended_queries(ledger: &Ledger, files: &Files, prices: &Pri
         if queries.len() < QUERIES_IN_AN_OBJECT {
             return Ok(());
         }
+    }
+}
+
+pub async fn transfer_refusals(ledger: &Ledger, files: &Files) -> Result<(), LedgerError> {
+    loop {
+        let (mut refusals, mut lines) = (ledger.kept_refusals(QUERIES_IN_AN_OBJECT).await?, Vec::new());
+        refusals.retain(|refusal| {
+            let json = String::from_utf8_lossy(&refusal.line).into();
+            refusal.day.parse().map(|day| lines.push(Line { day, json })).is_ok()
+        });
+        if refusals.is_empty() {
+            return Ok(());
+        }
+        files.write(&lines).await?;
+        ledger.forget_refusals(&refusals).await?;
     }
 }
 

@@ -26,7 +26,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use self::duties::Duty;
-use crate::audit::transfer_ended_queries;
+use crate::audit::{transfer_ended_queries, transfer_refusals};
 use crate::service::QueryService;
 use crate::trino::audit_abandoned;
 
@@ -97,7 +97,10 @@ impl Collector {
             Duty::Pages => self.sweep_folders(PAGES).await,
             Duty::Records => self.sweep_folders(RECORDS).await,
             Duty::Leftovers => return leftovers.sweep(&self.service, self.store_time_before(STRAY_LIFETIME)).await,
-            Duty::Audit => transfer_ended_queries(ledger, &audit.files, &settings.prices).await,
+            Duty::Audit => {
+                let queries = transfer_ended_queries(ledger, &audit.files, &settings.prices).await;
+                queries.and(transfer_refusals(ledger, &audit.files).await)
+            }
             Duty::Aged => {
                 let footers = async { self.delete(self.older_than(FOOTERS, FOOTERS_LIFETIME).await?).await }.await;
                 footers.and(self.sweep_statements().await).and(self.sweep_audit_log().await)
@@ -313,7 +316,7 @@ fn is_ours(key: &Path) -> bool {
     match key.as_ref().split('/').collect::<Vec<_>>()[..] {
         [OUTPUTS | PAGES, query, name] => query.parse::<QueryId>().is_ok() && names_an_attempt(name),
         [RECORDS, query, name] => query.parse::<QueryId>().is_ok() && names_a_record(name),
-        [STATEMENTS, query, name] => query.parse::<QueryId>().is_ok() && names_a_statement(name),
+        [STATEMENTS, query, name] => names_a_statement(query, name),
         [FOOTERS, name] => names_a_table(name),
         _ => false,
     }

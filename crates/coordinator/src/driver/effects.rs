@@ -61,8 +61,8 @@ impl StepMemory {
 impl Effects {
     pub(super) async fn append(self: Arc<Self>, query: QueryId, position: u32, record: Arc<Record>) {
         let started = Instant::now();
-        let inline_limit_bytes = self.quota.inline_limit_bytes_at(&query, position);
-        let outcome = match self.ledger.append_within(&query, position, &record, inline_limit_bytes).await {
+        let share = self.quota.share_at(&query, position);
+        let outcome = match self.ledger.append_within(&query, position, &record, &share).await {
             Ok((Appended::Written, bytes)) => {
                 self.quota.charge_more(&query, bytes);
                 self.logs.appended(&query, position, &record);

@@ -47,7 +47,8 @@ async fn accept_or_refuse(
     };
     let (sql, catalog, schema) = (&submission.sql, submission.catalog.as_deref(), submission.schema.as_deref());
     let (user, origin) = (sender.acts_as(), &sender.origin);
-    service.audit.refused(Statement { user, origin, sent_at_us, id: &id, sql, catalog, schema }, &error).await;
+    let statement = Statement { user, origin, sent_at_us, id: &id, sql, catalog, schema };
+    service.audit.refused(&service.ledger, statement, &error).await?;
     if error.code != ErrorCode::Overloaded {
         return Err(error.into());
     }

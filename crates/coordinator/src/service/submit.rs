@@ -213,7 +213,7 @@ impl QueryService {
         }
         listed.check()?;
         let user = &request.user.name;
-        let appended = self.ledger.append_within(query, 0, &record, self.quota.inline_limit_bytes(user)).await;
+        let appended = self.ledger.append_within(query, 0, &record, &self.quota.share(user)).await;
         if appended.is_err() {
             self.in_doubt.note(query);
             self.membership.tell_all(calls::DOUBT, query).await;

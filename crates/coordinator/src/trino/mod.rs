@@ -22,7 +22,7 @@ use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use holdfast_net::clock::wall_us;
 use holdfast_net::{ApiError, Paid, TextBody, User};
-use holdfast_protocol::{ErrorCode, QueryError, QueryId, QueryLog, QueryState, QueryStats};
+use holdfast_protocol::{ErrorCode, QueryError, QueryId, QueryLog, QueryState, QueryStats, keys};
 use holdfast_retry::Backoff;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
@@ -68,7 +68,7 @@ async fn info() -> Json<Value> {
 async fn heartbeat(_: User) {}
 
 async fn start(State(service): State<Service>, session: Session, TextBody(text): TextBody) -> Response {
-    let id: QueryId = format!("trino_{:024x}", rand::random::<u128>() >> 32).parse().expect("a valid id");
+    let id = keys::statement_id(rand::random());
     let document = Document::new(&session, &id);
     match statement::start(&service, &session, &id, text).await {
         Ok(Started::Query(status)) => with_status(document, &status).continued_at(0).into_response(),

@@ -58,7 +58,7 @@ pub async fn start(service: &Service, session: &Session, id: &QueryId, text: Str
         match &outcome {
             Ok(Started::Query(_) | Started::Held) => {}
             Ok(Started::Use { .. } | Started::Update { .. }) => service.audit.changed_session(statement).await,
-            Err(error) => service.audit.refused(statement, error).await,
+            Err(error) => service.audit.refused(&service.ledger, statement, error).await?,
         }
         outcome
     })
@@ -154,7 +154,7 @@ pub async fn withdraw(service: &Service, user: &User, id: &QueryId, error: Query
         Err(_) if may_yet_start => Ok(Fate::Unsettled),
         Err(_) => {
             if let Some(statement) = statement {
-                service.audit.refused(statement.for_audit(id), &error).await;
+                service.audit.refused(&service.ledger, statement.for_audit(id), &error).await?;
             }
             Ok(Fate::NeverStarts(error))
         }

@@ -103,9 +103,11 @@ impl Folder {
 
     fn keys(&self, prefix: &str) -> io::Result<Vec<String>> {
         let (table, start) = prefix.split_once('/').unwrap_or((prefix, ""));
+        // Hidden files are those of file managers, editors and backups.
+        let is_wanted = |name: &&str| name.starts_with(start) && !name.starts_with('.');
         let mut keys = Vec::new();
         for entry in if_found(fs::read_dir(self.root.join(table)))?.into_iter().flatten() {
-            if let Some(name) = entry?.file_name().to_str().filter(|name| name.starts_with(start)) {
+            if let Some(name) = entry?.file_name().to_str().filter(is_wanted) {
                 keys.push(format!("{table}/{name}"));
             }
         }

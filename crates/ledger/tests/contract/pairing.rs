@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use futures::TryStreamExt;
 use futures::future::join_all;
+use futures::{TryFutureExt, TryStreamExt};
 use holdfast_ledger::kv::{self, Write};
 use holdfast_ledger::{Ledger, LedgerError};
 use holdfast_protocol::keys::{stamp, stamp_in};
@@ -72,17 +72,16 @@ async fn of_two_copies_of_a_store_that_are_used_at_once_one_wins_for_all_its_nod
         pair(url, &store, "").await.unwrap();
         let copies = [Arc::new(store.fork()), store];
         let ledgers = copies.iter().cycle().take(6).map(|store| Ledger::open(url, store.clone()).unwrap());
-        // A node may start before it has stamped, and then it is one of its rounds that fails.
-        let passes = async |ledger: Ledger| ledger.pair("").await.is_ok() && has_stamped(&ledger).await;
-        let passed = join_all(ledgers.map(passes)).await;
+        let passed = join_all(ledgers.map(can_stamp)).await;
         assert!(passed == [true, false].repeat(3) || passed == [false, true].repeat(3), "{passed:?}");
     })
     .await;
 }
 
-async fn has_stamped(ledger: &Ledger) -> bool {
+/// A node may start before it has stamped, and be refused later.
+async fn can_stamp(ledger: Ledger) -> bool {
     loop {
-        match ledger.leave_copies_behind().await {
+        match ledger.pair("").and_then(|_| ledger.leave_copies_behind()).await {
             Err(error) if !error.is_final() => {}
             outcome => return outcome.is_ok(),
         }

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use holdfast_ledger::{Appended, Found, Ledger, LiveQuery, Reading};
+use holdfast_ledger::{Appended, Found, Ledger, LiveQuery, Reading, Share};
 use holdfast_protocol::*;
+use object_store::local::LocalFileSystem;
 use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
 
@@ -198,4 +199,33 @@ fn heartbeat(number: u64, count: u64) -> Heartbeat {
         ledger_time_us,
         demand: Default::default(),
     }
+}
+
+#[tokio::test]
+async fn one_user_cannot_use_up_the_overflow() {
+    on_each_back_end(async |url| {
+        let folder = tempfile::tempdir().unwrap();
+        let ledger = Ledger::open(url, Arc::new(LocalFileSystem::new_with_prefix(&folder).unwrap())).unwrap();
+        ledger.pair("folder").await.unwrap();
+        std::fs::write(folder.path().join("records"), "no folder, so the store takes no record").unwrap();
+        let accepts = async |user: &str, number: u32| {
+            let (query, share) =
+                (format!("{user}-{number}").parse().unwrap(), Share { user: user.into(), inline_bytes: 0 });
+            ledger.append_within(&query, 0, &acceptance(100), &share).await.is_ok()
+        };
+        let mut accepted = 0;
+        while accepts("ada", accepted).await {
+            accepted += 1;
+        }
+        assert!(accepts("bob", 0).await && accepted == 256, "{accepted}");
+
+        let query = "ada-0".parse().unwrap();
+        ledger.append(&query, 1, &completion(1, 0)).await.unwrap();
+        let log = read(&ledger, &query, None).await.log;
+        assert!(!log.has_gap);
+        ledger.retire(&log, None).await.unwrap();
+        ledger.tidy().await.unwrap();
+        assert_eq!(holdfast_ledger::kv::open(url).unwrap().count("overflow/ada-0.".into()).await.unwrap(), 0);
+    })
+    .await;
 }
