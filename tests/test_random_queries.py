@@ -4,7 +4,7 @@ DuckDB judges them all. Trino, which takes far longer to plan them, also judges 
 their columns' names and types.
 
 RANDOM_QUERIES=20000 runs more of them, and RANDOM_ROUND=1, 2, ... runs others, over other tables. A failure names its
-seed, which `random_query` or `large_query` turns back into the text.
+seed, which `random_query`, `large_query` or `crowded_join` turns back into the text.
 """
 
 import os
@@ -16,11 +16,19 @@ import pytest
 from harness import Client, Oracle, QueryFailed
 from harness.answers.compare import WrongAnswer
 from harness.clients.client import Result
-from harness.random_sql import large_query, random_query, write_large_tables, write_tables
+from harness.random_sql import (
+    crowded_join,
+    large_query,
+    random_query,
+    write_large_tables,
+    write_tables,
+    write_tiny_tables,
+)
 from harness.trino.oracle import TrinoOracle
 
 COUNT = int(os.environ.get("RANDOM_QUERIES", "1000"))
 LARGE_COUNT = COUNT // 20
+CROWDED_COUNT = COUNT // 25
 TRINO_COUNT = COUNT // 8
 ROUND = int(os.environ.get("RANDOM_ROUND", "0"))
 SIZES = {
@@ -34,8 +42,15 @@ LARGE_SIZES = {
     "one-task": {"single_task_bytes": "1GiB"},
     "spilling": {"broadcast_bytes": "256KiB", "single_task_bytes": "1MiB"},
 }
+CROWDED_SIZES = {
+    "shuffled": {"partition_bytes": "1GiB", "broadcast_bytes": 0, "single_task_bytes": 0},
+    "broadcast": {"broadcast_bytes": "1GiB", "single_task_bytes": 0},
+    "one-task": {"single_task_bytes": "1GiB"},
+}
 # Every join, grouping, sort and window of any size spills.
 LITTLE_MEMORY = {"spill_bytes": "1MiB"}
+# Outputs get all that they can, which leaves operators a tenth of what is beyond 64 MiB.
+SMALL_WORKER, OPERATOR_BYTES = {"memory": "384MiB", "output_memory": "256MiB", "cores": 1}, 32 << 20
 
 
 def check_all(client: Client, queries: dict[int, str], check: Callable[[str, Result], None]) -> None:
@@ -111,3 +126,24 @@ def test_random_queries_over_large_tables(sizes, new_cluster, tmp_path):
     if worker:
         assert sum(node.metric("spilled_bytes_total") for node in cluster.workers) > 0
         assert not any(node.metric('attempts_total{end="out_of_memory"}') for node in cluster.workers)
+
+
+@pytest.mark.parametrize("sizes", CROWDED_SIZES)
+def test_random_joins_that_are_refused_memory(sizes, new_cluster, tmp_path):
+    """One at a time, so that what each is refused does not depend on the others."""
+    number = ROUND * len(CROWDED_SIZES) + list(CROWDED_SIZES).index(sizes)
+    tables = write_tiny_tables(tmp_path / "tables", seed=number)
+    cluster = new_cluster(tables, coordinator=CROWDED_SIZES[sizes], worker=SMALL_WORKER).start(workers=1)
+    client, oracle, failures, unfit = cluster.client(), Oracle(tables, threads=1), [], []
+    for seed in range(number * CROWDED_COUNT, (number + 1) * CROWDED_COUNT):
+        sql = crowded_join(seed, lambda rows: len(oracle.rows(rows)), OPERATOR_BYTES)
+        try:
+            oracle.check(sql, client.query(sql))
+        except (QueryFailed, WrongAnswer) as error:
+            is_unfit = isinstance(error, QueryFailed) and error.code == "MEMORY_LIMIT_EXCEEDED"
+            (unfit if is_unfit else failures).append(f"seed {seed}: {error}\n{sql}")
+
+    print(*failures, *unfit, sep="\n\n")
+    assert not failures, f"{len(failures)} of {CROWDED_COUNT}; the shortest: {min(failures, key=len)}"
+    assert len(unfit) < 0.25 * CROWDED_COUNT
+    assert cluster.workers[0].metric("spilled_bytes_total") > 0

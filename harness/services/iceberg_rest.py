@@ -24,10 +24,13 @@ def jars() -> Path:
 
 
 class IcebergRest:
-    """Its tables are in the folder `warehouse`. `url` is for --catalog. It keeps both over a restart."""
+    """Its tables are in the folder `warehouse`. `url` is for --catalog. It keeps both over a restart.
 
-    def __init__(self, folder: Path):
-        self._folder, self._port = folder, free_port()
+    `over_hadoop`, it has no database, no views and no renames, and names metadata files v1, v2 and so on.
+    """
+
+    def __init__(self, folder: Path, *, over_hadoop: bool = False):
+        self._folder, self._port, self._over_hadoop = folder, free_port(), over_hadoop
         self.warehouse = folder / "warehouse"
         self.url = f"http://127.0.0.1:{self._port}"
 
@@ -49,6 +52,8 @@ class IcebergRest:
             # The one with views.
             "CATALOG_JDBC_SCHEMA__VERSION": "V1",
         }
+        if self._over_hadoop:
+            env["CATALOG_CATALOG__IMPL"] = "org.apache.iceberg.hadoop.HadoopCatalog"
         command = ["java", *SMALL_JVM, "-cp", f"{jars()}/*", "org.apache.iceberg.rest.RESTCatalogServer"]
         self.process = Process(command, self._folder / "rest.log", env=env)
         self.process.wait_for(self._answers, "the REST catalog answered")

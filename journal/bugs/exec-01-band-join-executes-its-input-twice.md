@@ -10,4 +10,5 @@ state from their first execution.
 `leaf::resumed` could do so twice. It is gone, and a second read of such a leaf is an error. A recursion resets its operators for each
 round, and stand-ins now pass that on.
 
-**Test.** `crates/local/tests/distributed/spilling.rs::a_band_join_that_is_refused_memory_executes_its_held_side_only_once`
+**Test.** `crates/local/tests/distributed/spilling.rs::a_band_join_that_is_refused_memory_executes_its_held_side_only_once`.
+The random search `tests/test_random_queries.py::test_random_joins_that_are_refused_memory` finds it on `6e38e5b`, by seed 109 of round 0.

@@ -6,6 +6,8 @@
 use std::collections::HashMap;
 use std::fmt::Display;
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -84,6 +86,8 @@ struct Routes {
     prefix: Vec<String>,
     /// Unset until the server has said so, or has answered for a view.
     has_views: OnceLock<bool>,
+    /// Apache's server lists the routes of views over any catalog. If that has none, its answers are empty.
+    has_answered_for_views: AtomicBool,
 }
 
 impl Request {
@@ -163,14 +167,18 @@ impl Client {
 
     /// Like [`Self::get`]. A server need not have views, and each has its own way to say so.
     pub async fn get_of_views<T: DeserializeOwned>(&self, segments: &[&str], query: Query<'_>) -> Result<Option<T>> {
-        let has_views = &self.breaker.run(self.routes()).await?.has_views;
+        let Routes { has_views, has_answered_for_views, .. } = self.breaker.run(self.routes()).await?;
         if has_views.get() == Some(&false) {
             return Ok(None);
         }
         self.keep_trying(segments, query, |reply| {
+            if reply.status == StatusCode::OK && reply.body.is_empty() && !has_answered_for_views.load(Relaxed) {
+                return Ok(None);
+            }
             let error = reply.own_error();
             if reply.status.is_success() || error.as_ref().is_some_and(|it| it.kind.starts_with("NoSuchView")) {
                 has_views.get_or_init(|| true);
+                has_answered_for_views.store(true, Relaxed);
             }
             match reply.status.as_u16() {
                 400 | 403..=406 | 501 if error.is_some() || has_views.get().is_none() => Ok(None),
@@ -241,7 +249,8 @@ impl Client {
             let prefix = segments.map(|it| percent_encoding::percent_decode_str(it).decode_utf8_lossy().into());
             let has_views =
                 endpoints.filter(|all| !all.is_empty()).map(|all| all.iter().any(|it| it.contains("/views")));
-            Ok(Routes { prefix: prefix.collect(), has_views: has_views.map_or_else(OnceLock::new, OnceLock::from) })
+            let has_views = has_views.map_or_else(OnceLock::new, OnceLock::from);
+            Ok(Routes { prefix: prefix.collect(), has_views, has_answered_for_views: AtomicBool::new(false) })
         };
         self.routes.get_or_try_init(ask).await
     }
