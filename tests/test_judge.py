@@ -25,6 +25,19 @@ def test_chance_excuses_only_what_changes_in_trino_too():
 
 
 @pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT a, now() b FROM t",
+        "SELECT a, any_value(f(x)) b FROM t GROUP BY a",
+        "SELECT a, (SELECT x FROM (SELECT x FROM u ORDER BY y LIMIT 9) LIMIT 1) b FROM t",
+    ],
+)
+def test_the_clock_and_a_free_choice_excuse_only_what_depends_on_them(sql):
+    assert verdict(sql, [[1, 7]], [[1, 8]], [[1, 9]]) is Verdict.OPEN
+    assert verdict(sql, [[2, 7]], [[1, 8]], [[1, 9]]) is Verdict.DIFFERENT
+
+
+@pytest.mark.parametrize(
     ("call", "expected"),
     [
         ("array_agg(f(x))", Verdict.OPEN),

@@ -100,12 +100,13 @@ REFUSALS = {"NOT_SUPPORTED", "FUNCTION_NOT_FOUND"}
 _DRAWS = re.compile(r'\b(rand|random|uuid|shuffle)"?\s*\(|\btablesample\b', re.I)
 # Enough for a coin to show both sides.
 _REDRAWS = 20
-# Values that depend on the clock, or on the engine.
-_OF_THE_ENGINE = re.compile(
-    r'\b(now|version|arbitrary|any_value)"?\s*\(|'
-    r"\b(current_(date|time|timestamp|catalog|schema)|localtime|localtimestamp)\b",
-    re.I,
-)
+# Values that depend on the clock or on the engine, each with one of its type that depends on chance.
+_OF_THE_ENGINE = {
+    r"\bcurrent_date\b": r"date_add('day', random(999), \g<0>)",
+    r"\b(now\s*\(\s*\)|(current_|local)time(stamp)?\b(\s*\(\d+\))?)": r"date_add('second', random(999999999), \g<0>)",
+    r"\b(version\s*\(\s*\)|current_(catalog|schema)\b)": "CAST(uuid() AS varchar)",
+}
+_CHOOSES = re.compile(r"\b(arbitrary|any_value)\s*\(", re.I)
 _ESTIMATES = re.compile(r'\b(approx_\w+|[qt]digest_agg|make_set_digest)"?\s*\(', re.I)
 # Three standard errors of the difference between two estimates that each have the documented 2.3%.
 _ESTIMATE_TOLERANCE = 0.1
@@ -133,9 +134,7 @@ def judge(sql: str, ours: Answer, theirs: Answer, ask_trino: Callable[[str], Ans
             return Verdict.OTHER_TYPE
         return Verdict.OPEN if keys is None and not _close(mine, wanted, tolerance) else Verdict.SAME
     is_open = (
-        (_OF_THE_ENGINE.search(sql) and len(mine) == len(wanted))
-        or (_DRAWS.search(sql) and _is_another_draw(sql, mine, wanted, ask_trino, alike))
-        or _has_unordered_cut(sql)
+        (_DRAWS.search(drawn := _by_chance(sql)) and _is_another_draw(drawn, mine, wanted, ask_trino, alike))
         or (in_order and len(mine) == len(wanted) and _is_another_cut(sql, mine, ask_trino))
         or (
             _gathers_in_any_order(sql)
@@ -157,6 +156,28 @@ def same_rows(sql: str, left: list[list], right: list[list], tolerance: float) -
     if _sort_keys(sql, []) == []:
         left, right = _in_order(left), _in_order(right)
     return _close(left, right, tolerance)
+
+
+def _by_chance(sql: str) -> str:
+    """The statement, with chance in place of the clock and of each choice that it leaves to the engine."""
+    for pattern, drawn in _OF_THE_ENGINE.items():
+        sql = re.sub(pattern, drawn, sql, flags=re.I)
+    while call := _CHOOSES.search(sql):
+        end = _past_brackets(sql, call.end() - 1) - 1
+        sql = f"{sql[: call.start()]}min_by({sql[call.end() : end]}, random()){sql[end + 1 :]}"
+    # From the last bracket to the first, so that no change moves one that is still to come.
+    for start in reversed([bracket.end() for bracket in re.finditer(r"\(", sql)]):
+        inner = sql[start : _past_brackets(sql, start - 1) - 1]
+        cut = re.search(f"(?:{_CUT})+$", inner, re.I)
+        if cut and _sort_keys(inner, []) == []:
+            rows = f"SELECT * FROM ({inner[: cut.start()]}) ORDER BY random() "
+            sql = sql[:start] + rows + sql[start + cut.start() :]
+    return sql
+
+
+def _past_brackets(sql: str, start: int) -> int:
+    depths = itertools.accumulate({"(": 1, ")": -1}.get(symbol, 0) for symbol in sql[start:])
+    return start + 1 + next((at for at, depth in enumerate(depths) if depth == 0), len(sql))
 
 
 def _is_another_draw(
@@ -186,27 +207,14 @@ def _is_another_draw(
 def _gathers_in_any_order(sql: str) -> bool:
     """Whether it makes arrays of rows or of a map, and none of those calls has an ORDER BY, or a window with one."""
 
-    def past_brackets(start: int) -> int:
-        depths = itertools.accumulate({"(": 1, ")": -1}.get(symbol, 0) for symbol in sql[start:])
-        return start + 1 + next((at for at, depth in enumerate(depths) if depth == 0), len(sql))
-
     def is_ordered(call: re.Match) -> bool:
-        end = past_brackets(call.end() - 1)
+        end = _past_brackets(sql, call.end() - 1)
         while clause := re.match(r"\s*(filter|over)\s*\(", sql[end:], re.I):
-            end = past_brackets(end + clause.end() - 1)
+            end = _past_brackets(sql, end + clause.end() - 1)
         return bool(re.search(r"\border\s+by\b", sql[call.end() : end], re.I))
 
     calls = list(_GATHERS.finditer(sql))
     return bool(calls) and not any(map(is_ordered, calls))
-
-
-def _has_unordered_cut(sql: str) -> bool:
-    """Whether a subquery has a LIMIT but no ORDER BY."""
-    while inner := re.search(r"\([^()]*\)", sql):
-        if re.search(_CUT, inner[0], re.I) and not re.search(r"\border\s+by\b", inner[0], re.I):
-            return True
-        sql = f"{sql[: inner.start()]}@{sql[inner.end() :]}"
-    return False
 
 
 def _is_another_cut(sql: str, rows: list[list], ask_trino: Callable[[str], Answer]) -> bool:
