@@ -70,6 +70,8 @@ workers:
     diskGiB: 200
     replicas: 4
     # Above `replicas`, KEDA moves between the two, following holdfast_wanted_workers in `monitoring.prometheus`.
+    # That pays only for the workers that the load needs; the gain was not measured. Off because it needs KEDA and
+    # Prometheus. Turn it on if the load varies. See journal/wanted-workers.md.
     maxReplicas: 0
     # This pool's part of the wanted workers, if there are several pools.
     share: 1
@@ -82,6 +84,7 @@ etcd:
   storageClass: ""
   # A member that has lost its disk has forgotten its votes, so none starts with an empty one unless you say so here.
   # True for the first installation only.
+  # It gains a first start and nothing to measure. Left on, it can lose confirmed writes. See journal/packaging.md.
   bootstrap: false
   # The number of one that you have removed from the cluster and added again.
   replace: null
@@ -96,6 +99,9 @@ monitoring:
   # Where KEDA asks for metrics.
   prometheus: http://prometheus-operated.monitoring:9090
   # Makes a PodMonitor and a PrometheusRule, for the Prometheus operator.
+  # They bring metrics and alerts, which is no gain to measure. Off because the chart cannot be installed with them
+  # where that operator is missing. Turn it on where it runs. It has no journal entry of its own: journal/packaging.md
+  # is on the chart.
   operator: false
   # By which your Prometheus selects them.
   labels: {}

@@ -41,6 +41,9 @@ pub struct Settings {
     #[arg(long, value_name = "NAME=URL", hide = true)]
     pub added_catalog: Option<CatalogUrl>,
 
+    // Gains an address that outlasts reclaims, for clients that never try a second one. With two spot coordinators it
+    // spent 9 to 10 ms of CPU on a query, against 27 to 30 alone. Off because a node cannot know that its machine will
+    // stay. Turn it on for those that do. See journal/trino-protocol.md.
     /// This machine is not reclaimable. It is a front door, and gives new queries to the other coordinators.
     #[arg(long)]
     pub stable: bool,
@@ -105,11 +108,17 @@ pub struct Settings {
     #[arg(long, value_name = "D,A,L", default_value = "60,120,3600", value_parser = three_numbers)]
     pub longest_wait_seconds: [u64; 3],
 
+    // Gains rights by table and column. That is no gain to measure, and its cost was measured only together with users
+    // and TLS (docs/performance.md). Off because only the operator knows the rules. Turn it on when not every user may
+    // read everything, or others than admins must write. See journal/access.md.
     /// A TOML file of rules on who may read and write what. It is read again when it changes. Without it, every user
     /// reads and only admins write.
     #[arg(long, value_name = "FILE", requires = "users")]
     pub access: Option<PathBuf>,
 
+    // Keeps one user's runaway query from taking the fleet's time or the store's space. The gain was not measured. Off
+    // because a query beyond a limit fails for good, and no figure suits everybody. Turn it on when users share a
+    // fleet. See journal/paused-results.md.
     /// A TOML file of limits for queries, by user and group. It is read again when it changes.
     #[arg(long, value_name = "FILE")]
     pub limits: Option<PathBuf>,
@@ -164,6 +173,8 @@ pub struct Settings {
     #[command(flatten)]
     pub planner: PlannerSettings,
 
+    // Gains only proof that the checks can fail: with a rule off, 1 to 12 of 983 to 1,696 queries had wrong rows. That
+    // is why it is off. Turn it on in tests alone. See journal/independent-check.md.
     /// Switches a safety rule off, to show that the tests notice: fencing, winner or volatile.
     #[cfg(feature = "sabotage")]
     #[arg(long, value_name = "RULE")]

@@ -19,6 +19,9 @@ pub struct NodeSettings {
     #[arg(long, value_name = "URL")]
     pub advertise: Option<reqwest::Url>,
 
+    // Keeps strangers out, which is no gain to measure. With TLS, TPC-H took 4.32 s against 4.09 (docs/performance.md).
+    // Off so that a first try on loopback needs no set-up. Turn it on, with --cluster-secret, wherever others can reach
+    // a port. See journal/security.md.
     /// A TOML file of users and the hashes of their tokens, or an OIDC provider. With it, every request must be
     /// authenticated. It is read again when it changes.
     #[arg(long, value_name = "FILE")]
@@ -28,6 +31,9 @@ pub struct NodeSettings {
     #[arg(long, value_name = "SECRET", env = "HOLDFAST_CLUSTER_SECRET", hide_env_values = true)]
     pub cluster_secret: Option<Secret>,
 
+    // Spares a cluster on several machines its users file and secret. The gain is set-up, and was not measured. Off
+    // because whoever reaches a node then has all the data. Turn it on only in a private test network. See
+    // journal/security.md.
     /// Listen beyond loopback without --users. Anyone who reaches the port can then read every table.
     #[arg(long)]
     pub allow_unauthenticated: bool,
@@ -37,6 +43,9 @@ pub struct NodeSettings {
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
     pub allowed_hosts: Vec<String>,
 
+    // Keeps tokens, the secret and rows from whoever can read the network, which is no gain to measure. Its cost is
+    // given at --users. Off because it needs a certificate. Turn it on whenever nodes listen beyond loopback. See
+    // journal/security.md.
     /// Serve TLS with this PEM certificate chain. It must bear the host that the node advertises, or --tls-name.
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     pub tls_cert: Option<PathBuf>,

@@ -22,6 +22,8 @@ enum Command {
         seeds: u64,
         #[arg(long, value_enum, default_value_t)]
         mix: fuzz::Mix,
+        // Gains only proof that the checks can fail, and is off since the engine is then wrong. Turn it on after
+        // changing a checker. journal/coinciding-faults.md says how few seeds may notice.
         /// Switches off one safety rule. Needs a build with the `sabotage` feature.
         #[arg(long)]
         sabotage: Option<Sabotage>,
@@ -31,6 +33,10 @@ enum Command {
         /// How far a result may get ahead of its reader.
         #[arg(long, value_name = "BYTES")]
         unread_bytes: Option<u64>,
+        // This switch and those below each reach code that plain seeds do not. What they find for a given time was not
+        // measured. They are off so that a seed keeps its history, and the plain case its share of a sweep. Turn each
+        // on after a change to its subject, and before a release. See, in their order, journal/paused-results.md,
+        // journal/zones.md, journal/exactly-once-writes.md and journal/bugs/promises-21-cut-off-owner-keeps-commit.md.
         /// Half of the readers come only when the faults are over.
         #[arg(long)]
         late_readers: bool,

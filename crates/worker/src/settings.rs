@@ -81,10 +81,16 @@ pub struct Settings {
     #[arg(long, value_name = "NAME", default_value = "default")]
     pub pool: String,
 
+    // Keeps shuffles within a zone. Simulated in three zones, none of 2,400 GB crossed, where two thirds otherwise do
+    // at $0.02 each. Off because a worker cannot tell its zone unaided. Turn it on when the fleet spans zones: a large
+    // query then has one zone's cores. See journal/zones.md.
     /// This machine's availability zone. With --notice-source, the cloud is asked if it is not given.
     #[arg(long, value_name = "NAME")]
     pub zone: Option<String>,
 
+    // Gains a drain before a reclaim. Simulated, a query of 20.6 s took 22.2 s with a notice of 5 s, and 24.1 s with
+    // none. It was not measured against a real cloud. Off because the service exists only on that cloud's machines.
+    // Turn it on there, unless something else turns a notice into SIGTERM. See journal/durability.md.
     /// The cloud whose metadata service to ask for notices, besides SIGTERM and POST /v1/notice.
     #[arg(long, value_name = "CLOUD")]
     pub notice_source: Option<Cloud>,
@@ -93,6 +99,9 @@ pub struct Settings {
     #[arg(long, value_name = "URL", default_value = "http://169.254.169.254", value_parser = parse_url)]
     pub metadata_url: Url,
 
+    // Leaves some of the link to whatever else runs on the machine. The gain was not measured. Off because it can only
+    // slow queries, and --compression finds a slow link by itself. Turn it on for a shared link, or to try out a slow
+    // one. See journal/shuffle-network.md.
     /// The most bytes a second of outputs and pages that the worker sends, and the most that it receives.
     #[arg(long, value_name = "BYTES", value_parser = parse_bytes)]
     pub bandwidth: Option<u64>,
@@ -106,6 +115,9 @@ pub struct Settings {
     #[arg(long, value_name = "MS", default_value_t = defaults().write_behind_after.as_millis() as u64)]
     pub write_behind_after_ms: u64,
 
+    // Bounds what a drain has to upload. That gain was not measured by itself. Off because tasks wait for uploads:
+    // simulated, the earlier rule with its cap of 2 GiB took 90.3 s calm against 77.6, and 111 s under `harsh` against
+    // 103. Turn it on only if every drain must fit its notice. See journal/insurance.md.
     /// The most that may be needed and unsaved, whatever the risk. Beyond it, tasks wait for uploads.
     #[arg(long, value_name = "BYTES", value_parser = parse_bytes)]
     pub unsaved_cap_bytes: Option<u64>,
@@ -114,6 +126,8 @@ pub struct Settings {
     #[arg(long, value_name = "SECONDS", default_value_t = defaults().orphan_timeout.as_secs())]
     pub orphan_seconds: u64,
 
+    // Gains only proof that the checks can fail: with a rule off, 1 to 12 of 983 to 1,696 queries had wrong rows. That
+    // is why it is off. Turn it on in tests alone. See journal/independent-check.md.
     /// Switches a safety rule off, to show that the tests notice: fencing, winner or volatile.
     #[cfg(feature = "sabotage")]
     #[arg(long, value_name = "RULE")]

@@ -47,6 +47,10 @@ pub struct Description {
 pub struct HiveTable {
     pub description: Description,
     pub partitions: Arc<dyn Partitions>,
+    // The URL's `recursive-directories`. True gains the rows in folders within a partition, which is no gain to
+    // measure. It is unset by default, and such a table refused, since engines differ and a guess would be a wrong
+    // answer. Turn it on if those files are the table's, as after Hive's `UNION ALL`. See
+    // journal/hive-and-spark-tables.md.
     /// Whether files in folders within a partition's are read. Engines disagree, so `None` refuses such files.
     pub recursive: Option<bool>,
 }

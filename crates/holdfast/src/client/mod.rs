@@ -97,6 +97,9 @@ pub struct SqlSettings {
     #[arg(long)]
     id: Option<QueryId>,
 
+    // Frees the terminal during a long query, which is no gain to measure. Off because most callers want the rows. Turn
+    // it on when they will be read later, or elsewhere. It has no journal entry of its own: journal/paused-results.md
+    // says how a result waits for its reader.
     /// Print the query's id once it is accepted, and leave it running. `holdfast attach` reads it.
     #[arg(long)]
     detach: bool,

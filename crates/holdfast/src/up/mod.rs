@@ -56,6 +56,9 @@ pub struct Settings {
     #[arg(long, value_name = "N", default_value_t = 4)]
     workers: usize,
 
+    // Clears a queue sooner. The gain was not measured, and the rule is not tuned on real traffic. Off because all
+    // these workers share one machine. Turn it on if that has cores and memory to spare, or to try out scaling. See
+    // journal/wanted-workers.md.
     /// Add workers while the coordinators want more, up to this many. [default: --workers]
     #[arg(long, value_name = "N")]
     max_workers: Option<usize>,
@@ -68,6 +71,8 @@ pub struct Settings {
     #[arg(long, value_name = "N", default_value = "2")]
     coordinators: NonZero<usize>,
 
+    // The gain is that of a coordinator's --stable. Off because no node of one machine is safer than another. Turn it
+    // on to rehearse a fleet's layout. See journal/trino-protocol.md.
     /// How many of the coordinators, from the first, are --stable.
     #[arg(long, value_name = "N", default_value_t = 0)]
     stable_coordinators: usize,

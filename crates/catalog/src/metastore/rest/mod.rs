@@ -102,11 +102,17 @@ impl RestCatalog {
                 Authenticator::new(&given.name, server, scope, gets_common_secrets(given, all)?)?
             }
         };
+        // Lets nodes read tables without keys of their own, which is no gain to measure. Off because not every server
+        // vends, and workers then need a coordinator and the catalog to renew them in mid-query. Turn it on where the
+        // catalog is the only source of keys. See journal/vended-credentials.md.
         let vends = options.switch("vended-credentials")?.unwrap_or(false);
         let warehouse = options.get("warehouse").map(str::to_owned);
         Ok(Self {
             client: Client::new(&given.name, parse_url(base)?, warehouse, authenticator)?.asking_for_credentials(vends),
             namespace: options.get("namespace").map(levels),
+            // Lets tools that browse find nested namespaces. Neither gain nor cost was measured. Off because a listing
+            // then asks once for each namespace, and they can be named without it. Turn it on if tables lie in such. It
+            // has no journal entry of its own: journal/catalogs.md is the nearest.
             lists_nested: options.switch("nested-namespaces")?.unwrap_or(false),
             vending: vends.then(Vending::new),
         })
