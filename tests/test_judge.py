@@ -37,6 +37,11 @@ def test_the_clock_and_a_free_choice_excuse_only_what_depends_on_them(sql):
     assert verdict(sql, [[2, 7]], [[1, 8]], [[1, 9]]) is Verdict.DIFFERENT
 
 
+@pytest.mark.parametrize("condition", ["now() = now()", "d < current_date", "b = (SELECT any_value(x) FROM u)"])
+def test_the_clock_and_a_chosen_value_excuse_no_lost_row(condition):
+    assert verdict(f"SELECT a, b FROM t WHERE {condition}", [], [[1, 8]], []) is Verdict.DIFFERENT
+
+
 @pytest.mark.parametrize(
     ("call", "expected"),
     [

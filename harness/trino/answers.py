@@ -133,8 +133,10 @@ def judge(sql: str, ours: Answer, theirs: Answer, ask_trino: Callable[[str], Ans
         if not has_same_columns:
             return Verdict.OTHER_TYPE
         return Verdict.OPEN if keys is None and not _close(mine, wanted, tolerance) else Verdict.SAME
+    # Chance differs from row to row and from call to call, as the clock does not, so it would excuse any count of rows.
+    drawn = _cut_by_chance(_values_by_chance(sql) if len(mine) == len(wanted) else sql)
     is_open = (
-        (_DRAWS.search(drawn := _by_chance(sql)) and _is_another_draw(drawn, mine, wanted, ask_trino, alike))
+        (_DRAWS.search(drawn) and _is_another_draw(drawn, mine, wanted, ask_trino, alike))
         or (in_order and len(mine) == len(wanted) and _is_another_cut(sql, mine, ask_trino))
         or (
             _gathers_in_any_order(sql)
@@ -158,13 +160,18 @@ def same_rows(sql: str, left: list[list], right: list[list], tolerance: float) -
     return _close(left, right, tolerance)
 
 
-def _by_chance(sql: str) -> str:
-    """The statement, with chance in place of the clock and of each choice that it leaves to the engine."""
+def _values_by_chance(sql: str) -> str:
+    """The statement, with chance in place of the clock and of each value that it leaves to the engine."""
     for pattern, drawn in _OF_THE_ENGINE.items():
         sql = re.sub(pattern, drawn, sql, flags=re.I)
     while call := _CHOOSES.search(sql):
         end = _past_brackets(sql, call.end() - 1) - 1
         sql = f"{sql[: call.start()]}min_by({sql[call.end() : end]}, random()){sql[end + 1 :]}"
+    return sql
+
+
+def _cut_by_chance(sql: str) -> str:
+    """The statement, with random rows wherever a subquery has a LIMIT but no ORDER BY."""
     # From the last bracket to the first, so that no change moves one that is still to come.
     for start in reversed([bracket.end() for bracket in re.finditer(r"\(", sql)]):
         inner = sql[start : _past_brackets(sql, start - 1) - 1]
