@@ -8,19 +8,24 @@ ADMIN = "root"
 USERS = ("ada", "bob")
 # The access rules leave this one little.
 GUEST = "eve"
+ATTACKER = "mal"
 WORKERS_PER_MACHINE = 2
+WORKER_MEMORY_BYTES = 1 << 30
 VOLUME_SERVERS = 3
 # Short enough for a long run to see queries expire.
 RETENTION_SECONDS = 600
+EXPIRY_SLACK_SECONDS = 90
 # How long the clients have after the last fault, to finish and look at everything again.
 SETTLE_SECONDS = 240
 LEAST_INSPECTION_SECONDS = 240
+# A harsh run goes on with sieges: one long fault at a time, each after a rest.
+SIEGES, SIEGE_SECONDS, REST_SECONDS = 8, 45, 10
 # How wrong the coordinators' clocks are, in turn: by more than the retention, and by less than S3 refuses.
 SKEW_SECONDS = (0, 660, -660, 0)
 
 # Offsets from the base port. SeaweedFS also listens 10,000 above each of its own.
 PORTS = {"coordinator": 0, "worker": 1, "route": 5, "proxy": 9, "etcd": 10, "peer": 11}
-PORTS |= {"master": 12, "filer": 13, "s3": 14, "volume": 15}
+PORTS |= {"master": 12, "filer": 13, "s3": 14, "volume": 15, "catalog": 18}
 
 
 def token(user: str) -> str:
@@ -40,19 +45,24 @@ class Plan:
     seed: int
     start: float
     seconds: int
+    harsh: bool
     base_port: int
     binary: Path
     data: Path
     out: Path
 
     @property
-    def end(self) -> float:
+    def churn_end(self) -> float:
         return self.start + self.seconds
+
+    @property
+    def end(self) -> float:
+        return self.churn_end + (SIEGES * (REST_SECONDS + SIEGE_SECONDS) if self.harsh else 0)
 
     @property
     def shutdown(self) -> float:
         """When the machines stop. A longer run leaves more to inspect."""
-        return self.end + SETTLE_SECONDS + LEAST_INSPECTION_SECONDS + self.seconds / 4
+        return self.end + SETTLE_SECONDS + LEAST_INSPECTION_SECONDS + (self.end - self.start) / 4
 
     @property
     def machines(self) -> dict[str, str]:
@@ -76,6 +86,7 @@ class Plan:
             f"--seed={self.seed}",
             f"--start={self.start}",
             f"--seconds={self.seconds}",
+            *(["--harsh"] if self.harsh else []),
             f"--base-port={self.base_port}",
             f"--binary={self.binary}",
             f"--out={self.out}",

@@ -46,7 +46,7 @@ _EXTREMES = (
 )
 _TWELFTH = "FROM shipments WHERE id % 12 = {a}"
 _BY_PORT = "FROM shipments s JOIN legs l ON s.id = l.shipment WHERE l.vessel % 12 = {a} GROUP BY 1"
-_ENDLESS = (
+ENDLESS = (
     "SELECT sum((x.miles * y.miles + z.hours) % (1009 + {a})) FROM legs x CROSS JOIN legs y CROSS JOIN stops z"
     " WHERE z.leg < 3000"
 )
@@ -365,8 +365,8 @@ TEMPLATES = (
         time_zone=ZONE,
     ),
     # Only a limit or a cancel ends these two.
-    Template("out_of_time", 0.4, "must_fail", _ENDLESS, limits={"query_max_run_time": "2s"}),
-    Template("out_of_cpu", 0.4, "must_fail", _ENDLESS, limits={"query_max_cpu_time": "1s"}),
+    Template("out_of_time", 0.4, "must_fail", ENDLESS, limits={"query_max_run_time": "2s"}),
+    Template("out_of_cpu", 0.4, "must_fail", ENDLESS, limits={"query_max_cpu_time": "1s"}),
     # `{table}` is one of those that the writer is changing. It is scanned twice, and both must see one version.
     Template(
         "changing",

@@ -1,12 +1,15 @@
-"""The SQL of those who write to the warehouse, of those who read it meanwhile, and of a guest with few rights.
+"""The SQL of those who write to a catalog, of those who read it meanwhile, and of a guest with few rights.
 
 Every write stamps its rows with a `{marker}` of its own, so a table's rows say which writes it has, and how often.
 """
 
 from check.queries import BUCKETS, Template
 
-CATALOG = "lake"
-_TABLE = f"{CATALOG}.default.{{table}}"
+# A warehouse, and in a harsh run a REST catalog too.
+CATALOG, REST_CATALOG = "lake", "rest"
+# Through REST, a write that fails may add a snapshot without rows. It has this in the place of a query's id.
+FENCE = "fence"
+_TABLE = "{catalog}.default.{table}"
 _NAME = f"{_TABLE}_{{name}}"
 
 # Each row claims the size `n` of its bucket. In the first, rows of two executions would make some claim false.
@@ -56,6 +59,8 @@ MAKE_TABLE = _writing("make", f"CREATE TABLE {_NAME} AS", *_OF_NAMES)["copied"]
 MAKE_VIEW = _defining("make view", f"CREATE VIEW {_NAME} AS {SOURCES['copied']}")
 RENAME = _defining("rename", f"ALTER {{kind}} {_NAME} RENAME TO {{table}}_{{other}}")
 DROP = _defining("drop", f"DROP {{kind}} {_NAME}")
+# Statements that race each other may also add to a table that goes away under them.
+ADD = _writing("add", f"INSERT INTO {_NAME}", "TABLE_NOT_FOUND", "COMMIT_CONFLICT")["copied"]
 READ_NAME = Template("read name", 1, "written", summary(_NAME), rows=1, errors=("TABLE_NOT_FOUND",))
 
 # The rules are in cluster/engine.py.
@@ -74,5 +79,6 @@ OF_THE_GUEST = (
     ),
 )
 
-_ALL = (*CREATE.values(), *INSERT.values(), *REPLACE.values(), READ, MAKE_TABLE, MAKE_VIEW, RENAME, DROP, READ_NAME)
-BY_NAME = {template.name: template for template in _ALL + OF_THE_GUEST}
+_SHARING = (*CREATE.values(), *INSERT.values(), *REPLACE.values(), READ)
+_NAMING = (MAKE_TABLE, MAKE_VIEW, RENAME, DROP, ADD, READ_NAME)
+BY_NAME = {template.name: template for template in _SHARING + _NAMING + OF_THE_GUEST}

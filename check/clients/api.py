@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from check.bucket import Bucket
 from check.clients.client import ARROW, TRY_AGAIN, Client, Query
-from check.plan import ADMIN, USERS
+from check.plan import ADMIN, EXPIRY_SLACK_SECONDS, RETENTION_SECONDS, USERS
 
 ACCEPTED = (200, 201)
 
@@ -29,10 +29,15 @@ def submit(client: Client, query: Query, variant: int = 0, **notes) -> bool:
     return answer["code"] in ACCEPTED
 
 
+def submit_once(client: Client, query: Query, **notes) -> None:
+    client.send(query, **_submission(query), **notes)
+
+
 def status(client: Client, query: Query, **notes) -> dict:
     answer = client.insist(query, "status", "GET", f"/v1/queries/{query.id}", **notes)
     if (state := answer["body"].get("state")) in ("complete", "failed", "cancelled"):
         query.ended = state
+        query.expired_at = min(query.expired_at, answer["t1"] + RETENTION_SECONDS + EXPIRY_SLACK_SECONDS)
     return answer
 
 
@@ -105,6 +110,23 @@ def cancel_midway(client: Client, query: Query) -> None:
         read_pages(client, query)
 
 
+def dawdle(client: Client, query: Query) -> None:
+    """Lets a result pause, and then rests after some of its pages. It may first ask for one that is far ahead."""
+    if not submit(client, query):
+        return
+    for number in range(client.draw.randrange(1, 4)):
+        for _ in range(client.draw.randrange(1, 8)):
+            time.sleep(0.5)
+            status(client, query)
+        if client.draw.random() < 0.2:
+            far = number + 1000
+            client.send(query, "page", "GET", f"/v1/queries/{query.id}/pages/{far}", page=far, spoilt=False, wait=0.3)
+        client.move()
+        if page(client, query, number)["body"].get("last", True):
+            break
+    read_pages(client, query)
+
+
 def walk_away(client: Client, query: Query) -> None:
     """Nobody asks after this query until the audit, and it must end all the same."""
     submit(client, query)
@@ -112,7 +134,7 @@ def walk_away(client: Client, query: Query) -> None:
 
 def hang_up(client: Client, query: Query) -> None:
     """Leaves before the answer to the submission. The audit must find no query, or a whole one."""
-    client.send(query, **_submission(query), wait=client.draw.uniform(0.002, 0.05))
+    submit_once(client, query, wait=client.draw.uniform(0.002, 0.05))
 
 
 def intrude(client: Client, query: Query) -> None:

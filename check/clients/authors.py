@@ -1,6 +1,7 @@
-"""Users who write to the warehouse through the engine, and read what they and the others wrote."""
+"""Users who write to a catalog through the engine, and read what they and the others wrote."""
 
 import contextlib
+import functools
 import itertools
 import random
 import time
@@ -10,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from check import queries, statements
 from check.clients import api, trino
 from check.clients.client import Client, GaveUpError, Query
-from check.cluster.schedule import Fault, schedule
+from check.cluster.schedule import CATALOG, SIEGE, Fault, schedule
 from check.journal import now, sleep_until
 from check.plan import GUEST, USERS, Plan
 from check.queries import Template
@@ -23,6 +24,17 @@ PACE_SECONDS = 3
 VOLLEY, VOLLEY_AT_COORDINATORS = 1, 5
 VOLLEY_SECONDS = 1.5
 VOLLEY_CLIENTS = 24
+# A calm cluster is quick, and a siege must find some writes as they commit.
+VOLLEY_AT_A_SIEGE, SIEGE_VOLLEY_SECONDS = 16, 0.8
+# In a harsh run: further clients that move names, and that have three of these race each other for the table x.
+MOVERS, RACERS = 2, 2
+RIVALS = (
+    (statements.DROP, "x", None),
+    (statements.RENAME, "x", "y"),
+    (statements.RENAME, "x", "z"),
+    (statements.ADD, "x", None),
+    (statements.MAKE_TABLE, "y", None),
+)
 TRINO_SHARE = 0.25
 TRINO_CANCELS = 0.12
 
@@ -59,8 +71,12 @@ READING = {api.read: 1}
 
 
 class Authors:
-    def __init__(self, plan: Plan, record: Record, deadline: Callable[[], float], revisit: Callable):
+    def __init__(self, plan: Plan, record: Record, deadline: Callable[[], float], revisit: Callable, catalog: str):
         self._plan = plan
+        self.catalog = catalog
+        self._through_rest = catalog == statements.REST_CATALOG
+        # It keeps their names, ids and choices apart from those of the other catalog's authors.
+        self._prefix = f"{catalog}_" if self._through_rest else ""
         self._record = record
         self._deadline = deadline
         self._revisit = revisit
@@ -71,6 +87,8 @@ class Authors:
         self.tables: list[str] = []
 
     def jobs(self) -> list[Callable]:
+        more = [functools.partial(self._move_names, f"also{n}_") for n in range(MOVERS if self._through_rest else 0)]
+        more += [functools.partial(self._race, f"race{n}") for n in range(RACERS if self._plan.harsh else 0)]
         return [
             self._create_tables,
             self._fire_volleys,
@@ -78,6 +96,7 @@ class Authors:
             self._read_on,
             self._move_names,
             self._trespass,
+            *more,
         ]
 
     def _create_tables(self) -> None:
@@ -86,7 +105,10 @@ class Authors:
             for generation in itertools.count():
                 sleep_until(self._plan.start + generation * TABLE_SECONDS)
                 for n, kind in enumerate(("grown", "replaced")):
-                    table = {"table": f"{kind}_{generation}", "layout": statements.LAYOUTS[(generation + n) % 2]}
+                    table = {
+                        "table": f"{self._prefix}{kind}_{generation}",
+                        "layout": statements.LAYOUTS[(generation + n) % 2],
+                    }
                     self.tables.append(table["table"])
                     clients = [self._client(f"{table['table']} {rival}") for rival in range(2)]
                     while now() < self._plan.end:
@@ -103,11 +125,16 @@ class Authors:
         return self._run(client, template, table, ATTENTIVE).ended == "complete"
 
     def _fire_volleys(self) -> None:
-        draw = random.Random(f"{self._plan.seed} volleys of writes")
+        draw = random.Random(f"{self._plan.seed} {self._prefix}volleys of writes")
         shots = []
         for fault in schedule(self._plan):
             many = VOLLEY_AT_COORDINATORS if "coordinator" in fault.kind or fault.action == "power" else VOLLEY
-            shots += [(fault.at - draw.uniform(0, VOLLEY_SECONDS), fault) for _ in range(many)]
+            within = VOLLEY_SECONDS
+            if fault.id.startswith(CATALOG):
+                many = VOLLEY_AT_COORDINATORS if self._through_rest else 0
+            elif fault.id.startswith(SIEGE):
+                many, within = VOLLEY_AT_A_SIEGE, SIEGE_VOLLEY_SECONDS
+            shots += [(fault.at - draw.uniform(0, within), fault) for _ in range(many)]
         with ThreadPoolExecutor(VOLLEY_CLIENTS) as pool:
             fired = []
             for number, (at, fault) in enumerate(sorted(shots, key=lambda shot: shot[0])):
@@ -141,19 +168,20 @@ class Authors:
 
     def _write(self, client: Client) -> None:
         if table := self._any_table(client):
-            replace = table["table"].startswith("replaced") and client.draw.random() < 0.5
+            replace = "replaced" in table["table"] and client.draw.random() < 0.5
             template = client.draw.choice(list((statements.REPLACE if replace else statements.INSERT).values()))
             # At once and elsewhere, where a stale view of the catalog would show.
             if self._run(client, template, table, HABITS).ended and client.draw.random() < 0.6:
                 client.move()
                 self._run(client, statements.READ, table, READING)
 
-    def _move_names(self) -> None:
+    def _move_names(self, mover: str = "") -> None:
         """Reuses two names all the time, so that a statement that took effect twice would strike a later table."""
         kinds: dict[str, str] = {}
-        for client in self._paced("mover"):
-            name, other = client.draw.sample("xy", 2)
-            values = {"table": "moved", "name": name, "other": other, "kind": kinds.get(name)}
+        table, names, fresh = f"{self._prefix}{mover}moved", ["x", "y"], (f"z{n}" for n in itertools.count())
+        for client in self._paced(f"{mover}mover"):
+            name, other = client.draw.sample(names, 2)
+            values = {"table": table, "name": name, "other": other, "kind": kinds.get(name)}
             if name not in kinds:
                 template = client.draw.choice([statements.MAKE_TABLE, statements.MAKE_VIEW])
             else:
@@ -161,14 +189,35 @@ class Authors:
             if self._run(client, template, values, ATTENTIVE).ended == "complete":
                 if template is statements.RENAME:
                     kinds[other] = kinds.pop(name)
+                    # Nothing can keep a late RENAME through REST from moving the next table of its name.
+                    if self._through_rest:
+                        names = [other, next(fresh)]
                 elif not kinds.pop(name, None):
                     kinds[name] = "VIEW" if template is statements.MAKE_VIEW else "TABLE"
             for looked_at in (name, other):
                 client.move()
-                self._run(client, statements.READ_NAME, {"table": "moved", "name": looked_at}, READING)
+                self._run(client, statements.READ_NAME, {"table": table, "name": looked_at}, READING)
+
+    def _race(self, racer: str) -> None:
+        """Makes a table, has three statements race for it, and then looks under each name that it could have."""
+
+        def rival(table: dict, number: int, statement: tuple) -> None:
+            template, name, other = statement
+            with contextlib.closing(self._client(f"{table['table']} {number}")) as client:
+                # Those with rows to write have a head start.
+                time.sleep(client.draw.uniform(0, 0.5) if template in (statements.DROP, statements.RENAME) else 0)
+                self._run(client, template, table | {"name": name, "other": other}, ATTENTIVE)
+
+        for number, client in enumerate(self._paced(racer)):
+            table = {"table": f"{self._prefix}{racer}_{number}", "kind": "TABLE", "race": True}
+            if self._run(client, statements.MAKE_TABLE, table | {"name": "x"}, READING).ended == "complete":
+                with ThreadPoolExecutor(3) as pool:
+                    list(pool.map(functools.partial(rival, table), range(3), client.draw.choices(RIVALS, k=3)))
+                for name in "xyz":
+                    self._run(client, statements.READ_NAME, table | {"name": name}, READING)
 
     def _client(self, name: str) -> Client:
-        return Client(self._plan, self._record, name)
+        return Client(self._plan, self._record, self._prefix + name)
 
     def _paced(self, name: str):
         with contextlib.closing(self._client(name)) as client:
@@ -181,9 +230,9 @@ class Authors:
 
     def _run(self, client: Client, template: Template, values: dict, habits: dict, user: str | None = None) -> Query:
         draw, marker = client.draw, next(self._markers)
-        values = values | {"a": draw.randrange(queries.VARIANTS), "marker": marker}
+        values = values | {"a": draw.randrange(queries.VARIANTS), "marker": marker, "catalog": self.catalog}
         sql = template.sql.format(**values)
-        query = Query(f"w{marker}", user or draw.choice(USERS), {}, self._deadline())
+        query = Query(f"w{self._prefix}{marker}", user or draw.choice(USERS), {}, self._deadline())
         about = {"event": "query", "template": template.name, "values": values, "user": query.user, "t0": now()}
         try:
             if draw.random() < TRINO_SHARE:

@@ -37,7 +37,8 @@ class Query:
     read_whole: bool = False
     # Its final state, once a status has given it.
     ended: str | None = None
-    expired: bool = False
+    # By when it must have expired, or was seen to have.
+    expired_at: float = float("inf")
     # The check has damaged its pages in the store.
     spoilt: bool = False
 
@@ -81,7 +82,8 @@ class Client:
             self._connections.pop(self.at).close()
             return self.record.add(**event, t1=now(), code=NO_ANSWER, body={}, why=type(error).__name__)
         event |= {"t1": now(), "code": answer.status}
-        query.expired |= answer.status == 410
+        if answer.status == 410:
+            query.expired_at = min(query.expired_at, now())
         if answer.status == 429:
             event["retry_after"] = answer.getheader("Retry-After")
         return self.record.add(**event, body=self._summarise(answer, content))

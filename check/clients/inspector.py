@@ -1,4 +1,4 @@
-"""What a run left behind: the warehouse's tables as PyIceberg and DuckDB read them, the audit log, and the store."""
+"""What a run left behind: the written tables as PyIceberg and DuckDB read them, the audit log, and the store."""
 
 import contextlib
 import datetime
@@ -26,6 +26,7 @@ from check.record import Record
 
 # Both the audit log and the removal of files are promised within two sweeps, which are 20 s.
 PATIENCE_SECONDS = 60
+QUERY_SECONDS = 180
 READERS = 6
 AUDITED = ("id", "user", "principal", "state", "error_code")
 
@@ -67,13 +68,12 @@ class Inspector:
         self._plan = plan
         self._record = record
         self._bucket = Bucket(plan)
-        self._deadline = plan.shutdown
 
-    def read_tables(self, names: list[str]) -> None:
+    def read_tables(self, catalog: str, names: list[str]) -> None:
         with ThreadPoolExecutor(READERS) as pool:
-            places = list(pool.map(self._metadata_file, names))
-            files = _BucketIO(self._bucket, self._bucket.keys(f"{statements.CATALOG}/"))
-            tables = list(pool.map(functools.partial(_read_table, files), places))
+            places = list(pool.map(functools.partial(self._metadata_file, catalog), names))
+            files = _BucketIO(self._bucket, self._bucket.keys(f"{catalog}/"))
+            tables = list(pool.map(functools.partial(_read_table, catalog, files), places))
         named = {path for table in tables for path in table.pop("files")}
         deadline = now() + PATIENCE_SECONDS
         for name, table in zip(names, tables, strict=True):
@@ -89,6 +89,27 @@ class Inspector:
                 break
             time.sleep(2)
         self._record.add(event="audit log", lines=lines)
+
+    def note_audited(self, engine: int) -> None:
+        began = now()
+        if lines := self._audit_lines(engine):
+            self._record.add(event="audit so far", t0=began, ids=[x["id"] for x in lines if x["state"] != "refused"])
+
+    def search_catalog(self) -> None:
+        """For the private names and the tags that statements use on their way through REST."""
+        deadline = now() + PATIENCE_SECONDS
+        while (traces := self._traces()) and now() < deadline:
+            time.sleep(2)
+        self._record.add(event="traces", names=traces)
+
+    def _traces(self) -> list[str]:
+        def ask(path: str) -> dict:
+            return requests.get(f"{self._plan.url(self._plan.store, 'catalog')}/v1/namespaces{path}", timeout=60).json()
+
+        tables, views = ([it["name"] for it in ask(f"/default/{kind}")["identifiers"]] for kind in ("tables", "views"))
+        refs = [ref for table in tables for ref in ask(f"/default/tables/{table}").get("metadata", {}).get("refs", {})]
+        schemas = [name for (name,) in ask("")["namespaces"]]
+        return [name for name in schemas + tables + views + refs if "holdfast_private_" in name]
 
     def search_store(self, ended: set[str], expired: set[str]) -> None:
         """For the outputs of the queries that have ended, and the pages and records of those that have expired."""
@@ -108,20 +129,21 @@ class Inspector:
     def _data_files(self, location: str | None) -> set[str]:
         return {ROOT + key for key in self._bucket.keys(f"{location.removeprefix(ROOT)}/data/")} if location else set()
 
-    def _metadata_file(self, table: str) -> str | None:
+    def _metadata_file(self, catalog: str, table: str) -> str | None:
         """Only the engine can say which is the current one. Without an answer, the table counts as never made."""
-        sql = f'SELECT file FROM {statements.CATALOG}.default."{table}$metadata_log_entries"'
+        sql = f'SELECT file FROM {catalog}.default."{table}$metadata_log_entries"'
         client = Client(self._plan, self._record, table)
-        query = Query(f"find-{table}", ADMIN, {"sql": sql, "page_rows": 10_000}, self._deadline)
+        query = Query(f"find-{table}", ADMIN, {"sql": sql, "page_rows": 10_000}, now() + QUERY_SECONDS)
         with contextlib.suppress(GaveUpError):
             if api.submit(client, query) and (digest := api.page(client, query, 0)["body"].get("digest")):
                 return self._record.pages.get(digest)[-1][0]
         return None
 
-    def _audit_lines(self) -> list[dict]:
+    def _audit_lines(self, engine: int = 0) -> list[dict]:
         span = (self._plan.start + min(SKEW_SECONDS), now() + max(SKEW_SECONDS))
         days = {datetime.datetime.fromtimestamp(moment, datetime.UTC).date() for moment in span}
-        url, headers = self._plan.url(self._plan.engines[0], "coordinator"), {"Authorization": f"Bearer {token(ADMIN)}"}
+        url = self._plan.url(self._plan.engines[engine], "coordinator")
+        headers = {"Authorization": f"Bearer {token(ADMIN)}"}
         try:
             answers = [requests.get(f"{url}/v1/audit/{day}", headers=headers, timeout=60) for day in days]
         except requests.RequestException:
@@ -130,7 +152,7 @@ class Inspector:
         return [{name: line.get(name) for name in AUDITED} for line in lines]
 
 
-def _read_table(files: _BucketIO, metadata_file: str | None) -> dict:
+def _read_table(catalog: str, files: _BucketIO, metadata_file: str | None) -> dict:
     """Every snapshot in the order of their commits: the query that made it, and a summary of all its rows."""
     table = {"location": None, "current": None, "snapshots": [], "missing": [], "files": set()}
     if not metadata_file:
@@ -151,8 +173,11 @@ def _read_table(files: _BucketIO, metadata_file: str | None) -> dict:
             if paths:
                 db.register("snapshot", pa.concat_tables(map(rows_of, paths), promote_options="permissive"))
                 rows = db.execute(statements.summary("snapshot")).fetchall()
-            query = snapshot.summary["holdfast.query-id"]
-            table["snapshots"].append({"id": snapshot.snapshot_id, "query": query, "rows": rows})
+            found = {"id": snapshot.snapshot_id, "query": snapshot.summary["holdfast.query-id"], "rows": rows}
+            if (catalog, found["query"]) == (statements.REST_CATALOG, statements.FENCE) and table["snapshots"]:
+                table["snapshots"][-1]["fences"].append(found)
+            else:
+                table["snapshots"].append(found | {"fences": []})
     except MissingFileError as error:
         table["missing"].append(str(error))
     return table

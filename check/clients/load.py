@@ -1,25 +1,29 @@
 """The client machine: it loads the tables, runs users and writers for the length of the run, and audits every query."""
 
 import contextlib
+import functools
 import itertools
 import queue
 import random
 import threading
 import time
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
-from check import queries
+from check import extremes, queries, statements
 from check.bucket import Bucket
 from check.clients import api, trino
+from check.clients.attacker import Attacker
 from check.clients.authors import Authors
 from check.clients.client import Client, GaveUpError, Query
 from check.clients.inspector import Inspector
 from check.clients.writer import PAUSE_SECONDS, Writer, load_fixed_tables
 from check.cluster.machine import faults_file
-from check.cluster.schedule import SPACE, Fault, schedule
+from check.cluster.schedule import CATALOG, SIEGE, SPACE, Fault, schedule
 from check.journal import now, sleep_until
 from check.plan import ADMIN, RETENTION_SECONDS, SETTLE_SECONDS, USERS, WORKERS_PER_MACHINE, Plan
+from check.queries import Template
 from check.record import Record
 
 CLIENTS = 24
@@ -43,6 +47,10 @@ HABITS = {
     api.spoil_pages: 1,
 }
 TRINO_SHARE = 0.2
+# A harsh run has more clients, and more queries in each volley, for what pauses or comes close to a limit.
+EXTREME_CLIENTS = 8
+EXTREME_VOLLEY = 2
+PAUSING_HABITS = HABITS | {api.dawdle: 150}
 
 
 @dataclass(order=True)
@@ -59,7 +67,8 @@ class Load:
         load_fixed_tables(plan, self._bucket)
         self._record = Record(plan.out)
         self._writers = [Writer(plan, self._record, kind) for kind in PAUSE_SECONDS]
-        self._authors = Authors(plan, self._record, self._deadline, self._revisit)
+        catalogs = (statements.CATALOG, statements.REST_CATALOG) if plan.harsh else (statements.CATALOG,)
+        self._authors = [Authors(plan, self._record, self._deadline, self._revisit, catalog) for catalog in catalogs]
         self._queries: list[Query] = []
         self._numbers = itertools.count()
         self._visits: queue.PriorityQueue[Visit] = queue.PriorityQueue()
@@ -68,8 +77,8 @@ class Load:
     def run(self) -> None:
         plan = self._plan
         sleep_until(plan.start)
-        self._record.add(event="run", seed=plan.seed, seconds=plan.seconds, t0=now())
-        jobs = self._authors.jobs()
+        self._record.add(event="run", seed=plan.seed, seconds=plan.seconds, harsh=plan.harsh, t0=now())
+        jobs = [job for authors in self._authors for job in authors.jobs()] + (self._harsh_jobs() if plan.harsh else [])
         with ThreadPoolExecutor(CLIENTS + AUDITORS + len(self._writers) + len(jobs) + 1) as pool:
             audits = [pool.submit(self._audit, f"auditor {n}") for n in range(AUDITORS)]
             work = [pool.submit(writer.run) for writer in self._writers]
@@ -88,39 +97,56 @@ class Load:
         for machine in plan.machines:
             (plan.out / faults_file(machine)).write_bytes(self._bucket.get(faults_file(machine)))
 
-    def _use(self, name: str) -> None:
+    def _harsh_jobs(self) -> list[Callable]:
+        templates = extremes.PAUSING + extremes.NEAR_A_LIMIT
+        return [
+            *(functools.partial(self._use, f"extreme user {n}", templates) for n in range(EXTREME_CLIENTS)),
+            functools.partial(self._fire_volleys, "extreme ", EXTREME_VOLLEY, templates),
+            Attacker(self._plan, self._record, self._deadline, self._revisit).run,
+            self._watch_audit_log,
+        ]
+
+    def _watch_audit_log(self) -> None:
+        """Reads it towards the end of each siege, at a coordinator that is spared."""
+        inspector = Inspector(self._plan, self._record)
+        for fault in schedule(self._plan):
+            if fault.id.startswith(SIEGE):
+                sleep_until(fault.at + fault.seconds - 3)
+                inspector.note_audited(1 if fault.targets[0].startswith("engine0") else 0)
+
+    def _use(self, name: str, templates=queries.TEMPLATES) -> None:
         client = Client(self._plan, self._record, name)
         due = now() + client.draw.uniform(0, PACE_SECONDS)
         while due < self._plan.end:
             sleep_until(due)
             due += client.draw.uniform(0, 2 * PACE_SECONDS)
-            self._one_query(client)
+            self._one_query(client, templates)
             due = max(due, now())
 
-    def _fire_volleys(self) -> None:
-        draw = random.Random(f"{self._plan.seed} volleys")
-        faults = [fault for fault in schedule(self._plan) if not fault.id.startswith(SPACE)]
-        shots = [(f.at - draw.uniform(0, VOLLEY_SECONDS), f) for f in faults for _ in range(VOLLEY)]
+    def _fire_volleys(self, prefix: str = "", size: int = VOLLEY, templates=queries.TEMPLATES) -> None:
+        draw = random.Random(f"{self._plan.seed} {prefix}volleys")
+        faults = [fault for fault in schedule(self._plan) if not fault.id.startswith((SPACE, CATALOG))]
+        shots = [(f.at - draw.uniform(0, VOLLEY_SECONDS), f) for f in faults for _ in range(size)]
         with ThreadPoolExecutor(VOLLEY_CLIENTS) as pool:
             fired = []
             for number, (at, fault) in enumerate(sorted(shots, key=lambda shot: shot[0])):
                 sleep_until(at)
-                fired.append(pool.submit(self._shoot, f"shot {number}", fault))
+                fired.append(pool.submit(self._shoot, f"{prefix}shot {number}", fault, templates))
         for future in fired:
             future.result()
 
-    def _shoot(self, name: str, fault: Fault) -> None:
+    def _shoot(self, name: str, fault: Fault, templates: Sequence[Template]) -> None:
         # While the cluster is slow, shots wait for a free client, and those that have missed their fault are dropped.
         if now() < fault.at + fault.seconds:
             with contextlib.closing(Client(self._plan, self._record, name)) as client:
                 machine = client.draw.choice(fault.targets).partition("/")[0]
                 if machine.startswith("engine"):
                     client.at = int(machine.removeprefix("engine"))
-                self._one_query(client)
+                self._one_query(client, templates)
 
-    def _one_query(self, client: Client) -> None:
+    def _one_query(self, client: Client, templates: Sequence[Template]) -> None:
         draw = client.draw
-        (template,) = draw.choices(queries.TEMPLATES, [template.weight for template in queries.TEMPLATES])
+        (template,) = draw.choices(templates, [template.weight for template in templates])
         values = {"a": draw.randrange(queries.VARIANTS), "table": draw.choice(self._writers).table}
         sql = template.sql.format(**values)
         query = Query(f"q{next(self._numbers)}", draw.choice(USERS), {}, self._deadline())
@@ -135,7 +161,8 @@ class Load:
                 query.id = answer["body"]["id"]
                 trino.follow(client, query, answer)
             else:
-                (habit,) = draw.choices(list(HABITS), list(HABITS.values()))
+                habits = PAUSING_HABITS if template in extremes.PAUSING else HABITS
+                (habit,) = draw.choices(list(habits), list(habits.values()))
                 page_rows = max(1, template.rows // draw.choice([1, 2, 3, 5, 8, 25]))
                 query.request = {"sql": sql, "class": draw.choice(["adhoc", "dashboard"]), "page_rows": page_rows}
                 query.request |= {name: given for name in ("time_zone", "limits") if (given := getattr(template, name))}
@@ -191,10 +218,13 @@ class Load:
                 with self._patience(query):
                     api.audit(client, query)
         inspector = Inspector(self._plan, self._record)
-        inspector.read_tables(self._authors.tables)
+        for authors in self._authors:
+            inspector.read_tables(authors.catalog, authors.tables)
+        if self._plan.harsh:
+            inspector.search_catalog()
         ended = {query.id for query in self._queries if query.ended}
         inspector.read_audit_log(ended)
-        inspector.search_store(ended, {query.id for query in self._queries if query.expired})
+        inspector.search_store(ended, {query.id for query in self._queries if query.expired_at < now()})
 
     def _deadline(self) -> float:
         return min(now() + PATIENCE_SECONDS, self._plan.end + SETTLE_SECONDS)

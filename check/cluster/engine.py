@@ -12,17 +12,19 @@ from check.cluster.schedule import Fault
 from check.journal import now, sleep_until
 from check.plan import (
     ADMIN,
+    ATTACKER,
     BUCKET,
     GUEST,
     RETENTION_SECONDS,
     SKEW_SECONDS,
     USERS,
+    WORKER_MEMORY_BYTES,
     WORKERS_PER_MACHINE,
     Plan,
     spills,
     token,
 )
-from check.statements import CATALOG
+from check.statements import CATALOG, REST_CATALOG
 
 SHORT_QUEUE = ("--max-running-adhoc=3", "--max-queued=3")
 ANY_ZONE = ("--span-zones-after-seconds=0",)
@@ -40,7 +42,7 @@ SPILLING = ("--spill-bytes=64KiB",)
 # The files are so small that a worker would otherwise read no page index or Bloom filter.
 SKIPPING = ("--round-trip-bytes=0",)
 # The low bandwidth makes queries last long enough for faults to find them, at no cost in processor time.
-WORKER_SIZE = ("--cores=1", "--memory=1GiB", "--bandwidth=8MiB")
+WORKER_SIZE = ("--cores=1", f"--memory={WORKER_MEMORY_BYTES}", "--bandwidth=8MiB")
 # Each zone has a machine that spills and one that does not.
 ZONES = ("north", "south", "south", "north")
 ACCESS = f"""
@@ -56,6 +58,10 @@ catalog = "{CATALOG}"
 allow = ["read"]
 
 [[rule]]
+users = ["{ATTACKER}"]
+allow = ["read"]
+
+[[rule]]
 users = {list(USERS)}
 allow = ["read", "write"]
 """
@@ -65,6 +71,7 @@ class Node(Process):
     def __init__(self, plan: Plan, machine: str, role: str, index: int, options: list[str]):
         name = role if role == "coordinator" else f"{role}{index}"
         self.url = plan.url(plan.machines[machine], role, index)
+        self._harsh = plan.harsh
         command = [
             str(plan.binary),
             role,
@@ -96,6 +103,9 @@ class Node(Process):
         elif not self._notify(max(1, round(fault.seconds))):
             return False
         sleep_until(deadline)
+        # It has crashed as it drained, unless the signal came before it could listen. Its machine will note that.
+        if self._harsh and self.exit_code() not in (None, 0, -signal.SIGTERM):
+            return True
         self.kill()
         time.sleep(0.5)
         self.start()
@@ -118,6 +128,7 @@ def processes(plan: Plan, machine: str) -> dict[str, Process]:
         f"--ledger=etcd://{members}",
         f"--tables=s3://{BUCKET}/tables",
         f"--catalog={CATALOG}=warehouse:s3://{BUCKET}/{CATALOG}",
+        *([f"--catalog={REST_CATALOG}={plan.url(plan.store, 'catalog')}"] if plan.harsh else []),
         f"--access={plan.data / 'access.toml'}",
         f"--retention-seconds={RETENTION_SECONDS}",
         "--sweep-seconds=10",
@@ -144,7 +155,7 @@ def _clock(machine: str) -> dict[str, str]:
 
 def _write_users(plan: Plan) -> None:
     entries = []
-    for user in (*USERS, GUEST, ADMIN):
+    for user in (*USERS, GUEST, ATTACKER, ADMIN):
         digest = hashlib.sha256(token(user).encode()).hexdigest()
         entries.append(f'[[user]]\nname = "{user}"\ntoken_sha256 = "{digest}"\nadmin = {str(user == ADMIN).lower()}\n')
     (plan.data / "users.toml").write_text("\n".join(entries))

@@ -15,7 +15,7 @@ from check.plan import Plan
 START_UP_SECONDS = 25
 
 
-def run(seed: int, seconds: int, binary: Path, out: Path) -> int:
+def run(seed: int, seconds: int, harsh: bool, binary: Path, out: Path) -> int:
     sandbox.enter()
     out.mkdir(parents=True)
     # A build that finishes during the run must not change what is being checked.
@@ -27,6 +27,7 @@ def run(seed: int, seconds: int, binary: Path, out: Path) -> int:
         seed=seed,
         start=now() + START_UP_SECONDS,
         seconds=seconds,
+        harsh=harsh,
         # SeaweedFS names sockets in /tmp after its ports, so runs side by side need different ones.
         base_port=random.randrange(2000, 6000, 20),
         binary=binary,

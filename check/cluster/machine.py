@@ -8,6 +8,7 @@ import time
 from check.bucket import Bucket
 from check.cluster import engine, store
 from check.cluster.disk import Disk
+from check.cluster.gateway import Gateway
 from check.cluster.ledger import Member
 from check.cluster.process import Process
 from check.cluster.proxy import Proxy, Route
@@ -28,9 +29,10 @@ class Machine:
         self._journal = Journal(plan.out / faults_file(name))
         self._stopping = threading.Event()
         # What can suffer a fault without being a process.
-        self._others: dict[str, Route | Disk | Vandal] = {}
+        self._others: dict[str, Route | Disk | Vandal | Gateway] = {}
         if name == "store":
             self._others["outputs"] = Vandal(plan)
+            self._others["catalog"] = Gateway(plan, self._journal)
             self._processes = store.processes(plan)
         elif name.startswith("ledger"):
             self._processes = {"etcd": Member(plan, name)}
@@ -58,7 +60,11 @@ class Machine:
     def _keep_running(self, name: str, process: Process) -> None:
         process.start()
         process.lock.release()
+        noted = 0
         while not self._stopping.wait(0.5):
+            if name.startswith("worker") and (peak := process.peak_memory()) > noted:
+                self._journal.add(event="memory", target=f"{self._name}/{name}", bytes=peak)
+                noted = peak
             with process.lock:
                 if (code := process.exit_code()) is not None and not self._stopping.is_set():
                     self._journal.add(event="exit", target=f"{self._name}/{name}", code=code, t0=now())

@@ -1,6 +1,8 @@
 """A program that is kept running, and the faults that any program can suffer."""
 
+import contextlib
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -36,6 +38,13 @@ class Process:
 
     def exit_code(self) -> int | None:
         return self._child.poll()
+
+    def peak_memory(self) -> int:
+        """In bytes, or 0 if it has ended."""
+        with contextlib.suppress(OSError):
+            if found := re.search(r"VmHWM:\s*(\d+) kB", Path(f"/proc/{self._child.pid}/status").read_text()):
+                return int(found[1]) << 10
+        return 0
 
     def signal(self, number: int) -> None:
         self._child.send_signal(number)

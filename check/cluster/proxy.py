@@ -10,13 +10,13 @@ import time
 
 from check.cluster.schedule import Fault
 from check.journal import now
-from check.plan import WORKERS_PER_MACHINE, Plan
+from check.plan import BUCKET, WORKERS_PER_MACHINE, Plan
 
 REQUEST_LINE = re.compile(rb"(GET|PUT|POST|HEAD|DELETE) /\S* HTTP/1\.1\r\n")
 REFUSAL = b"HTTP/1.1 503 Slow Down\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
 DENIAL = b"HTTP/1.1 403 Forbidden\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
 NO_ROOM = b"HTTP/1.1 507 Insufficient Storage\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
-ANSWERS = {"errors": REFUSAL, "refused": DENIAL, "full": NO_ROOM}
+ANSWERS = {"errors": REFUSAL, "refused": DENIAL, "full": NO_ROOM, "tables refused": DENIAL, "writes refused": DENIAL}
 CHUNK_BYTES = 1 << 18
 # Of every request, as in a cloud. It also widens the moments in which a fault can strike a write.
 LATENCY_SECONDS = (0.005, 0.04)
@@ -29,36 +29,47 @@ SHARES = {
     "stall": 1.0,
     "refused": 1.0,
     "full": 1.0,
+    "tables refused": 1.0,
+    "tables stall": 1.0,
+    "writes refused": 1.0,
+}
+_OF_TABLES = re.compile(rf"(GET|HEAD) /{BUCKET}/(?!store/)".encode())
+# The faults that strike only some requests.
+SCOPES = {
+    "full": re.compile(rb"PUT "),
+    "tables refused": _OF_TABLES,
+    "tables stall": _OF_TABLES,
+    "writes refused": re.compile(rb"(PUT|POST|DELETE) "),
 }
 
 
 class Route:
-    """A way to the store that can suffer a fault: one worker's, or the whole machine's."""
+    """A way to the store that can suffer a fault: one node's, or the whole machine's."""
 
     def __init__(self):
-        self._fault: Fault | None = None
-        self._struck = 0
+        self._faults: list[Fault] = []
+        self._struck: set[Fault] = set()
 
     def suffer(self, fault: Fault) -> bool:
-        self._fault, self._struck = fault, 0
+        self._faults.append(fault)
         time.sleep(fault.seconds)
-        self._fault = None
-        return self._struck > 0
+        self._faults.remove(fault)
+        return fault in self._struck
 
-    def strike(self, method: bytes) -> Fault | None:
+    def strike(self, request_line: bytes) -> Fault | None:
         """The fault that a request meets, if any."""
-        if not (fault := self._fault) or (fault.action == "full" and method != b"PUT"):
-            return None
-        if random.random() < SHARES[fault.action]:
-            self._struck += 1
-            return fault
+        for fault in tuple(self._faults):
+            if SCOPES.get(fault.action, REQUEST_LINE).match(request_line) and random.random() < SHARES[fault.action]:
+                self._struck.add(fault)
+                return fault
         return None
 
 
 class Proxy:
     def __init__(self, plan: Plan):
         self._plan = plan
-        self.routes = {"proxy": Route(), "space": Route()} | {f"route{n}": Route() for n in range(WORKERS_PER_MACHINE)}
+        names = ("proxy", "space", "own route", *(f"route{n}" for n in range(WORKERS_PER_MACHINE)))
+        self.routes = {name: Route() for name in names}
         # The event loop holds its tasks only weakly.
         self._relays: set[asyncio.Task] = set()
         threading.Thread(target=lambda: asyncio.run(self._serve()), daemon=True).start()
@@ -66,9 +77,10 @@ class Proxy:
     async def _serve(self) -> None:
         shared = (self.routes["proxy"], self.routes["space"])
         ports = {self._plan.port("route", n): (self.routes[f"route{n}"], *shared) for n in range(WORKERS_PER_MACHINE)}
+        ports[self._plan.port("proxy")] = (self.routes["own route"], *shared)
         servers = [
             await asyncio.start_server(functools.partial(self._relay, routes), "127.0.0.1", port, backlog=1024)
-            for port, routes in (ports | {self._plan.port("proxy"): shared}).items()
+            for port, routes in ports.items()
         ]
         await asyncio.gather(*(server.serve_forever() for server in servers))
 
@@ -88,13 +100,13 @@ class Proxy:
             while chunk := await from_node.read(CHUNK_BYTES):
                 if begins := REQUEST_LINE.match(chunk):
                     await asyncio.sleep(random.uniform(*LATENCY_SECONDS))
-                if begins and (fault := next(filter(None, (route.strike(begins[1]) for route in routes)), None)):
+                if begins and (fault := next(filter(None, (route.strike(begins[0]) for route in routes)), None)):
                     if fault.action in ANSWERS:
                         to_node.write(ANSWERS[fault.action])
                         return
                     if fault.action == "slow":
                         await asyncio.sleep(random.uniform(0.05, 1))
-                    elif fault.action == "stall":
+                    elif fault.action.endswith("stall"):
                         # A write then lands late, perhaps after its sender has given up or died.
                         await asyncio.sleep(fault.at + fault.seconds - now())
                     else:

@@ -5,9 +5,9 @@ meets many kinds and a long one meets each kind often.
 """
 
 import random
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
-from check.plan import VOLUME_SERVERS, WORKERS_PER_MACHINE, Plan, spills
+from check.plan import REST_SECONDS, SIEGE_SECONDS, SIEGES, VOLUME_SERVERS, WORKERS_PER_MACHINE, Plan, spills
 
 # No machine can do these to itself.
 FROM_OUTSIDE = ("power", "cut", "cut one way")
@@ -31,7 +31,7 @@ class Fault:
     seconds: float
     # Machines, or processes as "machine/process".
     targets: tuple[str, ...]
-    # For a cut: the machines on the other side.
+    # For a cut, or the catalog's stall: the machines on the other side.
     others: tuple[str, ...]
 
 
@@ -118,13 +118,56 @@ LANES = BASIC_LANES | {
     SPACE: ((Kind("space in the store", "full", 3, 8),), 40, 70),
 }
 
+# The rest is for a harsh run.
+MISHAPS = ("lost requests", "lost answers", "repeats", "late requests", "late repeats", "error pages", "refusals")
+OF_THE_CATALOG = (*(Kind("catalog", mishap, 4, 10) for mishap in MISHAPS), Kind("catalog", "mishaps", 4, 10, cards=3))
+EPIDEMICS = (
+    Kind("store for three workers", "tables refused", 5, 15),
+    Kind("store for three workers", "tables stall", 5, 15),
+    Kind("store for three workers", "writes refused", 5, 15),
+    Kind("three workers", "crawl", 5, 15),
+)
+OUTCASTS = (
+    Kind("store for one coordinator", "refused", 5, 15),
+    Kind("store for one coordinator", "stall", 5, 15),
+)
+ATTACKS = ("flood", "huge SQL", "unfinished requests", "unread results")
+# It too strikes only what writes.
+CATALOG = "catalog"
+HARSH_LANES = LANES | {
+    CATALOG: (OF_THE_CATALOG, 0.5, 4),
+    "epidemics": (EPIDEMICS, 10, 25),
+    "outcasts": ((*OUTCASTS, Kind("zombie coordinator", "freeze", 11, 25, cards=2)), 15, 30),
+    "attacks": (tuple(Kind("attacker", attack, 8, 16) for attack in ATTACKS), 8, 20),
+}
+SIEGE = "siege"
+BESIEGERS = (
+    *((kind.who, kind.action) for kind in EPIDEMICS + OUTCASTS),
+    ("catalog for one coordinator", "stall"),
+    ("attacker", "all at once"),
+)
+
+
+def lanes(harsh: bool) -> dict[str, tuple]:
+    return HARSH_LANES if harsh else LANES
+
 
 def schedule(plan: Plan) -> list[Fault]:
-    return sorted((fault for lane in LANES for fault in _lane(plan, lane)), key=lambda fault: fault.at)
+    faults = [fault for lane in lanes(plan.harsh) for fault in _lane(plan, lane)]
+    return sorted([*faults, *(_sieges(plan) if plan.harsh else ())], key=lambda fault: fault.at)
+
+
+def _sieges(plan: Plan):
+    draw = random.Random(f"{plan.seed} {SIEGE}")
+    for number, (who, action) in enumerate(draw.sample(BESIEGERS, SIEGES)):
+        at = plan.churn_end + number * (REST_SECONDS + SIEGE_SECONDS) + REST_SECONDS
+        # The fourth coordinator is stable, and owns no query.
+        targets, others = _aim(replace(plan, engines=plan.engines[:3]) if "coordinator" in who else plan, who, draw)
+        yield Fault(f"{SIEGE}-{number}", f"{who}: {action}", action, at, SIEGE_SECONDS, tuple(targets), tuple(others))
 
 
 def _lane(plan: Plan, lane: str):
-    kinds, least_pause, most_pause = LANES[lane]
+    kinds, least_pause, most_pause = HARSH_LANES[lane]
     draw = random.Random(f"{plan.seed} {lane}")
     at, deck, number = plan.start + draw.uniform(3, 10), [], 0
     while True:
@@ -133,7 +176,7 @@ def _lane(plan: Plan, lane: str):
             draw.shuffle(deck)
         kind = deck.pop()
         seconds = draw.uniform(kind.shortest, kind.longest)
-        if at + seconds > plan.end:
+        if at + seconds > plan.churn_end:
             return
         targets, others = _aim(plan, kind.who, draw)
         name = f"{kind.who}: {kind.action}"
@@ -149,11 +192,19 @@ def _aim(plan: Plan, who: str, draw: random.Random) -> tuple[list[str], list[str
     worker = [f"{engines[0]}/worker{draw.randrange(WORKERS_PER_MACHINE)}"]
     pool = [f"{engine}/worker{n}" for engine in engines[:half] for n in range(WORKERS_PER_MACHINE)]
     coordinators = [f"{engine}/coordinator" for engine in engines]
+    three = [f"{engine}/{worker[0].partition('/')[2]}" for engine in engines[:3]]
     return {
         "worker": (worker, []),
         "zombie worker": (worker, []),
         "pool of workers": (pool, []),
         "coordinator": (coordinators[:1], []),
+        "zombie coordinator": (coordinators[:1], []),
+        "three workers": (three, []),
+        "store for three workers": ([target.replace("worker", "route") for target in three], []),
+        "store for one coordinator": ([f"{engines[0]}/own route"], []),
+        "catalog": (["store/catalog"], []),
+        "catalog for one coordinator": (["store/catalog"], engines[:1]),
+        "attacker": (["client/attacker"], []),
         "all coordinators": (coordinators, []),
         "coordinator and workers": (coordinators[:1] + pool, []),
         "all coordinators and some workers": (coordinators + pool, []),

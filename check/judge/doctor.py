@@ -4,9 +4,11 @@ import copy
 import dataclasses
 from collections.abc import Callable, Iterator
 
+from check import extremes
 from check.judge.errors import Losses
+from check.judge.harsh import Sieges
 from check.judge.history import History, Story, Table, is_done_without_rows
-from check.plan import RETENTION_SECONDS
+from check.plan import ATTACKER, RETENTION_SECONDS
 from check.queries import NAMED_TWICE
 
 
@@ -155,6 +157,8 @@ def _forgeries(history: History) -> Iterator[tuple[str, str, Callable, Callable]
         ("audited_once", "another user", _is_read, lambda _, s: [line.update(user="x") for line in s.audit_lines]),
         ("audited_once", "another state", _is_read, lambda _, s: [a.update(state="failed") for a in s.audit_lines]),
         ("rules_hold", "a denied query answered", _is_denied, _answer_anyway),
+        ("rules_hold", "a denied write accepted, though none was in doubt", _is_plainly_denied, _accept("status", 0)),
+        ("rules_hold", "a denied write that was in doubt, and ran", _is_plainly_denied, _accept("submit", 1)),
         ("right_trino_rows", "a change of name without its result", _is_trino_without_rows, _drop_the_update_type),
         ("cancels", "a write that runs on", _is_write, lambda _, s: _cancel(s, state="running", committing=False)),
         ("a_cancel_wins_or_says_so", "cancelled while committing", _is_write, _cancel_a_commit),
@@ -163,6 +167,61 @@ def _forgeries(history: History) -> Iterator[tuple[str, str, Callable, Callable]
         ("errors_are_deserved", "a conflict", _is_write, _fail_with("COMMIT_CONFLICT", True)),
     ):
         yield checker, name, suits, spoil
+    if history.run["harsh"]:
+        yield from _harsh_forgeries(history)
+
+
+def _harsh_forgeries(history: History) -> Iterator[tuple[str, str, Callable, Callable]]:
+    sieges = Sieges(history)
+
+    def is_besieged(story: Story) -> bool:
+        return _is_read(story) and not story.template.limits and bool(sieges.met_by(story))
+
+    def is_too_much(story: Story) -> bool:
+        return story.template in extremes.TOO_MUCH
+
+    def is_of_rest(story: Story) -> bool:
+        return _is_write(story) and story.id.startswith("wrest") and not story.turned_away
+
+    deserved, holds_up = "errors_are_deserved", "a_siege_holds_up_nobody"
+    yield "waits_for_its_reader", "no pause", _is_of("export, 0B"), _complete_at_once
+    yield "right_rows", "a row lost in a pause", _is_of("export, 10kB"), _edit_first_page(lambda rows: rows[1:])
+    yield "limits_come_no_sooner", "an early limit", _is_out_of_time, lambda _, s: _send_at(s, s.submitted_at)
+    yield "right_rows", "a limit that was passed", _is_of("within its scan limit"), _lower_the_limit
+    for limit in ("scan", "result"):
+        wasted = _fail_with(f"EXCEEDED_{limit.upper()}_LIMIT", False)
+        yield deserved, f"wasted work against the {limit} limit", _is_of(f"within its {limit} limit"), wasted
+    yield deserved, "a refusal that no gateway made", is_of_rest, _fail_with("PERMISSION_DENIED", False)
+    yield "too_much_is_refused", "hostile SQL accepted", is_too_much, _answer_anyway
+    yield "errors_are_explicit", "a sound user's page refused", _is_read, _refuse_a_page
+    yield holds_up, "a long wait for a page", is_besieged, lambda _, s: _ask_later(s, op="page", code=202, body={})
+    yield holds_up, "a long run", is_besieged, lambda _, s: _ask_later(s, body=s.ending["body"] | {"state": "running"})
+    yield "a_siege_fails_no_query", "a failure", is_besieged, _end_for_the_store
+    yield "audited_in_time", "a late line", is_besieged, lambda _, story: setattr(story, "id", "not in the log")
+
+
+def _is_out_of_time(story: Story) -> bool:
+    return story.error == "EXCEEDED_TIME_LIMIT" and story.about["user"] != ATTACKER
+
+
+def _complete_at_once(_: History, story: Story) -> None:
+    _repeat(story, story.ending, t0=story.submitted_at, t1=story.submitted_at)
+
+
+def _lower_the_limit(_: History, story: Story) -> None:
+    story.about["template"] = "beyond its scan limit"
+
+
+def _refuse_a_page(_: History, story: Story) -> None:
+    _repeat(story, story.answered("page")[0], code=429, retry_after="1", body=_refusal("OVERLOADED", True))
+
+
+def _ask_later(story: Story, **changes) -> None:
+    _repeat(story, story.ending, t0=story.submitted_at + 31, **changes)
+
+
+def _end_for_the_store(_: History, story: Story) -> None:
+    story.ending["body"] |= {"state": "failed"} | _refusal("STORE_UNAVAILABLE", True)
 
 
 def _is_write(story: Story) -> bool:
@@ -179,7 +238,20 @@ def _drop_the_update_type(_: History, story: Story) -> None:
 
 
 def _is_denied(story: Story) -> bool:
-    return story.error == "PERMISSION_DENIED"
+    return story.error == "PERMISSION_DENIED" and not story.turned_away
+
+
+def _is_plainly_denied(story: Story) -> bool:
+    return story.template.name == "denied write" and {request["code"] for request in story.sent("submit")} == {403}
+
+
+def _accept(unanswered: str, tasks: int) -> Callable[[History, Story], None]:
+    def spoil(_: History, story: Story) -> None:
+        submission = story.sent("submit")[0]
+        _repeat(story, submission, op=unanswered, code=503)
+        _repeat(story, submission, code=201, body=submission["body"] | {"state": "failed", "stats": {"tasks": tasks}})
+
+    return spoil
 
 
 def _answer_anyway(_: History, story: Story) -> None:
@@ -233,7 +305,7 @@ def _edit_last_snapshot(column: int, edit: Callable[[int], int]) -> Callable[[Ta
 
 
 def _names_were_read(table: Table) -> bool:
-    return table.name == "moved" and bool(_reads(table))
+    return table.name.endswith("moved") and bool(_reads(table))
 
 
 def _read_before_it_is_made(table: Table) -> None:
@@ -262,6 +334,43 @@ def _forged_tables() -> Iterator[tuple[str, str, Callable, Callable]]:
     yield "names_change_once", "a table that should not be there", _names_were_read, _read_before_it_is_made
 
 
+def _loser(table: Table) -> Story | None:
+    """Of a race in which a drop lost to a rename, and the table was then read."""
+    losers = [story for story in table.writes if story.template.verb == "drop" and story.outcome == "failed"]
+    renamed = any(story.template.verb == "rename" and story.outcome == "complete" for story in table.writes)
+    return losers[0] if table.is_race and losers and renamed and _reads(table) else None
+
+
+def _lose_all_reads(table: Table) -> None:
+    for story in _reads(table):
+        story.requests = [story.requests[0] | {"op": "submit", "code": 400, "body": _refusal("TABLE_NOT_FOUND", False)}]
+
+
+def _forged_harsh_tables() -> Iterator[tuple[str, str, Callable, Callable]]:
+    def fence_with_rows(table: Table) -> None:
+        table.snapshots[0]["fences"].append(table.snapshots[1])
+
+    fence = ("once_and_whole", "a failed write that left rows", _was_written_and_read, fence_with_rows)
+    for checker, name, suits, spoil in (*_forged_tables(), fence):
+        yield checker, f"{name}, through REST", lambda table, suits=suits: table.through_rest and suits(table), spoil
+    yield "races_have_an_order", "two winners", _loser, lambda t: _loser(t).ending["body"].update(state="complete")
+    yield "races_have_an_order", "a table that is nowhere", _loser, _lose_all_reads
+
+
+def _forged_harsh_runs(history: History) -> tuple[tuple[str, str, dict], ...]:
+    swollen = {"event": "memory", "target": "engine0/worker0", "bytes": 1100 << 20}
+    unbesieged = [event for event in history.incidents if event.get("kind") != "attacker: all at once"]
+    refused = [Story(story.id, story.about) for story in history.extreme_stories]
+    return (
+        ("workers_keep_within_memory", "a swollen worker", {"incidents": [swollen]}),
+        ("catalog_is_left_clean", "a private name that stays", {"traces": ["t_holdfast_private_1"]}),
+        ("hard_enough", "no pauses, limits or attacks", {"extreme_stories": []}),
+        ("hard_enough", "no writes through REST", {"tables": [t for t in history.tables if not t.through_rest]}),
+        ("hard_enough", "a siege that did not strike", {"incidents": unbesieged}),
+        ("mostly_answered", "results that pause refused", {"extreme_stories": refused}),
+    )
+
+
 def _forged_runs(history: History) -> Iterator[tuple[str, str, History]]:
     calm = [story for story in history.stories if not story.most("tasks_rerun") and not story.most("takeovers")]
     refused = [story if n % 5 == 0 else Story(story.id, story.about) for n, story in enumerate(history.stories)]
@@ -279,6 +388,7 @@ def _forged_runs(history: History) -> Iterator[tuple[str, str, History]]:
         ("no_node_crashes", "a crash", {"incidents": [crash]}),
         ("no_node_crashes", "an exit that nobody asked for", {"incidents": [crash | {"code": 1}]}),
         ("collected", "an output that stays", {"leftovers": ["store/outputs/q1/0"]}),
+        *(_forged_harsh_runs(history) if history.run["harsh"] else ()),
     ):
         yield checker, name, dataclasses.replace(history, **changes)
 
@@ -291,7 +401,7 @@ def examine(history: History, sound: list[Story], tables: list[Table], checkers:
         if story:
             spoil(history, story)
         results[checker, name] = "not tried" if not story else "caught" if any(checkers[checker](story)) else "missed"
-    for checker, name, suits, spoil in _forged_tables():
+    for checker, name, suits, spoil in (*_forged_tables(), *(_forged_harsh_tables() if history.run["harsh"] else ())):
         table = copy.deepcopy(next(filter(suits, tables), None))
         if table:
             spoil(table)

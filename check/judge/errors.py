@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 from check.judge.history import NEVER, History, Story, error_code
+from check.plan import ATTACKER
 
 # Besides these, any request may go unanswered or get 503.
 CODES = {
@@ -49,6 +50,10 @@ OWN_FAULTS = {
 def _codes(story: Story, op: str) -> tuple[int, ...]:
     if op == "submit" and "PERMISSION_DENIED" in story.template.errors:
         return (*CODES[op], 403)
+    if op == "submit" and "BODY_TOO_LARGE" in story.template.errors:
+        return (*CODES[op], 413)
+    if op == "page" and story.about["user"] == ATTACKER:
+        return (*CODES[op], 429)
     return (*CODES[op], 409) if op == "trino cancel" and story.template.verb else CODES[op]
 
 
@@ -76,6 +81,8 @@ def errors_are_deserved(story: Story) -> Iterator[str]:
     deserved = RETRYABLE | OF_REQUESTS | {OWN_FAULTS.get(story.template.name), *story.template.errors}
     if story.template.verb:
         deserved |= {"TOO_LATE_TO_CANCEL"}
+    if story.turned_away:
+        deserved |= {"PERMISSION_DENIED"}
     if not (story.template.rule == "snapshot" and story.about["values"]["table"].startswith("overwritten")):
         deserved -= {"SNAPSHOT_GONE"}
     for request in story.requests:

@@ -1,16 +1,17 @@
 """A run's record, sorted into the story of each query."""
 
 from collections import defaultdict
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
-from check import journal, queries, statements
+from check import extremes, journal, queries, statements
+from check.cluster.schedule import SIEGE
 from check.plan import ADMIN
 from check.record import EVENTS_FILE, Pages
 
 FINAL = ("complete", "failed", "cancelled")
 NEVER = float("inf")
-TEMPLATES = queries.BY_NAME | statements.BY_NAME
+TEMPLATES = queries.BY_NAME | statements.BY_NAME | extremes.BY_NAME
 
 
 @dataclass
@@ -21,6 +22,8 @@ class Story:
     requests: list[dict] = field(default_factory=list)
     intrusions: list[dict] = field(default_factory=list)
     gave_up: bool = False
+    # The catalog's gateway has turned away a commit of its.
+    turned_away: bool = False
     audit_lines: list[dict] = field(default_factory=list)
 
     @property
@@ -93,11 +96,19 @@ class Story:
 
 @dataclass
 class Table:
-    """A table of the warehouse: the statements that named it, and what another engine found in it at the end."""
+    """A written table: the statements that named it, and what another engine found in it at the end."""
 
     name: str
     stories: list[Story]
     found: dict | None
+
+    @property
+    def through_rest(self) -> bool:
+        return self.name.startswith(statements.REST_CATALOG)
+
+    @property
+    def is_race(self) -> bool:
+        return any("race" in story.about["values"] for story in self.stories)
 
     @property
     def writes(self) -> list[Story]:
@@ -130,10 +141,35 @@ class History:
     pages: Pages
     # What should have gone from the store by the end.
     leftovers: list[str] | None
+    # The rest is of a harsh run: those of extremes.py, what should have gone from the catalog, and the audit log's ids.
+    extreme_stories: list[Story]
+    traces: list[str] | None
+    audits: list[dict]
 
     @property
     def warehouse_stories(self) -> list[Story]:
-        return [story for table in self.tables for story in table.stories]
+        return [story for table in self.tables if not table.through_rest for story in table.stories]
+
+    @property
+    def rest_stories(self) -> list[Story]:
+        return [story for table in self.tables if table.through_rest for story in table.stories]
+
+    @property
+    def all_stories(self) -> list[Story]:
+        return self.stories + self.warehouse_stories + self.rest_stories + self.extreme_stories
+
+    @property
+    def sieges(self) -> list[dict]:
+        return [fault for fault in self.faults if fault["id"].startswith(SIEGE)]
+
+    def before_the_sieges(self) -> "History":
+        def early(stories: list[Story]) -> list[Story]:
+            return [story for story in stories if story.about["t0"] < self.run["t0"] + self.run["seconds"]]
+
+        if not self.run["harsh"]:
+            return self
+        tables = [replace(table, stories=begun) for table in self.tables if (begun := early(table.stories))]
+        return replace(self, stories=early(self.stories), extreme_stories=early(self.extreme_stories), tables=tables)
 
     @property
     def faults(self) -> list[dict]:
@@ -162,16 +198,32 @@ def load(out: Path) -> History:
     for line in (line for log in events["audit log"] for line in log["lines"]):
         if story := by_any_id.get(line["id"]):
             story.audit_lines.append(line)
-    plain, tables = [], {found["table"]: Table(found["table"], [], found) for found in events["table"]}
+    for event in incidents:
+        if event["event"] == "refusal" and (story := by_any_id.get(event["query"])):
+            story.turned_away = True
+    plain, extreme, tables = [], [], {found["table"]: Table(found["table"], [], found) for found in events["table"]}
     for story in stories.values():
         name = story.about["values"]["table"]
         if story.about["template"] in queries.BY_NAME:
             plain.append(story)
+        elif story.about["template"] in extremes.BY_NAME:
+            extreme.append(story)
         else:
             tables.setdefault(name, Table(name, [], None)).stories.append(story)
     leftovers = next((search["keys"] for search in events["leftovers"]), None)
-    run, recoveries = events["run"][0], events["recovery"]
-    return History(run, plain, list(tables.values()), commits, recoveries, incidents, Pages(out), leftovers)
+    return History(
+        run=events["run"][0],
+        stories=plain,
+        tables=list(tables.values()),
+        commits=commits,
+        recoveries=events["recovery"],
+        incidents=incidents,
+        pages=Pages(out),
+        leftovers=leftovers,
+        extreme_stories=extreme,
+        traces=next((search["names"] for search in events["traces"]), None),
+        audits=events["audit so far"],
+    )
 
 
 def is_done_without_rows(body: dict) -> bool:

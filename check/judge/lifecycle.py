@@ -3,9 +3,7 @@
 from collections.abc import Iterator
 
 from check.judge.history import FINAL, NEVER, Story
-from check.plan import RETENTION_SECONDS
-
-EXPIRY_SLACK_SECONDS = 90
+from check.plan import EXPIRY_SLACK_SECONDS, RETENTION_SECONDS
 
 
 def never_lost(story: Story) -> Iterator[str]:

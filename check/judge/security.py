@@ -17,7 +17,9 @@ def rules_hold(story: Story) -> Iterator[str]:
 
 def _is_forestalled(story: Story) -> bool:
     """A write that is refused while an earlier try is in doubt becomes a query that has failed from the start."""
-    was_in_doubt = any(request["code"] in (0, 503) and request["t0"] < story.accepted_at for request in story.requests)
+    was_in_doubt = any(
+        r["code"] in (0, 503) and r["t0"] < story.accepted_at for r in story.sent("submit", "trino next")
+    )
     never_ran = all(request["body"]["state"] == "failed" for request in story.statuses) and not story.most("tasks")
     is_denied = story.outcome == "failed" and story.error == "PERMISSION_DENIED" and not story.answered("page")
     return story.template.name == "denied write" and was_in_doubt and never_ran and is_denied

@@ -8,7 +8,7 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from check.judge import doctor, errors, history, lifecycle, paging, security, whole_run, writes
+from check.judge import doctor, errors, harsh, history, lifecycle, paging, security, whole_run, writes
 from check.judge.answers import Answers
 from check.record import Pages
 
@@ -38,6 +38,7 @@ OF_THE_RUN = (
     whole_run.no_node_crashes,
     whole_run.collected,
 )
+OF_A_HARSH_RUN = (harsh.workers_keep_within_memory, harsh.catalog_is_left_clean)
 MOST_SHOWN = 40
 JUDGES = 6
 
@@ -48,9 +49,10 @@ def judge(out: Path) -> bool:
     # The record is millions of objects without a cycle, which the collector would only walk again and again.
     gc.disable()
     run = history.load(out)
-    violations = [f"{checker.__name__}: {wrong}" for checker in OF_THE_RUN for wrong in checker(run)]
+    of_the_run = OF_THE_RUN + (OF_A_HARSH_RUN if run.run["harsh"] else ())
+    violations = [f"{checker.__name__}: {wrong}" for checker in of_the_run for wrong in checker(run)]
     found = _object_in_parallel(run, out)
-    stories = run.stories + run.warehouse_stories
+    stories = run.all_stories
     broken = [story for story in stories if found[story.id]]
     violations += [f"{wrong} ({story.id}, {story.template.name})" for story in broken for wrong in found[story.id]]
     sound = [story for story in stories if not found[story.id]]
@@ -62,7 +64,7 @@ def judge(out: Path) -> bool:
         violations += wrongs
         broken += table.stories if wrongs else []
         sound_tables += [] if wrongs else [table]
-    checkers = {checker.__name__: checker for checker in _of_each_query(run) + of_each_table + OF_THE_RUN}
+    checkers = {checker.__name__: checker for checker in _of_each_query(run) + of_each_table + of_the_run}
     forgeries = doctor.examine(run, sound, sound_tables, checkers)
     violations += [f"a forgery was missed: {name}" for name, result in forgeries.items() if result == "missed"]
     verdict = {
@@ -87,6 +89,19 @@ def _of_each_query(run: history.History) -> tuple:
         answers.right_rows,
         answers.right_trino_rows,
         errors.Losses(run).only_the_store_loses_outputs,
+        *(_of_each_harsh_query(run) if run.run["harsh"] else ()),
+    )
+
+
+def _of_each_harsh_query(run: history.History) -> tuple:
+    sieges = harsh.Sieges(run)
+    return (
+        harsh.waits_for_its_reader,
+        harsh.limits_come_no_sooner,
+        harsh.too_much_is_refused,
+        sieges.a_siege_holds_up_nobody,
+        sieges.a_siege_fails_no_query,
+        sieges.audited_in_time,
     )
 
 
@@ -99,6 +114,7 @@ def _of_each_table(run: history.History) -> tuple:
         contents.once_and_whole,
         contents.readers_see_a_current_version,
         contents.names_change_once,
+        *([contents.races_have_an_order] if run.run["harsh"] else []),
     )
 
 
@@ -114,7 +130,7 @@ def _object_to_share(share: int, out: Path) -> dict[str, list[str]]:
     checkers = _of_each_query(run)
     return {
         story.id: [f"{checker.__name__}: {wrong}" for checker in checkers if (wrong := _objection(checker, story))]
-        for story in run.stories + run.warehouse_stories
+        for story in run.all_stories
         # Shared out by variant, so that no two oracles answer the same SQL.
         if story.about["values"]["a"] % JUDGES == share
     }

@@ -3,8 +3,10 @@
 from collections import Counter
 from collections.abc import Iterator
 
-from check.cluster.schedule import BASIC_LANES, LANES
+from check import extremes
+from check.cluster.schedule import BASIC_LANES, lanes
 from check.judge.history import History, Story
+from check.plan import SIEGES
 from check.queries import NAMED_TWICE
 
 # The least that a run must show for each of its minutes.
@@ -32,6 +34,20 @@ LEAST_A_MINUTE = {
     "reads of written tables": 8,
     "changes of names": 1,
     "statements denied": 1,
+}
+LEAST_A_HARSH_MINUTE = LEAST_A_MINUTE | {
+    "writes complete through REST": 15,
+    "changes of names through REST": 1,
+    "commits that the gateway turned away": 1,
+    "statements that lost a race for a table": 3,
+    "complete after a pause": 10,
+    "complete after a pause and a takeover": 1,
+    "complete close to a limit": 10,
+    "complete close to a limit, after tasks were run again": 2,
+    "ended by a limit on scans or results": 2,
+    "hostile statements refused": 2,
+    "queries of a flood accepted": 5,
+    "connections held by the attacker": 200,
 }
 # Of the queries that have an answer and that their user wanted to see.
 LEAST_SHARE_COMPLETE = 0.9
@@ -86,8 +102,43 @@ def counts(history: History) -> dict[str, int]:
         "cancelled": sum(story.outcome == "cancelled" for story in stories),
         "failed": sum(story.outcome == "failed" for story in stories),
         "seen to expire": sum(any(request["code"] == 410 for request in story.requests) for story in stories),
-        "in the audit log": sum(bool(story.audit_lines) for story in stories + history.warehouse_stories),
-    } | _counts_of_writes(history)
+        "in the audit log": sum(bool(story.audit_lines) for story in history.all_stories),
+        **_counts_of_writes(history),
+        **(_counts_of_a_harsh_run(history) if history.run["harsh"] else {}),
+    }
+
+
+def _counts_of_a_harsh_run(history: History) -> dict[str, int]:
+    stories = history.extreme_stories
+    writes = [story for story in history.rest_stories if story.template.verb and story.outcome == "complete"]
+    complete = [story for story in stories if story.outcome == "complete"]
+    paused = [story for story in complete if any(r["body"]["waiting_for"] == "reader" for r in story.statuses)]
+    close = [story for story in complete if story.template.name.startswith("within its")]
+    return {
+        "writes complete through REST": len(writes),
+        "changes of names through REST": sum("name" in story.about["values"] for story in writes),
+        "commits that the gateway turned away": sum(story.turned_away for story in history.rest_stories),
+        "statements that lost a race for a table": sum(
+            story.outcome == "failed" for table in history.tables if table.is_race for story in table.writes
+        ),
+        "complete after a pause": len(paused),
+        "complete after a pause and a takeover": sum(story.most("takeovers") > 0 for story in paused),
+        "complete close to a limit": len(close),
+        "complete close to a limit, after tasks were run again": sum(story.most("tasks_rerun") > 0 for story in close),
+        "ended by a limit on scans or results": sum(
+            story.template.name.startswith("beyond its") and story.outcome == "failed" for story in stories
+        ),
+        "hostile statements refused": sum(
+            story.template in extremes.TOO_MUCH and story.error in story.template.errors for story in stories
+        ),
+        "queries of a flood accepted": sum(
+            story.template is extremes.FLOOD and bool(story.ending) for story in stories
+        ),
+        "connections held by the attacker": sum(e["connections"] for e in history.incidents if e["event"] == "held"),
+        "sieges": len(history.sieges),
+        "audit logs read during a siege": len(history.audits),
+        "most megabytes of a worker": max((e["bytes"] >> 20 for e in history.incidents if "bytes" in e), default=0),
+    }
 
 
 def _counts_of_writes(history: History) -> dict[str, int]:
@@ -116,30 +167,41 @@ def _counts_of_writes(history: History) -> dict[str, int]:
 
 
 def failures(history: History) -> Counter:
-    return Counter(story.error for story in history.stories + history.warehouse_stories if story.outcome == "failed")
+    return Counter(story.error for story in history.all_stories if story.outcome == "failed")
 
 
 def hard_enough(history: History) -> Iterator[str]:
-    found, minutes = counts(history), history.run["seconds"] / 60
-    for name, least in LEAST_A_MINUTE.items():
+    found, minutes, harsh = counts(history.before_the_sieges()), history.run["seconds"] / 60, history.run["harsh"]
+    for name, least in (LEAST_A_HARSH_MINUTE if harsh else LEAST_A_MINUTE).items():
         if found[name] < least * minutes:
             yield f"{name}: only {found[name]}, and {least * minutes:.0f} are needed"
-    for lane in set(LANES) - set(map(_lane, history.faults)):
+    for name in ("sieges", "audit logs read during a siege") if harsh else ():
+        if found[name] < SIEGES:
+            yield f"{name}: only {found[name]} of {SIEGES}"
+    for lane in set(lanes(harsh)) - set(map(_lane, history.faults)):
         # On real machines, whoever runs the check cuts the network and the power.
         if lane != "network":
             yield f"no fault of the lane {lane} struck"
 
 
 def mostly_answered(history: History) -> Iterator[str]:
-    # One that lost its name, or that Trino's client cancelled before it started, has had its answer.
-    of_the_warehouse = [
-        story for story in history.warehouse_stories if story.error not in (*story.template.errors, "CANCELLED")
-    ]
-    for what, stories in (("queries", history.stories), ("statements on the warehouse", of_the_warehouse)):
+    def undecided(stories: list[Story]) -> list[Story]:
+        """One that lost its name, met its time limit or was cancelled before it started has had its answer."""
+        return [story for story in stories if story.error not in (*story.template.errors, "CANCELLED")]
+
+    history = history.before_the_sieges()
+    for what, stories in (
+        ("queries", history.stories),
+        ("statements on the warehouse", undecided(history.warehouse_stories)),
+        ("statements through REST", undecided(history.rest_stories)),
+        ("queries that pause or are close to a limit", undecided(history.extreme_stories)),
+    ):
         wanted = [
             story
             for story in stories
-            if story.template.rule != "must_fail" and story.outcome != "cancelled" and story.about["habit"] != "hang_up"
+            if story.template.rule != "must_fail"
+            and story.outcome != "cancelled"
+            and story.about["habit"] not in ("hang_up", "attack")
         ]
         complete = sum(story.outcome == "complete" for story in wanted)
         if complete < LEAST_SHARE_COMPLETE * len(wanted):

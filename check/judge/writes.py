@@ -1,5 +1,6 @@
-"""Checkers of the warehouse. A table's snapshots, as another engine read them, give the order of its writes."""
+"""Checkers of written tables. A table's snapshots, as another engine read them, give the order of its writes."""
 
+import itertools
 from collections import Counter
 from collections.abc import Iterator
 
@@ -22,7 +23,7 @@ def final_state_agrees(table: Table) -> Iterator[str]:
             yield f"{story.id} is {story.outcome or 'not accepted'}, and has {times} snapshots"
     for query in made:
         yield f"a snapshot was made by {query}, which no client started on this table"
-    if table.snapshots and table.found["current"] != table.snapshots[-1]["id"]:
+    if table.snapshots and table.found["current"] != [table.snapshots[-1], *table.snapshots[-1]["fences"]][-1]["id"]:
         yield "its latest snapshot is not the current one"
 
 
@@ -56,6 +57,9 @@ class Contents:
             for snapshot, expected in zip(table.snapshots, self._versions(table), strict=True):
                 if wrong := rules.bag(list(map(tuple, snapshot["rows"])), expected, whole=True):
                     yield f"the snapshot of {snapshot['query']} has {wrong}"
+                for fence in snapshot["fences"]:
+                    if wrong := rules.bag(list(map(tuple, fence["rows"])), expected, whole=True):
+                        yield f"a write that failed after {snapshot['query']} left {wrong}"
 
     def readers_see_a_current_version(self, table: Table) -> Iterator[str]:
         commits, versions = table.commits, self._versions(table)
@@ -75,7 +79,7 @@ class Contents:
         names: dict[str, tuple] = {}
         for story in table.stories:
             values, verb = story.about["values"], story.template.verb
-            if "name" not in values:
+            if "name" not in values or "race" in values:
                 return
             name = values["name"]
             if story.error == ("TABLE_NOT_FOUND" if name in names else "ALREADY_EXISTS") or (
@@ -91,6 +95,39 @@ class Contents:
                 names[name] = self._written(story, "copied")
             elif (moved := names.pop(name, None)) and verb == "rename":
                 names[values["other"]] = moved
+
+    def races_have_an_order(self, table: Table) -> Iterator[str]:
+        """Run one by one in some order, the statements would end as they did, and leave what was then read."""
+        if not table.is_race or table.writes[0].outcome != "complete":
+            return
+        seen = {read.about["values"]["name"]: None for read in table.reads if read.error == "TABLE_NOT_FOUND"}
+        for read in table.reads:
+            if (rows := self._result(read)) is not None:
+                seen[read.about["values"]["name"]] = sorted(rows)
+        first, *rivals = table.writes
+        for order in itertools.permutations(rivals):
+            names: dict[str, rules.Rows] = {}
+            if all(self._replay(s, names) for s in (first, *order)) and seen == {n: names.get(n) for n in seen}:
+                return
+        ends = [(story.id, story.template.verb, story.outcome, story.error) for story in rivals]
+        yield f"in no order would {ends} have left {seen}"
+
+    def _replay(self, story: Story, names: dict[str, rules.Rows]) -> bool:
+        """Makes the statement's change if it was complete. Returns whether it could have ended so, here."""
+        values, verb = story.about["values"], story.template.verb
+        source, target = {"make": (None, values["name"]), "rename": (values["name"], values.get("other"))}.get(
+            verb, (values["name"], None)
+        )
+        is_missing, is_taken = bool(source) and source not in names, target in names
+        if story.outcome != "complete":
+            causes = {"TABLE_NOT_FOUND": is_missing, "COMMIT_CONFLICT": is_missing, "ALREADY_EXISTS": is_taken}
+            return causes.get(story.error, True)
+        if is_missing or is_taken:
+            return False
+        rows = names.pop(source, []) + ([self._written(story, "copied")] if verb in ("make", "add") else [])
+        if verb != "drop":
+            names[target or source] = sorted(rows)
+        return True
 
     def _versions(self, table: Table) -> list[rules.Rows]:
         versions: list[rules.Rows] = [[]]
