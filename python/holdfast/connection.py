@@ -65,7 +65,7 @@ class Connection:
 
     def attach(self, id: str) -> Query:
         """A query that was submitted earlier, by any client."""
-        return self._query("GET", id, None, may_write=False)
+        return self._query("GET", id, None, may_write=True)
 
     def cursor(self) -> Cursor:
         self._open()

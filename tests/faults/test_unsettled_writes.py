@@ -176,6 +176,9 @@ def test_a_client_that_gives_up_names_its_write_and_invites_no_second_run(cluste
     error, said = python.exception(), shell.result().stderr
     assert not error.retryable and error.query_id in ids and error.query_id in str(error)
     assert "run again" not in said and any(id in said for id in ids)
+    with pytest.raises(holdfast.OperationalError) as attaching:
+        holdfast.connect(url, retry_seconds=0).attach(error.query_id)
+    assert not attaching.value.retryable
 
 
 def test_a_refusal_settles_no_write_that_a_frozen_coordinator_has_yet_to_read(cluster):

@@ -121,7 +121,9 @@ impl Ledger {
     async fn remove_stamps_before(&self, latest: u64) -> Result<(), LedgerError> {
         let [pairs] = self.gate.back_end.read_each([Read::Keys(keys::STAMPS.into())]).await?;
         let old = pairs.into_iter().filter(|pair| keys::stamp_in(&pair.key).is_some_and(|number| number < latest));
-        self.gate.back_end.write(old.take(MAX_WRITES).map(|pair| Write::Delete(pair.key)).collect()).await?;
+        for some in Vec::from_iter(old.map(|pair| Write::Delete(pair.key))).chunks(MAX_WRITES) {
+            self.gate.back_end.write(some.to_vec()).await?;
+        }
         for object in self.store.list_with_delimiter(Some(&CLUSTER.into())).await?.objects {
             if stamp_in(object.location.as_ref()).is_some_and(|number| number < latest) {
                 self.store.delete(&object.location).await?;
