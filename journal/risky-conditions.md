@@ -20,7 +20,7 @@ optimized both copies are plain calls that rules can look into. So `year(d) = 20
 ## What is risky
 Trino takes nearly every call for one that may fail. That would carry columns through the joins of most queries. We list the functions
 that take any value (`ops/risk.rs`), which arithmetic on whole numbers does not. A function that the list lacks only costs time.
-A risky comparison of two tables stays as it is, since it may be the key or the band of their join, and Trino computes keys for all rows too.
+A risky equality of two tables stays as it is, since it may be the key of their join, and Trino computes keys for all rows too.
 
 ## What it costs
 The late check runs on the joined rows. CPU milliseconds of the workers, at SF1 on a busy 32-core machine, for

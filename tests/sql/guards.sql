@@ -133,3 +133,13 @@ WITH RECURSIVE b(k) AS (VALUES 1, 2), c(k, v) AS (VALUES (1, 1), (2, 1)), r(x) A
     WHERE EXISTS (SELECT 1 FROM b WHERE b.k = r.x AND b.k <= (SELECT sum(v * 2) FROM c WHERE c.k = b.k))
 ) SELECT x FROM r;
 --> extension integer | [[1], [2], [3]]
+
+-- A comparison of two tables waits for a join that drops its row, in whatever order they are joined.
+WITH a(k, n) AS (VALUES (1, 0), (2, 5), (2, 1)), b(k, v) AS (VALUES (1, 4), (2, 4)), c(n) AS (VALUES 1, 5, 6, 7, 8, 9)
+SELECT a.n FROM a JOIN b ON a.k = b.k JOIN c ON a.n * 1 = c.n WHERE 10 / a.n < v;
+--> extension integer | [[5]]
+WITH a(n) AS (VALUES 0, 1, 2), b(k) AS (VALUES 0, 1, 5)
+SELECT n FROM a WHERE EXISTS (SELECT 1 FROM b WHERE n > k AND 2 / n < k + 2);
+--> extension integer | [[2]]
+WITH a(n) AS (VALUES 0, 1, 2), b(k) AS (VALUES 0, 1, 5) SELECT n, k FROM a LEFT JOIN b ON n > k AND 2 / n < k + 2;
+--> extension integer, integer | [[0, null], [1, null], [2, 0], [2, 1]]

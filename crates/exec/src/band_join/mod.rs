@@ -1,7 +1,8 @@
 //! A join without keys, in which a column of one side must lie between two of the other.
 //!
 //! DataFusion tries every pair of rows. Here that column is sorted, and each pair of bounds finds its run by binary
-//! search. The whole condition is still tested on the pairs that are found.
+//! search. The whole condition is still tested on the pairs that are found. A row with a flag that stands in an `OR` with
+//! either comparison is tried with every other.
 
 mod points;
 
@@ -14,7 +15,7 @@ use datafusion::arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::cast::as_boolean_array;
 use datafusion::common::{JoinSide, JoinType, Result};
 use datafusion::execution::TaskContext;
-use datafusion::logical_expr::Operator::{Gt, GtEq, Lt, LtEq};
+use datafusion::logical_expr::Operator::{Gt, GtEq, Lt, LtEq, Or};
 use datafusion::physical_expr::expressions::{BinaryExpr, Column};
 use datafusion::physical_expr::split_conjunction;
 use datafusion::physical_plan::joins::NestedLoopJoinExec;
@@ -41,6 +42,7 @@ struct Band {
     point: SideColumn,
     /// The least and the greatest, in the side that has not the point.
     bounds: [usize; 2],
+    flags: Vec<SideColumn>,
     filter: JoinFilter,
     /// For each side, whether its rows without a match are given too.
     keeps_unmatched: [bool; 2],
@@ -83,8 +85,10 @@ impl Band {
         };
         let filter = join.filter()?.clone();
         let orders = split_conjunction(filter.expression()).into_iter().filter_map(|term| order(term, &filter));
-        let orders = orders.collect_vec();
-        let (&(low, point), &(_, high)) = orders.iter().cartesian_product(&orders).find(|(a, b)| a.1 == b.0)?;
+        let orders = orders.sorted_by_key(|order| !order.flags.is_empty()).collect_vec();
+        let (low, high) = orders.iter().cartesian_product(&orders).find(|(a, b)| a.greater == b.lesser)?;
+        let (point, bounds) = (low.greater, [low.lesser.1, high.greater.1]);
+        let flags = [&low.flags[..], &high.flags].concat();
 
         let widths = [join.left(), join.right()].map(|input| input.schema().fields().len());
         let all = [HELD, STREAMED].into_iter().flat_map(|side| (0..widths[side]).map(move |at| (side, at)));
@@ -93,7 +97,20 @@ impl Band {
             Some(kept) => kept.iter().map(|column| all[*column]).collect(),
             None => all,
         };
-        Some(Self { point, bounds: [low.1, high.1], filter, keeps_unmatched, columns, schema: operator.schema() })
+        Some(Self { point, bounds, flags, filter, keeps_unmatched, columns, schema: operator.schema() })
+    }
+
+    /// Which of the side's rows have a flag.
+    fn flagged(&self, side: usize, rows: &RecordBatch) -> Vec<bool> {
+        let mut flagged = vec![false; rows.num_rows()];
+        for (_, column) in self.flags.iter().filter(|flag| flag.0 == side) {
+            flagged.iter_mut().zip(rows.column(*column).as_boolean()).for_each(|(any, is)| *any |= is == Some(true));
+        }
+        flagged
+    }
+
+    fn points(&self, rows: &RecordBatch) -> Result<Points> {
+        Points::sort(rows.column(self.point.1), &self.flagged(self.point.0, rows))
     }
 
     /// Those of the pairs that meet the condition. `rows` has the numbers of their rows in each side.
@@ -122,22 +139,39 @@ impl Band {
     }
 }
 
-/// The lesser and the greater, if the term compares a column of each side, in a type that sorts as it compares.
-fn order(term: &Expr, filter: &JoinFilter) -> Option<(SideColumn, SideColumn)> {
-    let comparison = term.downcast_ref::<BinaryExpr>()?;
+/// A term of the condition: that one column is at most another, or else that one of some flags is set.
+struct Order {
+    lesser: SideColumn,
+    greater: SideColumn,
+    flags: Vec<SideColumn>,
+}
+
+/// If the term compares a column of each side, in a type that sorts as it compares.
+fn order(term: &Expr, filter: &JoinFilter) -> Option<Order> {
     let operand = |expr: &Expr| {
         let at = expr.downcast_ref::<Column>()?.index();
         let column = &filter.column_indices()[at];
         Some(((usize::from(column.side == JoinSide::Right), column.index), filter.schema().field(at).data_type()))
     };
+    let mut alternatives = alternatives(term);
+    let comparison = alternatives.pop()?.downcast_ref::<BinaryExpr>()?;
+    let flag = |expr| operand(expr).filter(|(_, data_type)| **data_type == DataType::Boolean).map(|(column, _)| column);
+    let flags = alternatives.into_iter().map(flag).collect::<Option<_>>()?;
     let ((left, data_type), (right, other_type)) = (operand(comparison.left())?, operand(comparison.right())?);
     let is_time = matches!(data_type, DataType::Date32 | DataType::Timestamp(..));
     let is_sortable = data_type.is_integer() || data_type.is_decimal() || data_type.is_string() || is_time;
     match comparison.op() {
         _ if left.0 == right.0 || data_type != other_type || !is_sortable => None,
-        Lt | LtEq => Some((left, right)),
-        Gt | GtEq => Some((right, left)),
+        Lt | LtEq => Some(Order { lesser: left, greater: right, flags }),
+        Gt | GtEq => Some(Order { lesser: right, greater: left, flags }),
         _ => None,
+    }
+}
+
+fn alternatives(term: &Expr) -> Vec<&Expr> {
+    match term.downcast_ref::<BinaryExpr>() {
+        Some(either) if *either.op() == Or => [alternatives(either.left()), alternatives(either.right())].concat(),
+        _ => vec![term],
     }
 }
 
@@ -161,7 +195,7 @@ impl Joining {
         Ok(Self {
             batch_rows: context.session_config().batch_size(),
             input: Some(coalesced(input.execute(0, context)?)),
-            points: Points::sort([&held.value, &streamed][band.point.0].column(band.point.1))?,
+            points: band.points([&held.value, &streamed][band.point.0])?,
             key_ranges: Vec::new(),
             matched: [vec![false; held.value.num_rows()], Vec::new()],
             streamed,
@@ -195,12 +229,13 @@ impl Joining {
     async fn read(&mut self) -> Result<()> {
         let Some(mut input) = self.input.take() else { return Ok(()) };
         let Some(batch) = input.try_next().await? else { return Ok(()) };
-        let (side, column) = self.band.point;
+        let side = self.band.point.0;
         if side == STREAMED {
-            self.points = Points::sort(batch.column(column))?;
+            self.points = self.band.points(&batch)?;
         }
         let bounded = [&self.held.value, &batch][1 - side];
-        self.key_ranges = self.points.key_ranges(self.band.bounds.map(|bound| bounded.column(bound)))?;
+        let bounds = self.band.bounds.map(|bound| bounded.column(bound));
+        self.key_ranges = self.points.key_ranges(bounds, &self.band.flagged(1 - side, bounded))?;
         self.matched[STREAMED] = vec![false; batch.num_rows()];
         (self.input, self.streamed) = (Some(input), batch);
         Ok(())

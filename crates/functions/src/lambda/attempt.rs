@@ -40,6 +40,11 @@ pub fn true_on_failure(condition: Expr) -> Result<Expr> {
     Ok(call_kernel(TRUE_ON_FAILURE, vec![closure.into()], Type::Boolean, &Context::default())?.expr)
 }
 
+/// Whether the value fails.
+pub fn fails(value: Expr) -> Result<Expr> {
+    true_on_failure(value.is_null().is_null())
+}
+
 fn run(call: &Invocation) -> Result<ArrayRef> {
     let body = call.lambda(0)?;
     // To draw again after a failure would favour the draws that succeed.

@@ -78,7 +78,7 @@ pub fn early_check(condition: &Expr) -> Option<Expr> {
     needs_checks(condition).then(|| Check::Early.mark(condition))
 }
 
-/// Whether it may be the key or the band of a join within `input`, or the key of one with a query around it.
+/// Whether it may be the key of a join within `input`, or the key of one with a query around it.
 pub fn may_be_key(condition: &Expr, input: &LogicalPlan) -> bool {
     let is_equality =
         matches!(condition, Expr::BinaryExpr(BinaryExpr { op: Operator::Eq | Operator::IsNotDistinctFrom, .. }));
@@ -190,13 +190,14 @@ fn is_exposed(condition: &Expr, join: &Join, others: &[&Expr]) -> bool {
         && (drops_rows || side_with(&condition.column_refs(), join).is_some_and(overtakes))
 }
 
-/// Whether it compares two tables by something risky, which may be the key or the band of their join.
+/// Whether it compares two tables for equality by something risky, which may be the key of their join.
 fn has_risky_key(condition: &Expr, is_one_relation: &dyn Fn(HashSet<&Column>) -> bool) -> bool {
     let Expr::BinaryExpr(BinaryExpr { left, op, right }) = condition else { return false };
     if op.is_logic_operator() {
         return has_risky_key(left, is_one_relation) || has_risky_key(right, is_one_relation);
     }
-    left.any_column_refs()
+    matches!(op, Operator::Eq | Operator::IsNotDistinctFrom)
+        && left.any_column_refs()
         && right.any_column_refs()
         && is_risky(condition)
         && !is_one_relation(condition.column_refs())
