@@ -289,3 +289,26 @@ def test_rules_change_without_a_restart_and_a_broken_file_changes_nothing(cluste
     assert not refusal(bobs[0], "TABLE supplier") and refusal(bobs[0], "TABLE private.default.nation")
     rules.write_text(RULES)
     wait_until(lambda: all(refusal(bob, "TABLE supplier") for bob in bobs), "the revocation", interval=0.2)
+
+
+def test_no_error_names_a_folder_that_has_a_hidden_value(cluster_with_users, security, tables, write_table, tmp_path):
+    for name in ("damaged", "cut"):
+        (tables / name).mkdir()
+        write_table(f"{name}/ssn=SECRET", "SELECT range id FROM range(10000)")
+    (tables / "cut/ssn=SECRET/0.parquet").write_bytes(b"PAR1 and no more")
+    with open(tables / "damaged/ssn=SECRET/0.parquet", "r+b") as file:
+        file.write(b"PAR1" + bytes(64))
+    (access := tmp_path / "access.toml").write_text("rule = [{ allow = ['read'], hidden_columns = ['ssn'] }]")
+    cluster = cluster_with_users(coordinator={"access": access})
+    root, bob = (cluster.client(token=security.tokens[name]) for name in ("root", "bob"))
+
+    def message(client: Client, sql: str, **options) -> str:
+        with pytest.raises(QueryFailed) as raised:
+            client.query(sql, **options)
+        return raised.value.message
+
+    for table in ("damaged", "cut"):
+        sql = f"SELECT sum(id) FROM {table}"
+        assert "SECRET" in message(root, sql) and "SECRET" not in message(bob, sql, id=table)
+    assert "SECRET" in root.status("damaged")["error"]["message"]
+    assert "'x'" in message(bob, "SELECT CAST(IF(count(*) > 0, 'x') AS integer) FROM damaged")

@@ -151,3 +151,13 @@ def test_a_final_refusal_outlasts_its_coordinator_while_the_store_is_full(new_cl
     [line] = wait_until(lambda: audit_log(cluster.client()), "its line", timeout=30)
     assert (line["id"], line["sql"], line["error_code"]) == ("q", "TABLE secret", "TABLE_NOT_FOUND")
     wait_until(lambda: not list(cluster.folder.glob("ledger/refused/*")), "the ledger to forget it")
+
+
+def test_a_statement_whose_body_is_refused_has_its_line(cluster_with_users, security):
+    cluster = cluster_with_users(workers=0)
+    root, bob = (cluster.client(token=security.tokens[name]) for name in ("root", "bob"))
+    assert bob.request("PUT", "/v1/queries/odd", {"sql": "SELECT 1", "class": "urgent"}).status == 400
+    assert bob.request("POST", "/v1/statement", {"sql": " " * (4 << 20)}).status == 413
+    wait_until(lambda: len(audit_log(root)) == 2, "both lines", 10)
+    lines = sorted((line["user"], line["state"], line["error_code"]) for line in audit_log(root))
+    assert lines == [("bob", "refused", "BAD_REQUEST"), ("bob", "refused", "BODY_TOO_LARGE")]

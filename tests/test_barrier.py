@@ -1,12 +1,13 @@
 """A view that is read with another's rights tells nothing of what it leaves out. `bob` may read only the views."""
 
+import hashlib
 import struct
 from collections.abc import Iterator
 
 import pytest
 import trino
 
-from harness import Client, Cluster, QueryFailed, tpc
+from harness import Client, Cluster, QueryFailed, tpc, wait_until
 from harness.clients.client import ARROW
 from harness.cluster.security import Security
 
@@ -17,7 +18,7 @@ rule = [
     { catalog = "local", schema = "sandbox", allow = ["read", "write"] },
     { catalog = "local", schema = "default", allow = ["read"] },
     { catalog = "local", table = "people", allow = ["read"], hidden_columns = ["ssn"] },
-    { catalog = "local", table = "forms", allow = ["write"], hidden_columns = ["verdict"] },
+    { catalog = "local", table = "forms*", allow = ["write"], hidden_columns = ["verdict"] },
     { users = ["ann"], allow = ["read"] },
 ]
 """
@@ -39,7 +40,10 @@ VIEWS = {
 
 @pytest.fixture(scope="module")
 def security(tmp_path_factory) -> Security:
-    return Security(tmp_path_factory.mktemp("barrier"))
+    security = Security(tmp_path_factory.mktemp("barrier"))
+    digest = hashlib.sha256(b"scraper").hexdigest()
+    security.add_to_users_file(f"[[user]]\nname = 'scraper'\ntoken_sha256 = '{digest}'\nmonitor = true")
+    return security
 
 
 @pytest.fixture(scope="module")
@@ -98,6 +102,15 @@ def test_a_comparison_takes_no_expression_of_the_views_down_to_a_hidden_row(bob,
     assert bob.query("SELECT id FROM local.default.computed WHERE n = 40").rows == [(40,)]
 
 
+def test_whether_a_view_fails_on_a_hidden_row_does_not_depend_on_its_reader(bob, root):
+    rows = "(SELECT *, 100 / (id % 2 - 1) n FROM local.hr.pay) WHERE region IN (SELECT region FROM local.hr.acl)"
+    root.query(f"CREATE VIEW local.default.fragile AS SELECT * FROM {rows} AND n < 0")
+    # Only a hidden row has the first salary, and none the second.
+    for salary in (41_007, 41_008):
+        for rest in (f"WHERE salary = {salary}", f"JOIN range({salary}, {salary + 1}) ON salary = value"):
+            assert failure(bob, f"SELECT count(*) FROM local.default.fragile {rest}").code == "DIVISION_BY_ZERO"
+
+
 def test_no_plan_status_profile_or_limit_measures_what_is_beneath(cluster, security, ann, bob, root):
     sql = "SELECT count(*) FROM local.default.plain WHERE salary > {}"
     for explain in ("EXPLAIN", "EXPLAIN ANALYZE", "EXPLAIN CREATE TABLE local.sandbox.copy AS"):
@@ -121,6 +134,24 @@ def test_no_plan_status_profile_or_limit_measures_what_is_beneath(cluster, secur
     login, limit = trino.auth.JWTAuthentication(security.tokens["bob"]), {"query_max_scan_physical_bytes": "1B"}
     connection = security.trino_connection(cluster.urls()[0], auth=login, session_properties=limit)
     assert connection.cursor().execute(sql.format(99_006)).fetchall() == [[0]]
+
+
+def test_only_admins_and_monitors_see_what_the_fleet_has_done(cluster, security, bob, root):
+    scraper = cluster.client(token="scraper", ca_file=security.ca_file)
+    routes = [(node.url, "/metrics") for node in cluster.nodes] + [(cluster.urls()[0], "/v1/cluster/trends")]
+    for url, path in routes:
+        assert [it.request("GET", path, url=url).status for it in (bob, scraper, root)] == [403, 200, 200]
+
+    def attempts(client: Client) -> list[int]:
+        [(in_sql,)] = client.query("SELECT sum(attempts) FROM system.runtime.nodes").rows
+        return [in_sql, sum(node.get("attempts", 0) for node in client.nodes().values())]
+
+    paused = root.submit("SELECT * FROM range(100000000000)", limits={"result_max_unread_size": "1MB"})["id"]
+    try:
+        wait_until(lambda: all(attempts(scraper)), "the worker to be busy")
+        assert attempts(bob) == [0, 0]
+    finally:
+        root.cancel(paused)
 
 
 def test_only_an_admin_sees_what_an_error_quotes(bob, root):
@@ -153,6 +184,13 @@ def test_a_view_that_no_longer_fits_its_tables_names_nothing_that_is_denied(bob,
         assert bobs.code == roots.code and denied in roots.message and denied not in bobs.message
 
 
+def test_a_refusal_within_a_denied_view_names_nothing(bob, root):
+    root.query("CREATE VIEW local.hr.middle SECURITY INVOKER AS SELECT region FROM local.hr.acl")
+    root.query("CREATE VIEW local.default.top AS TABLE local.hr.middle")
+    error = failure(bob, "TABLE local.default.top")
+    assert error.code == "PERMISSION_DENIED" and "acl" not in error.message
+
+
 def test_a_page_of_arrow_has_nothing_beneath_a_mask(bob, root):
     masks = "IF(region = 'eu', salary) a, nullif(salary, 41007) b, IF(region = 'eu', ARRAY[salary]) c"
     root.query(f"CREATE VIEW local.default.masked AS SELECT {masks} FROM local.hr.pay")
@@ -175,6 +213,13 @@ def test_plain_comparisons_still_prune(bob, root):
     plain += ["d > current_date", "t > DATE '2021-01-01'", "z > now() - INTERVAL '1' DAY"]
     everything = scanned_bytes("i = 1")
     assert [condition for condition in plain if scanned_bytes(condition) >= everything / 2] == []
+
+
+def test_comparisons_prune_beneath_a_view_that_tries_what_may_fail(bob, root):
+    root.query("""CREATE VIEW local.default.careful AS
+        SELECT id, salary, salary / id share FROM local.hr.pay WHERE try(split(path, '/')[1]) = 'eu' AND id > 0""")
+    id = bob.query("SELECT share FROM local.default.careful WHERE salary > 1000000").id
+    assert root.status(id)["stats"]["scanned_bytes"] == 0
 
 
 def test_answers_are_as_they_are_without_a_barrier(bob, root, tpch_oracle):
@@ -202,3 +247,10 @@ def test_a_constraint_names_no_hidden_column(bob, root):
     root.query("CREATE TABLE local.hr.forms (id int, verdict varchar NOT NULL)")
     error = failure(bob, "INSERT INTO local.hr.forms (id) VALUES 1")
     assert error.code == "PERMISSION_DENIED" and "verdict" not in error.message
+
+
+def test_the_plan_of_an_insert_names_no_hidden_column(bob, root):
+    root.query("CREATE TABLE local.hr.forms_2 (id int, verdict varchar) WITH (partitioning = ARRAY['verdict'])")
+    error = failure(bob, "EXPLAIN INSERT INTO local.hr.forms_2 (id) VALUES 1")
+    assert error.code == "PERMISSION_DENIED" and "verdict" not in error.message
+    assert bob.query("INSERT INTO local.hr.forms_2 (id) VALUES 1").rows == [(1,)]

@@ -105,5 +105,6 @@ monitoring:
   operator: false
   # By which your Prometheus selects them.
   labels: {}
-  # A secret with the key `token`: that of a user in users.toml.
+  # A secret with the key `token`: that of a user in users.toml. If the coordinators have `access` rules, give that user
+  # `monitor = true`, or Prometheus gets 403 and KEDA has nothing to scale by.
   tokenSecret: holdfast-monitoring

@@ -14,8 +14,8 @@ and no filter of a subquery. Runtime filters pass, as they have only plain keys.
 errors' messages out of statuses, profiles and listings, and `EXPLAIN` is refused.
 
 Siblings that turned up: a session's `query_max_scan_physical_bytes` measured what `scanned_bytes` did, a view's own failing
-expression quoted hidden rows, and a page of Arrow had masked values beneath its NULLs. All three are closed. Timing and the
-fleet's totals still depend on what was pruned, as they must while comparisons prune.
+expression quoted hidden rows, and a page of Arrow had masked values beneath its NULLs. All three are closed. Timing
+[still depends](security-pruning-shows-in-metrics.md) on what was pruned, as it must while comparisons prune.
 
 **Cost.** The reader gets no `EXPLAIN`, no figures and no details of an error, not even of one in the reader's own expressions.
 `LIKE`, functions of a column, `LIMIT` and top-N no longer reach the scan, and joins are not reordered across the view. A plan has

@@ -1,14 +1,17 @@
-# Timing and an idle fleet's metrics tell whether a row that a view hides lies in a range
+# A query's time and pages tell whether a row that a view hides lies in a range
 Kind: hole. State: open.
 
-**Showed.** The reader of a view sends `WHERE salary > n`, and sees in a worker's `/metrics` whether anything was scanned. By
-halving, that gives the greatest value in a file, hidden or not.
+**Showed.** The reader of a view sends `WHERE salary > n`, and sees whether anything was scanned. By halving, that gives the greatest value
+in a file or a row group, hidden or not.
 
 **Cause.** Plain comparisons cross [the barrier](security-01-view-leaks-rows.md), and prune files by the bounds of all their rows.
-The query's own figures are concealed, but any user may read the fleet's totals, and can time the query.
 
-**Fix.** Not tried. The metrics could be kept to admins and to users who are named for it, which would change what a scraper
-needs. Timing would remain for as long as comparisons prune. Only a view that lets no comparison in would close both, at the price
-of scanning all that it covers.
+**Fix.** [The fleet's figures](security-fleet-figures.md) no longer show it. Three things still do: the query's time; its shape, since what is left
+after pruning decides whether it runs in one task, and so the order of unordered rows and the number of pages; and whether it passes a limit of `--limits`
+on bytes or CPU.
 
-**Test.** `tests/known_issues/test_security.py::test_no_metric_tells_whether_a_hidden_row_lies_in_a_range`
+No pruning can hide this: to skip a file that has no visible row in the range, while reading one that has a hidden row there, is what shows. Pruning only files
+whose rows are all visible would be safe, but leaves none to prune where tenants share files. Ending a stage at each barrier would hide some of the shape, at the price of a shuffle of the view's rows, and
+leave the time. Only a view that lets nothing in closes all three, and then a dashboard scans all that its view covers.
+
+**Test.** `tests/known_issues/test_security.py::test_no_result_tells_whether_a_hidden_row_lies_in_a_range`

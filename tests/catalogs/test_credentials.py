@@ -3,9 +3,11 @@
 import contextlib
 import re
 from pathlib import Path
+from urllib.parse import quote
 
 import pyarrow as pa
 import pytest
+import requests
 import zstandard
 
 from harness import QueryFailed, wait_until
@@ -65,6 +67,24 @@ def test_a_secret_that_names_no_catalog_goes_to_one_server_at_most(has_tables, n
             client.query(f"SHOW SCHEMAS FROM {name}")
         told = [{"secret" in str(request.headers) for request in it.seen} for it in (first, second, third)]
         assert told == [{has_tables}, {False}, {False}]
+
+
+def test_a_cluster_without_a_secret_gives_no_stranger_what_a_catalog_vends(new_cluster, tmp_path):
+    with S3(tmp_path / "s3") as s3:
+        catalog, url, env = rest_catalog(s3)
+        table = write_table(catalog, 1)
+        s3.vend_credentials(s3.endpoint)
+        settings = {"catalog": f"lake={url}&vended-credentials=true"}
+        cluster = new_cluster(None, env=s3.env | NO_KEYS | env, worker_env=s3.env | NO_KEYS, coordinator=settings)
+        assert cluster.start(1, 1).client().query(f"SELECT sum(id) FROM {TABLE}").rows == [(4950,)]
+
+        # One for writing, whose name takes only the table's and its folder's.
+        grant = f"lake/{NAMESPACE}/t/@{quote(table.location(), safe='')}".encode()
+        for headers in ({}, {"Authorization": "Bearer guess"}):
+            body = bytes([len(grant)]) + grant + b"\0"
+            reply = requests.post(f"{cluster.urls()[0]}/internal/credentials", body, headers=headers, timeout=30)
+            assert b"eyJhbGciOi" not in reply.content
+            assert reply.status_code == 401
 
 
 def test_vended_credentials_are_renewed_through_a_takeover_and_written_nowhere(new_cluster, tmp_path, history):

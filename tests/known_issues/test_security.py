@@ -8,23 +8,36 @@ GIB = 1 << 30
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/security-pruning-shows-in-metrics.md")
-def test_no_metric_tells_whether_a_hidden_row_lies_in_a_range(cluster_with_users, security, write_table, tmp_path):
+def test_no_result_tells_whether_a_hidden_row_lies_in_a_range(cluster_with_users, security, write_table, tmp_path):
+    """By the number of its pages, which unlike its time does not depend on the machine."""
     with scene():
-        write_table("pay", "SELECT * FROM (VALUES ('eu', 1), ('us', 9)) t(region, salary)")
+        write_table("pay", "SELECT IF(range = 9999, 'us', 'eu') region, range salary FROM range(10000)")
         (access := tmp_path / "access.toml").write_text("rule = [{ catalog = 'w', allow = ['read'] }]")
-        cluster = cluster_with_users(coordinator={"access": access, "catalog": f"w=warehouse:{tmp_path}/warehouse"})
+        settings = {"access": access, "catalog": f"w=warehouse:{tmp_path}/warehouse", "single_task_bytes": 1000}
+        cluster = cluster_with_users(coordinator=settings)
         root, bob = (cluster.client(token=security.tokens[name]) for name in ("root", "bob"))
-        root.query("CREATE VIEW w.default.v AS SELECT * FROM pay WHERE region = 'eu'")
+        root.query("CREATE VIEW w.default.v AS SELECT region, salary FROM pay WHERE region = 'eu'")
 
-        def read_bytes() -> int:
-            metrics = bob.request("GET", "/metrics", url=cluster.workers[0].url).body.decode().splitlines()
-            return sum(int(line.split()[1]) for line in metrics if line.startswith("holdfast_worker_store_read_bytes"))
+        def pages(salary: int) -> int:
+            result = bob.query(f"SELECT salary FROM w.default.v WHERE salary > {salary} UNION ALL SELECT 1 UNION ALL SELECT 2")
+            assert sorted(result.rows) == [(1,), (2,)]
+            return result.pages
 
-        def seems_to_scan(salary: int) -> bool:
-            before = read_bytes()
-            assert bob.query(f"SELECT * FROM w.default.v WHERE salary > {salary}").rows == []
-            return read_bytes() - before > 200
-
-        beyond_all, beyond_the_visible = seems_to_scan(9), seems_to_scan(8)
+        beyond_all, beyond_the_visible = pages(9999), pages(9998)
 
     assert beyond_all == beyond_the_visible
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/security-two-metastores-one-table.md")
+def test_a_folder_leads_round_no_rule_on_a_table_of_a_server(cluster_with_users, security, iceberg_rest, tables, tmp_path):
+    with scene():
+        (access := tmp_path / "access.toml").write_text("rule = [{ catalog = 'lake', allow = [] }, { allow = ['read'] }]")
+        cluster = cluster_with_users(coordinator={"access": access, "catalog": f"lake={iceberg_rest.url}"})
+        root, bob = (cluster.client(token=security.tokens[name]) for name in ("root", "bob"))
+        root.query("CREATE SCHEMA lake.linked")
+        root.query("CREATE TABLE lake.linked.pay AS SELECT 1 id")
+        [(file,)] = root.query('SELECT file_path FROM lake.linked."pay$files"').rows
+        (tables / "copy").symlink_to(file.removeprefix("file:").split("/data/")[0])
+        assert root.query("TABLE copy").rows == [(1,)]
+
+    assert bob.request("PUT", "/v1/queries/q", {"sql": "TABLE copy"}).status == 403

@@ -20,7 +20,9 @@ use crate::metastore::{Definition, Metastore, refuse_overlap};
 use crate::snapshot::{Origin, Snapshot};
 use crate::table::Table;
 use crate::write::Turns;
-use crate::{MetadataTable, Selection};
+use crate::{Location, MetadataTable, Selection};
+
+type Located<T> = (Arc<T>, Option<Location>);
 
 const FOOTER_CACHE_BYTES: u64 = 256 << 20;
 
@@ -92,6 +94,16 @@ impl Catalog {
     /// The table as it is now: every file and commit that was there before this call is in it. If no schema or table
     /// has exactly this name, but just one differs from it only in case, that one is meant. No other schema is tried.
     pub async fn pin(&self, schema: &str, name: &str, selection: &Selection) -> Result<Option<Arc<dyn TableProvider>>> {
+        Ok(self.pin_and_locate(schema, name, selection).await?.map(|(table, _)| table))
+    }
+
+    /// Like [`Self::pin`]. A view has no location.
+    pub async fn pin_and_locate(
+        &self,
+        schema: &str,
+        name: &str,
+        selection: &Selection,
+    ) -> Result<Option<Located<dyn TableProvider>>> {
         let mut pauses = PIN_BACKOFF.pauses().take(PIN_RETRIES);
         let wanted = match selection {
             Selection::Current | Selection::Metadata(MetadataTable::Files) => Wanted::Current,
@@ -102,7 +114,9 @@ impl Catalog {
             if let Ok(None) = found {
                 if let Some(view) = self.metastore.load_view(schema, name).await? {
                     let refusal = || unsupported(format!("{name} is a view, and so has no snapshots"));
-                    return (*selection == Selection::Current).then(|| Some(Arc::new(view) as _)).ok_or_else(refusal);
+                    return (*selection == Selection::Current)
+                        .then(|| Some((Arc::new(view) as _, None)))
+                        .ok_or_else(refusal);
                 }
                 found = self.find_alike(schema, name, wanted).await;
             }
@@ -113,28 +127,29 @@ impl Catalog {
                 (found, _) => break found?,
             }
         };
-        let Some(current) = current else { return Ok(None) };
+        let Some((current, location)) = current else { return Ok(None) };
         let snapshot = match (selection, current.as_iceberg()) {
             (Selection::Current, _) => current,
             (Selection::AsOf(as_of), Some(table)) => self.readers.iceberg.as_of(table, name, as_of).await?,
             (Selection::Metadata(kind), Some(table)) => {
                 let rows = metadata_tables::rows(table, *kind).await?;
-                return Ok(Some(Arc::new(MemTable::try_new(rows.schema(), vec![vec![rows]]).map_err(internal)?)));
+                let rows = MemTable::try_new(rows.schema(), vec![vec![rows]]).map_err(internal)?;
+                return Ok(Some((Arc::new(rows), location)));
             }
             (_, None) => return Err(unsupported(format!("{name} is no Iceberg table, and so has no snapshots"))),
         };
         let origin = Box::new(Entry { catalog: self.clone(), schema: schema.to_owned(), name: name.to_owned() });
-        Ok(Some(Arc::new(Table::new(origin, name, snapshot))))
+        Ok(Some((Arc::new(Table::new(origin, name, snapshot)), location)))
     }
 
-    async fn find(&self, schema: &str, name: &str) -> Result<Option<Arc<dyn Snapshot>>> {
+    async fn find(&self, schema: &str, name: &str) -> Result<Option<Located<dyn Snapshot>>> {
         match self.snapshot(schema, name, false, Wanted::Current).await? {
             None => self.find_alike(schema, name, Wanted::Current).await,
             found => Ok(found),
         }
     }
 
-    async fn find_alike(&self, schema: &str, name: &str, wanted: Wanted) -> Result<Option<Arc<dyn Snapshot>>> {
+    async fn find_alike(&self, schema: &str, name: &str, wanted: Wanted) -> Result<Option<Located<dyn Snapshot>>> {
         let (schema, names) = self.list(schema).await?;
         match meant(name, &names) {
             Some(name) => self.snapshot(&schema, name, true, wanted).await,
@@ -163,28 +178,30 @@ impl Catalog {
         name: &str,
         exists: bool,
         wanted: Wanted,
-    ) -> Result<Option<Arc<dyn Snapshot>>> {
+    ) -> Result<Option<Located<dyn Snapshot>>> {
         let Readers { storage, folders, hive, iceberg, store } = &self.readers;
-        Ok(match self.metastore.load(schema, name).await? {
-            None => None,
-            Some(Definition::Iceberg(table)) => {
+        let Some(definition) = self.metastore.load(schema, name).await? else { return Ok(None) };
+        let location = definition.location();
+        let snapshot: Arc<dyn Snapshot> = match definition {
+            Definition::Iceberg(table) => {
                 if let Some((store, location)) = store.as_ref().zip(table.location()) {
                     refuse_overlap(&location, store)?;
                 }
-                Some(iceberg.pin_catalogued(table, wanted).await?)
+                iceberg.pin_catalogued(table, wanted).await?
             }
-            Some(Definition::Hive(table)) => Some(hive.pin(*table).await?),
-            Some(Definition::Folder(location)) => {
+            Definition::Hive(table) => hive.pin(*table).await?,
+            Definition::Folder(location) => {
                 let children = storage.all_children(&location).await?;
                 if children.objects.is_empty() && children.common_prefixes.is_empty() && !exists {
                     return Ok(None);
                 }
-                Some(match iceberg.pin_folder(&location, &children, wanted).await? {
+                match iceberg.pin_folder(&location, &children, wanted).await? {
                     Some(snapshot) => snapshot,
                     None => folders.pin(&location, children).await?,
-                })
+                }
             }
-        })
+        };
+        Ok(Some((snapshot, location)))
     }
 }
 
@@ -197,7 +214,7 @@ struct Entry {
 #[async_trait]
 impl Origin for Entry {
     async fn is_current(&self, snapshot: &Arc<dyn Snapshot>) -> bool {
-        matches!(self.catalog.find(&self.schema, &self.name).await, Ok(Some(current)) if Arc::ptr_eq(&current, snapshot))
+        matches!(self.catalog.find(&self.schema, &self.name).await, Ok(Some((current, _))) if Arc::ptr_eq(&current, snapshot))
     }
 }
 

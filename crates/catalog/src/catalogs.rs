@@ -13,6 +13,7 @@ use holdfast_tables::storage::Storage;
 use holdfast_tables::vended::{Vended, Vendor, Wanted};
 use object_store::ObjectStore;
 
+use crate::aliases::Source;
 use crate::catalog::{Catalog, Readers};
 use crate::metastore::{self, Metastore};
 use crate::{DEFAULT_CATALOG, SYSTEM_CATALOG};
@@ -62,6 +63,7 @@ impl FromStr for CatalogUrl {
 #[derive(Clone, Debug)]
 pub struct Catalogs {
     by_name: BTreeMap<String, Catalog>,
+    pub(crate) sources: BTreeMap<String, Source>,
     metastores: Arc<Metastores>,
 }
 
@@ -95,7 +97,8 @@ impl Catalogs {
         let metastores = Arc::new(Metastores(metastores));
         let readers = Readers::new(storage.vended_by(metastores.clone()), store.cloned());
         let by_name = metastores.0.iter().map(|(name, it)| (name.clone(), Catalog::new(it.clone(), readers.clone())));
-        Ok(Self { by_name: by_name.collect(), metastores })
+        let sources = urls.iter().map(|given| (given.name.clone(), metastore::source(&given.url))).collect();
+        Ok(Self { by_name: by_name.collect(), sources, metastores })
     }
 
     /// Shares the footers of large tables with other coordinators, and with later ones.

@@ -6,6 +6,7 @@
 //!
 //! The crate knows nothing of stages, tasks or SQL text.
 
+mod aliases;
 mod catalog;
 mod catalogs;
 mod folder;
@@ -20,6 +21,7 @@ mod table;
 mod view;
 mod write;
 
+pub use aliases::{Alias, Location};
 pub use catalog::Catalog;
 pub use catalogs::{CatalogUrl, Catalogs};
 pub use name::{AsOf, MetadataTable, Selection, TableName};

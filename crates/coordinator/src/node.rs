@@ -166,6 +166,7 @@ fn assemble(
         membership: Arc::new(Membership::new(me, listener.client())),
         pages: Arc::new(PageReader::new(store.clone())),
         held_writes: HeldWrites(store.clone()),
+        store: store.clone(),
         commits,
         held_quota: HeldQuota::default(),
         leftovers: Leftovers::new(store),

@@ -28,7 +28,7 @@ pub use auth::{Admin, Directory, Peer, Sender, User, matches_pattern};
 pub use body::{JsonBody, MAX_BODY_BYTES, TextBody};
 pub use client::{KEEP_IDLE_FOR, node_client, user_client};
 pub use connections::MAX_HEAD_BYTES;
-pub use link::{CREDENTIALS_PATH, LINK_PATH, Link, LinkError, LinkReceiver, LinkRequest, LinkSender};
+pub use link::{CREDENTIALS_PATH, Greeting, LINK_PATH, Link, LinkError, LinkReceiver, LinkRequest, LinkSender};
 pub use listener::{Listener, announce};
 pub use metrics::metrics_response;
 pub use notice::{Notices, notices};

@@ -29,6 +29,8 @@ pub const CREDENTIALS_PATH: &str = "/internal/credentials";
 const NODE_HEADER: &str = "holdfast-node";
 /// The marker in the store of the node that is dialled.
 const PAIRING_HEADER: &str = "holdfast-pairing";
+/// Present if the node that is dialled has access rules.
+const RULES_HEADER: &str = "holdfast-rules";
 const MAX_FRAME_BYTES: usize = 256 << 20;
 /// A frozen node accepts connections and never answers.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -57,9 +59,16 @@ pub struct Link {
     receiver: LinkReceiver,
 }
 
+/// What a node says of itself when it is dialled.
+#[derive(Debug, Default)]
+pub struct Greeting {
+    /// The marker in its store, which the caller should find in its own.
+    pub pairing: String,
+    pub has_access_rules: bool,
+}
+
 impl Link {
-    /// Also returns the marker in the other node's store, which the caller should find in its own.
-    pub async fn dial(client: &reqwest::Client, url: &str, me: NodeId) -> Result<(Self, String), LinkError> {
+    pub async fn dial(client: &reqwest::Client, url: &str, me: NodeId) -> Result<(Self, Greeting), LinkError> {
         let request = client
             .get(format!("{}{LINK_PATH}", url.trim_end_matches('/')))
             .header(CONNECTION, "upgrade")
@@ -67,8 +76,11 @@ impl Link {
             .header(NODE_HEADER, me.to_string());
         let response = tokio::time::timeout(DIAL_TIMEOUT, request.send()).await.map_err(|_| LinkError::Silent)??;
         let pairing = response.headers().get(PAIRING_HEADER).and_then(|it| it.to_str().ok()).unwrap_or("").to_owned();
+        let greeting = Greeting { pairing, has_access_rules: response.headers().contains_key(RULES_HEADER) };
         match (response.status(), node(response.headers())) {
-            (StatusCode::SWITCHING_PROTOCOLS, Some(peer)) => Ok((Self::over(response.upgrade().await?, peer), pairing)),
+            (StatusCode::SWITCHING_PROTOCOLS, Some(peer)) => {
+                Ok((Self::over(response.upgrade().await?, peer), greeting))
+            }
             (StatusCode::UPGRADE_REQUIRED, _) => Err(LinkError::OtherVersion),
             (StatusCode::UNAUTHORIZED, _) => Err(LinkError::WrongSecret),
             (status, _) => Err(LinkError::Refused(status)),
@@ -154,7 +166,7 @@ pub struct LinkRequest {
 
 impl LinkRequest {
     /// The response to send. Once it has gone, `serve` runs in a task of its own.
-    pub fn accept<F>(self, me: NodeId, pairing: &str, serve: impl FnOnce(Link) -> F + Send + 'static) -> Response
+    pub fn accept<F>(self, me: NodeId, greeting: Greeting, serve: impl FnOnce(Link) -> F + Send + 'static) -> Response
     where
         F: Future<Output = ()> + Send,
     {
@@ -167,9 +179,10 @@ impl LinkRequest {
             ("connection", "upgrade".into()),
             ("upgrade", protocol_name()),
             (NODE_HEADER, me.to_string()),
-            (PAIRING_HEADER, pairing.into()),
+            (PAIRING_HEADER, greeting.pairing),
         ];
-        (StatusCode::SWITCHING_PROTOCOLS, headers).into_response()
+        let rules = greeting.has_access_rules.then_some([(RULES_HEADER, "true")]);
+        (StatusCode::SWITCHING_PROTOCOLS, headers, rules, ()).into_response()
     }
 }
 

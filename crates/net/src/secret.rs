@@ -3,7 +3,8 @@
 use std::fmt;
 use std::str::FromStr;
 
-use axum::http::HeaderValue;
+use axum::http::header::AUTHORIZATION;
+use axum::http::{HeaderMap, HeaderValue};
 use sha2::{Digest as _, Sha256};
 use subtle::ConstantTimeEq;
 
@@ -14,6 +15,11 @@ pub struct Secret(String);
 impl Secret {
     pub fn expose(&self) -> &str {
         &self.0
+    }
+
+    pub fn is_borne_by(&self, headers: &HeaderMap) -> bool {
+        let shown = headers.get(AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
+        shown.is_some_and(|shown| Digest::of(shown).matches(&Digest::of(self.0.as_bytes())))
     }
 
     /// `None` if it has characters that a header cannot carry.

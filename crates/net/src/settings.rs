@@ -94,7 +94,7 @@ impl Default for NodeSettings {
 
 impl NodeSettings {
     /// An empty variable counts as none, so that it cannot become a secret that everyone knows.
-    pub(crate) fn secret(&self) -> Option<&Secret> {
+    pub fn secret(&self) -> Option<&Secret> {
         self.cluster_secret.as_ref().filter(|secret| !secret.expose().is_empty())
     }
 }

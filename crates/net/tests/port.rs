@@ -67,7 +67,7 @@ async fn serve(settings: &NodeSettings) -> String {
         .route("/body", post(async |JsonBody(text): JsonBody<String>| text.len().to_string()))
         .route("/large", get(async |_: User| vec![0_u8; 30 << 20]))
         .route("/inverse/{n}", get(async |PathParameter(n): PathParameter<u32>| (1 / n).to_string()))
-        .route(LINK_PATH, get(async |request: LinkRequest| request.accept(coordinator(), "", echo)));
+        .route(LINK_PATH, get(async |request: LinkRequest| request.accept(coordinator(), Default::default(), echo)));
     let listener = Listener::bind(settings).await.unwrap();
     let url = listener.url().to_owned();
     tokio::spawn(listener.serve(router, std::future::pending()));

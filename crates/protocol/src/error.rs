@@ -125,7 +125,7 @@ impl QueryError {
         match self.code {
             Cancelled | AlreadyExists | CommitConflict | CommitUnknown | LedgerUnavailable | VersionGone => self,
             ExceededTimeLimit | ExceededCpuLimit | ExceededScanLimit | ExceededResultLimit => self,
-            code => Self::new(code, "the details may tell of what a view leaves out, so only an admin sees them"),
+            code => Self::new(code, "the details may tell of what you may not read, so only an admin sees them"),
         }
     }
 }

@@ -22,6 +22,8 @@ pub const CLUSTER: &str = "cluster";
 pub const PAIRING: &str = "cluster/pairing";
 /// How far that ledger is known to have got.
 pub const SEQUENCE: &str = "cluster/sequence";
+/// Is shown by a worker that asks for vended credentials, in a cluster that has no secret.
+pub const SHARED_KEY: &str = "cluster/key";
 /// Is rewritten to learn the time by the store's own clock.
 pub const CLOCK: &str = "cluster/clock";
 

@@ -75,10 +75,29 @@ pub struct Access {
     pub clearance: Clearance,
     /// Whether it reads a view of what its user may not read. Its figures and its errors may tell of that.
     pub has_barrier: bool,
+    /// Whether one of its tables has columns that its user may not see. The name of a file may hold their values.
+    pub has_hidden_columns: bool,
     /// The tables and views that it reads, those within views too.
     pub tables: Vec<String>,
     /// What it writes.
     pub target: Option<String>,
+}
+
+impl Access {
+    /// As its user may see it.
+    pub fn conceal(&self, error: QueryError) -> QueryError {
+        use ErrorCode::*;
+        let is_of_expression = matches!(
+            error.code,
+            DivisionByZero
+                | NumericOverflow
+                | InvalidValue
+                | ConstraintViolation
+                | MemoryLimitExceeded
+                | QueryTooComplex
+        );
+        if self.has_barrier || self.has_hidden_columns && !is_of_expression { error.concealed() } else { error }
+    }
 }
 
 /// How much of a user's rights a request has shown. Each is more than the one before.
@@ -155,6 +174,17 @@ pub struct Ending {
     pub stats: QueryStats,
     /// Milliseconds since the query was accepted.
     pub elapsed_ms: u64,
+    /// The message of its error, if only an admin may see that. A version that conceals nothing knows no such field.
+    pub details: Option<String>,
+}
+
+impl Ending {
+    pub fn new(access: &Access, outcome: Outcome, stats: QueryStats, elapsed_ms: u64) -> Self {
+        let Outcome::Failed(error) = outcome else { return Self { outcome, stats, elapsed_ms, details: None } };
+        let shown = access.conceal(error.clone());
+        let details = (shown != error).then_some(error.message);
+        Self { outcome: Outcome::Failed(shown), stats, elapsed_ms, details }
+    }
 }
 
 /// What a prefix of a query's log adds up to. Records never change, so a copy is brought up to date by applying the

@@ -65,7 +65,7 @@ pub async fn analyze(
         return Err(QueryError::new(ErrorCode::PermissionDenied, message));
     }
     for listing in &analyzed.listings {
-        listing.fill(tables, &memory).await?;
+        listing.fill(tables, &memory).await.map_err(|error| access.conceal(error))?;
     }
     Ok(Analyzed { access, ..analyzed })
 }
@@ -74,6 +74,7 @@ fn access(request: &Request, pinned: &PinnedTables, context: &Context) -> Access
     let (tables, target) = (reached(pinned), request.write.as_ref().and_then(|write| write.target(context).ok()));
     Access {
         has_barrier: tables.iter().any(|table| table.is_hidden),
+        has_hidden_columns: tables.iter().any(|table| !table.denied.is_empty()),
         tables: tables.iter().map(|table| table.path.join(".")).sorted().dedup().collect(),
         target: target.map(|name| [name.catalog, name.schema, name.table].iter().filter(|it| !it.is_empty()).join(".")),
         ..Access::default()
@@ -125,6 +126,10 @@ async fn analyze_write(
         Err(missing) => Err(missing),
     };
     let planned = planned.and_then(|plan| check_unfilled_columns(&target, &plan, tables).map(|()| plan));
+    let planned = planned.and_then(|plan| match request.mode {
+        Mode::Run => Ok(plan),
+        _ => check_explained_columns(&target, &plan, tables).map(|()| plan),
+    });
     memory.run(move || {
         let (Plan { intent, layout }, write) = (planned?, request.write.as_ref().expect("the caller has checked"));
         let render = |error: SqlError| error.render(&request.sql);
@@ -153,6 +158,15 @@ fn check_unfilled_columns(table: &TableName, plan: &Plan, tables: &dyn Tables) -
     tables.check_write(WriteTarget::Rows { table, columns: Some(&needed) }).map_err(|denied| {
         QueryError::new(denied.code, format!("{table} needs a value for a column that you may not write"))
     })
+}
+
+/// The plan of a write names every column of its table, and says by which it is partitioned.
+fn check_explained_columns(table: &TableName, plan: &Plan, tables: &dyn Tables) -> Result<(), QueryError> {
+    let columns = plan.layout.iter().flat_map(|layout| &layout.columns).map(|column| column.name.clone());
+    let unread = columns.filter(|column| !tables.shows_column(table, column)).collect_vec();
+    tables
+        .check_write(WriteTarget::Rows { table, columns: Some(&unread) })
+        .map_err(|denied| QueryError::new(denied.code, format!("a plan would name the hidden columns of {table}")))
 }
 
 fn context_of(query: &QueryContext) -> Result<Context, QueryError> {

@@ -53,7 +53,7 @@ impl Reader<'_> {
 
     /// As the query's user may see an error about the table.
     fn conceal(self, name: &TableName, context: &Context, error: QueryError) -> QueryError {
-        if error.code != ErrorCode::PermissionDenied && self.hides(name, context) { error.concealed() } else { error }
+        if self.hides(name, context) { error.concealed() } else { error }
     }
 }
 
@@ -95,8 +95,7 @@ impl Pins<'_> {
         let (tables, key) = (reader.tables, |wanted: &Wanted| (reader.definer.cloned(), wanted.clone()));
         let new = wanted.iter().unique().filter(|wanted| !self.found.contains_key(&key(wanted))).collect_vec();
         let found =
-            try_join_all(new.iter().map(|(name, selection)| find(name, selection, reader, context)).collect_vec())
-                .await?;
+            try_join_all(new.iter().map(|(name, selection)| find(name, selection, reader)).collect_vec()).await?;
         for (wanted, provider) in new.into_iter().zip(found) {
             let first =
                 |own| if is_own(&wanted.0) { own } else { self.snapshots.entry(wanted.clone()).or_insert(own).clone() };
@@ -201,11 +200,10 @@ pub fn is_own(name: &TableName) -> bool {
 async fn find(
     name: &TableName,
     selection: &Selection,
-    reader @ Reader { tables, definer, .. }: Reader<'_>,
-    context: &Context,
+    Reader { tables, definer, .. }: Reader<'_>,
 ) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {
     match selection {
-        _ if !is_own(name) => tables.pin(name, selection).await.map_err(|error| reader.conceal(name, context, error)),
+        _ if !is_own(name) => tables.pin(name, selection).await,
         Selection::Current => metadata::table(name, tables, definer).await,
         _ => Ok(None),
     }

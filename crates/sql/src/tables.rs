@@ -57,6 +57,7 @@ pub trait Tables: Send + Sync {
     }
 
     /// A snapshot of the table, or a [`holdfast_catalog::View`]. A query asks once for each selection, however often it names it.
+    /// An error tells nothing that the query's user may not know.
     async fn pin(&self, name: &TableName, selection: &Selection) -> Result<Option<Arc<dyn TableProvider>>, QueryError>;
 
     /// A column that is not shown is in no listing and no `*`, and naming it is an error.

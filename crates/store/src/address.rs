@@ -53,6 +53,11 @@ impl Address {
         Some(parts.collect())
     }
 
+    /// Where it is once symbolic links are followed.
+    pub fn real(&self) -> Self {
+        self.at(self.real_path())
+    }
+
     fn real_path(&self) -> Path {
         let path = std::path::PathBuf::from(format!("/{}", self.path));
         let resolve = |ancestor: &std::path::Path| {

@@ -3,13 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, select_ok};
+use futures::future::{BoxFuture, OptionFuture, select_ok};
 use holdfast_net::CREDENTIALS_PATH;
 use holdfast_protocol::{ErrorCode, QueryError, codec};
 use holdfast_scan::{Vended, Vendor, Wanted};
+use holdfast_store::shared_key;
+use object_store::ObjectStore;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use reqwest::Client;
+use reqwest::{Client, RequestBuilder};
 
 /// A coordinator that has vanished says nothing, so the next is asked as well after this long.
 const STAGGER: Duration = Duration::from_millis(500);
@@ -22,12 +24,15 @@ pub type Coordinators = Arc<Mutex<Vec<String>>>;
 pub struct CoordinatorVendor {
     pub client: Client,
     pub coordinators: Coordinators,
+    /// Its key stands in for the cluster secret, if there is none.
+    pub store: Option<Arc<dyn ObjectStore>>,
 }
 
 impl CoordinatorVendor {
     /// The inner error is one that every coordinator would give.
-    async fn ask(&self, url: &str, wanted: &Wanted) -> Result<Result<Vended, QueryError>, String> {
+    async fn ask(&self, url: &str, wanted: &Wanted, key: Option<&str>) -> Result<Result<Vended, QueryError>, String> {
         let request = self.client.post(format!("{url}{CREDENTIALS_PATH}")).body(codec::encode(wanted));
+        let request = key.into_iter().fold(request, RequestBuilder::bearer_auth);
         let reply = async { request.timeout(ANSWER_WITHIN).send().await?.error_for_status()?.bytes().await };
         let body = reply.await.map_err(|error| error.to_string())?;
         match codec::decode::<Result<Vended, QueryError>>(&body).map_err(|error| error.to_string())? {
@@ -49,11 +54,13 @@ impl Vendor for CoordinatorVendor {
                 return Err(unavailable("no coordinator is known"));
             }
             urls.shuffle(&mut rand::rng());
-            let wanted = &wanted;
+            let key = OptionFuture::from(self.store.as_deref().map(shared_key)).await.transpose();
+            let key = key.map_err(|error| unavailable(&error.to_string()))?;
+            let (wanted, key) = (&wanted, key.as_deref());
             let asks = urls.iter().zip(0..).map(|(url, turn)| {
                 Box::pin(async move {
                     tokio::time::sleep(STAGGER * turn).await;
-                    self.ask(url, wanted).await
+                    self.ask(url, wanted, key).await
                 })
             });
             select_ok(asks).await.map_err(|reason| unavailable(&reason))?.0

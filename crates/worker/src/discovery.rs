@@ -58,10 +58,15 @@ impl Discovery {
         listed: Coordinators,
     ) -> Self {
         let turn = me.id.number() as usize;
-        let dialler = Dialler { me, client, pairing, events, broken: Arc::new(Notify::new()) };
+        let dialler =
+            Dialler { me, client, pairing, events, broken: Arc::new(Notify::new()), is_under_rules: Arc::default() };
         let join = join.iter().map(|url| url.origin().ascii_serialization()).collect();
         listed.lock().clone_from(&join);
         Self { dialler, join, known: BTreeMap::new(), listed, turn, failing: false }
+    }
+
+    pub fn is_under_rules(&self) -> Arc<AtomicBool> {
+        self.dialler.is_under_rules.clone()
     }
 
     /// Never returns.

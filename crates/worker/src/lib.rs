@@ -27,12 +27,13 @@ mod warm_up;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use axum::http::StatusCode;
 use axum::routing::{any, get};
 use axum::{Json, Router};
 pub use data_dir::remove_abandoned_data;
-use holdfast_net::{ApiError, Listener, SetupError, User};
+use holdfast_net::{ApiError, Directory, Listener, SetupError, User};
 use holdfast_protocol::{ErrorCode, NodeId, Role, WorkerInfo};
 use holdfast_shuffle::Throttle;
 pub use settings::Settings;
@@ -78,7 +79,8 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     let data_dir = DataDir::lock(&settings.data_dir, id).map_err(StartError::DataDir)?;
     let sending = Throttle::new(settings.bandwidth);
     let coordinators = Coordinators::default();
-    let vendor = Arc::new(CoordinatorVendor { client: listener.client(), coordinators: coordinators.clone() });
+    let store = settings.node.secret().is_none().then(|| holdfast_store::open(&settings.store)).transpose()?;
+    let vendor = Arc::new(CoordinatorVendor { client: listener.client(), coordinators: coordinators.clone(), store });
     let runner = Arc::new(Runner::new(id, &settings, &data_dir, &listener, sending.clone(), vendor)?);
     let metrics = Arc::new(Metrics::new(runner.clone()));
 
@@ -97,7 +99,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
         .merge(peers::routes(runner.outputs.clone(), sending.clone()))
         .merge(peers::cache::routes(runner.scans.clone(), sending))
         .merge(warm_up::routes(runner.scans.clone()))
-        .merge(routes(id, metrics.clone()));
+        .merge(routes(id, metrics.clone(), listener.directory(), discovery.is_under_rules()));
     let warming = tokio::spawn(warm_up::warm(runner.clone(), listener.client(), settings.join.clone()));
     let squeezed = runner.clone();
     let guard = Guard::start(runner.ceiling.clone(), settings.cores.get(), move |on| squeezed.set_squeezed(on))
@@ -127,13 +129,19 @@ async fn zone(settings: &Settings) -> reqwest::Result<String> {
     })
 }
 
-fn routes(id: NodeId, metrics: Arc<Metrics>) -> Router {
+fn routes(id: NodeId, metrics: Arc<Metrics>, directory: Directory, is_under_rules: Arc<AtomicBool>) -> Router {
     // A rolling update must not count a worker that no coordinator lets in, or it would replace all that work.
     let links = metrics.links.clone();
     let linked = async move || match links.get() {
         0 => Err(ApiError::new(ErrorCode::Overloaded, "no coordinator has let this worker in")
             .with_status(StatusCode::SERVICE_UNAVAILABLE)),
         links => Ok(Json(serde_json::json!({ "links": links }))),
+    };
+    let figures = async move |user: User| {
+        if is_under_rules.load(Relaxed) {
+            directory.check_monitor(&user)?;
+        }
+        Ok::<_, ApiError>(metrics.response())
     };
     // A client may know this address as that of a coordinator that has gone, and would believe a 404.
     let elsewhere = any(async || {
@@ -145,5 +153,5 @@ fn routes(id: NodeId, metrics: Arc<Metrics>) -> Router {
         .fold(Router::new(), |router, path| router.route(path, elsewhere.clone()))
         .route("/v1/linked", get(linked))
         .route("/v1/health", get(async move || Json(serde_json::json!({ "id": id.to_string() }))))
-        .route("/metrics", get(async move |_: User| metrics.response()))
+        .route("/metrics", get(figures))
 }

@@ -69,6 +69,8 @@ pub struct Dialler {
     pub events: mpsc::Sender<LinkEvent>,
     /// Told whenever a link breaks, since the coordinator may have a successor.
     pub broken: Arc<Notify>,
+    /// Whether any coordinator so far has had access rules.
+    pub is_under_rules: Arc<AtomicBool>,
 }
 
 impl Dialler {
@@ -95,14 +97,15 @@ impl Dialler {
     }
 
     async fn dial(&self, url: &str) -> Result<Link, DialError> {
-        let (link, marker) = Link::dial(&self.client, url, self.me.id).await?;
-        if let Err(error) = self.pairing.prove(&marker).await {
+        let (link, greeting) = Link::dial(&self.client, url, self.me.id).await?;
+        if let Err(error) = self.pairing.prove(&greeting.pairing).await {
             // A worker with another store may be another cluster's, and has no place in this one's list.
             if let PairingError::Store(_) = error {
                 self.explain_absence(url, &error).await;
             }
             return Err(error.into());
         }
+        self.is_under_rules.fetch_or(greeting.has_access_rules, Relaxed);
         Ok(link)
     }
 

@@ -7,7 +7,8 @@ use holdfast_tables::storage::{Storage, parse_address};
 use object_store::path::{Path, PathPart};
 
 use super::{Definition, Metastore, refuse_overlap};
-use crate::DEFAULT_SCHEMA;
+use crate::aliases::{Alias, Place, links_in};
+use crate::{DEFAULT_SCHEMA, TableName};
 
 #[derive(Debug)]
 pub struct FolderOfTables {
@@ -49,6 +50,28 @@ impl Metastore for FolderOfTables {
     async fn load(&self, schema: &str, name: &str) -> Result<Option<Definition>> {
         let name = folder_name(name).filter(|_| schema == DEFAULT_SCHEMA);
         Ok(name.map(|name| Definition::Folder(self.root.at(self.root.path.clone().join(name)))))
+    }
+
+    async fn tables_at(&self, catalog: &str, places: &[Place]) -> Result<Vec<Alias>> {
+        let (root, links) = (self.root.real(), links_in(&self.root).await?);
+        let alias = |name: &str, is_target| Alias { name: TableName::new(catalog, DEFAULT_SCHEMA, name), is_target };
+        let mut aliases = Vec::new();
+        for place in places {
+            let linked = links.iter().filter(|(name, target)| folder_name(name).is_some() && place.overlaps(target));
+            aliases.extend(linked.map(|(name, _)| alias(name, false)));
+            if !place.touches(&root) {
+                continue;
+            }
+            let names = match place.address.path.prefix_match(&root.path).and_then(|mut way| way.next()) {
+                Some(name) if place.overlaps(&root.at(root.path.clone().join(name.clone()))) => {
+                    vec![name.as_ref().to_owned()]
+                }
+                Some(_) => Vec::new(),
+                None => self.table_names(DEFAULT_SCHEMA).await?,
+            };
+            aliases.extend(names.iter().filter(|it| folder_name(it).is_some()).map(|it| alias(it, place.is_linked)));
+        }
+        Ok(aliases)
     }
 }
 

@@ -18,9 +18,11 @@ use async_trait::async_trait;
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_store::Address;
 use holdfast_tables::error::{Result, unsupported};
-use holdfast_tables::storage::Storage;
+use holdfast_tables::storage::{Storage, parse_address};
 use holdfast_tables::vended::{Vended, Wanted};
+use itertools::Itertools;
 
+use crate::aliases::{Alias, Location, Place, Source};
 use crate::hive::HiveTable;
 use crate::iceberg::IcebergTable;
 use crate::write::Writable;
@@ -46,6 +48,11 @@ pub trait Metastore: Debug + Send + Sync {
     /// It is asked only if there is no such table.
     async fn load_view(&self, _schema: &str, _name: &str) -> Result<Option<View>> {
         Ok(None)
+    }
+
+    /// Its tables that have files in these places, if it can tell. `catalog` is its own name.
+    async fn tables_at(&self, _catalog: &str, _places: &[Place]) -> Result<Vec<Alias>> {
+        Ok(Vec::new())
     }
 
     fn writable(&self) -> Option<&dyn Writable> {
@@ -81,6 +88,32 @@ pub fn open(
         Some("glue") => Arc::new(glue::Glue::new(given)?),
         _ => Arc::new(folder::FolderOfTables::new(&given.url, storage.clone(), store)?),
     })
+}
+
+/// What of a catalog's URL says which tables it has.
+pub fn source(url: &str) -> Source {
+    let real = |root: &str| parse_address(root).map_or_else(|_| root.to_owned(), |root| root.real().to_string());
+    if let Some(root) = url.strip_prefix(warehouse::SCHEME) {
+        return Source { id: format!("{}{}", warehouse::SCHEME, real(root)), namespace: None };
+    }
+    if !matches!(url.split_once("://"), Some(("http" | "https" | "thrift" | "glue", _))) {
+        return Source { id: real(url), namespace: None };
+    }
+    let (servers, query) = url.split_once('?').unwrap_or((url, ""));
+    let option = |name| url::form_urlencoded::parse(query.as_bytes()).find(|it| it.0 == name).map(|it| it.1);
+    let servers = servers.split(',').map(|server| server.trim_end_matches('/').to_lowercase()).sorted().join(",");
+    let id = format!("{servers} {:?}", ["warehouse", "catalog-id", "endpoint"].map(option));
+    Source { id, namespace: option("namespace").map(|namespace| namespace.to_lowercase()) }
+}
+
+impl Definition {
+    pub fn location(&self) -> Option<Location> {
+        match self {
+            Self::Folder(folder) => Some(Location::Folder(folder.clone())),
+            Self::Iceberg(table) => table.location().map(Location::Iceberg),
+            Self::Hive(table) => parse_address(&table.description.folder.location).ok().map(Location::Folder),
+        }
+    }
 }
 
 /// Other coordinators may have been set up otherwise, so it is worth asking them.

@@ -2,8 +2,9 @@
 
 use std::path::Path;
 
-use holdfast_catalog::TableName;
+use holdfast_catalog::{Alias, TableName};
 use holdfast_net::{SetupError, User, matches_pattern, watch_file};
+use itertools::Itertools;
 use serde::Deserialize;
 use std::sync::Arc;
 use tokio::sync::watch;
@@ -150,20 +151,43 @@ impl Rights {
         Some(Verdict(rules))
     }
 
+    /// On something that has several names. The target of a link needs a right of its own. Any other alias only takes
+    /// away, by a rule that does not fit `name` too: such a one has had its turn already.
+    fn joint_verdict(
+        &self,
+        name: &TableName,
+        aliases: &[Alias],
+        fits: impl Fn(&Rule, &TableName) -> bool,
+    ) -> Option<Verdict<'_>> {
+        let Verdict(mut rules) = self.verdict(|rule| fits(rule, name))?;
+        for Alias { name: alias, is_target } in aliases {
+            if *is_target {
+                rules.extend(self.verdict(|rule| fits(rule, alias))?.0);
+            }
+            for candidates in &self.0 {
+                let fitting = candidates.iter().filter(|it| fits(&it.rule, alias));
+                let deciding = fitting.take_while_inclusive(|it| !it.is_certain).map(|it| &it.rule);
+                rules.extend(deciding.filter(|rule| !fits(rule, name)));
+            }
+        }
+        Some(Verdict(rules))
+    }
+
     /// The verdict on the table, if it gives this right.
-    pub fn on_table(&self, right: Right, name: &TableName) -> Option<Verdict<'_>> {
-        let fits = |rule: &Rule| rule.fits_schema(&name.catalog, &name.schema) && rule.table.fits(&name.table);
-        self.verdict(fits).filter(|verdict| verdict.allows(right))
+    pub fn on_table(&self, right: Right, name: &TableName, aliases: &[Alias]) -> Option<Verdict<'_>> {
+        let fits =
+            |rule: &Rule, it: &TableName| rule.fits_schema(&it.catalog, &it.schema) && rule.table.fits(&it.table);
+        self.joint_verdict(name, aliases, fits).filter(|verdict| verdict.allows(right))
     }
 
     /// Whether the first rule for all of the schema lets it be made or dropped.
-    pub fn may_write_schema(&self, catalog: &str, schema: &str) -> bool {
-        let verdict = self.verdict(|rule| rule.fits_schema(catalog, schema) && rule.table.fits_all());
-        verdict.is_some_and(|verdict| verdict.allows(Right::Write))
+    pub fn may_write_schema(&self, name: &TableName, aliases: &[Alias]) -> bool {
+        let fits = |rule: &Rule, it: &TableName| rule.fits_schema(&it.catalog, &it.schema) && rule.table.fits_all();
+        self.joint_verdict(name, aliases, fits).is_some_and(|verdict| verdict.allows(Right::Write))
     }
 
-    pub fn shows_table(&self, name: &TableName) -> bool {
-        [Right::Read, Right::Write].into_iter().any(|right| self.on_table(right, name).is_some())
+    pub fn shows_table(&self, name: &TableName, aliases: &[Alias]) -> bool {
+        [Right::Read, Right::Write].into_iter().any(|right| self.on_table(right, name, aliases).is_some())
     }
 
     pub fn shows_schema(&self, catalog: &str, schema: &str) -> bool {
@@ -242,12 +266,12 @@ mod tests {
         let (salaries, people) = (TableName::new("lake", "payroll", "people"), TableName::new("lake", "hr", "people"));
         let by_token = User { groups: Some(vec!["finance".into()]), ..User::named("cat") };
         for user in [User::named("ann"), User::named("dan@bank"), by_token] {
-            assert!(rights(user).on_table(Right::Write, &salaries).is_some());
+            assert!(rights(user).on_table(Right::Write, &salaries, &[]).is_some());
         }
         let bob = rights(User::named("bob"));
-        assert!(!bob.shows_table(&salaries) && !bob.shows_table(&TableName::new("lake", "hr", "other")));
-        assert!(bob.on_table(Right::Write, &people).is_none() && !bob.may_write_schema("lake", "hr"));
-        let rule = bob.on_table(Right::Read, &people).unwrap();
+        assert!(!bob.shows_table(&salaries, &[]) && !bob.shows_table(&TableName::new("lake", "hr", "other"), &[]));
+        assert!(bob.on_table(Right::Write, &people, &[]).is_none() && !bob.may_write_schema(&people, &[]));
+        let rule = bob.on_table(Right::Read, &people, &[]).unwrap();
         assert!(rule.shows_column("name") && !rule.shows_column("Ssn"));
     }
 
@@ -278,7 +302,7 @@ mod tests {
         )
         .unwrap();
         let absent = rules.of(&User { groups: None, ..User::named("cat") });
-        let on = |right, schema, table| absent.on_table(right, &TableName::new("lake", schema, table));
+        let on = |right, schema, table| absent.on_table(right, &TableName::new("lake", schema, table), &[]);
         assert!(on(Right::Read, "open", "pay").is_none() && on(Right::Read, "staff", "rota").is_none());
         assert!(on(Right::Write, "open", "people").is_none() && on(Right::Write, "open", "rota").is_some());
         let people = on(Right::Read, "open", "people").unwrap();

@@ -1,16 +1,18 @@
 //! The catalogs as one user may see them.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use datafusion::catalog::TableProvider;
-use holdfast_catalog::{Catalogs, Plan, Request, Selection, TableName};
+use holdfast_catalog::{Alias, Catalogs, Plan, Request, Selection, TableName};
 use holdfast_net::User;
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_sql::{CatalogEntry, Definer, Tables, WriteTarget, is_own};
+use parking_lot::Mutex;
 
-use super::rules::{Right, Rights, Rules};
+use super::rules::{Right, Rights, Rules, Verdict};
 use crate::planning::Seat;
 use crate::service::QueryService;
 
@@ -23,12 +25,22 @@ pub struct VisibleTables<'a> {
     name: String,
     rights: Rights,
     seat: Option<&'a Seat>,
+    /// Of the tables that the statement has pinned, with whoever's rights: the others that have the same files.
+    aliases: Arc<Mutex<HashMap<TableName, Vec<Alias>>>>,
 }
 
 impl<'a> VisibleTables<'a> {
     pub fn new(service: &'a QueryService, user: &'a User) -> Self {
         let rules = service.access.borrow().clone();
-        Self { service, reader: user, name: user.name.clone(), rights: rules.of(user), rules, seat: None }
+        Self {
+            service,
+            reader: user,
+            name: user.name.clone(),
+            rights: rules.of(user),
+            rules,
+            seat: None,
+            aliases: Arc::default(),
+        }
     }
 
     pub fn planned_at(self, seat: &'a Seat) -> Self {
@@ -43,6 +55,37 @@ impl<'a> VisibleTables<'a> {
         &self.service.catalogs
     }
 
+    /// By all the names that the table is known to have.
+    fn on_table(&self, right: Right, name: &TableName) -> Option<Verdict<'_>> {
+        let mut aliases = self.service.catalogs.twins(name);
+        if right == Right::Read {
+            aliases.extend(self.aliases.lock().get(name).into_iter().flatten().cloned());
+        }
+        self.rights.on_table(right, name, &aliases)
+    }
+
+    fn shows_table(&self, catalog: &str, schema: &str, table: &str) -> bool {
+        let name = TableName::new(catalog, schema, table);
+        self.rights.shows_table(&name, &self.service.catalogs.twins(&name))
+    }
+
+    /// Whether no other spelling of the name could come under another rule.
+    fn is_sure(&self, name: &TableName) -> bool {
+        let mut catalogs = self.service.catalogs.twins(name).into_iter().map(|twin| twin.name.catalog);
+        is_plain(&name.schema) && is_plain(&name.table)
+            || self.rights.are_the_same_throughout(&name.catalog)
+                && catalogs.all(|catalog| self.rights.are_the_same_throughout(&catalog))
+    }
+
+    fn check_read(&self, name: &TableName, selection: &Selection) -> Result<(), QueryError> {
+        let rule = self.on_table(Right::Read, name).ok_or_else(|| self.denied(format_args!("read {name}")))?;
+        // The files' bounds tell of every column, and an old snapshot may have a hidden one under another name.
+        if *selection != Selection::Current && !rule.shows_all_columns() {
+            return Err(self.denied(format_args!("read the metadata or the past of {name}, which has hidden columns")));
+        }
+        Ok(())
+    }
+
     /// It is the same whether or not there is such a thing.
     fn denied(&self, what: std::fmt::Arguments) -> QueryError {
         QueryError::new(ErrorCode::PermissionDenied, format!("{} may not {what}", self.name))
@@ -52,7 +95,7 @@ impl<'a> VisibleTables<'a> {
     /// other would miss it. So an odd name counts only as the metastore itself lists it.
     async fn is_spelled_as_listed(&self, name: &TableName) -> Result<bool, QueryError> {
         let TableName { catalog, schema, table } = name;
-        if self.rights.are_the_same_throughout(catalog) || is_plain(schema) && is_plain(table) {
+        if self.is_sure(name) {
             return Ok(true);
         }
         let lists = |names: Vec<String>, name: &str| names.iter().any(|listed| listed.to_lowercase() == name);
@@ -86,7 +129,7 @@ impl Tables for VisibleTables<'_> {
             return Ok(Vec::new());
         }
         let mut names = self.reach(catalog).await.table_names(catalog, schema).await?;
-        names.retain(|table| self.rights.shows_table(&TableName::new(catalog, schema, table)));
+        names.retain(|table| self.shows_table(catalog, schema, table));
         Ok(names)
     }
 
@@ -95,7 +138,7 @@ impl Tables for VisibleTables<'_> {
             return Ok(Vec::new());
         }
         let mut names = self.reach(catalog).await.view_names(catalog, schema).await?;
-        names.retain(|view| self.rights.shows_table(&TableName::new(catalog, schema, view)));
+        names.retain(|view| self.shows_table(catalog, schema, view));
         Ok(names)
     }
 
@@ -104,42 +147,54 @@ impl Tables for VisibleTables<'_> {
     }
 
     async fn pin(&self, name: &TableName, selection: &Selection) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {
-        let rule = self.rights.on_table(Right::Read, name).ok_or_else(|| self.denied(format_args!("read {name}")))?;
-        // The files' bounds tell of every column, and an old snapshot may have a hidden one under another name.
-        if *selection != Selection::Current && !rule.shows_all_columns() {
-            return Err(self.denied(format_args!("read the metadata or the past of {name}, which has hidden columns")));
+        self.check_read(name, selection)?;
+        let catalogs = self.reach(&name.catalog).await;
+        let (true, Some(catalog)) = (self.is_spelled_as_listed(name).await?, catalogs.get(&name.catalog)) else {
+            return Ok(None);
+        };
+        // An error may name a column, or a file with its partition's values.
+        let rights = self.rules.of(self.reader);
+        let is_open =
+            rights.on_table(Right::Read, name, &catalogs.twins(name)).is_some_and(|it| it.shows_all_columns());
+        let pinned = catalog.pin_and_locate(&name.schema, &name.table, selection).await;
+        let Some((table, location)) = pinned.map_err(|error| if is_open { error } else { error.concealed() })? else {
+            return Ok(None);
+        };
+        if let Some(location) = location.filter(|_| self.service.settings.access.is_some()) {
+            let aliases = catalogs.aliases(name, location).await?;
+            self.aliases.lock().entry(name.clone()).or_default().extend(aliases);
+            self.check_read(name, selection).map_err(|denied| {
+                QueryError::new(denied.code, format!("{}, since its files are also another table's", denied.message))
+            })?;
         }
-        match self.is_spelled_as_listed(name).await? {
-            true => self.reach(&name.catalog).await.pin(name, selection).await,
-            false => Ok(None),
-        }
+        Ok(Some(table))
     }
 
     fn shows_column(&self, table: &TableName, column: &str) -> bool {
-        self.rights.on_table(Right::Read, table).is_some_and(|rule| rule.shows_column(column))
+        self.on_table(Right::Read, table).is_some_and(|rule| rule.shows_column(column))
     }
 
     fn check_write(&self, target: WriteTarget) -> Result<(), QueryError> {
-        let (catalog, names) = match target {
-            WriteTarget::Schema { catalog, schema } => (catalog, [schema, schema]),
-            WriteTarget::Table(name) | WriteTarget::Rows { table: name, .. } => {
-                (&*name.catalog, [&*name.schema, &*name.table])
-            }
+        let name = match target {
+            WriteTarget::Schema { catalog, schema } => &TableName::new(catalog, schema, schema),
+            WriteTarget::Table(name) | WriteTarget::Rows { table: name, .. } => name,
         };
-        if !self.rights.are_the_same_throughout(catalog) && !names.into_iter().all(is_plain) {
+        if !self.is_sure(name) {
             return Err(self.denied(format_args!("write under a name with other than letters, digits and underscores")));
         }
         let writable =
-            |name| self.rights.on_table(Right::Write, name).ok_or_else(|| self.denied(format_args!("write {name}")));
+            |name| self.on_table(Right::Write, name).ok_or_else(|| self.denied(format_args!("write {name}")));
         match target {
-            WriteTarget::Schema { catalog, schema } if !self.rights.may_write_schema(catalog, schema) => {
+            WriteTarget::Schema { catalog, schema }
+                if !self.rights.may_write_schema(name, &self.service.catalogs.twins(name)) =>
+            {
                 Err(self.denied(format_args!("write the schema {catalog}.{schema}")))
             }
             WriteTarget::Schema { .. } => Ok(()),
             // Under another name the table would be under other rules.
             WriteTarget::Table(name) => {
                 let is_all_theirs =
-                    writable(name)?.lets_write_all_columns() && self.rights.on_table(Right::Read, name).is_some();
+                    writable(name)?.lets_write_all_columns() && self.on_table(Right::Read, name).is_some();
                 is_all_theirs.then_some(()).ok_or_else(|| self.denied(format_args!("do more than insert into {name}")))
             }
             WriteTarget::Rows { table, columns } => {
@@ -168,13 +223,11 @@ impl Tables for VisibleTables<'_> {
             ),
             rights => (owner.name, rights),
         };
-        Some(Box::new(Self { name, rights, rules: self.rules.clone(), ..*self }))
+        Some(Box::new(Self { name, rights, rules: self.rules.clone(), aliases: self.aliases.clone(), ..*self }))
     }
 
     fn hides_any_of(&self, name: &TableName) -> bool {
-        let is_sure =
-            self.rights.are_the_same_throughout(&name.catalog) || is_plain(&name.schema) && is_plain(&name.table);
-        let is_open = is_sure && self.rights.on_table(Right::Read, name).is_some_and(|it| it.shows_all_columns());
+        let is_open = self.is_sure(name) && self.on_table(Right::Read, name).is_some_and(|it| it.shows_all_columns());
         !self.reader.admin && (!is_open || is_own(name))
     }
 

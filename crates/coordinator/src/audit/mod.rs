@@ -15,6 +15,8 @@ use std::time::Duration;
 
 pub use files::Files;
 use holdfast_ledger::Ledger;
+use holdfast_net::clock::wall_us;
+use holdfast_net::{ApiError, Sender};
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_retry::Backoff;
 pub use line::Statement;
@@ -91,6 +93,13 @@ impl AuditLog {
                 Err(QueryError::new(ErrorCode::StoreUnavailable, "the audit log cannot be written; try again later"))
             }
         }
+    }
+
+    /// A statement whose body was refused, and so has no text. Gives the refusal back.
+    pub async fn unread(&self, ledger: &Ledger, sender: &Sender, id: &str, refusal: ApiError) -> ApiError {
+        let (user, origin) = (sender.acts_as(), &sender.origin);
+        let statement = Statement { user, origin, sent_at_us: wall_us(), id, sql: "", catalog: None, schema: None };
+        self.refused(ledger, statement, &refusal.error).await.map_or_else(ApiError::from, |()| refusal)
     }
 
     /// A statement such as `USE` or `PREPARE`, which reads no rows.

@@ -25,6 +25,8 @@ async function route() {
   } catch (error) {
     if (signal.aborted) return;
     if (!(error instanceof Refusal)) throw error;
+    // The first page is not for everybody.
+    if (!location.hash && error.code === "PERMISSION_DENIED") return location.replace("#/queries");
     fill(main, failure(error));
   }
 }

@@ -9,7 +9,7 @@ use axum::extract::{FromRequestParts, State};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::Response;
-use holdfast_net::{ApiError, JsonBody, LinkRequest, Peer, User};
+use holdfast_net::{ApiError, Greeting, JsonBody, LinkRequest, Peer, User};
 use holdfast_protocol::{ErrorCode, QueryError, Sickness, WorkerInfo};
 use holdfast_scheduler::owner::NodeState;
 use rand::seq::IteratorRandom;
@@ -21,16 +21,15 @@ use crate::membership::BRIEFLY;
 /// A link waits this long for a ledger or a store that is slow, and only briefly once they are known to be down.
 const LONGEST_WAIT_FOR_WITNESS: Duration = Duration::from_secs(2);
 
-pub struct UserOrPeer;
+/// `None` for a peer.
+pub struct UserOrPeer(Option<User>);
 
 impl<S: Sync> FromRequestParts<S> for UserOrPeer {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, ApiError> {
-        if Peer::from_request_parts(parts, state).await.is_err() {
-            User::from_request_parts(parts, state).await?;
-        }
-        Ok(Self)
+        let is_peer = Peer::from_request_parts(parts, state).await.is_ok();
+        Ok(Self(if is_peer { None } else { Some(User::from_request_parts(parts, state).await?) }))
     }
 }
 
@@ -42,22 +41,26 @@ pub async fn health(State(service): Service) -> Result<Json<Value>, ApiError> {
     Ok(Json(json!({ "id": service.id })))
 }
 
-pub async fn nodes(State(service): Service, _: UserOrPeer) -> Json<Value> {
+pub async fn nodes(State(service): Service, UserOrPeer(user): UserOrPeer) -> Json<Value> {
+    if let Some(user) = user.filter(|user| service.check_monitor(user).is_err()) {
+        return Json(json!({ "nodes": service.nodes_for(&user).await, "shared_faults": [], "wanted_workers": 0 }));
+    }
     let (shared_faults, wanted) =
         service.driver.inspect(|scheduler, _| (scheduler.shared_faults(), scheduler.wanted_workers())).await;
     Json(json!({ "nodes": service.nodes().await, "shared_faults": shared_faults, "wanted_workers": wanted }))
 }
 
-/// Any user may see them: like the metrics, they name no user and no query.
-pub async fn trends(State(service): Service, _: User) -> Json<Value> {
+/// Like the metrics, they name no user and no query.
+pub async fn trends(State(service): Service, user: User) -> Result<Json<Value>, ApiError> {
+    service.check_monitor(&user)?;
     let periods = service.metrics.trends.periods(&service.settings.prices);
     let shared_faults = service.driver.inspect(|scheduler, _| scheduler.shared_faults()).await;
-    Json(json!({
+    Ok(Json(json!({
         "coordinator": service.id,
         "peers": service.membership.active_peers().len(),
         "shared_faults": shared_faults,
         "periods": periods,
-    }))
+    })))
 }
 
 pub async fn turned_away(State(service): Service, _: Peer, JsonBody((worker, why)): JsonBody<(WorkerInfo, Sickness)>) {
@@ -81,9 +84,10 @@ pub async fn some_workers(State(service): Service, _: Peer) -> Json<Vec<Arc<str>
     Json(urls.await)
 }
 
-pub async fn metrics(State(service): Service, _: User) -> Response {
+pub async fn metrics(State(service): Service, user: User) -> Result<Response, ApiError> {
+    service.check_monitor(&user)?;
     let snapshot = service.driver.inspect(|scheduler, _| crate::metrics::Snapshot::of(scheduler)).await;
-    holdfast_net::metrics_response(&service.metrics.registry(snapshot))
+    Ok(holdfast_net::metrics_response(&service.metrics.registry(snapshot)))
 }
 
 pub async fn link(State(service): Service, request: LinkRequest) -> Result<Response, ApiError> {
@@ -91,5 +95,7 @@ pub async fn link(State(service): Service, request: LinkRequest) -> Result<Respo
     let patience = LONGEST_WAIT_FOR_WITNESS.saturating_sub(service.ledger.unwitnessed_for()).max(BRIEFLY);
     // No copy of the store has this number, so a worker that finds it has the store itself.
     let (driver, sequence) = (service.driver.clone(), service.ledger.witness_now(patience).await);
-    Ok(request.accept(service.id, &format!("{pairing} {sequence}"), |link| driver.serve_link(link)))
+    let greeting =
+        Greeting { pairing: format!("{pairing} {sequence}"), has_access_rules: service.settings.access.is_some() };
+    Ok(request.accept(service.id, greeting, |link| driver.serve_link(link)))
 }

@@ -7,11 +7,13 @@ use axum::extract::{DefaultBodyLimit, State};
 use axum::http::HeaderMap;
 use axum::routing::{MethodRouter, post};
 use bytes::Bytes;
-use holdfast_net::{ApiError, CREDENTIALS_PATH, MAX_BODY_BYTES, Peer};
+use holdfast_net::{ApiError, CREDENTIALS_PATH, MAX_BODY_BYTES, Peer, Secret};
 use holdfast_protocol::{ErrorCode, QueryId, codec};
+use holdfast_store::shared_key;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::leftovers::unavailable;
 use crate::membership::{ADDRESSEE, calls, path, route_of_every_version};
 use crate::service::{QueryService, Request};
 
@@ -46,7 +48,19 @@ pub fn router() -> Router<Service> {
         .layer(DefaultBodyLimit::max(2 * MAX_BODY_BYTES))
 }
 
-async fn credentials(State(service): State<Service>, _: Peer, body: Bytes) -> Result<Bytes, ApiError> {
+async fn credentials(
+    State(service): State<Service>,
+    _: Peer,
+    headers: HeaderMap,
+    body: Bytes,
+) -> Result<Bytes, ApiError> {
+    // Without a secret anybody passes for a peer, but credentials reach beyond the cluster.
+    if service.settings.node.secret().is_none() {
+        let Ok(key) = shared_key(&service.store).await.map_err(unavailable)?.parse::<Secret>();
+        if !key.is_borne_by(&headers) {
+            return Err(ApiError::new(ErrorCode::Unauthenticated, "credentials are for nodes that have the store"));
+        }
+    }
     let wanted = codec::decode(&body).map_err(|error| ApiError::new(ErrorCode::BadRequest, error.to_string()))?;
     Ok(codec::encode(&service.catalogs.credentials(wanted).await))
 }

@@ -24,8 +24,12 @@ pub async fn submit(
     State(service): Service,
     sender: Sender,
     Path(id): Path<String>,
-    JsonBody(submission): JsonBody<Submission>,
+    body: Result<JsonBody<Submission>, ApiError>,
 ) -> Result<(StatusCode, Json<Status>), ApiError> {
+    let submission = match body {
+        Ok(JsonBody(submission)) => submission,
+        Err(refusal) => return Err(service.audit.unread(&service.ledger, &sender, &id, refusal).await),
+    };
     // A task of its own, so that a client that hangs up does not keep its statement out of the audit log.
     tokio::spawn(accept_or_refuse(service, sender, id, submission)).await.map_err(|panic| crashed(&panic))?
 }

@@ -80,6 +80,6 @@ impl QueryService {
     /// An end that is written by someone other than the query's scheduler.
     pub fn ending(&self, log: &QueryLog, outcome: Outcome) -> Ending {
         let elapsed_us = self.ledger.clock().now_us().saturating_sub(log.acceptance.context.ledger_time_us);
-        Ending { outcome, stats: log.stats, elapsed_ms: elapsed_us.max(0) as u64 / 1000 }
+        Ending::new(&log.acceptance.access, outcome, log.stats, elapsed_us.max(0) as u64 / 1000)
     }
 }

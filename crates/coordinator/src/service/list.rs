@@ -85,6 +85,17 @@ impl QueryService {
         })
     }
 
+    /// Fails if the fleet's figures could tell the user of something that the rules deny.
+    pub fn check_monitor(&self, user: &User) -> Result<(), QueryError> {
+        self.settings.access.as_ref().map_or(Ok(()), |_| self.directory.check_monitor(user))
+    }
+
+    /// As far as the user may see them.
+    pub async fn nodes_for(&self, user: &User) -> Vec<Node> {
+        let nodes = self.nodes().await;
+        if self.check_monitor(user).is_ok() { nodes } else { nodes.into_iter().map(conceal::node).collect() }
+    }
+
     /// The cluster as this coordinator sees it.
     pub async fn nodes(&self) -> Vec<Node> {
         let coordinators = self.membership.members().into_iter().map(|member| Node {

@@ -51,6 +51,7 @@ pub struct QueryService {
     pub directory: Directory,
     pub audit: Arc<AuditLog>,
     pub ledger: Ledger,
+    pub store: Arc<dyn object_store::ObjectStore>,
     pub quota: Arc<LedgerQuota>,
     pub logs: Arc<Logs>,
     pub catalogs: Catalogs,

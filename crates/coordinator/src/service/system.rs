@@ -20,7 +20,7 @@ impl QueryService {
     pub async fn runtime_table(&self, user: &User, name: &str) -> Result<Option<RecordBatch>, QueryError> {
         let rows = match name {
             "queries" => queries(&self.list(user, QUERIES_LISTED).await?, &self.settings.prices),
-            "nodes" => nodes(&self.nodes().await),
+            "nodes" => nodes(&self.nodes_for(user).await),
             _ => return Ok(None),
         };
         rows.map(Some).map_err(|error| QueryError::new(ErrorCode::Internal, error.to_string()))

@@ -67,8 +67,14 @@ async fn info() -> Json<Value> {
 /// A query does not need its client, so there is nothing to keep alive.
 async fn heartbeat(_: User) {}
 
-async fn start(State(service): State<Service>, session: Session, TextBody(text): TextBody) -> Response {
+async fn start(State(service): State<Service>, session: Session, body: Result<TextBody, ApiError>) -> Response {
     let id = keys::statement_id(rand::random());
+    let text = match body {
+        Ok(TextBody(text)) => text,
+        Err(refusal) => {
+            return service.audit.unread(&service.ledger, &session.sender, id.as_str(), refusal).await.into_response();
+        }
+    };
     let document = Document::new(&session, &id);
     match statement::start(&service, &session, &id, text).await {
         Ok(Started::Query(status)) => with_status(document, &status).continued_at(0).into_response(),

@@ -129,6 +129,7 @@ message!(Access for live::Access {
     has_barrier: bool = (bool, tag = "2"),
     tables: Vec<String> = (string, repeated, tag = "3"),
     target: Option<String> = (string, optional, tag = "4"),
+    has_hidden_columns: bool = (bool, tag = "5"),
 });
 
 enumeration!(live::Clearance { Name = 0, Groups = 1, Admin = 2, } unknown: Admin);
@@ -231,6 +232,7 @@ message!(Ending for live::Ending {
     outcome: Outcome = (message, required, tag = "1"),
     stats: QueryStats = (message, required, tag = "2"),
     elapsed_ms: u64 = (uint64, tag = "3"),
+    details: Option<String> = (string, optional, tag = "9"),
 });
 
 #[derive(Clone, PartialEq, Message)]

@@ -101,7 +101,7 @@ fn published() -> Record {
 }
 
 fn ended(outcome: Outcome) -> Record {
-    record(Entry::Ended(Ending { outcome, stats: stats(), elapsed_ms: 12 }))
+    record(Entry::Ended(Ending { outcome, stats: stats(), elapsed_ms: 12, details: None }))
 }
 
 fn failed(code: ErrorCode) -> Record {
@@ -200,10 +200,19 @@ fn a_write_reads_as_it_was_written() {
 fn what_a_statement_was_allowed_reads_as_it_was_written() {
     let [Entry::Accepted(plain)] = &accepted().entries[..] else { unreachable!() };
     let (tables, target) = (vec!["a.b.c".into()], Some("a.b.d".into()));
-    let access = Access { clearance: Clearance::Groups, has_barrier: true, tables, target };
+    let access = Access { clearance: Clearance::Groups, has_barrier: true, has_hidden_columns: false, tables, target };
     let first = record(Entry::Accepted(Arc::new(Acceptance { access, ..Acceptance::clone(plain) })));
     check("access", first.clone());
     check("unaudited-with-access", crate::Unaudited::of(&QueryLog::new("q".parse().unwrap(), &first).unwrap()));
+}
+
+#[test]
+fn a_version_that_conceals_nothing_finds_no_details_in_an_ending() {
+    let access = Access { has_barrier: true, ..Access::default() };
+    let outcome = Outcome::Failed(QueryError::new(ErrorCode::InvalidValue, "SECRET"));
+    let ending = Ending::new(&access, outcome, stats(), 12);
+    assert!(!format!("{:?}", Ending { details: None, ..ending.clone() }).contains("SECRET"));
+    check("ended-with-details", record(Entry::Ended(Ending { outcome: Outcome::Cancelled, ..ending })));
 }
 
 #[test]

@@ -41,7 +41,7 @@ fn completion(writer: u64, elapsed_ms: u64) -> Record {
     let task = TaskId { stage: StageId(0), index: 0 };
     let output = AttemptId { task, attempt: Attempt { epoch: Epoch::FIRST, number: 0 } };
     let segment = Segment { output, pages: 1, rows: 1, inline: Some("rows".into()) };
-    let ending = Ending { outcome: Outcome::Complete, stats: QueryStats::default(), elapsed_ms };
+    let ending = Ending { outcome: Outcome::Complete, stats: QueryStats::default(), elapsed_ms, details: None };
     Record { writer: node(writer), entries: vec![Entry::Published(vec![segment]), Entry::Ended(ending)] }
 }
 

@@ -69,7 +69,12 @@ impl Provider {
         let admin = self.admin_group.as_ref().is_some_and(|group| groups.contains(group));
         // A token with too many groups only says where they could be fetched.
         let are_elsewhere = claims.get("_claim_names").is_some_and(|names| names.get(groups_claim).is_some());
-        Ok(User { name: name.to_owned(), admin, groups: (!are_elsewhere).then_some(groups) })
+        let are_told = match claims.get(groups_claim) {
+            // A user can often ask for a token without the scope that brings them.
+            None => self.groups_claim.is_none() && !claims.contains_key("hasgroups"),
+            Some(claim) => groups.len() == claim.as_array().map_or(1, Vec::len),
+        };
+        Ok(User { name: name.to_owned(), admin, groups: (are_told && !are_elsewhere).then_some(groups) })
     }
 }
 
@@ -217,6 +222,20 @@ mod tests {
         assert!(user(json!({"email_verified": true})).is_ok() && user(json!({"email_verified": "true"})).is_ok());
         assert!(user(json!({"nbf": "940"})).is_err() && user(json!({"nbf": 900})).is_ok());
         assert_eq!(user(json!({"_claim_names": {"groups": "src1"}})).unwrap().groups, None);
+    }
+
+    #[test]
+    fn a_token_that_does_not_tell_its_groups_may_be_in_any() {
+        for claims in [json!({"groups": null}), json!({"groups": [{"name": "a"}]}), json!({"hasgroups": true})] {
+            assert_eq!(user(claims.clone()).unwrap().groups, None, "{claims}");
+        }
+        let provider = json!({"issuer": "https://a", "audience": "us", "groups_claim": "roles"});
+        let provider: Provider = serde_json::from_value(provider).unwrap();
+        let groups = |claim: &str| {
+            let claims = json!({"iss": "https://a", "aud": "us", "exp": 1000, "sub": "ann", claim: []});
+            provider.user(claims.as_object().unwrap(), 900.0).unwrap().groups
+        };
+        assert_eq!((groups("roles"), groups("other")), (Some(Vec::new()), None));
     }
 
     #[tokio::test]

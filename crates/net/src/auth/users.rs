@@ -1,5 +1,6 @@
 //! The users file.
 
+use holdfast_protocol::{ErrorCode, QueryError};
 use serde::Deserialize;
 use tokio::sync::watch;
 
@@ -22,6 +23,8 @@ struct Entry {
     token_sha256: String,
     #[serde(default)]
     admin: bool,
+    #[serde(default)]
+    monitor: bool,
 }
 
 #[derive(Deserialize)]
@@ -34,6 +37,7 @@ struct Impersonation {
 
 pub(super) struct Users {
     tokens: Vec<(Digest, User)>,
+    monitors: Vec<String>,
     pub provider: Option<Provider>,
     impersonations: Vec<Impersonation>,
 }
@@ -46,8 +50,9 @@ impl Users {
             format!("line {line}: {}", error.message())
         })?;
         file.oidc.iter().try_for_each(Provider::check)?;
-        let mut users = Self { tokens: Vec::new(), provider: file.oidc, impersonations: file.impersonation };
-        for Entry { name, token_sha256, admin } in file.user {
+        let monitors = file.user.iter().filter(|entry| entry.monitor).map(|entry| entry.name.clone()).collect();
+        let mut users = Self { tokens: Vec::new(), monitors, provider: file.oidc, impersonations: file.impersonation };
+        for Entry { name, token_sha256, admin, .. } in file.user {
             let digest = Digest::from_hex(&token_sha256)
                 .ok_or_else(|| format!("the token_sha256 of {name} must be 64 hexadecimal digits"))?;
             if let Some(other) = users.find(&digest) {
@@ -74,8 +79,8 @@ impl Users {
         User { groups: (self.provider.is_none() || self.has(name)).then(Vec::new), ..User::named(name) }
     }
 
-    fn is_admin(&self, name: &str) -> bool {
-        self.tokens.iter().any(|(_, user)| user.admin && user.name == name)
+    fn has_token(&self, name: &str, admin: bool) -> bool {
+        self.tokens.iter().any(|(_, user)| user.admin == admin && user.name == name)
     }
 
     pub fn is_service(&self, name: &str) -> bool {
@@ -85,7 +90,7 @@ impl Users {
     /// Never an admin of this file, whose name alone stands behind their views.
     pub fn may_impersonate(&self, service: &str, user: &str) -> bool {
         let mut patterns = self.impersonations.iter().filter(|rule| rule.service == service).flat_map(|it| &it.users);
-        !self.is_admin(user) && patterns.any(|pattern| matches_pattern(pattern, user))
+        !self.has_token(user, true) && patterns.any(|pattern| matches_pattern(pattern, user))
     }
 }
 
@@ -94,11 +99,22 @@ impl Users {
 pub struct Directory(pub(super) Option<watch::Receiver<Users>>);
 
 impl Directory {
+    /// Whoever bore this name may have shown any of its tokens, so it is an admin's only if all of those are.
     pub fn user(&self, name: &str) -> User {
         match self.0.as_ref().map(watch::Receiver::borrow) {
-            Some(users) => User { admin: users.is_admin(name), ..users.without_token(name) },
+            Some(users) => {
+                User { admin: users.has(name) && !users.has_token(name, false), ..users.without_token(name) }
+            }
             None => User { admin: true, ..User::named(name) },
         }
+    }
+
+    /// Fails unless the user may see the fleet's figures where access rules are in force. They add up what every query
+    /// has scanned, and so tell what was pruned beneath a view.
+    pub fn check_monitor(&self, user: &User) -> Result<(), QueryError> {
+        let is_monitor = user.admin || self.0.as_ref().is_some_and(|it| it.borrow().monitors.contains(&user.name));
+        let message = "with --access, the fleet's figures are for admins and for users with monitor = true";
+        is_monitor.then_some(()).ok_or_else(|| QueryError::new(ErrorCode::PermissionDenied, message))
     }
 }
 

@@ -24,7 +24,7 @@ impl Lowering {
     pub(super) fn materialize(&mut self, shared: &SharedPlan, operator: Exec) -> Result<()> {
         let mut node = self.lower(&operator, Position::Inner)?;
         if shared.is_barrier() {
-            let columns = (0..operator.schema().fields().len()).map(Some);
+            let columns = (0..operator.schema().fields().len()).map(|column| (!shared.is_sealed).then_some(column));
             node = self.add(&operator, Draft::new(Kind::Barrier, vec![node]).copying(columns))?;
             self.nodes[node].is_projection = true;
         }

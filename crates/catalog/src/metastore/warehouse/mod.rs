@@ -21,9 +21,10 @@ use holdfast_tables::storage::{Storage, parse_address};
 
 use self::log::{Log, Pointer};
 use super::{Definition, Metastore, refuse_overlap};
-use crate::View;
+use crate::aliases::{Alias, Place};
 use crate::iceberg::{IcebergTable, TableMetadata, Update, read_metadata};
 use crate::write::{Commit, Identity, Kind, Relation, Settled, Unsettled, Writable};
+use crate::{TableName, View};
 
 /// What a URL starts with to be a warehouse's.
 pub const SCHEME: &str = "warehouse:";
@@ -114,6 +115,22 @@ impl Metastore for Warehouse {
             Some(Relation::Unusable(Identity { kind: Kind::View, .. }, error)) => Err(error),
             _ => Ok(None),
         }
+    }
+
+    async fn tables_at(&self, catalog: &str, places: &[Place]) -> Result<Vec<Alias>> {
+        let root = self.root.real();
+        if !places.iter().any(|place| place.touches(&root)) {
+            return Ok(Vec::new());
+        }
+        let mut aliases = Vec::new();
+        for (schema, relations) in &self.log.state().await?.schemas {
+            for (name, pointer) in relations.iter().filter(|(_, it)| it.identity.kind == Kind::Table) {
+                let folder = parse_address(&pointer.identity.location)?.real();
+                let alias = |it: &Place| Alias { name: TableName::new(catalog, schema, name), is_target: it.is_linked };
+                aliases.extend(places.iter().filter(|place| place.overlaps(&folder)).map(alias));
+            }
+        }
+        Ok(aliases)
     }
 
     fn writable(&self) -> Option<&dyn Writable> {

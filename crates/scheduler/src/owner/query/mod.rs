@@ -450,7 +450,8 @@ impl Query {
             if outcome == Outcome::Complete {
                 stats.tasks_finished = stats.tasks;
             }
-            self.writer.push(Entry::Ended(Ending { outcome, stats, elapsed_ms: self.recorder.age_ms(shared.now) }));
+            let ending = Ending::new(&self.acceptance.access, outcome, stats, self.recorder.age_ms(shared.now));
+            self.writer.push(Entry::Ended(ending));
         }
     }
 

@@ -4,13 +4,36 @@
 //! would tell of them if it failed. So that is only what calls nothing: a stored column, compared with literals.
 
 use datafusion::common::Column;
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator};
+use holdfast_functions::ops::is_risky;
 
 use super::SharedTable;
 
 /// `condition` is on the column at `position` of the `view`, which has been optimized.
 pub fn may_cross(condition: &Expr, view: &LogicalPlan, position: usize) -> bool {
     only_compares(condition) && is_copied(view, position)
+}
+
+/// Whether the view may fail on a row that it then leaves out. Nothing may pass into such a view, since a condition that
+/// kept it from that row would tell of the row's values.
+pub fn fails_on_hidden_rows(view: &LogicalPlan) -> bool {
+    use LogicalPlan::*;
+    match view {
+        Projection(_) | Aggregate(_) | Window(_) | Union(_) => view.inputs().into_iter().any(fails_on_hidden_rows),
+        Sort(sort) if sort.fetch.is_none() => fails_on_hidden_rows(&sort.input),
+        _ if SharedTable::of(view).is_some_and(|table| table.is_barrier) => false,
+        _ => may_fail(view),
+    }
+}
+
+pub fn may_fail(plan: &LogicalPlan) -> bool {
+    let mut found = false;
+    let walked = plan.apply_with_subqueries(|node| {
+        found |= node.expressions().iter().any(is_risky) || SharedTable::of(node).is_some_and(|table| table.may_fail);
+        Ok(TreeNodeRecursion::Continue)
+    });
+    found || walked.is_err()
 }
 
 fn only_compares(condition: &Expr) -> bool {

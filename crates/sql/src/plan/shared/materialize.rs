@@ -7,7 +7,7 @@ use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::logical_expr::{Expr, LogicalPlan, TableScan};
 use holdfast_functions::error::not_supported;
 
-use super::barrier::may_cross;
+use super::barrier::{fails_on_hidden_rows, may_cross};
 use super::demand::Demand;
 use super::{SharedTable, mention_as, scan};
 use crate::optimize::{Estimate, prune_columns};
@@ -39,7 +39,13 @@ impl Materializer<'_> {
         let table = SharedTable::new(plan.clone(), self.ids)?;
         table.estimate.get_or_init(|| Estimate::of(&plan));
         let (id, scan) = (table.id, scan(table, self.ids)?);
-        self.shared.push(SharedPlan { id, plan, columns: (0..names.len()).collect(), scan: scan.clone() });
+        self.shared.push(SharedPlan {
+            id,
+            plan,
+            columns: (0..names.len()).collect(),
+            is_sealed: false,
+            scan: scan.clone(),
+        });
         mention_as(&scan, names)
     }
 
@@ -67,6 +73,8 @@ pub struct SharedPlan {
     pub plan: LogicalPlan,
     /// For each of the plan's columns, its position among those that mentions know.
     pub columns: Vec<usize>,
+    /// Of a barrier that not even comparisons and keys may cross.
+    pub is_sealed: bool,
     /// One of its mentions.
     scan: LogicalPlan,
 }
@@ -122,7 +130,7 @@ impl Finisher {
                     self.copied.insert(id, plan);
                 } else {
                     let columns = (0..plan.schema().fields().len()).collect();
-                    self.materialized.push(SharedPlan { id, plan, columns, scan: node.clone() });
+                    self.materialized.push(SharedPlan { id, plan, columns, is_sealed: false, scan: node.clone() });
                 }
             }
             let Some(body) = self.copied.get(&table.id) else { return Ok(Transformed::no(node)) };
@@ -169,8 +177,9 @@ impl Plans {
         let mut kept = Vec::new();
         for (shared, plan) in optimized.into_iter().rev() {
             let Some(mut demand) = wanted.remove(&shared.id) else { continue };
+            let is_sealed = shared.is_barrier() && fails_on_hidden_rows(&plan);
             if shared.is_barrier() {
-                demand.retain(|position, condition| may_cross(condition, &plan, position));
+                demand.retain(|position, condition| !is_sealed && may_cross(condition, &plan, position));
             }
             let plan = match demand.condition(&shared.plan.schema().columns())? {
                 None => plan,
@@ -180,7 +189,7 @@ impl Plans {
             let plan = build::project(plan, columns.iter().map(|at| all[*at].clone()).collect(), Vec::new())?;
             let plan = if columns.len() < all.len() { prune_columns(plan)? } else { plan };
             note_wanted(&plan, &mut wanted)?;
-            kept.push(SharedPlan { plan, columns: columns.into_iter().collect(), ..shared });
+            kept.push(SharedPlan { plan, columns: columns.into_iter().collect(), is_sealed, ..shared });
         }
         kept.reverse();
         Ok(Self { root, shared: kept, ids: self.ids })

@@ -44,6 +44,7 @@ pub struct SharedTable {
     is_summary: bool,
     /// Whether it is a view that leaves out what its reader may not see. See [`barrier`].
     is_barrier: bool,
+    may_fail: bool,
     /// With every shared subplan in it copied in.
     operators: usize,
     /// Known once it is optimized, which is before the plans that read it are.
@@ -118,6 +119,7 @@ impl SharedTable {
             id: ids.number(),
             outer_references: outer_references(&plan)?,
             reads_work_table: reads_work_table(&plan),
+            may_fail: barrier::may_fail(&plan),
             plan,
             schema,
             is_repeatable,
