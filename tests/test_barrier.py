@@ -17,7 +17,7 @@ RULES = """
 rule = [
     { catalog = "local", schema = "sandbox", allow = ["read", "write"] },
     { catalog = "local", schema = "default", allow = ["read"] },
-    { catalog = "local", table = "people", allow = ["read"], hidden_columns = ["ssn"] },
+    { catalog = "local", table = "people*", allow = ["read"], hidden_columns = ["ssn"] },
     { catalog = "local", table = "forms*", allow = ["write"], hidden_columns = ["verdict"] },
     { users = ["ann"], allow = ["read"] },
 ]
@@ -197,6 +197,23 @@ def test_a_page_of_arrow_has_nothing_beneath_a_mask(bob, root):
     id = bob.query("TABLE local.default.masked").id
     page = bob.request("GET", f"/v1/queries/{id}/pages/0", headers=ARROW).body
     assert struct.pack("<q", 40_007) in page and struct.pack("<q", 41_007) not in page
+
+
+def test_a_page_of_arrow_has_no_bit_of_the_rows_beyond_a_limit(bob, root):
+    root.query("CREATE TABLE local.hr.flags AS SELECT true flag FROM range(100)")
+    root.query("CREATE VIEW local.default.first AS SELECT flag FROM local.hr.flags LIMIT 1")
+    assert bob.query("TABLE local.default.first").table["flag"].chunk(0).buffers()[1][0] == 1
+
+
+def test_no_plan_or_error_quotes_a_view_that_has_hidden_columns(bob, root):
+    root.query("CREATE TABLE local.sandbox.ids AS SELECT 1 id")
+    root.query("""CREATE VIEW local.hr.people_2 AS
+        SELECT id, 'SECRET' ssn FROM local.sandbox.ids WHERE CAST(id AS varchar) <> 'SECRET'""")
+    assert bob.query("TABLE local.hr.people_2").rows == [(1,)]
+    assert failure(bob, "EXPLAIN TABLE local.hr.people_2").code == "PERMISSION_DENIED"
+    for change in ("CREATE OR REPLACE TABLE local.sandbox.ids AS SELECT 1 other", "DROP TABLE local.sandbox.ids"):
+        bob.query(change)
+        assert "SECRET" not in failure(bob, "TABLE local.hr.people_2").message
 
 
 def test_plain_comparisons_still_prune(bob, root):

@@ -7,6 +7,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{Array, ArrayData, MutableArrayData, RecordBatch, RecordBatchOptions, make_array};
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::Result;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
@@ -69,7 +70,8 @@ impl ExecutionPlan for BarrierExec {
 
 /// Long strings stay in buffers that they share with others. Nothing reads those but by a row's view.
 fn only_values(data: &ArrayData) -> Result<ArrayData> {
-    if data.null_count() == 0 && data.child_data().is_empty() {
+    // A slice of bits shares its last byte with the rows that follow.
+    if data.nulls().is_none() && data.child_data().is_empty() && *data.data_type() != DataType::Boolean {
         return Ok(data.clone());
     }
     let mut copy = MutableArrayData::new(vec![data], true, data.len());

@@ -73,7 +73,7 @@ pub async fn analyze(
 fn access(request: &Request, pinned: &PinnedTables, context: &Context) -> Access {
     let (tables, target) = (reached(pinned), request.write.as_ref().and_then(|write| write.target(context).ok()));
     Access {
-        has_barrier: tables.iter().any(|table| table.is_hidden),
+        has_barrier: tables.iter().any(|table| table.is_barrier()),
         has_hidden_columns: tables.iter().any(|table| !table.denied.is_empty()),
         tables: tables.iter().map(|table| table.path.join(".")).sorted().dedup().collect(),
         target: target.map(|name| [name.catalog, name.schema, name.table].iter().filter(|it| !it.is_empty()).join(".")),

@@ -108,13 +108,16 @@ impl Pins<'_> {
                 let message = not_found(name, reader.user).await?;
                 return Err(conceal(SqlError::new(ErrorCode::TableNotFound, mention.name.span(), message).render(sql)));
             };
-            let expansion = match provider.downcast_ref::<View>() {
-                Some(view) => Some(self.expand(name, view.clone(), reader, context).await.map_err(conceal)?),
-                None => None,
-            };
             let path = [&name.catalog, &name.schema, &mention.name.last().name].map(String::clone).into();
             let columns = provider.schema().fields().iter().map(|field| field.name().to_lowercase()).collect_vec();
-            let denied = columns.into_iter().filter(|it| !is_own(name) && !tables.shows_column(name, it)).collect();
+            let denied = columns.into_iter().filter(|it| !is_own(name) && !tables.shows_column(name, it)).collect_vec();
+            let expansion = match provider.downcast_ref::<View>() {
+                Some(view) => {
+                    let conceal = |error: QueryError| if denied.is_empty() { conceal(error) } else { error.concealed() };
+                    Some(self.expand(name, view.clone(), reader, context).await.map_err(conceal)?)
+                }
+                None => None,
+            };
             let is_hidden = reader.hides(name, context);
             pinned.insert(mention, PinnedTable { path, provider, denied, is_hidden, expansion });
         }

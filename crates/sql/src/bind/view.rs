@@ -24,13 +24,20 @@ pub struct Expansion {
     pub tables: PinnedTables,
 }
 
+impl PinnedTable {
+    /// Whether it is a view of something that the query's user may not see. With hidden columns, that goes for its text.
+    pub fn is_barrier(&self) -> bool {
+        self.expansion.as_ref().is_some_and(|it| !self.denied.is_empty() || it.tables.values().any(|it| it.is_hidden))
+    }
+}
+
 impl<'a> Binder<'a> {
     /// It sees nothing of the query around it, not even its CTEs.
     pub(super) fn expand(&mut self, named: &PinnedTable, expansion: &'a Expansion, span: Span) -> Result<Relation> {
         let outer = (self.context, self.tables, std::mem::take(&mut self.ctes));
         (self.context, self.tables) = (&expansion.context, &expansion.tables);
         let (name, declared) = (named.path.join("."), &expansion.view.columns);
-        let is_barrier = expansion.tables.values().any(|table| table.is_hidden);
+        let is_barrier = named.is_barrier();
         let unusable = |why: &str| invalid(span, format!("the view {name} is {why}"));
         let bound = in_only_reading(&expansion.query, |query| {
             let rows = self.query(query, &Scope::EMPTY).map_err(|error| {
