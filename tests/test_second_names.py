@@ -48,7 +48,12 @@ def assert_denied(root: Client, bob: Client, *tables: str) -> None:
 
 def test_a_symbolic_link_leads_round_no_rule(start, tables, tmp_path):
     root, bob = start(DENYING)
-    for link, target in {"a": "secret", "b": "people", "c": "open", "d": next(tmp_path.glob("warehouse/*/pay-*"))}.items():
+    for link, target in {
+        "a": "secret",
+        "b": "people",
+        "c": "open",
+        "d": next(tmp_path.glob("warehouse/*/pay-*")),
+    }.items():
         (tables / link).symlink_to(target)
     for folder, link, target in [("e", "0.parquet", "../secret/0.parquet"), ("f", "day=1", "../a")]:
         (tables / folder).mkdir()
@@ -106,5 +111,6 @@ def test_a_view_has_no_rights_of_an_admin_who_shares_its_owners_name(start, secu
     root, bob = start(DENYING)
     # For bob, `ssn` is the outer column, since `*` leaves the hidden one out.
     bob.query("""CREATE VIEW local.default.v AS
-        SELECT (SELECT max(ssn || CAST(id AS varchar)) FROM (SELECT * FROM people)) x FROM (VALUES VARCHAR 'my ') t(ssn)""")
+        SELECT (SELECT max(ssn || CAST(id AS varchar)) FROM (SELECT * FROM people)) x
+        FROM (VALUES VARCHAR 'my ') t(ssn)""")
     assert root.query("TABLE local.default.v").rows == [("my 1",)]

@@ -19,7 +19,9 @@ def test_no_result_tells_whether_a_hidden_row_lies_in_a_range(cluster_with_users
         root.query("CREATE VIEW w.default.v AS SELECT region, salary FROM pay WHERE region = 'eu'")
 
         def pages(salary: int) -> int:
-            result = bob.query(f"SELECT salary FROM w.default.v WHERE salary > {salary} UNION ALL SELECT 1 UNION ALL SELECT 2")
+            result = bob.query(
+                f"SELECT salary FROM w.default.v WHERE salary > {salary} UNION ALL SELECT 1 UNION ALL SELECT 2"
+            )
             assert sorted(result.rows) == [(1,), (2,)]
             return result.pages
 
@@ -29,9 +31,13 @@ def test_no_result_tells_whether_a_hidden_row_lies_in_a_range(cluster_with_users
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/security-two-metastores-one-table.md")
-def test_a_folder_leads_round_no_rule_on_a_table_of_a_server(cluster_with_users, security, iceberg_rest, tables, tmp_path):
+def test_a_folder_leads_round_no_rule_on_a_table_of_a_server(
+    cluster_with_users, security, iceberg_rest, tables, tmp_path
+):
     with scene():
-        (access := tmp_path / "access.toml").write_text("rule = [{ catalog = 'lake', allow = [] }, { allow = ['read'] }]")
+        (access := tmp_path / "access.toml").write_text(
+            "rule = [{ catalog = 'lake', allow = [] }, { allow = ['read'] }]"
+        )
         cluster = cluster_with_users(coordinator={"access": access, "catalog": f"lake={iceberg_rest.url}"})
         root, bob = (cluster.client(token=security.tokens[name]) for name in ("root", "bob"))
         root.query("CREATE SCHEMA lake.linked")

@@ -113,7 +113,8 @@ impl Pins<'_> {
             let denied = columns.into_iter().filter(|it| !is_own(name) && !tables.shows_column(name, it)).collect_vec();
             let expansion = match provider.downcast_ref::<View>() {
                 Some(view) => {
-                    let conceal = |error: QueryError| if denied.is_empty() { conceal(error) } else { error.concealed() };
+                    let conceal =
+                        |error: QueryError| if denied.is_empty() { conceal(error) } else { error.concealed() };
                     Some(self.expand(name, view.clone(), reader, context).await.map_err(conceal)?)
                 }
                 None => None,
