@@ -38,6 +38,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [Through REST `DROP SCHEMA` was `complete`, and the schema lived on](writes-24-drop-schema-is-not-made.md)
 - [Ctrl-C said that a write was stopped before it was accepted, and it took effect](writes-30-cancel-says-stopped.md)
 - [Trino's cancel answered 204, and the `DROP` took effect](writes-31-trino-cancel-answers-204.md)
+- [Python's `attach` called its error `retryable`, though the query was a write that could commit](writes-attach-invites-a-second-run.md)
 - [Ctrl-C with `--detach` left a write to take effect unnamed, and between two statements it was ignored](writes-ctrl-c-is-lost.md)
 - [The shell and Python reported a write as refused, and a frozen coordinator then made it](writes-refused-while-on-its-way.md)
 - [A `RENAME` that was made said `TABLE_NOT_FOUND`, and moved the next table of its new name](writes-rename-moves-a-successor.md)
@@ -46,6 +47,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 ## Wrong answers
 - [A range join that was refused memory lost rows](exec-01-band-join-executes-its-input-twice.md)
 - [`random()` in a window function's argument had two values for one row](exec-13-window-draws-a-rows-random-twice.md)
+- [`ORDER BY ... LIMIT` and a second window trusted a false order of a window's results](exec-window-claims-an-order.md)
 - [A node on a copy of the ledger or the store was let in, and pages changed or were lost](faults-18-copy-passes-the-pairing.md)
 - [`try` turned our limit on a regular expression into NULL](known-03-try-hides-regex-limit.md)
 - [A folder of Databricks gave replaced and uncommitted rows, and ids beyond 2⁵³ merged if another file had doubles](known-08-databricks-and-large-integers.md)
@@ -75,6 +77,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [`(?i)(a)\1` did not match `aA`](sql-case-of-back-references.md)
 - [A page of JSON wrote a summer after 2099 with winter's offset](sql-json-offset-after-2099.md)
 - [A stored view's `t ANTI JOIN u USING (k)` became an inner join](sql-stored-anti-join.md)
+- [Two constants of one instant in different zones were taken for one expression](sql-zoned-constants-merged.md)
 - [A table that was dropped and made again gave the dropped table's rows](tables-01-dropped-tables-rows.md)
 - [Rows in a manifest of version 1 were deleted by an older equality delete](tables-05-v1-manifest-and-older-deletes.md)
 - [Spark's `TIMESTAMP_NTZ` of the year 1000 moved five days if it shared a struct with an INT96](tables-06-calendar-for-each-leaf.md)
@@ -96,7 +99,8 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [One `INSERT` by a coordinator whose clock was a day fast spoiled the table for a day](writes-28-fast-clock.md)
 
 ## Security
-- **Open:** [Timing and an idle fleet's metrics tell whether a row that a view hides lies in a range](security-pruning-shows-in-metrics.md)
+- **Open:** [A query's time and pages tell whether a row that a view hides lies in a range](security-pruning-shows-in-metrics.md)
+- **Open:** [A rule on a server's table does not hold where a folder or another URL reaches its files](security-two-metastores-one-table.md)
 - [A web page could be the admin of a cluster without users](known-10-dns-rebinding.md)
 - [One REST catalog's credential went to every other](known-secrets-go-to-every-catalog.md)
 - [The reader of a view could print the rows that it leaves out](security-01-view-leaks-rows.md)
@@ -107,9 +111,18 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [Three ways to keep a statement out of the audit log](security-07-statements-without-audit-line.md)
 - [Members of a restricted OIDC group got round its rules by a view](security-21-view-sheds-token-groups.md)
 - [A pattern with a sigma before its star hid nothing](security-25-final-sigma.md)
+- [A page of Arrow had the booleans of rows beyond a view's `LIMIT`](security-bits-beyond-a-limit.md)
 - [`CONSTRAINT_VIOLATION` named a hidden column](security-constraint-names-hidden-column.md)
+- [An idle fleet's metrics told any user what was pruned beneath a view](security-fleet-figures.md)
 - [A file of rules was applied half written if its writer stalled](security-half-written-rules.md)
 - [The error of a broken view named tables and columns that its reader is denied](security-hints-within-views.md)
+- [Errors and a plan named hidden columns, their values and denied tables](security-names-of-hidden-things.md)
+- [During an upgrade, an old coordinator showed a barrier's errors](security-old-coordinator-shows-errors.md)
+- [A statement whose body was too large or malformed had no line in the audit log](security-refused-body-without-audit-line.md)
+- [A view ran as an admin who shared its owner's name, and a token could leave its groups untold](security-rights-of-a-name.md)
+- [A symbolic link or a second catalog gave a denied table another name](security-second-names.md)
+- [Without a cluster secret, anybody got the credentials that a catalog vends](security-vended-credentials-for-strangers.md)
+- [Whether a view's own expression failed told the values of a hidden row](security-view-fails-on-hidden-row.md)
 - [An idle node took a token whose key had been withdrawn](security-withdrawn-oidc-key.md)
 
 ## A node ends
@@ -171,7 +184,6 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - **Open:** [In a fleet of more than 32, a query can fail for good if most workers cannot read its tables](faults-few-sound-in-large-fleet.md)
 - **Open:** [A worker that cannot read the tables is set aside late, and several such are not at all](faults-sick-tables-not-set-aside.md)
 - **Open:** [Scans of small row groups are not shared, though the store is the limit](faults-small-row-groups-not-shared.md)
-- **Open:** [The bound of a range that joins fails for a row that a comparison to its left drops](sql-guarded-bound-fails.md)
 - [An expression failed on a part of a group that a join was about to drop](exec-02-filter-leaves-half-a-group.md)
 - [One lost worker failed a plain join with `NOT_REPEATABLE`](exec-03-filtered-scan-is-not-repeatable.md)
 - [Some windows, and `ASOF` joins, fail for memory where their neighbours spill](exec-07-operators-that-do-not-spill.md)
@@ -219,6 +231,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [`array_agg(DISTINCT)` and `max(DISTINCT)` refused times whose zone varies by row](sql-distinct-of-zoned-times.md)
 - [An aggregate over a window failed for a row that its `FILTER` drops](sql-filter-of-a-window.md)
 - [A guard with arithmetic in it, such as `n - 1 <> 0`, stopped guarding](sql-guard-with-arithmetic.md)
+- [The bound of a range that joins fails for a row that a comparison to its left drops](sql-guarded-bound-fails.md)
 - [`t ANTI JOIN u` without `LEFT` or an alias was refused if `t` was named only outside its `ON`, or was not the first table](sql-semi-join-without-alias.md)
 - [`UNNEST` above a correlated subquery failed with "Non-unnested column must exist in output schema"](sql-unnest-over-renamed-column.md)
 - [A window over the elements of an `unnest` in the same `SELECT` was refused](sql-window-over-elements.md)

@@ -16,3 +16,7 @@ SELECT id, (SELECT count(*) FROM (VALUES 1, 2) r(x) WHERE 1 / f['a'] > x) FROM (
 --> integer, bigint | [[1, 2], [2, 0], [3, 0]]
 SELECT id, (SELECT count(*) FROM (VALUES 1, 2) r(x) WHERE 1 / f[2] > x) FROM (VALUES (1, ROW('a', 0e0)), (2, ROW('a', -0e0)), (3, NULL)) l(id, f);
 --> extension integer, bigint | [[1, 2], [2, 0], [3, 0]]
+
+-- What equals zero is not constant.
+SELECT CAST(1 / f AS varchar) FROM (SELECT * FROM (VALUES (1, 0e0), (2, -0e0), (3, 1e0)) t(id, f) ORDER BY id LIMIT 9) WHERE f = 0 ORDER BY 1 / f LIMIT 1;
+--> varchar | [["-Infinity"]]

@@ -64,3 +64,13 @@ FROM (VALUES TIMESTAMP '2024-01-01 00:00 UTC', TIMESTAMP '2024-01-01 01:00 +01:0
 SELECT cardinality(array_agg(DISTINCT x ORDER BY x)) FROM (VALUES TIME '00:00+00:00', TIME '01:00+01:00') t(x);
 --> bigint | [[1]]
 SELECT cardinality(array_agg(DISTINCT x)) FROM (VALUES TIME '00:00+00:00', TIME '01:00+01:00') t(x); --> bigint | [[1]]
+
+-- One instant in two zones is two values.
+SELECT max(TIMESTAMP '2024-01-02 05:00 Asia/Tokyo'), max(TIMESTAMP '2024-01-01 20:00 UTC'), count(DISTINCT x) FROM (VALUES 1, 2) t(x);
+--> timestamp(0) with time zone, timestamp(0) with time zone, bigint | [["2024-01-02 05:00:00 Asia/Tokyo", "2024-01-01 20:00:00 UTC", 2]]
+SELECT max(DISTINCT TIMESTAMP '2024-01-02 05:00 Asia/Tokyo'), arbitrary(DISTINCT TIMESTAMP '2024-01-01 20:00 UTC') FROM (VALUES 1, 2) t(x);
+--> timestamp(0) with time zone, timestamp(0) with time zone | [["2024-01-02 05:00:00 Asia/Tokyo", "2024-01-01 20:00:00 UTC"]]
+SELECT first_value(TIMESTAMP '2024-01-02 05:00 Asia/Tokyo') OVER (), first_value(TIMESTAMP '2024-01-01 20:00 UTC') OVER () FROM (VALUES 1) t(x);
+--> timestamp(0) with time zone, timestamp(0) with time zone | [["2024-01-02 05:00:00 Asia/Tokyo", "2024-01-01 20:00:00 UTC"]]
+SELECT if(b, c AT TIME ZONE 'Asia/Tokyo'), if(b, c) FROM (SELECT b, TIMESTAMP '2024-01-01 20:00 UTC' c FROM (VALUES true, false) t(b));
+--> timestamp(0) with time zone, timestamp(0) with time zone | [["2024-01-02 05:00:00 Asia/Tokyo", "2024-01-01 20:00:00 UTC"], [null, null]]

@@ -25,3 +25,11 @@ SELECT nth_value(x, 0) OVER (ORDER BY x) FROM (VALUES 1) t(x); --> fails INVALID
 -- An argument does not fail for a row that the FILTER drops.
 SELECT sum(10 / n) FILTER (WHERE n > 0) OVER (), array_agg(10 / n ORDER BY n) FILTER (WHERE n > 0) OVER (ORDER BY n ROWS 1 PRECEDING)
 FROM (VALUES 0, 1) t(n); --> extension bigint, array(integer) | [[10, null], [10, [10]]]
+
+-- The results of a window are in no order.
+SELECT count(*) OVER (PARTITION BY x % 2 ORDER BY x ROWS 2 PRECEDING) n FROM (VALUES 1, 2, 3, 4) t(x) ORDER BY n LIMIT 2; --> bigint | [[1], [1]]
+SELECT min(x) OVER (ORDER BY x ROWS 1 PRECEDING) n FROM (VALUES 1, 2, 3, 4) t(x) ORDER BY n DESC LIMIT 2; --> integer | [[3], [2]]
+SELECT max(v) OVER (ORDER BY x) n FROM (VALUES (1, NULL), (2, 5), (3, 7)) t(x, v) ORDER BY n LIMIT 2; --> integer | [[5], [7]]
+SELECT x, rank() OVER (ORDER BY n), count(*) OVER (PARTITION BY n)
+FROM (SELECT x, count(*) OVER (PARTITION BY x % 2 ORDER BY x ROWS 2 PRECEDING) n FROM (VALUES 1, 2, 3, 4) t(x));
+--> integer, bigint, bigint | [[1, 1, 2], [2, 1, 2], [3, 3, 2], [4, 3, 2]]

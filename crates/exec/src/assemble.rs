@@ -9,7 +9,6 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DataFusionError, Result, ScalarValue, internal_datafusion_err};
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::physical_planning_context::{ScalarSubqueryResults, SubqueryIndex};
-use datafusion::physical_expr::LexRequirement;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::filter_pushdown::FilterPushdown;
 use datafusion::physical_plan::aggregates::AggregateExec;
@@ -18,6 +17,7 @@ use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::work_table::WorkTableExec;
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryStreamExt};
@@ -138,8 +138,9 @@ impl Assembler {
                 }
                 Action::Apply(template) => {
                     let inputs = self.operators(&operator.inputs).await?;
-                    let decoded = without_sorted_keys(self.decode(template, operator, inputs).await?)?;
-                    with_required_sorts(if operator.scalars.is_empty() { decoded } else { push_into_scan(decoded)? })
+                    let decoded = without_constant_keys(self.decode(template, operator, inputs).await?)?;
+                    let decoded = if operator.scalars.is_empty() { decoded } else { push_into_scan(decoded)? };
+                    with_required_sorts(decoded).map(without_order)
                 }
                 Action::Barrier => Ok(Arc::new(BarrierExec::new(self.operator(&operator.inputs[0]).await?)) as Exec),
                 Action::Filter(filter) => self.filter(operator, filter).await,
@@ -226,45 +227,45 @@ impl Assembler {
     }
 }
 
-/// An aggregate whose input is sorted by a key would be left to an operator that cannot spill. It takes a key that it knows
-/// to be constant for such an order too, and then has all rows sorted for nothing.
-fn without_sorted_keys(operator: Exec) -> Result<Exec> {
-    let Some(aggregate) = operator.downcast_ref::<AggregateExec>() else { return Ok(operator) };
-    let input = Arc::clone(aggregate.input());
-    let known = input.properties().equivalence_properties();
-    let has_constant = aggregate.group_expr().expr().iter().any(|(key, _)| known.is_expr_constant(key).is_some());
-    if !has_constant && operator.properties().output_ordering().is_none() {
-        return Ok(operator);
-    }
-    with_inputs(operator, vec![Arc::new(ConcatExec::new(input.schema(), vec![input]))])
+/// No operator is told of its input's order, but by a sort of its own. DataFusion infers orders that are false, as of a
+/// window's results, and others that a join or a grouping cannot keep once it spills.
+fn without_order(operator: Exec) -> Exec {
+    let is_window = operator.is::<WindowAggExec>() || operator.is::<BoundedWindowAggExec>();
+    if is_window || operator.properties().output_ordering().is_some() { opaque(operator) } else { operator }
 }
 
-/// Sorts each input that does not come in the order that the operator needs, as a window's does not.
+/// DataFusion takes a key that it believes to be constant for an order. A sort would then do nothing, and an aggregate be
+/// left to an operator that cannot spill.
+fn without_constant_keys(operator: Exec) -> Result<Exec> {
+    let keys: Vec<&Expr> = match (operator.downcast_ref::<AggregateExec>(), operator.downcast_ref::<SortExec>()) {
+        (Some(aggregate), _) => aggregate.group_expr().expr().iter().map(|(key, _)| key).collect(),
+        (_, Some(sort)) => sort.expr().iter().map(|key| &key.expr).collect(),
+        _ => return Ok(operator),
+    };
+    let input = Arc::clone(operator.children()[0]);
+    if keys.iter().all(|key| input.properties().equivalence_properties().is_expr_constant(key).is_none()) {
+        return Ok(operator);
+    }
+    with_inputs(operator, vec![opaque(input)])
+}
+
+/// Sorts each input of which the operator needs an order, as a window does.
 pub(crate) fn with_required_sorts(operator: Exec) -> Result<Exec> {
     let required = operator.required_input_ordering();
     if required.iter().all(Option::is_none) {
         return Ok(operator);
     }
-    let mut inputs = Vec::new();
-    for (input, required) in operator.children().into_iter().cloned().zip(required) {
-        let order = required.map(|required| required.into_single());
-        inputs.push(match order {
-            Some(order) if !is_plainly_sorted(&input, &order) => {
-                // The concatenation forgets what was known of the input's order, so that the sort really happens.
-                Arc::new(SortExec::new(order.into(), Arc::new(ConcatExec::new(input.schema(), vec![input]))))
-            }
-            _ => input,
-        });
-    }
+    let inputs = operator.children().into_iter().cloned().zip(required).map(|(input, required)| match required {
+        Some(order) => Arc::new(SortExec::new(order.into_single().into(), opaque(input))),
+        None => input,
+    });
+    let inputs = inputs.collect();
     with_inputs(operator, inputs)
 }
 
-/// DataFusion can also infer an order through casts and equal columns, but its windows then fail to find it.
-fn is_plainly_sorted(input: &Exec, required: &LexRequirement) -> bool {
-    input.properties().output_ordering().is_some_and(|given| {
-        given.len() >= required.len()
-            && given.iter().zip(required.iter()).all(|(given, required)| given.satisfy(required, &input.schema()))
-    })
+/// The same rows, of which nothing is known.
+fn opaque(input: Exec) -> Exec {
+    Arc::new(ConcatExec::new(input.schema(), vec![input]))
 }
 
 /// The bounds of a dynamic filter on rows or lists are found in one order and tested in another, if those hold NULLs.

@@ -48,19 +48,14 @@ pub fn stand_in(operator: &Exec) -> Option<stand_in::Run> {
 fn is_ours(aggregate: &AggregateExec) -> bool {
     let (groups, schema) = (aggregate.group_expr(), aggregate.schema());
     let keys = &schema.fields()[..groups.expr().len()];
-    // An operator above may count on the order that DataFusion's would keep.
-    aggregate.properties().output_ordering().is_none()
-        && match aggregate.mode() {
-            AggregateMode::Partial => {
-                keys.iter().all(|key| keys::is_supported(key.data_type()))
-                    && aggregate
-                        .aggr_expr()
-                        .iter()
-                        .all(|f| f.groups_accumulator_supported() && f.order_bys().is_empty())
-            }
-            AggregateMode::Final | AggregateMode::Single => !groups.has_grouping_set(),
-            _ => false,
+    match aggregate.mode() {
+        AggregateMode::Partial => {
+            keys.iter().all(|key| keys::is_supported(key.data_type()))
+                && aggregate.aggr_expr().iter().all(|f| f.groups_accumulator_supported() && f.order_bys().is_empty())
         }
+        AggregateMode::Final | AggregateMode::Single => !groups.has_grouping_set(),
+        _ => false,
+    }
 }
 
 /// One execution.

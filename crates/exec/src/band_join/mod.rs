@@ -76,7 +76,7 @@ impl Band {
     fn of(operator: &Exec) -> Option<Self> {
         let join = operator.downcast_ref::<NestedLoopJoinExec>()?;
         let keeps_unmatched = match join.join_type() {
-            _ if operator.properties().output_ordering().is_some() || operator.fetch().is_some() => return None,
+            _ if operator.fetch().is_some() => return None,
             JoinType::Inner => [false, false],
             JoinType::Left => [true, false],
             JoinType::Right => [false, true],

@@ -26,7 +26,6 @@ use super::hash_join::{ProbeExec, Table};
 use super::leaf;
 use super::spill::{self, Hoard};
 use super::stand_in::with_inputs;
-use super::union::ConcatExec;
 
 type Rows = Arc<Charged<RecordBatch>>;
 
@@ -61,7 +60,7 @@ impl Assembler {
         let mut inputs = vec![self.operator(&operator.inputs[1 - build]).await?];
         self.held.remove(&operator.node);
         inputs.insert(build, Arc::clone(&input));
-        let mut join = self.decode(template, operator, inputs.into_iter().map(without_order).collect()).await?;
+        let mut join = self.decode(template, operator, inputs).await?;
         let keys = join.downcast_ref().and_then(plain_keys).filter(|_| distribution != JoinDistribution::Local);
         if keys.is_some() && distribution == JoinDistribution::Partitioned {
             (input, rows) = self.hold(self.tune(input, side)?).await?;
@@ -117,14 +116,6 @@ fn own_table(join: &HashJoinExec, rows: Rows, keys: &[usize], context: &TaskCont
 
 fn nulls_match(join: &HashJoinExec) -> bool {
     join.null_equality == NullEquality::NullEqualsNull
-}
-
-/// DataFusion's joins promise to keep the order of an input, which one that spills cannot.
-fn without_order(input: Exec) -> Exec {
-    match input.properties().output_ordering() {
-        Some(_) => Arc::new(ConcatExec::new(input.schema(), vec![input])),
-        None => input,
-    }
 }
 
 /// The key columns of each side, if they are of one type and are equal only when their bits are.

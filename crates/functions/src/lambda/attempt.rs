@@ -42,7 +42,7 @@ pub fn true_on_failure(condition: Expr) -> Result<Expr> {
 
 /// Whether the value fails.
 pub fn fails(value: Expr) -> Result<Expr> {
-    true_on_failure(value.is_null().is_null())
+    Ok(try_(Typed::new(value.is_null(), Type::Boolean), &Context::default())?.expr.is_null())
 }
 
 fn run(call: &Invocation) -> Result<ArrayRef> {

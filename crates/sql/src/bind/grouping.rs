@@ -15,6 +15,7 @@ use super::items::{Item, Source};
 use super::scope::{Field, Relation, Scope, Target};
 use super::subquery::Step;
 use super::{Binder, Result, invalid};
+use crate::optimize::ExactExpr;
 use crate::plan::ColumnIds;
 use crate::plan::build::{self, Definition};
 use crate::syntax::SqlError;
@@ -56,7 +57,7 @@ pub struct Aggregates {
     /// The subqueries of their arguments and of the keys.
     pub steps: Vec<Step>,
     calls: Vec<Expr>,
-    columns: HashMap<Expr, Column>,
+    columns: HashMap<ExactExpr, Column>,
 }
 
 impl Aggregates {
@@ -66,9 +67,9 @@ impl Aggregates {
             if !matches!(expr, Expr::AggregateFunction(_)) {
                 return Ok(Transformed::no(expr));
             }
-            let column = self.columns.entry(expr).or_insert_with_key(|call| {
+            let column = self.columns.entry(ExactExpr::of(expr.clone())).or_insert_with(|| {
                 let column = ids.fresh(label);
-                self.calls.push(call.clone().alias(&column.name));
+                self.calls.push(expr.alias(&column.name));
                 column
             });
             Ok(Transformed::yes(Expr::Column(column.clone())))

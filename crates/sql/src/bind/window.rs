@@ -17,6 +17,7 @@ use super::frame::Framing;
 use super::scope::Scope;
 use super::subquery::Step;
 use super::{Binder, Result, invalid};
+use crate::optimize::ExactExpr;
 use crate::plan::ColumnIds;
 use crate::plan::build::{self, Definition};
 use crate::suggest::did_you_mean;
@@ -33,7 +34,7 @@ pub struct Windows {
     keys: Vec<Definition>,
     calls: Vec<(Column, WindowFunction)>,
     /// Those of keys and calls.
-    columns: HashMap<Expr, Column>,
+    columns: HashMap<ExactExpr, Column>,
 }
 
 /// What follows `OVER`, bound.
@@ -77,7 +78,7 @@ impl Windows {
     fn add(&mut self, value: Expr, call: &Call, mut over: Over, ids: &mut ColumnIds) -> Result<Expr> {
         for key in over.partition_by.iter_mut().chain(over.order_by.iter_mut().map(|key| &mut key.expr)) {
             if !matches!(key, Expr::Column(_)) {
-                let column = self.columns.entry(key.clone()).or_insert_with(|| {
+                let column = self.columns.entry(ExactExpr::of(key.clone())).or_insert_with(|| {
                     let column = ids.fresh("key");
                     self.keys.push((column.clone(), key.clone()));
                     column
@@ -127,7 +128,7 @@ impl Windows {
                 Framing::Constant(frame) => function.params.window_frame = frame.clone(),
                 Framing::Computed(frame) => function = frame.clone().apply(function, call_order),
             }
-            let column = self.columns.entry(function.clone().into()).or_insert_with(|| {
+            let column = self.columns.entry(ExactExpr::of(function.clone())).or_insert_with(|| {
                 let column = ids.fresh(&call.name.name);
                 self.calls.push((column.clone(), function));
                 column

@@ -12,6 +12,7 @@ use itertools::Itertools;
 
 use super::large_windows::attach;
 use super::{Estimate, prune_columns};
+use crate::optimize::ExactExpr;
 use crate::plan::{Materializer, build, reads_work_table};
 
 /// One task gets through fewer distinct values in less time than more stages take.
@@ -53,7 +54,8 @@ fn distinct_call(expr: &Expr) -> Option<(&str, Expr)> {
 
 /// `None` if there are none.
 fn large_values(aggregate: &Aggregate) -> Option<Vec<Expr>> {
-    let values = aggregate.aggr_expr.iter().filter_map(distinct_call).map(|(_, value)| value).unique().collect_vec();
+    let values = aggregate.aggr_expr.iter().filter_map(distinct_call).map(|(_, value)| value);
+    let values = values.unique_by(|value| ExactExpr::of(value.clone())).collect_vec();
     let input = aggregate.input.schema();
     let is_plain = |expr: &Expr| {
         !matches!(expr, Expr::GroupingSet(_))
@@ -83,7 +85,9 @@ fn join_of_groupings(aggregate: &Aggregate, values: &[Expr], with: &mut Material
     let mut calls = aggregate.aggr_expr.iter().zip(key_names.split_off(keys.len())).collect_vec();
     let mut groupings = Vec::new();
     for (column, value) in values {
-        let own = calls.extract_if(.., |(call, _)| distinct_call(call).is_some_and(|(_, its)| its == value));
+        let value = ExactExpr::of(value);
+        let own =
+            calls.extract_if(.., |(call, _)| distinct_call(call).is_some_and(|(_, its)| ExactExpr::of(its) == value));
         let plain = |(call, name): (&Expr, Column)| {
             Some(build::named(function(distinct_call(call)?.0).call(vec![column.clone().into()]), name))
         };

@@ -28,7 +28,6 @@ use std::sync::{Arc, LazyLock};
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::LogicalPlan;
-use datafusion::optimizer::common_subexpr_eliminate::CommonSubexprEliminate;
 use datafusion::optimizer::eliminate_aggregate_distinct::EliminateAggregateDistinct;
 use datafusion::optimizer::eliminate_cross_join::EliminateCrossJoin;
 use datafusion::optimizer::eliminate_filter::EliminateFilter;
@@ -46,7 +45,11 @@ use datafusion::optimizer::{Optimizer, OptimizerContext, OptimizerRule};
 pub use cardinality::Estimate;
 use empty_scans::EliminateEmptyScans;
 pub use infallible::is_infallible;
-use patches::{ExtractKeysSafely, PushDownFilterSafely, WithoutDependencies, keep_column_of_series};
+pub use patches::ExactExpr;
+use patches::{
+    EliminateCommonSubexpressionsSafely, ExtractKeysSafely, PushDownFilterSafely, WithoutDependencies,
+    keep_column_of_series,
+};
 pub use risky_conditions::{early_check, finish as guard_risky_conditions, may_be_key};
 use unused_marks::EliminateUnusedMarks;
 
@@ -69,7 +72,7 @@ static RULES: LazyLock<Optimizer> = LazyLock::new(|| {
         Arc::new(PushDownLimit::new()),
         Arc::new(PushDownFilterSafely::default()),
         Arc::new(EliminateAggregateDistinct::new()),
-        Arc::new(CommonSubexprEliminate::new()),
+        Arc::new(EliminateCommonSubexpressionsSafely::default()),
         Arc::new(ExtractLeafExpressions::new()),
         Arc::new(PushDownLeafProjections::new()),
         Arc::new(WithoutDependencies(OptimizeProjections::new())),

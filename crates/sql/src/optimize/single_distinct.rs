@@ -12,6 +12,7 @@ use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan};
 use itertools::Itertools;
 
 use super::eager_aggregation::Partials;
+use crate::optimize::ExactExpr;
 use crate::plan::build;
 
 const VALUE: &str = "__distinct";
@@ -36,7 +37,10 @@ fn grouped_twice(aggregate: &Aggregate) -> Result<Option<LogicalPlan>> {
     let (input, keys) = (aggregate.input.schema(), &aggregate.group_expr);
     let Some(calls) = aggregate.aggr_expr.iter().map(call_of).collect::<Option<Vec<_>>>() else { return Ok(None) };
     let (distinct, others): (Vec<_>, Vec<_>) = calls.iter().copied().partition(|call| call.params.distinct);
-    let Ok([value]) = distinct.iter().map(|call| &call.params.args[..]).all_equal_value() else { return Ok(None) };
+    let exactly = |args: &&[Expr]| args.iter().cloned().map(ExactExpr::of).collect_vec();
+    let Ok([value]) = distinct.iter().map(|call| &call.params.args[..]).unique_by(exactly).exactly_one() else {
+        return Ok(None);
+    };
     // It may hold zoned times, which are distinct by their instants alone. Only `count` is given those.
     if value.get_type(input)?.is_nested() && distinct.iter().any(|call| call.func.name() != "count") {
         return Ok(None);

@@ -11,6 +11,7 @@ use holdfast_functions::aggregate::{self, MEAN};
 use holdfast_functions::{Context, Type, Typed};
 use itertools::Itertools;
 
+use crate::optimize::ExactExpr;
 use crate::optimize::is_infallible;
 
 pub struct Partials {
@@ -66,10 +67,14 @@ impl Partials {
     }
 
     fn column_of(&mut self, call: AggregateFunction) -> Expr {
-        let index = self.calls.iter().position(|other| *other == call).unwrap_or_else(|| {
-            self.calls.push(call);
-            self.calls.len() - 1
-        });
+        let exactly = |call: &AggregateFunction| ExactExpr::of(Expr::AggregateFunction(call.clone()));
+        let index =
+            self.calls.iter().position(|other| *other == call && exactly(other) == exactly(&call)).unwrap_or_else(
+                || {
+                    self.calls.push(call);
+                    self.calls.len() - 1
+                },
+            );
         Expr::Column(Column::from_name(partial_name(index)))
     }
 

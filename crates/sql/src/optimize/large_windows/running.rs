@@ -17,6 +17,7 @@ use holdfast_functions::{Context, Type, Typed, aggregate, ops};
 
 use super::call::{Call, window};
 use super::{Large, Needs, attach, random};
+use crate::optimize::ExactExpr;
 use crate::optimize::eager_aggregation::Partials;
 use crate::plan::{ColumnIds, Materializer, build};
 
@@ -92,7 +93,7 @@ struct Parts<'a> {
     over_ranges: Vec<(Column, WindowFunction)>,
     /// Whether a summary needs a column of `within`.
     reads_window: bool,
-    known: HashMap<Expr, Expr>,
+    known: HashMap<ExactExpr, Expr>,
 }
 
 impl<'a> Parts<'a> {
@@ -167,7 +168,7 @@ impl<'a> Parts<'a> {
     }
 
     fn within(&mut self, function: WindowFunction) -> Expr {
-        let column = self.known.entry(function.clone().into()).or_insert_with(|| {
+        let column = self.known.entry(ExactExpr::of(function.clone())).or_insert_with(|| {
             Expr::Column(self.within.push_mut((self.ids.fresh(function.fun.name()), function)).0.clone())
         });
         column.clone()
@@ -176,14 +177,14 @@ impl<'a> Parts<'a> {
     /// Summarizes each range by `summary`, and merges those in the frame.
     fn over_ranges(&mut self, merge: &str, summary: AggregateFunction, frame: WindowFrame) -> Expr {
         let summary = Expr::AggregateFunction(summary);
-        let summary = self.known.entry(summary.clone()).or_insert_with(|| {
+        let summary = self.known.entry(ExactExpr::of(summary.clone())).or_insert_with(|| {
             let name = self.ids.fresh("of_range");
             self.of_range.push(build::named(summary, name.clone()));
             Expr::Column(name)
         });
         let mut function = WindowFunction::new(aggregate::function(merge), vec![summary.clone()]);
         function.params.window_frame = frame;
-        let column = self.known.entry(function.clone().into()).or_insert_with(|| {
+        let column = self.known.entry(ExactExpr::of(function.clone())).or_insert_with(|| {
             Expr::Column(self.over_ranges.push_mut((self.ids.fresh("of_ranges"), function)).0.clone())
         });
         column.clone()

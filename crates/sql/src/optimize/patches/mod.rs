@@ -6,11 +6,13 @@ mod empty_projection;
 mod filter_pushdown;
 mod functional_dependencies;
 mod join_keys;
+mod zoned_constants;
 
 pub use empty_projection::keep_column_of_series;
 pub use filter_pushdown::PushDownFilterSafely;
 pub use functional_dependencies::WithoutDependencies;
 pub use join_keys::ExtractKeysSafely;
+pub use zoned_constants::{EliminateCommonSubexpressionsSafely, ExactExpr};
 
 /// What DataFusion alone makes of a query.
 #[cfg(test)]
