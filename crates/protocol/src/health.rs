@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
@@ -15,6 +16,8 @@ pub enum Symptom {
     Disk,
     /// The store refuses it, or does not answer it.
     Store,
+    /// It cannot read a table's files, and others can.
+    Tables,
     /// It and some other workers cannot reach each other.
     Peers,
     /// No probe finds anything, but tasks keep failing on it that then succeed elsewhere.
@@ -36,8 +39,12 @@ pub struct Examination {
     pub peers: Vec<(NodeId, Arc<str>)>,
     /// Whether to measure its speed, which takes its cores for a moment.
     pub speed: bool,
+    /// The splits of tasks that have failed or hung. It tries to read a little of each one's files.
+    pub samples: Vec<Bytes>,
     /// It showed a symptom last time, which the other coordinators should look into too.
     pub suspected: bool,
+    /// Which of the samples that symptom was with, if any.
+    pub failed_sample: Option<u32>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,4 +56,14 @@ pub struct Findings {
     /// The CPU time that it got, of what it asked for.
     pub speed_percent: Option<u8>,
     pub unreachable: Vec<NodeId>,
+    /// One for each sample.
+    pub tables: Vec<Reading>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reading {
+    Done,
+    Failed(String),
+    /// Too many earlier ones hang.
+    NotTried,
 }

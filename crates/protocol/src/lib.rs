@@ -20,7 +20,7 @@ mod stage;
 mod standing;
 
 pub use error::{ErrorCode, QueryError};
-pub use health::{Examination, Findings, Sickness, Symptom};
+pub use health::{Examination, Findings, Reading, Sickness, Symptom};
 pub use heartbeat::Heartbeat;
 pub use ids::{Attempt, AttemptId, Epoch, InvalidId, NodeId, QueryId, Role, StageId, TaskId};
 pub use limits::{Concurrency, Limits};

@@ -111,6 +111,8 @@ pub enum ToCoordinator {
     /// The worker has cause to be examined.
     Unwell {
         slow: bool,
+        /// As in an [`Examination`], if it could not read one.
+        sample: Option<Bytes>,
     },
     /// Answers `Examine`.
     Examined(Findings),

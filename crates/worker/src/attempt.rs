@@ -61,8 +61,8 @@ pub struct Runner {
     pub link: Arc<LinkSpeed>,
     pub scans: Arc<ScanReader>,
     pub peer_cache: Arc<PeerCacheClient>,
-    /// For the files that a write makes.
-    tables: Storage,
+    /// For the files that a write makes, and for probes.
+    pub tables: Storage,
     runtime: RuntimeEnv,
     spill_folder: std::path::PathBuf,
     budget: Budget,

@@ -104,7 +104,13 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     let squeezed = runner.clone();
     let guard = Guard::start(runner.ceiling.clone(), settings.cores.get(), move |on| squeezed.set_squeezed(on))
         .map_err(StartError::Threads)?;
-    let probes = Probes::new(runner.store.store.clone(), listener.client(), data_dir.probe(), settings.cores.get());
+    let probes = Probes::new(
+        runner.store.store.clone(),
+        runner.tables.clone(),
+        listener.client(),
+        data_dir.probe(),
+        settings.cores.get(),
+    );
     let health = Health::new(probes, runner.compute.pace());
     let driver = Driver::new(info, &settings, runner, guard, health, metrics, warming);
 

@@ -180,6 +180,15 @@ impl Fleet {
         self.members.get(&id).is_some_and(|member| self.state(member) == NodeState::Active)
     }
 
+    pub fn members(&self) -> impl Iterator<Item = NodeId> {
+        self.members.keys().copied()
+    }
+
+    /// Whether it takes tasks, or will once it is no longer silent.
+    pub fn may_be_sound(&self, id: NodeId) -> bool {
+        self.members.get(&id).is_some_and(|it| it.gone_since.is_none() && !it.draining && it.sickness.is_none())
+    }
+
     pub fn can_examine(&self, id: NodeId) -> bool {
         self.session(id).is_some() && !self.is_suspect(id) && !self.is_draining(id)
     }

@@ -77,7 +77,8 @@ impl Scheduler {
             ToCoordinator::Missing { query, misses } => {
                 self.with_query(&query, |query, shared| query.handle_misses(shared, worker, misses));
             }
-            ToCoordinator::Unwell { slow } => {
+            ToCoordinator::Unwell { slow, sample } => {
+                sample.into_iter().for_each(|it| self.shared.triage.note_doubted_files(self.shared.now, worker, &it));
                 self.shared.triage.note_concern(worker, if slow { Concern::Speed } else { Concern::Own });
             }
             ToCoordinator::Examined(findings) => self.shared.triage.handle_findings(worker, findings),

@@ -9,7 +9,9 @@ impl Worker {
     /// A probe of its own has failed, or its tasks get little CPU time.
     pub fn handle_unwell(&mut self, now: Time, slow: bool) {
         self.set_time(now);
-        self.coordinators().into_iter().for_each(|coordinator| self.send(coordinator, ToCoordinator::Unwell { slow }));
+        self.coordinators()
+            .into_iter()
+            .for_each(|coordinator| self.send(coordinator, ToCoordinator::Unwell { slow, sample: None }));
     }
 
     pub fn handle_examined(&mut self, now: Time, coordinator: NodeId, findings: Findings) {
@@ -19,7 +21,8 @@ impl Worker {
 
     pub(super) fn examine(&mut self, coordinator: NodeId, examination: Examination) {
         for other in self.coordinators().into_iter().filter(|&other| examination.suspected && other != coordinator) {
-            self.send(other, ToCoordinator::Unwell { slow: examination.speed });
+            let sample = examination.failed_sample.and_then(|at| examination.samples.get(at as usize)).cloned();
+            self.send(other, ToCoordinator::Unwell { slow: examination.speed, sample });
         }
         self.actions.push(Action::Examine { coordinator, examination });
     }

@@ -14,6 +14,26 @@ use crate::random::{Random, mix};
 /// About what the real planner needs to describe a task's files.
 const SPLITS: &[u8] = &[0; 120];
 
+/// What a probe can learn from a task's splits.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Files {
+    pub scan_bytes: u64,
+    pub is_forbidden: bool,
+    task: u32,
+}
+
+impl Files {
+    fn of(work: &Work, task: u32) -> Self {
+        Self { scan_bytes: work.scan_bytes, is_forbidden: work.flaw == Some(Flaw::Forbidden) && task == 0, task }
+    }
+
+    fn encode(self) -> Bytes {
+        let mut bytes = codec::encode(&self).to_vec();
+        bytes.resize(SPLITS.len(), 0);
+        bytes.into()
+    }
+}
+
 /// A query, as far as it can be known without running it. The last stage is the result.
 #[derive(Clone, Debug, Default)]
 pub struct Shape {
@@ -129,7 +149,7 @@ impl Shape {
         let scans = shape.work.scan_bytes > 0;
         let body = codec::encode(&Work { salt: random.number(), ..shape.work });
         let mut task = |task: u32| Task {
-            splits: if scans { Bytes::from_static(SPLITS) } else { Bytes::new() },
+            splits: if scans { Files::of(&shape.work, task).encode() } else { Bytes::new() },
             reads: shape.inputs.iter().map(|&input| self.read(input, task, shape.tasks, random)).collect(),
             affinity: scans.then(|| self.affinity(index, task)),
             scan_key: (scans && shape.work.shares_scan).then(|| mix(shape.work.scan_bytes, task.into())),

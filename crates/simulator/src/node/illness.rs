@@ -2,17 +2,19 @@
 
 use std::time::Duration;
 
-use holdfast_protocol::{Examination, Findings};
+use holdfast_protocol::{Examination, Findings, Reading, codec};
 use holdfast_scheduler::Time;
 
 use super::worker::Event;
 use crate::model::network::Endpoint;
+use crate::model::planner::Files;
 use crate::world::World;
 
 pub const SLOWDOWN: u32 = 20;
 /// A probe that gets no answer gives up after this long.
 const PATIENCE: Duration = Duration::from_secs(1);
 const SPIN: Duration = Duration::from_millis(200);
+const LARGE_SCAN_BYTES: u64 = 8 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Illness {
@@ -22,6 +24,12 @@ pub enum Illness {
     /// Its probes show a third of the speed, which is not slow enough to be set aside for.
     Sluggish,
     RefusedTables,
+    /// Only those of which a task scans less than `LARGE_SCAN_BYTES`,
+    RefusedSmallTables,
+    /// or only the others.
+    RefusedLargeTables,
+    /// It may write no table, which no probe tries.
+    RefusedWrites,
     HungTables,
     /// It has room for a probe, and not for a task.
     SmallDisk,
@@ -31,7 +39,7 @@ pub enum Illness {
 
 impl Illness {
     pub fn shows_in_probes(self) -> bool {
-        matches!(self, Self::RefusedByStore | Self::HungDisk | Self::Slow)
+        matches!(self, Self::RefusedByStore | Self::HungDisk | Self::Slow | Self::RefusedTables | Self::HungTables)
     }
 }
 
@@ -60,6 +68,13 @@ impl World {
         Some(bout.until)
     }
 
+    /// The illness for which the worker is refused a table, if it has that.
+    pub(super) fn refusal(&self, worker: usize, scan_bytes: u64) -> Option<Illness> {
+        let by_size =
+            if scan_bytes < LARGE_SCAN_BYTES { Illness::RefusedSmallTables } else { Illness::RefusedLargeTables };
+        [Illness::RefusedByStore, Illness::RefusedTables, by_size].into_iter().find(|&it| self.has(worker, it))
+    }
+
     /// A refusal is an answer, so the worker leaves that for the owner of the task to notice.
     pub(super) fn check_own_health(&mut self, worker: usize) {
         let is_noticed = |bout: &Bout| matches!(bout.illness, Illness::HungDisk | Illness::Slow);
@@ -80,7 +95,21 @@ impl World {
             Some(Illness::Sluggish) => 33,
             _ => 100,
         };
+        let hangs = self.has(worker, Illness::HungTables);
+        let read = |files: Files| match hangs
+            || files.is_forbidden
+            || self.refusal(worker, files.scan_bytes).is_some()
+            || !self.reaches_store(worker)
+        {
+            true => Reading::Failed("it cannot read a file".into()),
+            false => Reading::Done,
+        };
         let findings = Findings {
+            tables: examination
+                .samples
+                .iter()
+                .map(|it| read(codec::decode(it).expect("the planner made it")))
+                .collect(),
             round: examination.round,
             disk: self.has(worker, Illness::HungDisk).then(|| "its disk does not answer".into()),
             store: (!self.reaches_store(worker)).then(|| "the store does not answer".into()),
@@ -88,7 +117,7 @@ impl World {
             unreachable: peers.filter(|peer| !answers(peer.number() as usize)).collect(),
         };
         let has_waited = findings.disk.is_some() || findings.store.is_some() || !findings.unreachable.is_empty();
-        let takes = if has_waited { PATIENCE } else { SPIN };
+        let takes = if has_waited || (hangs && !findings.tables.is_empty()) { PATIENCE } else { SPIN };
         self.tell_worker(worker, self.now + takes, Event::Examined(coordinator, findings));
     }
 }

@@ -326,6 +326,7 @@ impl World {
                     Step::Fail(Failure::OutOfMemory(error(ErrorCode::OutOfMemory)))
                 }
                 Some(Flaw::Forbidden) => Step::Fail(refused()),
+                _ if self.has(worker, Illness::RefusedWrites) => Step::Fail(refused()),
                 _ if run.work.output_bytes > run.launch.allowed_result_bytes => {
                     run.metrics.result_bytes = run.launch.allowed_result_bytes;
                     Step::Pause
@@ -335,8 +336,9 @@ impl World {
         }
         let (bytes, mut input_arrives) = (run.work.scan_bytes, self.now);
         if bytes > 0
-            && (self.feel(worker, Illness::RefusedByStore).is_some() || self.has(worker, Illness::RefusedTables))
+            && let Some(illness) = self.refusal(worker, bytes)
         {
+            self.feel(worker, illness);
             return Step::Fail(refused());
         } else if bytes > 0 && !self.reaches_store(worker) {
             return Step::Fail(store_unavailable());

@@ -2,6 +2,7 @@
 //! the other workers have the same, so only they decide: see `holdfast_scheduler::owner::triage`.
 
 mod probes;
+mod tables;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};

@@ -5,13 +5,17 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
+use bytes::Bytes;
 use futures::future::join_all;
 use holdfast_protocol::keys::PAIRING;
-use holdfast_protocol::{Examination, Findings, NodeId};
+use holdfast_protocol::{Examination, Findings, NodeId, Reading};
+use holdfast_tables::storage::Storage;
 use nix::time::ClockId;
 use object_store::{ObjectStore, ObjectStoreExt};
 use tokio::sync::{Mutex, oneshot};
 use tokio::time::timeout;
+
+use super::tables::TableProbe;
 
 const PATIENCE: Duration = Duration::from_secs(1);
 /// Twice the period of a container's CPU quota.
@@ -21,6 +25,7 @@ const MAX_MESSAGE_CHARS: usize = 400;
 
 pub struct Probes {
     store: Arc<dyn ObjectStore>,
+    tables: TableProbe,
     client: reqwest::Client,
     /// Held by the thread that probes it, so that a hung disk takes only one.
     file: Arc<Mutex<PathBuf>>,
@@ -28,16 +33,23 @@ pub struct Probes {
 }
 
 impl Probes {
-    pub fn new(store: Arc<dyn ObjectStore>, client: reqwest::Client, file: PathBuf, cores: u32) -> Self {
-        Self { store, client, file: Arc::new(Mutex::new(file)), cores }
+    pub fn new(
+        store: Arc<dyn ObjectStore>,
+        tables: Storage,
+        client: reqwest::Client,
+        file: PathBuf,
+        cores: u32,
+    ) -> Self {
+        Self { store, tables: TableProbe::new(tables), client, file: Arc::new(Mutex::new(file)), cores }
     }
 
     pub async fn examine(&self, examination: Examination) -> Findings {
         let speed = async { if examination.speed { self.speed_percent().await } else { None } };
         let peers = join_all(examination.peers.iter().map(|(peer, url)| self.unreachable(*peer, url)));
-        let (disk, store, speed_percent, peers) = tokio::join!(self.disk(), self.store(), speed, peers);
+        let tables = join_all(examination.samples.iter().map(|sample| self.table(sample)));
+        let (disk, store, speed_percent, peers, tables) = tokio::join!(self.disk(), self.store(), speed, peers, tables);
         let unreachable = peers.into_iter().flatten().collect();
-        Findings { round: examination.round, disk, store, speed_percent, unreachable }
+        Findings { round: examination.round, disk, store, speed_percent, unreachable, tables }
     }
 
     /// It does not sync: that would wait for all that tasks have spilled, on a sound disk too.
@@ -64,6 +76,14 @@ impl Probes {
                 outcome.err().map(|error| format!("the store refuses: {:.MAX_MESSAGE_CHARS$}", error.to_string()))
             }
             Err(_) => Some("the store does not answer".to_owned()),
+        }
+    }
+
+    async fn table(&self, sample: &Bytes) -> Reading {
+        let Some(read) = self.tables.start(sample) else { return Reading::NotTried };
+        match timeout(PATIENCE, read).await {
+            Ok(outcome) => outcome.map_or_else(Reading::Failed, |()| Reading::Done),
+            Err(_) => Reading::Failed("its reads of a table's file get no answer".to_owned()),
         }
     }
 

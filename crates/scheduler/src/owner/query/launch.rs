@@ -51,6 +51,19 @@ impl Query {
         if first.has_finished() && !shared.rebuilds.allows_first(shared.shares.rebuilds) {
             return false;
         }
+        if let Some((index, undecided)) = stage.to_canvass() {
+            let task = stage.task_id(index);
+            let is_free = |&worker: &NodeId| {
+                shared.fleet.is_active(worker) && self.attempts.of(task).all(|(_, it)| it.worker != worker)
+            };
+            let workers: Vec<_> = undecided.iter().copied().filter(is_free).collect();
+            if let Some(allowance) = self.allowance(shared, task).filter(|_| !workers.is_empty()) {
+                for worker in workers {
+                    self.launch(shared, task, worker, rebuild, allowance);
+                }
+                return true;
+            }
+        }
         let (zone, lane) = (self.zone_for(shared, stage), self.lane());
         for (worker, scans) in self.homes.take_forecasts(&shared.fleet.placement, zone) {
             self.orders.read_ahead(&mut shared.fleet, worker, self.acceptance.context.clone(), scans);
@@ -74,12 +87,15 @@ impl Query {
             None => placing.place(),
         };
         let Some((index, worker)) = placed else { return false };
-        let allowance = if stage.is_result() { self.first_allowance(shared, index) } else { Some(u64::MAX) };
-        let Some(allowed_result_bytes) = allowance else { return false };
+        let Some(allowed_result_bytes) = self.allowance(shared, stage.task_id(index)) else { return false };
         let scan_key = stage.definition().tasks[index as usize].scan_key;
         self.launch(shared, stage.task_id(index), worker, rebuild, allowed_result_bytes);
         scan_key.into_iter().for_each(|key| shared.convoys.stir(key));
         true
+    }
+
+    fn allowance(&self, shared: &Shared, task: TaskId) -> Option<u64> {
+        if self.graph[task.stage].is_result() { self.first_allowance(shared, task.index) } else { Some(u64::MAX) }
     }
 
     /// Whether attempts under way may be waiting for the next task to be launched.

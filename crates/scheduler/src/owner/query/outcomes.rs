@@ -190,6 +190,9 @@ impl Query {
             self.fail(shared, error);
         } else if let Failure::Transient(error) | Failure::Unreadable(error) = &failure {
             shared.triage.note_concern(worker, Concern::Own);
+            if error.code != ErrorCode::DiskFull && error.code != ErrorCode::DiskFailed {
+                self.doubt_files(shared, worker, id.task);
+            }
             // Each witness brings the verdict nearer, and may take long to get as far as the file.
             let retries = self.graph[id.task.stage].retries(id.task.index);
             if matches!(failure, Failure::Unreadable(_)) && retries.is_gathering_witnesses(shared) {
@@ -199,6 +202,11 @@ impl Query {
             let code = if error.code.retryable() { error.code } else { ErrorCode::StoreUnavailable };
             self.stall.note_trouble(QueryError { code, ..error.clone() });
         }
+    }
+
+    pub(super) fn doubt_files(&self, shared: &mut Shared, worker: NodeId, task: TaskId) {
+        let splits = &self.graph[task.stage].definition().tasks[task.index as usize].splits;
+        shared.triage.note_doubted_files(shared.now, worker, splits);
     }
 
     /// The stage's other attempts run the same code, so they are stopped before they do the same.

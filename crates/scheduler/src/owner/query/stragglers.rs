@@ -20,6 +20,8 @@ use crate::{Event, Time};
 /// An attempt is stuck once it has taken this many times its stage's mean, and the slack besides. Skew alone seldom
 /// comes to that.
 const STUCK_FACTOR: u32 = 4;
+/// A worker is examined once an attempt there has had nothing from the store for this long.
+const EXAMINE_AFTER: Duration = Duration::from_secs(2);
 /// A task is stolen only if it should end this many times sooner elsewhere: the estimates are rough.
 const LEAST_SPEED_UP: f64 = 1.5;
 /// Tasks of less work than this are mostly launching and reporting, which another worker would do no faster.
@@ -102,11 +104,14 @@ impl Query {
         self.paces.has_news = true;
     }
 
-    /// A worker's way to the tables can hang while it passes every probe, and a stage may have no finished task to go by.
+    /// A worker's way to the tables can hang where no probe looks, and a stage may have no finished task to go by.
     /// It may also hang for all, so a task waits twice as long before each further attempt.
     pub(super) fn find_hung_attempts(&mut self, shared: &mut Shared) {
         let (now, patience) = (shared.now, patience_with_store(shared));
         let hung_for = |attempt: &Running| attempt.hung_since.map_or(Duration::ZERO, |since| now - since);
+        for (id, attempt) in self.attempts.iter().filter(|(_, attempt)| hung_for(attempt) >= EXAMINE_AFTER) {
+            self.doubt_files(shared, attempt.worker, id.task);
+        }
         if self.attempts.iter().any(|(_, attempt)| hung_for(attempt) >= patience) {
             self.stall.note_trouble(QueryError::new(ErrorCode::StoreUnavailable, "a task's requests get no answer"));
         }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use bytes::Bytes;
 use holdfast_protocol::{NodeId, Sickness, Symptom};
 use holdfast_retry::Backoff;
 
@@ -16,6 +17,17 @@ const FORGIVEN_AFTER: Duration = Duration::from_secs(600);
 const FOLLOW_UP: Duration = Duration::from_secs(3);
 /// Failures that are further apart are not one illness.
 const FAILURE_MEMORY: Duration = Duration::from_secs(60);
+
+/// The files of a sample that no task has failed on for this long may be of a table that nobody reads any more.
+const SAMPLE_KEPT_FOR: Duration = Duration::from_secs(600);
+
+/// The splits of a task that has failed or hung on the worker, until a round has shown that it is not alone in that.
+#[derive(Clone, Debug)]
+pub struct Sample {
+    pub splits: Bytes,
+    pub taken: Time,
+    pub tried: Time,
+}
 
 /// Why a worker should be examined.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,6 +48,7 @@ pub struct Chart {
     /// It seems so no longer, by a speed that the others had earlier. The next round has them measured beside it.
     pub awaits_comparison: bool,
     pub doubted_peers: BTreeSet<NodeId>,
+    pub sample: Option<Sample>,
     /// The examinations in a row that have found a symptom which others did not have.
     pub strikes: u8,
     /// When the last examination began in which it could use its disk and the store, and the last ended in which not.
@@ -66,6 +79,7 @@ impl Chart {
 
     pub fn begin_examination(&mut self, now: Time) {
         (self.is_awaited, self.awaits_comparison, self.examined) = (false, false, now);
+        self.sample.take_if(|sample| now - sample.taken >= SAMPLE_KEPT_FOR);
     }
 
     pub fn note_findings(&mut self, sickness: Option<&Sickness>, cut_from: BTreeSet<NodeId>) {

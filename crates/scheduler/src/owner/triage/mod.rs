@@ -12,10 +12,11 @@ mod verdict;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use bytes::Bytes;
 use holdfast_protocol::{Examination, Findings, NodeId, Sickness, Symptom, ToWorker};
 
-use self::chart::Chart;
 pub(super) use self::chart::Concern;
+use self::chart::{Chart, Sample};
 use self::verdict::{Evidence, Verdict};
 use super::fleet::Fleet;
 use super::query::Mishap;
@@ -25,6 +26,8 @@ const PANEL: usize = 7;
 const MOST_PATIENTS: usize = 32;
 /// Of one patient. The others wait for a later round.
 const MOST_DOUBTED_PEERS: usize = 2;
+/// In one round. The others wait for a later one.
+const MOST_SAMPLES: usize = 4;
 /// Probes give up after a second.
 const LONGEST_ROUND: Duration = Duration::from_secs(3);
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
@@ -46,6 +49,7 @@ struct Round {
     findings: BTreeMap<NodeId, Findings>,
     tries_peers: bool,
     compares_speed: bool,
+    samples: Vec<Sample>,
 }
 
 impl Round {
@@ -80,6 +84,20 @@ impl Triage {
         self.charts.entry(worker).or_default().note_concern(concern);
     }
 
+    /// A task with these splits has failed on the worker for a file, or hangs there.
+    pub fn note_doubted_files(&mut self, now: Time, worker: NodeId, splits: &Bytes) {
+        let chart = self.charts.entry(worker).or_default();
+        chart.note_concern(Concern::Own);
+        if !splits.is_empty() {
+            // A copy, which does not keep the whole of a plan's record alive.
+            chart.sample.get_or_insert_with(|| Sample {
+                splits: Bytes::copy_from_slice(splits),
+                taken: now,
+                tried: Time::default(),
+            });
+        }
+    }
+
     /// A task that failed on one worker has since succeeded on another.
     pub fn note_lone_failure(&mut self, now: Time, fleet: &mut Fleet, Mishap { worker, at, code, .. }: Mishap) {
         if self.is_singled_out(now, fleet, worker, at, 1) {
@@ -103,7 +121,13 @@ impl Triage {
         let chart = self.charts.entry(worker).or_default();
         chart.note_lone_failure(now, failed, weight);
         let own = chart.lone_failures(now);
-        own >= LONE_FAILURES && 4 * own > 3 * self.charts.values().map(|chart| chart.lone_failures(now)).sum::<u32>()
+        // Several may have the same illness. But if most have, tasks just fail now and then everywhere.
+        let others =
+            self.charts.iter().filter(|(other, _)| **other != worker).map(|(_, chart)| chart.lone_failures(now));
+        let (alike, rest): (Vec<_>, Vec<_>) = others.partition(|&failures| failures >= LONE_FAILURES);
+        let are_few = 2 * (alike.len() + 1) <= fleet.placement.workers();
+        let usual = rest.iter().chain(alike.iter().filter(|_| !are_few)).sum::<u32>();
+        own >= LONE_FAILURES && own > 3 * usual
     }
 
     /// Whether an examination since `time` has found the worker's disk and its way to the store in order.
@@ -175,15 +199,30 @@ impl Triage {
             patients.iter().any(|(id, it)| it.awaits_comparison || (it.doubts_speed && !is_set_aside(*id)));
         let urls = awaited.iter().filter(|_| doubts_peers).filter_map(|&id| Some((id, fleet.info(id)?.url.clone())));
         let urls: Vec<_> = urls.collect();
+        let samples = self.choose_samples(fleet, &awaited);
+        // Workers that lack one table may be the only ones that have another.
+        if awaited.iter().any(|&id| !is_set_aside(id) && self.charts.get(&id).is_some_and(|it| it.sample.is_some())) {
+            let lacks_tables = |&id: &NodeId| {
+                fleet.can_examine(id) && fleet.sickness(id).is_some_and(|it| it.symptom == Symptom::Tables)
+            };
+            awaited.extend(self.charts.keys().copied().filter(lacks_tables).take(MOST_PATIENTS));
+        }
         self.rounds += 1;
         for &worker in &awaited {
             let chart = self.charts.entry(worker).or_default();
             chart.begin_examination(now);
+            let own = chart.sample.as_mut().and_then(|own| {
+                let at = samples.iter().position(|it| it.splits == own.splits)?;
+                own.tried = now;
+                Some(at as u32)
+            });
             let examination = Examination {
                 round: self.rounds,
                 peers: urls.iter().filter(|(peer, _)| *peer != worker).cloned().collect(),
                 speed: compares_speed || chart.doubts_speed || chart.was_slow,
+                samples: samples.iter().map(|sample| sample.splits.clone()).collect(),
                 suspected: chart.strikes > 0,
+                failed_sample: own,
             };
             fleet.send(worker, ToWorker::Examine(examination));
         }
@@ -194,7 +233,25 @@ impl Triage {
             findings: BTreeMap::new(),
             tries_peers: doubts_peers,
             compares_speed,
+            samples,
         });
+    }
+
+    /// First those that have given a worker a strike, then those that have waited longest.
+    fn choose_samples(&self, fleet: &Fleet, workers: &BTreeSet<NodeId>) -> Vec<Sample> {
+        let ranked = |id: &NodeId| {
+            let chart = self.charts.get(id)?;
+            Some((chart.strikes == 0 || fleet.sickness(*id).is_some(), chart.sample.as_ref()?))
+        };
+        let mut all: Vec<_> = workers.iter().filter_map(ranked).collect();
+        all.sort_by_key(|&(can_wait, sample)| (can_wait, sample.tried));
+        let mut seen = BTreeSet::new();
+        all.into_iter()
+            .map(|(_, sample)| sample)
+            .filter(|it| seen.insert(&it.splits))
+            .take(MOST_SAMPLES)
+            .cloned()
+            .collect()
     }
 
     fn conclude(&mut self, now: Time, fleet: &mut Fleet, counters: &mut Counters, round: &Round) {
@@ -209,7 +266,8 @@ impl Triage {
         let set_aside: &BTreeSet<_> =
             &round.findings.keys().copied().filter(|&worker| fleet.sickness(worker).is_some()).collect();
         let (findings, panel, usual_speed_percent) = (&round.findings, &round.panel, self.usual_speed_percent);
-        let Verdict { own, shared, cuts } = Evidence { findings, panel, set_aside, usual_speed_percent }.verdict();
+        let Verdict { own, shared, cuts, failed_samples, needed } =
+            Evidence { findings, panel, set_aside, usual_speed_percent }.verdict();
         self.shared.retain(|symptom, _| !matches!(symptom, Symptom::Disk | Symptom::Store));
         for sickness in shared {
             counters.count(Event::SharedFaultFound);
@@ -227,6 +285,11 @@ impl Triage {
             let unproven: Vec<_> = chart.doubted_peers.iter().copied().filter(is_unproven).collect();
             let may_be_cut_off = !unproven.is_empty();
             chart.note_findings(sickness, cut_from.chain(unproven).collect());
+            match failed_samples.get(&worker).and_then(|&at| round.samples.get(at)) {
+                Some(failed) => chart.sample = Some(Sample { tried: round.began, ..failed.clone() }),
+                None => drop(chart.sample.take_if(|sample| sample.tried >= round.began)),
+            }
+            let lacks_tables = fleet.sickness(worker).is_some_and(|it| it.symptom == Symptom::Tables);
             match disk.is_none() && store.is_none() {
                 true => chart.cleared = Some(round.began),
                 false => chart.failed_probe = Some(now),
@@ -235,6 +298,11 @@ impl Triage {
                 && (chart.was_slow || fleet.sickness(worker).is_some_and(|it| it.symptom == Symptom::Slow));
             let is_fast = speed_percent.is_some_and(|own| u32::from(own) * CURED_DIVISOR >= usual_speed_percent.into());
             match (sickness, set_aside.contains(&worker)) {
+                (_, true) if lacks_tables && needed.contains(&worker) => {
+                    counters.count(Event::WorkerTakenBack);
+                    chart.strikes = 0;
+                    fleet.set_sickness(worker, None);
+                }
                 (Some(sickness), true) => fleet.set_sickness(worker, Some(sickness.clone())),
                 (Some(sickness), false) if chart.strikes >= strikes_needed(sickness.symptom, is_common) => {
                     self.set_aside(now, fleet, worker, sickness.clone());
@@ -242,7 +310,7 @@ impl Triage {
                 (None, true) if chart.was_slow && !(round.compares_speed && is_fast) => {
                     chart.awaits_comparison = !round.compares_speed && chart.has_rested(now);
                 }
-                (None, true) if chart.has_rested(now) && !may_be_cut_off => {
+                (None, true) if chart.has_rested(now) && !may_be_cut_off && chart.sample.is_none() => {
                     counters.count(Event::WorkerTakenBack);
                     chart.was_slow = false;
                     fleet.set_sickness(worker, None);

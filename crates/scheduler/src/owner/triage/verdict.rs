@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use holdfast_protocol::{Findings, NodeId, Sickness, Symptom};
+use holdfast_protocol::{Findings, NodeId, Reading, Sickness, Symptom};
 
 /// A worker is slow if it has under this fraction of the usual speed. Busy machines differ by less.
 const SLOW_DIVISOR: u32 = 4;
@@ -13,6 +13,10 @@ pub struct Verdict {
     pub shared: Vec<Sickness>,
     /// Each pair is there in both orders.
     pub cuts: BTreeSet<(NodeId, NodeId)>,
+    /// For each worker that cannot read a sample which one of the panel can, the first such.
+    pub failed_samples: BTreeMap<NodeId, usize>,
+    /// Workers that are set aside, and can read a sample which none of the panel can.
+    pub needed: BTreeSet<NodeId>,
 }
 
 /// The answers of one round. Whoever did not answer is left to the heartbeats, and counts for nothing here.
@@ -31,6 +35,7 @@ impl Evidence<'_> {
         self.judge_speed(&mut verdict);
         self.judge_probe(&mut verdict, Symptom::Disk, |findings| findings.disk.as_ref());
         self.judge_probe(&mut verdict, Symptom::Store, |findings| findings.store.as_ref());
+        self.judge_tables(&mut verdict);
         self.judge_peers(&mut verdict);
         verdict
     }
@@ -62,6 +67,26 @@ impl Evidence<'_> {
         for (&worker, findings) in self.findings {
             if let Some(message) = fault(findings).filter(|_| !is_shared || self.set_aside.contains(&worker)) {
                 verdict.own.entry(worker).or_insert_with(|| sickness(message));
+            }
+        }
+    }
+
+    /// Files that nobody can read are their query's trouble, and no fault of the fleet.
+    fn judge_tables(&self, verdict: &mut Verdict) {
+        for (&worker, findings) in self.findings {
+            for (sample, reading) in findings.tables.iter().enumerate() {
+                let mut of_panel = self.panelists().map(|it| it.tables.get(sample));
+                match reading {
+                    Reading::Failed(message) if of_panel.any(|it| it == Some(&Reading::Done)) => {
+                        verdict.failed_samples.entry(worker).or_insert(sample);
+                        let sickness = Sickness { symptom: Symptom::Tables, message: message.clone() };
+                        verdict.own.entry(worker).or_insert(sickness);
+                    }
+                    Reading::Done if of_panel.all(|it| matches!(it, Some(Reading::Failed(_)))) => {
+                        verdict.needed.extend(self.set_aside.get(&worker));
+                    }
+                    _ => {}
+                }
             }
         }
     }

@@ -3,6 +3,7 @@
 //! Nothing outside this folder can write a field of it. Each method that changes a fact also notes what has to follow:
 //! a patch for the readers, or another pass of lineage.
 
+mod canvass;
 mod choices;
 mod invariants;
 mod lineage;

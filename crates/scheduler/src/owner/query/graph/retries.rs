@@ -6,8 +6,8 @@ use holdfast_retry::Backoff;
 use crate::Time;
 use crate::owner::Shared;
 
-/// A file counts as unreadable once every worker has found it so, or this many of a larger fleet. Probes do not look at
-/// the tables, so any number of workers may pass them and still lack a role or a mount.
+/// A file counts as unreadable once every worker has found it so, since any number of them may lack a role or a mount. So
+/// many are asked one after the other, and the rest in a canvass.
 const MOST_WITNESSES: usize = 32;
 /// So many of those must have found it so twice, with a clean probe after each time. Once may have been a passing fault.
 const FIRM_WITNESSES: usize = 2;
@@ -34,6 +34,7 @@ pub struct Mishap {
     pub worker: NodeId,
     pub at: Time,
     pub code: ErrorCode,
+    is_refusal: bool,
     /// When it first failed in the same way after an examination had cleared the worker.
     repeated: Option<Time>,
 }
@@ -77,6 +78,11 @@ impl Retries {
         self.rounds < ROUNDS_TO_CONFIRM && self.mishaps.iter().any(|it| shared.triage.has_cleared(it.worker, it.at))
     }
 
+    /// The workers that have refused it for a file.
+    pub(super) fn witnesses(&self) -> impl Iterator<Item = NodeId> {
+        self.mishaps.iter().filter(|it| it.is_refusal).map(|it| it.worker)
+    }
+
     pub(super) fn take_mishaps(&mut self) -> Vec<Mishap> {
         std::mem::take(&mut self.mishaps)
     }
@@ -86,7 +92,7 @@ impl Retries {
         let now = shared.now;
         self.mishaps.retain(|mishap| !shared.triage.has_faulted(mishap.worker, mishap.at));
         if let Failure::Transient(error) | Failure::Unreadable(error) | Failure::Crashed(error) = failure {
-            self.note_mishap(shared, worker, error.code);
+            self.note_mishap(shared, worker, error.code, matches!(failure, Failure::Unreadable(_)));
         }
         self.was_crowded_out |= matches!(failure, Failure::OutOfMemory(error) if error.code.retryable());
         self.failed_on = Some(worker);
@@ -117,14 +123,14 @@ impl Retries {
         Ok(())
     }
 
-    fn note_mishap(&mut self, shared: &Shared, worker: NodeId, code: ErrorCode) {
+    fn note_mishap(&mut self, shared: &Shared, worker: NodeId, code: ErrorCode, is_refusal: bool) {
         match self.mishaps.iter_mut().find(|mishap| (mishap.worker, mishap.code) == (worker, code)) {
             Some(first) if shared.triage.has_cleared(worker, first.at) => {
                 first.repeated = first.repeated.or(Some(shared.now));
             }
             Some(_) => {}
             None => {
-                self.mishaps.insert(0, Mishap { worker, at: shared.now, code, repeated: None });
+                self.mishaps.insert(0, Mishap { worker, at: shared.now, code, is_refusal, repeated: None });
                 self.mishaps.truncate(MOST_MISHAPS);
             }
         }

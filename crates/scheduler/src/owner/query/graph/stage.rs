@@ -6,6 +6,7 @@ use holdfast_protocol::{
     Attempt, AttemptId, Choice, Failure, Generation, Hold, NodeId, QueryError, Sink, Stage, StageId, StageSizes, TaskId,
 };
 
+use super::canvass::Canvass;
 use super::lineage::Need;
 use super::locations::Readers;
 use super::retries::{Mishap, Retries};
@@ -26,6 +27,7 @@ pub struct StageState {
     retries: Vec<Retries>,
     /// It has crashed a worker, so until it has finished no other task starts.
     pub(super) on_trial: Option<u32>,
+    pub(super) canvass: Option<Canvass>,
     pub(super) need: Need,
     pub(super) hold: Hold,
     /// The outputs of earlier attempts may have been deleted.
@@ -52,6 +54,7 @@ impl StageState {
             depth,
             volatile,
             on_trial: None,
+            canvass: None,
             choice: None,
             basis: None,
             hold: Hold::Needed,
@@ -174,7 +177,8 @@ impl StageState {
 
     /// Takes the task off the queue. Returns whether it has had an attempt before.
     pub fn launch(&mut self, index: u32, at_ms: u64) -> bool {
-        assert!(self.need.dequeue(index), "{:?} is not pending", self.task_id(index));
+        let is_canvassed = self.canvass.as_ref().is_some_and(|it| it.index == index);
+        assert!(self.need.dequeue(index) || is_canvassed, "{:?} is not pending", self.task_id(index));
         let rerun = self.task(index).was_launched();
         self.tasks[index as usize].launch();
         self.tally.count_launch(rerun, at_ms);
@@ -193,7 +197,9 @@ impl StageState {
         if let Failure::KilledWorker(_) = failure {
             self.put_on_trial(index);
         }
-        self.retries[index as usize].note(shared, worker, failure)
+        let noted = self.retries[index as usize].note(shared, worker, failure);
+        let Failure::Unreadable(error) = failure else { return noted };
+        if self.note_refusal(&shared.fleet, index, worker, noted.is_err()) { Err(error.clone()) } else { Ok(()) }
     }
 
     pub fn put_on_trial(&mut self, index: u32) {
@@ -213,6 +219,7 @@ impl StageState {
     /// Returns the task's earlier failures, which this success may put down to their workers.
     pub fn note_success(&mut self, index: u32) -> Vec<Mishap> {
         self.stale |= self.on_trial.take_if(|tried| *tried == index).is_some();
+        self.canvass.take_if(|it| it.index == index);
         self.retries[index as usize].take_mishaps()
     }
 }
