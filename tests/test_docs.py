@@ -50,7 +50,7 @@ def test_the_index_of_bugs_and_the_known_issues_are_current():
 
 
 def test_the_open_bugs_are_those_with_an_expected_failure():
-    files = [*(paths.ROOT / "tests/known_issues").glob("*.py"), paths.ROOT / "crates/simulator/tests/known_issues.rs"]
+    files = [*paths.ROOT.glob("tests/known_issues/*.py"), *paths.ROOT.glob("crates/*/tests/known_issues.rs")]
     tests = "".join(path.read_text() for path in files)
     assert set(re.findall(r"journal/bugs/([\w-]+\.md)", tests)) == {bug.file for bug in bug_index.bugs() if bug.is_open}
 

@@ -1,12 +1,18 @@
-# A crash is not counted if its query has no owner at that moment
-Kind: promise. State: open.
+# A crash was not counted if its query had no owner at that moment
+Kind: promise. State: fixed.
 
 **Showed.** In the simulator, a task whose owner vanished a second before its first crash took four workers, not three.
 
-**Cause.** A worker tells only the query's owner, and then it is gone. By reading, panics that spare the worker are counted in the
-owner's memory alone, so a successor counts those from 0 too.
+**Found by** the scheduler's fixer, with the simulator.
 
-**Fix.** To try: the worker tells every coordinator, and a successor adds what it has heard to the log, once for each attempt. With no
-coordinator at all, the report would have to go to the store.
+**Cause.** A worker told only the query's owner, and then it was gone.
 
-**Test.** `crates/simulator/tests/known_issues.rs::a_crash_counts_though_its_query_has_no_owner`
+**Fix.** It also puts an empty object, `outputs/QUERY/ATTEMPT.crashed`, in the store. A new owner lists that folder anyway, and
+counts each attempt once. A crash is still missed if neither an owner nor the store hears of it within a second. A plain panic, which
+costs no worker and no thread, is counted by each owner anew.
+
+**Cost.** A new kind of object, which goes with the query's outputs. A crashing worker ends up to a second later.
+
+**Test.** `tests/faults/test_sick_workers.py::test_a_worker_records_a_crash_in_the_store`,
+`tests/faults/test_sick_workers.py::test_crashes_that_no_owner_has_heard_of_count_too`,
+`crates/simulator/scenarios/crash-without-owner.txt`, `crates/simulator/scenarios/crash-without-any-coordinator.txt`

@@ -1,13 +1,18 @@
-# In a fleet of more than 32, a query can fail for good if most workers cannot read its tables
-Kind: promise. State: open.
+# In a fleet of more than 32, a query could fail for good if most workers could not read its tables
+Kind: promise. State: fixed.
 
 **Showed.** In the simulator, with 98 of 100 workers on the wrong role, queries failed with a final `PERMISSION_DENIED`.
 
-**Cause.** [A file is blamed](faults-10-sick-workers-as-witnesses.md) after about 40 workers have refused it, of which 32 are drawn at
-random. If a part *p* of the fleet is sick, each task misses all the sound ones with a chance of up to *p*^32: 3% at nine tenths, and
-0.08% at four fifths, which a query of a thousand tasks will notice.
+**Found by** the scheduler's fixer, with the simulator.
 
-**Fix.** Asking every worker would close it, but a file that is really bad would then take a thousand attempts in a row on a large
-fleet. To try: a probe that reads the very file, sent to all workers at once.
+**Cause.** A file was blamed after about 40 workers had refused it, of which 32 were drawn at random. If a part *p* of the fleet is
+sick, each task missed all the sound ones with a chance of up to *p*^32: 3% at nine tenths, and 0.08% at four fifths, which a query of
+a thousand tasks will notice.
 
-**Test.** `crates/simulator/tests/known_issues.rs::no_query_fails_while_a_large_fleet_has_a_sound_worker`
+**Fix.** The task then goes to all the remaining workers at once, and the file is blamed only when each has refused it. The task
+itself is sent, and not a probe, so this also holds for a table that is written, and for a fault deep in a file.
+
+**Cost.** In a fleet of more than 32, a file that is really bad costs one attempt on every worker. If one of those hangs or fails in
+another way, the query ends with a retryable error after `--stall-seconds`.
+
+**Test.** `crates/simulator/scenarios/few-sound-in-large-fleet.txt`, `crates/simulator/scenarios/few-can-write-in-large-fleet.txt`

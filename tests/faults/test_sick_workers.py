@@ -105,8 +105,8 @@ def test_a_worker_that_is_refused_from_its_start_is_listed_with_the_reason(new_c
     cluster.wait_ready()
 
 
-def test_a_worker_that_lacks_only_the_tables_is_found_out_by_its_tasks(new_cluster, tpch, tpch_oracle):
-    """It has no mount for them. Its probes pass, and to it the snapshot seems gone."""
+def test_a_worker_that_lacks_only_the_tables_is_found_out(new_cluster, tpch, tpch_oracle):
+    """It has no mount for them. To it the snapshot seems gone."""
     cluster = new_cluster(tpch, coordinator=DISTRIBUTE, worker=COLD).start(workers=2)
     script, binary = cluster.folder / "without-tables", cluster.binary
     script.write_text(
@@ -119,13 +119,36 @@ def test_a_worker_that_lacks_only_the_tables_is_found_out_by_its_tasks(new_clust
 
     def is_set_aside() -> bool:
         tpch_oracle.check(SQL, cluster.client().query(SQL))
-        return symptoms(cluster) == [{blind.id: "tasks"}]
+        return symptoms(cluster) == [{blind.id: "tables"}]
 
     wait_until(is_set_aside, "it to be set aside")
 
 
+@pytest.mark.parametrize("fault", [".hung", ".failing"])
+def test_workers_that_lack_only_the_tables_are_set_aside_until_they_have_them(fault, new_cluster, tpch, tmp_path):
+    """They are the only workers at first, so that each has tried the tables before a sound one does."""
+    mount = tmp_path / "mount"
+    shutil.copytree(tpch / "lineitem", mount / "lineitem")
+    mount.with_suffix(fault).touch()
+    cluster = new_cluster(mount, coordinator=DISTRIBUTE, worker=COLD, worker_env=fragile_disk(mount)).start(workers=2)
+    client, sick = cluster.client(), list(cluster.workers)
+    query = client.submit(SQL)["id"]
+    wait_until(
+        lambda: all(it.metric("running_attempts") or it.metric('attempts_total{end="transient"}') for it in sick),
+        "both to try",
+    )
+    cluster.env["worker"] = cluster.env["coordinator"]
+    cluster.add_worker()
+
+    wait_until(lambda: symptoms(cluster) == [{it.id: "tables" for it in sick}], "both to be set aside")
+
+    assert len(client.result(query).rows) == 7
+    mount.with_suffix(fault).unlink()
+    wait_until(lambda: symptoms(cluster) == [{}], "both to be taken back")
+
+
 def test_a_task_whose_reads_of_a_table_hang_is_started_elsewhere(new_cluster, tpch, tmp_path):
-    """The worker passes its probes, and the stage has no other task to compare this one with."""
+    """The stage has no other task to compare this one with."""
     mount = tmp_path / "mount"
     shutil.copytree(tpch / "nation", mount / "nation")
     mount.with_suffix(".hung").touch()
@@ -173,6 +196,29 @@ def test_a_new_owner_goes_on_counting_crashes(new_cluster, tpch, tpch_oracle):
     tpch_oracle.check(SQL, client.query(SQL))
     wait_until(lambda: len(cluster.workers) <= 3, "the third worker to have died")
     assert len(cluster.workers) == 3
+
+
+def test_a_worker_records_a_crash_in_the_store(new_cluster, tpch):
+    cluster = new_cluster(tpch, coordinator={"sweep_seconds": 3600}, binary=paths.SABOTAGE_BINARY).start(workers=1)
+
+    cluster.client().submit(SQL, id="overflow")
+
+    wait_until(lambda: list(cluster.folder.glob("store/outputs/overflow/s*-t*-e*-a*.crashed")), "a record")
+
+
+def test_crashes_that_no_owner_has_heard_of_count_too(new_cluster, tpch):
+    cluster = new_cluster(tpch).start(workers=0)
+    cluster.client().submit(SQL, id="q")
+    cluster.coordinators[0].kill()
+    outputs = cluster.folder / "store/outputs/q"
+    outputs.mkdir(parents=True)
+    for number in range(3):
+        (outputs / f"s0-t0-e1-a{number}.crashed").touch()
+
+    cluster.add_coordinator(sweep_seconds=1)
+
+    assert cluster.client().wait_ended("q")["error"]["code"] == "QUERY_CRASHES_WORKERS"
+    wait_until(lambda: not list(outputs.glob("*")), "the records to be collected")
 
 
 @pytest.mark.parametrize(("query", "told"), [("overflow", "overflowed its stack"), ("panic-twice", "panicked")])

@@ -64,6 +64,6 @@ pub struct Findings {
 pub enum Reading {
     Done,
     Failed(String),
-    /// Too many earlier ones hang.
+    /// Too many earlier ones hang, or the catalog gave it no credentials.
     NotTried,
 }

@@ -40,6 +40,16 @@ pub fn output(query: &QueryId, id: AttemptId) -> String {
     format!("{OUTPUTS}/{query}/{id}")
 }
 
+/// An empty object, by which any later owner learns that this attempt has crashed its worker.
+pub fn crash(query: &QueryId, id: AttemptId) -> String {
+    format!("{OUTPUTS}/{query}/{id}.crashed")
+}
+
+/// The attempt for which [`crash`] made a key with this last part, if it did.
+pub fn crashed_attempt(name: &str) -> Option<AttemptId> {
+    name.strip_suffix(".crashed")?.parse().ok()
+}
+
 pub fn pages(query: &QueryId, id: AttemptId) -> String {
     format!("{PAGES}/{query}/{id}")
 }

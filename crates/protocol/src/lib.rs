@@ -32,7 +32,7 @@ pub use message::{
     Envelope, Failure, Hold, Holder, Holding, Launch, Load, Miss, MissReason, OutputLocation, Risk, Saving,
     ShuffleLocations, ToCoordinator, ToWorker, WorkerInfo,
 };
-pub use output::{Generation, Output, Pages, TaskMetrics};
+pub use output::{Generation, Listing, Output, Pages, TaskMetrics};
 pub use profile::{
     AttemptEnd, AttemptSpan, Mark, MarkKind, OperatorProfile, Profile, QueryStats, StageProfile, Wait, Waits,
 };

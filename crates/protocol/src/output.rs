@@ -5,6 +5,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::{AttemptId, OperatorProfile, work_us};
 
+/// What the store has of a query's attempts.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Listing {
+    pub outputs: Vec<AttemptId>,
+    /// Those that have crashed their workers.
+    pub crashes: Vec<AttemptId>,
+}
+
 /// Names one history of a query's volatile stages.
 ///
 /// Before a volatile stage is read, its winners are recorded in the ledger, and such choices are numbered from 1.

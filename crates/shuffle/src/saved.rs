@@ -10,7 +10,7 @@
 
 use bytes::{Buf, BufMut, Bytes};
 use futures::TryStreamExt;
-use holdfast_protocol::{AttemptId, Output, QueryId, codec, keys};
+use holdfast_protocol::{AttemptId, Listing, Output, QueryId, codec, keys};
 use object_store::path::Path;
 use object_store::{GetOptions, GetRange, ObjectStore};
 
@@ -60,11 +60,15 @@ pub async fn save_report(store: StoreAccess, query: &QueryId, report: &Output) -
     Ok(upload.finish().await?)
 }
 
-pub async fn list_saved(store: &dyn ObjectStore, query: &QueryId) -> Result<Vec<AttemptId>, ShuffleError> {
-    let objects = store.list(Some(&Path::from_iter([keys::OUTPUTS, query.as_str()])));
-    let id_of = |path: Path| path.filename()?.parse::<AttemptId>().ok();
-    let ids = objects.try_filter_map(|object| std::future::ready(Ok(id_of(object.location))));
-    Ok(ids.try_collect().await?)
+pub async fn list_saved(store: &dyn ObjectStore, query: &QueryId) -> Result<Listing, ShuffleError> {
+    let mut objects = store.list(Some(&Path::from_iter([keys::OUTPUTS, query.as_str()])));
+    let mut listing = Listing::default();
+    while let Some(object) = objects.try_next().await? {
+        let name = object.location.filename().unwrap_or_default();
+        listing.outputs.extend(name.parse::<AttemptId>().ok());
+        listing.crashes.extend(keys::crashed_attempt(name));
+    }
+    Ok(listing)
 }
 
 /// [`ShuffleError::is_loss`] tells whether the store has no good copy.

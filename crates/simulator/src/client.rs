@@ -52,6 +52,8 @@ pub struct Query {
     pub executions: Executions,
     /// When each attempt was sent that has not started yet.
     pub launches: BTreeMap<AttemptId, Time>,
+    /// When the ledger took its ending.
+    pub concluded: Option<Time>,
     pub history: History,
     pub prefix: Prefix,
     pub(crate) table: Table,
@@ -59,6 +61,12 @@ pub struct Query {
     pub takeovers: Vec<Takeover>,
     /// When an owner was waiting for the store to say what it has.
     pub searches: Vec<Range<Time>>,
+    /// Those of which the store has word.
+    pub recorded_crashes: Vec<AttemptId>,
+    /// When it was last seen to wait behind a limit on queries at once.
+    pub queued_until: Time,
+    /// An attempt of it has had to wait for its reader.
+    pub has_paused: bool,
     read_due: bool,
 }
 
@@ -92,12 +100,16 @@ impl World {
             ended: None,
             executions: Executions::default(),
             launches: BTreeMap::new(),
+            concluded: None,
             history: History::default(),
             prefix: Prefix::new(&self.settings),
             table: Table::default(),
             owner_troubled: None,
             takeovers: Vec::new(),
             searches: Vec::new(),
+            recorded_crashes: Vec::new(),
+            queued_until: Time::default(),
+            has_paused: false,
             read_due: false,
         });
         self.open_queries += 1;
@@ -155,9 +167,9 @@ impl World {
             self.open_queries -= 1;
             state.history.table_was_dropped = state.table.was_dropped;
             let writes = log.acceptance.change.is_some();
-            checked = checked
-                .and_then(|()| if writes { Ok(()) } else { check::answer::published(log, &state.executions) })
-                .and_then(|()| check::errors::ending(log, &state.shape, &state.history));
+            checked =
+                checked.and_then(|()| if writes { Ok(()) } else { check::answer::published(log, &state.executions) });
+            checked = checked.and_then(|()| check::errors::ending(log, state));
         }
         self.note(checked);
     }

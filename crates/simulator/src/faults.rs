@@ -251,11 +251,20 @@ impl World {
             let Endpoint::Coordinator(index) = victim else { continue };
             self.coordinators[index].cut_off_until = self.now + lasts;
         }
-        if self.live_coordinators().all(|index| self.is_cut_off(index)) {
-            self.mischief.disturb(self.now, lasts);
-            if lasts >= self.settings.owner.stall_timeout {
-                self.note_long_outage();
-            }
+    }
+
+    /// Call once a second. A coordinator that is cut off excuses nothing while another can take its place.
+    pub(crate) fn note_gap_in_coordinators(&mut self) {
+        // The gap is seen up to a second late.
+        const SLACK: Duration = Duration::from_secs(1);
+        let is_gap =
+            self.live_coordinators().next().is_some() && self.live_coordinators().all(|index| self.is_cut_off(index));
+        self.mischief.all_cut_off_since = is_gap.then(|| self.mischief.all_cut_off_since.unwrap_or(self.now));
+        let Some(since) = self.mischief.all_cut_off_since else { return };
+        self.mischief.disturb(self.now, SLACK);
+        for query in self.queries.iter_mut().filter(|query| query.planned_for <= self.now) {
+            let gap = self.now - since.max(query.planned_for);
+            query.history.long_cut_off |= gap + SLACK >= self.settings.owner.stall_timeout;
         }
     }
 

@@ -20,60 +20,14 @@ enum Command {
         from: u64,
         #[arg(long, default_value_t = 2000)]
         seeds: u64,
-        #[arg(long, value_enum, default_value_t)]
-        mix: fuzz::Mix,
-        // Gains only proof that the checks can fail, and is off since the engine is then wrong. Turn it on after
-        // changing a checker. journal/coinciding-faults.md says how few seeds may notice.
-        /// Switches off one safety rule. Needs a build with the `sabotage` feature.
-        #[arg(long)]
-        sabotage: Option<Sabotage>,
-        /// In place of the coordinator's default.
-        #[arg(long, value_name = "MS", value_parser = milliseconds)]
-        long_after_ms: Option<Duration>,
-        /// How far a result may get ahead of its reader.
-        #[arg(long, value_name = "BYTES")]
-        unread_bytes: Option<u64>,
-        // This switch and those below each reach code that plain seeds do not. What they find for a given time was not
-        // measured. They are off so that a seed keeps its history, and the plain case its share of a sweep. Turn each
-        // on after a change to its subject, and before a release. See, in their order, journal/paused-results.md,
-        // journal/zones.md, journal/exactly-once-writes.md and journal/bugs/promises-21-cut-off-owner-keeps-commit.md.
-        /// Half of the readers come only when the faults are over.
-        #[arg(long)]
-        late_readers: bool,
-        /// Makes each pool a zone.
-        #[arg(long)]
-        zones: bool,
-        /// Makes each query a write.
-        #[arg(long)]
-        writes: bool,
-        /// Some coordinators lose the store and the catalog for good.
-        #[arg(long)]
-        cut_off: bool,
+        #[command(flatten)]
+        setup: Setup,
     },
-    /// Runs one seed again, and prints all that happens.
+    /// Runs one seed again, with the options that `fuzz` was given, and prints all that happens.
     Replay {
         seed: u64,
-        /// As it was given to `fuzz`.
-        #[arg(long, value_enum, default_value_t)]
-        mix: fuzz::Mix,
-        /// As it was given to `fuzz`.
-        #[arg(long, value_name = "MS", value_parser = milliseconds)]
-        long_after_ms: Option<Duration>,
-        /// As it was given to `fuzz`.
-        #[arg(long, value_name = "BYTES")]
-        unread_bytes: Option<u64>,
-        /// As it was given to `fuzz`.
-        #[arg(long)]
-        late_readers: bool,
-        /// As it was given to `fuzz`.
-        #[arg(long)]
-        zones: bool,
-        /// Likewise.
-        #[arg(long)]
-        writes: bool,
-        /// Likewise.
-        #[arg(long)]
-        cut_off: bool,
+        #[command(flatten)]
+        setup: Setup,
     },
     /// Plays a script once, and prints every figure that is not zero.
     Play {
@@ -106,6 +60,71 @@ enum Command {
     },
 }
 
+#[derive(clap::Args)]
+struct Setup {
+    #[arg(long, value_enum, default_value_t)]
+    mix: fuzz::Mix,
+    // Gains only proof that the checks can fail, and is off since the engine is then wrong. Turn it on after
+    // changing a checker. journal/coinciding-faults.md says how few seeds may notice.
+    /// Switches off one safety rule. Needs a build with the `sabotage` feature.
+    #[arg(long)]
+    sabotage: Option<Sabotage>,
+    /// In place of the coordinator's default.
+    #[arg(long, value_name = "MS", value_parser = milliseconds)]
+    long_after_ms: Option<Duration>,
+    /// How far a result may get ahead of its reader.
+    #[arg(long, value_name = "BYTES")]
+    unread_bytes: Option<u64>,
+    // This switch and those below each reach code that plain seeds do not. What they find for a given time was not
+    // measured. They are off so that a seed keeps its history, and the plain case its share of a sweep. Turn each
+    // on after a change to its subject, and before a release. See, in their order, journal/paused-results.md,
+    // journal/zones.md, journal/exactly-once-writes.md, journal/bugs/promises-21-cut-off-owner-keeps-commit.md and
+    // docs/sharing.md.
+    /// Half of the readers come only when the faults are over.
+    #[arg(long)]
+    late_readers: bool,
+    /// Makes each pool a zone.
+    #[arg(long)]
+    zones: bool,
+    /// Makes each query a write.
+    #[arg(long)]
+    writes: bool,
+    /// Some coordinators lose the store and the catalog for good.
+    #[arg(long)]
+    cut_off: bool,
+    /// Limits the queries that run at once, and their execution time.
+    #[arg(long, value_name = "N")]
+    queries_at_once: Option<u32>,
+}
+
+impl Setup {
+    fn options(self, trace: bool) -> fuzz::Options {
+        let Self {
+            mix,
+            sabotage,
+            long_after_ms: long_after,
+            unread_bytes,
+            late_readers,
+            zones,
+            writes,
+            cut_off,
+            queries_at_once,
+        } = self;
+        fuzz::Options {
+            mix,
+            sabotage,
+            long_after,
+            unread_bytes,
+            late_readers,
+            zones,
+            writes,
+            cut_off,
+            queries_at_once,
+            trace,
+        }
+    }
+}
+
 fn variable(text: &str) -> Result<(String, String), &'static str> {
     text.split_once('=').map(|(name, value)| (name.into(), value.into())).ok_or("expected NAME=VALUE")
 }
@@ -123,56 +142,10 @@ fn main() -> ExitCode {
 
 fn run(command: Command) -> Result<ExitCode, Box<dyn Error>> {
     match command {
-        Command::Fuzz {
-            from,
-            seeds,
-            mix,
-            sabotage,
-            long_after_ms: long_after,
-            unread_bytes,
-            late_readers,
-            zones,
-            writes,
-            cut_off,
-        } => {
-            let options = fuzz::Options {
-                mix,
-                sabotage,
-                long_after,
-                unread_bytes,
-                late_readers,
-                zones,
-                writes,
-                cut_off,
-                ..Default::default()
-            };
-            return Ok(verdict(&fuzz::run_seeds(from..from + seeds, options)));
+        Command::Fuzz { from, seeds, setup } => {
+            return Ok(verdict(&fuzz::run_seeds(from..from + seeds, setup.options(false))));
         }
-        Command::Replay {
-            seed,
-            mix,
-            long_after_ms: long_after,
-            unread_bytes,
-            late_readers,
-            zones,
-            writes,
-            cut_off,
-        } => {
-            return Ok(verdict(&fuzz::run_seed(
-                seed,
-                fuzz::Options {
-                    mix,
-                    long_after,
-                    unread_bytes,
-                    late_readers,
-                    zones,
-                    writes,
-                    cut_off,
-                    trace: true,
-                    ..Default::default()
-                },
-            )));
-        }
+        Command::Replay { seed, setup } => return Ok(verdict(&fuzz::run_seed(seed, setup.options(true)))),
         Command::Play { script, variables, seed, timeline } => {
             let outcome = script::play(&fs::read_to_string(script)?, seed, variables.into_iter().collect())?;
             for (name, value) in outcome.figures.into_iter().filter(|(_, value)| *value > 0.0) {

@@ -27,6 +27,8 @@ pub struct Mischief {
     pub disturbed_until: Time,
     /// Since when every worker is gone or has a notice.
     pub no_workers_since: Option<Time>,
+    /// Since when every coordinator is cut off from the store and the catalog.
+    pub all_cut_off_since: Option<Time>,
 }
 
 impl Mischief {
@@ -43,6 +45,7 @@ impl Mischief {
             confusing_since,
             disturbed_until,
             no_workers_since,
+            all_cut_off_since: None,
         }
     }
 

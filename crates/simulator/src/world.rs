@@ -25,7 +25,6 @@ use crate::random::{Random, Stream, mix};
 pub const START: Time = Time::from_micros(1_000_000_000_000);
 
 #[derive(Debug)]
-#[expect(clippy::large_enum_variant, reason = "most events are for workers")]
 pub(crate) enum Event {
     Worker(usize, worker::Event),
     Coordinator(usize, coordinator::Event),
@@ -92,6 +91,7 @@ pub struct World {
     pub(crate) past_counters: Counters,
     pub(crate) violation: Option<Violation>,
     oldest: check::starvation::Oldest,
+    pub(crate) lone_failures: check::blame::LoneFailures,
     fingerprint: u64,
     /// Print every event but ticks and heartbeats.
     pub trace: bool,
@@ -117,6 +117,7 @@ impl World {
             past_counters: Counters::default(),
             violation: None,
             oldest: Default::default(),
+            lone_failures: Default::default(),
             fingerprint: seed,
             trace: false,
             settings,
@@ -170,8 +171,14 @@ impl World {
             Event::Fault(fault) => self.inflict(fault),
             Event::Sample => {
                 self.sample();
-                self.note(check::blame::set_aside(self));
+                self.note_gap_in_coordinators();
+                self.feel_hangs();
+                let blamed = check::blame::set_aside(self);
+                self.note(blamed);
                 self.note(check::slots::of_ended_queries(self));
+                check::starvation::queued(self)
+                    .into_iter()
+                    .for_each(|query| self.queries[query].queued_until = self.now);
                 let mut oldest = std::mem::take(&mut self.oldest);
                 self.note(check::starvation::of_oldest_queries(self, &mut oldest));
                 self.oldest = oldest;

@@ -95,6 +95,14 @@ fn the_promises_hold_when_readers_come_late() {
 }
 
 #[test]
+fn the_promises_hold_under_limits_on_queries_at_once_and_on_their_execution() {
+    for (mix, seeds) in [(Mix::Scattered, 500), (Mix::Crowded, 100)] {
+        let summary = fuzz::run_seeds(0..seeds, Options { mix, queries_at_once: Some(2), ..Options::default() });
+        assert_eq!(summary.violations, []);
+    }
+}
+
+#[test]
 fn the_promises_hold_when_queries_keep_to_zones() {
     for mix in [Mix::Scattered, Mix::Coinciding, Mix::Sick] {
         let summary = fuzz::run_seeds(0..1000, Options { mix, zones: true, ..Options::default() });

@@ -5,13 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use datafusion::common::human_readable_size;
+use futures::FutureExt;
 use holdfast_net::Notices;
 use holdfast_net::clock::Clock;
-use holdfast_protocol::{AttemptId, ErrorCode, Failure, NodeId, QueryError, QueryId, WorkerInfo};
+use holdfast_protocol::{AttemptId, ErrorCode, Failure, NodeId, QueryError, QueryId, WorkerInfo, keys};
 use holdfast_scheduler::worker::{Action, Worker};
 use holdfast_shuffle::{HeldOutput, ShuffleError};
+use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
 use tokio::sync::mpsc;
-use tokio::task::JoinHandle;
+use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{sleep_until, timeout};
 
 use crate::attempt::Runner;
@@ -41,6 +43,9 @@ pub struct Driver {
     metrics: Arc<Metrics>,
     warming: JoinHandle<()>,
     clock: Clock,
+    store: Arc<dyn ObjectStore>,
+    /// Words of crashes on their way to the store.
+    last_words: JoinSet<()>,
     drained: bool,
 }
 
@@ -54,6 +59,7 @@ impl Driver {
         metrics: Arc<Metrics>,
         warming: JoinHandle<()>,
     ) -> Self {
+        let store = runner.store.store.clone();
         let (clock, (queries, events)) = (Clock::start(), Queries::new(runner, info.zone.clone()));
         let machine = Worker::new(info, settings.machine(), clock.now());
         Self {
@@ -67,6 +73,8 @@ impl Driver {
             metrics,
             warming,
             clock,
+            store,
+            last_words: JoinSet::new(),
             drained: false,
         }
     }
@@ -103,7 +111,8 @@ impl Driver {
         }
         drop(links);
         let flushes = self.links.into_values().map(|(_, outbox)| outbox.close());
-        let _ = timeout(FLUSH, futures::future::join_all(flushes)).await;
+        // A new owner lists the store once this worker's link has closed.
+        let _ = timeout(FLUSH, self.last_words.join_all().then(|_| futures::future::join_all(flushes))).await;
         if crash::next().is_some_and(|crash| !crash.is_contained) {
             crash::proceed();
             return std::future::pending().await;
@@ -240,6 +249,16 @@ impl Driver {
         }
     }
 
+    fn record_crash(&mut self, query: &QueryId, attempt: AttemptId) {
+        let (store, key) = (self.store.clone(), keys::crash(query, attempt).into());
+        while self.last_words.try_join_next().is_some() {}
+        self.last_words.spawn(async move {
+            if let Err(error) = store.put(&key, PutPayload::new()).await {
+                tracing::warn!(%error, "cannot record a crash");
+            }
+        });
+    }
+
     fn on_overrun(&mut self, resident_bytes: u64) {
         if !self.machine.shed_parked()
             && let Some((query, attempt, bytes)) = self.queries.largest()
@@ -308,6 +327,7 @@ impl Driver {
                     self.machine.handle_dropped(self.clock.now(), &query, output);
                 }
             }
+            Action::RecordCrash { query, attempt } => self.record_crash(&query, attempt),
             Action::Restore { query, output, partitions } => self.queries.restore(&query, output, partitions),
             Action::Cool { query, stage } => self.queries.cool(&query, stage),
             Action::Forget { query } => self.queries.forget(&query),

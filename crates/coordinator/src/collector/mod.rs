@@ -314,6 +314,7 @@ fn query_of(key: &Path) -> Option<QueryId> {
 /// Whether the engine could have made this key.
 fn is_ours(key: &Path) -> bool {
     match key.as_ref().split('/').collect::<Vec<_>>()[..] {
+        [OUTPUTS, query, name] if keys::crashed_attempt(name).is_some() => query.parse::<QueryId>().is_ok(),
         [OUTPUTS | PAGES, query, name] => query.parse::<QueryId>().is_ok() && names_an_attempt(name),
         [RECORDS, query, name] => query.parse::<QueryId>().is_ok() && names_a_record(name),
         [STATEMENTS, query, name] => names_a_statement(query, name),

@@ -20,7 +20,8 @@ pub use effects::{Effects, StepMemory};
 use holdfast_ledger::{Clock, Found, Steady};
 use holdfast_planner::Fleet;
 use holdfast_protocol::{
-    AttemptId, Envelope, Epoch, Forecast, NodeId, Output, PlanStep, QueryError, QueryId, QueryLog, ToCoordinator,
+    AttemptId, Envelope, Epoch, Forecast, Listing, NodeId, Output, PlanStep, QueryError, QueryId, QueryLog,
+    ToCoordinator,
 };
 use holdfast_scheduler::owner::{Action, AppendOutcome, CommitOutcome, NodeState, Scheduler};
 use holdfast_scheduler::peers::Company;
@@ -48,7 +49,7 @@ enum Event {
     LogRead(Arc<QueryLog>),
     Expired(QueryId),
     EndedByAnother(QueryId),
-    Listed { query: QueryId, outputs: Vec<AttemptId> },
+    Listed { query: QueryId, listing: Listing },
     Read { query: QueryId, reports: Vec<(AttemptId, Option<Output>)> },
     SearchFailed(QueryId),
     Appended { query: QueryId, position: u32, outcome: AppendOutcome },
@@ -183,7 +184,7 @@ impl Engine {
             Event::LogRead(log) => scheduler.handle_log(now, &log),
             Event::Expired(query) => scheduler.handle_expired(now, &query),
             Event::EndedByAnother(query) => scheduler.handle_ended_by_another(now, &query),
-            Event::Listed { query, outputs } => scheduler.handle_listed(now, &query, outputs),
+            Event::Listed { query, listing } => scheduler.handle_listed(now, &query, listing),
             Event::Read { query, reports } => scheduler.handle_read(now, &query, reports),
             Event::SearchFailed(query) => scheduler.handle_search_failed(now, &query),
             Event::Appended { query, position, outcome } => scheduler.handle_appended(now, &query, position, outcome),

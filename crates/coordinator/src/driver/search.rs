@@ -32,8 +32,8 @@ impl Effects {
     pub(super) async fn list_saved(self: Arc<Self>, query: QueryId) {
         let list = async {
             let _turn = self.search.turns.acquire().await;
-            let outputs = list_saved(&*self.search.store, &query).await?;
-            Ok(Event::Listed { query: query.clone(), outputs })
+            let listing = list_saved(&*self.search.store, &query).await?;
+            Ok(Event::Listed { query: query.clone(), listing })
         };
         self.answer(&query, list).await;
     }

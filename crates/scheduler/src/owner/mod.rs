@@ -27,7 +27,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use holdfast_protocol::{
-    AttemptId, Epoch, Forecast, Lane, NodeId, Output, PlanStep, Profile, QueryError, QueryId, QueryLog, Risk, Sickness,
+    AttemptId, Epoch, Forecast, Lane, Listing, NodeId, Output, PlanStep, Profile, QueryError, QueryId, QueryLog, Risk,
+    Sickness,
 };
 
 pub use self::action::{Action, AppendOutcome, CommitOutcome, NodeState, QueryView, WorkerView};
@@ -226,9 +227,9 @@ impl Scheduler {
         }
     }
 
-    pub fn handle_listed(&mut self, now: Time, id: &QueryId, outputs: Vec<AttemptId>) {
+    pub fn handle_listed(&mut self, now: Time, id: &QueryId, listing: Listing) {
         self.set_time(now);
-        self.with_query(id, |query, shared| query.handle_listed(shared, outputs));
+        self.with_query(id, |query, shared| query.handle_listed(shared, listing));
     }
 
     /// Each output comes with its report, unless the store has none that is intact.

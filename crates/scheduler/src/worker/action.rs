@@ -32,6 +32,8 @@ pub enum Action {
     /// Upload the output with this report, and answer with `handle_saved` or `handle_save_failed`. Of a result task,
     /// upload only the report.
     Save { query: QueryId, output: Box<Output> },
+    /// Put word in the store that the attempt has crashed, if need be before the process ends. No answer is needed.
+    RecordCrash { query: QueryId, attempt: AttemptId },
     /// Download the saved output and hold it, and answer with `handle_restored` or `handle_restore_failed`. A `Discard`
     /// or `Forget` calls that off.
     Restore { query: QueryId, output: AttemptId, partitions: u32 },

@@ -118,6 +118,9 @@ impl Worker {
             self.shed_parked();
         }
         if self.take_job(query, attempt).is_some() {
+            if let Failure::KilledWorker(_) = failure {
+                self.actions.push(Action::RecordCrash { query: query.clone(), attempt });
+            }
             self.report(query, |query| ToCoordinator::Failed { query, attempt, failure });
         }
     }

@@ -428,7 +428,7 @@ async fn a_saved_output_is_found_with_its_report_and_a_damaged_report_is_a_loss(
         fleet.save(task, 1).await.unwrap();
     }
     save_report(fleet.store.clone(), &query(), &report(2)).await.unwrap();
-    assert_eq!(list_saved(store, &query()).await.unwrap(), [0, 1, 2].map(|task| attempt(task, 0)));
+    assert_eq!(list_saved(store, &query()).await.unwrap().outputs, [0, 1, 2].map(|task| attempt(task, 0)));
     for task in 0..3 {
         assert_eq!(read_report(store, &query(), attempt(task, 0)).await.unwrap(), report(task));
     }

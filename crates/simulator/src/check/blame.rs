@@ -1,7 +1,11 @@
-//! The right party is blamed, and soon: a worker that fails its probes gets no more tasks, a sound one is never set aside, and a task
+//! The right party is blamed, and soon: a sick worker gets no more tasks, a sound one is never set aside, and a task
 //! that crashes workers crashes three at most. Other faults can delay or hide the evidence, so these hold only without.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
+
+use holdfast_protocol::{NodeId, Role, TaskId};
+use holdfast_scheduler::Time;
 
 use super::Promise::RightBlame;
 use super::Violation;
@@ -11,10 +15,46 @@ use crate::world::{QueryIndex, World};
 /// For a round that has to end first, the news to reach every coordinator, and their own rounds.
 const GRACE: Duration = Duration::from_secs(10);
 const MOST_CRASHES: u32 = 3;
+/// Five are enough, unless another worker has had four as well.
+const MOST_LONE_FAILURES: u32 = 13;
+/// For an owner to hear that a task has succeeded.
+const REPORTED_WITHIN: Duration = Duration::from_millis(100);
+
+/// A worker whose illness no probe shows is known only by the tasks that fail on it, one after the other, and then succeed
+/// elsewhere.
+#[derive(Debug, Default)]
+pub struct LoneFailures {
+    /// When each task first failed on each such worker.
+    failed: BTreeMap<(QueryIndex, TaskId), BTreeMap<NodeId, Time>>,
+    /// By owner and worker: how many there have been since it was last set aside, and when the last was made good.
+    counts: BTreeMap<(NodeId, NodeId), (u32, Time)>,
+}
+
+impl LoneFailures {
+    pub fn note(&mut self, now: Time, query: QueryIndex, task: TaskId, worker: usize) {
+        self.failed.entry((query, task)).or_default().entry(worker::id(worker)).or_insert(now);
+    }
+}
+
+pub fn finish(world: &mut World, query: QueryIndex, task: TaskId, worker: usize) -> Result<(), Violation> {
+    let failed = world.lone_failures.failed.remove(&(query, task)).unwrap_or_default();
+    let Some(owner) = world.ledger.log(query).filter(|log| log.ending.is_none()).map(|log| log.owner) else {
+        return Ok(());
+    };
+    for (sick, at) in failed.into_iter().filter(|&(sick, _)| sick != worker::id(worker)) {
+        let (count, made_good) = world.lone_failures.counts.entry((owner, sick)).or_default();
+        if at >= *made_good {
+            (*count, *made_good) = (*count + 1, world.now + REPORTED_WITHIN);
+        }
+        RightBlame.requires(!world.mischief.is_single_kind || *count <= MOST_LONE_FAILURES, || {
+            format!("{sick} has failed {count} tasks of {owner} in a row, and was not set aside")
+        })?;
+    }
+    Ok(())
+}
 
 pub fn launch(world: &World, worker: usize) -> Result<(), Violation> {
-    let bout = world.bout(worker).filter(|bout| bout.illness.shows_in_probes());
-    let felt_for = bout.and_then(|bout| bout.felt_since).map(|since| world.now - since);
+    let felt_for = world.bout(worker).and_then(|bout| bout.felt_since).map(|since| world.now - since);
     RightBlame.requires(!world.mischief.is_single_kind || felt_for.is_none_or(|it| it < GRACE), || {
         format!("{} is sent a task after {felt_for:?} of illness", worker::id(worker))
     })
@@ -27,9 +67,15 @@ pub fn crash(world: &World, query: QueryIndex) -> Result<(), Violation> {
     })
 }
 
-pub fn set_aside(world: &World) -> Result<(), Violation> {
-    let schedulers = world.coordinators.iter().filter_map(|coordinator| coordinator.scheduler.as_ref());
-    let mut set_aside = schedulers.flat_map(|scheduler| scheduler.workers()).filter(|view| view.set_aside.is_some());
-    let sound = set_aside.find(|view| world.workers[view.info.id.number() as usize].bout.is_none());
-    RightBlame.requires(!world.mischief.is_single_kind || sound.is_none(), || format!("{sound:?} was never ill"))
+/// Call once a second.
+pub fn set_aside(world: &mut World) -> Result<(), Violation> {
+    for (index, coordinator) in world.coordinators.iter().enumerate() {
+        let views = coordinator.scheduler.iter().flat_map(|scheduler| scheduler.workers());
+        for view in views.filter(|view| view.set_aside.is_some()) {
+            world.lone_failures.counts.remove(&(NodeId::new(Role::Coordinator, index as u64), view.info.id));
+            let was_ill = world.workers[view.info.id.number() as usize].bout.is_some();
+            RightBlame.requires(!world.mischief.is_single_kind || was_ill, || format!("{view:?} was never ill"))?;
+        }
+    }
+    Ok(())
 }

@@ -2,14 +2,16 @@
 //! Losing nodes, however many, is no such reason.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use holdfast_protocol::{ErrorCode, Failure, QueryLog, TaskId};
+use holdfast_protocol::{ErrorCode, Failure, QueryContext, QueryLog, TaskId};
+use holdfast_scheduler::Time;
 
 use super::Promise::JustifiedErrors;
 use super::Violation;
-use crate::client::PAGE_ROWS;
-use crate::model::data::MOST_PAGES;
-use crate::model::planner::{Flaw, Shape};
+use crate::client::Query;
+use crate::model::data::Execution;
+use crate::model::planner::Flaw;
 
 /// What has befallen a query that could excuse a failure.
 #[derive(Debug, Default)]
@@ -18,6 +20,8 @@ pub struct History {
     /// The store was down, or the fleet had no worker, for as long as a query may stall.
     pub long_outage: bool,
     pub long_without_workers: bool,
+    /// For as long, no coordinator reached the catalog.
+    pub long_cut_off: bool,
     pub store_lost_output: bool,
     pub workers_killed: u32,
     pub table_was_dropped: bool,
@@ -37,12 +41,24 @@ impl History {
 }
 
 /// The rows of a write's result describe its files. A commit may have 128 MiB of those, counting 256 bytes beside each.
-fn may_outgrow_a_commit(shape: &Shape) -> bool {
-    let most_rows = u64::from(MOST_PAGES * PAGE_ROWS);
-    shape.stages.last().is_some_and(|it| u64::from(it.tasks) * (it.work.output_bytes + most_rows * 256) > 128 << 20)
+fn outgrew_a_commit(query: &Query) -> bool {
+    let size = |it: &Execution| it.report.as_ref().map_or(0, |report| report.bytes + report.rows * 256);
+    let tasks = query.executions.by_task(query.shape.stages.len() - 1);
+    tasks.filter_map(|executions| executions.iter().map(size).max()).sum::<u64>() > 128 << 20
 }
 
-pub fn ending(log: &QueryLog, shape: &Shape, history: &History) -> Result<(), Violation> {
+/// The time that it waited behind a limit on queries at once is part of its run, and not of its execution.
+fn ran_out_of_time(log: &QueryLog, query: &Query) -> bool {
+    let QueryContext { limits, ledger_time_us, .. } = &*log.acceptance.context;
+    let accepted = Time::from_micros(*ledger_time_us as u64);
+    let has_passed = |limit_ms: Option<u64>, since: Time| {
+        limit_ms.zip(query.concluded).is_some_and(|(limit_ms, ended)| ended - since >= Duration::from_millis(limit_ms))
+    };
+    has_passed(limits.run_ms, accepted) || has_passed(limits.execution_ms, accepted.max(query.queued_until))
+}
+
+pub fn ending(log: &QueryLog, query: &Query) -> Result<(), Violation> {
+    let Query { shape, history, .. } = query;
     let Some(error) = log.error() else { return Ok(()) };
     let has_flaw = |flaw| shape.stages.iter().any(|stage| stage.work.flaw == Some(flaw));
     let justified = match error.code {
@@ -51,21 +67,18 @@ pub fn ending(log: &QueryLog, shape: &Shape, history: &History) -> Result<(), Vi
         ErrorCode::QueryCrashesWorkers => history.workers_killed >= 3,
         ErrorCode::PermissionDenied => has_flaw(Flaw::Forbidden),
         ErrorCode::ExceededResultLimit => {
-            log.acceptance.change.is_some() && may_outgrow_a_commit(shape) && error.message.contains("one commit")
+            log.acceptance.change.is_some() && outgrew_a_commit(query) && error.message.contains("one commit")
         }
         ErrorCode::CommitConflict => history.table_was_dropped,
-        ErrorCode::ExceededTimeLimit => {
-            let limits = &log.acceptance.context.limits;
-            let (limit, ending) = (limits.run_ms.or(limits.execution_ms), log.ending.as_ref());
-            limit.zip(ending).is_some_and(|(limit_ms, ending)| ending.elapsed_ms >= limit_ms)
-        }
+        ErrorCode::ExceededTimeLimit => ran_out_of_time(log, query),
         code if !code.retryable() => false,
         ErrorCode::NotRepeatable => has_flaw(Flaw::SecretlyVolatile),
         ErrorCode::OutputLost => history.store_lost_output && !log.segments.is_empty(),
         ErrorCode::Internal => history.crashes.values().any(|&crashes| crashes >= 3),
         ErrorCode::OutOfMemory => history.out_of_memory.values().any(|&times| times >= 4),
         ErrorCode::NoProgress => history.long_outage || history.long_without_workers,
-        ErrorCode::StoreUnavailable | ErrorCode::CatalogUnavailable => history.long_outage,
+        ErrorCode::StoreUnavailable => history.long_outage,
+        ErrorCode::CatalogUnavailable => log.acceptance.change.is_some() && history.long_cut_off,
         _ => false,
     };
     JustifiedErrors.requires(justified, || format!("{} failed with {error}", log.id))

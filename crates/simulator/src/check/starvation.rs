@@ -9,6 +9,7 @@ use holdfast_scheduler::Time;
 
 use super::Promise::NoStarvation;
 use super::Violation;
+use crate::client::Query;
 use crate::world::{QueryIndex, World};
 
 /// The least share is a few percent, of turns that each take a fraction of a second.
@@ -22,27 +23,46 @@ pub struct Oldest(BTreeMap<QueryIndex, (Served, Time)>);
 /// Only a change matters.
 type Served = (usize, u64, usize);
 
+/// The queries that have not begun, and that a limit on queries at once keeps from beginning.
+pub fn queued(world: &World) -> Vec<QueryIndex> {
+    let has_begun = |query: &Query| query.executions.all().next().is_some() || !query.launches.is_empty();
+    let (begun, waiting): (Vec<_>, Vec<_>) = world.ledger.live().partition(|&(it, _)| has_begun(&world.queries[it]));
+    let is_adhoc = |query: QueryIndex| world.queries[query].shape.class == Class::Adhoc;
+    let is_full = |owner| {
+        begun.iter().filter(|&&(it, its)| its == owner && is_adhoc(it)).count()
+            >= world.settings.owner.max_running_adhoc
+    };
+    let are_all_full = world.settings.queries_at_once.is_some_and(|most| begun.len() >= most as usize);
+    waiting.iter().filter(|&&(it, owner)| are_all_full || (is_adhoc(it) && is_full(owner))).map(|(it, _)| *it).collect()
+}
+
+/// Whether its result has got as far as it may without a reader.
+fn waits_for_reader(world: &World, query: &Query) -> bool {
+    let last = query.shape.stages.len() - 1;
+    let made_bytes = u64::from(query.executions.progress(last).finished) * query.shape.stages[last].work.output_bytes;
+    !query.is_read && (query.has_paused || world.settings.unread_bytes.is_some_and(|most| made_bytes >= most))
+}
+
 /// Call once a second.
 pub fn of_oldest_queries(world: &World, oldest: &mut Oldest) -> Result<(), Violation> {
-    let open = || world.queries.iter().enumerate().filter(|(_, it)| it.acknowledged && it.ended.is_none());
-    // The operator's limit on queries at once may keep any of them waiting.
-    let is_limited =
-        open().filter(|(_, it)| it.shape.class == Class::Adhoc).count() > world.settings.owner.max_running_adhoc;
-    let is_limited = is_limited || world.settings.queries_at_once.is_some_and(|most| open().count() > most as usize);
-    let is_troubled = world.now < world.mischief.disturbed_until + RECOVERY || world.live_workers().next().is_none();
     let before = std::mem::take(&mut oldest.0);
-    if is_limited || is_troubled {
+    if world.now < world.mischief.disturbed_until + RECOVERY || world.live_workers().next().is_none() {
         return Ok(());
     }
+    let open = || world.queries.iter().enumerate().filter(|(_, it)| it.acknowledged && it.ended.is_none());
     let accepted = |query| world.ledger.log(query).map(|log| log.acceptance.context.ledger_time_us);
     let mut first = BTreeMap::new();
-    // A result that nobody reads wants no core, so the next query is judged. A write that is committing wants only its
+    // Behind one that is queued or waits for its reader, the next is judged. A write that is committing wants only its
     // tries, and is judged beside that one.
     let is_committing = |index| world.ledger.log(QueryIndex(index)).is_some_and(|log| log.is_committing());
-    for (index, query) in open().filter(|&(index, query)| query.is_read && !is_committing(index)) {
+    let wants_cores = |query: &Query| query.queued_until < world.now && !waits_for_reader(world, query);
+    for (index, query) in open().filter(|&(index, query)| wants_cores(query) && !is_committing(index)) {
         let this = (accepted(QueryIndex(index)), QueryIndex(index));
-        first.entry(query.shape.user).and_modify(|first| *first = this.min(*first)).or_insert(this);
+        first.entry((query.shape.user, query.is_read)).and_modify(|first| *first = this.min(*first)).or_insert(this);
     }
+    // One that nobody reads yet has its share only if it is the oldest of all.
+    let firsts = first.clone();
+    first.retain(|&(user, is_read), this| is_read || firsts.get(&(user, true)).is_none_or(|read| *this < *read));
     let committing = open().filter(|&(index, _)| is_committing(index)).map(|(index, _)| QueryIndex(index));
     let mut used: BTreeMap<_, u64> = first.values().map(|it| it.1).chain(committing).map(|query| (query, 0)).collect();
     for (&(query, _), run) in world.live_workers().flat_map(|worker| &world.workers[worker].runs) {

@@ -63,6 +63,8 @@ pub struct Options {
     pub writes: bool,
     /// Some of the first coordinators lose the store and the catalog for good, beside one that does not.
     pub cut_off: bool,
+    /// A limit on the queries that run at once, and with it one on their execution time that only some pass.
+    pub queries_at_once: Option<u32>,
     pub trace: bool,
 }
 
@@ -108,7 +110,7 @@ pub fn run_seeds(seeds: Range<u64>, options: Options) -> Summary {
 /// Timeouts and limits are often set low, to reach in seconds what would otherwise take hours or terabytes.
 fn settings(
     random: &mut Random,
-    Options { mix, sabotage, long_after, unread_bytes, zones, writes, .. }: Options,
+    Options { mix, sabotage, long_after, unread_bytes, zones, writes, queries_at_once, .. }: Options,
 ) -> Settings {
     use Durability::{Adaptive, Drain, Lineage, Restart, WriteThrough};
     let mut settings = Settings {
@@ -124,6 +126,8 @@ fn settings(
     };
     settings.zones = if zones { settings.pools } else { 1 };
     settings.writes = writes;
+    settings.queries_at_once = queries_at_once;
+    settings.execution_limit = queries_at_once.map(|_| Duration::from_secs(25));
     settings.owner.max_running_adhoc = random.one_of([1, 2, 64]);
     settings.owner.max_queued = random.one_of([1, 4096]);
     settings.owner.recovery_bytes_per_s = random.one_of([64 << 20, 32 << 30]);

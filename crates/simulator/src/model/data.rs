@@ -17,7 +17,7 @@ use smallvec::SmallVec;
 use crate::random::mix;
 
 /// Of one result task.
-pub const MOST_PAGES: u32 = 3;
+const MOST_PAGES: u32 = 3;
 
 /// What these partitions of an output add to a reader's sum. It is additive both over producers and over adjoining
 /// ranges, so how a read is cut up makes no difference.

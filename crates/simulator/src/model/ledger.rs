@@ -116,6 +116,9 @@ impl World {
                 if record.entries.iter().any(|entry| matches!(entry, Entry::Claimed { .. })) {
                     self.queries[query].note_claim(self.now);
                 }
+                if self.ledger.log(query).is_some_and(|log| log.ending.is_some()) {
+                    self.queries[query].concluded.get_or_insert(self.now);
+                }
                 self.note(check::writes::agree(self, query));
                 self.collect_released(query, record);
                 self.log_grew(query);

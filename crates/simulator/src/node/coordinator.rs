@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use holdfast_protocol::{
-    Acceptance, AttemptId, Change, Concurrency, ENGINE_VERSION, Ending, Entry, Envelope, Limits, NodeId, Outcome,
-    Output, PlanStep, QueryContext, QueryLog, Record, Role, ToCoordinator, ToWorker,
+    Acceptance, AttemptId, Change, Concurrency, ENGINE_VERSION, Ending, Entry, Envelope, Limits, Listing, NodeId,
+    Outcome, Output, PlanStep, QueryContext, QueryLog, Record, Role, ToCoordinator, ToWorker,
 };
-use holdfast_scheduler::Time;
 use holdfast_scheduler::owner::{self, Action, AppendOutcome, Scheduler};
+use holdfast_scheduler::{Skew, Time};
 
 use super::failure_detector::{FailureDetector, Findings};
 use super::{TICK, worker};
@@ -46,7 +46,7 @@ pub enum Event {
     Hint(QueryIndex),
     Log(Box<QueryLog>),
     Orphan(Box<QueryLog>),
-    Listed(QueryIndex, Vec<AttemptId>),
+    Listed(QueryIndex, Listing),
     Read(QueryIndex, Vec<(AttemptId, Option<Output>)>),
     SearchFailed(QueryIndex),
     Commit(Try, Step),
@@ -92,7 +92,10 @@ impl World {
     pub fn add_coordinator(&mut self, stable: bool) {
         let (index, host) = (self.coordinators.len(), self.new_host());
         let id = NodeId::new(Role::Coordinator, index as u64);
-        let scheduler = Some(Box::new(Scheduler::new(id, self.settings.owner.clone(), self.now + host.skew)));
+        let mut scheduler = Box::new(Scheduler::new(id, self.settings.owner.clone(), self.now + host.skew));
+        // The ledger's clock is the true one.
+        scheduler.handle_clock(self.now + host.skew, Skew { lead: host.skew, ..Skew::default() });
+        let scheduler = Some(scheduler);
         let detector = FailureDetector::new(id, self.settings.takeover_after);
         let (draining, cut_off_until, stopwatch, poll_due) = Default::default();
         self.coordinators.push(Coordinator {
@@ -140,7 +143,7 @@ impl World {
                 watch.time(|| scheduler.handle_message(now, worker::id(worker), envelope))
             }
             Event::Disconnected { worker, session } => scheduler.handle_disconnected(now, worker::id(worker), session),
-            Event::Submit(query) => self.accept(index, now, query),
+            Event::Submit(query) => self.accept(index, query),
             Event::Cancel(query) => self.cancel(index, query),
             Event::Appended(append, outcome) => self.appended(index, now, &append, outcome),
             Event::Planned { query, step, result } => scheduler.handle_planned(now, &query.id(), step, Ok(result)),
@@ -150,7 +153,7 @@ impl World {
                 watch.time(|| scheduler.handle_orphan(now, *log));
                 self.reach(Moment::OrphanRead, Endpoint::Coordinator(index));
             }
-            Event::Listed(query, outputs) => scheduler.handle_listed(now, &query.id(), outputs),
+            Event::Listed(query, listing) => scheduler.handle_listed(now, &query.id(), listing),
             Event::Read(query, reports) => scheduler.handle_read(now, &query.id(), reports),
             Event::SearchFailed(query) => scheduler.handle_search_failed(now, &query.id()),
             Event::Commit(at, step) => self.take_commit_step(at, step),
@@ -232,7 +235,7 @@ impl World {
         }
     }
 
-    fn accept(&mut self, index: usize, now: Time, query: QueryIndex) {
+    fn accept(&mut self, index: usize, query: QueryIndex) {
         let (node, shape) = (&self.coordinators[index], &self.queries[query].shape);
         let user = format!("u{}", shape.user);
         let like = owner::Shape::new(&user, &shape.label);
@@ -264,7 +267,7 @@ impl World {
             class: shape.class,
             durability: self.settings.durability,
             page_rows: client::PAGE_ROWS,
-            ledger_time_us: now.as_micros() as i64,
+            ledger_time_us: self.now.as_micros() as i64,
             ..QueryContext::default()
         });
         let (sql, (columns, schema, plan)) = (shape.label.clone(), Default::default());

@@ -14,6 +14,8 @@ pub const SLOWDOWN: u32 = 20;
 /// A probe that gets no answer gives up after this long.
 const PATIENCE: Duration = Duration::from_secs(1);
 const SPIN: Duration = Duration::from_millis(200);
+/// An attempt that is taken elsewhere sooner may only have met a slow answer.
+const TELLING_HANG: Duration = Duration::from_secs(4);
 const LARGE_SCAN_BYTES: u64 = 8 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,16 +33,12 @@ pub enum Illness {
     /// It may write no table, which no probe tries.
     RefusedWrites,
     HungTables,
+    /// Its reads of a table hang beyond the first byte, which is all that a probe reads.
+    HungWithinFiles,
     /// It has room for a probe, and not for a task.
     SmallDisk,
     /// Its tasks report absurd CPU times.
     WrongClock,
-}
-
-impl Illness {
-    pub fn shows_in_probes(self) -> bool {
-        matches!(self, Self::RefusedByStore | Self::HungDisk | Self::Slow | Self::RefusedTables | Self::HungTables)
-    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -66,6 +64,17 @@ impl World {
         let bout = self.workers[worker].bout.as_mut().filter(|bout| bout.illness == illness && now < bout.until)?;
         bout.felt_since.get_or_insert(now);
         Some(bout.until)
+    }
+
+    /// Call once a second. A hang that has proved to be one counts from its start.
+    pub(crate) fn feel_hangs(&mut self) {
+        for worker in &mut self.workers {
+            let Some(bout) = &mut worker.bout else { continue };
+            if matches!(bout.illness, Illness::HungTables | Illness::HungWithinFiles) {
+                let first = worker.runs.values().filter_map(|run| run.hung_since).min();
+                bout.felt_since = bout.felt_since.or(first.filter(|&since| self.now - since >= TELLING_HANG));
+            }
+        }
     }
 
     /// The illness for which the worker is refused a table, if it has that.

@@ -12,7 +12,7 @@ use holdfast_sharing::{Priority, Ticket};
 
 use super::TICK;
 use super::fetch::Fetch;
-use super::illness::{Illness, SLOWDOWN};
+use super::illness::{Bout, Illness, SLOWDOWN};
 use super::reader::{Haul, Reader, Turn};
 use super::worker::Event;
 use crate::check;
@@ -75,6 +75,8 @@ pub struct Run {
     doing: Doing,
     alarm: u32,
     blocked_since: Option<Time>,
+    /// Its read of a file that others can read gets no answer.
+    pub(super) hung_since: Option<Time>,
     next_report: Time,
     has_wrong_clock: bool,
     metrics: TaskMetrics,
@@ -157,6 +159,7 @@ impl World {
             doing: Doing::Resting,
             alarm: 0,
             blocked_since: None,
+            hung_since: None,
             next_report: self.now,
             has_wrong_clock: self.has(worker, Illness::WrongClock),
             metrics: TaskMetrics::default(),
@@ -282,6 +285,7 @@ impl World {
     }
 
     fn choose_step(&mut self, worker: usize, query: QueryIndex, run: &mut Run) -> Step {
+        run.hung_since = None;
         if let Some(failure) = self.mischief.task_failure(self.now) {
             return Step::Fail(failure);
         }
@@ -309,36 +313,28 @@ impl World {
             };
         }
         if self.has(worker, Illness::SmallDisk) {
+            self.lone_failures.note(self.now, query, run.launch.id.task, worker);
             return Step::Fail(Failure::Transient(QueryError::new(ErrorCode::DiskFull, "no room to spill")));
         }
+        // A file that nobody may read tells no worker from another.
+        let is_telling = run.work.flaw != Some(Flaw::Forbidden) || run.launch.id.task.index != 0;
         if run.own_steps > 0
             && run.work.scan_bytes > 0
-            && let Some(until) = self.feel(worker, Illness::HungTables)
+            && let Some(Bout { illness: Illness::HungTables | Illness::HungWithinFiles, until, .. }) = self.bout(worker)
         {
+            run.hung_since = is_telling.then_some(self.now);
             return Step::Hang { until };
         }
         if std::mem::take(&mut run.own_steps) == 0 {
-            let error = |code| QueryError::new(code, "its flaw");
-            return match run.work.flaw.filter(|_| run.launch.id.task.index == 0) {
-                Some(Flaw::DividesByZero) => Step::Fail(Failure::Fatal(error(ErrorCode::DivisionByZero))),
-                Some(Flaw::KillsWorker) => Step::Fail(Failure::KilledWorker(error(ErrorCode::QueryCrashesWorkers))),
-                Some(Flaw::Hungry) if run.launch.spill_level == 0 => {
-                    Step::Fail(Failure::OutOfMemory(error(ErrorCode::OutOfMemory)))
-                }
-                Some(Flaw::Forbidden) => Step::Fail(refused()),
-                _ if self.has(worker, Illness::RefusedWrites) => Step::Fail(refused()),
-                _ if run.work.output_bytes > run.launch.allowed_result_bytes => {
-                    run.metrics.result_bytes = run.launch.allowed_result_bytes;
-                    Step::Pause
-                }
-                Some(Flaw::Hungry | Flaw::SecretlyVolatile) | None => Step::Finish,
-            };
+            return self.last_step(worker, query, run);
         }
         let (bytes, mut input_arrives) = (run.work.scan_bytes, self.now);
         if bytes > 0
             && let Some(illness) = self.refusal(worker, bytes)
         {
-            self.feel(worker, illness);
+            if is_telling || illness == Illness::RefusedByStore {
+                self.feel(worker, illness);
+            }
             return Step::Fail(refused());
         } else if bytes > 0 && !self.reaches_store(worker) {
             return Step::Fail(store_unavailable());
@@ -350,6 +346,25 @@ impl World {
             run.metrics.scanned_bytes = bytes;
         }
         Step::Compute { cpu: run.cpu_for(0), input_arrives }
+    }
+
+    fn last_step(&mut self, worker: usize, query: QueryIndex, run: &mut Run) -> Step {
+        let error = |code| QueryError::new(code, "its flaw");
+        match run.work.flaw.filter(|_| run.launch.id.task.index == 0) {
+            Some(Flaw::DividesByZero) => Step::Fail(Failure::Fatal(error(ErrorCode::DivisionByZero))),
+            Some(Flaw::KillsWorker) => Step::Fail(Failure::KilledWorker(error(ErrorCode::QueryCrashesWorkers))),
+            Some(Flaw::Hungry) if run.launch.spill_level == 0 => {
+                Step::Fail(Failure::OutOfMemory(error(ErrorCode::OutOfMemory)))
+            }
+            Some(Flaw::Forbidden) => Step::Fail(refused()),
+            _ if self.has(worker, Illness::RefusedWrites) => Step::Fail(refused()),
+            _ if run.work.output_bytes > run.launch.allowed_result_bytes => {
+                run.metrics.result_bytes = run.launch.allowed_result_bytes;
+                self.queries[query].has_paused = true;
+                Step::Pause
+            }
+            Some(Flaw::Hungry | Flaw::SecretlyVolatile) | None => Step::Finish,
+        }
     }
 
     /// Returns when all of it has arrived.
@@ -417,6 +432,8 @@ impl World {
         self.note(check::rebuilds::finish(self, id.0, id.1));
         self.note(check::deletion::finish(self, id.0, id.1));
         self.note(check::rework::finish(self, id.0, id.1));
+        let blamed = check::blame::finish(self, id.0, id.1.task, worker);
+        self.note(blamed);
         let core_wait_us = self.workers[worker].cpu.waited(id).as_micros() as u64;
         let Some(mut run) = self.end_run(worker, id) else { return };
         run.metrics.core_wait_us = core_wait_us;

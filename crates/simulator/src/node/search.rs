@@ -1,6 +1,6 @@
 //! A coordinator's requests to the store, for outputs that were saved without its hearing of it.
 
-use holdfast_protocol::AttemptId;
+use holdfast_protocol::{AttemptId, Listing};
 
 use super::coordinator::Event;
 use crate::model::network::Endpoint;
@@ -18,8 +18,9 @@ impl World {
         self.reach(Moment::StoreSearched, Endpoint::Coordinator(index));
         let listed = self.queries[query].executions.all().filter(|it| it.find().is_some() || it.damaged);
         let outputs: Vec<_> = listed.filter_map(|it| Some(it.report.as_ref()?.id)).collect();
+        let crashes = self.queries[query].recorded_crashes.clone();
         let gets = Gets { requests: (outputs.len() / KEYS_PER_LISTING) as u64 + 1, bytes: 0, at_once: 1 };
-        self.answer_search(index, query, gets, Event::Listed(query, outputs));
+        self.answer_search(index, query, gets, Event::Listed(query, Listing { outputs, crashes }));
     }
 
     pub(super) fn read_saved(&mut self, index: usize, query: QueryIndex, outputs: Vec<AttemptId>) {

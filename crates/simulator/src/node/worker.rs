@@ -256,6 +256,10 @@ impl World {
             Action::Discard { query, attempt } => self.discard(index, (QueryIndex::of(&query), attempt)),
             Action::Locations { query, locations } => self.apply_locations(index, QueryIndex::of(&query), &locations),
             Action::Save { query, output } => self.upload(index, QueryIndex::of(&query), output.id),
+            Action::RecordCrash { query, attempt } => {
+                let is_recorded = self.reaches_store(index);
+                self.queries[QueryIndex::of(&query)].recorded_crashes.extend(is_recorded.then_some(attempt));
+            }
             Action::Restore { query, output, .. } => self.download(index, QueryIndex::of(&query), output),
             Action::Demote { query } => {
                 let runs = self.workers[index].runs.iter().filter(|((its, _), _)| self.queries[*its].id == query);

@@ -98,6 +98,7 @@ by_name!(Illness {
     "refused-large-tables" => Self::RefusedLargeTables,
     "refused-writes" => Self::RefusedWrites,
     "hung-tables" => Self::HungTables,
+    "hung-within-files" => Self::HungWithinFiles,
     "small-disk" => Self::SmallDisk,
     "wrong-clock" => Self::WrongClock,
 });

@@ -5,10 +5,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
-use bytes::Bytes;
 use futures::future::join_all;
 use holdfast_protocol::keys::PAIRING;
-use holdfast_protocol::{Examination, Findings, NodeId, Reading};
+use holdfast_protocol::{Examination, Findings, NodeId};
 use holdfast_tables::storage::Storage;
 use nix::time::ClockId;
 use object_store::{ObjectStore, ObjectStoreExt};
@@ -46,7 +45,7 @@ impl Probes {
     pub async fn examine(&self, examination: Examination) -> Findings {
         let speed = async { if examination.speed { self.speed_percent().await } else { None } };
         let peers = join_all(examination.peers.iter().map(|(peer, url)| self.unreachable(*peer, url)));
-        let tables = join_all(examination.samples.iter().map(|sample| self.table(sample)));
+        let tables = join_all(examination.samples.iter().map(|sample| self.tables.try_reading(sample, PATIENCE)));
         let (disk, store, speed_percent, peers, tables) = tokio::join!(self.disk(), self.store(), speed, peers, tables);
         let unreachable = peers.into_iter().flatten().collect();
         Findings { round: examination.round, disk, store, speed_percent, unreachable, tables }
@@ -76,14 +75,6 @@ impl Probes {
                 outcome.err().map(|error| format!("the store refuses: {:.MAX_MESSAGE_CHARS$}", error.to_string()))
             }
             Err(_) => Some("the store does not answer".to_owned()),
-        }
-    }
-
-    async fn table(&self, sample: &Bytes) -> Reading {
-        let Some(read) = self.tables.start(sample) else { return Reading::NotTried };
-        match timeout(PATIENCE, read).await {
-            Ok(outcome) => outcome.map_or_else(Reading::Failed, |()| Reading::Done),
-            Err(_) => Reading::Failed("its reads of a table's file get no answer".to_owned()),
         }
     }
 

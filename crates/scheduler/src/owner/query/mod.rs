@@ -191,7 +191,7 @@ impl Query {
             adoption: Adoption::default(),
             orders: Orders::new(log.id.clone(), epoch),
             stall: Stall::new(shared.now),
-            poison: PoisonBackoff::new(log.crashes.len()),
+            poison: PoisonBackoff::new(&log.crashes),
             workload: Workload::new(&log.acceptance),
             zone: None,
             latency: Latency::new(

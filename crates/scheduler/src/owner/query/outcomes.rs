@@ -172,7 +172,7 @@ impl Query {
 
     pub fn handle_failed(&mut self, shared: &mut Shared, worker: NodeId, id: AttemptId, failure: Failure) {
         if let Failure::KilledWorker(error) = &failure {
-            self.handle_crash(shared, id, error);
+            self.handle_crash(shared, id, &error.message);
         }
         if !self.attempts.is_running_on(id, worker) {
             return;
@@ -210,13 +210,16 @@ impl Query {
     }
 
     /// The stage's other attempts run the same code, so they are stopped before they do the same.
-    fn handle_crash(&mut self, shared: &mut Shared, id: AttemptId, error: &QueryError) {
+    pub(super) fn handle_crash(&mut self, shared: &mut Shared, id: AttemptId, how: &str) {
+        if self.graph.task(id.task).is_none() || !self.poison.note_crash(id) {
+            return;
+        }
         shared.counters.count(Event::WorkerCrashed);
-        let Some(stage) = self.graph.task(id.task).map(|_| id.task.stage) else { return };
-        if let Some(crashes) = self.poison.note_crash() {
+        let stage = id.task.stage;
+        self.graph[stage].put_on_trial(id.task.index);
+        if let Some(crashes) = self.poison.too_many_crashes() {
             let label = &self.graph[stage].definition().label;
-            let message =
-                format!("the query has crashed {crashes} times, the last in {id} ({label}): {}", error.message);
+            let message = format!("the query has crashed {crashes} times, the last in {id} ({label}): {how}");
             self.fail(shared, QueryError::new(ErrorCode::QueryCrashesWorkers, message));
         } else if self.phase != Phase::Ending {
             // Nothing runs again before a successor would know of this.

@@ -1,18 +1,21 @@
 //! A query that may be what kills the workers.
 //!
-//! A task that crashes is reported by its worker, if need be in its last words. Each report goes into the log, and the
-//! third fails the query. A worker that is killed outright says nothing, and looks like a machine that vanished, for which
+//! A task that crashes is reported by its worker, if need be in its last words, and in the store too, since the query may
+//! have no owner just then. Each report goes into the log, and the third fails the query.
+//! A worker that is killed outright says nothing, and looks like a machine that vanished, for which
 //! no query may be failed. But one that loses wave after wave of attempts, and gets no further, launches ever more rarely.
 //! That ends when an attempt has shown itself harmless, by finishing or by far outliving the last one that was lost.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use holdfast_protocol::AttemptId;
 use holdfast_retry::Backoff;
 
 use crate::Time;
 
 /// A crash may be the machine's fault once or twice.
-const MAX_CRASHES: u32 = 3;
+const MAX_CRASHES: usize = 3;
 /// So many waves may be bad luck, as when a pool dries up under a rebuild.
 const FREE_STRIKES: u32 = 4;
 const BACKOFF: Backoff = Backoff::from_millis(500, 32_000);
@@ -21,7 +24,7 @@ const LEAST_TRIAL: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
 pub(super) struct PoisonBackoff {
-    crashes: u32,
+    crashes: BTreeSet<AttemptId>,
     strikes: u32,
     last_strike: Time,
     /// The age of the attempt that it cost.
@@ -39,8 +42,8 @@ struct Trial {
 
 impl PoisonBackoff {
     /// With the crashes that earlier owners have recorded.
-    pub fn new(crashes: usize) -> Self {
-        Self { crashes: crashes as u32, ..Self::default() }
+    pub fn new(crashes: &[AttemptId]) -> Self {
+        Self { crashes: crashes.iter().copied().collect(), ..Self::default() }
     }
 
     /// A worker went without a notice while it ran an attempt that had been launched at `launched`.
@@ -51,15 +54,18 @@ impl PoisonBackoff {
         }
     }
 
-    /// Returns how many there have been, once that is too many.
-    pub fn note_crash(&mut self) -> Option<u32> {
-        self.crashes += 1;
-        (self.crashes >= MAX_CRASHES).then_some(self.crashes)
+    /// Returns whether that is news.
+    pub fn note_crash(&mut self, id: AttemptId) -> bool {
+        self.crashes.insert(id)
+    }
+
+    pub fn too_many_crashes(&self) -> Option<usize> {
+        Some(self.crashes.len()).filter(|&crashes| crashes >= MAX_CRASHES)
     }
 
     /// A task has finished for the first time.
     pub fn note_progress(&mut self) {
-        *self = Self { crashes: self.crashes, ..Self::default() };
+        *self = Self { crashes: std::mem::take(&mut self.crashes), ..Self::default() };
     }
 
     /// It clears no strike, since each loss brings another rebuild. But the other rebuilds need not wait.

@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use holdfast_protocol::{Attempt, AttemptId, Epoch, Output, QueryId, StageId, TaskId};
+use holdfast_protocol::{Attempt, AttemptId, Epoch, Listing, Output, QueryId, StageId, TaskId};
 
 use super::Query;
 use super::graph::Graph;
@@ -153,7 +153,7 @@ impl Search {
 }
 
 impl Query {
-    pub fn handle_listed(&mut self, shared: &mut Shared, outputs: Vec<AttemptId>) {
+    pub fn handle_listed(&mut self, shared: &mut Shared, Listing { outputs, crashes }: Listing) {
         if !matches!(self.search.request, Request::Listing { .. }) {
             return;
         }
@@ -179,6 +179,10 @@ impl Query {
             if self.graph.winner(id).is_some_and(|winner| winner.holder().is_none()) {
                 self.lose_saved(shared, id);
             }
+        }
+        for id in crashes {
+            self.note_earlier_attempt(id);
+            self.handle_crash(shared, id, "its worker left word of that in the store");
         }
         self.infer_launches(shared);
     }

@@ -1,6 +1,6 @@
 //! What is known of one worker's health.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,6 +20,8 @@ const FAILURE_MEMORY: Duration = Duration::from_secs(60);
 
 /// The files of a sample that no task has failed on for this long may be of a table that nobody reads any more.
 const SAMPLE_KEPT_FOR: Duration = Duration::from_secs(600);
+/// Files that nobody can read show nothing, so a few others wait behind them.
+const MOST_LATER_SAMPLES: usize = 3;
 
 /// The splits of a task that has failed or hung on the worker, until a round has shown that it is not alone in that.
 #[derive(Clone, Debug)]
@@ -49,6 +51,7 @@ pub struct Chart {
     pub awaits_comparison: bool,
     pub doubted_peers: BTreeSet<NodeId>,
     pub sample: Option<Sample>,
+    later_samples: VecDeque<Sample>,
     /// The examinations in a row that have found a symptom which others did not have.
     pub strikes: u8,
     /// When the last examination began in which it could use its disk and the store, and the last ended in which not.
@@ -71,6 +74,29 @@ impl Chart {
         }
     }
 
+    pub fn note_doubted_files(&mut self, now: Time, splits: &Bytes) {
+        self.note_concern(Concern::Own);
+        if splits.is_empty() || self.sample.iter().chain(&self.later_samples).any(|it| it.splits == splits) {
+            return;
+        }
+        // A copy, which does not keep the whole of a plan's record alive.
+        let sample = Sample { splits: Bytes::copy_from_slice(splits), taken: now, tried: Time::default() };
+        if self.sample.is_none() {
+            self.sample = Some(sample);
+        } else {
+            self.later_samples.push_front(sample);
+            self.later_samples.truncate(MOST_LATER_SAMPLES);
+        }
+    }
+
+    /// The round that began then has found no sample that others could read and it could not.
+    pub fn note_no_failed_sample(&mut self, began: Time) {
+        if self.sample.as_ref().is_none_or(|sample| sample.tried >= began) {
+            self.sample = self.later_samples.pop_front();
+            self.is_awaited |= self.sample.is_some();
+        }
+    }
+
     /// Lower goes first. `None` if it needs no examination now.
     pub fn urgency(&self, now: Time, is_set_aside: bool) -> Option<(bool, Time)> {
         let is_due = if is_set_aside { now - self.examined >= FOLLOW_UP } else { self.is_awaited || self.strikes > 0 };
@@ -80,6 +106,7 @@ impl Chart {
     pub fn begin_examination(&mut self, now: Time) {
         (self.is_awaited, self.awaits_comparison, self.examined) = (false, false, now);
         self.sample.take_if(|sample| now - sample.taken >= SAMPLE_KEPT_FOR);
+        self.later_samples.retain(|sample| now - sample.taken < SAMPLE_KEPT_FOR);
     }
 
     pub fn note_findings(&mut self, sickness: Option<&Sickness>, cut_from: BTreeSet<NodeId>) {
@@ -108,6 +135,7 @@ impl Chart {
         if now - self.rested >= FORGIVEN_AFTER {
             self.stays = 0;
         }
+        self.later_samples.clear();
         (self.rested, self.stays, self.failures) = (now + REST.ceiling(self.stays), self.stays + 1, (0, now));
     }
 

@@ -86,16 +86,7 @@ impl Triage {
 
     /// A task with these splits has failed on the worker for a file, or hangs there.
     pub fn note_doubted_files(&mut self, now: Time, worker: NodeId, splits: &Bytes) {
-        let chart = self.charts.entry(worker).or_default();
-        chart.note_concern(Concern::Own);
-        if !splits.is_empty() {
-            // A copy, which does not keep the whole of a plan's record alive.
-            chart.sample.get_or_insert_with(|| Sample {
-                splits: Bytes::copy_from_slice(splits),
-                taken: now,
-                tried: Time::default(),
-            });
-        }
+        self.charts.entry(worker).or_default().note_doubted_files(now, splits);
     }
 
     /// A task that failed on one worker has since succeeded on another.
@@ -287,7 +278,7 @@ impl Triage {
             chart.note_findings(sickness, cut_from.chain(unproven).collect());
             match failed_samples.get(&worker).and_then(|&at| round.samples.get(at)) {
                 Some(failed) => chart.sample = Some(Sample { tried: round.began, ..failed.clone() }),
-                None => drop(chart.sample.take_if(|sample| sample.tried >= round.began)),
+                None => chart.note_no_failed_sample(round.began),
             }
             let lacks_tables = fleet.sickness(worker).is_some_and(|it| it.symptom == Symptom::Tables);
             match disk.is_none() && store.is_none() {

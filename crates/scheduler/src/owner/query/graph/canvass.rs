@@ -28,8 +28,9 @@ impl StageState {
         if !is_likely {
             return false;
         }
-        let mut undecided: BTreeSet<_> = fleet.members().filter(|&it| it != worker && fleet.may_be_sound(it)).collect();
-        self.retries(index).witnesses().for_each(|witness| drop(undecided.remove(&witness)));
+        let witnesses: BTreeSet<_> = self.retries(index).witnesses().chain([worker]).collect();
+        let undecided: BTreeSet<_> =
+            fleet.members().filter(|it| fleet.may_be_sound(*it) && !witnesses.contains(it)).collect();
         if undecided.is_empty() {
             return true;
         }

@@ -194,16 +194,13 @@ impl StageState {
         failure: &Failure,
     ) -> Result<(), QueryError> {
         self.stale = true;
-        if let Failure::KilledWorker(_) = failure {
-            self.put_on_trial(index);
-        }
         let noted = self.retries[index as usize].note(shared, worker, failure);
         let Failure::Unreadable(error) = failure else { return noted };
         if self.note_refusal(&shared.fleet, index, worker, noted.is_err()) { Err(error.clone()) } else { Ok(()) }
     }
 
     pub fn put_on_trial(&mut self, index: u32) {
-        self.on_trial = Some(index);
+        (self.on_trial, self.stale) = (Some(index), true);
     }
 
     /// An attempt has gone with its worker, or was handed back because the worker is about to go.
