@@ -5,7 +5,7 @@ import http.client
 import json
 import re
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Self
@@ -52,6 +52,7 @@ class Gateway:
         self.upstream = urlsplit(upstream).netloc
         self.seen: list[Request] = []
         self._rules: list[list] = []
+        self._ignored: set[str] = set()
         self._lock = threading.Lock()
         self._server = _Server(("127.0.0.1", 0), _Handler)
         self._server.gateway = self
@@ -75,8 +76,15 @@ class Gateway:
             self._rules.clear()
             self.seen.clear()
 
+    def ignore(self, words: Iterable[str]) -> None:
+        """From now on a request with one of these is passed on, and no rule sees it."""
+        with self._lock:
+            self._ignored.update(words)
+
     def _action_for(self, request: Request) -> Action:
         with self._lock:
+            if self._ignored and any(map(str(request).__contains__, self._ignored)):
+                return Request.forward
             self.seen.append(request)
             for rule in self._rules:
                 if rule[2] > 0 and rule[0].search(str(request)):

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 import uuid
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
@@ -17,6 +18,8 @@ from ..system.process import wait_until
 # Any request that changes the catalog. Staging a table does not, nor does signing in.
 CHANGE = r"^(POST|DELETE) (?!.*(stage-create|oauth/tokens))"
 ALWAYS = float("inf")
+# A scene's schema, or a statement's private mark.
+OWN_NAME = re.compile(r"\bs[0-9a-f]{12}|holdfast_private_[0-9a-f]{32}")
 
 
 class Lake:
@@ -25,6 +28,8 @@ class Lake:
     def __init__(self, cluster: Cluster, gateway: Gateway, other: RestCatalog):
         self.cluster, self.gateway, self.other, self.client = cluster, gateway, other, cluster.client()
         self.schema = f"s{uuid.uuid4().hex[:12]}"
+        # The collector goes on tidying up after earlier scenes, which must spring no trap of this one.
+        gateway.ignore(name for request in list(gateway.seen) for name in OWN_NAME.findall(str(request)))
         gateway.clear()
         self.direct(f"CREATE SCHEMA {self.schema}")
 

@@ -4,11 +4,12 @@ Kind: outcome. State: open.
 **Showed.** A request is held up, a second one finishes the statement, the name is used again, and the first arrives. That struck with `DROP`, `CREATE` and `RENAME`.
 
 **Cause.** A rename has two conditions: that its source exists, and that its destination is free. The request for the old table and one for the new
-are the same bytes, so no server can refuse the one and take the other. `Idempotency-Key` is ignored by Apache's server.
+are the same bytes, so no server can refuse the one and take the other. `Idempotency-Key` is optional, and neither server that is tested heeds it.
 
 **Fix.** `DROP` and `CREATE` are mended by [the new protocol](writes-04-verdicts-by-guess.md), in which one end of each rename is a private name that can be taken away. Both ends of a
 `RENAME` are the user's. Going through a private name would leave the table with neither name in between, and waiting for a request that may be lost
-would hang the statement. So the late request stays, and destroys no row. What could be done is done: a `RENAME` that is answered and has moved another
+would hang the statement. A lock would hold back only our own next statement, and would have to do so for ever. A sweep cannot undo the move, which
+looks just like another engine's rename. So the late request stays, and destroys no row. What could be done is done: a `RENAME` that is answered and has moved another
 table moves that back. And it first signs its table with a property, so that of two equal renames one is `complete`, and so that after a lost answer
 a later rename of Holdfast's shows that it was made. Another engine's leaves no such trace. A test that holds up a
 statement's first request now catches the signature, and so passes with this bug still there.

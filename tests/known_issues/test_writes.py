@@ -67,6 +67,15 @@ def test_a_late_request_for_a_schema_undoes_no_later_statement(verb, opposite, l
     assert lake.other.namespace_exists(schema) == (opposite == "CREATE")
 
 
+@UNCONDITIONAL
+def test_a_drop_of_a_schema_that_another_engine_has_just_dropped_is_not_complete(lake):
+    with scene():
+        lake.gateway.on(f"^DELETE .*/{lake.schema} ", lambda it: lake.other.drop_namespace(lake.schema) or it.forward())
+        ending = lake.run(f"DROP SCHEMA {lake.schema}")
+        assert not lake.other.namespace_exists(lake.schema)
+    assert ending == "SCHEMA_NOT_FOUND"
+
+
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bugs/writes-15-seaweedfs-renames-race.md")
 def test_seaweedfs_gives_one_name_to_one_of_two_tables_that_are_renamed_at_once(tmp_path, s3):
     def with_a_rival(request: Request) -> Answer:
