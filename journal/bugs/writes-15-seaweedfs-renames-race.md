@@ -1,17 +1,17 @@
-# With SeaweedFS's catalog a `RENAME` that races another change to its new name can lose a table from the catalog
+# SeaweedFS's catalog can lose a table when another engine's request, or a late one, races a statement
 Kind: loss. State: open.
 
-**Showed.** `DROP SCHEMA` deleted the files of a table that had been renamed out of it. Two racing `CREATE`s were both `complete`. A `DROP` got 500 for ever.
+**Showed.** Of 30 pairs of renames to one name that were sent to it at once, all 60 succeeded. No Holdfast is needed for that.
 
-**Cause.** The server keeps tables as folders and deletes those whole. It checks that a name is free and then takes it, without a lock: of 30 pairs of renames
-that were sent to it at once, all 60 succeeded.
+**Cause.** The server checks that a name is free and then takes it, and that a schema is empty and then deletes its folder, without a lock.
+It even takes a schema for empty if the first ten entries of its folder are no tables.
 
-**Fix.** The three are mended. Such a catalog is known by metadata files called `v1.metadata.json`. `DROP SCHEMA` is refused there while another schema's table
-lies in its folder. Each new table has a folder of its own, and a purge that fails is left to the collector. Two `CREATE`s see each other's private names, and
-go in turn. That rests on a wait of 2 s, as the server offers nothing atomic to build on. What is left is a race with a `RENAME` or with another engine,
-which only the server can mend; a lock in the ledger would cover one cluster's own renames. The loser's files stay. Also, any drop there deletes the
-table's folder, so the hidden copy that a late `CREATE` makes is never removed, and keeps its schema from being dropped.
+**Fix.** [One cluster's own statements go in turn](writes-seaweedfs-statements-race.md). The rest only the server can mend. A lock binds only those who
+take it, and neither another engine, nor another cluster, nor a request that is already on its way does. The protocol has no condition that could be added to
+either request, and whatever a client looks at may change before its request arrives. Nor can the loss be seen afterwards, as both are told of
+success, and it looks just like a drop and a create. After a rename the loser's files stay, and it can be registered again.
 
-**Cost.** There, `DROP SCHEMA` loads every table of the catalog, and racing `CREATE`s take 2 s.
+Any drop there deletes the table's folder. So the hidden copy that a late `CREATE` makes is never removed, and keeps its schema from being dropped. A `RENAME`
+that meets another engine's commit may leave both names, and ends with `COMMIT_UNKNOWN`. Holdfast can drop either safely, but another engine cannot.
 
-**Test.** `tests/catalogs/test_seaweedfs.py`; `tests/known_issues/test_writes.py::test_seaweedfs_gives_one_name_to_one_of_two_tables_that_are_renamed_at_once`
+**Test.** `tests/known_issues/test_writes.py::test_seaweedfs_gives_one_name_to_one_of_two_tables_that_are_renamed_at_once`

@@ -1,8 +1,7 @@
 """Writing through SeaweedFS's REST catalog, which keeps its tables as folders, and deletes those whole."""
 
-import re
 import threading
-from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from urllib.parse import urlsplit
 
 import pyarrow as pa
@@ -12,7 +11,7 @@ from harness import Client, wait_until
 from harness.services.gateway import Answer, Request
 from harness.services.s3 import S3
 from harness.tables.iceberg import rest_catalog
-from harness.workloads.lake import ALWAYS, CHANGE, Lake, lake_cluster
+from harness.workloads.lake import CHANGE, Lake, lake_cluster
 
 pytestmark = pytest.mark.xdist_group("seaweedfs")
 
@@ -21,6 +20,8 @@ pytestmark = pytest.mark.xdist_group("seaweedfs")
 def shared(tmp_path_factory, s3):
     other, url, env = rest_catalog(s3)
     with lake_cluster(tmp_path_factory.mktemp("seaweedfs"), url, s3.env | env) as own:
+        own[0].add_coordinator()
+        own[0].wait_ready()
         yield *own, other
 
 
@@ -54,33 +55,83 @@ def test_a_renamed_table_and_the_next_of_its_name_leave_each_other_alone(is_ours
     assert lake.other.load_table((lake.schema, name)).scan().to_arrow()["n"].to_pylist() == expected
 
 
-def test_of_two_that_create_one_name_at_once_one_fails(lake):
-    """The server may let both have it, so they must not ask for it at once, though they are kept in step."""
-    both, collisions = threading.Barrier(2), []
+@pytest.mark.parametrize(
+    ("first", "rival", "ending", "left"),
+    [
+        ("CREATE TABLE t AS SELECT 3 n", "CREATE TABLE t AS SELECT 4 n", "ALREADY_EXISTS", {"a": 1, "b": 2, "t": 3}),
+        ("CREATE VIEW t AS SELECT 3 n", "CREATE TABLE t AS SELECT 4 n", "ALREADY_EXISTS", {"a": 1, "b": 2, "t": 3}),
+        ("ALTER TABLE a RENAME TO t", "ALTER TABLE b RENAME TO t", "ALREADY_EXISTS", {"b": 2, "t": 1}),
+        ("ALTER TABLE a RENAME TO t", "CREATE TABLE t AS SELECT 4 n", "ALREADY_EXISTS", {"b": 2, "t": 1}),
+        ("ALTER TABLE a RENAME TO t", "DROP TABLE a", "TABLE_NOT_FOUND", {"b": 2, "t": 1}),
+        ("ALTER TABLE a RENAME TO t", "INSERT INTO a VALUES 4", "COMMIT_CONFLICT", {"b": 2, "t": 1}),
+        ("DROP SCHEMA {0}_x", "ALTER TABLE a RENAME TO {0}_x.t", "SCHEMA_NOT_FOUND", {"a": 1, "b": 2}),
+        ("DROP SCHEMA {0}_x", "DROP SCHEMA {0}_x", "SCHEMA_NOT_FOUND", {"a": 1, "b": 2}),
+    ],
+)
+def test_a_statement_asks_for_nothing_while_a_rival_does(first, rival, ending, left, lake):
+    """The server might let both succeed. The rival has another coordinator, and is given time to overtake."""
 
-    def together(request: Request) -> Answer:
-        try:
-            both.wait(0.5 if collisions else 8)
-            collisions.append(bool(re.search('/tables/t |"destination":{[^}]*"name":"t"', str(request))))
-        except threading.BrokenBarrierError:
-            both.reset()
+    def hold(request: Request) -> Answer:
+        lake.gateway.on(CHANGE, lambda it: has_asked.set() or it.forward())
+        rivals.append(second.submit(rival.format(lake.schema), catalog="lake", schema=lake.schema)["id"])
+        wait_until(lambda: has_asked.is_set() or second.status(rivals[0]).get("committing"), "the rival to commit")
+        has_overtaken.append(has_asked.wait(1))
         return request.forward()
 
-    lake.gateway.on(CHANGE, together, ALWAYS)
-    second = lake.cluster.add_coordinator()
-    try:
-        lake.cluster.wait_ready()
+    (lake.client, second), has_asked = [Client([it.url]) for it in lake.cluster.coordinators], threading.Event()
+    rivals, has_overtaken = [], []
+    lake.direct(f"CREATE SCHEMA {lake.schema}_x", "CREATE TABLE a AS SELECT 1 n", "CREATE TABLE b AS SELECT 2 n")
+    lake.gateway.on('"destination":{[^}]*"name":"t"|^DELETE .*_x ', hold)
+    assert (lake.run(first.format(lake.schema)), lake.ending(rivals[0]), has_overtaken) == ("complete", ending, [False])
+    assert lake.contents() == {name: [n] for name, n in left.items()}
 
-        def create(n: int) -> str:
-            client = Client([lake.cluster.coordinators[n].url])
-            return lake.ending(client.submit(f"CREATE TABLE lake.{lake.schema}.t AS SELECT {n} AS n")["id"])
 
-        with ThreadPoolExecutor(2) as pool:
-            endings = list(pool.map(create, range(2)))
-        assert sum(collisions) < 2 and sorted(endings) == ["ALREADY_EXISTS", "complete"]
-        assert lake.contents() == {"t": [endings.index("complete")]}
-    finally:
-        second.kill()
+def test_a_statement_keeps_its_lock_when_its_owner_dies(tmp_path, s3):
+    other, url, env = rest_catalog(s3)
+    with lake_cluster(tmp_path / "cluster", url, s3.env | env) as own:
+        lake, (owner,), is_accepted = Lake(*own, other), own[0].coordinators, threading.Event()
+        lake.direct("CREATE TABLE a AS SELECT 1 n", "CREATE TABLE b AS SELECT 2 n")
+        lost = lake.keep("^POST .*/rename ", lambda: is_accepted.wait() and owner.kill())
+        first = lake.submit("ALTER TABLE a RENAME TO t")
+        is_accepted.set()
+        wait_until(lambda: lost, "the owner to die")
+        lake.cluster.add_coordinator(port=urlsplit(owner.url).port)
+        assert (lake.run("ALTER TABLE b RENAME TO t"), lake.ending(first)) == ("ALREADY_EXISTS", "complete")
+        assert lake.contents() == {"b": [2], "t": [1]}
+        wait_until(lambda: not list(Path(lake.cluster.folder, "ledger", "lock").iterdir()), "the locks to go")
+
+
+def test_no_table_is_created_whose_files_went_with_an_earlier_schema_of_that_name(lake):
+    def again(request: Request) -> Answer:
+        lake.other.drop_namespace(lake.schema), lake.other.create_namespace(lake.schema, {"owner": "ann"})
+        return request.forward()
+
+    lake.gateway.on("^GET .*/tables/t_holdfast_private_", again)
+    assert (lake.run("CREATE TABLE t AS SELECT 1 AS n"), lake.contents()) == ("COMMIT_CONFLICT", {})
+
+
+def half_done(lake: Lake) -> None:
+    """The next rename ends as one does that meets another engine's commit: the table has both names."""
+
+    def rename(request: Request) -> Answer:
+        request.forward(), creation.forward()
+        lake.other.rename_table((lake.schema, creation.path.rpartition("/")[2]), (lake.schema, "a"))
+        return Answer.of_catalog(409, "CommitFailedException")
+
+    assert lake.run("CREATE TABLE a AS SELECT 1 n") == "complete"
+    creation = next(it for it in lake.gateway.seen if b"assert-create" in it.body)
+    lake.gateway.on("^POST .*/rename ", rename)
+
+
+def test_a_table_that_a_rename_has_left_with_two_names_survives_the_drop_of_one(lake):
+    half_done(lake)
+    assert lake.run("ALTER TABLE a RENAME TO t") == "COMMIT_UNKNOWN"
+    assert (lake.run("DROP TABLE t"), lake.contents()) == ("complete", {"a": [1]})
+
+
+def test_a_drop_that_has_left_a_table_its_name_goes_on(lake):
+    half_done(lake)
+    assert (lake.run("DROP TABLE a"), lake.contents()) == ("complete", {})
 
 
 def test_a_copy_that_a_late_request_makes_is_not_dropped_with_the_originals_files(lake):

@@ -104,6 +104,34 @@ def test_a_refusal_settles_nothing_while_an_earlier_request_may_arrive(clients, 
     assert client.query("TABLE local.default.t").rows == [(1,)]
 
 
+@pytest.mark.parametrize("status", [401, 403])
+@pytest.mark.parametrize("refusals", [1, math.inf])
+def test_an_offer_that_a_gateway_has_refused_may_yet_arrive(status, refusals, clients, bucket):
+    client, late = clients[0], []
+    client.query("CREATE TABLE local.default.t AS SELECT 1 AS n")
+    bucket.on(r"^PUT \S*/_catalog/", lambda it: late.append(it) or Answer(status, b"<html>No</html>"), refusals)
+    error = client.wait_ended(client.submit("INSERT INTO local.default.t VALUES 2")["id"]).get("error")
+    late[0].forward()
+    assert (error and error["code"]) == (None if refusals == 1 else "COMMIT_UNKNOWN")
+    assert client.query("SELECT n FROM local.default.t ORDER BY n").rows == [(1,), (2,)]
+
+
+@pytest.mark.parametrize("status", [200, 412])
+def test_an_offer_that_is_answered_and_not_in_the_log_may_yet_arrive(status, clients, bucket):
+    client, late = clients[0], []
+    client.query("CREATE TABLE local.default.t AS SELECT 1 AS n")
+
+    def deny(request: Request) -> Answer:
+        late.append(request)
+        if len(late) == 3:
+            late[0].forward()
+        return Answer(status, headers=[("ETag", '"1"')]) if len(late) == 1 else error_of_s3(403, "AccessDenied")
+
+    bucket.on(r"^PUT \S*/_catalog/", deny, math.inf)
+    assert client.query("INSERT INTO local.default.t VALUES 2").rows == [(1,)]
+    assert client.query("SELECT n FROM local.default.t ORDER BY n").rows == [(1,), (2,)]
+
+
 def test_a_record_on_a_disk_is_synced_before_it_is_believed(new_cluster, tmp_path):
     library, flag = tmp_path / "sync.so", tmp_path / "failing"
     compile = ["cc", "-shared", "-fPIC", f'-DFLAG="{flag}"', "-o", library, "-xc", "-"]

@@ -8,12 +8,12 @@ use bytes::Bytes;
 use holdfast_catalog::{Fence, Unsettled};
 use holdfast_ledger::{Appended, Found, LedgerError};
 use holdfast_protocol::{
-    ENGINE_VERSION, Entry, Epoch, ErrorCode, NodeId, Outcome, QueryError, QueryId, QueryLog, Record,
+    ENGINE_VERSION, Entry, Epoch, ErrorCode, Lock, NodeId, Outcome, QueryError, QueryId, QueryLog, Record,
 };
 use moka::sync::Cache;
 use tokio::sync::Mutex;
 
-use crate::driver::Try;
+use crate::driver::{Try, lock};
 use crate::live_memory::Size;
 use crate::service::{QueryService, record_lost};
 
@@ -177,7 +177,7 @@ impl Executor<'_> {
         let files = if change.has_rows { Err(lost) } else { Ok(Default::default()) };
         let at = Try { log: &log, intent, files, in_doubt: true, is_overdue: true, fence: self };
         let offered = service.commits.offer(at).await;
-        let (result, withdrawn) = offered.map_err(|(Unsettled::NotSent(error) | Unsettled::InDoubt(error))| error)?;
+        let (result, withdrawn) = offered.map_err(Unsettled::into_error)?;
         let mut entries = Vec::from_iter(withdrawn.then_some(Entry::Withdrawn));
         entries.extend(result.clone().map(|count| Entry::Published(vec![count])));
         entries.push(Entry::Ended(service.ending(&log, result.map_or_else(Outcome::Failed, |_| Outcome::Complete))));
@@ -197,6 +197,12 @@ impl Fence for Executor<'_> {
 
     async fn note(&self, note: Bytes) -> Result<(), QueryError> {
         self.append_as_owner(Entry::Noted(note)).await
+    }
+
+    /// The next round of failure detection tries again.
+    async fn lock(&self, token: &str, locks: &[Lock]) -> Result<(), QueryError> {
+        let query = self.log.lock().await.id.clone();
+        lock(&self.service.ledger, &query, token, locks, Duration::ZERO).await
     }
 }
 

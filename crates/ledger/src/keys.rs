@@ -10,6 +10,9 @@ use crate::kv::numbered;
 pub const ANNOUNCED: &str = "announced/";
 pub const LIVE: &str = "live/";
 pub const LOG: &str = "log/";
+pub const LOCK: &str = "lock/";
+/// After the key of a write's locks.
+pub const TICKET: &str = ".ticket";
 pub const OVERFLOW: &str = "overflow/";
 pub const OWNER: &str = "owner/";
 pub const HISTORY: &str = "history/";
@@ -37,6 +40,10 @@ pub fn record(query: &QueryId, position: u32) -> String {
 /// The prefix of every record but the first. No id contains a dot, so it is no prefix of another query's.
 pub fn log(query: &QueryId) -> String {
     format!("{LOG}{query}.")
+}
+
+pub fn lock(query: &QueryId, token: &str) -> String {
+    format!("{LOCK}{query}.{token}")
 }
 
 pub fn overflow(query: &QueryId) -> String {

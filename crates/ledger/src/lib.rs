@@ -9,6 +9,7 @@
 //! | `log/<query>.<position>` | Each later record. | until retired |
 //! | `overflow/<query>.<checksum>.<part>` | A large record's value, if the store would not take it, and whose it is. | until retired |
 //! | `owner/<query>` | A hint that spares a round of failure detection the reading of every log. | until retired |
+//! | `lock/<query>.<token>`, and that with `.ticket` | The locks that a write's commit needs, and its place in their queue. | until retired |
 //! | `ended/<query>` | What is left of the log once it is retired, and later a tombstone. Fences all appends. | until forgotten |
 //! | `ack/<query>` | The acknowledged page. | until expired |
 //! | `history/<age>.<query>` | A digest for listings, newest first. Read from the far end, the queue for expiry. | until expired |
@@ -39,6 +40,7 @@ mod gate;
 mod heartbeats;
 mod keys;
 pub mod kv;
+mod locks;
 mod log;
 mod outline;
 mod overflow;

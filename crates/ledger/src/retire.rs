@@ -101,6 +101,7 @@ impl Ledger {
         let [of_user, of_all] = keys::digests(query, &log.acceptance.context.user, ended_at_us);
         // The live key goes last: for as long as it is there, someone will come back to finish the job.
         let mut then = Vec::from_iter(verdicts::put(log).await?);
+        then.extend(log.acceptance.change.as_ref().map(|it| Write::DeletePrefix(keys::lock(query, &it.token))));
         then.extend([
             Write::Hint(of_user, digest.clone()),
             Write::Put(of_all, digest),

@@ -10,6 +10,7 @@ mod heartbeat;
 mod ids;
 pub mod keys;
 mod limits;
+mod lock;
 mod log;
 mod message;
 mod output;
@@ -24,6 +25,7 @@ pub use health::{Examination, Findings, Reading, Sickness, Symptom};
 pub use heartbeat::Heartbeat;
 pub use ids::{Attempt, AttemptId, Epoch, InvalidId, NodeId, QueryId, Role, StageId, TaskId};
 pub use limits::{Concurrency, Limits};
+pub use lock::Lock;
 pub use log::{
     Acceptance, Access, Change, Choice, Clearance, Ending, Entry, Origin, Outcome, PageAddress, PageLookup, QueryLog,
     Record, Release, Segment,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use holdfast_plan::write::WrittenFile;
-use holdfast_protocol::{ErrorCode, QueryError, QueryId};
+use holdfast_protocol::{ErrorCode, Lock, QueryError, QueryId};
 use holdfast_tables::error::Result;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
@@ -35,6 +35,9 @@ pub trait Fence: Sync {
 
     /// Returns once the query's log has it, which is also a check. After an error it may yet get there.
     async fn note(&self, note: Bytes) -> Result<()>;
+
+    /// Returns once the query has them, and it keeps them until it has ended. After an error it keeps its place in the queue.
+    async fn lock(&self, token: &str, locks: &[Lock]) -> Result<()>;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +59,13 @@ pub struct Settled {
 pub enum Unsettled {
     NotSent(QueryError),
     InDoubt(QueryError),
+}
+
+impl Unsettled {
+    pub fn into_error(self) -> QueryError {
+        let (Self::NotSent(error) | Self::InDoubt(error)) = self;
+        error
+    }
 }
 
 impl From<Verdict> for Settled {
@@ -84,6 +94,11 @@ impl Intent {
     pub(crate) fn forestalled(&self, error: QueryError) -> Verdict {
         if self.is_lenient { Verdict::Skipped } else { Verdict::Refused(error) }
     }
+
+    pub(crate) fn unknown(&self, why: &str) -> Settled {
+        let message = format!("it cannot be told whether '{self}' was changed: {why}");
+        Settled { verdict: Verdict::Refused(QueryError::new(ErrorCode::CommitUnknown, message)), is_certain: false }
+    }
 }
 
 /// Commits to one table from one coordinator take turns, since all but one would have to start again.
@@ -96,9 +111,13 @@ impl Catalog {
         if matches!(intent.operation, Operation::Nothing) {
             return Ok(Verdict::Skipped.into());
         }
-        let turns = &self.turns.0;
+        let (metastore, turns) = (self.writable(&intent.catalog)?, &self.turns.0);
+        let locks = metastore.locks(intent).await?;
+        if !locks.is_empty() {
+            commit.fence.lock(&intent.token, &locks).await?;
+        }
         let _turn = turns[xxh3_64(intent.to_string().as_bytes()) as usize % turns.len()].lock().await;
-        self.writable(&intent.catalog)?.commit(commit, &self.readers.storage).await
+        metastore.commit(commit, &self.readers.storage).await
     }
 
     /// How many rows a commit that was applied has added, if its table still tells.

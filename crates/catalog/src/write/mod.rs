@@ -24,7 +24,7 @@ pub(crate) mod types;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use holdfast_protocol::QueryError;
+use holdfast_protocol::{Lock, QueryError};
 use holdfast_store::Address;
 use holdfast_tables::error::{Result, unsupported};
 use holdfast_tables::storage::Storage;
@@ -74,6 +74,11 @@ pub(crate) trait Writable: Send + Sync {
     /// How many changes it has had, if it counts them. No commit of an intent that is made now can be among those.
     async fn position(&self) -> Result<u64> {
         Ok(0)
+    }
+
+    /// What the intent's commit must hold in the ledger, if the metastore cannot keep it apart from others.
+    async fn locks(&self, _intent: &Intent) -> Result<Vec<Lock>> {
+        Ok(Vec::new())
     }
 
     /// `storage` has the credentials that catalogs vend.

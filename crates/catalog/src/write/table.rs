@@ -1,7 +1,7 @@
 //! A table's next metadata: what it has now, and one more snapshot.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -65,6 +65,13 @@ impl<'a> TableCommitter<'a> {
             Err(error) if will_pass(&error) => Err(error),
             listed => Ok(listed.is_ok_and(|all| all.iter().any(|it| it.added_snapshot_id == self.snapshot_id()))),
         }
+    }
+
+    pub async fn has_its_files(&self) -> Result<bool> {
+        let (files, folder) = (self.commit.files.clone()?, self.storage.address(&self.write.folder)?);
+        let found = if files.is_empty() { Vec::new() } else { self.storage.storage.descendants(&folder).await? };
+        let names = HashSet::<_>::from_iter(found.iter().filter_map(|file| file.location.filename()));
+        Ok(files.iter().all(|file| file.name.rsplit('/').next().is_some_and(|name| names.contains(name))))
     }
 
     /// Writes the manifests that the updates name. `current` is the table that the write means, or the staged one.

@@ -1,17 +1,17 @@
 //! Offers a prepared write to its catalog, from nothing but the query's log.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use arrow::array::{Int64Array, RecordBatch};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_catalog::{Catalogs, Commit, Fence, Intent, Settled, Unsettled, Verdict};
-use holdfast_ledger::Found;
+use holdfast_ledger::{Found, Ledger};
 use holdfast_plan::write::{WrittenFile, count_schema};
 use holdfast_protocol::{
-    Attempt, AttemptId, Change, Epoch, ErrorCode, QueryError, QueryId, QueryLog, Segment, StageId, TaskId, keys,
+    Attempt, AttemptId, Change, Epoch, ErrorCode, Lock, QueryError, QueryId, QueryLog, Segment, StageId, TaskId, keys,
 };
 use holdfast_retry::Backoff;
 use holdfast_scheduler::owner::CommitOutcome;
@@ -25,9 +25,11 @@ const READS_AT_ONCE: usize = 32;
 /// A page has at most 8 MiB, and the scheduler prepares no write of more than 128. Two such may be held at once.
 const PAGES_OF_LARGEST_COMMIT: u32 = 16;
 const PAGES_AT_ONCE: usize = 32;
-/// Between two reads of the log that wait for a note.
+/// Between two reads of the ledger that wait for a note or a lock.
 const BACKOFF: Backoff = Backoff::from_millis(2, 200);
 const LONGEST_WAIT_FOR_NOTE: Duration = Duration::from_secs(30);
+/// Of one try, which has room that the holder of the locks may need.
+const LONGEST_WAIT_FOR_LOCKS: Duration = Duration::from_secs(5);
 /// A store that takes no writes holds up no commit for longer.
 const LONGEST_WAIT_FOR_WITNESS: Duration = Duration::from_secs(3);
 
@@ -101,6 +103,28 @@ impl Fence for Turn<'_> {
         let too_slow = |_| QueryError::new(ErrorCode::LedgerUnavailable, "the ledger has not taken a commit's note");
         tokio::time::timeout(LONGEST_WAIT_FOR_NOTE, written).await.map_err(too_slow)?
     }
+
+    async fn lock(&self, token: &str, locks: &[Lock]) -> Result<(), QueryError> {
+        lock(&self.effects.ledger, self.query, token, locks, LONGEST_WAIT_FOR_LOCKS).await
+    }
+}
+
+pub async fn lock(
+    ledger: &Ledger,
+    query: &QueryId,
+    token: &str,
+    locks: &[Lock],
+    patience: Duration,
+) -> Result<(), QueryError> {
+    let (started, mut pauses) = (Instant::now(), BACKOFF.pauses());
+    while !ledger.try_lock(query, token, locks).await? {
+        if started.elapsed() >= patience {
+            let message = "an earlier statement is still changing the same names in the catalog";
+            return Err(QueryError::new(ErrorCode::CatalogUnavailable, message));
+        }
+        tokio::time::sleep(pauses.draw()).await;
+    }
+    Ok(())
 }
 
 impl Effects {

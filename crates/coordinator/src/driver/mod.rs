@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-pub use commit::{Commits, Try};
+pub use commit::{Commits, Try, lock};
 pub use effects::{Effects, StepMemory};
 use holdfast_ledger::{Clock, Found, Steady};
 use holdfast_planner::Fleet;

@@ -229,3 +229,47 @@ async fn one_user_cannot_use_up_the_overflow() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn writes_get_their_locks_in_turn_and_keep_them_until_they_are_retired() {
+    on_each_back_end(async |url| {
+        let (ledger, _) = open(url).await;
+        let ids: [QueryId; 5] = ["w", "w2", "a", "b", "c"].map(|id| id.parse().unwrap());
+        let locks = [(1, 1), (1, 1), (1, 2), (1, 1), (2, 3)].map(|(name, group)| [Lock { name, group }]);
+        let holders = async |from: usize| {
+            let mut all = Vec::new();
+            for (id, locks) in ids.iter().zip(&locks).skip(from) {
+                all.push(ledger.try_lock(id, "token", locks).await.unwrap());
+            }
+            all
+        };
+        for id in &ids {
+            ledger.append(id, 0, &acceptance(1)).await.unwrap();
+        }
+        assert_eq!(holders(0).await, [true, true, false, false, true]);
+        // These acceptances name no token, so their locks stay, as if an earlier release had retired them.
+        run_and_retire(&ledger, &ids[0], 1).await;
+        assert_eq!(holders(1).await, [true, false, false, true]);
+        run_and_retire(&ledger, &ids[1], 1).await;
+        assert_eq!(holders(2).await, [true, false, true]);
+        assert!(ledger.try_lock(&ids[0], "token", &locks[0]).await.is_err());
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn of_writes_that_ask_for_one_lock_at_once_one_gets_it() {
+    on_each_back_end(async |url| {
+        let (ledger, _) = open(url).await;
+        let ask = async |group: u64| {
+            let id = format!("q{group}").parse().unwrap();
+            ledger.append(&id, 0, &acceptance(1)).await.unwrap();
+            ledger.try_lock(&id, "token", &[Lock { name: 1, group }]).await.unwrap()
+        };
+        let first = futures::future::join_all((0..16).map(ask)).await;
+        let second = futures::future::join_all((0..16).map(ask)).await;
+        assert_eq!(second.iter().filter(|has_it| **has_it).count(), 1);
+        assert!(first.iter().zip(second).all(|(first, second)| second || !first));
+    })
+    .await;
+}

@@ -88,6 +88,7 @@ struct Routes {
     has_views: OnceLock<bool>,
     /// Apache's server lists the routes of views over any catalog. If that has none, its answers are empty.
     has_answered_for_views: AtomicBool,
+    is_seaweed: bool,
 }
 
 impl Request {
@@ -143,6 +144,12 @@ impl Client {
 
     pub fn name(&self) -> &str {
         &self.name
+    }
+
+    /// `None` unless the server may be SeaweedFS. Empty for its default bucket.
+    pub async fn seaweed_bucket(&self) -> Result<Option<String>> {
+        let routes = self.routes().await?;
+        Ok(routes.is_seaweed.then(|| routes.prefix.concat()))
     }
 
     /// `None` if the catalog has no such thing, or finds its name malformed. It is tried a few times.
@@ -247,10 +254,13 @@ impl Client {
             let prefix = overrides.get("prefix").or(defaults.get("prefix"));
             let segments = prefix.into_iter().flat_map(|prefix| prefix.split('/')).filter(|it| !it.is_empty());
             let prefix = segments.map(|it| percent_encoding::percent_decode_str(it).decode_utf8_lossy().into());
+            // It does not say its name. It lists no endpoints, and only echoes the bucket that was asked for, if any.
+            let echoed = overrides.get("prefix").map(|bucket| format!("s3://{bucket}"));
+            let is_seaweed = echoed.as_ref() == defaults.get("warehouse") && (echoed.is_some() || endpoints.is_none());
             let has_views =
                 endpoints.filter(|all| !all.is_empty()).map(|all| all.iter().any(|it| it.contains("/views")));
             let has_views = has_views.map_or_else(OnceLock::new, OnceLock::from);
-            Ok(Routes { prefix: prefix.collect(), has_views, has_answered_for_views: AtomicBool::new(false) })
+            Ok(Routes { prefix: prefix.collect(), has_views, has_answered_for_views: false.into(), is_seaweed })
         };
         self.routes.get_or_try_init(ask).await
     }

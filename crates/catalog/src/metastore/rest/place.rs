@@ -149,7 +149,7 @@ impl Found {
     }
 
     /// Metadata files that are called `v1.metadata.json` and so on are those of a catalog that keeps its state in folders,
-    /// as SeaweedFS's does. It deletes a table's or a schema's whole folder with it, and may give one name to two at once.
+    /// as SeaweedFS's does. It deletes a table's or a schema's whole folder with it.
     pub fn is_a_folder(&self) -> bool {
         let version = self.metadata_file.rsplit('/').next().and_then(|file| file.strip_prefix('v')?.split_once('.'));
         version.is_some_and(|(number, _)| number.parse::<u64>().is_ok())
@@ -174,6 +174,30 @@ impl RestCatalog {
     pub(super) async fn properties_of(&self, namespace: &str) -> Result<Option<Value>> {
         let loaded: Option<Value> = self.client.get(&["namespaces", namespace], &[]).await?;
         Ok(loaded.map(|mut loaded| loaded["properties"].take()))
+    }
+
+    /// One that `counts`, outside the private namespaces, and that a catalog of folders would delete with this folder.
+    pub(super) async fn table_within(&self, folder: &str, counts: fn(&Place) -> bool) -> Result<Option<Place>> {
+        let namespaces = self.namespaces(false).await?.into_iter().map(|it| it.join(LEVEL_SEPARATOR));
+        let folder = format!("{}/", folder.trim_end_matches('/'));
+        for namespace in namespaces.filter(|it| !is_private(it)) {
+            let places = match self.places_in(Kind::Table, &namespace).await {
+                Err(error) if error.code == ErrorCode::PermissionDenied => continue,
+                places => places?,
+            };
+            let load = |place| async move { (self.load_at(Kind::Table, &place).await, place) };
+            let loads = Vec::from_iter(places.into_iter().filter(counts).map(load));
+            let mut loads = stream::iter(loads).buffer_unordered(LOADS_AT_ONCE);
+            while let Some((loaded, place)) = loads.next().await {
+                match loaded {
+                    Ok(Some(found)) if !found.is_a_folder() => return Ok(None),
+                    Ok(Some(found)) if format!("{}/", found.location).starts_with(&folder) => return Ok(Some(place)),
+                    Err(error) if error.code != ErrorCode::PermissionDenied => return Err(error),
+                    _ => {}
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// Looks for a table in the whole catalog, and first beside where it was. That is done twice, as one pass can miss a

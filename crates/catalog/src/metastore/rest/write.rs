@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use holdfast_protocol::{ErrorCode, QueryError};
+use holdfast_protocol::{ErrorCode, Lock, QueryError};
 use holdfast_store::Properties;
 use holdfast_tables::error::{Result, decoding, unsupported};
 use holdfast_tables::storage::Storage;
@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::client::{Answer, Request};
-use super::commit::{Committer, tidy};
+use super::commit::{Committer, locks, tidy};
 use super::place::{Place, private_name};
 use super::vending::{Access, StorageCredential};
 use super::{Identifier, LoadedTable, Page, RestCatalog, is_plain};
@@ -163,6 +163,10 @@ impl Writable for RestCatalog {
     fn grant(&self, schema: &str, name: &str, location: &str) -> Option<Arc<str>> {
         let location = utf8_percent_encode(location, NON_ALPHANUMERIC);
         self.vending.is_some().then(|| format!("{}/{schema}/{name}/{FOR_WRITING}{location}", self.client.name()).into())
+    }
+
+    async fn locks(&self, intent: &Intent) -> Result<Vec<Lock>> {
+        locks::needed(self, intent).await
     }
 
     async fn commit(&self, commit: &Commit<'_>, storage: &Storage) -> Result<Settled, Unsettled> {

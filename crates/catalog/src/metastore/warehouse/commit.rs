@@ -1,6 +1,6 @@
 //! Committing to a warehouse: look for the intent's receipt, decide on the latest state, offer the next record, and again.
 
-use holdfast_protocol::QueryError;
+use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_retry::Backoff;
 use holdfast_tables::error::{Result, internal};
 use serde::Serialize;
@@ -10,8 +10,8 @@ use super::log::{Edit, Pointer, Receipt, State};
 use crate::iceberg::TableMetadata;
 use crate::view::ViewMetadata;
 use crate::write::{
-    Base, Commit, Files, Identity, Intent, Kind, Operation, Relation, TableCommitter, TableWrite, Unsettled, Verdict,
-    will_pass,
+    Base, Commit, Files, Identity, Intent, Kind, Operation, Relation, Settled, TableCommitter, TableWrite, Unsettled,
+    Verdict, will_pass,
 };
 
 /// Another writer has won each of these, so the catalog is making progress. The scheduler asks again.
@@ -38,45 +38,57 @@ impl<'a> Committer<'a> {
         Files { storage: &self.warehouse.storage, grant: None }
     }
 
-    pub async fn run(mut self) -> Result<Verdict, Unsettled> {
+    pub async fn run(mut self) -> Result<Settled, Unsettled> {
         let (log, token) = (&self.warehouse.log, &self.intent.token);
         let (mut searched, mut has_offered, mut pauses) = (self.intent.position, false, BACKOFF.pauses());
-        // The last offer's error, how many have failed, and whether any of those may still arrive.
-        let (mut failure, mut failures, mut is_unaccounted) = (None, 0, false);
+        // What became of the last offer, how many have failed, and whether any may still arrive.
+        let (mut offered, mut failures, mut is_unaccounted) = (None, 0, false);
         for round in 0..MOST_ROUNDS {
             let unsettled = |error| if has_offered { Unsettled::InDoubt(error) } else { Unsettled::NotSent(error) };
-            if round > 2 || failure.is_some() {
+            if round > 2 || matches!(offered, Some(Err(_))) {
                 tokio::time::sleep(pauses.draw()).await;
             }
             let state = log.state().await.map_err(unsettled)?;
             if let Some(receipt) = log.receipt(token, searched + 1..=state.position).await.map_err(unsettled)? {
                 self.tidy_up(&receipt.edits).await;
-                return Ok(receipt.verdict());
+                return Ok(receipt.verdict().into());
+            }
+            match offered.take() {
+                // Somebody has said that the position is taken, and it is not.
+                Some(Ok(())) => is_unaccounted |= state.position == searched,
+                Some(Err(Unsettled::NotSent(error))) if !will_pass(&error) || failures == MOST_FAILURES => {
+                    return if is_unaccounted { Err(Unsettled::InDoubt(error)) } else { self.give_up(error).await };
+                }
+                Some(Err(Unsettled::InDoubt(error))) if failures == MOST_FAILURES => return self.leave_in_doubt(error),
+                _ => {}
             }
             searched = searched.max(state.position);
-            if let Some(error) = failure.take().filter(|error| !will_pass(error) || failures == MOST_FAILURES) {
-                return if is_unaccounted { Err(Unsettled::InDoubt(error)) } else { self.give_up(error).await };
-            }
             let decision = match self.decide(&state).await {
                 Err(error) if will_pass(&error) => return Err(unsettled(error)),
                 decision => decision,
             };
             has_offered = true;
             let receipt = Receipt::new(token, self.commit.query.to_string(), decision);
-            let offered = log.offer(&state, receipt).await;
-            is_unaccounted |= matches!(offered, Err(Unsettled::InDoubt(_)));
-            if let Err(Unsettled::NotSent(error) | Unsettled::InDoubt(error)) = offered {
-                (failure, failures) = (Some(error), failures + 1);
-            }
+            let outcome = offered.insert(log.offer(&state, receipt).await);
+            is_unaccounted |= matches!(outcome, Err(Unsettled::InDoubt(_)));
+            failures += usize::from(outcome.is_err());
         }
         Err(Unsettled::InDoubt(self.intent.conflict("was committed to by many others")))
     }
 
+    /// A gateway that lets no offer through would otherwise hold up every statement for ever.
+    fn leave_in_doubt(&self, error: QueryError) -> Result<Settled, Unsettled> {
+        match error.code == ErrorCode::PermissionDenied && (!self.commit.in_doubt || self.commit.is_overdue) {
+            true => Ok(self.intent.unknown(&error.message)),
+            false => Err(Unsettled::InDoubt(error)),
+        }
+    }
+
     /// No offer of this try has been taken, or ever will be. If that goes for every try, a refusal needs no receipt.
-    async fn give_up(self, error: QueryError) -> Result<Verdict, Unsettled> {
+    async fn give_up(self, error: QueryError) -> Result<Settled, Unsettled> {
         let is_final = !self.commit.in_doubt && !will_pass(&error);
         self.tidy_up(&[]).await;
-        if is_final { Ok(Verdict::Refused(error)) } else { Err(Unsettled::NotSent(error)) }
+        if is_final { Ok(Verdict::Refused(error).into()) } else { Err(Unsettled::NotSent(error)) }
     }
 
     /// No edits mean that there is nothing to do.

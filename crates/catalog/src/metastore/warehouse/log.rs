@@ -281,19 +281,13 @@ impl Log {
             record.checkpoint = Some(next.schemas);
         }
         let (address, bytes) = (self.address(state.position + 1), serde_json::to_vec(&record).map_err(internal)?);
-        match create(&self.for_offers, &address, bytes).await {
-            Ok(_) => Ok(()),
-            Err(error) if error.code == ErrorCode::PermissionDenied || address.volume == Volume::Disk => {
-                Err(error.into())
-            }
-            Err(error) => Err(Unsettled::InDoubt(error)),
-        }
+        create(&self.for_offers, &address, bytes).await.map(drop)
     }
 
     /// Some services that speak S3 ignore the condition, and would let two writers have one position.
     async fn probe(&self) -> Result<()> {
         let address = parse_address(&format!("{}.probe", self.folder))?;
-        let is_created = async || create(&self.storage, &address, b"probe".into()).await;
+        let is_created = async || create(&self.storage, &address, b"probe".into()).await.map_err(Unsettled::into_error);
         if is_created().await? && is_created().await? {
             let remedy = "keep the warehouse on one that honours it, or use an Iceberg REST catalog";
             return Err(unsupported(format!("the store of {} ignores If-None-Match; {remedy}", self.folder)));
@@ -320,11 +314,17 @@ impl Log {
 }
 
 /// False if it is there already.
-async fn create(storage: &Storage, address: &Address, bytes: Vec<u8>) -> Result<bool> {
+async fn create(storage: &Storage, address: &Address, bytes: Vec<u8>) -> Result<bool, Unsettled> {
     match storage.store(address).await?.put_opts(&address.path, bytes.into(), PutMode::Create.into()).await {
         Ok(_) => Ok(true),
         Err(object_store::Error::AlreadyExists { .. } | object_store::Error::Precondition { .. }) => Ok(false),
-        Err(error) => Err(unavailable(from_store(address, error))),
+        Err(error) => {
+            // A refusal without the store's error code may be a gateway's, which may have passed the request on.
+            let has_code = error.to_string().contains("<Code>");
+            let error = unavailable(from_store(address, error));
+            let is_over = address.volume == Volume::Disk || (has_code && error.code == ErrorCode::PermissionDenied);
+            Err(if is_over { Unsettled::NotSent(error) } else { Unsettled::InDoubt(error) })
+        }
     }
 }
 

@@ -169,7 +169,7 @@ impl Writable for Warehouse {
     }
 
     async fn commit(&self, commit: &Commit<'_>, _: &Storage) -> Result<Settled, Unsettled> {
-        commit::Committer::new(self, commit).run().await.map(|verdict| Settled { verdict, is_certain: true })
+        commit::Committer::new(self, commit).run().await
     }
 
     /// What has been dropped never comes back, so this cannot be out of date.

@@ -26,6 +26,10 @@ impl Fence for NoFence {
     async fn note(&self, _: Bytes) -> Result<()> {
         Ok(())
     }
+
+    async fn lock(&self, _: &str, _: &[holdfast_protocol::Lock]) -> Result<()> {
+        Ok(())
+    }
 }
 
 fn coordinator(folder: &TempDir) -> Catalog {

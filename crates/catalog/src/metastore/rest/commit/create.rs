@@ -7,24 +7,15 @@
 //! So nothing can come to be at the holding again, the last request can succeed only once, and an empty holding is the
 //! receipt, whatever has become of the relation since. Moving it on to the next private name shuts that request out.
 
-use std::time::Duration;
-
 use holdfast_tables::error::{Result, internal};
 use serde_json::{Value, json};
-use tokio::time::{Instant, sleep};
 
 use super::super::client::Request;
-use super::super::place::{Place, fresh, is_private, private_name};
+use super::super::place::{Place, fresh, private_name};
 use super::table::creation;
 use super::{Committer, TOKEN, kind_of};
 use crate::view::ViewMetadata;
-use crate::write::{Base, Kind, TableCommitter, TableWrite, Verdict, will_pass};
-
-/// One that has not seen us is about to ask, and one that has is waiting.
-const WAIT_FOR_LATER_RIVALS: Duration = Duration::from_secs(2);
-/// It runs out only for garbage, or a rival that has lost its owner.
-const WAIT_FOR_EACH_EARLIER_RIVAL: Duration = Duration::from_secs(10);
-const LOOK_AT_RIVALS_EVERY: Duration = Duration::from_millis(100);
+use crate::write::{Base, TableCommitter, TableWrite, Verdict, will_pass};
 
 #[derive(Clone, Copy)]
 pub enum New<'a> {
@@ -95,7 +86,12 @@ impl<'a> Committer<'a> {
     async fn creation(&self, new: New<'a>, place: &Place) -> Result<Request> {
         match new {
             New::Table(write @ TableWrite { base: Base::New(staged), .. }) => {
-                creation(&mut TableCommitter::new(self.storage, self.commit, write), staged, place).await
+                let mut table = TableCommitter::new(self.storage, self.commit, write);
+                // Its schema may have been dropped, folder and all, and created again.
+                if self.catalog.client.seaweed_bucket().await?.is_some() && !table.has_its_files().await? {
+                    return Err(self.intent.conflict("lost its files with its schema"));
+                }
+                creation(&mut table, staged, place).await
             }
             New::Table(_) => Err(internal("the table is not new")),
             New::View(ViewMetadata { schemas, versions, properties, .. }) => {
@@ -110,7 +106,7 @@ impl<'a> Committer<'a> {
         let (catalog, kind, mut given_up) = (self.catalog, kind_of(&self.intent.operation), None);
         loop {
             let next = holding.named(format!("{}0", holding.name));
-            let Some(found) = catalog.load_at(kind, &holding).await? else {
+            if catalog.load_at(kind, &holding).await?.is_none() {
                 if !self.in_doubt || catalog.load_at(kind, &next).await?.is_none() {
                     return Ok(Verdict::Applied);
                 }
@@ -118,12 +114,9 @@ impl<'a> Committer<'a> {
                 (holding, self.in_doubt) = (next, false);
                 self.step_on();
                 continue;
-            };
+            }
             if given_up.is_none() {
                 let refusal = self.refusal().await?.map(Verdict::Refused);
-                if found.is_a_folder() {
-                    self.let_rivals_pass(kind, &holding, home).await?;
-                }
                 given_up = self.obstacle(home).await?.or(refusal);
                 if given_up.is_some() {
                     self.step_on();
@@ -160,21 +153,5 @@ impl<'a> Committer<'a> {
             return Ok(Some(Verdict::Refused(intent.missing_schema(&intent.schema))));
         }
         Ok(self.catalog.kind_at(home).await?.map(|kind| intent.forestalled(intent.exists(kind))))
-    }
-
-    /// For a catalog that lets two renames to one name both succeed. Of two statements that are about to ask, at least
-    /// one sees the other's holding and waits. If both do, they go in the order of their tokens.
-    async fn let_rivals_pass(&self, kind: Kind, holding: &Place, home: &Place) -> Result<()> {
-        let (stem, own) = (private_name(&home.name, ""), private_name(&home.name, &self.intent.token));
-        let started = Instant::now();
-        loop {
-            let mut rivals = self.catalog.places_in(kind, &home.namespace).await?;
-            rivals.retain(|it| is_private(&it.name) && it.name.starts_with(&stem) && !it.name.starts_with(&own));
-            let earlier = rivals.iter().filter(|rival| *rival < holding).count() as u32;
-            if rivals.is_empty() || started.elapsed() > WAIT_FOR_LATER_RIVALS + WAIT_FOR_EACH_EARLIER_RIVAL * earlier {
-                return Ok(());
-            }
-            sleep(LOOK_AT_RIVALS_EVERY).await;
-        }
     }
 }

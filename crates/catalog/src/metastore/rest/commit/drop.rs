@@ -23,7 +23,15 @@ impl Committer<'_> {
         loop {
             if let Some(place) = holding.clone() {
                 match catalog.load_at(kind, &place).await? {
-                    Some(found) if found.uuid.eq_ignore_ascii_case(&relation.uuid) => return Ok(Verdict::Applied),
+                    Some(found) if found.uuid.eq_ignore_ascii_case(&relation.uuid) => {
+                        // In a catalog of folders, a rename that meets another engine's commit leaves its source there.
+                        if !found.is_a_folder() || catalog.load_if_meant(kind, home, &relation.uuid).await?.is_none() {
+                            return Ok(Verdict::Applied);
+                        }
+                        holding = None;
+                        self.step_on();
+                        continue;
+                    }
                     Some(_) => {
                         self.put_back(kind, &place, home).await?;
                     }

@@ -8,10 +8,12 @@
 //! - A change leaves a receipt in the catalog, which [`tidy`] removes once the verdict is in the ledger.
 //!
 //! The protocol has conditions for a commit to a table ([`table`]). [`create`] and [`mod@drop`] make up for those that it
-//! lacks with private names. For the statements in [`unfenced`] nothing can.
+//! lacks with private names. For the statements in [`unfenced`] nothing can. A server that does not even keep
+//! two requests apart needs [`locks`].
 
 mod create;
 mod drop;
+pub mod locks;
 mod table;
 pub mod tidy;
 mod unfenced;
@@ -124,7 +126,7 @@ impl<'a> Committer<'a> {
         match may_be_made {
             false if will_pass(&error) => Err(Unsettled::NotSent(error)),
             false => Ok(Verdict::Refused(error).into()),
-            true if is_hopeless => Ok(self.unknown(&error.message)),
+            true if is_hopeless => Ok(self.intent.unknown(&error.message)),
             true => Err(Unsettled::InDoubt(error)),
         }
     }
@@ -161,7 +163,7 @@ impl<'a> Committer<'a> {
         Ok(if is_made {
             Verdict::Applied.into()
         } else {
-            self.unknown("an earlier version sent it, and kept no receipt")
+            self.intent.unknown("an earlier version sent it, and kept no receipt")
         })
     }
 
@@ -267,11 +269,6 @@ impl<'a> Committer<'a> {
     /// Whether the latest request may have been carried out, whatever a look shows now.
     fn was_accepted(&self) -> bool {
         matches!(self.answer, Some(Answer::Accepted(_)))
-    }
-
-    fn unknown(&self, why: &str) -> Settled {
-        let message = format!("it cannot be told whether '{}' was changed: {why}", self.intent);
-        Settled { verdict: Verdict::Refused(QueryError::new(ErrorCode::CommitUnknown, message)), is_certain: false }
     }
 }
 

@@ -77,7 +77,7 @@ impl<'a> Committer<'a> {
                 return Ok(Verdict::Refused(error).into());
             }
             if let Some(error) = self.barrier() {
-                return Ok(self.unknown(&error.message));
+                return Ok(self.intent.unknown(&error.message));
             }
             self.insist().await?;
             self.move_main(write, &place, &metadata).await?;
@@ -106,8 +106,10 @@ impl<'a> Committer<'a> {
             return Settled { verdict, is_certain: self.requests == 0 };
         }
         match &self.commit.files {
-            _ if !is_gone => self.unknown("the table has lost its name, and not all of the catalog can be searched"),
-            Err(error) if !will_pass(error) => self.unknown("the table has been dropped"),
+            _ if !is_gone => {
+                self.intent.unknown("the table has lost its name, and not all of the catalog can be searched")
+            }
+            Err(error) if !will_pass(error) => self.intent.unknown("the table has been dropped"),
             _ => Verdict::Applied.into(),
         }
     }

@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::super::RestCatalog;
 use super::super::client::{Answer, Request};
-use super::super::place::{Found, Place, Search, private_mark};
+use super::super::place::{Found, Place, Search, is_private, private_mark};
 use super::{Note, TOKEN, kind_of};
 use crate::write::{Base, Identity, Intent, Kind, Operation, Settled, Verdict};
 
@@ -137,6 +137,13 @@ impl Tidier<'_> {
             Some(found)
                 if self.settled.verdict == Verdict::Applied && found.uuid.eq_ignore_ascii_case(&dropped.uuid) =>
             {
+                // A rename that met another engine's change may have left the table a second name.
+                if found.is_a_folder()
+                    && let Some(twin) = self.catalog.table_within(&found.location, |it| !is_private(&it.name)).await?
+                {
+                    tracing::warn!(target = %self.intent, twin.name, "a dropped table stays hidden, as another has its files");
+                    return Ok(());
+                }
                 self.ask(place.delete(dropped.kind, true)).await?;
             }
             Some(_) => {

@@ -8,9 +8,9 @@ use holdfast_tables::error::Result;
 use serde_json::{Value, json};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::super::Namespace;
 use super::super::client::{Answer, Request};
-use super::super::place::{Found, Place, Search, is_private, levels_of, private_name};
-use super::super::{LEVEL_SEPARATOR, Namespace};
+use super::super::place::{Found, Place, Search, levels_of, private_name};
 use super::tidy::notice_of;
 use super::{Committer, LAST_ADDED, TOKEN};
 use crate::view::{COMMENT, OWNER, ViewMetadata};
@@ -34,7 +34,7 @@ impl Committer<'_> {
         match self.refusal().await? {
             None => self.send(request).await.map(|()| None),
             Some(error) if !self.in_doubt => Ok(Some(Verdict::Refused(error).into())),
-            Some(error) if self.commit.is_overdue || is_barred => Ok(Some(self.unknown(&error.message))),
+            Some(error) if self.commit.is_overdue || is_barred => Ok(Some(self.intent.unknown(&error.message))),
             Some(error) => Err(self.catalog.client.unavailable(error.message)),
         }
     }
@@ -53,7 +53,7 @@ impl Committer<'_> {
                 }
                 // A server that keeps no properties gives none.
                 Some(Value::Null) if self.in_doubt && !intent.is_lenient => {
-                    return Ok(self.unknown("the schema is there, and the catalog does not say whose it is"));
+                    return Ok(self.intent.unknown("the schema is there, and the catalog does not say whose it is"));
                 }
                 Some(_) => return Ok(intent.forestalled(intent.schema_exists()).into()),
                 None => {}
@@ -121,28 +121,9 @@ impl Committer<'_> {
             return Ok(Some(not_empty(format!("the schema {}", child.join(".")))));
         }
         let Some(folder) = properties["location"].as_str() else { return Ok(None) };
-        let lodger = self.table_below(&format!("{}/", folder.trim_end_matches('/'))).await?;
+        // One that was renamed out of the schema.
+        let lodger = catalog.table_within(folder, |_| true).await?;
         Ok(lodger.map(|it| not_empty(format!("the files of {}.{}", levels_of(&it.namespace).join("."), it.name))))
-    }
-
-    /// One that was renamed out of the schema, and that the catalog would delete with that schema's folder.
-    async fn table_below(&self, folder: &str) -> Result<Option<Place>> {
-        let namespaces = self.catalog.namespaces(false).await?.into_iter().map(|it| it.join(LEVEL_SEPARATOR));
-        for namespace in namespaces.filter(|it| !is_private(it)) {
-            let places = match self.catalog.places_in(Kind::Table, &namespace).await {
-                Err(error) if error.code == ErrorCode::PermissionDenied => continue,
-                places => places?,
-            };
-            for place in places {
-                match self.catalog.load_at(Kind::Table, &place).await {
-                    Ok(Some(found)) if !found.is_a_folder() => return Ok(None),
-                    Ok(Some(found)) if found.location.starts_with(folder) => return Ok(Some(place)),
-                    Err(error) if error.code != ErrorCode::PermissionDenied => return Err(error),
-                    _ => {}
-                }
-            }
-        }
-        Ok(None)
     }
 
     /// Two statements that ask for the same rename cannot tell whose request made it. So each first signs the relation
@@ -166,6 +147,11 @@ impl Committer<'_> {
                 // A request may have arrived between the two looks.
                 if catalog.load_if_meant(*kind, home, uuid).await?.is_none() {
                     break;
+                }
+                if self.has_asked() && catalog.load_if_meant(*kind, &to, uuid).await?.is_some() {
+                    return Ok(self
+                        .intent
+                        .unknown(&format!("the catalog has it under its old name and as {schema}.{name}")));
                 }
                 return Ok(Verdict::Refused(intent.taken(other, schema, name)).into());
             }
@@ -202,16 +188,18 @@ impl Committer<'_> {
                 }
                 match catalog.load_if_meant(*kind, home, &other.uuid).await? {
                     Some(_) if was_put_at(&other, home) => missing.into(),
-                    Some(_) => {
-                        self.unknown(&format!("another {kind} had become {schema}.{name}, and now has the old name"))
+                    Some(_) => self
+                        .intent
+                        .unknown(&format!("another {kind} had become {schema}.{name}, and now has the old name")),
+                    None => {
+                        self.intent.unknown(&format!("another {kind} of that name may have become {schema}.{name}"))
                     }
-                    None => self.unknown(&format!("another {kind} of that name may have become {schema}.{name}")),
                 }
             }
             _ if self.was_accepted() => Verdict::Applied.into(),
             _ if self.in_doubt => match catalog.search(uuid, &to, true).await? {
                 Search::Found(_, found) if self.has_moved_on(&found, &to) => Verdict::Applied.into(),
-                _ => self.unknown("an answer was lost, and it has been dropped or renamed since"),
+                _ => self.intent.unknown("an answer was lost, and it has been dropped or renamed since"),
             },
             _ => missing.into(),
         })
@@ -252,7 +240,7 @@ impl Committer<'_> {
                 Some(found) if is_made(&found) => return Ok(Verdict::Applied.into()),
                 Some(found) => found.parse()?,
                 None if self.in_doubt || self.was_accepted() => {
-                    return Ok(self.unknown("an answer was lost, and it has been dropped or renamed since"));
+                    return Ok(self.intent.unknown("an answer was lost, and it has been dropped or renamed since"));
                 }
                 None => return Ok(Verdict::Refused(intent.conflict("was dropped or renamed")).into()),
             };

@@ -1,0 +1,34 @@
+//! Which statements must not overlap in a catalog that looks and then acts, with no lock of its own.
+//!
+//! SeaweedFS renames by copying an entry and then clearing the source. Two renames to one name lose a table. One that
+//! meets any other change to its source leaves two names for one folder. And it drops a schema's folder with whatever
+//! has come into it since it looked.
+
+use holdfast_protocol::Lock;
+use holdfast_tables::error::Result;
+use serde_json::json;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::super::RestCatalog;
+use crate::write::{Base, Intent, Operation};
+
+pub async fn needed(catalog: &RestCatalog, intent: &Intent) -> Result<Vec<Lock>> {
+    let Some(bucket) = catalog.client.seaweed_bucket().await? else { return Ok(Vec::new()) };
+    let lock = |name: Option<(&str, &str)>, group: &str| {
+        let place = name.map(|(schema, name)| catalog.place(schema, name).ok());
+        Lock { name: xxh3_64(json!([bucket, place]).to_string().as_bytes()), group: xxh3_64(group.as_bytes()) }
+    };
+    let home = Some((intent.schema.as_str(), intent.name.as_str()));
+    // A table's files may be in the folder of any schema, so none is dropped while a name comes or goes.
+    let (alone, among_names) = (lock(home, &intent.token), lock(None, "names"));
+    Ok(match &intent.operation {
+        Operation::Nothing => Vec::new(),
+        Operation::Write(write) if !matches!(write.base, Base::New(_)) => vec![lock(home, "commits")],
+        Operation::Write(_) | Operation::PutView { .. } | Operation::Drop(_) => vec![alone, among_names],
+        Operation::Rename { to_schema, to_name, .. } => {
+            vec![alone, among_names, lock(Some((to_schema, to_name)), &intent.token)]
+        }
+        Operation::CreateSchema => vec![alone],
+        Operation::DropSchema => vec![alone, lock(None, "schemas")],
+    })
+}
