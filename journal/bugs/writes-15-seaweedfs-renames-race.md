@@ -6,12 +6,18 @@ Kind: loss. State: open.
 **Cause.** The server checks that a name is free and then takes it, and that a schema is empty and then deletes its folder, without a lock.
 It even takes a schema for empty if the first ten entries of its folder are no tables.
 
-**Fix.** [One cluster's own statements go in turn](writes-seaweedfs-statements-race.md). The rest only the server can mend. A lock binds only those who
+**Fix.** [One cluster's own statements go in turn](writes-seaweedfs-statements-race.md), and [a schema that Holdfast uses is guarded against its late
+drop](writes-seaweedfs-late-drop-of-a-schema.md). The rest only the server can mend. A lock binds only those who
 take it, and neither another engine, nor another cluster, nor a request that is already on its way does. The protocol has no condition that could be added to
 either request, and whatever a client looks at may change before its request arrives. Nor can the loss be seen afterwards, as both are told of
 success, and it looks just like a drop and a create. After a rename the loser's files stay, and it can be registered again.
 
+A late `DROP SCHEMA` can still destroy the tables of a new schema of that name, if only other engines have used that. To guard it before it exists
+was tried: the server answers 403 to a file in a schema's folder, and 404 to a view in a schema that is missing.
+
 Any drop there deletes the table's folder. So the hidden copy that a late `CREATE` makes is never removed, and keeps its schema from being dropped. A `RENAME`
 that meets another engine's commit may leave both names, and ends with `COMMIT_UNKNOWN`. Holdfast can drop either safely, but another engine cannot.
 
-**Test.** `tests/known_issues/test_writes.py::test_seaweedfs_gives_one_name_to_one_of_two_tables_that_are_renamed_at_once`
+**Found by** a tester of writes.
+
+**Test.** `tests/known_issues/test_writes.py::test_seaweedfs_gives_one_name_to_one_of_two_tables_that_are_renamed_at_once`, and the next there

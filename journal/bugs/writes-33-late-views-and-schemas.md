@@ -7,9 +7,11 @@ Kind: outcome. State: open.
 **Cause.** A view's only condition is its UUID. A namespace has no condition, no rename, and nothing in which a drop could leave a receipt, so a
 drop that races another engine's cannot be told from one that a gateway repeated, and both may be `complete`.
 
-**Fix.** None is possible. A lost request cannot be told from a slow one, so a statement could only wait for ever. Giving a view a new UUID takes a drop and a
+**Fix.** None is whole. A lost request cannot be told from a slow one, so a statement could only wait for ever. Giving a view a new UUID takes a drop and a
 create, between which it is missing. A version could be added first and chosen by its id afterwards, but a late choice fails only once that version has
-expired, so each replacement would have to erase the view's history, and other engines' would not. `CREATE SCHEMA` no longer takes another engine's schema for its own, and where the catalog keeps refusing one of these
+expired, so each replacement would have to erase the view's history, and other engines' would not. A late `DROP SCHEMA` can be held off by keeping
+[a private view](writes-seaweedfs-late-drop-of-a-schema.md) in each later schema of that name. But that covers only the schemas that Holdfast has touched, leaves a gap
+after their creation, and keeps other engines from ever dropping them, so it is done only where rows are at stake. `CREATE SCHEMA` no longer takes another engine's schema for its own, and where the catalog keeps refusing one of these
 with a request unaccounted for, it ends with `COMMIT_UNKNOWN`.
 
 **Test.** `tests/known_issues/test_writes.py::test_a_late_replacement_of_a_view_undoes_no_newer_one`, and the next two there

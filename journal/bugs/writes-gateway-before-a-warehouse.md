@@ -11,4 +11,6 @@ by this record or another, when the log then shows it free.
 
 **Cost.** Behind a gateway that begins to turn every record away, a write ends with `COMMIT_UNKNOWN` and its files stay. It was `PERMISSION_DENIED`.
 
+**Found by** its fixer, reading for siblings.
+
 **Test.** `tests/faults/test_warehouse.py::test_an_offer_that_a_gateway_has_refused_may_yet_arrive`, and the next there

@@ -17,4 +17,6 @@ in its folder. A `DROP` whose rename has left the old name goes on. [Other engin
 **Cost.** Only with that server: two more writes and three reads of the ledger for each commit, under the new key `lock/`. Earlier releases take no locks.
 A statement waits while a rival is in doubt, and may fail with `CATALOG_UNAVAILABLE` for that. `DROP SCHEMA` and `DROP TABLE` load every table of the catalog.
 
+**Found by** a tester of writes, and its fixer, reading the server's source.
+
 **Test.** `tests/catalogs/test_seaweedfs.py`

@@ -30,15 +30,47 @@ def lake(shared) -> Lake:
     return Lake(*shared)
 
 
-def test_a_schema_whose_folder_holds_a_table_that_has_moved_out_is_not_empty(lake):
+@pytest.mark.parametrize("properties", [{}, {"location": "s3://some/where"}])
+def test_a_schema_whose_folder_holds_a_table_that_has_moved_out_is_not_empty(properties, lake):
     away = f"{lake.schema}_away"
-    lake.direct(
-        f"CREATE SCHEMA {away}", f"CREATE TABLE {away}.t AS SELECT 1 AS n", f"CREATE VIEW {away}.v AS SELECT 2 n"
-    )
+    lake.other.create_namespace(away, properties)
+    lake.direct(f"CREATE TABLE {away}.t AS SELECT 1 AS n", f"CREATE VIEW {away}.v AS SELECT 2 n")
     lake.direct(f"ALTER TABLE {away}.t RENAME TO {lake.schema}.t", f"ALTER VIEW {away}.v RENAME TO {lake.schema}.v")
     assert (lake.run(f"DROP SCHEMA {away}"), lake.contents()) == ("SCHEMA_NOT_EMPTY", {"t": [1], "v": [2]})
     lake.direct("DROP TABLE t", f"DROP SCHEMA {away}")
     assert lake.contents() == {"v": [2]}
+
+
+@pytest.mark.parametrize("first", ["CREATE SCHEMA", "CREATE TABLE", "INSERT", "RENAME", "DROP SCHEMA"])
+def test_a_late_drop_of_a_schema_leaves_the_tables_of_the_next_alone(first, lake):
+    """`first` is our only statement there. The server would take the schema for empty, as its table has moved out."""
+
+    def create_table() -> None:
+        lake.other.create_table((away, "t"), rows.schema).append(rows)
+
+    away, rows = f"{lake.schema}_away", pa.table({"n": pa.array([1], pa.int32())})
+    late = lake.keep(f"^DELETE .*/{away} ")
+    lake.direct(f"CREATE SCHEMA {away}")
+    assert lake.run(f"DROP SCHEMA {away}") == "complete"
+    if first == "CREATE SCHEMA":
+        lake.direct(f"CREATE SCHEMA {away}"), create_table()
+    else:
+        lake.other.create_namespace(away)
+    if first == "CREATE TABLE":
+        lake.direct(f"CREATE TABLE {away}.t AS SELECT 1 AS n")
+    elif first == "INSERT":
+        lake.other.create_table((away, "t"), rows.schema), lake.direct(f"INSERT INTO {away}.t VALUES 1")
+    elif first == "RENAME":
+        lake.direct("CREATE TABLE u (n int)", f"ALTER TABLE u RENAME TO {away}.u")
+        lake.other.drop_table((away, "u")), create_table()
+    elif first == "DROP SCHEMA":
+        lake.gateway.on(f"^DELETE .*/{away} ", lambda it: create_table() or it.forward())
+        assert lake.run(f"DROP SCHEMA {away}") == "SCHEMA_NOT_EMPTY"
+    lake.other.rename_table((away, "t"), (lake.schema, "t"))
+    assert (late[0].forward().status, lake.contents()) == (409, {"t": [1]})
+    assert lake.direct(f"SHOW TABLES FROM {away}") == []
+    lake.direct("DROP TABLE t", f"DROP SCHEMA {away}")
+    assert not lake.other.namespace_exists(away)
 
 
 @pytest.mark.parametrize("dropped", ["a", "b"])

@@ -480,6 +480,21 @@ def test_a_statement_ends_though_its_catalog_fails_at_it_every_time(impatient):
     assert lake.contents() == {"t": [1], "v": [1]}
 
 
+@pytest.mark.parametrize(("arrives", "ending"), [(True, "complete"), (False, "COMMIT_UNKNOWN")])
+def test_a_commit_in_doubt_ends_though_its_table_can_no_longer_be_parsed(arrives, ending, impatient):
+    def of_a_later_version(request: Request) -> Answer:
+        answer = request.forward()
+        return Answer(answer.status, answer.body.replace(b'"format-version":2', b'"format-version":9'))
+
+    lake = impatient
+    lake.direct(table(1))
+    strike = lake.lose_answer if arrives else lake.keep
+    struck = strike(COMMIT, lambda: lake.gateway.on("^GET .*/tables/t ", of_a_later_version, ALWAYS))
+    assert lake.run("INSERT INTO t VALUES 2") == ending
+    struck[0].forward()
+    assert lake.contents() == {"t": [1, 2]}
+
+
 @pytest.mark.parametrize("arrives", [True, False])
 def test_a_commit_whose_record_is_lost_with_its_owner_is_settled_by_the_catalog(arrives, mortal):
     lake, cluster = mortal, mortal.cluster

@@ -3,6 +3,7 @@
 import dataclasses
 from concurrent.futures import ThreadPoolExecutor
 
+import pyarrow as pa
 import pytest
 
 from harness.known_issues import scene
@@ -92,3 +93,19 @@ def test_seaweedfs_gives_one_name_to_one_of_two_tables_that_are_renamed_at_once(
                 lake.gateway.on(RENAME, with_a_rival)
                 lake.run(f"ALTER TABLE a{n} RENAME TO c{n}")
         assert len(other.list_tables(lake.schema)) == 20
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-15-seaweedfs-renames-race.md")
+def test_seaweedfs_keeps_another_engines_tables_from_a_late_drop_of_an_earlier_schema(tmp_path, s3):
+    other, url, env = rest_catalog(s3)
+    with lake_cluster(tmp_path / "cluster", url, s3.env | env) as own:
+        with scene():
+            lake = Lake(*own, other)
+            late = lake.keep(f"^DELETE .*/{lake.schema} ")
+            assert lake.run(f"DROP SCHEMA {lake.schema}") == "complete"
+            other.create_namespace(lake.schema)
+            for n in range(10):
+                other.create_table((lake.schema, f"a{n}"), pa.schema([("n", pa.int32())]))
+                other.rename_table((lake.schema, f"a{n}"), (lake.schema, f"b{n}"))
+            late[0].forward()
+        assert other.namespace_exists(lake.schema)

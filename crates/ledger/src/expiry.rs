@@ -66,15 +66,16 @@ impl Ledger {
 
     /// Removes what crashes and zombies left of retired queries, and gives the space back.
     pub async fn tidy(&self) -> Result<(), LedgerError> {
-        let tables = [keys::LIVE, keys::LOG, keys::OWNER];
+        let tables = [keys::LIVE, keys::LOG, keys::OWNER, keys::LOCK];
         let answers = self.kv.read_each(tables.map(|table| Read::Keys(table.into()))).await?;
         let ids = |table: usize| answers[table].iter().filter_map(move |pair| keys::id_in(&pair.key, tables[table]));
         let live: BTreeSet<QueryId> = ids(0).collect();
-        let strays: BTreeSet<QueryId> = ids(1).chain(ids(2)).filter(|id| !live.contains(id)).collect();
+        let strays: BTreeSet<QueryId> = (1..tables.len()).flat_map(ids).filter(|id| !live.contains(id)).collect();
         for query in strays {
             let [ended] = self.kv.read_each([Read::Get(keys::ended(&query))]).await?;
             if !ended.is_empty() {
-                self.kv.write(vec![Write::DeletePrefix(keys::log(&query)), Write::Delete(keys::owner(&query))]).await?;
+                let [log, locks] = [keys::log(&query), keys::lock(&query, "")].map(Write::DeletePrefix);
+                self.kv.write(vec![log, locks, Write::Delete(keys::owner(&query))]).await?;
             }
         }
         self.tidy_overflow().await?;

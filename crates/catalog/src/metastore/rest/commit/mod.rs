@@ -9,10 +9,11 @@
 //!
 //! The protocol has conditions for a commit to a table ([`table`]). [`create`] and [`mod@drop`] make up for those that it
 //! lacks with private names. For the statements in [`unfenced`] nothing can. A server that does not even keep
-//! two requests apart needs [`locks`].
+//! two requests apart needs [`locks`], and one that drops a schema with tables in it needs a [`guard`].
 
 mod create;
 mod drop;
+mod guard;
 pub mod locks;
 mod table;
 pub mod tidy;
@@ -132,12 +133,25 @@ impl<'a> Committer<'a> {
     }
 
     async fn carry_out(&mut self, home: &Place) -> Result<Settled> {
-        let intent = self.intent;
+        let (intent, namespace) = (self.intent, &home.namespace);
+        if !matches!(intent.operation, Operation::CreateSchema | Operation::DropSchema) {
+            self.guard(namespace).await?;
+        }
         let verdict = match &intent.operation {
             Operation::Nothing => Verdict::Skipped,
-            Operation::CreateSchema => return self.create_schema(&home.namespace).await,
-            Operation::DropSchema => return self.drop_schema(&home.namespace).await,
+            Operation::CreateSchema => {
+                let settled = self.create_schema(namespace).await?;
+                return self.guard(namespace).await.map(|()| settled);
+            }
+            Operation::DropSchema => {
+                let settled = self.drop_schema(namespace).await?;
+                if self.in_doubt {
+                    self.warn_of_late_drop(namespace).await?;
+                }
+                return self.guard(namespace).await.map(|()| settled);
+            }
             Operation::Rename { relation, to_schema, to_name } => {
+                self.guard(&self.catalog.place(to_schema, to_name)?.namespace).await?;
                 return self.rename(relation, home, to_schema, to_name).await;
             }
             Operation::PutView { view, replaces: true } => return self.replace_view(view, home).await,

@@ -1,7 +1,7 @@
 //! The statements whose requests no condition can shut out: renaming, replacing a view, creating and dropping a schema.
 //!
 //! The relation's identity and the ledger are both checked just before the request is sent, which is as much as a client
-//! can do. None of them destroys a row, however late it arrives.
+//! can do. None of them destroys a row, however late it arrives, unless the server needs a [`guard`](super::guard).
 
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_tables::error::Result;
@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::super::Namespace;
 use super::super::client::{Answer, Request};
 use super::super::place::{Found, Place, Search, levels_of, private_name};
+use super::guard::is_guard;
 use super::tidy::notice_of;
 use super::{Committer, LAST_ADDED, TOKEN};
 use crate::view::{COMMENT, OWNER, ViewMetadata};
@@ -69,6 +70,8 @@ impl Committer<'_> {
     /// statement gives notice before it asks, and takes the drop for its own only if nobody else has.
     pub(super) async fn drop_schema(&mut self, namespace: &str) -> Result<Settled> {
         let (intent, notice, mut has_given_notice) = (self.intent, notice_of(namespace), false);
+        // The guard that the latest request was to remove.
+        let mut removed: Option<String> = None;
         loop {
             let Some(properties) = self.catalog.properties_of(namespace).await? else {
                 let missing = intent.forestalled(intent.missing_schema(&intent.schema));
@@ -76,13 +79,24 @@ impl Committer<'_> {
                     self.in_doubt || self.was_accepted() || (self.has_asked() && self.is_alone(&notice).await?);
                 return Ok(if is_ours { Verdict::Applied } else { missing }.into());
             };
-            if let Some(error) = self.what_is_left_in(namespace, &properties).await? {
+            let views = self.catalog.views_in(namespace).await?;
+            if let Some(error) = self.what_is_left_in(namespace, &properties, &views).await? {
                 return Ok(Verdict::Refused(error).into());
             }
             if !has_given_notice {
                 self.give_notice(&notice).await?;
                 has_given_notice = true;
-            } else if let Some(settled) = self.ask(Request::delete(&["namespaces", namespace])).await? {
+                continue;
+            }
+            if removed.take().is_some_and(|guard| !views.contains(&guard)) {
+                self.step_on();
+            }
+            removed = views.into_iter().next();
+            let request = match &removed {
+                Some(guard) => Request::delete(&["namespaces", namespace, "views", guard]),
+                None => Request::delete(&["namespaces", namespace]),
+            };
+            if let Some(settled) = self.ask(request).await? {
                 return Ok(settled);
             }
         }
@@ -107,10 +121,10 @@ impl Committer<'_> {
         }
     }
 
-    async fn what_is_left_in(&self, namespace: &str, properties: &Value) -> Result<Option<QueryError>> {
+    async fn what_is_left_in(&self, namespace: &str, properties: &Value, views: &[String]) -> Result<Option<QueryError>> {
         let (catalog, intent, levels) = (self.catalog, self.intent, levels_of(namespace));
         if !catalog.places_in(Kind::Table, namespace).await?.is_empty()
-            || !catalog.views_in(namespace).await?.is_empty()
+            || !views.iter().all(|view| is_guard(view, namespace))
         {
             return Ok(Some(intent.schema_not_empty()));
         }
@@ -120,7 +134,10 @@ impl Committer<'_> {
         if let Some(child) = children.iter().find(|it| it.len() > levels.len() && it[..levels.len()] == levels[..]) {
             return Ok(Some(not_empty(format!("the schema {}", child.join(".")))));
         }
-        let Some(folder) = properties["location"].as_str() else { return Ok(None) };
+        // SeaweedFS keeps any location that it is given for a schema, and heeds none.
+        let bucket = catalog.client.seaweed_bucket().await?.filter(|bucket| !bucket.is_empty());
+        let own = bucket.map(|bucket| format!("s3://{bucket}/{}", levels.join(".")));
+        let Some(folder) = own.as_deref().or(properties["location"].as_str()) else { return Ok(None) };
         // One that was renamed out of the schema.
         let lodger = catalog.table_within(folder, |_| true).await?;
         Ok(lodger.map(|it| not_empty(format!("the files of {}.{}", levels_of(&it.namespace).join("."), it.name))))
