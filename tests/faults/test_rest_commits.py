@@ -456,6 +456,21 @@ def test_an_append_goes_on_beside_a_commit_that_leaves_main_alone(change, lake):
     assert (lake.run("INSERT INTO t VALUES 2"), lake.contents()) == ("complete", {"t": [1, 2]})
 
 
+def test_no_commit_names_a_file_that_is_gone(lake):
+    """As after its warehouse was restored, or a copy of its ledger has given it up."""
+
+    def remove_files(request: Request) -> Answer:
+        for file in set(folder.rglob("*.parquet")) - earlier:
+            file.unlink()
+        return request.forward()
+
+    lake.direct(table(1))
+    folder = Path(lake.other.load_table((lake.schema, "t")).location().removeprefix("file:"))
+    earlier = set(folder.rglob("*.parquet"))
+    lake.gateway.on("^GET .*/tables/t ", remove_files, ALWAYS)
+    assert (lake.run("INSERT INTO t VALUES 2"), lake.contents()) == ("COMMIT_CONFLICT", {"t": [1]})
+
+
 def test_another_engines_view_is_not_replaced(lake):
     lake.gateway.on("^POST .*/views ", lambda it: Request(**vars(it) | _for_spark(it)).forward())
     assert lake.run(view(1)) == "complete"

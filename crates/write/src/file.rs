@@ -38,7 +38,8 @@ pub struct Files {
     uploading: FuturesUnordered<BoxFuture<'static, Result<usize>>>,
     uploading_bytes: usize,
     written: Vec<WrittenFile>,
-    begun: u32,
+    /// It starts anywhere. A ledger that was restored or copied names its attempts again, and no file may be overwritten.
+    next_number: u32,
 }
 
 struct File {
@@ -51,8 +52,8 @@ struct File {
 
 impl Files {
     pub fn new(destination: Destination, schema: SchemaRef) -> Self {
-        let (open, uploading, uploading_bytes, written, begun) = Default::default();
-        Self { destination, schema, open, uploading, uploading_bytes, written, begun }
+        let (open, uploading, uploading_bytes, written) = Default::default();
+        Self { destination, schema, open, uploading, uploading_bytes, written, next_number: rand::random() }
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -134,8 +135,8 @@ impl Files {
     /// Each file asks for its own client, since vended credentials expire.
     async fn begin(&mut self) -> Result<File> {
         let Destination { spec, storage, access, attempt } = &self.destination;
-        let name = keys::data_file(*attempt, self.begun);
-        self.begun += 1;
+        let name = keys::data_file(*attempt, self.next_number);
+        self.next_number = self.next_number.wrapping_add(1);
         let address = parse_address(&format!("{}/{name}", spec.folder)).map_err(external)?;
         let address = Address { grant: spec.grant.clone(), ..address };
         let (storage, wanted) = (storage.clone(), address.clone());

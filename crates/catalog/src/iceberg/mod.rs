@@ -32,7 +32,7 @@ use xxhash_rust::xxh3::xxh3_128;
 pub(crate) use self::location::read_metadata;
 use self::location::{Locator, MetadataFiles};
 use self::manifest::Manifests;
-pub(crate) use self::manifest::count_entries;
+pub(crate) use self::manifest::{count_entries, for_each_path};
 pub(crate) use self::manifest_list::ManifestList;
 pub(crate) use self::metadata::{FIRST_PARTITION_FIELD_ID, Snapshot, TableMetadata};
 pub use self::snapshot::IcebergSnapshot;

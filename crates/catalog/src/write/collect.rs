@@ -8,7 +8,7 @@ use holdfast_store::Address;
 use holdfast_tables::error::{Result, from_store};
 use object_store::path::Path;
 
-use super::{Files, Intent, Operation};
+use super::{Intent, Operation, TableWrite, Whereabouts, will_pass};
 use crate::Catalog;
 
 fn writer_of(path: &Path) -> Option<AttemptId> {
@@ -17,12 +17,19 @@ fn writer_of(path: &Path) -> Option<AttemptId> {
 
 impl Catalog {
     /// For a write that has ended. It looks only in the write's own folder, and only at names that an attempt made.
-    /// Returns how many files it removed.
+    /// The ledger says which are garbage, and the table must agree. Returns how many files it removed.
     pub async fn collect(&self, intent: &Intent, is_garbage: impl Fn(AttemptId) -> bool) -> Result<usize> {
         let Operation::Write(write) = &intent.operation else { return Ok(0) };
-        let folder = Files { storage: &self.readers.storage, grant: write.grant.as_ref() }.address(&write.folder)?;
+        let folder = write.files(&self.readers.storage).address(&write.folder)?;
         let files = self.readers.storage.descendants(&folder).await?.into_iter().map(|file| file.location);
         let garbage: Vec<_> = files.filter(|path| writer_of(path).is_some_and(&is_garbage)).collect();
+        let garbage = match self.unnamed(intent, write, garbage).await {
+            Err(error) if !will_pass(&error) => {
+                tracing::warn!(%error, folder = write.folder, "files are kept, as their table cannot be read");
+                return Ok(0);
+            }
+            garbage => garbage?,
+        };
         let removed = self.delete(&folder, garbage).await?;
         // Not every service lists them, and credentials that were vended for the table are not used for this.
         let uploads = holdfast_store::UnfinishedUploads::find(&write.folder, SystemTime::now());
@@ -30,6 +37,26 @@ impl Catalog {
             tracing::debug!(%error, folder = write.folder, "unfinished uploads were not collected");
         }
         Ok(removed)
+    }
+
+    /// Those of the files that are known to be in no snapshot.
+    async fn unnamed(&self, intent: &Intent, write: &TableWrite, mut files: Vec<Path>) -> Result<Vec<Path>> {
+        if files.is_empty() {
+            return Ok(files);
+        }
+        let (storage, count) = (&self.readers.storage, files.len());
+        match self.writable(&intent.catalog)?.whereabouts(intent, write, storage).await? {
+            Whereabouts::Here(table) => {
+                let named = write.named_in(storage, &table, intent.snapshot_id()).await?;
+                files.retain(|file| file.filename().is_some_and(|name| !named.contains(name)));
+            }
+            Whereabouts::Nowhere => {}
+            Whereabouts::Unknown => files.clear(),
+        }
+        if files.len() < count {
+            tracing::warn!(folder = write.folder, "files that the ledger has given up are kept: a table may have them");
+        }
+        Ok(files)
     }
 
     /// For a write that has ended with a certain outcome. `note` is the last that its commit made.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Intent, Operation, Relation, TableCommitter};
+use super::{Intent, Operation, Relation};
 use crate::Catalog;
 
 pub struct Commit<'a> {
@@ -123,11 +123,11 @@ impl Catalog {
     /// How many rows a commit that was applied has added, if its table still tells.
     pub async fn rows_added(&self, commit: &Commit<'_>) -> Result<Option<u64>> {
         let Intent { catalog, schema, name, operation, .. } = commit.intent;
-        let Operation::Write(write) = operation else { return Ok(Some(0)) };
+        let Operation::Write(_) = operation else { return Ok(Some(0)) };
         let Some(Relation::Table(table)) = self.writable(catalog)?.relation(schema, name).await? else {
             return Ok(None);
         };
-        let snapshot = table.snapshot_by_id(TableCommitter::new(&self.readers.storage, commit, write).snapshot_id());
+        let snapshot = table.snapshot_by_id(commit.intent.snapshot_id());
         Ok(snapshot.and_then(|it| it.count("added-records")))
     }
 }

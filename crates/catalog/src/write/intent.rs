@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::iceberg::TableMetadata;
 use crate::view::ViewMetadata;
 
+const SHORT_TOKEN_DIGITS: usize = 16;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Intent {
     /// 128 random bits in hexadecimal. The catalog keeps them with the change, which is how a commit is known again.
@@ -23,6 +25,9 @@ pub struct Intent {
     pub(crate) name: String,
     /// See `Writable::position`.
     pub(crate) position: u64,
+    /// The token at that position. Earlier releases do not write it.
+    #[serde(default)]
+    pub(crate) previous: Option<String>,
     pub(crate) operation: Operation,
     /// With `IF EXISTS` or `IF NOT EXISTS`: it is no error that another writer got there first.
     pub(crate) is_lenient: bool,
@@ -74,6 +79,9 @@ pub(crate) struct TableWrite {
     pub spec: PartitionSpec,
     pub folder: String,
     pub grant: Option<Arc<str>>,
+    /// The least that its snapshot can get, if the table has such numbers. Earlier releases do not write it.
+    #[serde(default)]
+    pub sequence_number: Option<i64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -94,6 +102,15 @@ pub(crate) enum Base {
 impl Intent {
     pub(crate) fn new_token() -> String {
         format!("{:032x}", rand::random::<u128>())
+    }
+
+    pub(crate) fn short_token(&self) -> &str {
+        &self.token[..SHORT_TOKEN_DIGITS]
+    }
+
+    /// The same in every try, so that a catalog would refuse a second snapshot even if we offered it.
+    pub(crate) fn snapshot_id(&self) -> i64 {
+        (u64::from_str_radix(self.short_token(), 16).unwrap_or_default() >> 1) as i64
     }
 
     pub fn encode(&self) -> Result<Bytes> {

@@ -23,10 +23,14 @@ const MANIFESTS_AT_ONCE: usize = 4;
 /// Version 1 demands it, and nothing reads it.
 const BLOCK_SIZE: i64 = 64 << 20;
 
+pub fn folder(table: &TableMetadata) -> String {
+    let folder = table.property("write.metadata.path").map(|it| it.trim_end_matches('/'));
+    folder.map_or(format!("{}/metadata", table.location()), str::to_owned)
+}
+
 /// Two tries never share a name, so no file is ever overwritten.
 pub fn path(table: &TableMetadata, stem: &str) -> String {
-    let folder = table.property("write.metadata.path").map_or(format!("{}/metadata", table.location()), str::to_owned);
-    format!("{}/{stem}-{:032x}.avro", folder.trim_end_matches('/'), rand::random::<u128>())
+    format!("{}/{stem}-{:032x}.avro", folder(table), rand::random::<u128>())
 }
 
 /// Neighbouring partitions share a manifest, so that a scan can rule most manifests out. They have no sequence numbers yet.

@@ -19,6 +19,7 @@ mod partitions;
 mod plan;
 mod replace;
 mod table;
+mod traces;
 pub(crate) mod types;
 
 use std::sync::Arc;
@@ -38,6 +39,7 @@ pub use self::intent::{Intent, Kind};
 pub use self::layout::{Layout, StoredColumn};
 pub use self::plan::{IfExists, Plan, Request};
 pub(crate) use self::table::TableCommitter;
+pub(crate) use self::traces::Whereabouts;
 use crate::Catalog;
 use crate::iceberg::TableMetadata;
 use crate::view::ViewMetadata;
@@ -71,9 +73,10 @@ pub(crate) trait Writable: Send + Sync {
         true
     }
 
-    /// How many changes it has had, if it counts them. No commit of an intent that is made now can be among those.
-    async fn position(&self) -> Result<u64> {
-        Ok(0)
+    /// How many changes it has had, if it counts them, and the token of the last. No commit of an intent that is made
+    /// now can be among those.
+    async fn position(&self) -> Result<(u64, Option<String>)> {
+        Ok((0, None))
     }
 
     /// What the intent's commit must hold in the ledger, if the metastore cannot keep it apart from others.
@@ -83,6 +86,8 @@ pub(crate) trait Writable: Send + Sync {
 
     /// `storage` has the credentials that catalogs vend.
     async fn commit(&self, commit: &Commit<'_>, storage: &Storage) -> Result<Settled, Unsettled>;
+
+    async fn whereabouts(&self, intent: &Intent, write: &TableWrite, storage: &Storage) -> Result<Whereabouts>;
 
     /// Removes what the commit of a statement that has ended may have left in the metastore itself.
     async fn tidy(&self, _intent: &Intent, _is_applied: bool, _note: &[u8]) -> Result<()> {

@@ -80,12 +80,14 @@ impl Catalog {
         if let Request::Rename { to_schema, to_name, .. } = &mut request {
             (*to_schema, *to_name) = self.spelled(metastore, to_schema, to_name).await?;
         }
+        let (position, previous) = metastore.position().await?;
         let intent = Intent {
             token: Intent::new_token(),
             catalog: name.catalog.clone(),
             schema,
             name: table,
-            position: metastore.position().await?,
+            position,
+            previous,
             operation: Operation::Nothing,
             is_lenient: request.is_lenient(),
             uses_private_names: true,
@@ -216,6 +218,7 @@ impl Planner<'_> {
             spec: table.default_partition_spec().clone(),
             folder: layout.spec.folder.clone(),
             grant,
+            sequence_number: table.next_sequence_number(),
         })))
     }
 

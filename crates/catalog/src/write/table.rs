@@ -1,7 +1,7 @@
 //! A table's next metadata: what it has now, and one more snapshot.
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -19,7 +19,6 @@ use crate::off_thread::off_thread;
 /// The tokens of the latest writes. A snapshot can be expired by anybody, at any moment, and this outlives it.
 const TOKENS: &str = "holdfast.latest-writes";
 const TOKENS_KEPT: usize = 64;
-const TOKEN_DIGITS_KEPT: usize = 16;
 const COUNTS_AT_ONCE: usize = 8;
 
 /// Lasts for all the rounds of one try, of which there are several if other writers commit in between.
@@ -36,7 +35,7 @@ pub(crate) struct TableCommitter<'a> {
 impl<'a> TableCommitter<'a> {
     pub fn new(storage: &'a Storage, commit: &'a Commit<'a>, write: &'a TableWrite) -> Self {
         Self {
-            storage: Files { storage, grant: write.grant.as_ref() },
+            storage: write.files(storage),
             commit,
             write,
             manifests: None,
@@ -44,18 +43,13 @@ impl<'a> TableCommitter<'a> {
         }
     }
 
-    fn short_token(&self) -> &str {
-        &self.commit.intent.token[..TOKEN_DIGITS_KEPT]
-    }
-
-    /// The same in every try, so that a catalog would refuse a second snapshot even if we offered it.
     pub fn snapshot_id(&self) -> i64 {
-        (u64::from_str_radix(self.short_token(), 16).unwrap_or_default() >> 1) as i64
+        self.commit.intent.snapshot_id()
     }
 
     pub fn is_in(&self, table: &TableMetadata) -> bool {
         table.snapshot_by_id(self.snapshot_id()).is_some()
-            || table.property(TOKENS).is_some_and(|tokens| tokens.contains(self.short_token()))
+            || table.property(TOKENS).is_some_and(|tokens| tokens.contains(self.commit.intent.short_token()))
     }
 
     /// Whether the table still reads a manifest that this write added, though it has forgotten the snapshot.
@@ -67,17 +61,13 @@ impl<'a> TableCommitter<'a> {
         }
     }
 
-    pub async fn has_its_files(&self) -> Result<bool> {
-        let (files, folder) = (self.commit.files.clone()?, self.storage.address(&self.write.folder)?);
-        let found = if files.is_empty() { Vec::new() } else { self.storage.storage.descendants(&folder).await? };
-        let names = HashSet::<_>::from_iter(found.iter().filter_map(|file| file.location.filename()));
-        Ok(files.iter().all(|file| file.name.rsplit('/').next().is_some_and(|name| names.contains(name))))
-    }
-
     /// Writes the manifests that the updates name. `current` is the table that the write means, or the staged one.
     pub async fn next(&mut self, current: &TableMetadata) -> Result<Vec<Update>> {
         let files = self.commit.files.clone()?;
         self.check_fit(current)?;
+        if self.manifests.is_none() && self.write.lacks_any(self.storage.storage, &files).await? {
+            return Err(self.commit.intent.conflict("lost some of its new files"));
+        }
         let mut updates = self.reshaping(current)?;
         let shaped =
             if updates.is_empty() { Cow::Borrowed(current) } else { Cow::Owned(current.updated(&updates, None)?) };
@@ -113,7 +103,7 @@ impl<'a> TableCommitter<'a> {
         snapshot.timestamp_ms = self.storage.time_ms(&snapshot.manifest_list, began).await?.max(earliest);
 
         let earlier = current.property(TOKENS).into_iter().flat_map(|tokens| tokens.split(','));
-        let tokens = [self.short_token()].into_iter().chain(earlier).take(TOKENS_KEPT).join(",");
+        let tokens = [self.commit.intent.short_token()].into_iter().chain(earlier).take(TOKENS_KEPT).join(",");
         updates.extend([
             Update::AddSnapshot { snapshot },
             Update::SetSnapshotRef { ref_name: MAIN_BRANCH.into(), reference: current.main_at(self.snapshot_id()) },

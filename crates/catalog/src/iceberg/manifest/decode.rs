@@ -249,6 +249,19 @@ pub fn count_entries(file: &Bytes, listed: &mut ManifestFile) -> Parsed<()> {
     Ok(())
 }
 
+/// Of each entry's file, whatever its status.
+pub fn for_each_path(file: &Bytes, listed: &ManifestFile, mut visit: impl FnMut(&str)) -> Parsed<()> {
+    check_length(file, listed)?;
+    let mut container = Container::open(file, super::PART_BYTES)?;
+    let file = container.shape.want(DATA_FILE, "data_file");
+    file.and_then(|file| file.want(FILE_PATH, "file_path")).ok_or("its entries have no path")?;
+    container.for_each_record(|cursor, shape| {
+        cursor.record(shape, |cursor, _, shape| {
+            cursor.record(shape, |cursor, _, shape| cursor.text(shape).map(|path| visit(path.unwrap_or_default())))
+        })
+    })
+}
+
 /// Marks the fields that `read` knows, and returns the shape of the partition.
 fn want_fields(entry: &mut Shape) -> Parsed<&mut Shape> {
     entry.want(STATUS, "status");

@@ -15,7 +15,7 @@ use iceberg::spec::ManifestFile;
 use moka::future::Cache;
 use tokio::sync::Semaphore;
 
-pub use self::decode::count_entries;
+pub use self::decode::{count_entries, for_each_path};
 use self::decode::{Decoded, Decoder};
 pub use self::entry::{Entry, Partition};
 use super::avro::Block;

@@ -15,12 +15,12 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::client::{Answer, Request};
 use super::commit::{Committer, locks, tidy};
-use super::place::{Place, private_name};
+use super::place::{Place, Search, private_name};
 use super::vending::{Access, StorageCredential};
 use super::{Identifier, LoadedTable, Page, RestCatalog, is_plain};
 use crate::iceberg::TableMetadata;
 use crate::view::ViewMetadata;
-use crate::write::{Commit, Intent, Kind, Relation, Settled, Unsettled, Writable};
+use crate::write::{Base, Commit, Intent, Kind, Relation, Settled, TableWrite, Unsettled, Whereabouts, Writable};
 
 #[derive(Deserialize)]
 struct Loaded<T> {
@@ -171,6 +171,22 @@ impl Writable for RestCatalog {
 
     async fn commit(&self, commit: &Commit<'_>, storage: &Storage) -> Result<Settled, Unsettled> {
         Committer::new(self, storage, commit).map_err(Unsettled::InDoubt)?.run().await
+    }
+
+    async fn whereabouts(&self, intent: &Intent, write: &TableWrite, storage: &Storage) -> Result<Whereabouts> {
+        let home = self.place(&intent.schema, &intent.name)?;
+        if let Some(found) = self.load_if_meant(Kind::Table, &home, &write.uuid).await? {
+            return found.parse().map(Whereabouts::Here);
+        }
+        let has_metadata = write.has_metadata_files(storage).await?;
+        if !has_metadata && matches!(write.base, Base::New(_)) {
+            return Ok(Whereabouts::Nowhere);
+        }
+        Ok(match self.search(&write.uuid, &home, true).await? {
+            Search::Found(_, found) => Whereabouts::Here(found.parse()?),
+            _ if has_metadata => Whereabouts::Unknown,
+            _ => Whereabouts::Nowhere,
+        })
     }
 
     async fn tidy(&self, intent: &Intent, is_applied: bool, note: &[u8]) -> Result<()> {

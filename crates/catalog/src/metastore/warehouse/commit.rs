@@ -40,7 +40,7 @@ impl<'a> Committer<'a> {
 
     pub async fn run(mut self) -> Result<Settled, Unsettled> {
         let (log, token) = (&self.warehouse.log, &self.intent.token);
-        let (mut searched, mut has_offered, mut pauses) = (self.intent.position, false, BACKOFF.pauses());
+        let (mut searched, mut has_offered, mut pauses) = (0, false, BACKOFF.pauses());
         // What became of the last offer, how many have failed, and whether any may still arrive.
         let (mut offered, mut failures, mut is_unaccounted) = (None, 0, false);
         for round in 0..MOST_ROUNDS {
@@ -49,6 +49,9 @@ impl<'a> Committer<'a> {
                 tokio::time::sleep(pauses.draw()).await;
             }
             let state = log.state().await.map_err(unsettled)?;
+            if round == 0 {
+                searched = log.before(self.intent, &state).await.map_err(unsettled)?;
+            }
             if let Some(receipt) = log.receipt(token, searched + 1..=state.position).await.map_err(unsettled)? {
                 self.tidy_up(&receipt.edits).await;
                 return Ok(receipt.verdict().into());
@@ -141,7 +144,6 @@ impl<'a> Committer<'a> {
             Operation::PutView { view, .. } => self.next_view(view)?,
             _ => return Err(internal("only a table or a view has metadata")),
         };
-        self.warehouse.check_own(&identity)?;
         let version = current.and_then(|it| it.metadata.rsplit('/').next()?.split('-').next()?.parse::<u64>().ok());
         let random = format!("{:032x}", rand::random::<u128>());
         let uuid = [0..8, 8..12, 12..16, 16..20, 20..32].map(|digits| &random[digits]).join("-");
@@ -158,9 +160,11 @@ impl<'a> Committer<'a> {
             (Base::New(staged), _) => (staged.clone(), None),
             (_, pointer) => (self.table_at(pointer).await?, pointer.map(|pointer| pointer.metadata.as_str())),
         };
+        let identity = Identity { kind: Kind::Table, uuid: write.uuid.clone(), location: base.location().into() };
+        self.warehouse.check_own(&identity)?;
         let table = self.table.get_or_insert_with(|| TableCommitter::new(&self.warehouse.storage, self.commit, write));
         let next = base.updated(&table.next(&base).await?, at)?;
-        Ok((Identity { kind: Kind::Table, uuid: write.uuid.clone(), location: next.location().into() }, json(&next)?))
+        Ok((identity, json(&next)?))
     }
 
     fn next_view(&self, view: &ViewMetadata) -> Result<(Identity, Vec<u8>)> {
@@ -168,7 +172,9 @@ impl<'a> Committer<'a> {
         if view.location.is_empty() {
             view.location = self.warehouse.new_location(&self.intent.schema, &self.intent.name, &self.intent.token);
         }
-        Ok((Identity { kind: Kind::View, uuid: view.view_uuid.clone(), location: view.location.clone() }, json(&view)?))
+        let identity = Identity { kind: Kind::View, uuid: view.view_uuid.clone(), location: view.location.clone() };
+        self.warehouse.check_own(&identity)?;
+        Ok((identity, json(&view)?))
     }
 
     async fn table_at(&self, pointer: Option<&Pointer>) -> Result<Box<TableMetadata>> {

@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 
 use crate::DEFAULT_SCHEMA;
-use crate::write::{Identity, Unsettled, Verdict};
+use crate::write::{Identity, Intent, Unsettled, Verdict};
 
 /// So often a record has the whole catalog too, so that a new coordinator reads only a few.
 const CHECKPOINT_EVERY: u64 = 64;
@@ -83,7 +83,7 @@ pub struct State {
     pub position: u64,
     pub schemas: Schemas,
     /// Both of that record.
-    token: Option<String>,
+    pub token: Option<String>,
     e_tag: Option<String>,
 }
 
@@ -247,6 +247,16 @@ impl Log {
             }
             _ => Ok(()),
         }
+    }
+
+    /// How many records cannot be the intent's: those that it has seen, unless the log has since been rewound.
+    pub async fn before(&self, intent: &Intent, state: &State) -> Result<u64> {
+        let is_same = match &intent.previous {
+            _ if state.position < intent.position => false,
+            Some(token) => self.receipt_at(intent.position).await?.token == *token,
+            None => true,
+        };
+        Ok(if is_same { intent.position } else { 0 })
     }
 
     /// Of the intent with this token, if that is at one of these positions, all of which are taken.

@@ -23,8 +23,8 @@ use self::log::{Log, Pointer};
 use super::{Definition, Metastore, refuse_overlap};
 use crate::aliases::{Alias, Place};
 use crate::iceberg::{IcebergTable, TableMetadata, Update, read_metadata};
-use crate::write::{Commit, Identity, Kind, Relation, Settled, Unsettled, Writable};
 use crate::{TableName, View};
+use crate::write::{Commit, Identity, Intent, Kind, Relation, Settled, TableWrite, Unsettled, Whereabouts, Writable};
 
 /// What a URL starts with to be a warehouse's.
 pub const SCHEME: &str = "warehouse:";
@@ -164,8 +164,21 @@ impl Writable for Warehouse {
         false
     }
 
-    async fn position(&self) -> Result<u64> {
-        Ok(self.log.state().await?.position)
+    async fn position(&self) -> Result<(u64, Option<String>)> {
+        let state = self.log.state().await?;
+        Ok((state.position, state.token.clone()))
+    }
+
+    async fn whereabouts(&self, _: &Intent, write: &TableWrite, _: &Storage) -> Result<Whereabouts> {
+        let state = self.log.state().await?;
+        let Some((_, pointer)) = state.schemas.values().flatten().find(|(_, it)| it.identity.uuid == write.uuid) else {
+            let is_ours = parse_address(&write.folder)?.below(&self.root).is_some();
+            return Ok(if is_ours { Whereabouts::Nowhere } else { Whereabouts::Unknown });
+        };
+        Ok(match self.follow(pointer).await? {
+            Relation::Table(table) => Whereabouts::Here(table),
+            _ => Whereabouts::Unknown,
+        })
     }
 
     async fn commit(&self, commit: &Commit<'_>, _: &Storage) -> Result<Settled, Unsettled> {

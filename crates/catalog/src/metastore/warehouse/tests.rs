@@ -178,6 +178,19 @@ async fn a_missing_record_is_never_taken_for_the_end_of_the_log() {
 }
 
 #[tokio::test]
+async fn a_write_that_was_planned_before_its_log_was_rewound_is_made_once() {
+    let (folder, catalog) = with_tables(&["a", "b", "c", "d"]).await;
+    let insert = plan(&catalog, "a", Request::Insert).await;
+    (2..=4).for_each(|position| std::fs::remove_file(record(&folder, position)).unwrap());
+    for number in 0..5 {
+        let catalog = coordinator(&folder);
+        assert_eq!(commit(&catalog, &insert).await, Verdict::Applied);
+        assert!(!record(&folder, number + 3).exists());
+        run(&catalog, &format!("later{number}"), create("a", IfExists::Fail)).await;
+    }
+}
+
+#[tokio::test]
 async fn a_log_that_is_rewound_is_refused_by_who_knew_more_even_once_it_has_grown_again() {
     let (folder, catalog) = with_tables(&["a", "b"]).await;
     let saved = std::fs::read(record(&folder, 2)).unwrap();

@@ -11,11 +11,11 @@ use holdfast_tables::error::{Result, internal};
 use serde_json::{Value, json};
 
 use super::super::client::Request;
-use super::super::place::{Place, fresh, private_name};
+use super::super::place::{Place, Search, fresh, is_private, private_name};
 use super::table::creation;
 use super::{Committer, TOKEN, kind_of};
 use crate::view::ViewMetadata;
-use crate::write::{Base, TableCommitter, TableWrite, Verdict, will_pass};
+use crate::write::{Base, Kind, TableCommitter, TableWrite, Verdict, will_pass};
 
 #[derive(Clone, Copy)]
 pub enum New<'a> {
@@ -55,6 +55,11 @@ impl<'a> Committer<'a> {
                 return Ok(Ok(holding));
             }
         }
+        if let New::Table(write) = new
+            && self.was_created(write, home).await?
+        {
+            return Ok(Err(Verdict::Applied));
+        }
         while catalog.load_at(kind, &first).await?.is_none() {
             let refusal = self.refusal().await?.map(Verdict::Refused);
             self.mark_schema(&home.namespace).await?;
@@ -83,15 +88,22 @@ impl<'a> Committer<'a> {
         }
     }
 
+    /// For a ledger that has been restored to before it was. A second table would share its folder.
+    async fn was_created(&self, write: &TableWrite, home: &Place) -> Result<bool> {
+        match write.has_metadata_files(self.storage).await {
+            Ok(false) => return Ok(false),
+            Err(error) if !will_pass(&error) => return Ok(false),
+            found => found?,
+        };
+        let (catalog, uuid) = (self.catalog, &write.uuid);
+        Ok(catalog.load_if_meant(Kind::Table, home, uuid).await?.is_some()
+            || matches!(catalog.search(uuid, home, self.commit.is_overdue).await?, Search::Found(at, _) if !is_private(&at.name)))
+    }
+
     async fn creation(&self, new: New<'a>, place: &Place) -> Result<Request> {
         match new {
             New::Table(write @ TableWrite { base: Base::New(staged), .. }) => {
-                let mut table = TableCommitter::new(self.storage, self.commit, write);
-                // Its schema may have been dropped, folder and all, and created again.
-                if self.catalog.client.seaweed_bucket().await?.is_some() && !table.has_its_files().await? {
-                    return Err(self.intent.conflict("lost its files with its schema"));
-                }
-                creation(&mut table, staged, place).await
+                creation(&mut TableCommitter::new(self.storage, self.commit, write), staged, place).await
             }
             New::Table(_) => Err(internal("the table is not new")),
             New::View(ViewMetadata { schemas, versions, properties, .. }) => {

@@ -43,8 +43,8 @@ impl<'a> Committer<'a> {
             let (metadata, has_changed) = (metadata?, seen_file != found.metadata_file());
             found.metadata_file().clone_into(&mut seen_file);
             if given_up.is_none() {
-                // Somebody may have removed the tag.
-                if self.in_doubt && table.is_listed_in(&metadata).await? {
+                // Somebody may have removed the tag, or restored the ledger.
+                if (self.in_doubt || !write.heirs(&metadata).is_empty()) && table.is_listed_in(&metadata).await? {
                     return Ok(Verdict::Applied.into());
                 }
                 // A commit to another branch, say, breaks no condition and yet makes the request invalid.

@@ -1,0 +1,92 @@
+//! What a table and its folder show of a write, whatever the ledger says of it.
+//!
+//! A ledger that was restored or copied has another history than its catalogs. By it, a write that was committed may be
+//! running or have failed, and one whose files were collected may be ready to commit.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use holdfast_plan::write::WrittenFile;
+use holdfast_protocol::ErrorCode;
+use holdfast_tables::error::{Result, decoding};
+use holdfast_tables::storage::Storage;
+
+use super::{Base, Files, TableWrite};
+use crate::iceberg::{ManifestList, Snapshot, TableMetadata, for_each_path};
+use crate::off_thread::off_thread;
+
+/// What a catalog knows of the table that a write means, under any name.
+pub(crate) enum Whereabouts {
+    Here(Box<TableMetadata>),
+    Nowhere,
+    /// Another catalog may have it, or a part of this one that is hidden from us.
+    Unknown,
+}
+
+impl TableWrite {
+    pub(crate) fn files<'a>(&'a self, storage: &'a Storage) -> Files<'a> {
+        Files { storage, grant: self.grant.as_ref() }
+    }
+
+    /// A folder that may not be listed is taken on trust.
+    pub(crate) async fn lacks_any(&self, storage: &Storage, files: &[WrittenFile]) -> Result<bool> {
+        if files.is_empty() {
+            return Ok(false);
+        }
+        let found = match storage.descendants(&self.files(storage).address(&self.folder)?).await {
+            Err(error) if error.code == ErrorCode::PermissionDenied => return Ok(false),
+            found => found?,
+        };
+        let names = HashSet::<_>::from_iter(found.iter().filter_map(|file| file.location.filename()));
+        Ok(files.iter().any(|file| !names.contains(file.name.as_str())))
+    }
+
+    /// Whether the table's folder has what a catalog puts there, and takes away with a purge. Of a table that was there
+    /// before the write, that folder is known only if its files are in their usual place.
+    pub(crate) async fn has_metadata_files(&self, storage: &Storage) -> Result<bool> {
+        let folder = match (&self.base, self.folder.rsplit_once("/data/")) {
+            (Base::New(staged), _) => super::manifests::folder(staged),
+            (_, Some((location, _))) => format!("{location}/metadata"),
+            (_, None) => return Ok(true),
+        };
+        let found = storage.descendants(&self.files(storage).address(&folder)?).await?;
+        Ok(found.iter().any(|file| file.location.as_ref().contains(".metadata.json")))
+    }
+
+    /// Those that came after the write was planned, and have files from a snapshot that has been expired.
+    pub(crate) fn heirs<'a>(&self, table: &'a TableMetadata) -> Vec<&'a Arc<Snapshot>> {
+        let is_heir = |it: &&Arc<Snapshot>| {
+            let (added, total) = (it.count("added-data-files"), it.count("total-data-files"));
+            it.parent_snapshot_id.and_then(|parent| table.snapshot_by_id(parent)).is_none()
+                && self.sequence_number.zip(it.sequence_number).is_none_or(|(earliest, its)| its >= earliest)
+                && total != Some(added.unwrap_or(0))
+        };
+        table.snapshots().filter(is_heir).collect()
+    }
+
+    /// The names in the write's folder that any snapshot has. `own` is the id of the one that its commit makes.
+    pub(crate) async fn named_in(&self, storage: &Storage, table: &TableMetadata, own: i64) -> Result<HashSet<String>> {
+        let snapshots = table.snapshot_by_id(own).map_or_else(|| self.heirs(table), |snapshot| vec![snapshot]);
+        let token = self.folder.rsplit('/').next().unwrap_or_default();
+        let (storage, mut seen, mut names) = (self.files(storage), HashSet::new(), HashSet::new());
+        for snapshot in snapshots {
+            let (bytes, is_own) = (storage.read(&snapshot.manifest_list).await?, snapshot.snapshot_id == own);
+            let snapshot = snapshot.clone();
+            let list = off_thread(move || ManifestList::parse(&bytes, &snapshot, &snapshot.manifest_list)).await?;
+            for listed in list.manifests {
+                let may_be_merged = !is_own && listed.existing_files_count != Some(0);
+                if !(listed.added_snapshot_id == own || may_be_merged) || !seen.insert(listed.manifest_path.clone()) {
+                    continue;
+                }
+                let (bytes, within) = (storage.read(&listed.manifest_path).await?, format!("/{token}/"));
+                let read = move || {
+                    let mut names = Vec::new();
+                    let keep = |path: &str| names.extend(path.rsplit_once(&within).map(|(_, name)| name.to_owned()));
+                    decoding(&listed.manifest_path, || for_each_path(&bytes, &listed, keep)).map(|()| names)
+                };
+                names.extend(off_thread(read).await?);
+            }
+        }
+        Ok(names)
+    }
+}

@@ -1,0 +1,125 @@
+"""A ledger and a store that were copied together while a write ran have another history than its table."""
+
+import contextlib
+import shutil
+import uuid
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from harness import Client, Cluster, wait_until
+from harness.services.s3 import s3_env
+
+ROWS = "SELECT CAST(uuid() AS varchar) AS v FROM UNNEST(sequence(1, 3))"
+WRITES = {"insert": f"INSERT INTO t {ROWS}", "create": f"CREATE TABLE t AS {ROWS}"}
+
+
+class Scene:
+    """The write `w` is accepted, a backup is made, and the write is then completed."""
+
+    def __init__(self, folder: Path, url: str, kind: str):
+        self.folder, self.url, self.schema = folder, url, f"s{uuid.uuid4().hex[:12]}"
+        with self.cluster("real") as cluster:
+            client = cluster.start(1, 1).client()
+            self.query(client, f"CREATE SCHEMA {self.schema}")
+            if kind == "insert":
+                self.query(client, "CREATE TABLE t AS SELECT 'first' AS v")
+            cluster.workers[0].kill()
+            client.submit(WRITES[kind], id="w", catalog="lake", schema=self.schema)
+        shutil.copytree(folder / "real", folder / "backup")
+        with self.cluster("real") as cluster:
+            client = cluster.start(1, 1).client()
+            assert client.wait_ended("w")["state"] == "complete"
+            self.rows = self.query(client, "TABLE t")
+            (path,) = {path for (path,) in self.query(client, 'SELECT file_path FROM "t$files" WHERE record_count = 3')}
+        self.files = Path(path.removeprefix("file:")).parent
+
+    def cluster(self, name: str, url: str | None = None) -> Cluster:
+        settings = {"catalog": f"lake={url or self.url}", "sweep_seconds": 1}
+        return Cluster(self.folder / name, None, env=s3_env("http://127.0.0.1:9"), coordinator=settings)
+
+    def query(self, client: Client, sql: str) -> list[tuple]:
+        return sorted(client.query(sql, catalog="lake", schema=self.schema).rows)
+
+    def run(self, sql: str) -> list[tuple]:
+        with self.cluster(uuid.uuid4().hex) as cluster:
+            return self.query(cluster.start(1, 1).client(), sql)
+
+    @contextlib.contextmanager
+    def restored(self, workers: int, url: str | None = None) -> Iterator[Client]:
+        """It runs until the collector is done with the write."""
+        with self.cluster("backup", url) as cluster:
+            yield cluster.start(1, workers).client()
+            ledger = self.folder / "backup" / "ledger"
+            wait_until(lambda: not (ledger / "live" / "w").exists(), "the write to be retired")
+            wait_until(lambda: not list(ledger.glob("verdict/w.*")), "the write to be collected")
+
+
+@pytest.fixture(params=["warehouse", "rest"])
+def url(request, tmp_path) -> str:
+    is_rest = request.param == "rest"
+    return request.getfixturevalue("iceberg_rest").url if is_rest else f"warehouse:{tmp_path}/warehouse"
+
+
+@pytest.mark.parametrize("kind", WRITES)
+def test_a_write_that_runs_again_is_complete_and_changes_no_row(kind, url, tmp_path):
+    scene = Scene(tmp_path, url, kind)
+    with scene.restored(workers=1) as client:
+        assert client.wait_ended("w")["state"] == "complete"
+    assert scene.run("TABLE t") == scene.rows
+
+
+@pytest.mark.parametrize("kind", WRITES)
+def test_only_the_files_that_no_snapshot_names_are_collected(kind, url, tmp_path):
+    scene = Scene(tmp_path, url, kind)
+    scene.run("ALTER TABLE t RENAME TO u")
+    (loser := scene.files / "s9-t9-e9-a9_0.parquet").touch()
+    with scene.restored(workers=0) as client:
+        client.cancel("w")
+    assert (scene.run("TABLE u"), loser.exists()) == (scene.rows, False)
+
+
+def test_a_table_that_has_been_renamed_is_not_created_again(url, tmp_path):
+    scene = Scene(tmp_path, url, "create")
+    scene.run("ALTER TABLE t RENAME TO u")
+    with scene.restored(workers=1) as client:
+        assert client.wait_ended("w")["state"] == "complete"
+        assert scene.query(client, "SHOW TABLES") == [("u",)]
+
+
+@pytest.mark.parametrize("ending", ["complete", "cancelled"])
+def test_a_write_is_known_again_once_its_snapshot_has_expired(ending, iceberg_rest, tmp_path):
+    scene = Scene(tmp_path, iceberg_rest.url, "insert")
+    table = iceberg_rest.pyiceberg().load_table((scene.schema, "t"))
+    merges = {"commit.manifest-merge.enabled": ending == "cancelled", "commit.manifest.min-count-to-merge": 1}
+    merges = {name: str(value).lower() for name, value in merges.items()}
+    table.transaction().set_properties(merges).remove_properties("holdfast.latest-writes").commit_transaction()
+    table.append(table.scan().to_arrow()[:1])
+    table.maintenance.expire_snapshots().by_ids([it.snapshot_id for it in table.snapshots()[:-1]]).commit()
+    rows = scene.run("TABLE t")
+    with scene.restored(workers=int(ending == "complete")) as client:
+        ending == "complete" or client.cancel("w")
+        assert client.wait_ended("w")["state"] == ending
+    assert scene.run("TABLE t") == rows
+
+
+@pytest.mark.parametrize("kind", WRITES)
+@pytest.mark.parametrize("workers", [0, 1])
+def test_a_copy_with_another_catalog_leaves_the_originals_table_alone(kind, workers, tmp_path):
+    scene = Scene(tmp_path, f"warehouse:{tmp_path}/real/warehouse", kind)
+    with scene.restored(workers, f"warehouse:{tmp_path}/backup/warehouse") as client:
+        workers or client.cancel("w")
+        assert client.wait_ended("w")["state"] == ("failed" if workers else "cancelled")
+    assert scene.run("TABLE t") == scene.rows
+
+
+@pytest.mark.parametrize("kind", WRITES)
+def test_a_table_that_another_rest_catalog_may_have_keeps_its_files(kind, iceberg_rest, tmp_path):
+    scene, catalog = Scene(tmp_path, iceberg_rest.url, kind), iceberg_rest.pyiceberg()
+    metadata = catalog.load_table((scene.schema, "t")).metadata_location
+    catalog.drop_table((scene.schema, "t"))
+    with scene.restored(workers=0) as client:
+        client.cancel("w")
+    catalog.register_table((scene.schema, "t"), metadata)
+    assert scene.run("TABLE t") == scene.rows
