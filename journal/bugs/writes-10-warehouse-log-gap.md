@@ -7,7 +7,7 @@ Kind: loss. State: fixed.
 
 **Fix.** A listing from the last record must show that record, unchanged, and none that cannot be reached. Each record names the token of
 the one before it, so a gap that somebody filled is noticed too. If the last records are gone and every coordinator that read them is
-too, nothing is left to tell by: a commit that lost leaves the same metadata files.
+too, [the ledger tells](writes-absent-warehouse.md).
 
 **Cost.** One listing for each look at the log, which on a disk reads all its names. Records have a new member, `previous`, which
 earlier releases ignore.

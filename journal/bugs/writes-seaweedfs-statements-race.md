@@ -11,7 +11,7 @@ clearing the old one if that is unchanged. So a rename that meets a commit, a dr
 runs beside nothing that gives or frees a name. A lock is the query's until that is retired, so it outlives an owner, and no clock frees it. The server is
 known by its `/v1/config`. Announcing a statement by a private name, as `CREATE` did, rested on a wait of 2 s, and is gone.
 
-Each new table has a folder of its own, and its files are listed before it is created. No schema is dropped, and no table purged, while another table lies
+Each new table has a folder of its own, and its files are listed before it is created, [as those of any commit](writes-restored-ledger-deletes-files.md). No schema is dropped, and no table purged, while another table lies
 in its folder. A `DROP` whose rename has left the old name goes on. [Other engines take no locks](writes-15-seaweedfs-renames-race.md).
 
 **Cost.** Only with that server: two more writes and three reads of the ledger for each commit, under the new key `lock/`. Earlier releases take no locks.

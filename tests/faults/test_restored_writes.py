@@ -1,4 +1,4 @@
-"""A ledger and a store that were copied together while a write ran have another history than its table."""
+"""A ledger and its catalogs may have two histories, if one of them was restored or copied while a write ran."""
 
 import contextlib
 import shutil
@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Client, Cluster, wait_until
+from harness import Client, Cluster, QueryFailed, wait_until
 from harness.services.s3 import s3_env
 
 ROWS = "SELECT CAST(uuid() AS varchar) AS v FROM UNNEST(sequence(1, 3))"
@@ -123,3 +123,33 @@ def test_a_table_that_another_rest_catalog_may_have_keeps_its_files(kind, iceber
         client.cancel("w")
     catalog.register_table((scene.schema, "t"), metadata)
     assert scene.run("TABLE t") == scene.rows
+
+
+@pytest.mark.parametrize("ledger", ["real", "backup"])
+def test_a_warehouse_that_is_absent_is_waited_for(ledger, tmp_path):
+    """In the backup its `INSERT` has not ended."""
+    scene = Scene(tmp_path, f"warehouse:{tmp_path}/mount", "insert")
+    (tmp_path / "mount").rename(tmp_path / "disk")
+    with scene.cluster(ledger) as cluster:
+        client = cluster.start(1, 1).client()
+        for sql in ["SHOW TABLES", "CREATE SCHEMA other"]:
+            body = {"sql": sql, "catalog": "lake", "schema": scene.schema}
+            error = client.request("PUT", f"/v1/queries/{uuid.uuid4().hex}", body).json()["error"]
+            assert error["code"] == "CATALOG_UNAVAILABLE" and "mount the warehouse's disk" in error["message"]
+        wait_until(lambda: ledger == "real" or "could not commit yet" in cluster.coordinators[0].process.tail(), "a try")
+        cluster.coordinators[0].freeze()
+        shutil.rmtree(tmp_path / "mount", ignore_errors=True), (tmp_path / "disk").rename(tmp_path / "mount")
+        cluster.coordinators[0].thaw()
+        assert cluster.client().wait_ended("w")["state"] == "complete"
+        assert scene.query(cluster.client(), "TABLE t") == scene.rows
+
+
+def test_a_warehouse_that_has_lost_its_last_records_is_refused_until_they_are_given_up(tmp_path):
+    scene = Scene(tmp_path, f"warehouse:{tmp_path}/warehouse", "insert")
+    max((tmp_path / "warehouse" / "_catalog").iterdir()).unlink()
+    with scene.cluster("real") as cluster:
+        client = cluster.start(1, 1).client()
+        with pytest.raises(QueryFailed, match="CORRUPT_FILE.* has 2 records, but this cluster has seen 3") as refusal:
+            scene.query(client, "TABLE t")
+        Path(str(refusal.value).rpartition("file://")[2]).touch()
+        assert scene.query(client, "TABLE t") == [("first",)]

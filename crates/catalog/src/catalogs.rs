@@ -16,7 +16,7 @@ use object_store::ObjectStore;
 use crate::aliases::Source;
 use crate::catalog::{Catalog, Readers};
 use crate::metastore::{self, Metastore};
-use crate::{DEFAULT_CATALOG, SYSTEM_CATALOG};
+use crate::{DEFAULT_CATALOG, Positions, SYSTEM_CATALOG};
 
 /// A client is waiting for the pin. It is better told soon that the store is down, and to send its query again.
 const RETRY_FOR: Duration = Duration::from_secs(4);
@@ -105,6 +105,14 @@ impl Catalogs {
     pub fn packing_footers_in(self, store: &Arc<dyn ObjectStore>) -> Self {
         let by_name = self.by_name.into_iter().map(|(name, catalog)| (name, catalog.packing_footers_in(store.clone())));
         Self { by_name: by_name.collect(), ..self }
+    }
+
+    /// Without this, a warehouse that has lost its last records, or all, is taken as it is found.
+    pub fn remembering_in(self, positions: Arc<dyn Positions>) -> Self {
+        for (name, metastore) in &self.metastores.0 {
+            metastore.writable().inspect(|it| it.remember_in(name, positions.clone()));
+        }
+        self
     }
 
     /// For a worker that has a file to read.

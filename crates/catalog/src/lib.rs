@@ -28,7 +28,7 @@ pub use name::{AsOf, MetadataTable, Selection, TableName};
 pub use table::comment_of;
 pub use view::View;
 pub use write::{
-    ColumnDefinition, Commit, Fence, IfExists, Intent, Kind, Layout, Plan, Property, Request, Settled, StoredColumn,
+    ColumnDefinition, Commit, Fence, IfExists, Intent, Kind, Layout, Plan, Positions, Property, Request, Settled, StoredColumn,
     TableDefinition, Unsettled, Verdict,
 };
 

@@ -35,6 +35,7 @@ mod membership;
 mod metrics;
 mod node;
 mod orphan;
+mod positions;
 mod planning;
 mod query_locks;
 mod service;

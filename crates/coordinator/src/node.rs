@@ -29,6 +29,7 @@ use crate::logs::Logs;
 use crate::membership::{Member, Membership};
 use crate::metrics::Metrics;
 use crate::planning::Planning;
+use crate::positions::WarehousePositions;
 use crate::service::{PageReader, QueryService};
 use crate::trino::{HeldQuota, HeldWrites};
 use crate::{Settings, fleet_log, http, ledger_watch, trends};
@@ -68,8 +69,8 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     // Before the store is opened, which would make its folder among the tables.
     let catalogs = Catalogs::open(&settings.catalog_urls(), Some(&address)).map_err(StartError::Catalogs)?;
     let store = holdfast_store::open(&settings.store)?;
-    let catalogs = catalogs.packing_footers_in(&store);
     let ledger = Ledger::open(&settings.ledger, store.clone())?;
+    let catalogs = catalogs.packing_footers_in(&store).remembering_in(Arc::new(WarehousePositions(ledger.clone())));
 
     // If the ledger or the store is down the node starts anyway, and answers 503 until it has checked them.
     let tried = CancellationToken::new();

@@ -46,6 +46,10 @@ pub fn lock(query: &QueryId, token: &str) -> String {
     format!("{LOCK}{query}.{token}")
 }
 
+pub fn warehouse(catalog: &str) -> String {
+    format!("warehouse/{catalog}")
+}
+
 pub fn overflow(query: &QueryId) -> String {
     format!("{OVERFLOW}{query}.")
 }

@@ -44,6 +44,14 @@ use crate::Catalog;
 use crate::iceberg::TableMetadata;
 use crate::view::ViewMetadata;
 
+/// Keeps the highest position that each catalog is known to have had, apart from the catalog.
+#[async_trait]
+pub trait Positions: std::fmt::Debug + Send + Sync {
+    async fn highest(&self, catalog: &str) -> Result<u64>;
+
+    async fn raise(&self, catalog: &str, position: u64) -> Result<()>;
+}
+
 /// A metastore that can be changed. Its names are exact.
 #[async_trait]
 pub(crate) trait Writable: Send + Sync {
@@ -78,6 +86,8 @@ pub(crate) trait Writable: Send + Sync {
     async fn position(&self) -> Result<(u64, Option<String>)> {
         Ok((0, None))
     }
+
+    fn remember_in(&self, _catalog: &str, _positions: Arc<dyn Positions>) {}
 
     /// What the intent's commit must hold in the ledger, if the metastore cannot keep it apart from others.
     async fn locks(&self, _intent: &Intent) -> Result<Vec<Lock>> {

@@ -43,6 +43,7 @@ impl<'a> Committer<'a> {
         let (mut searched, mut has_offered, mut pauses) = (0, false, BACKOFF.pauses());
         // What became of the last offer, how many have failed, and whether any may still arrive.
         let (mut offered, mut failures, mut is_unaccounted) = (None, 0, false);
+        log.remember(self.intent.position).await?;
         for round in 0..MOST_ROUNDS {
             let unsettled = |error| if has_offered { Unsettled::InDoubt(error) } else { Unsettled::NotSent(error) };
             if round > 2 || matches!(offered, Some(Err(_))) {

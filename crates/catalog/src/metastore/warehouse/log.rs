@@ -4,11 +4,12 @@
 //! writer that has slept for any length of time can only lose.
 //!
 //! The storage is not taken on trust. It must refuse to create an object twice, and the log's end is where a listing
-//! agrees that it is. Each record names the one before it, so that those of two histories are never joined.
+//! agrees that it is. Each record names the one before it, so that those of two histories are never joined. A coordinator
+//! that has seen none yet asks the ledger how many there must be.
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -22,7 +23,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 
-use crate::DEFAULT_SCHEMA;
+use crate::{DEFAULT_SCHEMA, Positions};
 use crate::write::{Identity, Intent, Unsettled, Verdict};
 
 /// So often a record has the whole catalog too, so that a new coordinator reads only a few.
@@ -96,6 +97,8 @@ pub struct Log {
     probed: OnceCell<()>,
     latest: Mutex<Arc<State>>,
     receipts: Cache<u64, Arc<Receipt>>,
+    /// With the name that the catalog has there.
+    positions: OnceLock<(String, Arc<dyn Positions>)>,
 }
 
 impl Receipt {
@@ -145,12 +148,30 @@ impl Log {
             probed: OnceCell::new(),
             latest: Mutex::new(Arc::new(State { position: 0, schemas, token: None, e_tag: None })),
             receipts: Cache::new(RECEIPTS_CACHED),
+            positions: OnceLock::new(),
+        }
+    }
+
+    pub fn remember_in(&self, catalog: &str, positions: Arc<dyn Positions>) {
+        self.positions.get_or_init(|| (catalog.to_owned(), positions));
+    }
+
+    /// For a position that somebody has seen, be it an earlier release.
+    pub async fn remember(&self, position: u64) -> Result<()> {
+        let is_new = position > self.latest.lock().position;
+        match self.positions.get().filter(|_| is_new) {
+            Some((catalog, positions)) => positions.raise(catalog, position).await,
+            None => Ok(()),
         }
     }
 
     /// Has every record that was written before this call. If there is none that is new, it takes two requests.
     pub async fn state(&self) -> Result<Arc<State>> {
         let known = self.latest.lock().clone();
+        let expected = match self.positions.get().filter(|_| known.position == 0) {
+            Some((catalog, positions)) => positions.highest(catalog).await?,
+            None => 0,
+        };
         let mut state = self.read_on(known.clone()).await?;
         let listed = self.list_from(state.position).await?;
         if !state.e_tag.as_ref().zip(listed.get(&state.position)).is_some_and(|(ours, it)| same_e_tag(ours, it)) {
@@ -162,14 +183,38 @@ impl Log {
                 return Err(self.gap(state.position + 1).await?);
             }
         }
+        if state.position < expected {
+            self.check_given_up(state.position, expected).await?;
+        }
         if state.position > known.position {
             self.make_durable().await?;
+            self.remember(state.position).await?;
         }
         let mut latest = self.latest.lock();
         if latest.position <= state.position {
             *latest = state.clone();
         }
         Ok(state)
+    }
+
+    /// The operator's word is kept in the warehouse, so it does not count for a folder that is found in its place.
+    async fn check_given_up(&self, found: u64, expected: u64) -> Result<()> {
+        let waiver = parse_address(&format!("{}.lost-{expected}", self.folder))?;
+        match self.storage.store(&waiver).await?.head(&waiver.path).await {
+            Ok(_) => return Ok(()),
+            Err(object_store::Error::NotFound { .. }) => {}
+            Err(error) => return Err(unavailable(from_store(&waiver, error))),
+        }
+        let (code, remedy) = match found {
+            0 => (ErrorCode::CatalogUnavailable, "mount the warehouse's disk, or correct its URL"),
+            _ => (ErrorCode::CorruptFile, RESTORE),
+        };
+        let message = format!(
+            "{} has {found} records, but this cluster has seen {expected} in that catalog; {remedy}. To go on without \
+            the writes that are lost, create the empty file {waiver}",
+            self.folder
+        );
+        Err(QueryError::new(code, message))
     }
 
     /// As far as the first position that seems free.

@@ -3,6 +3,7 @@
 //! ```text
 //! _catalog/00000000000000000001.json ...
 //! _catalog.probe
+//! _catalog.lost-POSITION, if an operator has given up records
 //! SCHEMA/NAME-TOKEN/metadata/, data/
 //! ```
 //!
@@ -12,6 +13,8 @@ mod commit;
 mod log;
 #[cfg(test)]
 mod tests;
+
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use holdfast_protocol::ErrorCode;
@@ -23,7 +26,7 @@ use self::log::{Log, Pointer};
 use super::{Definition, Metastore, refuse_overlap};
 use crate::aliases::{Alias, Place};
 use crate::iceberg::{IcebergTable, TableMetadata, Update, read_metadata};
-use crate::{TableName, View};
+use crate::{Positions, TableName, View};
 use crate::write::{Commit, Identity, Intent, Kind, Relation, Settled, TableWrite, Unsettled, Whereabouts, Writable};
 
 /// What a URL starts with to be a warehouse's.
@@ -167,6 +170,10 @@ impl Writable for Warehouse {
     async fn position(&self) -> Result<(u64, Option<String>)> {
         let state = self.log.state().await?;
         Ok((state.position, state.token.clone()))
+    }
+
+    fn remember_in(&self, catalog: &str, positions: Arc<dyn Positions>) {
+        self.log.remember_in(catalog, positions);
     }
 
     async fn whereabouts(&self, _: &Intent, write: &TableWrite, _: &Storage) -> Result<Whereabouts> {
