@@ -36,7 +36,8 @@ def test_a_schema_whose_folder_holds_a_table_that_has_moved_out_is_not_empty(pro
     lake.other.create_namespace(away, properties)
     lake.direct(f"CREATE TABLE {away}.t AS SELECT 1 AS n", f"CREATE VIEW {away}.v AS SELECT 2 n")
     lake.direct(f"ALTER TABLE {away}.t RENAME TO {lake.schema}.t", f"ALTER VIEW {away}.v RENAME TO {lake.schema}.v")
-    assert (lake.run(f"DROP SCHEMA {away}"), lake.contents()) == ("SCHEMA_NOT_EMPTY", {"t": [1], "v": [2]})
+    assert lake.run(f"DROP SCHEMA {away}") == "SCHEMA_NOT_EMPTY"
+    assert lake.contents() == {"t": [1], "v": [2]}
     lake.direct("DROP TABLE t", f"DROP SCHEMA {away}")
     assert lake.contents() == {"v": [2]}
 
@@ -67,7 +68,8 @@ def test_a_late_drop_of_a_schema_leaves_the_tables_of_the_next_alone(first, lake
         lake.gateway.on(f"^DELETE .*/{away} ", lambda it: create_table() or it.forward())
         assert lake.run(f"DROP SCHEMA {away}") == "SCHEMA_NOT_EMPTY"
     lake.other.rename_table((away, "t"), (lake.schema, "t"))
-    assert (late[0].forward().status, lake.contents()) == (409, {"t": [1]})
+    assert late[0].forward().status == 409
+    assert lake.contents() == {"t": [1]}
     assert lake.direct(f"SHOW TABLES FROM {away}") == []
     lake.direct("DROP TABLE t", f"DROP SCHEMA {away}")
     assert not lake.other.namespace_exists(away)

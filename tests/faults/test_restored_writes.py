@@ -136,7 +136,9 @@ def test_a_warehouse_that_is_absent_is_waited_for(ledger, tmp_path):
             body = {"sql": sql, "catalog": "lake", "schema": scene.schema}
             error = client.request("PUT", f"/v1/queries/{uuid.uuid4().hex}", body).json()["error"]
             assert error["code"] == "CATALOG_UNAVAILABLE" and "mount the warehouse's disk" in error["message"]
-        wait_until(lambda: ledger == "real" or "could not commit yet" in cluster.coordinators[0].process.tail(), "a try")
+        wait_until(
+            lambda: ledger == "real" or "could not commit yet" in cluster.coordinators[0].process.tail(), "a try"
+        )
         cluster.coordinators[0].freeze()
         shutil.rmtree(tmp_path / "mount", ignore_errors=True), (tmp_path / "disk").rename(tmp_path / "mount")
         cluster.coordinators[0].thaw()
@@ -149,7 +151,7 @@ def test_a_warehouse_that_has_lost_its_last_records_is_refused_until_they_are_gi
     max((tmp_path / "warehouse" / "_catalog").iterdir()).unlink()
     with scene.cluster("real") as cluster:
         client = cluster.start(1, 1).client()
-        with pytest.raises(QueryFailed, match="CORRUPT_FILE.* has 2 records, but this cluster has seen 3") as refusal:
+        with pytest.raises(QueryFailed, match=r"CORRUPT_FILE.* has 2 records, but this cluster has seen 3") as refusal:
             scene.query(client, "TABLE t")
         Path(str(refusal.value).rpartition("file://")[2]).touch()
         assert scene.query(client, "TABLE t") == [("first",)]

@@ -34,13 +34,7 @@ pub(crate) struct TableCommitter<'a> {
 
 impl<'a> TableCommitter<'a> {
     pub fn new(storage: &'a Storage, commit: &'a Commit<'a>, write: &'a TableWrite) -> Self {
-        Self {
-            storage: write.files(storage),
-            commit,
-            write,
-            manifests: None,
-            lists: Vec::new(),
-        }
+        Self { storage: write.files(storage), commit, write, manifests: None, lists: Vec::new() }
     }
 
     pub fn snapshot_id(&self) -> i64 {

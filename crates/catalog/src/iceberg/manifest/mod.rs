@@ -15,8 +15,8 @@ use iceberg::spec::ManifestFile;
 use moka::future::Cache;
 use tokio::sync::Semaphore;
 
-pub use self::decode::{count_entries, for_each_path};
 use self::decode::{Decoded, Decoder};
+pub use self::decode::{count_entries, for_each_path};
 pub use self::entry::{Entry, Partition};
 use super::avro::Block;
 use super::snapshot::Metadata;

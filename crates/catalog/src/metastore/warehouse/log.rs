@@ -23,8 +23,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 
-use crate::{DEFAULT_SCHEMA, Positions};
 use crate::write::{Identity, Intent, Unsettled, Verdict};
+use crate::{DEFAULT_SCHEMA, Positions};
 
 /// So often a record has the whole catalog too, so that a new coordinator reads only a few.
 const CHECKPOINT_EVERY: u64 = 64;

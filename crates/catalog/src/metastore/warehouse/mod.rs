@@ -26,8 +26,8 @@ use self::log::{Log, Pointer};
 use super::{Definition, Metastore, refuse_overlap};
 use crate::aliases::{Alias, Place};
 use crate::iceberg::{IcebergTable, TableMetadata, Update, read_metadata};
-use crate::{Positions, TableName, View};
 use crate::write::{Commit, Identity, Intent, Kind, Relation, Settled, TableWrite, Unsettled, Whereabouts, Writable};
+use crate::{Positions, TableName, View};
 
 /// What a URL starts with to be a warehouse's.
 pub const SCHEME: &str = "warehouse:";

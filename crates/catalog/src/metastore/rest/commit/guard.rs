@@ -31,7 +31,8 @@ impl Committer<'_> {
     pub(super) async fn warn_of_late_drop(&self, namespace: &str) -> Result<()> {
         let warning = warning_of(namespace);
         let is_missing = || async { Ok(self.catalog.properties_of(&warning).await?.is_none()) };
-        self.provide(Request::post(&["namespaces"], json!({"namespace": [warning], "properties": {}})), is_missing).await
+        self.provide(Request::post(&["namespaces"], json!({"namespace": [warning], "properties": {}})), is_missing)
+            .await
     }
 
     /// Each guard has a name of its own, which no late request to remove an earlier one has.
@@ -55,7 +56,11 @@ impl Committer<'_> {
     }
 
     /// These requests do no harm when late, so they put nothing in doubt. A statement that may not make them goes ahead.
-    async fn provide<F: Future<Output = Result<bool>>>(&self, request: Request, is_missing: impl Fn() -> F) -> Result<()> {
+    async fn provide<F: Future<Output = Result<bool>>>(
+        &self,
+        request: Request,
+        is_missing: impl Fn() -> F,
+    ) -> Result<()> {
         let client = &self.catalog.client;
         if client.seaweed_bucket().await?.is_none() {
             return Ok(());

@@ -121,7 +121,12 @@ impl Committer<'_> {
         }
     }
 
-    async fn what_is_left_in(&self, namespace: &str, properties: &Value, views: &[String]) -> Result<Option<QueryError>> {
+    async fn what_is_left_in(
+        &self,
+        namespace: &str,
+        properties: &Value,
+        views: &[String],
+    ) -> Result<Option<QueryError>> {
         let (catalog, intent, levels) = (self.catalog, self.intent, levels_of(namespace));
         if !catalog.places_in(Kind::Table, namespace).await?.is_empty()
             || !views.iter().all(|view| is_guard(view, namespace))
