@@ -4,7 +4,7 @@ One entry for each bug that has been found since `6e38e5b`: how it showed, its c
 a test that is [expected to fail](../../tests/known_issues/README.md). `make docs` writes this page from their first lines.
 
 ## Lost or damaged data
-- **Open:** [With SeaweedFS's catalog a `RENAME` that races another change to its new name can lose a table from the catalog](writes-15-seaweedfs-renames-race.md)
+- **Open:** [SeaweedFS's catalog can lose a table when another engine's request, or a late one, races a statement](writes-15-seaweedfs-renames-race.md)
 - [`up`, a worker and the embedded ledger deleted files that they had not made](faults-17-nodes-delete-strangers-files.md)
 - [The collector deleted a stranger's `statements/acme/20240131` from the store's bucket](faults-collector-deletes-statements.md)
 - [A ledger and a store in one folder were accepted, and overwrote each other](faults-ledger-and-store-in-one-folder.md)
@@ -24,8 +24,13 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [An `INSERT` into a table of version 1 erased the file counts of its manifests](writes-23-insert-erases-file-counts.md)
 - [A warehouse lost complete writes on a bucket that ignores `If-None-Match`, and hid them behind a gateway's 404](writes-27-bucket-trusted-blindly.md)
 - [A copy of a warehouse wrote into the original, whose `DROP` then deleted the copy's table](writes-29-copy-of-a-warehouse.md)
+- [A warehouse whose disk was not mounted was taken for a new one](writes-absent-warehouse.md)
+- [A write to a warehouse that a gateway had refused failed, landed later, and left its table unreadable](writes-gateway-before-a-warehouse.md)
 - [An `INSERT` that a gateway had refused failed, landed later, and left its table unreadable](writes-gateways-refusal.md)
 - [`CREATE OR REPLACE` could leave a warehouse's table that Trino could not read, or a shared one that it could not write](writes-replaced-beyond-other-engines.md)
+- [A ledger that was restored or copied with its store deleted and overwrote a table's committed files](writes-restored-ledger-deletes-files.md)
+- [With SeaweedFS's catalog a late `DROP SCHEMA` destroyed the tables of the next schema of its name](writes-seaweedfs-late-drop-of-a-schema.md)
+- [With SeaweedFS's catalog two statements at once could lose a table or its files](writes-seaweedfs-statements-race.md)
 - [A write to a warehouse on a disk could be reported complete before its record would survive a power cut](writes-unsynced-record.md)
 
 ## A write that is not what its client was told
@@ -97,6 +102,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [Spark's `min` and `max` gave strings that were in no row](writes-20-cut-bounds.md)
 - [A `complete` `INSERT` gave NULL for its count](writes-26-count-of-rows-is-null.md)
 - [One `INSERT` by a coordinator whose clock was a day fast spoiled the table for a day](writes-28-fast-clock.md)
+- [After a warehouse was restored, a running `INSERT` was committed once for each lost record, and once more](writes-rewound-warehouse-repeats-a-write.md)
 
 ## Security
 - **Open:** [A query's time and pages tell whether a row that a view hides lies in a range](security-pruning-shows-in-metrics.md)

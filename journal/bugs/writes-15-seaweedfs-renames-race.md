@@ -17,6 +17,8 @@ was tried: the server answers 403 to a file in a schema's folder, and 404 to a v
 
 Any drop there deletes the table's folder. So the hidden copy that a late `CREATE` makes is never removed, and keeps its schema from being dropped. A `RENAME`
 that meets another engine's commit may leave both names, and ends with `COMMIT_UNKNOWN`. Holdfast can drop either safely, but another engine cannot.
+A file that is uploaded just after its schema was dropped brings the folder back, and the server then answers 500 to whoever creates that schema, until an
+operator removes the folder. Such a `CREATE SCHEMA` ends with `COMMIT_UNKNOWN` after `--stall-seconds`.
 
 **Found by** a tester of writes.
 
