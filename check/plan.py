@@ -20,6 +20,8 @@ SETTLE_SECONDS = 240
 LEAST_INSPECTION_SECONDS = 240
 # A harsh run goes on with sieges: one long fault at a time, each after a rest.
 SIEGES, SIEGE_SECONDS, REST_SECONDS = 8, 45, 10
+# Those in which a coordinator's requests hang last longer, since it gives a commit a minute before it hands that over.
+LONG_SIEGES, LONG_SIEGE_SECONDS = 2, 90
 # How wrong the coordinators' clocks are, in turn: by more than the retention, and by less than S3 refuses.
 SKEW_SECONDS = (0, 660, -660, 0)
 
@@ -57,7 +59,8 @@ class Plan:
 
     @property
     def end(self) -> float:
-        return self.churn_end + (SIEGES * (REST_SECONDS + SIEGE_SECONDS) if self.harsh else 0)
+        sieges = (SIEGES - LONG_SIEGES) * SIEGE_SECONDS + LONG_SIEGES * LONG_SIEGE_SECONDS
+        return self.churn_end + (sieges + SIEGES * REST_SECONDS if self.harsh else 0)
 
     @property
     def shutdown(self) -> float:

@@ -221,6 +221,25 @@ outgoing version killed.
 | The same, and back | **Failed** on the way back: one query, by its time the paused export, never ended. A coordinator of `6e38e5b` [cannot tell an owner of another version about a reader](bugs/faults-03-reader-cut-off-from-the-owner.md). |
 | The same, with that export read at its own version's coordinators | Passed both ways: 212 reads, 229 inserts and 81 rounds of DDL. |
 
+## The harsh form
+[It adds](../check/README.md#a-harsh-run) the requests and faults that the runs above lacked. Each seed was run once, on the engine of `cd2f98c`, with a load of 30 to 160.
+
+| form | seed | seconds of churn | queries | faults | verdict |
+|---|---:|---:|---:|---:|---|
+| plain | 7102 | 600 | 5,139 | 419 | Passed |
+| harsh | 7101 | 300 | 4,263 | 280 | **Failed**, with 18 violations: all four below, and two of the judge's own |
+| harsh | 7103 | 300 | 4,678 | 270 | **Failed**, with 16: the first two again |
+
+No row was wrong or lost. Of 311 time limits in the first two runs none struck early, as some had on `053170b`. Each of these was then shown alone, with a control:
+
+- A write through REST failed with a final `PERMISSION_DENIED` when the store refused only its owner.
+- A write by Trino's protocol was withdrawn at its catalog's first error, and not after 20 s, if a request for its link had been hung up.
+- An ended query had no audit line for as long as its owner alone was without the store.
+- A `RENAME` through REST that was in doubt, and lost a race for its table, ended with `COMMIT_UNKNOWN`.
+
+**The judge's own.** It gave a write 30 s in a siege of 45, while an owner whose requests hang [gives a commit a minute](bugs/promises-21-cut-off-owner-keeps-commit.md), and no promise
+asks for less. To excuse such writes would have left the handover unchecked, so those two sieges now last 90 s, and a write has 75.
+
 ## What it does not reach
 Eight workers are not a fleet: storms and cascades at scale are left to the simulator and to docs/scale.md. No query
 that completes has more than some seconds of work, or spills more than megabytes. The SQL is 43 shapes, so wrong answers of the

@@ -7,7 +7,16 @@ meets many kinds and a long one meets each kind often.
 import random
 from dataclasses import dataclass, replace
 
-from check.plan import REST_SECONDS, SIEGE_SECONDS, SIEGES, VOLUME_SERVERS, WORKERS_PER_MACHINE, Plan, spills
+from check.plan import (
+    LONG_SIEGE_SECONDS,
+    REST_SECONDS,
+    SIEGE_SECONDS,
+    SIEGES,
+    VOLUME_SERVERS,
+    WORKERS_PER_MACHINE,
+    Plan,
+    spills,
+)
 
 # No machine can do these to itself.
 FROM_OUTSIDE = ("power", "cut", "cut one way")
@@ -141,6 +150,7 @@ HARSH_LANES = LANES | {
     "attacks": (tuple(Kind("attacker", attack, 8, 16) for attack in ATTACKS), 8, 20),
 }
 SIEGE = "siege"
+HUNG_COORDINATOR = "for one coordinator: stall"
 BESIEGERS = (
     *((kind.who, kind.action) for kind in EPIDEMICS + OUTCASTS),
     ("catalog for one coordinator", "stall"),
@@ -158,12 +168,14 @@ def schedule(plan: Plan) -> list[Fault]:
 
 
 def _sieges(plan: Plan):
-    draw = random.Random(f"{plan.seed} {SIEGE}")
+    draw, at = random.Random(f"{plan.seed} {SIEGE}"), plan.churn_end + REST_SECONDS
     for number, (who, action) in enumerate(draw.sample(BESIEGERS, SIEGES)):
-        at = plan.churn_end + number * (REST_SECONDS + SIEGE_SECONDS) + REST_SECONDS
+        kind = f"{who}: {action}"
+        seconds = LONG_SIEGE_SECONDS if kind.endswith(HUNG_COORDINATOR) else SIEGE_SECONDS
         # The fourth coordinator is stable, and owns no query.
         targets, others = _aim(replace(plan, engines=plan.engines[:3]) if "coordinator" in who else plan, who, draw)
-        yield Fault(f"{SIEGE}-{number}", f"{who}: {action}", action, at, SIEGE_SECONDS, tuple(targets), tuple(others))
+        yield Fault(f"{SIEGE}-{number}", kind, action, at, seconds, tuple(targets), tuple(others))
+        at += seconds + REST_SECONDS
 
 
 def _lane(plan: Plan, lane: str):

@@ -5,6 +5,7 @@ import dataclasses
 from collections.abc import Callable, Iterator
 
 from check import extremes
+from check.cluster.schedule import HUNG_COORDINATOR
 from check.judge.errors import Losses
 from check.judge.harsh import Sieges
 from check.judge.history import History, Story, Table, is_done_without_rows
@@ -177,6 +178,10 @@ def _harsh_forgeries(history: History) -> Iterator[tuple[str, str, Callable, Cal
     def is_besieged(story: Story) -> bool:
         return _is_read(story) and not story.template.limits and bool(sieges.met_by(story))
 
+    def is_hung_write(story: Story) -> bool:
+        siege = _is_write(story) and sieges.met_by(story)
+        return bool(siege) and siege["kind"].endswith(HUNG_COORDINATOR)
+
     def is_too_much(story: Story) -> bool:
         return story.template in extremes.TOO_MUCH
 
@@ -196,6 +201,7 @@ def _harsh_forgeries(history: History) -> Iterator[tuple[str, str, Callable, Cal
     yield "errors_are_explicit", "a sound user's page refused", _is_read, _refuse_a_page
     yield holds_up, "a long wait for a page", is_besieged, lambda _, s: _ask_later(s, op="page", code=202, body={})
     yield holds_up, "a long run", is_besieged, lambda _, s: _ask_later(s, body=s.ending["body"] | {"state": "running"})
+    yield holds_up, "a write that is not handed over", is_hung_write, lambda _, s: _ask_later(s, 76, code=202, body={})
     yield "a_siege_fails_no_query", "a failure", is_besieged, _end_for_the_store
     yield "audited_in_time", "a late line", is_besieged, lambda _, story: setattr(story, "id", "not in the log")
 
@@ -216,8 +222,8 @@ def _refuse_a_page(_: History, story: Story) -> None:
     _repeat(story, story.answered("page")[0], code=429, retry_after="1", body=_refusal("OVERLOADED", True))
 
 
-def _ask_later(story: Story, **changes) -> None:
-    _repeat(story, story.ending, t0=story.submitted_at + 31, **changes)
+def _ask_later(story: Story, seconds: int = 31, **changes) -> None:
+    _repeat(story, story.ending, t0=story.submitted_at + seconds, **changes)
 
 
 def _end_for_the_store(_: History, story: Story) -> None:

@@ -3,12 +3,15 @@
 from collections.abc import Iterator
 
 from check import extremes
+from check.cluster.schedule import HUNG_COORDINATOR
 from check.judge.errors import RETRYABLE
 from check.judge.history import FINAL, NEVER, History, Story, error_code
 from check.plan import ATTACKER, WORKER_MEMORY_BYTES
 
 # During a siege nothing else is wrong, and each lasts longer than this.
 LONGEST_QUERY_SECONDS = 30
+# For a write whose owner's requests hang. That siege lasts longer than this too.
+LONGEST_HUNG_WRITE_SECONDS = 75
 # Three sweeps, where one is promised.
 LATEST_AUDIT_SECONDS = 30
 
@@ -60,10 +63,12 @@ class Sieges:
         waits_by_choice = extremes.UNREAD in story.template.limits
         if not (siege := self.met_by(story)) or story.about["user"] == ATTACKER or waits_by_choice:
             return
+        may_hang = story.template.verb and siege["kind"].endswith(HUNG_COORDINATOR)
+        longest = LONGEST_HUNG_WRITE_SECONDS if may_hang else LONGEST_QUERY_SECONDS
         for request in story.requests:
             is_live = request["code"] == 202 or request["body"].get("state") not in (None, *FINAL)
             is_outside = request["op"] == "submit" and request["t0"] < story.accepted_at
-            if (is_live or is_outside) and (age := request["t0"] - story.submitted_at) > LONGEST_QUERY_SECONDS:
+            if (is_live or is_outside) and (age := request["t0"] - story.submitted_at) > longest:
                 yield f"it had not ended after {age:.0f} s, under '{siege['kind']}'"
 
     def a_siege_fails_no_query(self, story: Story) -> Iterator[str]:
