@@ -1,13 +1,14 @@
 """What a coordinator plans, owns and takes over fits its memory, and its limits refuse no ordinary work."""
 
 import datetime as dt
+import hashlib
 from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
 
 from bench import huge_table
 from harness import Cluster, wait_until
-from harness.known_issues import Submission, outcome
+from harness.known_issues import Submission, happens, outcome
 from harness.tables.footers import BINARY, I32, File
 
 MIB = 1 << 20
@@ -99,6 +100,20 @@ def test_an_orphan_for_which_no_room_becomes_free_fails_and_may_be_sent_again(ne
     assert (error["code"], error["retryable"]) == ("OUT_OF_MEMORY", True)
 
 
+def test_a_query_for_which_no_peer_has_room_stays_with_its_owner_during_a_notice(new_cluster, tables):
+    cluster = new_cluster(tables).start(1, 0)
+    owner, query = cluster.coordinators[0], Submission(cluster.urls()[0], with_comment(1_000_000))
+    assert query.wait() == 201
+    peer = cluster.add_coordinator(live_query_memory="1MiB", stall_seconds=1)
+
+    owner.notice(120)
+    wait_until(lambda: "no room for an orphan" in peer.process.log.read_text(), "the peer's refusal")
+    assert not happens(lambda: cluster.client().status(query.id)["error"], 4)
+    cluster.add_worker()
+
+    assert len(cluster.client().result(query.id).rows) == 10
+
+
 def test_the_files_of_all_plans_together_fit_a_coordinator(new_cluster, tables, small_machines, monkeypatch):
     days = 5
     monkeypatch.setattr(huge_table, "DAYS", days)
@@ -161,21 +176,28 @@ def test_a_scan_of_as_many_files_as_are_allowed_is_accepted_and_taken_over(
     assert not machines.outgrown()
 
 
-def test_a_burst_of_one_users_dashboards_and_a_long_list_are_not_refused(new_cluster, tables, write_table):
-    """With no worker at first, so that all are live at once."""
-    write_table("t", "SELECT range AS a FROM range(100)")
-    cluster = new_cluster(tables).start(1, 0)
-    client, url = cluster.client(), cluster.urls()[0]
+def test_a_burst_of_one_users_dashboards_and_long_lists_are_not_refused(
+    cluster_with_users, security, services, write_table
+):
+    """With no worker at first, so that all are live at once. Only a user who is authenticated has every account."""
+    write_table("t", "SELECT range AS a, md5(range::varchar) AS name FROM range(100)")
+    cluster, token = cluster_with_users(0, **services), security.tokens["ann"]
+    client, url = cluster.client(token=token), cluster.urls()[0]
+    evens = range(0, 200_000, 2)
+    lists = {"a": map(str, evens), "name": (f"'{hashlib.md5(b'%d' % n).hexdigest()}'" for n in evens)}
 
     def send(n: int) -> Submission:
-        (sent := Submission(url, f"SELECT count(*) + {n} FROM t", **{"class": "dashboard"})).wait()
+        (sent := Submission(url, f"SELECT count(*) + {n} FROM t", token=token, **{"class": "dashboard"})).wait()
         return sent
 
     with ThreadPoolExecutor(64) as pool:
         burst = list(pool.map(send, range(1200)))
-        listed = Submission(url, f"SELECT count(*) FROM t WHERE a IN ({','.join(map(str, range(0, 200_000, 2)))})")
-        assert {sent.wait() for sent in [*burst, listed]} == {201}
+        listed = [
+            Submission(url, f"SELECT count(*) FROM t WHERE {column} IN ({','.join(values)})", token=token)
+            for column, values in lists.items()
+        ]
+        assert {sent.wait() for sent in [*burst, *listed]} == {201}
         cluster.add_worker()
 
         assert list(pool.map(lambda sent: client.result(sent.id).rows, burst)) == [[(100 + n,)] for n in range(1200)]
-    assert client.result(listed.id).rows == [(50,)]
+    assert [client.result(sent.id).rows for sent in listed] == [[(50,)]] * 2

@@ -1,11 +1,14 @@
 """Planning has a budget and a deadline, so that no statement ends a coordinator or keeps others from being planned."""
 
+import pyarrow as pa
 import pytest
+from pyiceberg.typedef import Record
 
 from harness import Cluster, wait_until
 from harness.known_issues import Submission, happens, is_computing, outcome
 from harness.services.s3 import s3_env
 from harness.services.trap import Trap
+from harness.tables.iceberg import NAMESPACE, commit_files, folder_catalog
 
 # What docs/security.md gives a statement's planning.
 PLANNING_SECONDS = 30
@@ -178,3 +181,19 @@ def test_submissions_for_a_catalog_that_is_down_hold_up_no_other_of_their_user(
         assert wait_until(lambda: [sent.status for sent in stuck if sent.wait(0)], "an answer")[0] in (429, 503)
 
         assert Submission(url, "SELECT a FROM t").wait(8) == 201
+
+
+def test_a_task_that_no_link_could_carry_fails_its_query(new_cluster, tmp_path):
+    """A file's partition is a part of its split, and files this small go to one task."""
+    catalog, tables = folder_catalog(tmp_path)
+    table = catalog.create_table(f"{NAMESPACE}.t", pa.schema([("k", pa.string()), ("a", pa.int64())]))
+    with table.update_spec() as spec:
+        spec.add_identity("k")
+    for letter in "xyz":
+        commit_files(table, [b"never read"] * 50, partition=Record(letter * 1_000_000))
+    cluster = new_cluster(tables).start(1, 1)
+
+    sent = Submission(cluster.urls()[0], "SELECT max(k), max(a) FROM t")
+
+    assert (sent.wait(), sent.code) == (400, "QUERY_TOO_COMPLEX")
+    assert outcome(cluster.client(), "SELECT 1") == [(1,)]

@@ -8,6 +8,7 @@ for `--stall-seconds`.
 writer dead. The worker dials again after 10 s, and is sent the same stage. Nothing fails its query.
 
 **Fix.** A task that takes over 128 MiB with its stage's body fails its query when the stage is cut, in the first step or a later one. A
-link carries twice that. This statement is now refused even earlier, by [the limit on constants](security-10-copies-of-a-large-constant.md).
+link carries twice that. Forecasts that are larger are not sent. This statement is now refused even earlier, by [the limit on constants](security-10-copies-of-a-large-constant.md).
 
-**Test.** `tests/test_planning_limits.py::test_a_stage_that_is_too_large_to_send_holds_up_no_other_query`
+**Test.** `tests/test_planning_limits.py::test_a_stage_that_is_too_large_to_send_holds_up_no_other_query`,
+`::test_a_task_that_no_link_could_carry_fails_its_query`

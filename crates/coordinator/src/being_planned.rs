@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -13,8 +13,11 @@ use holdfast_protocol::{ErrorCode, QueryError, QueryId};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
-/// Of computing without a break. Waiting for a catalog does not count, and nor do the short steps between its answers.
+/// Of waiting for a thread, and of computing without a break. Waiting for a catalog does not count, and nor do the short
+/// steps between its answers.
 const MAX_SECONDS: u32 = 30;
+/// The part of that for waiting. Otherwise, behind a long queue, each would get its thread too late to finish.
+const MAX_WAITED_SECONDS: u32 = 20;
 /// Ample for an ordinary query, which is never refused for what others hold.
 const FLOOR_BYTES: usize = 16 << 20;
 
@@ -69,6 +72,7 @@ struct Job {
     stopped: CancellationToken,
     /// How often a step has begun or ended, so it is odd during one.
     steps: AtomicU64,
+    has_thread: AtomicBool,
 }
 
 /// The job is listed until this is dropped.
@@ -93,7 +97,8 @@ impl BeingPlanned {
         let alone = || Budget::fixed(0, self.memory.limit_bytes.max(FLOOR_BYTES), usize::MAX);
         let scope = Scope::shared(if submitter.is_some() { self.part_of_memory() } else { alone() });
         let (submitter, stopped) = (submitter.map(Into::into), CancellationToken::new());
-        let job = Arc::new(Job { query: query.clone(), submitter, scope, stopped, steps: AtomicU64::new(0) });
+        let (steps, has_thread) = Default::default();
+        let job = Arc::new(Job { query: query.clone(), submitter, scope, stopped, steps, has_thread });
         self.jobs.lock().push(job.clone());
         Listed { all: self.clone(), job }
     }
@@ -132,13 +137,19 @@ impl Job {
     }
 
     /// Counts second by second, so that a pause of the process uses up only one.
-    async fn overdue(&self) {
-        let mut seconds = 0;
-        while seconds < MAX_SECONDS {
+    async fn overdue(&self, second: Duration) -> QueryError {
+        let (mut waited, mut computed) = (0, 0);
+        while waited < MAX_WAITED_SECONDS && waited + computed < MAX_SECONDS {
             let before = self.steps.load(Relaxed);
-            tokio::time::sleep(Duration::from_secs(1)).await;
-            seconds += u32::from(before % 2 == 1 && before == self.steps.load(Relaxed));
+            tokio::time::sleep(second).await;
+            waited += u32::from(!self.has_thread.load(Relaxed));
+            computed += u32::from(before % 2 == 1 && before == self.steps.load(Relaxed));
         }
+        if waited > 0 {
+            let message = format!("the query was not planned in time, having waited {waited} s for its turn");
+            return QueryError::new(ErrorCode::Overloaded, message);
+        }
+        QueryError::new(ErrorCode::QueryTooComplex, format!("the query takes more than {MAX_SECONDS} s to plan"))
     }
 }
 
@@ -156,14 +167,16 @@ impl Listed {
     pub fn given_up(&self) -> impl Future<Output = QueryError> + use<> {
         let job = self.job.clone();
         async move {
-            let Some(()) = job.stopped.run_until_cancelled(job.overdue()).await else { return cancelled() };
+            let Some(overdue) = job.stopped.run_until_cancelled(job.overdue(Duration::from_secs(1))).await else {
+                return cancelled();
+            };
             job.stop();
-            QueryError::new(ErrorCode::QueryTooComplex, format!("the query takes more than {MAX_SECONDS} s to plan"))
+            overdue
         }
     }
 
     pub async fn run<T>(&self, work: impl Future<Output = Result<T, QueryError>>) -> Result<T, QueryError> {
-        let mut work = pin!(work);
+        let (mut work, _has_thread) = (pin!(work), Raised::new(&self.job.has_thread));
         let steps = std::future::poll_fn(|context| {
             self.job.steps.fetch_add(1, Relaxed);
             let step = self.job.scope.run(|| work.as_mut().poll(context));
@@ -172,6 +185,22 @@ impl Listed {
         });
         let outcome = self.job.stopped.run_until_cancelled(steps).await;
         outcome.unwrap_or_else(|| Err(cancelled()))
+    }
+}
+
+/// A flag that is set until this is dropped.
+struct Raised<'a>(&'a AtomicBool);
+
+impl<'a> Raised<'a> {
+    fn new(flag: &'a AtomicBool) -> Self {
+        flag.store(true, Relaxed);
+        Self(flag)
+    }
+}
+
+impl Drop for Raised<'_> {
+    fn drop(&mut self) {
+        self.0.store(false, Relaxed);
     }
 }
 
@@ -196,6 +225,26 @@ mod tests {
         assert!(first.allows(2 * FLOOR_BYTES) && second.allows(2 * FLOOR_BYTES) && third.allows(FLOOR_BYTES));
         assert!(first.allows(3 * FLOOR_BYTES) && !second.allows(2 * FLOOR_BYTES + 1));
         assert!(!first.allows(4 * FLOOR_BYTES + 1));
+    }
+
+    #[tokio::test]
+    async fn waiting_for_a_thread_uses_up_the_deadline_and_blames_no_query_but_waiting_for_a_catalog_does_not() {
+        let listed = BeingPlanned::new(usize::MAX).list(&"q".parse().unwrap(), Some("ann"));
+        let second = Duration::from_millis(1);
+        let catalog = async {
+            for _ in 0..3 * MAX_SECONDS {
+                tokio::time::sleep(second).await;
+            }
+            Ok(())
+        };
+        tokio::select! {
+            biased;
+            planned = listed.run(catalog) => planned.unwrap(),
+            refusal = listed.job.overdue(second) => panic!("{refusal}"),
+        }
+        let refusal = listed.job.overdue(second).await;
+        assert_eq!(refusal.code, ErrorCode::Overloaded);
+        assert!(refusal.message.contains("waited 20 s"), "{refusal}");
     }
 
     #[tokio::test]

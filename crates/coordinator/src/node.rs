@@ -83,6 +83,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
 
     let (service, engine) = assemble(Arc::new(settings), &listener, ledger, catalogs, store.clone())?;
     let effects = Effects {
+        id: service.id,
         settings: service.settings.clone(),
         steps: Planning::new(service.settings.planning_threads.into(), 1, 0)?,
         step_memory: StepMemory::new(service.settings.planning_memory),

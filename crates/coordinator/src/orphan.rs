@@ -10,13 +10,17 @@ use holdfast_ledger::{Appended, Found, LedgerError};
 use holdfast_protocol::{
     ENGINE_VERSION, Entry, Epoch, ErrorCode, Lock, NodeId, Outcome, QueryError, QueryId, QueryLog, Record,
 };
+use holdfast_scheduler::owner::NodeState;
 use moka::sync::Cache;
 use tokio::sync::Mutex;
 
 use crate::driver::{Try, lock};
 use crate::live_memory::Size;
+use crate::membership::Member;
 use crate::service::{QueryService, record_lost};
 
+/// Only a crashing owner's own word counts, so no reclaim does.
+const MOST_CRASHED_OWNERS: u32 = 3;
 /// How often the log of an orphan is read while there is no room for it. It may have been cancelled.
 const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(5);
 const FORGET_AFTER: Duration = Duration::from_secs(60);
@@ -73,6 +77,9 @@ pub async fn settle(
         ledger.correct_owner(&log).await?;
     } else if log.has_gap {
         fail(service, &log, record_lost()).await?;
+    } else if log.crashed_owners >= MOST_CRASHED_OWNERS {
+        let message = format!("the query has crashed {} coordinators; please report it", log.crashed_owners);
+        fail(service, &log, QueryError::new(ErrorCode::QueryCrashesCoordinators, message)).await?;
     } else if version == ENGINE_VERSION {
         take_over(service, log, patience).await?;
     } else if log.owner == service.id
@@ -100,7 +107,10 @@ async fn take_over(service: &QueryService, log: Arc<QueryLog>, patience: Duratio
     let first = refused.map_or_else(Instant::now, |refused| refused.first);
     let refused = Refused { user: user.clone(), size, epoch: log.epoch, first, last: Instant::now() };
     service.too_large.0.insert(query.clone(), refused);
-    if first.elapsed() > patience {
+    // One that is leaving, or has only offered the query, still runs it.
+    let runs_it =
+        |member: &Member| member.id == log.owner && member.id != service.id && member.state != NodeState::Gone;
+    if first.elapsed() > patience && !service.membership.members().iter().any(runs_it) {
         let message = "the query's coordinator has gone, and no other has room for it in --live-query-memory";
         fail(service, &log, QueryError::new(ErrorCode::OutOfMemory, message)).await?;
     }

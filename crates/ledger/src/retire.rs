@@ -164,6 +164,7 @@ pub fn shrink(log: &QueryLog) -> QueryLog {
         saved: Vec::new(),
         released: BTreeMap::new(),
         crashes: Vec::new(),
+        crashed_owners: 0,
         segments,
         ending: log.ending.clone(),
         ..*log

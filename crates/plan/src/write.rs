@@ -49,7 +49,7 @@ pub enum Compression {
 }
 
 /// Values are in Iceberg's binary form for a single value.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Default, Serialize, Deserialize)]
 pub struct WrittenFile {
     /// Within the write's folder.
     pub name: String,
@@ -61,7 +61,7 @@ pub struct WrittenFile {
 }
 
 /// They stay encoded, which takes a tenth of the room, since a commit holds those of all its files.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Default, Serialize, Deserialize)]
 pub struct WrittenColumns(Bytes);
 
 impl WrittenColumns {

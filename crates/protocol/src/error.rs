@@ -94,6 +94,8 @@ error_codes! {
     /// A write was committing when its record, or every coordinator of its version, was lost. Only the table can tell.
     CommitUnknown = "COMMIT_UNKNOWN", retryable: false;
     TooLateToCancel = "TOO_LATE_TO_CANCEL", retryable: false;
+    /// A bug: it keeps ending the coordinators that own it.
+    QueryCrashesCoordinators = "QUERY_CRASHES_COORDINATORS", retryable: false;
 }
 
 /// Why a request or a query failed. It crosses DataFusion as an external error and is found again by type.

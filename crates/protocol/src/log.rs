@@ -41,6 +41,8 @@ pub enum Entry {
     Released(Vec<Release>),
     /// This attempt has crashed a worker.
     Crashed(AttemptId),
+    /// The last words of the record's writer, whose scheduler has panicked while it dealt with this query.
+    CrashedOwner,
     Published(Vec<Segment>),
     /// A write's point of no return. These pages describe its files. From here on the table may have them at any moment,
     /// so only the outcome of the commit ends the query: no cancel does, and no limit.
@@ -53,7 +55,7 @@ pub enum Entry {
     Ended(Ending),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Acceptance {
     pub sql: String,
     pub context: Arc<QueryContext>,
@@ -204,6 +206,7 @@ pub struct QueryLog {
     pub released: BTreeMap<StageId, Attempt>,
     /// The attempts that have crashed workers, in order.
     pub crashes: Vec<AttemptId>,
+    pub crashed_owners: u32,
     /// Each with the number of its first page.
     pub segments: Vec<(u64, Segment)>,
     /// See [`Entry::Prepared`], [`Entry::Noted`] and [`Entry::Withdrawn`].
@@ -251,6 +254,7 @@ impl QueryLog {
             saved: Vec::new(),
             released: BTreeMap::new(),
             crashes: Vec::new(),
+            crashed_owners: 0,
             segments: Vec::new(),
             prepared: None,
             note: Bytes::new(),
@@ -294,6 +298,7 @@ impl QueryLog {
                 self.saved = saved.into_iter().filter(|output| !self.has_released(output.id)).collect();
             }
             Entry::Crashed(attempt) => self.crashes.push(*attempt),
+            Entry::CrashedOwner => self.crashed_owners += 1,
             Entry::Published(segments) => {
                 for segment in segments {
                     self.segments.push((self.recorded_pages(), segment.clone()));

@@ -22,9 +22,8 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use super::{Effects, Event};
 
 const READS_AT_ONCE: usize = 32;
-/// A page has at most 8 MiB, and the scheduler prepares no write of more than 128. Two such may be held at once.
-const PAGES_OF_LARGEST_COMMIT: u32 = 16;
-const PAGES_AT_ONCE: usize = 32;
+/// The scheduler prepares no write of more than half of this.
+const MEBIBYTES_AT_ONCE: usize = 256;
 /// Between two reads of the ledger that wait for a note or a lock.
 const BACKOFF: Backoff = Backoff::from_millis(2, 200);
 const LONGEST_WAIT_FOR_NOTE: Duration = Duration::from_secs(30);
@@ -37,7 +36,7 @@ const LONGEST_WAIT_FOR_WITNESS: Duration = Duration::from_secs(3);
 pub struct Commits {
     pub catalogs: Catalogs,
     pub store: Arc<dyn ObjectStore>,
-    /// In pages of descriptions of files.
+    /// For descriptions of files, in whole MiB. So a write of up to a thousand files or so never waits.
     room: Arc<Semaphore>,
 }
 
@@ -74,8 +73,8 @@ impl Turn<'_> {
         let change = log.acceptance.change.as_ref().ok_or_else(|| internal("a query that only reads is prepared"))?;
         // An owner can do without a record that the store has lost, but this reading of its log cannot.
         let intent = commits.intent(&log.id, change).await?.ok_or_else(crate::service::record_lost)?;
-        let _room = commits.room_for(&log).await?;
-        let files = commits.files(&log).await;
+        let read = commits.files(&log).await;
+        let files = read.as_ref().map(|(files, _room)| files.clone()).map_err(Clone::clone);
         let (result, withdrawn) =
             commits.offer(Try { log: &log, intent, files, in_doubt, is_overdue, fence: self }).await?;
         Ok(CommitOutcome::Settled { result, withdrawn })
@@ -150,7 +149,7 @@ impl Effects {
 
 impl Commits {
     pub fn new(catalogs: Catalogs, store: Arc<dyn ObjectStore>) -> Self {
-        Self { catalogs, store, room: Arc::new(Semaphore::new(PAGES_AT_ONCE)) }
+        Self { catalogs, store, room: Arc::new(Semaphore::new(MEBIBYTES_AT_ONCE)) }
     }
 
     /// From the log, or else from the store, where the collector has it. `None` if both are lost.
@@ -196,19 +195,22 @@ impl Commits {
         Ok((Ok(count), withdrawn))
     }
 
-    /// A write whose pages are all in its log never waits.
-    async fn room_for(&self, log: &QueryLog) -> Result<SemaphorePermit<'_>, QueryError> {
-        let stored = log.prepared.iter().flatten().filter(|segment| segment.inline.is_none());
-        let pages = stored.map(|segment| segment.pages).sum::<u32>();
-        self.room.acquire_many(pages.min(PAGES_OF_LARGEST_COMMIT)).await.map_err(internal)
-    }
-
-    async fn files(&self, log: &QueryLog) -> Result<Arc<[WrittenFile]>, QueryError> {
+    /// The descriptions of the write's files, and the room that they take.
+    async fn files(&self, log: &QueryLog) -> Result<(Arc<[WrittenFile]>, SemaphorePermit<'_>), QueryError> {
         if log.has_gap {
             return Err(crate::service::record_lost());
         }
+        let sizes = Vec::from_iter(log.prepared.iter().flatten().map(|segment| self.bytes_of(&log.id, segment)));
+        let bytes: usize = stream::iter(sizes).buffered(READS_AT_ONCE).try_collect::<Vec<_>>().await?.iter().sum();
+        let room = self.room.acquire_many((bytes >> 20).min(MEBIBYTES_AT_ONCE) as u32).await.map_err(internal)?;
         let reads = Vec::from_iter(log.prepared.iter().flatten().map(|segment| self.files_of(&log.id, segment)));
-        Ok(stream::iter(reads).buffered(READS_AT_ONCE).try_concat().await?.into())
+        Ok((stream::iter(reads).buffered(READS_AT_ONCE).try_concat().await?.into(), room))
+    }
+
+    async fn bytes_of(&self, query: &QueryId, segment: &Segment) -> Result<usize, QueryError> {
+        let object = PageObject::open(self.store.clone(), query, segment).await?;
+        let encoded_bytes: usize = (0..segment.pages).map(|number| object.page_bytes(number)).sum();
+        Ok(encoded_bytes + segment.rows as usize * size_of::<WrittenFile>())
     }
 
     async fn files_of(&self, query: &QueryId, segment: &Segment) -> Result<Vec<WrittenFile>, QueryError> {
@@ -239,4 +241,46 @@ impl Commits {
 
 fn internal(reason: impl std::fmt::Display) -> QueryError {
     QueryError::new(ErrorCode::Internal, reason.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use holdfast_protocol::{Acceptance, Entry, NodeId, Record, Role};
+    use object_store::memory::InMemory;
+    use tokio::time::timeout;
+
+    use super::*;
+
+    /// Each of its tasks has written one file, whose description takes so much.
+    async fn prepared(commits: &Commits, query: &str, tasks: u32, bytes: usize) -> QueryLog {
+        let (query, mut segments): (QueryId, _) = (query.parse().unwrap(), Vec::new());
+        for index in 0..tasks {
+            let attempt = Attempt { epoch: Epoch::FIRST, number: index };
+            let output = AttemptId { task: TaskId { stage: StageId(0), index }, attempt };
+            let (store, io) = (commits.store.clone(), tokio::runtime::Handle::current());
+            let store = StoreAccess { store, io, sending: Throttle::new(None), turn: None, part_bytes: 64 << 20 };
+            let limits = PageLimits { page_rows: 1000, page_bytes: 8 << 20, inline_bytes: 0 };
+            let mut writer = PageWriter::new(store, &query, output, WrittenFile::schema(), limits);
+            let file = WrittenFile { partition: vec![Some(vec![0; bytes].into())], ..WrittenFile::default() };
+            writer.write(&WrittenFile::encode(&[file]).unwrap()).await.unwrap();
+            segments.push(Segment { output, pages: writer.finish().await.unwrap().pages.count, rows: 1, inline: None });
+        }
+        let entries = vec![Entry::Accepted(Acceptance::default().into()), Entry::Prepared(segments)];
+        QueryLog::new(query, &Record { writer: NodeId::new(Role::Coordinator, 1), entries }).unwrap()
+    }
+
+    #[tokio::test]
+    async fn commits_share_their_memory_by_bytes_and_a_small_one_never_waits() {
+        let commits = Commits::new(Catalogs::open(&[], None).unwrap(), Arc::new(InMemory::new()));
+        let (large, small) = (prepared(&commits, "large", 2, 50 << 20).await, prepared(&commits, "small", 40, 9).await);
+        let (first, _second) = (commits.files(&large).await.unwrap(), commits.files(&large).await.unwrap());
+
+        let mut third = Box::pin(commits.files(&large));
+        assert!(futures::poll!(&mut third).is_pending());
+        assert_eq!(timeout(Duration::from_secs(60), commits.files(&small)).await.unwrap().unwrap().0.len(), 40);
+        assert!(timeout(Duration::from_millis(300), &mut third).await.is_err());
+
+        drop(first);
+        assert_eq!(third.await.unwrap().0.len(), 2);
+    }
 }

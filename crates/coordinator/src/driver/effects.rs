@@ -1,12 +1,13 @@
 //! The actions of the scheduler that take time.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use holdfast_ledger::{Appended, Found, Ledger, LedgerError};
 use holdfast_planner::Fleet;
-use holdfast_protocol::{Profile, QueryId, Record, StageSizes};
+use holdfast_protocol::{Entry, NodeId, Profile, QueryId, Record, StageSizes};
 use holdfast_scheduler::owner::AppendOutcome;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -20,6 +21,7 @@ use crate::planning::Planning;
 use crate::query_locks::QueryLocks;
 
 pub struct Effects {
+    pub id: NodeId,
     pub settings: Arc<Settings>,
     pub ledger: Ledger,
     pub quota: Arc<LedgerQuota>,
@@ -79,6 +81,26 @@ impl Effects {
         };
         self.metrics.appended(outcome, started.elapsed());
         self.driver.post(Event::Appended { query, position, outcome }).await;
+    }
+
+    /// Tells the query's later owners that it has crashed this one. It keeps trying until that is written, or of no use.
+    pub(super) async fn blame(&self, query: &QueryId) {
+        tracing::error!(%query, "a query has crashed the scheduler");
+        let (record, mut position) = (Record { writer: self.id, entries: vec![Entry::CrashedOwner] }, None);
+        loop {
+            if position.is_none() {
+                position = match self.logs.read_at_least_outline(query).await {
+                    Ok(Found::Query(reading)) if reading.log.ending.is_none() => Some(reading.log.next_position),
+                    Ok(_) => return,
+                    Err(_) => None,
+                };
+            }
+            match OptionFuture::from(position.map(|at| self.ledger.append(query, at, &record))).await {
+                Some(Ok(Appended::Written)) => return,
+                Some(Ok(Appended::Conflict)) => position = None,
+                Some(Err(_)) | None => tokio::time::sleep(Duration::from_millis(100)).await,
+            }
+        }
     }
 
     pub(super) async fn read_log(self: Arc<Self>, query: QueryId) {

@@ -11,6 +11,7 @@ mod links;
 mod search;
 
 use std::collections::HashMap;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,7 +30,7 @@ use holdfast_scheduler::{Skew, Time};
 use links::{Links, Outbox};
 pub use search::StoreSearch;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::MissedTickBehavior;
+use tokio::time::{MissedTickBehavior, timeout};
 
 use crate::live_memory::Room;
 
@@ -37,6 +38,7 @@ use crate::live_memory::Room;
 const INBOX_EVENTS: usize = 16_384;
 const EVENTS_PER_ROUND: usize = 2048;
 const TICK: Duration = Duration::from_millis(50);
+const LONGEST_LAST_WORDS: Duration = Duration::from_secs(10);
 
 type Inspection = Box<dyn FnOnce(&Scheduler, Time) + Send>;
 
@@ -146,21 +148,31 @@ impl Engine {
                 _ = self.inbox.recv_many(&mut events, EVENTS_PER_ROUND) => false,
                 _ = ticks.tick() => true,
             };
-            let (started, steady) = (std::time::Instant::now(), self.clock.steady());
-            let now = steady.now.into();
-            let Steady { lead, hurried, lease, .. } = steady;
-            self.scheduler.handle_clock(steady.started.into(), Skew { lead, hurried, lease });
-            if ticked {
-                self.scheduler.handle_tick(now);
-                self.rooms.retain(|query, _| self.scheduler.owns(query));
+            if let Err(panic) = catch_unwind(AssertUnwindSafe(|| self.round(ticked, &mut events, &effects))) {
+                // What the scheduler knows may be half changed, so the node must end all the same.
+                if let Some(query) = self.scheduler.in_hand() {
+                    let _ = timeout(LONGEST_LAST_WORDS, effects.blame(query)).await;
+                }
+                resume_unwind(panic);
             }
-            let inspections: Vec<Inspection> = events.drain(..).filter_map(|event| self.handle(now, event)).collect();
-            for action in self.scheduler.poll(now) {
-                self.perform(action, &effects);
-            }
-            inspections.into_iter().for_each(|look| look(&self.scheduler, now));
-            effects.metrics.round_finished(started.elapsed());
         }
+    }
+
+    fn round(&mut self, ticked: bool, events: &mut Vec<Event>, effects: &Arc<Effects>) {
+        let (started, steady) = (std::time::Instant::now(), self.clock.steady());
+        let now = steady.now.into();
+        let Steady { lead, hurried, lease, .. } = steady;
+        self.scheduler.handle_clock(steady.started.into(), Skew { lead, hurried, lease });
+        if ticked {
+            self.scheduler.handle_tick(now);
+            self.rooms.retain(|query, _| self.scheduler.owns(query));
+        }
+        let inspections: Vec<Inspection> = events.drain(..).filter_map(|event| self.handle(now, event)).collect();
+        for action in self.scheduler.poll(now) {
+            self.perform(action, effects);
+        }
+        inspections.into_iter().for_each(|look| look(&self.scheduler, now));
+        effects.metrics.round_finished(started.elapsed());
     }
 
     /// Hands an inspection back, to be made when the round's decisions have been.

@@ -175,7 +175,9 @@ fn trino_error(code: ErrorCode) -> (u32, &'static str, &'static str) {
         ErrorCode::Overloaded => (131_074, "QUERY_QUEUE_FULL", RESOURCES),
         ErrorCode::OutOfMemory | ErrorCode::DiskFull => (131_072, code.name(), RESOURCES),
         ErrorCode::MemoryLimitExceeded => (131_079, "EXCEEDED_LOCAL_MEMORY_LIMIT", RESOURCES),
-        ErrorCode::PlanningFailed | ErrorCode::QueryCrashesWorkers => (65_536, code.name(), "INTERNAL_ERROR"),
+        ErrorCode::PlanningFailed | ErrorCode::QueryCrashesWorkers | ErrorCode::QueryCrashesCoordinators => {
+            (65_536, code.name(), "INTERNAL_ERROR")
+        }
         _ if code.retryable() => (65_536, code.name(), "INTERNAL_ERROR"),
         _ => (0, code.name(), USER),
     }

@@ -39,7 +39,7 @@ impl Field<Record> for live::Record {
 
 #[derive(Clone, PartialEq, Message)]
 struct Entry {
-    #[prost(oneof = "Kind", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 20")]
+    #[prost(oneof = "Kind", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 20, 25")]
     kind: Option<Kind>,
 }
 
@@ -72,6 +72,8 @@ enum Kind {
     Noted(Bytes),
     #[prost(message, tag = "20")]
     Crashed(AttemptId),
+    #[prost(message, tag = "25")]
+    CrashedOwner(()),
 }
 
 impl Field<Kind> for live::Entry {
@@ -88,6 +90,7 @@ impl Field<Kind> for live::Entry {
             Self::Prepared(segments) => Kind::Prepared(Segments { segments: segments.store() }),
             Self::Noted(note) => Kind::Noted(note.clone()),
             Self::Withdrawn => Kind::Withdrawn(()),
+            Self::CrashedOwner => Kind::CrashedOwner(()),
             Self::Progress(stats) => Kind::Progress(stats.store()),
             Self::Ended(ending) => Kind::Ended(ending.store()),
         }
@@ -106,6 +109,7 @@ impl Field<Kind> for live::Entry {
             Kind::Prepared(Segments { segments }) => Self::Prepared(Field::load(segments)?),
             Kind::Noted(note) => Self::Noted(note),
             Kind::Withdrawn(()) => Self::Withdrawn,
+            Kind::CrashedOwner(()) => Self::CrashedOwner,
             Kind::Progress(stats) => Self::Progress(Field::load(stats)?),
             Kind::Ended(ending) => Self::Ended(Field::load(ending)?),
         })
@@ -338,6 +342,7 @@ impl Field<RetiredLog> for live::QueryLog {
             saved: Vec::new(),
             released: BTreeMap::new(),
             crashes: Vec::new(),
+            crashed_owners: 0,
             segments: numbered.collect(),
             prepared: Field::load(stored.prepared.map(|prepared| prepared.segments))?,
             withdrawn: stored.withdrawn,

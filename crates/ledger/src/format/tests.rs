@@ -154,6 +154,7 @@ fn records_read_as_they_were_written() {
     let admitted = QueryStats { admitted_ms: Some(0), published_bytes: 13, ..stats() };
     check("admitted", record(Entry::Progress(admitted)));
     check("crashed", record(Entry::Crashed(attempt())));
+    check("crashed_owner", record(Entry::CrashedOwner));
     check("complete", ended(Outcome::Complete));
     check("failed", failed(ErrorCode::SnapshotGone));
     check("cancelled", ended(Outcome::Cancelled));

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use holdfast_protocol::{Lane, QueryId};
 use holdfast_sharing::{OLDEST_PARTS, Priority, User};
 
-use super::query::Query;
+use super::owned::Owned;
 use super::{Scheduler, Shared};
 use crate::policy::window_per_slot;
 
@@ -74,12 +74,7 @@ impl Scheduler {
 }
 
 /// Launches from each query in turn, until it and those before it have `room` attempts.
-fn fill<'a>(
-    queries: &mut BTreeMap<QueryId, Query>,
-    shared: &mut Shared,
-    in_order: impl Iterator<Item = &'a QueryId>,
-    mut room: usize,
-) {
+fn fill<'a>(queries: &mut Owned, shared: &mut Shared, in_order: impl Iterator<Item = &'a QueryId>, mut room: usize) {
     for id in in_order {
         if room == 0 {
             return;

@@ -12,6 +12,7 @@ mod history;
 mod intake;
 mod laggards;
 mod losses;
+mod owned;
 mod placement;
 mod pressure;
 mod query;
@@ -41,6 +42,7 @@ pub use self::history::Shape;
 pub use self::intake::Refusal;
 use self::laggards::Laggards;
 use self::losses::Losses;
+use self::owned::Owned;
 use self::pressure::Pressure;
 use self::query::{Query, Standing};
 use self::relay::Relay;
@@ -95,7 +97,7 @@ impl Shared {
 #[derive(Debug)]
 pub struct Scheduler {
     shared: Shared,
-    queries: BTreeMap<QueryId, Query>,
+    queries: Owned,
     /// By class.
     admissions: [Admission; 2],
     accounts: Accounts,
@@ -135,7 +137,7 @@ impl Scheduler {
         };
         Self {
             shared,
-            queries: BTreeMap::new(),
+            queries: Owned::default(),
             admissions: Default::default(),
             accounts: Accounts::default(),
             run_queue: RunQueue::default(),
@@ -159,6 +161,7 @@ impl Scheduler {
     pub fn handle_accepted(&mut self, now: Time, log: QueryLog, forecasts: Vec<Forecast>) {
         self.set_time(now);
         if log.owner == self.shared.me && log.ending.is_none() && !self.owns(&log.id) {
+            self.queries.in_hand = Some(log.id.clone());
             self.insert(Query::accepted(&self.shared, log, forecasts));
         }
     }
@@ -168,6 +171,7 @@ impl Scheduler {
         self.set_time(now);
         if log.ending.is_none() && !self.owns(&log.id) {
             self.round += 1;
+            self.queries.in_hand = Some(log.id.clone());
             self.insert(Query::claiming(&self.shared, log, self.round));
         }
     }
@@ -279,10 +283,8 @@ impl Scheduler {
         self.shared.fleet.send_heartbeats(now, &self.shared.settings, self.shared.shares, self.shared.losses.risk());
         self.shared.rebuilds.advance(now, self.shared.shares.rebuilds);
         // The first may use up what the budget for recovery allows, so each is first in its turn.
-        let mut queries: Vec<_> = self.queries.values_mut().collect();
-        self.first_to_tick = (self.first_to_tick + 1) % queries.len().max(1);
-        queries.rotate_left(self.first_to_tick);
-        for query in queries {
+        self.first_to_tick = (self.first_to_tick + 1) % self.queries.len().max(1);
+        for query in self.queries.round_from(self.first_to_tick) {
             query.handle_tick(&mut self.shared);
             query.settle(&mut self.shared);
             self.run_queue.set(query.id(), query.priority(&self.shared));
@@ -305,7 +307,13 @@ impl Scheduler {
         self.admit_waiting();
         Lane::ALL.into_iter().for_each(|lane| self.dispatch(lane));
         self.launch_riders();
+        self.queries.in_hand = None;
         std::mem::take(&mut self.shared.fleet.outbox)
+    }
+
+    /// After a panic: the query that it was dealing with.
+    pub fn in_hand(&self) -> Option<&QueryId> {
+        self.queries.in_hand.as_ref()
     }
 
     /// Whether this node runs the query, or is claiming it.
@@ -383,6 +391,7 @@ impl Scheduler {
     /// After a pause of its own, a coordinator blames no worker for the silence, and launches nothing until the
     /// ledger has confirmed that its queries are still its own.
     fn set_time(&mut self, now: Time) {
+        self.queries.in_hand = None;
         let gap = now - self.shared.now;
         self.shared.now = self.shared.now.max(now);
         if gap >= OWN_PAUSE {

@@ -300,6 +300,8 @@ impl Query {
 
     /// Does whatever follows from the events since the last call, except launching.
     pub fn settle(&mut self, shared: &mut Shared) {
+        #[cfg(feature = "sabotage")]
+        self.provoke_panic();
         self.finish_adoption(shared);
         self.reconcile_reruns();
         if self.phase == Phase::Running
@@ -328,6 +330,20 @@ impl Query {
         }
         self.write(shared);
         self.note_wait(shared);
+    }
+
+    /// In the build for tests, a query's id can ask for a panic in one phase.
+    #[cfg(feature = "sabotage")]
+    fn provoke_panic(&self) {
+        let is_asked = match self.id().as_str() {
+            "crash-running-owner" => self.phase == Phase::Running,
+            "crash-committing-owner" => {
+                self.phase == Phase::Committing && self.writer.is_idle() && !self.writer.is_due()
+            }
+            "crash-ending-owner" => self.phase == Phase::Ending,
+            _ => false,
+        };
+        assert!(!is_asked, "asked to");
     }
 
     fn review_standing(&mut self, shared: &mut Shared) {
