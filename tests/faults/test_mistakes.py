@@ -244,6 +244,49 @@ def test_a_coordinator_on_a_copy_is_refused_and_the_others_carry_on(new_cluster,
     assert cluster.start(1, 1).client().query("SELECT sum(n) FROM records").rows == [(6,)]
 
 
+def busier_copy(cluster: Cluster, new_cluster, tables: Path, folder: Path) -> Cluster:
+    """Of a cluster that has been used once. That runs again afterwards."""
+    kill_all(cluster)
+    clone = new_cluster(tables, **{name: back_up(cluster, name, folder / name) for name in ("ledger", "store")})
+    cluster.start(1, 1)
+    # A running peer moves on by up to 1,024 when a newcomer calls.
+    while int((folder / "store/cluster/sequence").read_text()) < sequence_in_store(cluster) + 2000:
+        clone.add_coordinator().kill()
+    return clone
+
+
+@pytest.mark.parametrize("real_one_is", ["running", "stopped"])
+def test_the_store_of_a_busier_copy_of_the_cluster_is_refused_and_does_no_harm(
+    new_cluster, tables, tmp_path, real_one_is
+):
+    cluster = new_cluster(tables).start(1, 0)
+    clone = busier_copy(cluster, new_cluster, tables, tmp_path)
+    result = cluster.client().query("SELECT sum(n) FROM records")
+    if real_one_is == "stopped":
+        kill_all(cluster)
+    running = cluster.coordinators
+
+    refused(cluster, "has gone back in time", store=clone.store)
+
+    cluster.add_coordinator()
+    assert cluster.client().result(result.id).rows == [(6,)]
+    assert all(node.alive for node in running)
+
+
+def test_a_worker_on_the_store_of_a_busier_copy_of_the_cluster_is_not_let_in(new_cluster, tables, tmp_path):
+    cluster = new_cluster(tables).start(1, 0)
+    astray = cluster.add_worker(store=busier_copy(cluster, new_cluster, tables, tmp_path).store)
+    wait_until(lambda: "a copy of the cluster" in astray.process.tail(), "it to say what is wrong", timeout=20)
+    assert not answers(astray.url, "/v1/linked")
+
+
+def test_a_worker_is_let_in_though_the_store_has_lost_its_stamp(new_cluster, tables):
+    cluster = new_cluster(tables).start(1, 0)
+    for stamp in wait_until(lambda: list(cluster.folder.glob("store/cluster/stamp-*[0-9]")), "the stamp"):
+        stamp.unlink()
+    assert cluster.start(0, 1).client().query("SELECT sum(n) FROM records").rows == [(6,)]
+
+
 def test_of_two_coordinators_that_start_at_once_on_two_copies_of_the_store_one_exits(new_cluster, tpch, s3, tmp_path):
     with Trap(s3.endpoint) as trap:
         cluster = new_cluster(tpch, store=s3.new_url(), env=s3_env(trap.url))

@@ -44,6 +44,13 @@ pub enum LedgerError {
          is no later one, start the cluster with an empty ledger and a new prefix or folder in the store"
     )]
     Rewound,
+    /// Said by a node that does not know yet that its store is the ledger's own, so either may be the wrong one.
+    #[error(
+        "the ledger has gone back in time, or is an old copy, or the store is that of another copy of the cluster; \
+         check --ledger, --store and the AWS_* variables. Only if all are right and there is no later ledger, start \
+         the cluster with an empty one and a new prefix or folder in the store"
+    )]
+    BehindStore,
     #[error(
         "the store is an old copy, and lacks what the ledger has put there since; check --store and the AWS_* \
          variables. If there is no later one, and no node uses another, write an empty object {0} there"
@@ -55,7 +62,7 @@ impl LedgerError {
     /// Whether this ledger can never be used with this store, however long one waits.
     pub fn is_final(&self) -> bool {
         use LedgerError::*;
-        matches!(self, OldFormat | OtherLedger | OtherStore(_) | StoreInUse(_) | Rewound | OldStore(_))
+        matches!(self, OldFormat | OtherLedger | OtherStore(_) | StoreInUse(_) | Rewound | BehindStore | OldStore(_))
     }
 }
 

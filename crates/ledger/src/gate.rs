@@ -16,6 +16,7 @@ pub(crate) struct Gate {
     /// Why the last try to find that out failed.
     obstacle: Mutex<String>,
     rewound: AtomicBool,
+    behind_store: AtomicBool,
     /// Whether this node has changed a query since it last had the store witness the ledger's progress.
     pub unwitnessed: AtomicBool,
 }
@@ -23,12 +24,16 @@ pub(crate) struct Gate {
 impl Gate {
     pub fn new(back_end: Arc<dyn Kv>) -> Self {
         let obstacle = Mutex::new("it has not answered yet".into());
-        Self { back_end, pairing: OnceLock::new(), obstacle, rewound: false.into(), unwitnessed: false.into() }
+        let (rewound, behind_store, unwitnessed) = Default::default();
+        Self { back_end, pairing: OnceLock::new(), obstacle, rewound, behind_store, unwitnessed }
     }
 
     pub fn check(&self) -> Result<(), LedgerError> {
         if self.rewound.load(Relaxed) {
             return Err(LedgerError::Rewound);
+        }
+        if self.behind_store.load(Relaxed) {
+            return Err(LedgerError::BehindStore);
         }
         let unpaired = || LedgerError::Unpaired(self.obstacle.lock().unwrap_or_else(PoisonError::into_inner).clone());
         self.pairing.get().map(drop).ok_or_else(unpaired)
@@ -38,10 +43,12 @@ impl Gate {
         *self.obstacle.lock().unwrap_or_else(PoisonError::into_inner) = error.to_string();
     }
 
-    /// Shuts the gate for good if the answer shows that the ledger has gone back in time.
+    /// Shuts the gate for good if the answer shows that the ledger has gone back in time, or may have.
     pub fn screen<T>(&self, answer: Result<T, LedgerError>) -> Result<T, LedgerError> {
-        if matches!(answer, Err(LedgerError::Rewound)) {
-            self.rewound.store(true, Relaxed);
+        match answer {
+            Err(LedgerError::Rewound) => self.rewound.store(true, Relaxed),
+            Err(LedgerError::BehindStore) => self.behind_store.store(true, Relaxed),
+            _ => {}
         }
         self.check().and(answer)
     }

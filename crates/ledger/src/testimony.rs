@@ -1,9 +1,12 @@
 //! What the store is told of the ledger's progress, and the ledger of the store's, so that an old copy of either is refused.
 //!
 //! The store holds the ledger's sequence number, and a ledger with a lower one is behind. The ledger holds the number of
-//! the latest *stamp*, an empty object that each coordinator puts in the store when it starts, and a store without that
+//! the latest *stamp*, a small object that each coordinator puts in the store when it starts, and a store without that
 //! one is behind. So a copy is found out as soon as the original has been used. Each stamp has only one successor, so of
 //! two coordinators that start at once on two copies, one finds that it is behind.
+//!
+//! A store that has been used with a copy of the ledger can be ahead too. So only a node that has stamped its store takes
+//! that store's word against the ledger. Any other refuses only itself.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{MutexGuard, PoisonError};
@@ -34,11 +37,19 @@ pub(crate) struct Testimony {
     trying_since: std::sync::Mutex<Option<Instant>>,
     /// From then on this node's store is the real one, even if it should lose a stamp.
     has_stamped: AtomicBool,
+    /// Held while this node looks for the stamps in its store. It says when the last look began.
+    looking: Mutex<Option<Instant>>,
+    /// The number and the nonce of the latest that it has found there, or put there.
+    found: std::sync::Mutex<Option<(u64, u64)>>,
 }
 
 impl Testimony {
     fn trying_since(&self) -> MutexGuard<'_, Option<Instant>> {
         self.trying_since.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn found(&self) -> MutexGuard<'_, Option<(u64, u64)>> {
+        self.found.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -64,6 +75,34 @@ impl Ledger {
         self.testimony.told.load(Relaxed)
     }
 
+    /// The number and the nonce of the latest stamp in this node's store. If that does not say within `patience`, of the
+    /// last that it is known to have had.
+    pub async fn stamp_in_store(&self, patience: Duration) -> Option<(u64, u64)> {
+        let (ledger, asked) = (self.clone(), Instant::now());
+        let looking = tokio::spawn(async move {
+            let mut began = ledger.testimony.looking.lock().await;
+            if began.is_none_or(|began| began < asked) {
+                *began = Some(Instant::now());
+                let _ = ledger.look_for_stamp().await;
+            }
+        });
+        let _ = tokio::time::timeout(patience, looking).await;
+        *self.testimony.found()
+    }
+
+    async fn look_for_stamp(&self) -> Result<(), LedgerError> {
+        let objects = self.store.list_with_delimiter(Some(&CLUSTER.into())).await?.objects;
+        match objects.iter().filter_map(|object| stamp_in(object.location.as_ref())).max() {
+            None => *self.testimony.found() = None,
+            Some(number) => {
+                if let Some(nonce) = self.read_text(&stamp(number)).await? {
+                    *self.testimony.found() = Some((number, nonce.parse().unwrap_or(0)));
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Puts any copy of the ledger or the store behind, for a coordinator that is about to start on one.
     pub async fn leave_copies_behind(&self) -> Result<(), LedgerError> {
         self.gate.check()?;
@@ -87,13 +126,15 @@ impl Ledger {
             };
             let number = self.testify(rand::random_range(1..=LONGEST_STEP)).await?;
             // Two copies must never get the same stamp.
-            if self.create_mark(keys::stamp_drawn(number), rand::random()).await? == Created::No {
+            let nonce = rand::random();
+            if self.create_mark(keys::stamp_drawn(number), nonce).await? == Created::No {
                 continue;
             }
-            self.store.put(&stamp(number).into(), "".into()).await?;
+            self.store.put(&stamp(number).into(), nonce.to_string().into()).await?;
             self.create_mark(keys::stamp_after(before), number).await?;
             if self.latest_stamp().await? == number {
                 self.testimony.has_stamped.store(true, Relaxed);
+                *self.testimony.found() = Some((number, nonce));
                 let _ = self.remove_stamps_before(number).await;
                 return Ok(());
             }
@@ -137,7 +178,7 @@ impl Ledger {
         let mut number = 0;
         for _ in 0..LOOKS_FOR_STAMP {
             number = self.latest_stamp().await?;
-            if number == 0 || self.read_text(&stamp(number)).await?.is_some() {
+            if number == 0 || self.store_has_stamp(number).await? {
                 return Ok(number);
             }
             if self.latest_stamp().await? == number {
@@ -150,18 +191,28 @@ impl Ledger {
         }
     }
 
-    pub(crate) async fn sequence_in_store(&self) -> Result<u64, LedgerError> {
-        Ok(self.read_text(SEQUENCE).await?.and_then(|text| text.parse().ok()).unwrap_or(0))
+    /// A copy of the ledger may have drawn the same number, but not the same nonce. An operator writes an empty stamp.
+    async fn store_has_stamp(&self, number: u64) -> Result<bool, LedgerError> {
+        let Some(text) = self.read_text(&stamp(number)).await? else { return Ok(false) };
+        let [mut nonce] = self.gate.back_end.read_each([Read::Get(keys::stamp_drawn(number))]).await?;
+        Ok(text.is_empty() || nonce.pop().map(mark).transpose()?.is_some_and(|nonce| text == nonce.to_string()))
+    }
+
+    /// Returns the store's sequence number and the ledger's, if that is not the lower.
+    pub(crate) async fn check_sequence(&self) -> Result<(u64, u64), LedgerError> {
+        // The store is written last, so it is read first.
+        let stored = self.read_text(SEQUENCE).await?.and_then(|text| text.parse().ok()).unwrap_or(0);
+        match self.read_mark(keys::SEQUENCE).await? {
+            found if found >= stored => Ok((stored, found)),
+            _ if self.testimony.has_stamped.load(Relaxed) => Err(LedgerError::Rewound),
+            _ => Err(LedgerError::BehindStore),
+        }
     }
 
     /// Checks the sequence number against the store's, raises it by `step`, and returns it once the store has it.
     async fn testify(&self, step: u64) -> Result<u64, LedgerError> {
         self.testimony.trying_since().get_or_insert_with(Instant::now);
-        // The store is written last, so it is read first.
-        let (stored, found) = (self.sequence_in_store().await?, self.read_mark(keys::SEQUENCE).await?);
-        if found < stored {
-            return Err(LedgerError::Rewound);
-        }
+        let (stored, found) = self.check_sequence().await?;
         self.testimony.told.store(stored, Relaxed);
         let number = found + step;
         if number > found {

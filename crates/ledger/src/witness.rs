@@ -44,9 +44,9 @@ struct Marks {
 
 impl Witness {
     pub(crate) async fn start(ledger: Ledger) -> Result<Self, LedgerError> {
-        // The store is written last, so it is read first.
-        let (seen, asked) = (Marks { sequence: ledger.sequence_in_store().await?, seconds: 0 }, Instant::now());
-        let mut witness = Self { ledger, seen, telling: None, told_at: asked, untold: false };
+        ledger.check_sequence().await?;
+        let asked = Instant::now();
+        let mut witness = Self { ledger, seen: Marks::default(), telling: None, told_at: asked, untold: false };
         witness.seen = witness.condemn_if_rewound(witness.read_marks().await).await?;
         witness.ledger.check_stamp().await?;
         witness.tell_store();
@@ -68,7 +68,8 @@ impl Witness {
         self.condemn_if_rewound(outcome).await
     }
 
-    /// In time the old ledger would reach the numbers that gave it away, and pass for sound.
+    /// In time the old ledger would reach the numbers that gave it away, and pass for sound. That is no reason to
+    /// condemn it for [`LedgerError::BehindStore`]: a node that is refused raises no number.
     async fn condemn_if_rewound<T>(&self, outcome: Result<T, LedgerError>) -> Result<T, LedgerError> {
         if matches!(outcome, Err(LedgerError::Rewound)) {
             let _ = self.ledger.gate.back_end.write(vec![Write::Put(keys::REWOUND.into(), "yes".into())]).await;

@@ -93,9 +93,13 @@ pub async fn metrics(State(service): Service, user: User) -> Result<Response, Ap
 pub async fn link(State(service): Service, request: LinkRequest) -> Result<Response, ApiError> {
     let pairing = service.ledger.pairing().map_err(QueryError::from)?;
     let patience = LONGEST_WAIT_FOR_WITNESS.saturating_sub(service.ledger.unwitnessed_for()).max(BRIEFLY);
-    // No copy of the store has this number, so a worker that finds it has the store itself.
-    let (driver, sequence) = (service.driver.clone(), service.ledger.witness_now(patience).await);
-    let greeting =
-        Greeting { pairing: format!("{pairing} {sequence}"), has_access_rules: service.settings.access.is_some() };
+    // A copy of the store that has been idle lacks this number, and one that has been in use lacks this stamp.
+    let (sequence, stamp) = tokio::join!(service.ledger.witness_now(patience), service.ledger.stamp_in_store(patience));
+    let stamp = stamp.map_or_else(String::new, |(number, nonce)| format!(" {number} {nonce}"));
+    let driver = service.driver.clone();
+    let greeting = Greeting {
+        pairing: format!("{pairing} {sequence}{stamp}"),
+        has_access_rules: service.settings.access.is_some(),
+    };
     Ok(request.accept(service.id, greeting, |link| driver.serve_link(link)))
 }

@@ -108,3 +108,40 @@ async fn a_stamp_whose_coordinator_was_lost_before_it_was_the_latest_counts_and_
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_store_that_is_ahead_refuses_a_newcomer_but_condemns_the_ledger_only_for_a_node_that_has_stamped_it() {
+    on_each_back_end(async |url| {
+        let store = Arc::new(InMemory::new());
+        let ledger = Ledger::open(url, store.clone()).unwrap();
+        let mut witness = ledger.pair("").await.unwrap();
+        ledger.leave_copies_behind().await.unwrap();
+        let (sound, busier) = (Arc::new(store.fork()), Arc::new(store.fork()));
+        busier.put(&"cluster/sequence".into(), "1000000".into()).await.unwrap();
+
+        assert!(matches!(pair(url, &busier, "").await, Err(LedgerError::BehindStore)));
+        witness.round().await.unwrap();
+
+        store.put(&"cluster/sequence".into(), "1000000".into()).await.unwrap();
+        assert!(matches!(ledger.leave_copies_behind().await, Err(LedgerError::Rewound)));
+        assert!(matches!(witness.round().await, Err(LedgerError::Rewound)));
+        assert!(matches!(pair(url, &sound, "").await, Err(LedgerError::Rewound)));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_stamp_of_the_same_number_from_a_copy_of_the_ledger_does_not_pass() {
+    on_each_back_end(async |url| {
+        let store = Arc::new(InMemory::new());
+        assert!(can_stamp(Ledger::open(url, store.clone()).unwrap()).await);
+        let copy = Arc::new(store.fork());
+        for number in contents(&copy).await.iter().filter_map(|key| stamp_in(key.as_ref())) {
+            copy.put(&stamp(number).into(), "12345".into()).await.unwrap();
+        }
+
+        assert!(matches!(pair(url, &copy, "").await, Err(LedgerError::OldStore(_))));
+        pair(url, &store, "").await.unwrap();
+    })
+    .await;
+}
