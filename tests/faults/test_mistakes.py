@@ -176,6 +176,22 @@ def test_a_ledger_that_was_restored_while_the_cluster_was_down_is_refused(new_cl
     refused(cluster, "has gone back in time")
 
 
+def test_a_ledger_that_was_restored_from_hard_links_is_refused(new_cluster, tables, tmp_path):
+    cluster = new_cluster(tables).start(1, 1)
+    [coordinator], backup = cluster.coordinators, tmp_path / "backup"
+    coordinator.freeze()
+    shutil.copytree(cluster.folder / "ledger", backup, copy_function=os.link)
+    coordinator.thaw()
+    for _ in range(3):
+        before = sequence_in_store(cluster)
+        cluster.client().query("SELECT sum(n) FROM records")
+        wait_until(lambda before=before: sequence_in_store(cluster) > before, "the store to witness the query")
+    kill_all(cluster)
+
+    restore(backup, cluster.folder / "ledger")
+    refused(cluster, "has gone back in time")
+
+
 def stops_for_a_rewound_ledger(node: Node) -> bool:
     return node.process.wait(30) != 0 and "has gone back in time" in node.process.tail()
 

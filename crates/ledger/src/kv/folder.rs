@@ -3,13 +3,16 @@
 //! Nobody waits for a lock, so a process that freezes at any point blocks nobody. A table is a folder and a key is a file.
 //! A value is written and synced under a scratch name and then given its real name by `link(2)`, which fails if the
 //! name is taken.
+//!
+//! Marks alone are changed in place. One that a backup has linked is copied first, and only then can a frozen process
+//! make another's write fail.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Read as _, Write as _};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -22,6 +25,7 @@ const SCRATCH: &str = "scratch";
 const SCRATCH_PREFIX: &str = ".holdfast-";
 /// A scratch file this old, whose writer holds no lock on it, was left by a crash. If not, that one write fails.
 const SCRATCH_LIFETIME: Duration = Duration::from_secs(10);
+const LONGEST_WAIT_FOR_COPY: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub struct Folder {
@@ -170,9 +174,36 @@ impl Folder {
 
     /// A mark is the offset of the last byte of a sparse file. A write can lengthen a file but never shorten it.
     fn raise(&self, path: &Path, mark: u64) -> io::Result<()> {
-        let file = self.in_table(path, || File::options().write(true).create(true).truncate(false).open(path))?;
-        file.write_all_at(&[0], mark)?;
-        file.sync_data()?;
+        let deadline = Instant::now() + LONGEST_WAIT_FOR_COPY;
+        loop {
+            let open = || File::options().read(true).write(true).create(true).truncate(false).open(path);
+            let file = self.in_table(path, open)?;
+            // A backup by hard links would otherwise rise with the ledger, and not be seen to be behind.
+            if file.metadata()?.nlink() > 1 {
+                if is_granted(file.try_lock()) && is_at(&file, path)? {
+                    self.replace_by_copy(&file, path)?;
+                    continue;
+                }
+            } else if is_granted(file.try_lock_shared()) && is_at(&file, path)? {
+                file.write_all_at(&[0], mark)?;
+                let _ = file.unlock();
+                file.sync_data()?;
+                return sync_parent(path);
+            }
+            if Instant::now() > deadline {
+                return Err(io::Error::new(ErrorKind::TimedOut, "another process is copying a mark"));
+            }
+            drop(file);
+            std::thread::sleep(Duration::from_millis(2));
+        }
+    }
+
+    /// Nobody raises the mark while `file` is locked, or its copy before that is durable.
+    fn replace_by_copy(&self, file: &File, path: &Path) -> io::Result<()> {
+        let (scratch, copy) = self.scratch(b"")?;
+        copy.set_len(file.metadata()?.len())?;
+        copy.sync_data()?;
+        fs::rename(scratch, path)?;
         sync_parent(path)
     }
 
@@ -236,6 +267,16 @@ impl Folder {
     }
 }
 
+/// On a file system without locks, any is.
+fn is_granted(lock: Result<(), TryLockError>) -> bool {
+    !matches!(lock, Err(TryLockError::WouldBlock))
+}
+
+fn is_at(file: &File, path: &Path) -> io::Result<bool> {
+    let inode = file.metadata()?.ino();
+    Ok(if_found(fs::metadata(path))?.is_some_and(|named| named.ino() == inode))
+}
+
 fn sync_parent(path: &Path) -> io::Result<()> {
     File::open(path.parent().ok_or(ErrorKind::InvalidInput)?)?.sync_all()
 }
@@ -249,9 +290,29 @@ fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
     use std::time::SystemTime;
 
     use super::*;
+
+    #[test]
+    fn a_mark_never_falls_and_its_links_stay_behind_while_several_raise_it() {
+        let root = tempfile::tempdir().unwrap();
+        let (folder, path) = (Folder::open(root.path().into()).unwrap(), root.path().join("t/mark"));
+        let (length, next) = (|path: &Path| fs::metadata(path).unwrap().len(), AtomicU64::new(1));
+        folder.raise(&path, 0).unwrap();
+        for round in 0..20 {
+            let (backup, before) = (root.path().join(format!("backup-{round}")), length(&path));
+            fs::hard_link(&path, &backup).unwrap();
+            let raise = || {
+                let mark = next.fetch_add(1, Relaxed);
+                while folder.raise(&path, mark).is_err() {}
+                assert!(length(&path) > mark);
+            };
+            std::thread::scope(|scope| (0..4).for_each(|_| _ = scope.spawn(raise)));
+            assert_eq!((length(&backup), length(&path)), (before, next.load(Relaxed)));
+        }
+    }
 
     #[test]
     fn only_scratch_files_of_its_own_are_removed() {
