@@ -3,8 +3,11 @@
 A trap before the store stops a write between its planning and its acceptance, or as it commits.
 """
 
+import contextlib
+import os
 import signal
 import subprocess
+import time
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 
@@ -122,6 +125,46 @@ def test_a_write_that_has_failed_for_trinos_client_is_not_started_by_another_req
         catch.release()
         assert first.result()["error"]["errorName"] == error
     assert follow(slow, document)["error"]["errorName"] == error
+    assert is_untouched(cluster)
+
+
+@pytest.mark.parametrize("put_again", ["at once", "after a sweep", "after an hour"])
+@pytest.mark.parametrize("ending", ["cancelled", "refused", "abandoned"])
+def test_a_late_put_of_trinos_statement_does_not_bring_it_back(new_cluster, tpch, tmp_path, ending, put_again):
+    """The test writes the object again, as a store would that applies a request late."""
+    settings = {"catalog": f"w=warehouse:{tmp_path}/w", "sweep_seconds": 1}
+    cluster = new_cluster(tpch, coordinator=settings).start(1, 1)
+    document = requests.post(f"{cluster.urls()[0]}/v1/statement", INSERT, headers=ANN).json()
+    folder = cluster.folder / "store/statements" / document["id"]
+    statement = (folder / "sql").read_bytes()
+
+    def sweep(pattern: str) -> None:
+        for path in folder.glob("*"):
+            with contextlib.suppress(FileNotFoundError):
+                os.utime(path, (time.time() - 7200,) * 2)
+        wait_until(lambda: not list(folder.glob(pattern)), "a sweep")
+
+    if ending == "cancelled":
+        assert requests.delete(document["nextUri"], headers=ANN).status_code == 204
+    elif ending == "abandoned":
+        sweep("sql")
+    assert "error" in follow(cluster.coordinators[0], document)
+    if put_again != "at once":
+        sweep("sql")
+    if put_again == "after an hour":
+        cluster.coordinators[0].kill()
+        # In a folder, the ledger's time is the length of a file, in seconds.
+        with open(cluster.folder / "ledger/cluster/time", "ab") as clock:
+            clock.write(bytes(7200))
+        cluster.add_coordinator()
+        cluster.add_worker()
+        sweep("*")
+    cluster.client().query("CREATE TABLE w.default.t (n integer)")
+
+    folder.mkdir(parents=True, exist_ok=True)
+    (folder / "sql").write_bytes(statement)
+
+    assert "error" in follow(cluster.coordinators[0], document)
     assert is_untouched(cluster)
 
 

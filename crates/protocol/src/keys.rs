@@ -62,6 +62,10 @@ pub fn statement(query: &QueryId) -> String {
     format!("{STATEMENTS}/{query}/sql")
 }
 
+pub fn withdrawal_of_statement(query: &QueryId) -> String {
+    format!("{STATEMENTS}/{query}/withdrawal")
+}
+
 pub fn start_of_statement(query: &QueryId, number: u64) -> String {
     format!("{STATEMENTS}/{query}/{number}")
 }
@@ -71,10 +75,10 @@ pub fn statement_id(random: u128) -> QueryId {
     format!("trino_{:024x}", random >> 32).parse().expect("a valid id")
 }
 
-/// Whether [`statement`] or [`start_of_statement`] could have made a key with these parts.
+/// Whether [`statement`], [`withdrawal_of_statement`] or [`start_of_statement`] could have made a key with these parts.
 pub fn names_a_statement(query: &str, name: &str) -> bool {
     let is_random = |hex: &str| hex.len() == 24 && hex.bytes().all(|byte| byte.is_ascii_hexdigit());
-    query.strip_prefix("trino_").is_some_and(is_random) && (name == "sql" || name.parse::<u64>().is_ok())
+    query.strip_prefix("trino_").is_some_and(is_random) && (matches!(name, "sql" | "withdrawal") || name.parse::<u64>().is_ok())
 }
 
 /// The name of a table's file within its write's own folder.

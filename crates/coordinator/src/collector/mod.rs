@@ -28,7 +28,7 @@ use tokio::time::{Instant, timeout};
 use self::duties::Duty;
 use crate::audit::{transfer_ended_queries, transfer_refusals};
 use crate::service::QueryService;
-use crate::trino::audit_abandoned;
+use crate::trino;
 
 /// An object that the ledger knows nothing of may belong to an acceptance that is still being written.
 const STRAY_LIFETIME: Duration = Duration::from_secs(3600);
@@ -215,8 +215,8 @@ impl Collector {
     /// One that never became a query stays until it has its line in the audit log.
     async fn sweep_statements(&self) -> Result<(), LedgerError> {
         let audited = stream::iter(self.older_than(STATEMENTS, STRAY_LIFETIME).await?).map(async |object| {
-            let audit = audit_abandoned(&self.service, &query_of(&object.location)?).await;
-            audit.inspect_err(|error| tracing::warn!(%error, "cannot audit a statement")).ok().map(|()| object)
+            let may_go = trino::release(&self.service, &query_of(&object.location)?, &object.location).await;
+            may_go.inspect_err(|error| tracing::warn!(%error, "cannot audit a statement")).ok()?.then_some(object)
         });
         let batches = audited.buffer_unordered(QUERIES_AT_ONCE).filter_map(std::future::ready).chunks(256);
         batches.then(|batch| self.delete(batch)).try_collect().await

@@ -5,15 +5,21 @@
 //!
 //! A start leaves a mark and then looks for the statement. A cancel or a refusal withdraws the statement and then looks
 //! for marks. So one of them always sees the other.
+//!
+//! The store may apply a `PUT` of the statement late, after one that was sent again. So a withdrawal is an object of its
+//! own, which stays until the statement is too old to start.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::TryStreamExt;
+use holdfast_ledger::Clock;
 use holdfast_net::User;
 use holdfast_net::clock::wall_us;
 use holdfast_protocol::{ErrorCode, Origin, QueryError, QueryId, keys};
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::audit::Statement;
@@ -22,6 +28,11 @@ use crate::service::{Submission, not_found};
 
 type Result<T> = std::result::Result<T, QueryError>;
 
+/// By the ledger's clock.
+const STARTS_WITHIN: Duration = Duration::from_secs(3600);
+/// That clock is set back by a few seconds when every coordinator has stopped.
+const SURELY_TOO_OLD_AFTER: Duration = Duration::from_secs(3660);
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Held {
     pub user: String,
@@ -29,11 +40,13 @@ pub struct Held {
     pub submission: Submission,
     #[serde(default = "wall_us")]
     pub sent_at_us: i64,
+    /// When it was sent, by the ledger's clock. Earlier releases did not say.
+    pub ledger_time_us: Option<i64>,
 }
 
 impl Held {
     pub fn for_audit<'a>(&'a self, id: &'a QueryId) -> Statement<'a> {
-        let Self { user, origin, submission: Submission { sql, catalog, schema, .. }, sent_at_us } = self;
+        let Self { user, origin, submission: Submission { sql, catalog, schema, .. }, sent_at_us, .. } = self;
         let (catalog, schema) = (catalog.as_deref(), schema.as_deref());
         Statement { user, origin, sent_at_us: *sent_at_us, id: id.as_str(), sql, catalog, schema }
     }
@@ -56,6 +69,19 @@ impl Kept {
     }
 }
 
+#[derive(Serialize, Deserialize)]
+struct Withdrawal {
+    error: QueryError,
+    /// The statement's.
+    ledger_time_us: Option<i64>,
+}
+
+impl Withdrawal {
+    fn is_needed(&self, clock: &Clock) -> bool {
+        self.ledger_time_us.is_some_and(|sent_us| sent_us > clock.us_before(SURELY_TOO_OLD_AFTER))
+    }
+}
+
 /// Says that a statement may yet be accepted.
 pub struct Mark(Path);
 
@@ -66,15 +92,39 @@ impl HeldWrites {
         self.0.put(&keys::statement(id).into(), kept.encode().into()).await.map(drop).map_err(unavailable)
     }
 
-    /// `None` if it has been withdrawn.
-    pub async fn take_up(&self, user: &User, id: &QueryId) -> Result<Option<(Held, Mark)>> {
+    pub async fn withdraw(&self, id: &QueryId, statement: Held, error: QueryError) -> Result<()> {
+        self.put_withdrawal(id, &Withdrawal { error: error.clone(), ledger_time_us: statement.ledger_time_us }).await?;
+        // For coordinators of earlier releases, which read nothing else.
+        self.keep(id, &Kept::Withdrawn { statement, error }).await
+    }
+
+    /// Before the collector removes a statement that is not in the ledger, since a late `PUT` may bring it back.
+    pub async fn abandon(&self, id: &QueryId, statement: &Held, error: &QueryError, clock: &Clock) -> Result<()> {
+        let withdrawal = Withdrawal { error: error.clone(), ledger_time_us: statement.ledger_time_us };
+        if withdrawal.is_needed(clock) { self.put_withdrawal(id, &withdrawal).await } else { Ok(()) }
+    }
+
+    pub async fn needs_withdrawal(&self, id: &QueryId, clock: &Clock) -> Result<bool> {
+        let withdrawal: Option<Withdrawal> = self.get(keys::withdrawal_of_statement(id)).await?;
+        Ok(withdrawal.is_some_and(|withdrawal| withdrawal.is_needed(clock)))
+    }
+
+    async fn put_withdrawal(&self, id: &QueryId, withdrawal: &Withdrawal) -> Result<()> {
+        let json = serde_json::to_vec(withdrawal).expect("it has only text for keys");
+        self.0.put(&keys::withdrawal_of_statement(id).into(), json.into()).await.map(drop).map_err(unavailable)
+    }
+
+    /// `None` if it has been withdrawn, or is too old.
+    pub async fn take_up(&self, user: &User, id: &QueryId, clock: &Clock) -> Result<Option<(Held, Mark)>> {
         let Some(Kept::Waiting(held)) = self.find(user, id).await? else { return Ok(None) };
         if held.user != user.name {
             return Err(not_found(id.as_str()));
         }
         let mark = Mark(keys::start_of_statement(id, rand::random()).into());
         self.0.put(&mark.0, "".into()).await.map_err(unavailable)?;
-        if let Some(Kept::Waiting(_)) = self.read(id).await? {
+        if let Some(Kept::Waiting(_)) = self.read(id).await?
+            && held.ledger_time_us.is_none_or(|sent_us| clock.now_us() - sent_us < STARTS_WITHIN.as_micros() as i64)
+        {
             return Ok(Some((held, mark)));
         }
         self.settle(mark).await;
@@ -98,14 +148,22 @@ impl HeldWrites {
     /// Once a statement is withdrawn and this is false, it is in the ledger already or never will be.
     pub async fn may_yet_start(&self, id: &QueryId) -> Result<bool> {
         let folder = Path::from_iter([keys::STATEMENTS, id.as_str()]);
-        let statement = Path::from(keys::statement(id));
-        let is_mark = |object: ObjectMeta| std::future::ready(object.location != statement);
+        let others = [keys::statement(id), keys::withdrawal_of_statement(id)].map(Path::from);
+        let is_mark = |object: ObjectMeta| std::future::ready(!others.contains(&object.location));
         self.0.list(Some(&folder)).try_any(is_mark).await.map_err(unavailable)
     }
 
     pub async fn read(&self, id: &QueryId) -> Result<Option<Kept>> {
+        let withdrawal = self.get::<Withdrawal>(keys::withdrawal_of_statement(id));
+        Ok(match tokio::try_join!(self.get(keys::statement(id)), withdrawal)? {
+            (Some(Kept::Waiting(statement)), Some(Withdrawal { error, .. })) => Some(Kept::Withdrawn { statement, error }),
+            (kept, _) => kept,
+        })
+    }
+
+    async fn get<T: DeserializeOwned>(&self, key: String) -> Result<Option<T>> {
         let damaged = |error| QueryError::new(ErrorCode::Internal, format!("the statement is damaged: {error}"));
-        match async { self.0.get(&keys::statement(id).into()).await?.bytes().await }.await {
+        match async { self.0.get(&key.into()).await?.bytes().await }.await {
             Ok(json) => serde_json::from_slice(&json).map_err(damaged),
             Err(object_store::Error::NotFound { .. }) => Ok(None),
             Err(error) => Err(unavailable(error)),

@@ -32,7 +32,7 @@ pub use self::held::HeldWrites;
 pub use self::held_quota::HeldQuota;
 use self::outcome::Outcome;
 use self::session::Session;
-pub use self::statement::audit_abandoned;
+pub use self::statement::release;
 use self::statement::{Fate, Started, not_started, withdraw};
 use crate::json::{bounded, in_background};
 use crate::service::{NumberedPage, PageReply, QueryService, Status};

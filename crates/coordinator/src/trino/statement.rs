@@ -2,12 +2,13 @@
 
 use std::sync::OnceLock;
 
-use holdfast_ledger::Found;
+use holdfast_ledger::{Clock, Found};
 use holdfast_net::clock::wall_us;
 use holdfast_net::{MAX_HEAD_BYTES, Sender, User};
-use holdfast_protocol::{Class, ErrorCode, QueryError, QueryId};
+use holdfast_protocol::{Class, ErrorCode, QueryError, QueryId, keys};
 use holdfast_sql::statement::session::{Command, TIME_ZONE, interpret, may_concern_session, writes};
 use holdfast_sql::{CATALOG, check_schema};
+use object_store::path::Path;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -93,7 +94,7 @@ async fn submit_held(
     hung_up: &CancellationToken,
 ) -> Result<Fate, QueryError> {
     let user = sender.permitted()?;
-    let Some((held, mark)) = service.held_writes.take_up(user, id).await? else {
+    let Some((held, mark)) = service.held_writes.take_up(user, id, clock(service)?).await? else {
         return withdraw(service, user, id, not_started()).await;
     };
     let (mut sender, submission) = (sender.clone(), held.submission);
@@ -111,16 +112,32 @@ async fn submit_held(
     withdraw(service, user, id, refusal).await
 }
 
-/// For a statement that the collector is about to remove. If it has a line already, that is the one that is read.
-pub async fn audit_abandoned(service: &QueryService, id: &QueryId) -> Result<(), QueryError> {
-    let Found::Nothing = service.logs.read(id).await? else { return Ok(()) };
+/// It has not been read until the ledger is paired.
+fn clock(service: &QueryService) -> Result<&Clock, QueryError> {
+    service.ledger.pairing()?;
+    Ok(service.ledger.clock())
+}
+
+/// Whether the collector may remove this old object of a statement. One that never became a query gets its line in the
+/// audit log first. If it has a line already, that is the one that is read.
+pub async fn release(service: &QueryService, id: &QueryId, key: &Path) -> Result<bool, QueryError> {
+    if key.as_ref() == keys::withdrawal_of_statement(id) {
+        return match service.held_writes.needs_withdrawal(id, clock(service)?).await {
+            Err(error) if will_pass(&error) => Err(error),
+            is_needed => Ok(is_needed != Ok(true)),
+        };
+    }
+    let Found::Nothing = service.logs.read(id).await? else { return Ok(true) };
     let (statement, error) = match service.held_writes.read(id).await {
-        Ok(Some(Kept::Waiting(statement))) => (statement, not_started()),
+        Ok(Some(Kept::Waiting(statement))) => {
+            service.held_writes.abandon(id, &statement, &not_started(), clock(service)?).await?;
+            (statement, not_started())
+        }
         Ok(Some(Kept::Withdrawn { statement, error })) => (statement, error),
         Err(error) if will_pass(&error) => return Err(error),
-        Ok(None) | Err(_) => return Ok(()),
+        Ok(None) | Err(_) => return Ok(true),
     };
-    service.audit.abandoned(statement.for_audit(id), &error).await.map_err(unavailable)
+    service.audit.abandoned(statement.for_audit(id), &error).await.map(|()| true).map_err(unavailable)
 }
 
 pub fn not_started() -> QueryError {
@@ -136,8 +153,8 @@ pub async fn withdraw(service: &Service, user: &User, id: &QueryId, error: Query
     let held = &service.held_writes;
     let (statement, error, is_withdrawn) = match held.find(user, id).await? {
         Some(Kept::Waiting(statement)) => {
-            let withdrawn = Kept::Withdrawn { statement: statement.clone(), error: error.clone() };
-            (Some(statement), error, held.keep(id, &withdrawn).await.is_ok())
+            let is_withdrawn = held.withdraw(id, statement.clone(), error.clone()).await.is_ok();
+            (Some(statement), error, is_withdrawn)
         }
         Some(Kept::Withdrawn { statement, error }) => (Some(statement), error, true),
         None => (None, error, true),
@@ -189,7 +206,8 @@ async fn try_to_start(
         Command::Query(sql) if writes(&sql) => {
             let (origin, submission) = (session.sender.origin.clone(), session.submission(sql)?);
             service.check_write(user, &submission).await?;
-            let held = Kept::Waiting(Held { user: user.name.clone(), origin, submission, sent_at_us });
+            let ledger_time_us = Some(clock(service)?.now_us());
+            let held = Kept::Waiting(Held { user: user.name.clone(), origin, submission, sent_at_us, ledger_time_us });
             service.held_quota.charge(service, &user.name, id, held.encode().len() as u64).await?;
             service.held_writes.keep(id, &held).await?;
             return Ok(Started::Held);
