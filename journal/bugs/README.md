@@ -8,6 +8,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [`up`, a worker and the embedded ledger deleted files that they had not made](faults-17-nodes-delete-strangers-files.md)
 - [The collector deleted a stranger's `statements/acme/20240131` from the store's bucket](faults-collector-deletes-statements.md)
 - [A ledger and a store in one folder were accepted, and overwrote each other](faults-ledger-and-store-in-one-folder.md)
+- [One coordinator that was given the store of a copy of the cluster ended the real cluster for good](faults-wrong-store-condemns-the-ledger.md)
 - [A ledger that had lost its last second was accepted, and an `INSERT` was made twice](known-11-rewound-ledger-unnoticed.md)
 - [`up --dir "my data"` kept its ledger and store in `my%20data`](promises-08-up-dir-with-a-space.md)
 - [A coordinator that woke expired fresh results, and failed fresh queries for their time limit](promises-19-woken-coordinator-moves-clock.md)
@@ -36,6 +37,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 ## A write that is not what its client was told
 - **Open:** [Through REST a `RENAME` that is long delayed moves the next table of its name, and one that another engine undoes may be made twice](writes-07-late-rename.md)
 - **Open:** [Through REST a `CREATE OR REPLACE VIEW`, `CREATE SCHEMA` or `DROP SCHEMA` that is long delayed undoes a later statement](writes-33-late-views-and-schemas.md)
+- [A folder ledger that was restored from a backup by hard links was not refused, and a write was made twice](faults-backup-by-hard-links.md)
 - [The shell and Python said to run a write again that went on to commit, and gave no id](promises-07-clients-invite-a-second-write.md)
 - [A write failed with `COMMIT_UNKNOWN`, though its catalog had the receipt](writes-12-commit-unknown.md)
 - [`DROP TABLE IF EXISTS orders` was `complete`, and left another engine's `Orders`](writes-19-names-that-differ-in-case.md)
@@ -45,6 +47,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [Trino's cancel answered 204, and the `DROP` took effect](writes-31-trino-cancel-answers-204.md)
 - [Python's `attach` called its error `retryable`, though the query was a write that could commit](writes-attach-invites-a-second-run.md)
 - [Ctrl-C with `--detach` left a write to take effect unnamed, and between two statements it was ignored](writes-ctrl-c-is-lost.md)
+- [A write through Trino's protocol took effect after it was cancelled or had failed, if the store applied one PUT late](writes-late-put-undoes-a-withdrawal.md)
 - [The shell and Python reported a write as refused, and a frozen coordinator then made it](writes-refused-while-on-its-way.md)
 - [A `RENAME` that was made said `TABLE_NOT_FOUND`, and moved the next table of its new name](writes-rename-moves-a-successor.md)
 - [Through REST two racing `DROP SCHEMA`s were both `complete`](writes-two-drops-of-a-schema.md)
@@ -143,6 +146,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [Unfinished bodies, statements under one id and unread pages each filled a coordinator's memory](security-15-requests-pile-up.md)
 - [A few hundred live queries with long comments end their owner, and then its successors](security-18-texts-of-live-queries.md)
 - [A short query that names many large views ends a coordinator](security-23-each-view-has-a-budget.md)
+- [A query that makes the scheduler panic ends every coordinator that takes it over](security-query-crashes-its-owners.md)
 - [Unread statuses and profiles, and tiny pages with a large JSON form, filled a coordinator's memory](security-unread-answers.md)
 - [`round(text, 2)` ended the coordinator](sql-02-round-of-text.md)
 - [A Parquet file of 4 kB with a deep schema ended any node that read its footer](tables-02-deep-parquet-schema.md)
@@ -151,6 +155,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [The footers of one table end a coordinator, though each is within its limit](tables-footers-of-one-plan-add-up.md)
 - [Reads that asked for memory at the same moment took a worker to twice its `--memory`](tables-reads-get-the-same-room.md)
 - [The commit of a wide table with many partitions ended each coordinator in turn](writes-25-commit-kills-every-coordinator.md)
+- [The memory that commits share was counted in pages, whatever their size](writes-commits-are-counted-in-pages.md)
 
 ## A query or a node is stuck
 - [Forty `LEFT JOIN`s on one id were never planned](exec-04-many-left-joins-plan-for-ever.md)
@@ -178,6 +183,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A write never ended if its owner alone lost the store as it committed](promises-21-cut-off-owner-keeps-commit.md)
 - [A query that names something unrepeatable could wait for its recovery without end if a saved output was damaged](promises-recovery-never-ends.md)
 - [A stage of over 256 MiB jams the link to a worker, so that others' queries do not run](security-11-large-stage-jams-links.md)
+- [Statements that have waited for a planning thread compute on long after their clients have gone](security-12-waiting-to-be-planned-has-no-deadline.md)
 - [One user's statements take all places for planning](security-13-one-user-fills-planning.md)
 - [A statement with 60,000 sort keys is planned for minutes, past the limit of 30 s](security-22-lowering-has-no-deadline.md)
 - [A table with 1,400 data files and 1,400 equality delete files broke its worker's link again and again](tables-00-many-delete-files.md)
@@ -203,6 +209,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A query that others had crowded out of memory could fail with the final `MEMORY_LIMIT_EXCEEDED`](faults-crowded-out-is-final.md)
 - [In a fleet of more than 32, a query could fail for good if most workers could not read its tables](faults-few-sound-in-large-fleet.md)
 - [A `.DS_Store` in the ledger's folder stopped the audit log for good](faults-hidden-file-stops-the-audit-log.md)
+- [A query that its owner still runs fails because a peer has no room for it](faults-query-of-a-leaving-owner-fails-for-lack-of-room.md)
 - [A coordinator whose clock was ahead failed writes to a folder ledger, and a killed one left a file there for ten minutes](faults-scratch-files-age-by-the-wall-clock.md)
 - [A worker that could not read the tables was set aside late, and several such were not at all](faults-sick-tables-not-set-aside.md)
 - [A slow worker that had been set aside was given tasks again while it was still slow](faults-slow-worker-taken-back.md)

@@ -181,11 +181,11 @@ def test_a_ledger_that_was_restored_from_hard_links_is_refused(new_cluster, tabl
     [coordinator], backup = cluster.coordinators, tmp_path / "backup"
     coordinator.freeze()
     shutil.copytree(cluster.folder / "ledger", backup, copy_function=os.link)
+    # One more than its number, since a raise may be under way.
+    highest = (backup / "cluster" / "sequence").stat().st_size
     coordinator.thaw()
-    for _ in range(3):
-        before = sequence_in_store(cluster)
+    while sequence_in_store(cluster) <= highest:
         cluster.client().query("SELECT sum(n) FROM records")
-        wait_until(lambda before=before: sequence_in_store(cluster) > before, "the store to witness the query")
     kill_all(cluster)
 
     restore(backup, cluster.folder / "ledger")

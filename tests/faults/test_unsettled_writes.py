@@ -4,6 +4,7 @@ A trap before the store stops a write between its planning and its acceptance, o
 """
 
 import contextlib
+import glob
 import os
 import signal
 import subprocess
@@ -139,10 +140,10 @@ def test_a_late_put_of_trinos_statement_does_not_bring_it_back(new_cluster, tpch
     statement = (folder / "sql").read_bytes()
 
     def sweep(pattern: str) -> None:
-        for path in folder.glob("*"):
+        for path in glob.glob(f"{folder}/*"):
             with contextlib.suppress(FileNotFoundError):
                 os.utime(path, (time.time() - 7200,) * 2)
-        wait_until(lambda: not list(folder.glob(pattern)), "a sweep")
+        wait_until(lambda: not glob.glob(f"{folder}/{pattern}"), "a sweep")
 
     if ending == "cancelled":
         assert requests.delete(document["nextUri"], headers=ANN).status_code == 204

@@ -78,7 +78,8 @@ pub fn statement_id(random: u128) -> QueryId {
 /// Whether [`statement`], [`withdrawal_of_statement`] or [`start_of_statement`] could have made a key with these parts.
 pub fn names_a_statement(query: &str, name: &str) -> bool {
     let is_random = |hex: &str| hex.len() == 24 && hex.bytes().all(|byte| byte.is_ascii_hexdigit());
-    query.strip_prefix("trino_").is_some_and(is_random) && (matches!(name, "sql" | "withdrawal") || name.parse::<u64>().is_ok())
+    query.strip_prefix("trino_").is_some_and(is_random)
+        && (matches!(name, "sql" | "withdrawal") || name.parse::<u64>().is_ok())
 }
 
 /// The name of a table's file within its write's own folder.

@@ -156,7 +156,9 @@ impl HeldWrites {
     pub async fn read(&self, id: &QueryId) -> Result<Option<Kept>> {
         let withdrawal = self.get::<Withdrawal>(keys::withdrawal_of_statement(id));
         Ok(match tokio::try_join!(self.get(keys::statement(id)), withdrawal)? {
-            (Some(Kept::Waiting(statement)), Some(Withdrawal { error, .. })) => Some(Kept::Withdrawn { statement, error }),
+            (Some(Kept::Waiting(statement)), Some(Withdrawal { error, .. })) => {
+                Some(Kept::Withdrawn { statement, error })
+            }
             (kept, _) => kept,
         })
     }
