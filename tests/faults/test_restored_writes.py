@@ -127,10 +127,9 @@ def test_a_table_that_another_rest_catalog_may_have_keeps_its_files(kind, iceber
 
 @pytest.mark.parametrize("ledger", ["real", "backup"])
 def test_a_warehouse_that_is_absent_is_waited_for(ledger, tmp_path):
-    """In the backup its `INSERT` has not ended."""
-    scene = Scene(tmp_path, f"warehouse:{tmp_path}/mount", "insert")
-    (tmp_path / "mount").rename(tmp_path / "disk")
-    with scene.cluster(ledger) as cluster:
+    """Its coordinator finds an empty folder. In the backup the `INSERT` has not ended."""
+    scene = Scene(tmp_path, f"warehouse:{tmp_path}/warehouse", "insert")
+    with scene.cluster(ledger, f"warehouse:{tmp_path}/empty") as cluster:
         client = cluster.start(1, 1).client()
         for sql in ["SHOW TABLES", "CREATE SCHEMA other"]:
             body = {"sql": sql, "catalog": "lake", "schema": scene.schema}
@@ -139,9 +138,8 @@ def test_a_warehouse_that_is_absent_is_waited_for(ledger, tmp_path):
         wait_until(
             lambda: ledger == "real" or "could not commit yet" in cluster.coordinators[0].process.tail(), "a try"
         )
-        cluster.coordinators[0].freeze()
-        shutil.rmtree(tmp_path / "mount", ignore_errors=True), (tmp_path / "disk").rename(tmp_path / "mount")
-        cluster.coordinators[0].thaw()
+    with scene.cluster(ledger) as cluster:
+        cluster.start(1, 1)
         assert cluster.client().wait_ended("w")["state"] == "complete"
         assert scene.query(cluster.client(), "TABLE t") == scene.rows
 

@@ -4,14 +4,16 @@ import contextlib
 import os
 import shutil
 import signal
+import uuid
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 
 from harness import Client, Cluster, QueryFailed, paths, wait_until
 from harness.cluster import DISTRIBUTE, Node
 from harness.cluster.illness import ILLNESSES, Patient, fragile_disk
-from harness.services.s3 import S3
+from harness.services.s3 import S3, s3_env
 from harness.services.store_proxy import StoreProxy
 from harness.system.network import Network
 
@@ -105,16 +107,40 @@ def test_a_worker_that_is_refused_from_its_start_is_listed_with_the_reason(new_c
     cluster.wait_ready()
 
 
-def test_a_worker_that_lacks_only_the_tables_is_found_out(new_cluster, tpch, tpch_oracle):
-    """It has no mount for them. To it the snapshot seems gone."""
-    cluster = new_cluster(tpch, coordinator=DISTRIBUTE, worker=COLD).start(workers=2)
+def add_worker_without(mount: Path, cluster: Cluster) -> Node:
     script, binary = cluster.folder / "without-tables", cluster.binary
     script.write_text(
-        f'#!/bin/sh\nexec unshare --mount sh -c \'mount -t tmpfs x {tpch} && exec "$0" "$@"\' {binary} "$@"\n'
+        f'#!/bin/sh\nexec unshare --mount sh -c \'mount -t tmpfs x {mount} && exec "$0" "$@"\' {binary} "$@"\n'
     )
     script.chmod(0o755)
     cluster.binary = script
-    blind = cluster.add_worker()
+    worker, cluster.binary = cluster.add_worker(), binary
+    return worker
+
+
+@pytest.mark.parametrize("catalog", ["warehouse", "rest"])
+@pytest.mark.parametrize("sql", ["INSERT INTO t VALUES 2", "CREATE TABLE u AS SELECT 2 AS n"])
+def test_a_worker_that_lacks_a_tables_mount_leaves_the_write_to_another(catalog, sql, new_cluster, tmp_path, request):
+    url = request.getfixturevalue("iceberg_rest").url if catalog == "rest" else f"warehouse:{tmp_path}/warehouse"
+    cluster = new_cluster(None, env=s3_env("http://127.0.0.1:9"), coordinator={"catalog": f"lake={url}"}).start(1, 1)
+    client, session = cluster.client(), {"catalog": "lake", "schema": f"s{uuid.uuid4().hex[:12]}"}
+    client.query(f"CREATE SCHEMA {session['schema']}", **session)
+    client.query("CREATE TABLE t AS SELECT 1 AS n", **session)
+    ((file,),) = client.query('SELECT file_path FROM "t$files"', **session).rows
+    cluster.workers[0].kill()
+    blind = add_worker_without(Path(file.removeprefix("file:")).parents[4], cluster)
+    client.submit(sql, id="w", **session)
+    client.wait_for("w", lambda it: it["state"] in ("complete", "failed") or "disk mounted?" in blind.process.tail())
+    cluster.add_worker()
+    assert client.result("w").rows == [(1,)]
+    blind.kill()
+    assert client.query(f"SELECT max(n) FROM {sql.split()[2]}", **session).rows == [(2,)]
+
+
+def test_a_worker_that_lacks_only_the_tables_is_found_out(new_cluster, tpch, tpch_oracle):
+    """It has no mount for them. To it the snapshot seems gone."""
+    cluster = new_cluster(tpch, coordinator=DISTRIBUTE, worker=COLD).start(workers=2)
+    blind = add_worker_without(tpch, cluster)
     cluster.wait_ready()
 
     def is_set_aside() -> bool:

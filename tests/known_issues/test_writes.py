@@ -45,6 +45,17 @@ def test_a_rename_that_another_engine_undoes_after_a_lost_answer_is_not_made_aga
     assert lake.contents() == {"t": [1]}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-overtaken-rename-is-unknown.md")
+@pytest.mark.parametrize("rival", ["ALTER TABLE t RENAME TO v", "DROP TABLE t"])
+def test_a_rename_that_is_overtaken_while_in_doubt_finds_no_table(rival, lake):
+    with scene():
+        lake.direct("CREATE TABLE t AS SELECT 1 AS n")
+        lake.keep(RENAME, lambda: lake.direct(rival))
+        ending = lake.run("ALTER TABLE t RENAME TO u")
+        assert ending in ("TABLE_NOT_FOUND", "COMMIT_UNKNOWN") and "u" not in lake.contents()
+    assert ending == "TABLE_NOT_FOUND"
+
+
 @UNCONDITIONAL
 def test_a_late_replacement_of_a_view_undoes_no_newer_one(lake):
     with scene():

@@ -17,6 +17,8 @@ use crate::template::EncodedSchema;
 pub struct WriteSpec {
     /// No other write has files in it.
     pub folder: String,
+    /// For a folder on a disk, a path that its coordinator has seen there. A worker that lacks it has another disk.
+    pub landmark: Option<String>,
     /// See `Address::grant`.
     pub grant: Option<Arc<str>>,
     /// As the files have it, with Iceberg's field ids.

@@ -139,8 +139,12 @@ impl Files {
         self.next_number = self.next_number.wrapping_add(1);
         let address = parse_address(&format!("{}/{name}", spec.folder)).map_err(external)?;
         let address = Address { grant: spec.grant.clone(), ..address };
-        let (storage, wanted) = (storage.clone(), address.clone());
-        let store = access.io.spawn(async move { storage.store(&wanted).await }).await.map_err(internal);
+        let (storage, wanted, landmark) = (storage.clone(), address.clone(), spec.landmark.clone());
+        let store = access.io.spawn(async move {
+            check_mount(landmark).await?;
+            storage.store(&wanted).await
+        });
+        let store = store.await.map_err(internal);
         let access = StoreAccess { store: store.flatten().map_err(external)?, ..access.clone() };
         let options = ArrowWriterOptions::new().with_properties(properties(spec)).with_skip_arrow_metadata(true);
         let parquet = ArrowWriter::try_new_with_options(Vec::new(), self.schema.clone(), options)?;
@@ -166,6 +170,15 @@ impl File {
         bytes.shrink_to_fit();
         self.upload.write(bytes.into()).await.map_err(unwritable(&self.address))
     }
+}
+
+/// The folders on the way to a file are made as needed, also on a worker's own disk, where nobody else would find it.
+async fn check_mount(landmark: Option<String>) -> Result<(), QueryError> {
+    let Some(path) = landmark else { return Ok(()) };
+    tokio::fs::metadata(&path).await.map(drop).map_err(|error| {
+        let message = format!("a worker cannot see {path}, as its coordinator did; is the disk mounted? {error}");
+        QueryError::new(ErrorCode::StoreUnavailable, message)
+    })
 }
 
 fn properties(spec: &WriteSpec) -> WriterProperties {

@@ -72,6 +72,7 @@ impl Layout {
         let partitioning: Vec<_> = table.default_partition_spec().fields().iter().map(partition).try_collect()?;
         let spec = WriteSpec {
             folder: format!("{}/{token}", data.trim_end_matches('/')),
+            landmark: None,
             grant,
             schema: EncodedSchema::encode(&arrow::datatypes::Schema::new(stored)).map_err(internal)?,
             partition_fields: partitioning.len(),

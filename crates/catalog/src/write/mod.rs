@@ -76,6 +76,11 @@ pub(crate) trait Writable: Send + Sync {
         None
     }
 
+    /// A folder that it keeps for good beside all its tables, if there is one.
+    fn landmark(&self) -> Option<Address> {
+        None
+    }
+
     /// Whether other engines may write to its tables.
     fn has_other_writers(&self) -> bool {
         true

@@ -1,6 +1,9 @@
 //! From what a statement asks for, and the catalog as it is now, to an intent.
 
+use std::path::PathBuf;
+
 use holdfast_protocol::{ErrorCode, QueryError};
+use holdfast_store::{Address, Volume};
 use holdfast_tables::error::{Result, unsupported};
 use holdfast_tables::storage::parse_address;
 
@@ -96,6 +99,10 @@ impl Catalog {
         planner.plan.intent.operation = planner.operation(request).await?;
         if let Some((layout, store)) = planner.plan.layout.as_ref().zip(self.readers.store.as_ref()) {
             refuse_overlap(&parse_address(&layout.spec.folder)?, store)?;
+        }
+        if let Some(spec) = planner.plan.layout.as_mut().map(|layout| &mut layout.spec) {
+            let place = metastore.landmark().map_or_else(|| parse_address(&spec.folder), Ok)?;
+            spec.landmark = nearest_on_disk(&place).await;
         }
         Ok(planner.plan)
     }
@@ -233,6 +240,13 @@ impl Planner<'_> {
         let metadata = ViewMetadata::new(view, schema, &self.plan.intent.token, old);
         Ok(Operation::PutView { view: Box::new(metadata), replaces: old.is_some() })
     }
+}
+
+/// The place itself if it exists, or else the last folder on the way there that does.
+async fn nearest_on_disk(place: &Address) -> Option<String> {
+    let path = (place.volume == Volume::Disk).then(|| PathBuf::from(format!("/{}", place.path)))?;
+    let nearest = move || path.ancestors().find(|it| it.exists())?.to_str().map(str::to_owned);
+    tokio::task::spawn_blocking(nearest).await.ok()?
 }
 
 /// Other engines and servers make paths of names, and `$` leads to a table about a table.

@@ -93,7 +93,7 @@ pub struct Log {
     storage: Storage,
     /// It repeats no request, so the answer that it gets is to the only one that was sent.
     for_offers: Storage,
-    folder: Address,
+    pub folder: Address,
     probed: OnceCell<()>,
     latest: Mutex<Arc<State>>,
     receipts: Cache<u64, Arc<Receipt>>,

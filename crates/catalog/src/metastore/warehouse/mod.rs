@@ -163,6 +163,10 @@ impl Writable for Warehouse {
         draft.updated(&[Update::SetLocation { location: self.new_location(schema, name, token) }], None)
     }
 
+    fn landmark(&self) -> Option<Address> {
+        Some(self.log.folder.clone())
+    }
+
     fn has_other_writers(&self) -> bool {
         false
     }

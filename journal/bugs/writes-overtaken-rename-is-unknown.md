@@ -1,0 +1,15 @@
+# Through REST a `RENAME` that is in doubt ends with `COMMIT_UNKNOWN` if another statement renames or drops its table first
+Kind: promise. State: open.
+
+**Showed.** Its request was lost, or it was taken over. Promise 4 has `TABLE_NOT_FOUND` for it. No row is touched, and nothing untrue is said.
+
+**Cause.** A rename leaves no receipt. A table that is gone may have had the new name before it was dropped. One that is elsewhere has the signature of
+the rename that moved it last, but none of another engine's.
+
+**Fix.** None that does not guess. A later signature at the new name proves that the statement was made, and is believed. One at the old name does not
+prove the opposite, even with a property for each signer: the table may have gone to the new name and been brought back by another engine. Besides, a statement that
+fails must never take effect, and [its request cannot be shut out](writes-07-late-rename.md).
+
+**Found by** the recorded check.
+
+**Test.** `tests/known_issues/test_writes.py::test_a_rename_that_is_overtaken_while_in_doubt_finds_no_table`
