@@ -169,6 +169,33 @@ def test_a_tool_without_a_rule_is_refused_and_not_served_with_its_own_rights(clu
     assert status(bearing(security.tokens["root"]), **{"Holdfast-User": "ann"}) == 403
 
 
+def test_a_query_stays_with_the_token_that_sent_it_when_its_rights_shrink(new_cluster, tables, tmp_path):
+    def user(name: str, token: str, admin: str = "false") -> str:
+        digest = hashlib.sha256(token.encode()).hexdigest()
+        return f"[[user]]\nname = '{name}'\ntoken_sha256 = '{digest}'\nadmin = {admin}\n"
+
+    others = user("root", "r", "true") + user("ann", "twin") + user("tool", "t")
+    others += "[[impersonation]]\nservice = 'tool'\nusers = ['c*']\n"
+    (file := tmp_path / "users.toml").write_text(user("ann", "a", "true") + others)
+    cluster = new_cluster(tables, coordinator={"users": file}, env={"HOLDFAST_CLUSTER_SECRET": "x" * 32})
+    cluster.start(1, 0, token="r")
+    senders, body = {"a": {}, "t": {"Holdfast-User": "cat"}}, {"sql": "SELECT 1"}
+    for token, headers in senders.items():
+        assert cluster.client(token=token).request("PUT", f"/v1/queries/{token}", body, headers=headers).status == 201
+
+    provider = "[oidc]\nissuer = 'http://127.0.0.1:9'\naudience = 'holdfast'\n"
+    (tmp_path / "new").write_text(user("ann", "a") + user("new", "n") + others + provider)
+    (tmp_path / "new").rename(file)
+    wait_until(lambda: status(cluster.client(token="n")) == 200, "the new file")
+
+    assert status(cluster.client(token="twin"), "/v1/queries/a") == 404
+    for token, headers in senders.items():
+        client, path = cluster.client(token=token), f"/v1/queries/{token}"
+        assert client.request("PUT", path, body, headers=headers).status == 200
+        assert client.request("GET", "/v1/queries", headers=headers).json()["queries"][0]["id"] == token
+        assert client.request("DELETE", path, headers=headers).json()["state"] == "cancelled"
+
+
 def test_tokens_are_added_and_revoked_without_a_restart(cluster, security, bearing):
     file, eve = security.settings["users"], bearing("e-token")
     before, log = file.read_text(), cluster.coordinators[0].process.log

@@ -399,3 +399,31 @@ def test_a_file_that_is_rewritten_with_its_old_size_and_time_is_read_anew(client
 
 def test_a_rank_is_a_bigint(client):
     assert client.submit("SELECT rank() OVER (ORDER BY id) FROM drift")["columns"][0]["type"] == "bigint"
+
+
+def test_the_name_of_a_folder_cuts_no_time_and_merges_no_texts(new_cluster, tmp_path):
+    tables, exact = tmp_path / "tables", dt.time(1, 2, 3, 456789)
+    (folder := tables / "times/k=01%3A02%3A03").mkdir(parents=True)
+    pq.write_table(pa.table({"k": [exact]}), folder / "0.parquet")
+    twins = pa.table({"id": [1, 2], "k": ["2024-01-01", "2024-01-01T00:00:00"]})
+    pq.write_to_dataset(twins, tables / "twins", partition_cols=["k"])
+    client = new_cluster(tables).start(1, 1).client()
+
+    assert client.query("SELECT k FROM times").rows == [(exact,)]
+    assert client.query("SELECT count(DISTINCT k) FROM twins").rows == [(2,)]
+
+
+def test_hives_summer_time_goes_on_after_2099_and_ducklake_is_refused(new_cluster, tmp_path):
+    for name in ("hive", "lake"):
+        (tmp_path / "tables" / name).mkdir(parents=True)
+    rows = pa.table({"t": [dt.datetime(2100, 7, 1, 16), dt.datetime(2400, 1, 1, 17)]})
+    options = {"store_schema": False, "use_deprecated_int96_timestamps": True}
+    with pq.ParquetWriter(tmp_path / "tables/hive/a.parquet", rows.schema, **options) as writer:
+        writer.write_table(rows)
+        writer.add_key_value_metadata({"writer.time.zone": "America/New_York", "writer.date.proleptic": "true"})
+    pq.write_table(rows, tmp_path / f"tables/lake/ducklake-{ID}.parquet")
+    client = new_cluster(tmp_path / "tables").start(1, 1).client()
+
+    assert client.query("SELECT hour(t) FROM hive").rows == [(12,), (12,)]
+    with pytest.raises(QueryFailed, match="DuckLake"):
+        client.query("TABLE lake")

@@ -410,6 +410,11 @@ def test_bytes_of_a_fixed_length_are_written(place, iceberg_rest):
     assert table.refresh().scan().to_arrow().to_pylist() == [{"f": b"\1\2", "g": None, "many": [b"\3"]}]
 
 
+def test_partition_fields_that_avro_cannot_tell_apart_are_refused(place):
+    sql = """CREATE TABLE t WITH (partitioning = ARRAY['"1"', '_1']) AS SELECT 3 "1", 4 _1"""
+    assert refusal(place, sql).code == "NOT_SUPPORTED" and place.run("SHOW TABLES") == []
+
+
 def test_a_partition_value_that_outgrows_its_type_is_refused(place):
     sql = "CREATE TABLE t WITH (partitioning = ARRAY['truncate(d, 1000)']) AS SELECT CAST(-1 AS decimal(2, 0)) AS d"
     assert refusal(place, sql).code == "CONSTRAINT_VIOLATION" and place.run("SHOW TABLES") == []

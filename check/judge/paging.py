@@ -53,7 +53,6 @@ def acknowledgements_hold(story: Story) -> Iterator[str]:
         least = max(floor(known, request, -1), request.get("page", -1))
         if mark < least:
             yield f"the mark went back from {least} to {mark}"
-        # Trino's clients acknowledge by following a link.
         asked = {-1} | {ack["page"] for ack in maybe if ack["t0"] < request["t1"]}
-        if mark not in asked and story.about["habit"] != "trino":
+        if mark not in asked:
             yield f"the mark is at {mark}, which nobody acknowledged"

@@ -66,6 +66,10 @@ class Node:
         """From /metrics, without the prefix `holdfast_<role>_`, and with any labels. 0 if it is not there."""
         return float(self._metrics().get(f"holdfast_{self.role}_{name}", 0))
 
+    def pages_served(self) -> int:
+        """By a coordinator, to clients."""
+        return int(self._metrics()["holdfast_pages_served_total"])
+
     def events(self, name: str) -> float:
         """How often a coordinator's scheduler has met this event."""
         return float(self._metrics()[f'holdfast_scheduler_events_total{{event="{name}"}}'])

@@ -5,6 +5,7 @@ import queue
 import socket
 import threading
 import time
+from collections.abc import Callable
 from typing import Self
 
 
@@ -19,6 +20,8 @@ class Relay:
         self._flowing = threading.Event()
         self.endpoint = f"127.0.0.1:{self._listener.getsockname()[1]}"
         self.delay = 0.0
+        # Each runs once, before the first request that has those bytes goes on.
+        self.before: dict[bytes, Callable[[], object]] = {}
 
     def __enter__(self) -> Self:
         self.release()
@@ -51,6 +54,8 @@ class Relay:
     def _read(self, source: socket.socket, under_way: queue.SimpleQueue, is_reply: bool) -> None:
         try:
             while data := source.recv(1 << 16):
+                for mark in [mark for mark in self.before if mark in data and not is_reply]:
+                    self.before.pop(mark)()
                 under_way.put((time.monotonic() + self.delay * is_reply, data))
         finally:
             under_way.put(None)

@@ -10,6 +10,6 @@ shown to no lesser caller, by any route, listing or repeated submission. A sibli
 `[[user]]` who is no admin was that user. It is refused now.
 
 **Cost.** New fields in the ledger, which older versions skip. Queries that an older version accepted or retired go by the name
-until they expire. Somebody who is no longer an admin no longer sees what they ran as one.
+until they expire.
 
 **Test.** `tests/test_identity.py::test_a_service_reads_no_result_that_took_its_users_own_token`, `::test_no_other_token_gets_in`

@@ -33,7 +33,7 @@ class Cursor:
             raise InterfaceError("the cursor is closed")
         self.query, self._rows = None, None
         self.query = self.connection.sql(sql, parameters or ())
-        pages = self.query.pages()
+        pages = self.query.pages(keep_zones=True)
         self._rows = _Rows(itertools.chain([next(pages)], pages), self.query.columns)
         return self
 

@@ -13,7 +13,7 @@ import urllib3
 from .errors import Error, OperationalError, about
 from .progress import Progress
 from .transport import Transport
-from .values import fits_doubles, plain
+from .values import frame_of, plain
 
 if TYPE_CHECKING:
     import pandas
@@ -51,8 +51,7 @@ class Query:
 
     def to_pandas(self, **options) -> "pandas.DataFrame":
         """The options are those of `pyarrow.Table.to_pandas`."""
-        table = self.to_arrow()
-        return table.to_pandas(**{"integer_object_nulls": not fits_doubles(table)} | options)
+        return frame_of(self.to_arrow(), self.columns, options)
 
     def to_polars(self) -> "polars.DataFrame":
         import polars
@@ -71,8 +70,11 @@ class Query:
 
         return pa.RecordBatchReader.from_batches(first.schema, batches()).__arrow_c_stream__(requested_schema)
 
-    def pages(self, first: int = 0) -> Iterator[pa.Table]:
-        """In order, and only a few in memory. A query can still fail after its first pages. Ctrl-C cancels it."""
+    def pages(self, first: int = 0, *, keep_zones: bool = False) -> Iterator[pa.Table]:
+        """In order, and only a few in memory. A query can still fail after its first pages. Ctrl-C cancels it.
+
+        Timestamps that each have a zone of their own are in UTC, or with `keep_zones` structs of an instant and a zone.
+        """
         stop, pool = threading.Event(), ThreadPoolExecutor(PAGES_AT_ONCE, "holdfast")
         try:
             with contextlib.closing(Progress(self._progress)) as progress:
@@ -91,7 +93,7 @@ class Query:
                     while not last and len(ahead) < PAGES_AT_ONCE:
                         ahead.append(pool.submit(self._fetch, following, stop))
                         following += 1
-                    yield page
+                    yield plain(page, self.columns, keep_zones)
         except KeyboardInterrupt as interruption:
             interrupt(self._transport, self.id, self._path, interruption)
             raise
@@ -115,7 +117,7 @@ class Query:
                 page = pa.ipc.open_stream(response.data).read_all()
                 if page.num_columns != len(self.columns):
                     raise OperationalError(f"the columns of {self.id} were not known yet; attach to it again")
-                return plain(page, self.columns), response.headers["Holdfast-Last"] == "true"
+                return page, response.headers["Holdfast-Last"] == "true"
         return None
 
 

@@ -7,12 +7,16 @@ import numbers
 import uuid
 from collections.abc import Iterator, Mapping, Sequence
 from decimal import Decimal
-from typing import Any
+from typing import TYPE_CHECKING, Any
+from zoneinfo import ZoneInfo
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from .errors import DataError, ProgrammingError
+
+if TYPE_CHECKING:
+    import pandas
 
 Date, Time, Timestamp, Binary = dt.date, dt.time, dt.datetime, bytes
 DateFromTicks, TimestampFromTicks = dt.date.fromtimestamp, dt.datetime.fromtimestamp
@@ -70,10 +74,13 @@ def literal(value: Any) -> str:
         case bytes() | bytearray() | memoryview():
             return f"X'{value.hex()}'"
         case dt.datetime():
-            return f"TIMESTAMP '{value.isoformat(' ', 'nanoseconds' if _nanoseconds(value) else 'microseconds')}'"
+            moment = f"TIMESTAMP '{value.isoformat(' ', 'nanoseconds' if _nanoseconds(value) else 'microseconds')}'"
+            # zoneinfo's name for it, or pytz's.
+            region = getattr(value.tzinfo, "key", None) or getattr(value.tzinfo, "zone", None)
+            return f"at_timezone({moment}, {literal(region)})" if region else moment
         case dt.date():
             return f"DATE '{value.isoformat()}'"
-        case dt.time():
+        case dt.time() if value.tzinfo is None or value.utcoffset() is not None:
             return f"TIME '{value.isoformat('microseconds')}'"
         case dt.timedelta() if not value.microseconds % 1000 and not _nanoseconds(value):
             return f"INTERVAL '0.001' SECOND * {value // dt.timedelta(milliseconds=1)}"
@@ -95,11 +102,11 @@ def _nanoseconds(value: dt.datetime | dt.timedelta) -> int:
     return getattr(value, "nanosecond" if isinstance(value, dt.datetime) else "nanoseconds", 0)
 
 
-def plain(page: pa.Table, columns: list[tuple[str, str]]) -> pa.Table:
+def plain(page: pa.Table, columns: list[tuple[str, str]], keeps_zones: bool) -> pa.Table:
     """The page, with the columns that Arrow has no type for in the nearest that it has."""
     for index, (name, sql_type) in enumerate(columns):
         stored = page.schema.field(index).type
-        if sql_type.startswith("timestamp") and pa.types.is_struct(stored):
+        if sql_type.startswith("timestamp") and pa.types.is_struct(stored) and not keeps_zones:
             # Each value has a zone of its own.
             page = page.set_column(index, name, pc.struct_field(page.column(index), "instant"))
         elif sql_type == "uuid":
@@ -107,7 +114,33 @@ def plain(page: pa.Table, columns: list[tuple[str, str]]) -> pa.Table:
     return page
 
 
-def fits_doubles(table: pa.Table) -> bool:
+def frame_of(table: pa.Table, columns: list[tuple[str, str]], options: dict) -> "pandas.DataFrame":
+    """A column that pyarrow would change, or cannot convert, has the values that a cursor gives."""
+    import pandas
+
+    objects = {at: _values(it, *columns[at]) for at, it in enumerate(table.columns) if not _suits_pandas(it)}
+    for at in objects:
+        table = table.set_column(at, table.column_names[at], pa.nulls(len(table)))
+    frame = table.to_pandas(**{"integer_object_nulls": not _fits_doubles(table)} | options)
+    for at, values in objects.items():
+        frame.isetitem(at, pandas.Series(values, frame.index, dtype=object))
+    return frame
+
+
+def _suits_pandas(column: pa.ChunkedArray) -> bool:
+    if not pa.types.is_nested(column.type):
+        return True
+    # Within a row or a map, times may become plain numbers.
+    if _is_awkward(column.type) or any(pa.types.is_temporal(leaf.type) for leaf in _leaves(column)):
+        return False
+    try:
+        column.slice(0, 1).to_pandas()
+    except pa.ArrowNotImplementedError:
+        return False
+    return True
+
+
+def _fits_doubles(table: pa.Table) -> bool:
     """Whether its integers stay the same if pandas makes doubles of those that have a NULL among them."""
     integers = (leaf for column in table.columns for leaf in _leaves(column) if leaf.type == pa.int64())
     extremes = (extreme for leaf in integers for extreme in pc.min_max(leaf).as_py().values())
@@ -129,6 +162,8 @@ def _values(column: pa.ChunkedArray, name: str, sql_type: str) -> list:
         raise DataError(f"the column {name} has a value that Python cannot hold ({error}); {remedy}") from error
     if sql_type == "ipaddress":
         return [value and _address(value) for value in values]
+    if sql_type.startswith("timestamp") and pa.types.is_struct(column.type):
+        return [value and _in_zone(name, *value.values()) for value in values]
     if sql_type.startswith("time") and pa.types.is_struct(column.type):
         return [value and _with_offset(**value) for value in values]
     return values
@@ -197,3 +232,10 @@ def _address(packed: bytes) -> ipaddress.IPv4Address | ipaddress.IPv6Address:
 
 def _with_offset(time: dt.time, offset: int) -> dt.time:
     return time.replace(tzinfo=dt.timezone(dt.timedelta(minutes=offset)))
+
+
+def _in_zone(column: str, instant: dt.datetime, zone: str) -> dt.datetime:
+    try:
+        return instant.astimezone(dt.datetime.strptime(zone, "%z").tzinfo if zone[0] in "+-" else ZoneInfo(zone))
+    except (KeyError, OverflowError) as error:
+        raise DataError(f"the column {column} has a time in {zone} that Python cannot hold ({error})") from error

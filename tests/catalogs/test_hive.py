@@ -1,10 +1,14 @@
 """Tables in a real Hive Metastore, written by a real Spark and a real Trino, and compared with Trino's reading."""
 
 import re
+from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+
+from harness import QueryFailed
+from harness.system.relay import Relay
 
 pytestmark = pytest.mark.xdist_group("lakehouse")
 
@@ -145,6 +149,23 @@ def test_folders_within_a_table_are_read_or_passed_over_only_if_the_catalog_says
     assert lakehouse.holdfast("SELECT * FROM flat.db.nested") == lakehouse.trino(f"SELECT * FROM {table}") == [[1]]
 
 
+def test_a_table_that_only_sparks_own_description_explains_is_refused(lakehouse, tmp_path):
+    for day in (1, 2):
+        lakehouse.session.range(2).write.parquet(f"{tmp_path}/day{day}")
+    lakehouse.spark(
+        f"CREATE TABLE db.star USING parquet LOCATION '{tmp_path}/day*'",
+        f"CREATE TABLE db.braces USING parquet OPTIONS (path '{tmp_path}/day{{1,2}}')",
+        "CREATE TABLE db.widened USING parquet AS SELECT 1 AS id",
+        "ALTER TABLE db.widened ADD COLUMNS (c timestamp_ntz)",
+        "CREATE TABLE db.collated USING parquet AS SELECT 'A' COLLATE UTF8_LCASE AS s",
+        "CREATE TABLE db.lookalike USING parquet AS SELECT array('a') AS col",
+    )
+    for name, words in [("star", "pattern"), ("braces", "pattern"), ("widened", "its own"), ("collated", "collations")]:
+        failure = lakehouse.failure(f"SELECT * FROM metastore.db.{name}")
+        assert failure.code == "NOT_SUPPORTED" and words in failure.message, name
+    assert lakehouse.holdfast("SELECT col[1] FROM metastore.db.lookalike") == [["a"]]
+
+
 def test_what_is_no_plain_parquet_table_is_refused_by_name(lakehouse):
     lakehouse.spark(
         "CREATE TABLE db.orc USING orc AS SELECT 1 AS id",
@@ -180,3 +201,19 @@ def test_queries_go_on_after_the_metastore_restarts(lakehouse, tmp_path):
     assert (response.status, response.json()["error"]["code"]) == (503, "CATALOG_UNAVAILABLE")
     lakehouse.metastore.start()
     assert lakehouse.cluster.client().query(f"SELECT * FROM {table}").rows == [(1,)]
+
+
+def test_a_table_that_is_renamed_as_it_is_planned_is_not_taken_for_an_empty_one(lakehouse, new_cluster, tmp_path):
+    rows = "PARTITIONED BY (p) AS SELECT id, id % 2 AS p FROM range(4)"
+    lakehouse.spark(f"CREATE TABLE db.leaving USING parquet {rows}", f"CREATE TABLE db.moving USING parquet {rows}")
+    with Relay(lakehouse.metastore.url.removeprefix("thrift://")) as relay:
+        client = new_cluster(None, coordinator={"catalog": f"h=thrift://{relay.endpoint}"}).start(1, 1).client()
+        relay.before[b"get_partition_names"] = lambda: lakehouse.spark("ALTER TABLE db.leaving RENAME TO db.left")
+        with pytest.raises(QueryFailed, match="TABLE_NOT_FOUND"):
+            client.query("SELECT count(*) FROM h.db.leaving")
+
+    # As it is just before the metastore commits a rename.
+    [[file]] = lakehouse.spark("SELECT input_file_name() FROM db.moving LIMIT 1")
+    Path(file.removeprefix("file:")).parents[1].rename(tmp_path / "moved")
+    response = lakehouse.cluster.client().request("PUT", "/v1/queries/moving", {"sql": "TABLE metastore.db.moving"})
+    assert response.json()["error"]["code"] == "SNAPSHOT_GONE"

@@ -172,3 +172,27 @@ def test_bounds_that_are_said_to_be_whole_are_values_of_rows(lakehouse, table):
     for text in "m", "a" * 100, "z" * 100:
         lakehouse.holdfast(f"INSERT INTO {table} VALUES '{text}'")
         lakehouse.agree(lakehouse.spark, f"SELECT min(s), max(s) FROM {table}")
+
+
+def test_a_replacement_keeps_the_values_of_nested_and_widened_columns_in_branches(lakehouse, table):
+    lakehouse.spark(
+        f"CREATE TABLE {table} (n int, a array<int>, r struct<City:string, zip:int>, m map<string, struct<x:float>>)",
+        f"INSERT INTO {table} VALUES (1, array(2), struct('Oslo', 3), map('k', struct(4)))",
+        f"ALTER TABLE {table} CREATE BRANCH audit",
+    )
+    columns = """CAST(n AS bigint) n, CAST(a AS array(bigint)) a, m,
+        CAST(ROW(1, r.city, 'z') AS row(added integer, city varchar, zip varchar)) r"""
+    lakehouse.holdfast(f"CREATE OR REPLACE TABLE {table} AS SELECT {columns} FROM {table}")
+
+    values = "SELECT n, a[0], r.city, r.zip, m['k'].x FROM "
+    assert lakehouse.spark(values + table) == [[1, 2, "Oslo", "z", 4]]
+    assert lakehouse.spark(f"{values} {table}.branch_audit") == [[1, 2, "Oslo", None, 4]]
+
+
+def test_an_insert_names_no_column_that_has_a_twin(lakehouse, table):
+    lakehouse.spark("SET spark.sql.caseSensitive = true")
+    try:
+        lakehouse.spark(f"CREATE TABLE {table} (id int, a int, A int)")
+    finally:
+        lakehouse.spark("RESET spark.sql.caseSensitive")
+    assert "ambiguous" in lakehouse.failure(f"INSERT INTO {table} (id, a) VALUES (1, 2)").message

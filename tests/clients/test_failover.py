@@ -39,13 +39,16 @@ def test_no_gap_and_no_duplicate_while_the_owner_and_workers_are_killed(new_clus
     with ThreadPoolExecutor(1) as pool:
         reading = pool.submit(read, Server(front.url), kind)
         query_id = only_query(client)
-        status = client.wait_for(query_id, lambda status: status["acknowledged"], "the client had read some pages")
+        wait_until(lambda: front.pages_served() >= 3, "the client to read some pages")
+        status = client.status(query_id)
         assert status["state"] == "running" and status["owner"] != front.id
         for node in [cluster.node(status["owner"]), *cluster.workers[:2]]:
             node.kill()
         cluster.add_worker()
         rows = reading.result()
     status = client.status(query_id)
+    # These clients read ahead of their programs, so `attach` must begin at the first page.
+    assert status["acknowledged"] is None
     assert status["stats"]["takeovers"] >= 1 and status["pages"] > 250
     assert rows == client.result(query_id).rows
     tpch_oracle.check(SLOW, rows)

@@ -10,6 +10,7 @@ import uuid
 from collections.abc import Iterator
 from decimal import Decimal
 from fractions import Fraction
+from zoneinfo import ZoneInfo
 
 import duckdb
 import numpy as np
@@ -17,7 +18,7 @@ import pandas as pd
 import pytest
 
 import holdfast
-from harness import paths, wait_until
+from harness import Client, paths, wait_until
 from harness.cluster import DISTRIBUTE
 from harness.system.terminal import Terminal
 
@@ -172,3 +173,40 @@ def test_a_reader_that_resumes_after_the_last_page_gets_none(connection):
     assert [len(list(query.pages(first))) for first in (0, 1)] == [1, 0]
     with pytest.raises(holdfast.OperationalError, match="PAGE_OUT_OF_RANGE"):
         next(query.pages(2))
+
+
+def test_a_value_and_a_parameter_keep_their_zone(connection, new_cluster, tables):
+    sql = """SELECT at_timezone(TIMESTAMP '2024-01-01 23:00:00 UTC', z)
+        FROM (VALUES (1, 'Asia/Tokyo'), (2, '-05:30'), (3, NULL)) t(n, z) ORDER BY n"""
+    wanted = ["2024-01-02T08:00:00+09:00", "2024-01-01T17:30:00-05:30", None]
+    assert [value and value.isoformat() for (value,) in connection.cursor().execute(sql)] == wanted
+    client = new_cluster(tables).start(1, 1).client()
+    page = client.request("GET", f"/v1/queries/{client.query(sql).id}/pages/0").json()
+    assert page["rows"] == [[value] for value in wanted]
+
+    paris = ZoneInfo("Europe/Paris")
+    cursor = connection.cursor().execute("SELECT date_trunc('month', ?)", [dt.datetime(2024, 3, 31, 12, tzinfo=paris)])
+    assert cursor.fetchone()[0].isoformat() == "2024-03-01T00:00:00+01:00"
+    with pytest.raises(holdfast.ProgrammingError):
+        connection.sql("SELECT ?", [dt.time(1, tzinfo=paris)])
+
+
+def test_pandas_gets_nested_values_whole(connection):
+    frame = connection.sql("""SELECT split('a,b', ','), 1, ARRAY[X'00'], CAST(ROW(1, 2) AS row(a int, a int)),
+        CAST(ROW(TIMESTAMP '2024-01-01 00:00:00.123456789') AS row(a timestamp(9)))""").to_pandas()
+    exact = pd.Timestamp("2024-01-01 00:00:00.123456789")
+    assert frame.iloc[0].tolist() == [["a", "b"], 1, [b"\0"], {"a": 1, "a_1": 2}, {"a": exact}]
+
+
+def test_a_learnt_address_leads_to_no_other_cluster(new_cluster, tables):
+    ours, theirs = new_cluster(tables).start(2, 1), new_cluster(tables).start(1, 1)
+    given, learnt = ours.coordinators
+    wait_until(lambda: learnt.id in Client([given.url]).request("GET", "/v1/coordinators").body.decode(), "the peer")
+    connection = holdfast.connect(given.url, retry_seconds=1)
+    connection.sql("SELECT 1").to_arrow()
+    learnt.kill()
+    theirs.add_coordinator(port=int(learnt.url.rpartition(":")[2]))
+    given.kill()
+
+    with pytest.raises(holdfast.OperationalError, match="another coordinator has this address"):
+        connection.sql("SELECT 2")

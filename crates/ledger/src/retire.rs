@@ -46,6 +46,7 @@ pub struct Digest {
     pub stats: QueryStats,
     #[serde(skip)]
     pub clearance: Clearance,
+    pub credential: Option<u64>,
     #[serde(skip)]
     pub has_barrier: bool,
 }
@@ -66,6 +67,7 @@ impl Digest {
             rows: log.segments.iter().map(|(_, segment)| segment.rows).sum(),
             stats: log.stats,
             clearance: access.clearance,
+            credential: access.credential,
             has_barrier: access.has_barrier,
         }
     }

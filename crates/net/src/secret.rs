@@ -57,6 +57,11 @@ impl Digest {
         hex::decode(text).ok()?.try_into().ok().map(Self)
     }
 
+    /// Enough to tell secrets apart, and too little to stand for one.
+    pub fn fingerprint(&self) -> u64 {
+        u64::from_le_bytes(*Self::of(&self.0).0.first_chunk().expect("a digest is longer"))
+    }
+
     pub fn matches(&self, other: &Self) -> bool {
         self.0.ct_eq(&other.0).into()
     }

@@ -29,7 +29,7 @@ pub struct Analyzed {
     pub change: Option<Change>,
     /// Where the plan's rows go. A change without this needs no worker, and its plan is a stand-in.
     pub write: Option<WriteSpec>,
-    /// All but the clearance, which only the caller knows.
+    /// All but the clearance and the credential, which only the caller knows.
     pub access: Access,
     listings: Vec<metadata::Demand>,
 }

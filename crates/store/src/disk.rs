@@ -16,13 +16,13 @@ use crate::counted::{count_get, count_list};
 
 /// What is directly in the folder. One that is missing is empty, as a prefix is. A link to nothing has no ETag.
 pub async fn children(folder: Path) -> Result<ListResult> {
-    count_list(blocking(move || list(&folder))).await
+    count_list(blocking(move || of_one_version(&folder, list))).await
 }
 
 /// Every file below the folder. An empty folder is there as a bucket has it: as an empty object.
 pub async fn contents(folder: Path) -> Result<Vec<ObjectMeta>> {
-    let walk = move || {
-        let ListResult { mut objects, common_prefixes: mut folders, .. } = list(&folder)?;
+    let walk = |folder: &Path| {
+        let ListResult { mut objects, common_prefixes: mut folders, .. } = list(folder)?;
         while let Some(location) = folders.pop() {
             let within = list(&location)?;
             if within.objects.is_empty() && within.common_prefixes.is_empty() {
@@ -34,7 +34,26 @@ pub async fn contents(folder: Path) -> Result<Vec<ObjectMeta>> {
         }
         Ok(objects)
     };
-    count_list(blocking(walk)).await
+    count_list(blocking(move || of_one_version(&folder, walk))).await
+}
+
+/// Looks again if another folder has taken this one's name meanwhile, as when a table is published by a rename.
+fn of_one_version<T>(folder: &Path, mut look: impl FnMut(&Path) -> Result<T>) -> Result<T> {
+    const LOOKS: usize = 8;
+    // A rename changes only the first of these times, and a new entry both. So one that is moved away and back differs.
+    let identity = |it: Metadata| {
+        let times = [(it.ctime(), it.ctime_nsec()), (it.mtime(), it.mtime_nsec())];
+        (it.dev(), it.ino(), (it.is_symlink() || times[0] != times[1]).then_some(times[0]))
+    };
+    let path = on_disk(folder);
+    let version = || [path.symlink_metadata(), path.metadata()].map(|found| found.ok().map(identity));
+    for _ in 0..LOOKS {
+        let (before, found) = (version(), look(folder));
+        if version() == before {
+            return found;
+        }
+    }
+    Err(failure(folder, io::Error::other("it is replaced faster than it can be listed")))
 }
 
 pub async fn get(location: Path, options: GetOptions) -> Result<GetResult> {
@@ -147,4 +166,23 @@ fn failure(path: &Path, error: io::Error) -> Error {
 
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
     tokio::task::spawn_blocking(work).await?
+}
+
+#[test]
+fn a_folder_that_is_swapped_while_it_is_listed_is_listed_again() {
+    let root = tempfile::tempdir().unwrap();
+    let at = |name: &str| root.path().join(name);
+    for name in ["a/old", "b/new", "c/newest"] {
+        fs::create_dir_all(at(name)).unwrap();
+    }
+    std::os::unix::fs::symlink(at("a"), at("table")).unwrap();
+    std::os::unix::fs::symlink(at("b"), at("link")).unwrap();
+    let mut swaps = [&[("link", "table")][..], &[("table", "gone"), ("c", "table")]].into_iter();
+
+    let listed = of_one_version(&Path::parse(at("table").to_str().unwrap()).unwrap(), |folder| {
+        let listed = list(folder);
+        swaps.next().unwrap_or_default().iter().for_each(|(from, to)| fs::rename(at(from), at(to)).unwrap());
+        listed
+    });
+    assert_eq!(listed.unwrap().common_prefixes[0].filename(), Some("newest"));
 }

@@ -13,7 +13,7 @@ use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Date32Type, Int64Type, TimeUnit};
 use arrow::error::ArrowError;
-use chrono::{DateTime, NaiveDate, Offset};
+use chrono::{DateTime, Datelike, NaiveDate, Offset};
 use parquet::file::metadata::FileMetaData;
 
 // Days count from 1970.
@@ -39,7 +39,11 @@ pub fn as_written(file: &FileMetaData, is_int96: bool, values: &ArrayRef) -> Res
 
 fn in_zone(tick: i64, unit: TimeUnit, zone: Tz) -> Option<i64> {
     let per_second = ticks_per_day(unit) / SECONDS_PER_DAY;
-    let moment = DateTime::from_timestamp(tick.div_euclid(per_second), 0)?.with_timezone(&zone);
+    let moment = DateTime::from_timestamp(tick.div_euclid(per_second), 0)?;
+    // Arrow's rules end in 2099. Any later day has its like in the 28 years before.
+    let is_alike = |other: &DateTime<_>| other.weekday() == moment.weekday() && other.ordinal() == moment.ordinal();
+    let earlier = || (2072..=2099).filter_map(|year| moment.with_year(year)).find(is_alike);
+    let moment = if moment.year() > 2099 { earlier()? } else { moment }.with_timezone(&zone);
     tick.checked_add(i64::from(moment.offset().fix().local_minus_utc()) * per_second)
 }
 

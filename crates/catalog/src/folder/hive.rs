@@ -24,19 +24,20 @@ fn spells_out_null(writer: &str) -> bool {
 }
 
 /// The narrowest type in which every value can be read, as in Spark. So `month=07` is a number, and sorts as one. But
-/// where two of these distinct texts would be one number, such as `00501` and `501`, they are not meant as numbers.
+/// where two of these distinct texts would be one value, such as `00501` and `501`, they are meant as texts.
 pub fn infer_type(values: &[&str]) -> DataType {
     let all = |test: fn(&str) -> bool| !values.is_empty() && values.iter().all(|value| test(value));
-    if let Some(number) = number_type(values) {
-        let are_distinct = values.iter().map(|text| value(Some(text), &number).ok()).all_unique();
-        if are_distinct { number } else { DataType::Utf8View }
+    let inferred = if let Some(number) = number_type(values) {
+        number
     } else if all(is_date) {
         DataType::Date32
     } else if all(|value| is_date(value) || is_timestamp(value)) {
         DataType::Timestamp(TimeUnit::Microsecond, None)
     } else {
-        DataType::Utf8View
-    }
+        return DataType::Utf8View;
+    };
+    let are_distinct = values.iter().map(|text| value(Some(text), &inferred).ok()).all_unique();
+    if are_distinct { inferred } else { DataType::Utf8View }
 }
 
 fn number_type(values: &[&str]) -> Option<DataType> {

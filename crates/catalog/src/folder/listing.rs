@@ -102,7 +102,11 @@ pub fn refuse_other_formats(location: &Address, relative: &str) -> Result<()> {
         relative.split('/').any(|segment| segment.strip_suffix(".parquet").unwrap_or(segment) == *marker)
     });
     let is_acid = relative.rsplit('/').skip(1).any(is_acid_folder);
-    if let Some(format) = format.map(|(_, format)| *format).or(is_acid.then_some("Hive ACID")) {
+    // Only its database knows which of these files count.
+    let is_ducklake =
+        relative.rsplit('/').next().is_some_and(|it| it.starts_with("ducklake-") && it.ends_with(".parquet"));
+    let by_names = is_acid.then_some("Hive ACID").or(is_ducklake.then_some("DuckLake"));
+    if let Some(format) = format.map(|(_, format)| *format).or(by_names) {
         return Err(unsupported(format!("{location} is a table in the {format} format, which is not supported")));
     }
     let within = if relative.ends_with(".metadata.json") {

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_store::{Address, Volume};
 use holdfast_tables::error::Result;
 use holdfast_tables::file::PinnedFile;
@@ -180,6 +181,9 @@ pub async fn data_files(
     let log = inspect(storage, location, &children).await?;
     let is_flat = children.common_prefixes.is_empty() || (!is_recursive && log.is_none());
     let objects = if is_flat { children.objects } else { storage.all_descendants(location).await? };
+    if !is_flat && objects.is_empty() {
+        return Err(QueryError::new(ErrorCode::SnapshotGone, format!("{location} went away while it was listed")));
+    }
     let Listing { mut files, marks } = listing::sort_out(location, objects)?;
     if let Some(log) = log {
         files = log.committed(location, files)?;

@@ -132,8 +132,9 @@ impl File {
             if values.next().is_some() {
                 return Err(unsupported(format!("the path of {} gives {name} two values", footer.file)));
             }
-            // Each writer spells bytes in a way of its own.
-            if !(data_type.is_binary() && column.identity.find(footer.fields()).is_some()) {
+            // Each writer spells bytes in a way of its own, and Polars cuts a time to its seconds.
+            let is_inexact = data_type.is_binary() || matches!(data_type, DataType::Time32(_) | DataType::Time64(_));
+            if !(is_inexact && column.identity.find(footer.fields()).is_some()) {
                 let misfit = |error| corrupt(&footer.file, format!("its path has a bad value for {name}: {error}"));
                 let value = hive::value(value.as_deref(), data_type).map_err(misfit)?;
                 constants.push(Constant { column: column.key, value });

@@ -87,8 +87,13 @@ impl Description {
             "a table with Athena's partition projection".to_owned()
         } else if self.has("parquet.column.index.access", "true") {
             "a table whose columns are found by their position".to_owned()
-        } else if spark_format.is_some() && self.folder.location.ends_with("__PLACEHOLDER__") {
+        } else if spark_format.is_some() && self.folder.location.ends_with("__PLACEHOLDER__") || self.has_dummy_column()
+        {
             "a table that Spark has described in a way of its own".to_owned()
+        } else if spark_format.is_some() && !is_partitioned && self.folder.is_pattern() {
+            "a table whose location Spark takes for a pattern".to_owned()
+        } else if self.spark_schema().contains("\"__COLLATIONS\"") {
+            "a table with one of Spark's collations".to_owned()
         } else if spark_format.is_some() && is_partitioned && !self.has("spark.sql.partitionProvider", "catalog") {
             "a table whose partitions Spark keeps out of the metastore".to_owned()
         } else {
@@ -100,12 +105,28 @@ impl Description {
         self.parameters.get(parameter).is_some_and(|found| found.eq_ignore_ascii_case(value))
     }
 
-    /// The columns that Spark gives a default in files that lack them. The default is in Spark's own SQL.
-    pub fn columns_with_defaults(&self) -> Vec<String> {
+    /// As JSON, or empty.
+    fn spark_schema(&self) -> String {
         const SCHEMA: &str = "spark.sql.sources.schema";
         let parts = (0..).map_while(|part| self.parameters.get(&format!("{SCHEMA}.part.{part}")));
-        let json: String = self.parameters.get(SCHEMA).into_iter().chain(parts).map(String::as_str).collect();
-        let schema: Value = serde_json::from_str(&json).unwrap_or_default();
+        self.parameters.get(SCHEMA).into_iter().chain(parts).map(String::as_str).collect()
+    }
+
+    /// Where Hive cannot spell some type, Spark leaves the metastore this one column in place of them all.
+    fn has_dummy_column(&self) -> bool {
+        let schema: Value = serde_json::from_str(&self.spark_schema()).unwrap_or_default();
+        let is_only = |fields: &Vec<Value>| {
+            fields.len() == 1 + self.partition_columns.len()
+                && fields[0]["name"].as_str().is_some_and(|name| name.eq_ignore_ascii_case("col"))
+                && fields[0]["type"]["elementType"] == "string"
+        };
+        matches!(&self.columns[..], [only] if only.name == "col" && only.type_name == "array<string>")
+            && schema["fields"].as_array().is_some_and(|fields| !is_only(fields))
+    }
+
+    /// The columns that Spark gives a default in files that lack them. The default is in Spark's own SQL.
+    pub fn columns_with_defaults(&self) -> Vec<String> {
+        let schema: Value = serde_json::from_str(&self.spark_schema()).unwrap_or_default();
         let fields = schema["fields"].as_array().into_iter().flatten();
         let with_default = fields.filter(|field| field["metadata"]["EXISTS_DEFAULT"].is_string());
         with_default.filter_map(|field| field["name"].as_str()).map(str::to_lowercase).collect()
@@ -113,6 +134,13 @@ impl Description {
 }
 
 impl Folder {
+    fn is_pattern(&self) -> bool {
+        // A host may be an IPv6 address, in brackets.
+        let path =
+            self.location.split_once("://").map_or(&*self.location, |(_, rest)| &rest[rest.find('/').unwrap_or(0)..]);
+        path.contains(['*', '?', '[', '{', '\\'])
+    }
+
     /// Each partition has a format of its own.
     pub fn check(&self, name: &str) -> Result<()> {
         if !PARQUET_SERDES.contains(&&*self.serde) || !PARQUET_INPUT_FORMATS.contains(&&*self.input_format) {

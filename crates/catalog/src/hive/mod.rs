@@ -36,6 +36,9 @@ pub trait Partitions: Send + Sync {
     async fn folders(&self, partitions: &[&Partition]) -> Result<Vec<Option<Folder>>> {
         Ok(partitions.iter().map(|partition| partition.folder.clone()).collect())
     }
+
+    /// Whether the name by which they are asked for still belongs to the table that was loaded.
+    async fn is_same_table(&self) -> Result<bool>;
 }
 
 #[derive(Debug)]

@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use datafusion::common::Statistics;
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_protocol::{ErrorCode, QueryError};
-use holdfast_store::Address;
+use holdfast_store::{Address, Volume};
 use holdfast_tables::error::{Result, unreadable, unsupported};
 use holdfast_tables::file::{Constant, DataFile, PinnedFile};
 use holdfast_tables::footer::Footer;
@@ -57,6 +57,23 @@ impl std::fmt::Debug for HiveSnapshot {
     }
 }
 
+/// A table that has been renamed seems to have no partitions and no files, or has those of its successor.
+async fn check_unmoved(table: &HiveTable) -> Result<()> {
+    let description = &table.description;
+    // The metastore makes a managed table's folder with it, and moves that before it commits a new name.
+    let own = parse_address(&description.folder.location).ok().filter(|_| description.kind == "MANAGED_TABLE");
+    let is_moving = match own.filter(|folder| folder.volume == Volume::Disk) {
+        Some(folder) => matches!(tokio::fs::try_exists(format!("/{}", folder.path)).await, Ok(false)),
+        None => false,
+    };
+    if is_moving || !table.partitions.is_same_table().await? {
+        let message =
+            format!("{} was renamed or dropped as the query was planned, or has lost its folder", description.name);
+        return Err(QueryError::new(ErrorCode::SnapshotGone, message));
+    }
+    Ok(())
+}
+
 impl HiveSnapshot {
     pub async fn load(hive: Hive, table: HiveTable) -> Result<Self> {
         let description = &table.description;
@@ -69,7 +86,11 @@ impl HiveSnapshot {
             (0..).zip(&declared).map(|(key, declared)| column(key, declared, &with_defaults)).unzip();
         let partitions = match keys[..] {
             [] => vec![Partition { name: String::new(), values: Vec::new(), folder: Some(description.folder.clone()) }],
-            _ => table.partitions.list().await?,
+            _ => {
+                let partitions = table.partitions.list().await?;
+                check_unmoved(&table).await?;
+                partitions
+            }
         };
         let constants =
             partitions.iter().map(|it| constants(&description.name, it, &columns[columns.len() - keys.len()..]));
@@ -130,7 +151,7 @@ impl HiveSnapshot {
         };
         let listings = missing.into_iter().zip(folders).map(|(position, folder)| self.list(position, folder));
         let mut listings = stream::iter(listings.collect_vec()).buffer_unordered(CONCURRENT_READS);
-        let mut count = 0;
+        let (mut count, mut found) = (0, Vec::new());
         while let Some((position, files)) = listings.try_next().await? {
             count += files.len();
             if count > MOST_FILES_IN_A_SCAN {
@@ -139,7 +160,11 @@ impl HiveSnapshot {
                     "a scan may read at most {MOST_FILES_IN_A_SCAN} files of {name}; {remedy}"
                 )));
             }
-            listed.insert(position, files);
+            found.push((position, files));
+        }
+        if !found.is_empty() {
+            check_unmoved(&self.table).await?;
+            listed.extend(found);
         }
         let files = partitions.iter().flat_map(|position| listed[position].iter().map(move |file| (file, position)));
         let data = |(file, position): (&PinnedFile, &usize)| DataFile {

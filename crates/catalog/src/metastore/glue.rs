@@ -79,21 +79,31 @@ impl Metastore for Glue {
             partition_columns: columns(&table["PartitionKeys"]),
             folder: folder(&table["StorageDescriptor"]),
         };
-        let partitions = OfTable { client: self.client.clone(), schema: schema.to_owned(), name: name.to_owned() };
+        let partitions = OfTable {
+            client: self.client.clone(),
+            schema: schema.to_owned(),
+            name: name.to_owned(),
+            identity: identity(table),
+        };
         description.define(Arc::new(partitions), self.recursive).map(Some)
     }
+}
+
+fn identity(table: &Value) -> [Value; 2] {
+    [&table["CreateTime"], &table["StorageDescriptor"]["Location"]].map(Value::clone)
 }
 
 struct OfTable {
     client: Arc<Client>,
     schema: String,
     name: String,
+    identity: [Value; 2],
 }
 
 #[async_trait]
 impl Partitions for OfTable {
     async fn list(&self) -> Result<Vec<Partition>> {
-        let Self { client, schema, name } = self;
+        let Self { client, schema, name, .. } = self;
         let request = json!({
             "DatabaseName": schema, "TableName": name, "ExcludeColumnSchema": true, "MaxResults": PARTITIONS_PER_PAGE,
         });
@@ -107,6 +117,11 @@ impl Partitions for OfTable {
         };
         let dropped = || QueryError::new(ErrorCode::SnapshotGone, format!("{schema}.{name} has just been dropped"));
         client.pages("GetPartitions", request, "Partitions", partition).await?.ok_or_else(dropped)
+    }
+
+    async fn is_same_table(&self) -> Result<bool> {
+        let found = self.client.call("GetTable", json!({ "DatabaseName": self.schema, "Name": self.name })).await?;
+        Ok(found.is_some_and(|reply| identity(&reply["Table"]) == self.identity))
     }
 }
 

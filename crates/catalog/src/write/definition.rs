@@ -11,6 +11,7 @@ use iceberg::spec::{
 };
 use itertools::Itertools;
 
+use super::evolution::{can_become, namesake, with_ids_of};
 use super::layout::{COMPRESSION, compression};
 use super::replace;
 use super::types::{to_iceberg, to_sql};
@@ -61,8 +62,8 @@ pub(super) fn invalid(reason: impl std::fmt::Display) -> QueryError {
     QueryError::new(ErrorCode::InvalidQuery, reason.to_string())
 }
 
-/// A column of the table that is replaced keeps its id if its name and type stay, or if a partition field needs it.
-/// Others take new ids.
+/// A column of the table that is replaced keeps its id if its name stays and its values can still be read, or if a
+/// partition field needs it. Others take new ids.
 pub(crate) fn schema(columns: &[ColumnDefinition], replaced: Option<&TableMetadata>) -> Result<Schema> {
     let (earlier, mut last_id) = (replaced.map(|it| it.current_schema()), replaced.map_or(0, |it| it.last_column_id()));
     let partition_fields = || replaced.into_iter().flat_map(|it| it.partition_specs().rev()).flat_map(|it| it.fields());
@@ -79,10 +80,8 @@ pub(crate) fn schema(columns: &[ColumnDefinition], replaced: Option<&TableMetada
         let blame =
             |error: QueryError| QueryError::new(error.code, format!("column '{}': {}", column.name, error.message));
         let stored = to_iceberg(&column.ty, &mut 0).map_err(blame)?;
-        let old = earlier
-            .and_then(|schema| schema.as_struct().fields().iter().find(|it| it.name.to_lowercase() == column.name));
-        let is_same = |old: &NestedField| old.field_type.is_primitive() && to_sql(&old.field_type) == to_sql(&stored);
-        let kept = old.filter(|old| is_same(old) || needed.contains(&old.id)).map(|old| old.id);
+        let old = earlier.and_then(|schema| namesake(schema.as_struct(), &column.name));
+        let kept = old.filter(|old| can_become(&old.field_type, &stored) || needed.contains(&old.id)).map(|old| old.id);
         let kept = namesakes.get(&column.name).copied().or(kept.filter(|id| !namesakes.values().contains(id)));
         let can_be_source = |id: &i32| {
             partition_fields()
@@ -93,7 +92,11 @@ pub(crate) fn schema(columns: &[ColumnDefinition], replaced: Option<&TableMetada
             last_id += 1;
             last_id
         });
-        let field = NestedField::new(id, &column.name, to_iceberg(&column.ty, &mut last_id)?, column.is_required);
+        let mut ty = to_iceberg(&column.ty, &mut last_id)?;
+        if let Some(old) = old.filter(|old| old.id == id) {
+            ty = with_ids_of(&old.field_type, &ty);
+        }
+        let field = NestedField::new(id, &column.name, ty, column.is_required);
         fields.push(Arc::new(NestedField { doc: column.comment.clone(), ..field }));
     }
     Schema::builder().with_fields(fields).build().map_err(|error| invalid(error.message()))

@@ -11,6 +11,7 @@ use iceberg::spec;
 use itertools::Itertools;
 
 use super::metrics;
+use super::partitions::avro_name;
 use super::types::{to_file_field, to_sql};
 use crate::iceberg::TableMetadata;
 
@@ -65,6 +66,10 @@ impl Layout {
                 (position, transform) => position.zip(transform).ok_or_else(refused),
             }
         };
+        let names = table.default_partition_spec().fields().iter().map(|field| avro_name(&field.name));
+        if let Some(name) = names.duplicates().next() {
+            return Err(unsupported(format!("two partition fields would both be called {name} in a manifest")));
+        }
         let size =
             |(name, default): (&str, u64)| properties.get(name).and_then(|it| it.parse().ok()).unwrap_or(default);
         let data = properties.get("write.data.path").cloned().unwrap_or_else(|| format!("{}/data", table.location()));

@@ -9,6 +9,7 @@
 mod collect;
 mod commit;
 mod definition;
+mod evolution;
 mod files;
 mod intent;
 mod layout;

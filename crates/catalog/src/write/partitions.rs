@@ -115,7 +115,7 @@ fn with(mut object: Value, members: impl IntoIterator<Item = (&'static str, Valu
 }
 
 /// Spelled as other writers of Iceberg spell what Avro does not allow in a name.
-fn avro_name(name: &str) -> String {
+pub fn avro_name(name: &str) -> String {
     let spell = |(position, letter): (usize, char)| match letter {
         '0'..='9' if position == 0 => format!("_{letter}"),
         _ if letter.is_ascii_alphanumeric() || letter == '_' => letter.to_string(),

@@ -9,12 +9,16 @@ mod queries;
 use std::sync::Arc;
 
 use axum::Router;
-use axum::extract::{FromRequestParts, RawPathParams, State};
+use axum::extract::{FromRequestParts, RawPathParams, Request, State};
+use axum::http::StatusCode;
 use axum::http::request::Parts;
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::Response;
 use axum::routing::{get, post, put};
 use holdfast_net::{ApiError, LINK_PATH};
-use holdfast_protocol::QueryId;
+use holdfast_protocol::{ErrorCode, QueryId};
 
+use crate::membership::ADDRESSEE;
 use crate::service::{QueryService, not_found};
 
 type Service = State<Arc<QueryService>>;
@@ -31,6 +35,7 @@ pub fn router(service: Arc<QueryService>) -> Router {
         .route("/v1/cluster", get(cluster::nodes))
         .route("/v1/cluster/trends", get(cluster::trends))
         .route("/v1/coordinators", get(cluster::coordinators))
+        .route_layer(from_fn_with_state(service.clone(), only_if_meant))
         .route("/internal/some-workers", get(cluster::some_workers))
         .route("/internal/turned-away", post(cluster::turned_away))
         .route("/metrics", get(cluster::metrics))
@@ -39,6 +44,15 @@ pub fn router(service: Arc<QueryService>) -> Router {
         .merge(crate::trino::router())
         .merge(crate::console::router())
         .with_state(service)
+}
+
+/// An address that a client has learnt may have passed to a coordinator of another cluster since.
+async fn only_if_meant(State(service): Service, request: Request, next: Next) -> Result<Response, ApiError> {
+    if request.headers().get(ADDRESSEE).is_some_and(|addressee| *addressee != service.id.to_string()) {
+        let other = ApiError::new(ErrorCode::Overloaded, "another coordinator has this address now");
+        return Err(other.with_status(StatusCode::SERVICE_UNAVAILABLE));
+    }
+    Ok(next.run(request).await)
 }
 
 /// The `{id}` of a query that should exist. One that is not valid was never accepted.

@@ -34,10 +34,13 @@ impl Spelling {
             (Spelling::Trino { .. }, _) if !ty.is_numeric() => datetime::display(array, ty)?,
             (_, Type::TimeTz(_)) => datetime::display(array, ty)?,
             (_, Type::TimestampTz { .. }) if let DataType::Struct(_) = array.data_type() => {
-                return by_arrow(array.as_struct().column(0));
+                let [instants, names] = [0, 1].map(|part| array.as_struct().column(part));
+                return with_offsets(instants, |row| {
+                    Zone::parse(names.as_string_view().value(row)).unwrap_or(Zone::UTC)
+                });
             }
             (_, Type::TimestampTz { zone: Some(zone), .. }) if zone.fixed_minutes().is_none() => {
-                return with_offsets(array, *zone);
+                return with_offsets(array, |_| *zone);
             }
             (_, Type::IntervalYearMonth) if let Some(months) = array.as_primitive_opt::<IntervalYearMonthType>() => {
                 return Ok(months.iter().map(|months| months.map(iso_months)).collect());
@@ -73,7 +76,7 @@ fn by_arrow(array: &ArrayRef) -> Result<StringViewArray, ArrowError> {
 }
 
 /// By our rules for the region, since Arrow's end in 2099. An offset has whole minutes, and the instant is exact.
-fn with_offsets(instants: &ArrayRef, zone: Zone) -> Result<StringViewArray, ArrowError> {
+fn with_offsets(instants: &ArrayRef, zone_of: impl Fn(usize) -> Zone) -> Result<StringViewArray, ArrowError> {
     /// Beyond so many seconds from 1970, an instant is `far_off`, and in UTC.
     const NEAR: u64 = 8_000_000_000_000;
     let DataType::Timestamp(unit, _) = *instants.data_type() else { return by_arrow(instants) };
@@ -83,14 +86,15 @@ fn with_offsets(instants: &ArrayRef, zone: Zone) -> Result<StringViewArray, Arro
         TimeUnit::Microsecond => 1_000_000,
         TimeUnit::Nanosecond => 1_000_000_000,
     };
-    let on_clocks = |ticks: i64| {
+    let on_clocks = |ticks: i64, zone| {
         let seconds = Some(ticks.div_euclid(per_second)).filter(|seconds| seconds.unsigned_abs() < NEAR)?;
         let minutes = Moment { zone, ..Moment::utc(seconds * 1000) }.offset() / 60_000;
         Some((ticks.checked_add(minutes * 60 * per_second)?, minutes))
     };
     let ticks = cast(instants, &DataType::Int64)?;
     let ticks = ticks.as_primitive::<Int64Type>();
-    let (local, offsets): (Vec<_>, Vec<_>) = ticks.values().iter().map(|&at| on_clocks(at).unwrap_or((at, 0))).unzip();
+    let (local, offsets): (Vec<_>, Vec<_>) =
+        ticks.values().iter().enumerate().map(|(row, &at)| on_clocks(at, zone_of(row)).unwrap_or((at, 0))).unzip();
     let local = cast(&Int64Array::new(local.into(), instants.logical_nulls()), &DataType::Timestamp(unit, None))?;
     let offset = |minutes| if minutes == 0 { "Z".to_owned() } else { offset_text(minutes) };
     Ok(by_arrow(&local)?.iter().zip(offsets).map(|(text, minutes)| Some(text?.to_owned() + &offset(minutes))).collect())

@@ -104,7 +104,11 @@ impl QueryService {
             context: context.into(),
             engine_version: ENGINE_VERSION,
             origin: Some(request.origin.clone()),
-            access: Access { clearance: request.user.clearance(), ..Access::default() },
+            access: Access {
+                clearance: request.user.clearance(),
+                credential: request.user.credential,
+                ..Access::default()
+            },
             columns,
             schema,
             plan,

@@ -117,7 +117,8 @@ fn visible(user: &User, query: &QueryId, found: Found) -> Result<Reading, QueryE
 }
 
 fn may_read(user: &User, log: &QueryLog) -> bool {
-    user.may_read(&log.acceptance.context.user, log.acceptance.access.clearance)
+    let access = &log.acceptance.access;
+    user.may_read(&log.acceptance.context.user, access.clearance, access.credential)
 }
 
 pub fn not_found(query: &str) -> QueryError {

@@ -289,7 +289,7 @@ impl QueryService {
             schema: Page::empty(&planned.schema).map_err(no_schema)?.ipc,
             plan: planned.plan,
             origin: Some(origin),
-            access: Access { clearance: user.clearance(), ..planned.access },
+            access: Access { clearance: user.clearance(), credential: user.credential, ..planned.access },
         };
         let next = planned.first.map_or(Entry::Prepared(Vec::new()), |step| Entry::Planned(step.into()));
         let record = Record { writer: self.id, entries: vec![Entry::Accepted(acceptance.into()), next] };

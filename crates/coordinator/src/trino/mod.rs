@@ -128,7 +128,6 @@ async fn end(State(service): State<Service>, session: Session, Path(id): Path<Qu
     let (user, document) = (session.sender.permitted()?, Document::new(&session, &id));
     match timeout(GIVE_UP_AFTER, service.log(user, &id)).await {
         Ok(Ok(log)) => {
-            acknowledge_before(&service, user, &log, log.published_pages());
             let document = with_log(document, &log).rows(&log.acceptance.columns, &[])?;
             let Some(change) = &log.acceptance.change else { return Ok(document) };
             // JDBC takes the count from the last document.
@@ -168,7 +167,6 @@ async fn next(
     };
     let without_rows = match reply {
         Ok(PageReply::Ready(page, charge)) => {
-            acknowledge_before(&service, user, &page.log, page.number);
             let blank = document();
             let encode = move || charge.cover(bounded(|| with_page(blank, &page).map(Document::into_json))?);
             match in_background(&user.name, encode).await {
@@ -197,15 +195,6 @@ async fn next(
         Err(error) => document().failed(&error),
     };
     Ok(without_rows.into_response())
-}
-
-/// Asking for a page says that the one before has arrived. Nothing waits for the mark: it serves only `attach`,
-/// and is not worth a write to the ledger for a result of one page.
-fn acknowledge_before(service: &Service, user: &User, log: &QueryLog, page: u64) {
-    if let Some(previous) = page.checked_sub(1).filter(|_| log.published_pages() > 1) {
-        let (service, user, id) = (service.clone(), user.clone(), log.id.clone());
-        tokio::spawn(async move { timeout(WAIT, service.acknowledge(&user, &id, previous)).await });
-    }
 }
 
 fn will_pass(error: &QueryError) -> bool {

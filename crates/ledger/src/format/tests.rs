@@ -201,7 +201,7 @@ fn a_write_reads_as_it_was_written() {
 fn what_a_statement_was_allowed_reads_as_it_was_written() {
     let [Entry::Accepted(plain)] = &accepted().entries[..] else { unreachable!() };
     let (tables, target) = (vec!["a.b.c".into()], Some("a.b.d".into()));
-    let access = Access { clearance: Clearance::Groups, has_barrier: true, has_hidden_columns: false, tables, target };
+    let access = Access { clearance: Clearance::Groups, has_barrier: true, tables, target, ..Access::default() };
     let first = record(Entry::Accepted(Arc::new(Acceptance { access, ..Acceptance::clone(plain) })));
     check("access", first.clone());
     check("unaudited-with-access", crate::Unaudited::of(&QueryLog::new("q".parse().unwrap(), &first).unwrap()));

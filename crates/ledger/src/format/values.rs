@@ -94,6 +94,7 @@ message!(Digest for retire::Digest {
     stats: QueryStats = (message, required, tag = "11"),
     clearance: u32 = (uint32, tag = "30"),
     has_barrier: bool = (bool, tag = "31"),
+    credential: Option<u64> = (fixed64, optional, tag = "32"),
 });
 
 impl Format for audit::Unaudited {

@@ -97,7 +97,7 @@ impl Gate {
         if !user.admin && users.borrow().has(&user.name) {
             return Err(unauthenticated("the token bears the name of a user of the users file"));
         }
-        Ok(user)
+        Ok(User { credential: Some(Digest::of(b"provider").fingerprint()), ..user })
     }
 
     fn is_peer(&self, headers: &HeaderMap) -> bool {
@@ -124,11 +124,13 @@ pub struct User {
     /// As an OIDC provider tells them. Files of rules may put the user in more. `None` if they are not known, as
     /// without the user's own token: the user may then be in any.
     pub groups: Option<Vec<String>>,
+    /// What vouched for the name: a token of the users file, the provider, or a service.
+    pub credential: Option<u64>,
 }
 
 impl User {
     pub fn named(name: impl Into<String>) -> Self {
-        Self { name: name.into(), admin: false, groups: Some(Vec::new()) }
+        Self { name: name.into(), admin: false, groups: Some(Vec::new()), credential: None }
     }
 
     pub fn clearance(&self) -> Clearance {
@@ -144,9 +146,11 @@ impl User {
         self.admin || self.name == submitter
     }
 
-    /// Whether a query exists, as far as this user is concerned. A name alone does not open what took more.
-    pub fn may_read(&self, submitter: &str, accepted_with: Clearance) -> bool {
-        self.may_see(submitter) && self.clearance() >= accepted_with
+    /// Whether a query exists, as far as this user is concerned. A name alone does not open what took more, but
+    /// the credential that it was sent with does, whatever rights that has now.
+    pub fn may_read(&self, submitter: &str, accepted_with: Clearance, credential: Option<u64>) -> bool {
+        self.may_see(submitter)
+            && (self.clearance() >= accepted_with || credential.is_some() && credential == self.credential)
     }
 }
 

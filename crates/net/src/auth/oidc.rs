@@ -74,7 +74,12 @@ impl Provider {
             None => self.groups_claim.is_none() && !claims.contains_key("hasgroups"),
             Some(claim) => groups.len() == claim.as_array().map_or(1, Vec::len),
         };
-        Ok(User { name: name.to_owned(), admin, groups: (are_told && !are_elsewhere).then_some(groups) })
+        Ok(User {
+            name: name.to_owned(),
+            admin,
+            groups: (are_told && !are_elsewhere).then_some(groups),
+            credential: None,
+        })
     }
 }
 

@@ -12,6 +12,7 @@ use super::users::Users;
 use super::{Credentials, Gate, MAX_NAME_BYTES, User};
 use crate::ApiError;
 use crate::body::Payer;
+use crate::secret::Digest;
 
 const OUR_USER: &str = "holdfast-user";
 const TRINO_USER: &str = "x-trino-user";
@@ -53,7 +54,9 @@ impl<S: Sync> FromRequestParts<S> for Sender {
             // Where there are no users, a caller is whoever it says that it is.
             (Some((name, true)), None) => (User { name, ..principal }, true),
             (Some((name, fits)), Some(users)) if means_it(&principal, headers, &users) => {
-                (users.without_token(&name), fits && users.may_impersonate(&principal.name, &name))
+                let service = Digest::of(format!("{:?} {}", principal.credential, principal.name).as_bytes());
+                let user = User { credential: Some(service.fingerprint()), ..users.without_token(&name) };
+                (user, fits && users.may_impersonate(&principal.name, &name))
             }
             _ => (principal, true),
         };

@@ -58,7 +58,8 @@ impl Users {
             if let Some(other) = users.find(&digest) {
                 return Err(format!("{} and {name} have the same token", other.name));
             }
-            users.tokens.push((digest, User { admin, ..User::named(name) }));
+            let credential = Some(digest.fingerprint());
+            users.tokens.push((digest, User { admin, credential, ..User::named(name) }));
         }
         if users.tokens.is_empty() && users.provider.is_none() {
             return Err("it needs at least one [[user]] with a name and a token_sha256, or an [oidc] provider".into());

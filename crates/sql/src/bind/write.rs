@@ -118,6 +118,9 @@ fn sources(write: &Write, layout: &Layout, width: usize) -> Result<Vec<Option<us
         let message = format!("the table has no column '{name}'");
         return Err(SqlError::new(ErrorCode::ColumnNotFound, name.span, message));
     }
+    if let Some(name) = named.iter().find(|name| known().filter(|known| *known == name.name).count() > 1) {
+        return Err(invalid(name.span, format!("the column '{name}' is ambiguous")));
+    }
     let wanted = if named.is_empty() { layout.columns.len() } else { named.len() };
     if wanted != width {
         return Err(invalid(

@@ -46,7 +46,8 @@ impl Shape {
     pub fn want(&mut self, id: i32, name: &str) -> Option<&mut Self> {
         let Self::Record(fields) = self.unless_null() else { return None };
         let by_id = || fields.iter().position(|it| it.written_id == Some(id.into()) && it.wanted_as.is_none());
-        let position = fields.iter().position(|field| field.name == name).or_else(by_id)?;
+        let by_name = fields.iter().position(|it| it.name == name && it.wanted_as.is_none_or(|other| other == id));
+        let position = by_name.or_else(by_id)?;
         fields[position].wanted_as = Some(id);
         Some(&mut fields[position].shape)
     }

@@ -65,8 +65,7 @@ impl Metastore for HiveMetastore {
         if !is_plain(schema) || !is_plain(name) {
             return Ok(None);
         }
-        let request = [(1, Struct(&[(1, Text(schema)), (2, Text(name))]))];
-        let Some(result) = self.client.call("get_table_req", &request, Some(2)).await? else { return Ok(None) };
+        let Some(result) = get_table(&self.client, schema, name).await? else { return Ok(None) };
         let table = result.field(1);
         let description = Description {
             name: format!("{schema}.{name}"),
@@ -76,15 +75,30 @@ impl Metastore for HiveMetastore {
             partition_columns: columns(table.field(8)),
             folder: folder(table.field(7)),
         };
-        let partitions = OfTable { client: self.client.clone(), schema: schema.to_owned(), name: name.to_owned() };
+        let partitions = OfTable {
+            client: self.client.clone(),
+            schema: schema.to_owned(),
+            name: name.to_owned(),
+            identity: identity(table),
+        };
         description.define(Arc::new(partitions), self.recursive).map(Some)
     }
+}
+
+async fn get_table(client: &Client, schema: &str, name: &str) -> Result<Option<Value>> {
+    client.call("get_table_req", &[(1, Struct(&[(1, Text(schema)), (2, Text(name))]))], Some(2)).await
+}
+
+/// When it was made, its id if the metastore gives one, and its location.
+fn identity(table: &Value) -> [Value; 3] {
+    [table.field(4), table.field(25), table.field(7).field(2)].map(Value::clone)
 }
 
 struct OfTable {
     client: Arc<Client>,
     schema: String,
     name: String,
+    identity: [Value; 3],
 }
 
 #[async_trait]
@@ -99,6 +113,11 @@ impl Partitions for OfTable {
             Partition { name, values, folder: None }
         };
         Ok(names.map(|names| names.texts()).unwrap_or_default().into_iter().map(partition).collect())
+    }
+
+    async fn is_same_table(&self) -> Result<bool> {
+        let found = get_table(&self.client, &self.schema, &self.name).await?;
+        Ok(found.is_some_and(|result| identity(result.field(1)) == self.identity))
     }
 
     async fn folders(&self, partitions: &[&Partition]) -> Result<Vec<Option<Folder>>> {

@@ -39,10 +39,11 @@ pub enum Argument<'a> {
     Struct(Arguments<'a>),
 }
 
-/// No number is needed, so numbers are passed over.
-#[derive(Debug, PartialEq)]
+/// Values of other types are passed over.
+#[derive(Clone, Debug, PartialEq)]
 pub enum Value {
     Other,
+    Number(i64),
     Text(String),
     List(Vec<Value>),
     Map(Vec<(Value, Value)>),
@@ -134,8 +135,9 @@ fn read(input: &mut (impl AsyncRead + Unpin + Send), kind: u8, depth: usize) -> 
         Ok(match kind {
             BOOL | BYTE => input.read_u8().await.map(|_| Value::Other)?,
             I16 => input.read_i16().await.map(|_| Value::Other)?,
-            I32 => input.read_i32().await.map(|_| Value::Other)?,
-            I64 | DOUBLE => input.read_i64().await.map(|_| Value::Other)?,
+            I32 => Value::Number(input.read_i32().await?.into()),
+            I64 => Value::Number(input.read_i64().await?),
+            DOUBLE => input.read_i64().await.map(|_| Value::Other)?,
             STRING => Value::Text(read_text(input).await?),
             LIST | SET => {
                 let (kind, mut items) = (input.read_u8().await?, Vec::new());
