@@ -207,3 +207,10 @@ def test_a_session_keeps_its_limits(cluster):
     script = "SET SESSION query_max_cpu_time = '10m'; SET TIME ZONE 'Asia/Tokyo'; SHOW SESSION"
     shown = run(cluster, "sql", "--format", "csv", "-c", script)
     assert "query_max_cpu_time,10m" in shown and shown.count("Asia/Tokyo") == 1
+
+
+def test_no_script_is_detached_and_no_column_gets_anothers_key(cluster):
+    assert "one query" in run(cluster, "sql", "--detach", "-c", "SELECT 1; SELECT 2", code=1)
+    assert run(cluster, "sql", "--detach", "-c", "SET TIME ZONE 'Asia/Tokyo'; SELECT 2").startswith("q-")
+    row = json.loads(run(cluster, "sql", "--format", "json", "-c", "SELECT 1 a, 2 a, 3 a_2"))
+    assert row == {"a": 1, "a_3": 2, "a_2": 3}

@@ -77,6 +77,13 @@ def test_a_replacement_is_a_new_node_with_an_empty_disk(tmp_path, tpch):
         assert up.client().query(COUNT).rows == [(25,)]
 
 
+def test_a_node_is_replaced_after_the_logs_were_removed(tmp_path, tpch):
+    with Up(tmp_path, tpch, workers=1, replace_after=0) as up:
+        shutil.rmtree(tmp_path / "logs")
+        replace(up, up.nodes("worker"))
+        assert up.client().query(COUNT).rows == [(25,)]
+
+
 def test_workers_find_the_coordinators_after_all_were_replaced(tmp_path, tpch):
     with Up(tmp_path, tpch, coordinators=2, workers=2, replace_after=0.5) as up:
         workers = up.nodes("worker")

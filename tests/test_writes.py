@@ -11,6 +11,7 @@ from decimal import Decimal
 from pathlib import Path
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 import requests
 import trino
@@ -510,3 +511,18 @@ def test_views_that_are_too_large_together_are_refused_and_harm_nobody(place):
         for n in range(1, 40):
             place.run(f"CREATE VIEW v{n} AS WITH c0 AS (TABLE v{n - 1}), {chain} SELECT n FROM {nested}")
     assert refusal(place, f"SELECT * FROM v{n - 1}").code in ("QUERY_TOO_COMPLEX", "NOT_SUPPORTED")
+
+
+@pytest.mark.parametrize("place", ["local"], indirect=True)
+def test_a_flipped_bit_in_a_written_page_is_noticed(place):
+    rows = "SELECT n * 7919 AS k, CAST(n % 9 AS varchar) AS s, ARRAY[n] AS a FROM range(50000) t(n)"
+    place.run(f"CREATE TABLE t WITH (compression_codec = 'NONE') AS {rows}")
+    files = [Path(url.removeprefix("file:")) for (url,) in place.run('SELECT file_path FROM "t$files"')]
+    assert sum(len(pq.read_table(file, page_checksum_verification=True)) for file in files) == 50000
+    chunk = pq.read_metadata(files[0]).row_group(0).column(0)
+    assert chunk.has_offset_index and chunk.has_column_index
+
+    content = bytearray(files[0].read_bytes())
+    content[chunk.dictionary_page_offset + 100] ^= 1
+    files[0].write_bytes(content)
+    assert refusal(place, "SELECT sum(k) FROM t").code == "CORRUPT_FILE"

@@ -5,6 +5,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 
 ## Lost or damaged data
 - **Open:** [SeaweedFS's catalog can lose a table when another engine's request, or a late one, races a statement](writes-15-seaweedfs-renames-race.md)
+- [The Python client failed over to another cluster, read its rows and wrote to its tables](clients-python-fails-over-to-another-cluster.md)
 - [`up`, a worker and the embedded ledger deleted files that they had not made](faults-17-nodes-delete-strangers-files.md)
 - [The collector deleted a stranger's `statements/acme/20240131` from the store's bucket](faults-collector-deletes-statements.md)
 - [A ledger and a store in one folder were accepted, and overwrote each other](faults-ledger-and-store-in-one-folder.md)
@@ -28,6 +29,8 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A warehouse whose disk was not mounted was taken for a new one](writes-absent-warehouse.md)
 - [A write to a warehouse that a gateway had refused failed, landed later, and left its table unreadable](writes-gateway-before-a-warehouse.md)
 - [An `INSERT` that a gateway had refused failed, landed later, and left its table unreadable](writes-gateways-refusal.md)
+- [Names that collide in a write moved values, or put one in two columns](writes-names-that-collide.md)
+- [`CREATE OR REPLACE` with the same columns made arrays, maps and rows NULL for other writers, branches and rollbacks](writes-replace-renumbers-nested-columns.md)
 - [`CREATE OR REPLACE` could leave a warehouse's table that Trino could not read, or a shared one that it could not write](writes-replaced-beyond-other-engines.md)
 - [A ledger that was restored or copied with its store deleted and overwrote a table's committed files](writes-restored-ledger-deletes-files.md)
 - [With SeaweedFS's catalog a late `DROP SCHEMA` destroyed the tables of the next schema of its name](writes-seaweedfs-late-drop-of-a-schema.md)
@@ -52,8 +55,13 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [The shell and Python reported a write as refused, and a frozen coordinator then made it](writes-refused-while-on-its-way.md)
 - [A `RENAME` that was made said `TABLE_NOT_FOUND`, and moved the next table of its new name](writes-rename-moves-a-successor.md)
 - [Through REST two racing `DROP SCHEMA`s were both `complete`](writes-two-drops-of-a-schema.md)
+- [After an edit of the users file, a user's own running `INSERT` was unknown to them, and took effect](writes-users-file-hides-own-write.md)
 
 ## Wrong answers
+- [`holdfast attach` after a Trino client had died skipped rows that nobody had seen](clients-attach-skips-rows-of-a-trino-reader.md)
+- [`--detach` ran a script's statements side by side, and `--format json` gave a column another's value](clients-shell-scripts-and-keys.md)
+- [`to_pandas` dropped a row's field, gave numbers for timestamps, and failed for arrays of text](clients-to-pandas-changes-nested-values.md)
+- [The shell, JSON and Python lost the zones of values and of parameters](clients-zones-are-lost.md)
 - [A range join that was refused memory lost rows](exec-01-band-join-executes-its-input-twice.md)
 - [`random()` in a window function's argument had two values for one row](exec-13-window-draws-a-rows-random-twice.md)
 - [`ORDER BY ... LIMIT` and a second window trusted a false order of a window's results](exec-window-claims-an-order.md)
@@ -83,9 +91,11 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [`LIMIT 'ten'` gave every row](sql-19-limit-of-bad-text.md)
 - [Aggregates took `row(time, offset)` and `row(instant, zone)` for zoned times](sql-20-row-taken-for-zoned-time.md)
 - [`RIGHT JOIN LATERAL ... ON true` gave no rows when its left side was empty](sql-23-right-join-lateral.md)
+- [`d BETWEEN` a zoned time `AND DATE 'x'` lost the day x if the clocks went forward on it](sql-between-loses-its-last-day.md)
 - [`(?i)(a)\1` did not match `aA`](sql-case-of-back-references.md)
 - [A page of JSON wrote a summer after 2099 with winter's offset](sql-json-offset-after-2099.md)
 - [A stored view's `t ANTI JOIN u USING (k)` became an inner join](sql-stored-anti-join.md)
+- [A chain of `UNION`s over three types had other values than in Trino](sql-union-chain-converts-once.md)
 - [Two constants of one instant in different zones were taken for one expression](sql-zoned-constants-merged.md)
 - [A table that was dropped and made again gave the dropped table's rows](tables-01-dropped-tables-rows.md)
 - [Rows in a manifest of version 1 were deleted by an older equality delete](tables-05-v1-manifest-and-older-deletes.md)
@@ -100,12 +110,19 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [Partitioned Delta Lake and Hudi tables in a metastore were read as plain Parquet, and a location that was a file had no rows](tables-14-crawled-tables.md)
 - [Rows vanished from filters and joins where a file's minimum was above its maximum](tables-15-impossible-bounds.md)
 - [Nested Iceberg fields were NULL if a file's embedded Arrow schema lacked their ids](tables-16-field-ids.md)
+- [A DuckLake table's folder gave deleted rows, and rows of NULLs](tables-ducklake-read-as-parquet.md)
+- [A partition's folder cut the time in its file, and two texts became one timestamp](tables-folder-names-change-times.md)
+- [A table's folder that was swapped by a rename gave a mix of both versions, or a part of one](tables-folder-swapped-while-listed.md)
+- [Hive's summer timestamps after 2099 were an hour off](tables-hive-summer-after-2099.md)
+- [A Hive table that was swapped by `RENAME` as a query was planned gave no rows, or a part of them](tables-hive-table-renamed-while-planned.md)
 - [Hive's timestamps were off by its writer's time zone](tables-hive-time-zone.md)
 - [The partition folders `zip=00501` and `zip=501` were one value, and `k=1e-7` was text](tables-partition-values.md)
+- [Three kinds of Spark's tables in a Hive Metastore were misread](tables-spark-describes-it-otherwise.md)
 - [A listing that was cut short without a token was taken for complete](tables-truncated-listing.md)
 - [Spark's `min` and `max` gave strings that were in no row](writes-20-cut-bounds.md)
 - [A `complete` `INSERT` gave NULL for its count](writes-26-count-of-rows-is-null.md)
 - [One `INSERT` by a coordinator whose clock was a day fast spoiled the table for a day](writes-28-fast-clock.md)
+- [A flipped bit in a data file that Holdfast had written gave a wrong answer](writes-own-files-have-no-checksums.md)
 - [After a warehouse was restored, a running `INSERT` was committed once for each lost record, and once more](writes-rewound-warehouse-repeats-a-write.md)
 
 ## Security
@@ -238,6 +255,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [With `AWS_SKIP_SIGNATURE`, the collector asked the cloud's metadata service for credentials](promises-29-unsigned-store-asks-for-credentials.md)
 - [An output that is saved after its query has ended can stay in the store for minutes](promises-late-outputs-stay.md)
 - [A time limit came up to 2 s early if a frozen coordinator woke just as its replacement started](promises-time-limit-comes-early.md)
+- [After its folder of logs was removed, `up` never replaced a node](promises-up-without-its-logs.md)
 - [A user with no rights filled the store with writes that never started](security-17-held-writes-fill-store.md)
 - [A type of over 16 levels gives `INTERNAL`, or a view that cannot be read](security-24-deep-types.md)
 - [Planning panicked on a lambda that gives a boolean key of an outer join](sql-10-lambda-on-join-key.md)

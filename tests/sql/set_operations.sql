@@ -54,3 +54,7 @@ SELECT 1 a UNION BY NAME SELECT NULL b, 1 a; --> extension integer, unknown | [[
 SELECT x a, x b FROM (VALUES 1) t(x) UNION ALL BY NAME SELECT 2 b UNION ALL SELECT 3, 4 ORDER BY b DESC; --> extension integer, integer | [[3, 4], [null, 2], [1, 1]]
 SELECT 1 a, 2 a UNION BY NAME SELECT 1 a; --> fails INVALID_QUERY: a name of its own
 SELECT 1 a INTERSECT BY NAME SELECT 1 a; --> fails NOT_SUPPORTED: BY NAME
+
+-- An operand goes through the common type of each union that it is in.
+SELECT count(*) FROM (SELECT 16777217 UNION SELECT 16777216 UNION SELECT REAL '1' UNION SELECT 1e0); --> bigint | [[2]]
+SELECT 19.99 UNION ALL SELECT REAL '1' UNION ALL SELECT 1e0; --> double | [[19.989999771118164], [1.0], [1.0]]

@@ -16,11 +16,10 @@ use holdfast_shuffle::{StoreAccess, Upload};
 use holdfast_store::Address;
 use holdfast_tables::error::{external, from_store, internal};
 use holdfast_tables::storage::parse_address;
-use parquet::arrow::ArrowWriter;
-use parquet::arrow::arrow_writer::ArrowWriterOptions;
 use parquet::basic::Compression as Codec;
 use parquet::file::properties::WriterProperties;
 
+use crate::checksums::ChecksummedWriter;
 use crate::{Destination, statistics};
 
 /// Small files are uploaded side by side, or the store's latency would set the pace.
@@ -46,7 +45,7 @@ struct File {
     name: String,
     address: Address,
     /// Its buffer holds what has not been handed to the upload.
-    parquet: ArrowWriter<Vec<u8>>,
+    parquet: ChecksummedWriter,
     upload: Upload,
 }
 
@@ -71,7 +70,7 @@ impl Files {
         let file = self.open.get_mut(partition).expect("it has just been opened");
         file.parquet.write(rows)?;
         file.send().await?;
-        if (file.parquet.bytes_written() + file.parquet.in_progress_size()) as u64 >= self.destination.spec.file_bytes {
+        if file.parquet.size() as u64 >= self.destination.spec.file_bytes {
             self.close(partition).await?;
         }
         Ok(())
@@ -86,7 +85,7 @@ impl Files {
 
     /// Ends the row groups. If several files still hold too much, the largest are closed.
     pub async fn shrink_to(&mut self, bytes: usize) -> Result<()> {
-        for file in self.open.values_mut().filter(|file| file.parquet.memory_size() > bytes) {
+        for file in self.open.values_mut().filter(|file| file.parquet.memory_bytes() > bytes) {
             file.end_row_group().await?;
         }
         while self.open.len() > 1 && self.memory_bytes() - self.uploading_bytes > bytes {
@@ -102,7 +101,7 @@ impl Files {
         file.send().await?;
         let File { name, address, parquet, upload } = file;
         let metrics = &self.destination.spec.metrics;
-        self.written.push(statistics::describe(name, parquet.bytes_written() as u64, partition, &footer, metrics));
+        self.written.push(statistics::describe(name, parquet.size() as u64, partition, &footer, metrics));
         self.await_uploads(UPLOADS_AT_ONCE - 1).await?;
         let bytes = upload.memory_bytes();
         let mut finishing = async move { upload.finish().await.map(|()| bytes).map_err(unwritable(&address)) }.boxed();
@@ -146,24 +145,23 @@ impl Files {
         });
         let store = store.await.map_err(internal);
         let access = StoreAccess { store: store.flatten().map_err(external)?, ..access.clone() };
-        let options = ArrowWriterOptions::new().with_properties(properties(spec)).with_skip_arrow_metadata(true);
-        let parquet = ArrowWriter::try_new_with_options(Vec::new(), self.schema.clone(), options)?;
+        let parquet = ChecksummedWriter::new(self.schema.clone(), properties(spec), spec.row_group_bytes as usize)?;
         Ok(File { name, upload: Upload::new(access, address.path.clone()), address, parquet })
     }
 }
 
 impl File {
     fn memory_bytes(&self) -> usize {
-        self.parquet.memory_size() + self.upload.memory_bytes()
+        self.parquet.memory_bytes() + self.upload.memory_bytes()
     }
 
     async fn end_row_group(&mut self) -> Result<()> {
-        self.parquet.flush()?;
+        self.parquet.end_row_group()?;
         self.send().await
     }
 
     async fn send(&mut self) -> Result<()> {
-        let mut bytes = std::mem::take(self.parquet.inner_mut());
+        let mut bytes = self.parquet.take_bytes();
         if bytes.is_empty() {
             return Ok(());
         }
@@ -192,7 +190,6 @@ fn properties(spec: &WriteSpec) -> WriterProperties {
         .set_created_by(concat!("holdfast version ", env!("CARGO_PKG_VERSION"), " (build parquet-rs)").to_owned())
         .set_compression(codec)
         .set_dictionary_page_size_limit(DICTIONARY_BYTES)
-        .set_max_row_group_bytes(Some(spec.row_group_bytes.max(1) as usize))
         .build()
 }
 

@@ -3,6 +3,7 @@
 //! A file carries the name of the attempt that wrote it, and means nothing until a commit names it. The crate knows no
 //! catalog, and not whether its attempt will win.
 
+mod checksums;
 mod file;
 mod partitions;
 mod statistics;

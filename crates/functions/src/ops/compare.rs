@@ -235,6 +235,11 @@ fn narrowed(comparison: Comparison, ty: &Type, constant: &Typed, context: &Conte
     };
     let exact = cast_scalar(literal, &constant.ty, &finer, context).ok()?;
     let neighbour = cast_scalar(&exact, &finer, ty, context).ok()?;
+    // Where the clocks change, a date may become a time of the day before.
+    if let ScalarValue::Date32(Some(day)) = neighbour {
+        let start = |day| cast_scalar(&ScalarValue::Date32(Some(day)), ty, &finer, context).ok();
+        (start(day.checked_sub(1)?)? < exact && exact < start(day.checked_add(1)?)?).then_some(())?;
+    }
     let comparison = match (cast_scalar(&neighbour, ty, &finer, context).ok()?.partial_cmp(&exact)?, comparison) {
         (Ordering::Equal, _) => comparison,
         (_, Comparison::Eq | Comparison::NotEq) => return None,

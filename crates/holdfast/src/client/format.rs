@@ -89,9 +89,10 @@ fn json_lines(page: &Page) -> String {
 
 /// A parser would keep only one of two members of the same name, so a repeated name gets a number.
 fn distinct_keys(columns: &[Column]) -> Vec<serde_json::Value> {
-    let mut taken = HashSet::new();
+    let (own, mut taken): (HashSet<_>, _) = (columns.iter().map(|column| &column.name).collect(), HashSet::new());
     let key = |Column { name, .. }: &Column| {
-        let mut candidates = std::iter::once(name.clone()).chain((2..).map(|n| format!("{name}_{n}")));
+        let numbered = (2..).map(|n| format!("{name}_{n}")).filter(|other| !own.contains(other));
+        let mut candidates = std::iter::once(name.clone()).chain(numbered);
         candidates.find(|candidate| taken.insert(candidate.clone())).into()
     };
     columns.iter().map(key).collect()

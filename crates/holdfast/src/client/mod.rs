@@ -160,6 +160,11 @@ pub async fn sql(settings: SqlSettings) -> anyhow::Result<ExitCode> {
     let statements = statements::split(&script).all();
     ensure!(!statements.is_empty(), "there is no statement to run");
     ensure!(settings.id.is_none() || statements.len() == 1, "--id names one query, so give one statement");
+    if settings.detach {
+        let mut state = settings.state();
+        let queries: Vec<_> = statements.iter().map(|sql| state.apply(sql)).collect::<Result<_, _>>()?;
+        ensure!(queries.iter().flatten().count() <= 1, "with --detach they would run side by side, so give one query");
+    }
     let mut state = settings.state();
     for sql in statements {
         let Some(submission) = state.apply(sql)? else { continue };

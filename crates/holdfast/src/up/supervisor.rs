@@ -115,6 +115,8 @@ impl Supervisor {
             command.arg("--data-dir").arg(data_dir);
         }
         command.envs(self.cluster_secret.iter().map(|secret| ("HOLDFAST_CLUSTER_SECRET", secret.expose())));
+        // Somebody may have removed it, to make room.
+        log.parent().map_or(Ok(()), fs::create_dir_all)?;
         command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(fs::File::create(log)?).kill_on_drop(true).spawn()
     }
 

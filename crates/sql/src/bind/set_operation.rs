@@ -21,10 +21,20 @@ impl Binder<'_> {
             (Matching::ByName, [left, right]) => self.align_by_name(left, right, operation)?,
             _ => {}
         }
-        let types = common_types(&inputs, operation, self.context.zone)?;
+        let so_far = common_types(&inputs, operation, self.context.zone)?;
+        let types = so_far.last().expect("it has operands").clone();
         if operation.op == SetOp::Union {
             let fields = self.new_fields(&inputs[0], &types);
-            let branches = inputs.into_iter().map(|input| self.convert(input, &fields)).try_collect()?;
+            // `A UNION B UNION C` takes A through the common type of A and B, which may round it.
+            let layout = |at: &usize| so_far[*at].iter().map(Type::to_arrow).collect_vec();
+            let changes = (1..so_far.len() - 1).filter(|at| layout(at) != layout(&(at + 1))).collect_vec();
+            let mut branches = Vec::new();
+            for (position, mut input) in inputs.into_iter().enumerate() {
+                for at in changes.iter().filter(|at| **at >= position) {
+                    input = self.with_types(input, &so_far[*at])?;
+                }
+                branches.push(self.convert(input, &fields)?);
+            }
             let all = Relation { plan: build::union(branches)?, fields };
             return if operation.all { Ok(all) } else { self.distinct(all) };
         }
@@ -97,7 +107,7 @@ impl Binder<'_> {
     }
 }
 
-/// A chain of unions of one kind is a single operation, so that each operand is converted once.
+/// A chain of unions of one kind is a single operation, so that a long one makes no deep plan.
 fn operands(operation: &SetOperation) -> Vec<&QueryBody> {
     let continues = |left: &SetOperation| {
         [left, operation].iter().all(|it| it.op == SetOp::Union && it.matching == Matching::ByPosition)
@@ -133,8 +143,10 @@ pub fn check_width(left: &Relation, right: &Relation, operation: &SetOperation) 
     }
 }
 
-fn common_types(inputs: &[Relation], operation: &SetOperation, zone: Zone) -> Result<Vec<Type>> {
+/// For each operand, the types that it has in common with all before it.
+fn common_types(inputs: &[Relation], operation: &SetOperation, zone: Zone) -> Result<Vec<Vec<Type>>> {
     let mut types = inputs[0].fields.iter().map(|field| field.ty.clone()).collect_vec();
+    let mut so_far = vec![types.clone()];
     for input in &inputs[1..] {
         check_width(&inputs[0], input, operation)?;
         for (index, (ty, field)) in types.iter_mut().zip(&input.fields).enumerate() {
@@ -143,8 +155,9 @@ fn common_types(inputs: &[Relation], operation: &SetOperation, zone: Zone) -> Re
                 invalid(operation.span, format!("column {number} of {keyword} is both {ty} and {}; cast one", field.ty))
             })?;
         }
+        so_far.push(types.clone());
     }
-    Ok(types)
+    Ok(so_far)
 }
 
 fn check_names(sides: [&Relation; 2], clause: &str, operation: &SetOperation) -> Result<()> {

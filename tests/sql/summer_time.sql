@@ -1,0 +1,6 @@
+-- Where the clocks go forward between local midnight and UTC's.
+-- zone: Australia/Sydney
+
+SELECT d FROM (VALUES DATE '2024-10-04', DATE '2024-10-05', DATE '2024-10-06', DATE '2024-10-07') t(d)
+WHERE d BETWEEN TIMESTAMP '2024-10-04 12:00 UTC' AND DATE '2024-10-06';
+--> date | [["2024-10-05"], ["2024-10-06"]]
