@@ -427,3 +427,16 @@ def test_hives_summer_time_goes_on_after_2099_and_ducklake_is_refused(new_cluste
     assert client.query("SELECT hour(t) FROM hive").rows == [(12,), (12,)]
     with pytest.raises(QueryFailed, match="DuckLake"):
         client.query("TABLE lake")
+
+
+def test_an_iceberg_tables_data_without_its_metadata_is_refused(new_cluster, tmp_path):
+    for name, metadata in [("iceberg", {"PARQUET:field_id": "1"}), ("plain", None)]:
+        (folder := tmp_path / "tables" / name / "data").mkdir(parents=True)
+        pq.write_table(
+            pa.table([[1]], pa.schema([pa.field("id", pa.int64(), metadata=metadata)])), folder / "a.parquet"
+        )
+    client = new_cluster(tmp_path / "tables").start(1, 1).client()
+
+    assert client.query("TABLE plain").rows == [(1,)]
+    with pytest.raises(QueryFailed, match="without its metadata"):
+        client.query("TABLE iceberg")

@@ -40,7 +40,8 @@ impl ChecksummedWriter {
             none => none.insert(plain_writer(&self.schema, &self.properties)?),
         };
         group.write(rows)?;
-        let is_full = group.in_progress_size() >= self.row_group_bytes || group.in_progress_rows() >= MOST_ROWS_IN_GROUP;
+        let is_full =
+            group.in_progress_size() >= self.row_group_bytes || group.in_progress_rows() >= MOST_ROWS_IN_GROUP;
         if is_full { self.end_row_group() } else { Ok(()) }
     }
 

@@ -12,7 +12,7 @@ use holdfast_tables::error::{Result, corrupt, unsupported};
 use holdfast_tables::file::{Constant, DataFile, PinnedFile};
 use holdfast_tables::footer::Footer;
 use holdfast_tables::prune::{Bounds, Pruner};
-use holdfast_tables::schema::{TableColumn, null, widen};
+use holdfast_tables::schema::{TableColumn, field_id, null, widen};
 use itertools::Itertools;
 
 use super::hive;
@@ -42,6 +42,7 @@ pub struct FolderSnapshot {
 impl FolderSnapshot {
     /// `prefix` is what the files' URLs have in common.
     pub fn new(prefix: &str, footers: Vec<Arc<Footer>>) -> Result<Self> {
+        refuse_data_of_iceberg(prefix, &footers)?;
         let relative = |footer: &Arc<Footer>| {
             hive::partitions(footer.file.url.strip_prefix(prefix).unwrap_or_default(), footer.writer())
         };
@@ -148,6 +149,20 @@ impl File {
         let groups = &self.footer.row_groups;
         let ends = groups.iter().skip(1).map(|next| next.offset).chain([self.footer.file.size]);
         groups.iter().zip(ends).map(|(group, end)| Extent { bytes: group.offset..end, rows: group.rows })
+    }
+}
+
+/// Without its metadata, which may be kept elsewhere, nothing says which of a table's files and rows still count.
+fn refuse_data_of_iceberg(prefix: &str, footers: &[Arc<Footer>]) -> Result<()> {
+    let is_of_iceberg = |footer: &Arc<Footer>| {
+        footer.file.url.strip_prefix(prefix).is_some_and(|path| path.starts_with("data/"))
+            && footer.fields().iter().all(|field| field_id(field).is_some())
+    };
+    match !footers.is_empty() && footers.iter().all(is_of_iceberg) {
+        true => Err(unsupported(format!(
+            "{prefix} has an Iceberg table's data without its metadata; read it through its catalog"
+        ))),
+        false => Ok(()),
     }
 }
 

@@ -84,7 +84,7 @@ impl ManifestList {
         // Avro that is cut off between two blocks still parses, as a list of fewer manifests.
         for (total, found) in Self::totals(&list.manifests) {
             if let Some(expected) = snapshot.count(total).filter(|expected| found < *expected)
-                && !is_surely_whole(&container)?
+                && !is_surely_whole(&container, snapshot)?
             {
                 let remedy = "restore it, or roll the table back to an earlier snapshot";
                 return Err(format!("it lists {found} of its snapshot's {expected} {total}; {remedy}").into());
@@ -177,14 +177,22 @@ impl ManifestList {
     }
 }
 
-/// Java's totals stay too high for good once it has deleted a file that was listed twice. But it ends a block early only
-/// at the end of the file, and it marks its files.
-fn is_surely_whole(list: &Container) -> Parsed<bool> {
+/// Java's totals stay too high for good once it has deleted a file that was listed twice, and DuckDB's once it has
+/// replaced a deletion vector. But they end a block early only at the end of the file. Java marks its files, and DuckDB
+/// alone leaves out all of Iceberg's properties.
+fn is_surely_whole(list: &Container, snapshot: &Snapshot) -> Parsed<bool> {
     const JAVAS_BLOCK_BYTES: usize = 64_000;
-    let Some(part) = list.parts.last().filter(|_| list.properties.contains_key("iceberg.schema")) else {
+    /// Half of the smallest block of Avro's library for C.
+    const BELOW_DUCKDBS_BLOCK_BYTES: usize = 8_000;
+    let full_bytes = if list.properties.contains_key("iceberg.schema") {
+        JAVAS_BLOCK_BYTES
+    } else if snapshot.first_row_id.is_some() && list.properties.keys().all(|key| key.starts_with("avro.")) {
+        BELOW_DUCKDBS_BLOCK_BYTES
+    } else {
         return Ok(false);
     };
-    Ok(list.codec.expand(part)?.last().is_some_and(|block| block.bytes.len() < JAVAS_BLOCK_BYTES))
+    let Some(part) = list.parts.last() else { return Ok(false) };
+    Ok(list.codec.expand(part)?.last().is_some_and(|block| block.bytes.len() < full_bytes))
 }
 
 fn want_fields(manifest: &mut Shape) {

@@ -153,17 +153,22 @@ fn a_list_is_read_by_ids_and_held_against_its_snapshots_totals() {
 }
 
 #[test]
-fn totals_that_are_too_high_are_passed_over_only_if_java_has_ended_the_list() {
+fn totals_that_are_too_high_are_passed_over_only_if_java_or_duckdb_has_ended_the_list() {
     let numbers = [501, 502, 503, 504, 505].map(|id| required(id, &format!("f{id}"), "long"));
     let schema = record("r", [required(500, "path", "string")].into_iter().chain(numbers));
-    for (paths, is_whole) in [(&[2][..], true), (&[70_000, 2], true), (&[70_000], false), (&[], false)] {
-        let mut writer = Writer::new(&schema, vec![("iceberg.schema", String::new())]);
+    let (java, duckdb, other) = (Some("iceberg.schema"), None, Some("snapshot-id"));
+    let by_java = [(&[2][..], true), (&[70_000, 2], true), (&[70_000], false), (&[], false)].map(|it| (java, it));
+    let by_others = [(duckdb, (&[2][..], true)), (duckdb, (&[9_000], false)), (other, (&[2], false))];
+    for (mark, (paths, is_whole)) in by_java.into_iter().chain(by_others) {
+        let mut writer = Writer::new(&schema, Vec::from_iter(mark.map(|key| (key, String::new()))));
         for length in paths {
             let out = writer.record();
             out.bytes("m".repeat(*length));
             [100, 0, 1, 1, 0].into_iter().for_each(|number| out.long(number));
         }
-        let list = ManifestList::parse(&writer.finish(), &snapshot(json!({"total-data-files": "3"})), "it");
+        let mut of_version_3 = snapshot(json!({"total-data-files": "3"}));
+        of_version_3.first_row_id = Some(0);
+        let list = ManifestList::parse(&writer.finish(), &of_version_3, "it");
         assert_eq!(list.is_ok(), is_whole, "{paths:?}");
     }
 }
