@@ -116,6 +116,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [Hive's summer timestamps after 2099 were an hour off](tables-hive-summer-after-2099.md)
 - [A Hive table that was swapped by `RENAME` as a query was planned gave no rows, or a part of them](tables-hive-table-renamed-while-planned.md)
 - [Hive's timestamps were off by its writer's time zone](tables-hive-time-zone.md)
+- [An Iceberg table whose metadata lies elsewhere was read as plain Parquet, with its deleted rows](tables-iceberg-data-read-as-parquet.md)
 - [The partition folders `zip=00501` and `zip=501` were one value, and `k=1e-7` was text](tables-partition-values.md)
 - [Three kinds of Spark's tables in a Hive Metastore were misread](tables-spark-describes-it-otherwise.md)
 - [A listing that was cut short without a token was taken for complete](tables-truncated-listing.md)
@@ -272,6 +273,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [Parquet's `ENUM` was `varbinary`](tables-21-enum-is-bytes.md)
 - [Seven kinds of folder that DuckDB reads were refused](tables-22-readable-folders.md)
 - [After a `chmod` or a backup by hard links, queries of an Iceberg table on a disk failed with `SNAPSHOT_GONE`](tables-chmod-fails-later-queries.md)
+- [A table of version 3 failed with `CORRUPT_FILE` once DuckDB had deleted twice from one file](tables-duckdb-counts-replaced-vectors.md)
 - [A missing table was an outage, with Apache's REST server over a Hadoop catalog](tables-empty-answer-for-views.md)
 - [A table whose current manifest list was lost could not be read as of an earlier snapshot](tables-time-travel-needs-the-current-list.md)
 - [A table from which Spark had deleted a file that was listed twice failed with `CORRUPT_FILE` for good](tables-totals-that-are-too-high.md)
