@@ -208,6 +208,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A table with 1,400 data files and 1,400 equality delete files broke its worker's link again and again](tables-00-many-delete-files.md)
 - [A scan could hang if another failed or was cancelled while it loaded their shared equality deletes](tables-equality-deletes-deadlock.md)
 - [A statement at which its REST catalog failed every time never ended](writes-11-rest-keeps-failing.md)
+- [A committing write that its successor had no room for never ended](writes-commit-without-room-never-ends.md)
 - [A write to a warehouse whose bucket may only be read was committing for ever](writes-read-only-warehouse.md)
 
 ## Other promises

@@ -192,6 +192,24 @@ def test_ctrl_c_in_the_shell_cancels_a_write_that_is_being_accepted(cluster, tra
     assert cluster.client().wait_ended("q")["state"] == "cancelled" and is_untouched(cluster)
 
 
+@pytest.mark.parametrize("stopped", ["before", "after"])
+def test_a_committing_write_that_no_successor_has_room_for_ends_as_its_table_says(cluster, trap, stopped):
+    [owner], catch = cluster.coordinators, trap.catch(COMMITTING, stopped)
+    cluster.client().submit(f"{INSERT} -- {'x' * 3_000_000}", id="q")
+    catch.wait()
+    owner.kill()
+
+    cluster.add_coordinator(live_query_memory="2MiB", stall_seconds=1)
+
+    status = cluster.client().wait_ended("q")
+    catch.release()
+    ending = status["error"]["code"] if status["error"] else status["state"]
+    cluster.add_coordinator()
+    cluster.coordinators[0].kill()
+    cluster.add_worker()
+    assert (ending, is_untouched(cluster)) == (("OUT_OF_MEMORY", True) if stopped == "before" else ("complete", False))
+
+
 def test_both_clients_say_when_a_cancel_is_too_late(cluster, trap):
     catch = trap.catch(COMMITTING, "before")
     assert "Too late to cancel q" in interrupted_shell(cluster, DROP, catch)

@@ -80,12 +80,17 @@ impl From<QueryError> for Unsettled {
     }
 }
 
-/// Whether a later try of the same commit may well get past this error.
+/// Whether a later try of the same commit may well get past this error. It never does past those for which a
+/// successor gives up the write's files, though the statement may work if it is run again.
 pub(crate) fn will_pass(error: &QueryError) -> bool {
     error.code.retryable()
         && !matches!(
             error.code,
-            ErrorCode::CommitConflict | ErrorCode::OutputLost | ErrorCode::VersionGone | ErrorCode::Internal
+            ErrorCode::CommitConflict
+                | ErrorCode::OutputLost
+                | ErrorCode::VersionGone
+                | ErrorCode::OutOfMemory
+                | ErrorCode::Internal
         )
 }
 
