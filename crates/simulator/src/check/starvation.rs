@@ -33,7 +33,15 @@ pub fn queued(world: &World) -> Vec<QueryIndex> {
             >= world.settings.owner.max_running_adhoc
     };
     let are_all_full = world.settings.queries_at_once.is_some_and(|most| begun.len() >= most as usize);
-    waiting.iter().filter(|&&(it, owner)| are_all_full || (is_adhoc(it) && is_full(owner))).map(|(it, _)| *it).collect()
+    let is_kept = |&(query, owner): &(QueryIndex, _)| are_all_full || (is_adhoc(query) && is_full(owner));
+    waiting.into_iter().filter(is_kept).map(|(query, _)| query).filter(|&query| !is_admitted(world, query)).collect()
+}
+
+/// A limit may fill up after a query has passed it, and before its first task starts. It is no excuse for that one.
+fn is_admitted(world: &World, query: QueryIndex) -> bool {
+    let schedulers = world.live_coordinators().filter_map(|index| world.coordinators[index].scheduler.as_ref());
+    let told = schedulers.filter_map(|scheduler| scheduler.profile(world.now, &world.queries[query].id)).map(|it| it.stats);
+    told.chain(world.ledger.log(query).map(|log| log.stats)).any(|stats| stats.admitted_ms.is_some())
 }
 
 /// Whether its result has got as far as it may without a reader.
