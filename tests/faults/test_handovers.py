@@ -1,10 +1,15 @@
 """An owner that alone has lost the store or a catalog hands its queries to a sound peer."""
 
+import datetime as dt
+import secrets
+
 import pytest
 
 from harness import Client, wait_until
+from harness.services.gateway import Answer, Gateway
 from harness.services.s3 import s3_env
 from harness.services.trap import Trap
+from harness.workloads.lake import ALWAYS
 
 # No late heartbeat on a busy machine may bring the takeover about.
 PATIENT = {"takeover_after_ms": 50_000}
@@ -36,3 +41,44 @@ def test_a_sound_peer_finishes_the_commit_of_an_owner_that_has_lost_the_store(ne
 
         assert client.status(query)["stats"]["takeovers"] == 1
         assert client.query("SELECT a FROM w.default.t ORDER BY a").rows == [(1,), (2,)]
+
+
+@pytest.mark.parametrize("fault", ["refuse", "down"])
+def test_a_sound_peer_retires_and_audits_the_query_of_an_owner_that_has_lost_the_store(
+    new_cluster, tables, s3, services, proxy, fault
+):
+    cluster = new_cluster(tables, **services, worker_env=s3.env, coordinator={"sweep_seconds": 1, **PATIENT})
+    client = Client([cluster.add_coordinator().url])
+    cluster.env["coordinator"] = proxy.env
+    owner = Client([cluster.add_coordinator().url])
+    days = [dt.datetime.now(dt.UTC).date() + dt.timedelta(days=later) for later in (0, 1)]
+    # Its log is too large to be retired without the store.
+    query = owner.submit(f"SELECT 1 -- {secrets.token_hex(4000)}")["id"]
+    proxy.set(**{fault: True})
+
+    cluster.add_worker()
+
+    wait_until(lambda: any(query.encode() in client.request("GET", f"/v1/audit/{day}").body for day in days), "its line")
+    assert client.result(query).rows == [(1,)]
+
+
+@pytest.mark.parametrize(("denied", "ending"), [(1, "complete"), (2, "PERMISSION_DENIED")])
+def test_a_denial_ends_a_commit_only_when_every_coordinator_has_had_it(new_cluster, iceberg_rest, denied, ending):
+    with Gateway(iceberg_rest.url) as of_owner, Gateway(iceberg_rest.url) as of_peer:
+        cluster = new_cluster(None, env=s3_env("http://127.0.0.1:9"), coordinator=PATIENT)
+        client, _ = (Client([cluster.add_coordinator(catalog=f"r={it.url}").url]) for it in (of_owner, of_peer))
+        worker, schema = cluster.add_worker(), f"r.s{secrets.token_hex(6)}"
+        cluster.wait_ready()
+        client.query(f"CREATE SCHEMA {schema}")
+        client.query(f"CREATE TABLE {schema}.t AS SELECT 1 AS a")
+        worker.kill()
+        query = client.submit(f"INSERT INTO {schema}.t VALUES 2")["id"]
+        for gateway in (of_owner, of_peer)[:denied]:
+            gateway.on(".", lambda _: Answer.of_catalog(403, "ForbiddenException"), ALWAYS)
+
+        cluster.add_worker()
+
+        status = client.wait_ended(query)
+        assert (status["error"]["code"] if status.get("error") else status["state"]) == ending
+        of_owner.clear()
+        assert client.query(f"SELECT count(*) FROM {schema}.t").rows == [(2 if ending == "complete" else 1,)]

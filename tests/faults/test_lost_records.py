@@ -64,6 +64,20 @@ def test_a_complete_query_stays_complete_and_serves_no_other_pages(new_cluster, 
     assert (page.status, page.json()["error"]["code"]) == (503, "OUTPUT_LOST")
 
 
+def test_a_complete_write_keeps_its_count(new_cluster, tpch, tmp_path, spoil):
+    cluster = new_cluster(tpch, coordinator={"catalog": f"w=warehouse:{tmp_path / 'w'}"}).start(1, 1)
+    client = cluster.client(patience=30)
+    before = client.query(f"CREATE TABLE w.default.t AS SELECT * FROM nation -- {secrets.token_hex(6000)}")
+    wait_until(lambda: not (cluster.folder / "ledger" / "live" / before.id).exists(), "it to be retired")
+    columns = client.status(before.id)["columns"]
+    cluster.coordinators[0].kill()
+    spoil(cluster, before.id)
+    cluster.add_coordinator()
+
+    assert client.result(before.id).rows == before.rows == [(25,)]
+    assert client.status(before.id)["columns"] == columns
+
+
 def test_a_record_that_the_store_will_not_give_leaves_a_status_and_an_end(new_cluster, tpch):
     cluster = new_cluster(tpch).start(1, 0)
     client = cluster.client(patience=30)

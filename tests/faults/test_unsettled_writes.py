@@ -7,18 +7,22 @@ import contextlib
 import glob
 import os
 import signal
+import socket
 import subprocess
 import time
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
+from urllib.parse import urlsplit
 
 import pytest
 import requests
 
 import holdfast
 from harness import Client, Cluster, Node, paths, wait_until
+from harness.services.gateway import Answer
 from harness.services.s3 import s3_env
 from harness.services.trap import Trap
+from harness.workloads.lake import ALWAYS, Lake, lake_cluster
 
 INSERT, DROP = "INSERT INTO w.default.t VALUES 1", "DROP TABLE w.default.t"
 ACCEPTING, COMMITTING = r"^PUT .*/writes/", r"^PUT .*/_catalog/"
@@ -258,3 +262,22 @@ def test_a_refusal_settles_no_write_that_a_frozen_coordinator_has_yet_to_read(cl
         assert "TABLE_NOT_FOUND" in said and "-unsettled" in said and "may yet take effect" in said
     for said in errors(sound.url, "settled"):
         assert "TABLE_NOT_FOUND" in said and "may yet" not in said
+
+
+def test_a_hang_up_does_not_cut_short_the_wait_for_a_catalog(tmp_path, iceberg_rest):
+    with lake_cluster(tmp_path, iceberg_rest.url) as own:
+        lake = Lake(*own, iceberg_rest.pyiceberg())
+        lake.direct("CREATE TABLE t AS SELECT 1 AS n")
+        node = lake.cluster.coordinators[0]
+        held = requests.post(f"{node.url}/v1/statement", f"INSERT INTO lake.{lake.schema}.t VALUES 2", headers=ANN).json()
+        link, refused = urlsplit(held["nextUri"]), []
+        lake.gateway.on(lake.schema, lambda _: refused.append(time.monotonic()) or Answer(503), ALWAYS)
+
+        with socket.create_connection((link.hostname, link.port)) as connection:
+            connection.sendall(f"GET {link.path}?{link.query} HTTP/1.1\r\nHost: x\r\nX-Trino-User: ann\r\n\r\n".encode())
+            wait_until(lambda: refused, "the catalog to be asked")
+        wait_until(lambda: time.monotonic() - refused[-1] > 3, "the coordinator to stop asking")
+
+        lake.gateway.clear()
+        assert "error" not in follow(node, held)
+        assert lake.contents() == {"t": [1, 2]}

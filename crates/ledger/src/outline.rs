@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use holdfast_protocol::{Acceptance, Access, Change, Entry, Profile, QueryLog, Record, Segment};
+use holdfast_protocol::{Acceptance, Access, Change, Entry, Profile, QueryLog, Record, Segment, StageId};
 use sha2::{Digest, Sha256};
 
 use crate::shrink;
@@ -46,13 +46,14 @@ impl Outline for Acceptance {
         let change = self.change.clone().map(|change| Change { intent: Bytes::new(), ..change });
         let (sql, context, origin) = (abridge(&self.sql), self.context.clone(), self.origin.clone());
         let access = Access { tables: abridge_names(&self.access.tables, KEPT_SQL_BYTES), ..self.access.clone() };
+        let columns = if change.is_some() { self.columns.clone() } else { Vec::new() };
         Self {
             sql,
             context,
             origin,
             change,
             access,
-            columns: Vec::new(),
+            columns,
             schema: Bytes::new(),
             plan: Bytes::new(),
             ..*self
@@ -93,9 +94,10 @@ impl Outline for Profile {
     }
 }
 
-/// Good for counting only.
+/// Good for counting only. But a write's one page is kept, since a write cannot be run again for it.
 fn total<'a>(segments: impl IntoIterator<Item = &'a Segment>) -> Option<Segment> {
-    let counts = segments.into_iter().map(|segment| Segment { inline: None, ..*segment });
+    let kept = |segment: &Segment| segment.inline.clone().filter(|_| segment.output.task.stage == StageId::OF_COUNT);
+    let counts = segments.into_iter().map(|segment| Segment { inline: kept(segment), ..*segment });
     counts.reduce(|all, next| Segment {
         pages: all.pages.saturating_add(next.pages),
         rows: all.rows + next.rows,

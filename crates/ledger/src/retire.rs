@@ -1,7 +1,9 @@
 //! Shrinking the log of an ended query to what serving it needs, and the history that this leaves.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use holdfast_protocol::{
@@ -9,6 +11,7 @@ use holdfast_protocol::{
     QueryStats, Segment,
 };
 use serde::Serialize;
+use tokio::time::timeout;
 
 use crate::audit::Unaudited;
 use crate::kv::{Create, Created, Read, Write};
@@ -21,6 +24,8 @@ pub const ENDED_QUERY_BYTES: u64 = 4 << 10;
 const INLINE_LOG_BYTES: usize = 3 << 10;
 const INLINE_PROFILE_BYTES: usize = 512;
 const DIGEST_SQL_BYTES: usize = 240;
+/// Only the owner has the profile, so the others leave it so long to retire a query.
+const OWNERS_TURN: Duration = Duration::from_secs(5);
 
 /// The value of `ended/<query>`.
 #[derive(Debug, PartialEq)]
@@ -80,16 +85,27 @@ impl Ledger {
         if log.ending.is_none() {
             return Ok(());
         }
+        let mut remains = pin!(self.pack_remains(log, profile));
+        let prompt = timeout(OWNERS_TURN, &mut remains).await.ok();
+        // The store may fail this node alone. A query that has no hint of an owner is every coordinator's to retire.
+        if !matches!(prompt, Some(Ok(_))) {
+            self.kv.write(vec![Write::Delete(keys::owner(&log.id))]).await?;
+        }
+        let remains = match prompt {
+            Some(remains) => remains?,
+            None => remains.await?,
+        };
+        self.replace_log(log, &remains).await
+    }
+
+    async fn pack_remains(&self, log: &QueryLog, profile: Option<&Profile>) -> Result<Remains, LedgerError> {
         let query = &log.id;
         let profile = match profile {
             Some(profile) => Some(self.pack(query, profile, INLINE_PROFILE_BYTES, Lifetime::UntilExpired).await?),
             None => None,
         };
-        let remains = Remains::Retired {
-            log: self.pack(query, &shrink(log), INLINE_LOG_BYTES, Lifetime::UntilExpired).await?,
-            profile,
-        };
-        self.replace_log(log, &remains).await
+        let log = self.pack(query, &shrink(log), INLINE_LOG_BYTES, Lifetime::UntilExpired).await?;
+        Ok(Remains::Retired { log, profile })
     }
 
     /// Like `retire`, for a query that is due to expire. It leaves only the tombstone, and so needs no room in the store.

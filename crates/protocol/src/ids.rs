@@ -147,6 +147,9 @@ impl Epoch {
 pub struct StageId(pub u32);
 
 impl StageId {
+    /// No plan has it. It names the only page of a write, which is its count.
+    pub const OF_COUNT: Self = Self(u32::MAX);
+
     pub fn index(self) -> usize {
         self.0 as usize
     }

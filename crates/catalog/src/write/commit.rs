@@ -38,6 +38,23 @@ pub trait Fence: Sync {
 
     /// Returns once the query has them, and it keeps them until it has ended. After an error it keeps its place in the queue.
     async fn lock(&self, token: &str, locks: &[Lock]) -> Result<()>;
+
+    /// Whether a denial may be meant for this coordinator alone, as when it has a stale key.
+    async fn doubts_denial(&self) -> bool {
+        false
+    }
+}
+
+impl Commit<'_> {
+    /// A denial that is in doubt becomes an error that will pass.
+    pub(crate) async fn weigh<T>(&self, result: Result<T>) -> Result<T> {
+        match result {
+            Err(error) if error.code == ErrorCode::PermissionDenied && self.fence.doubts_denial().await => {
+                Err(QueryError { code: ErrorCode::StoreUnavailable, ..error })
+            }
+            result => result,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

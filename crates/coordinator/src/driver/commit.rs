@@ -54,6 +54,7 @@ struct Turn<'a> {
     effects: &'a Effects,
     query: &'a QueryId,
     epoch: Epoch,
+    is_last_to_try: bool,
 }
 
 impl Turn<'_> {
@@ -106,6 +107,10 @@ impl Fence for Turn<'_> {
     async fn lock(&self, token: &str, locks: &[Lock]) -> Result<(), QueryError> {
         lock(&self.effects.ledger, self.query, token, locks, LONGEST_WAIT_FOR_LOCKS).await
     }
+
+    async fn doubts_denial(&self) -> bool {
+        !self.is_last_to_try || self.effects.ledger.is_refused_by_store().await
+    }
 }
 
 pub async fn lock(
@@ -127,11 +132,11 @@ pub async fn lock(
 }
 
 impl Effects {
-    pub(super) async fn commit(self: Arc<Self>, query: QueryId, epoch: Epoch, in_doubt: bool, is_overdue: bool) {
+    pub(super) async fn commit(self: Arc<Self>, query: QueryId, epoch: Epoch, in_doubt: bool, is_overdue: bool, is_last_to_try: bool) {
         // A ledger that is restored to before this write must be refused, or the write's repeat would be made again.
         self.ledger.witness_now(LONGEST_WAIT_FOR_WITNESS).await;
         let (effects, id) = (self.clone(), query.clone());
-        let turn = async move { Turn { effects: &effects, query: &id, epoch }.try_once(in_doubt, is_overdue).await };
+        let turn = async move { Turn { effects: &effects, query: &id, epoch, is_last_to_try }.try_once(in_doubt, is_overdue).await };
         let outcome = match tokio::spawn(turn).await.unwrap_or_else(|panic| Err(Unsettled::InDoubt(internal(panic)))) {
             Ok(outcome) => outcome,
             Err(Unsettled::NotSent(error)) => {
@@ -223,9 +228,9 @@ impl Commits {
         Ok(files)
     }
 
-    /// The result's only page, which goes into the log itself. It is named after a stage that no plan has.
+    /// The result's only page, which goes into the log itself.
     async fn count(&self, log: &QueryLog, rows: Option<i64>) -> Result<Segment, QueryError> {
-        let (task, attempt) = (TaskId { stage: StageId(u32::MAX), index: 0 }, Attempt { epoch: log.epoch, number: 0 });
+        let (task, attempt) = (TaskId { stage: StageId::OF_COUNT, index: 0 }, Attempt { epoch: log.epoch, number: 0 });
         let (output, io) = (AttemptId { task, attempt }, tokio::runtime::Handle::current());
         let unused =
             StoreAccess { store: self.store.clone(), io, sending: Throttle::new(None), turn: None, part_bytes: 0 };

@@ -228,8 +228,8 @@ impl Engine {
                 let fleet = fleet(&self.scheduler);
                 tokio::spawn(effects().plan(query, step, plan, progress, finished, fleet));
             }
-            Action::Commit { query, epoch, in_doubt, is_overdue } => {
-                tokio::spawn(effects().commit(query, epoch, in_doubt, is_overdue));
+            Action::Commit { query, epoch, in_doubt, is_overdue, is_last_to_try } => {
+                tokio::spawn(effects().commit(query, epoch, in_doubt, is_overdue, is_last_to_try));
             }
             Action::Ended { query, profile } => drop(tokio::spawn(effects().retire(query, profile))),
         }

@@ -44,10 +44,13 @@ impl QueryService {
         loop {
             let log = self.log(user, query).await?;
             let ((page, charge), last) = match log.page(number) {
-                // A retryable error would invite a second write.
-                PageLookup::Ready(_) if log.has_gap && log.acceptance.change.is_some() => {
-                    let message = "the write has taken effect, but the store has lost its count";
-                    return Err(QueryError::new(ErrorCode::Expired, message));
+                // Only the outlines of earlier versions lack it. A retryable error would invite a second write.
+                PageLookup::Ready(address) if log.has_gap && log.acceptance.change.is_some() => {
+                    if address.segment.inline.is_none() {
+                        let message = "the write has taken effect, but the store has lost its count";
+                        return Err(QueryError::new(ErrorCode::Expired, message));
+                    }
+                    (self.read_page(user, &log, number).await?, address.last)
                 }
                 PageLookup::Ready(_) | PageLookup::OnlyEmptyPage if log.has_gap => return Err(record_lost()),
                 PageLookup::Ready(address) => (self.read_page(user, &log, number).await?, address.last),

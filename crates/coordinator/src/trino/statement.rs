@@ -105,8 +105,10 @@ async fn submit_held(
     }
     let refusal = match outcome {
         Ok(submitted) => return Ok(Fate::Accepted(submitted.status.into())),
-        // A catalog that is down may be so for good.
-        Err(error) if will_pass(&error) && error.code != ErrorCode::CatalogUnavailable => return Ok(Fate::Unsettled),
+        // A catalog that is down may be so for good. But after a hang-up it has not been waited for.
+        Err(error) if will_pass(&error) && (error.code != ErrorCode::CatalogUnavailable || hung_up.is_cancelled()) => {
+            return Ok(Fate::Unsettled);
+        }
         Err(refusal) => refusal,
     };
     withdraw(service, user, id, refusal).await

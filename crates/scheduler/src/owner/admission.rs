@@ -27,6 +27,8 @@ pub(super) struct Running {
     queries: u32,
     /// When the first of those that wait was accepted.
     waiting_since_us: Option<i64>,
+    /// When the newest of those that have run was accepted, and with what limit.
+    newest: (i64, u32),
 }
 
 impl Running {
@@ -39,7 +41,7 @@ impl Running {
 /// How many queries run of each account that has a limit on that.
 #[derive(Debug, Default)]
 pub(super) struct Accounts {
-    running: BTreeMap<String, u32>,
+    running: BTreeMap<String, Running>,
     handed_over: VecDeque<(Time, Arc<QueryContext>)>,
 }
 
@@ -47,8 +49,9 @@ impl Accounts {
     fn count(&mut self, context: &QueryContext, change: i32) {
         for limit in &context.limits.concurrency {
             let running = self.running.entry(limit.account.clone()).or_default();
-            *running = running.saturating_add_signed(change);
-            if *running == 0 {
+            running.queries = running.queries.saturating_add_signed(change);
+            running.newest = running.newest.max((context.ledger_time_us, limit.queries));
+            if running.queries == 0 {
                 self.running.remove(&limit.account);
             }
         }
@@ -66,12 +69,20 @@ impl Accounts {
     }
 
     fn here(&self, limit: &Concurrency) -> u32 {
-        self.running.get(&limit.account).copied().unwrap_or(0)
+        self.running.get(&limit.account).map_or(0, |running| running.queries)
     }
 
-    fn has_place(&self, limit: &Concurrency, peers: &[Demand]) -> bool {
+    /// Once a limit has been raised, newer queries could keep the count above the old one for ever. So it gives way to theirs.
+    fn places(&self, context: &QueryContext, limit: &Concurrency, peers: &[Demand]) -> u32 {
+        let all = peers.iter().map(|peer| &peer.running).chain([&self.running]);
+        let newest = all.filter_map(|running| running.get(&limit.account)).map(|running| running.newest);
+        let newer = newest.filter(|&(accepted_us, _)| accepted_us > context.ledger_time_us);
+        newer.map(|(_, queries)| queries).fold(limit.queries, u32::max)
+    }
+
+    fn has_place(&self, context: &QueryContext, limit: &Concurrency, peers: &[Demand]) -> bool {
         let elsewhere = peers.iter().filter_map(|peer| peer.running.get(&limit.account)).map(|peer| peer.queries);
-        self.here(limit) + elsewhere.sum::<u32>() < limit.queries
+        self.here(limit) + elsewhere.sum::<u32>() < self.places(context, limit, peers)
     }
 
     /// What peers run is known a second late, so a limit can be passed for that long. While several coordinators have
@@ -79,21 +90,19 @@ impl Accounts {
     fn allow(&self, context: &QueryContext, peers: &[Demand]) -> bool {
         context.limits.concurrency.iter().all(|limit| {
             let rivals = peers.iter().filter_map(|peer| peer.running.get(&limit.account)?.waiting_since_us);
-            let part = limit.queries / (rivals.clone().count() as u32 + 1);
+            let part = self.places(context, limit, peers) / (rivals.clone().count() as u32 + 1);
             let is_oldest = rivals.min().is_none_or(|since| context.ledger_time_us <= since);
-            self.has_place(limit, peers) && (self.here(limit) < part || is_oldest)
+            self.has_place(context, limit, peers) && (self.here(limit) < part || is_oldest)
         })
     }
 
     pub fn summary(&self, classes: &[Admission], peers: &[Demand]) -> BTreeMap<String, Running> {
-        let running =
-            |(account, &queries): (&String, _)| (account.clone(), Running { queries, waiting_since_us: None });
-        let mut summary: BTreeMap<_, _> = self.running.iter().map(running).collect();
+        let mut summary = self.running.clone();
         for (_, first) in classes.iter().flat_map(|class| class.users.values()).filter_map(|user| user.waiting.front())
         {
             let limits = &first.limits.concurrency;
             // One that could not start for another limit has no claim on a place.
-            let is_else_free = |limit: &&Concurrency| limits.iter().all(|it| it == *limit || self.has_place(it, peers));
+            let is_else_free = |limit: &&Concurrency| limits.iter().all(|it| it == *limit || self.has_place(first, it, peers));
             for limit in limits.iter().filter(is_else_free) {
                 let since = &mut summary.entry(limit.account.clone()).or_default().waiting_since_us;
                 *since = Some(since.unwrap_or(i64::MAX).min(first.ledger_time_us));

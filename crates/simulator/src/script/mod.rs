@@ -14,6 +14,7 @@
 //! vanish holder:0                 # or: kill, notice WHO 30s, freeze WHO 15s, cut WHO WHOM 10s
 //! ill workers:2 hung-tables 1h    # the first two; see `Illness`
 //! cut-off owner 1h                # from the store and the catalog
+//! queries-at-once 20              # for those that are accepted from now on
 //! churn brief 1h                  # see `profiles`, also for `traffic`
 //! until ended
 //! expect complete = 1             # any of `figures`, with =, <= or >=
@@ -115,6 +116,7 @@ impl Player {
             }
             kind @ ("stage" | "result") => self.stages.push(stage(kind == "result", &mut line)?),
             "submit" => self.submit(&mut line)?,
+            "queries-at-once" => world.settings.queries_at_once = Some(line.word()?),
             "read" => world.queries.iter_mut().for_each(|query| query.is_read = true),
             "peek" => {
                 let page: u32 = line.word()?;

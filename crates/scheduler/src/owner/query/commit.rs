@@ -111,7 +111,8 @@ impl Query {
             commit.turn = Turn::Trying { since: shared.now };
             let (query, epoch) = (self.orders.query().clone(), self.orders.epoch());
             let is_overdue = commit.tries(shared.now).lasted >= shared.settings.stall_timeout;
-            shared.act(Action::Commit { query, epoch, in_doubt: commit.tries.in_doubt, is_overdue });
+            let is_last_to_try = self.round.is_over(shared, shared.now - commit.since);
+            shared.act(Action::Commit { query, epoch, in_doubt: commit.tries.in_doubt, is_overdue, is_last_to_try });
         }
     }
 

@@ -28,6 +28,14 @@ pub(in crate::owner) struct Round {
     pub tried_by: Vec<NodeId>,
 }
 
+impl Round {
+    /// Whether every peer has tried the query, or has let the time pass for which this owner has been stuck with it.
+    pub(super) fn is_over(&self, shared: &Shared, stuck_for: Duration) -> bool {
+        self.tried_by.len() >= shared.pressure.peers.len()
+            || stuck_for >= PATIENCE.ceiling(self.number) * UNTAKEN_FACTOR
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(in crate::owner) struct Offer {
     pub query: QueryId,
@@ -48,7 +56,7 @@ impl Query {
         let (now, patience) = (shared.now, self.patience(shared)?);
         let stuck_for = now - self.stuck_since(now, patience)?;
         let mut round = self.round.clone();
-        if round.tried_by.len() >= shared.pressure.peers.len() || stuck_for >= patience * UNTAKEN_FACTOR {
+        if round.is_over(shared, stuck_for) {
             round = Round { number: round.number + 1, tried_by: Vec::new() };
         }
         round.tried_by.push(shared.me);

@@ -66,7 +66,7 @@ impl<'a> Committer<'a> {
             if let Some(verdict) = self.obstacle(home).await?.or(refusal) {
                 return Ok(Err(verdict));
             }
-            match self.creation(new, &first).await {
+            match self.commit.weigh(self.creation(new, &first).await).await {
                 Err(error) if !will_pass(&error) => return Ok(Err(Verdict::Refused(error))),
                 request => self.send(request?).await?,
             }

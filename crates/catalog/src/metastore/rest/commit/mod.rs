@@ -117,7 +117,8 @@ impl<'a> Committer<'a> {
             Ok(home) => home,
             Err(error) => return Ok(Verdict::Refused(error).into()),
         };
-        let error = match self.carry_out(&home).await {
+        let outcome = self.carry_out(&home).await;
+        let error = match self.commit.weigh(outcome).await {
             Ok(settled) => return Ok(settled),
             Err(error) => error,
         };

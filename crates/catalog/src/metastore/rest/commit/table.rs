@@ -56,7 +56,7 @@ impl<'a> Committer<'a> {
                 let request = match self.refusal().await? {
                     _ if place != *home => Err(intent.conflict("was dropped or renamed")),
                     Some(refusal) => Err(refusal),
-                    None => match updates(&mut table, &metadata).await {
+                    None => match self.commit.weigh(updates(&mut table, &metadata).await).await {
                         Err(error) if will_pass(&error) => return Err(error),
                         updates => updates.map(|updates| tagged(updates, &tag, table.snapshot_id())),
                     },
