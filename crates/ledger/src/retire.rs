@@ -182,6 +182,7 @@ pub fn shrink(log: &QueryLog) -> QueryLog {
         saved: Vec::new(),
         released: BTreeMap::new(),
         crashes: Vec::new(),
+        used: BTreeMap::new(),
         crashed_owners: 0,
         segments,
         ending: log.ending.clone(),

@@ -43,6 +43,8 @@ pub enum Entry {
     Crashed(AttemptId),
     /// The last words of the record's writer, whose scheduler has panicked while it dealt with this query.
     CrashedOwner,
+    /// Each replaces any earlier one of its stage.
+    Used(Vec<Usage>),
     Published(Vec<Segment>),
     /// A write's point of no return. These pages describe its files. From here on the table may have them at any moment,
     /// so only the outcome of the commit ends the query: no cancel does, and no limit.
@@ -156,6 +158,15 @@ pub struct Release {
     pub before: Attempt,
 }
 
+/// What tasks have used that a successor may never see: all those of a stage that has finished, or the published ones of the result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    pub stage: StageId,
+    pub cpu_us: u64,
+    pub scanned_bytes: u64,
+    pub fetched_bytes: u64,
+}
+
 /// The pages of one task of the result stage. They take the next free page numbers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Segment {
@@ -208,6 +219,7 @@ pub struct QueryLog {
     pub released: BTreeMap<StageId, Attempt>,
     /// The attempts that have crashed workers, in order.
     pub crashes: Vec<AttemptId>,
+    pub used: BTreeMap<StageId, Usage>,
     pub crashed_owners: u32,
     /// Each with the number of its first page.
     pub segments: Vec<(u64, Segment)>,
@@ -256,6 +268,7 @@ impl QueryLog {
             saved: Vec::new(),
             released: BTreeMap::new(),
             crashes: Vec::new(),
+            used: BTreeMap::new(),
             crashed_owners: 0,
             segments: Vec::new(),
             prepared: None,
@@ -300,6 +313,7 @@ impl QueryLog {
                 self.saved = saved.into_iter().filter(|output| !self.has_released(output.id)).collect();
             }
             Entry::Crashed(attempt) => self.crashes.push(*attempt),
+            Entry::Used(usages) => self.used.extend(usages.iter().map(|usage| (usage.stage, *usage))),
             Entry::CrashedOwner => self.crashed_owners += 1,
             Entry::Published(segments) => {
                 for segment in segments {

@@ -39,7 +39,7 @@ impl Field<Record> for live::Record {
 
 #[derive(Clone, PartialEq, Message)]
 struct Entry {
-    #[prost(oneof = "Kind", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 20, 25")]
+    #[prost(oneof = "Kind", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 20, 25, 31")]
     kind: Option<Kind>,
 }
 
@@ -74,6 +74,8 @@ enum Kind {
     Crashed(AttemptId),
     #[prost(message, tag = "25")]
     CrashedOwner(()),
+    #[prost(message, tag = "31")]
+    Used(Usages),
 }
 
 impl Field<Kind> for live::Entry {
@@ -90,6 +92,7 @@ impl Field<Kind> for live::Entry {
             Self::Prepared(segments) => Kind::Prepared(Segments { segments: segments.store() }),
             Self::Noted(note) => Kind::Noted(note.clone()),
             Self::Withdrawn => Kind::Withdrawn(()),
+            Self::Used(usages) => Kind::Used(Usages { usages: usages.store() }),
             Self::CrashedOwner => Kind::CrashedOwner(()),
             Self::Progress(stats) => Kind::Progress(stats.store()),
             Self::Ended(ending) => Kind::Ended(ending.store()),
@@ -109,6 +112,7 @@ impl Field<Kind> for live::Entry {
             Kind::Prepared(Segments { segments }) => Self::Prepared(Field::load(segments)?),
             Kind::Noted(note) => Self::Noted(note),
             Kind::Withdrawn(()) => Self::Withdrawn,
+            Kind::Used(Usages { usages }) => Self::Used(Field::load(usages)?),
             Kind::CrashedOwner(()) => Self::CrashedOwner,
             Kind::Progress(stats) => Self::Progress(Field::load(stats)?),
             Kind::Ended(ending) => Self::Ended(Field::load(ending)?),
@@ -218,6 +222,19 @@ struct Releases {
 message!(Release for live::Release {
     stage: u32 = (uint32, tag = "1"),
     before: Attempt = (message, required, tag = "2"),
+});
+
+#[derive(Clone, PartialEq, Message)]
+struct Usages {
+    #[prost(message, repeated, tag = "1")]
+    usages: Vec<Usage>,
+}
+
+message!(Usage for live::Usage {
+    stage: u32 = (uint32, tag = "1"),
+    cpu_us: u64 = (uint64, tag = "2"),
+    scanned_bytes: u64 = (uint64, tag = "3"),
+    fetched_bytes: u64 = (uint64, tag = "4"),
 });
 
 #[derive(Clone, PartialEq, Message)]
@@ -343,6 +360,7 @@ impl Field<RetiredLog> for live::QueryLog {
             saved: Vec::new(),
             released: BTreeMap::new(),
             crashes: Vec::new(),
+            used: BTreeMap::new(),
             crashed_owners: 0,
             segments: numbered.collect(),
             prepared: Field::load(stored.prepared.map(|prepared| prepared.segments))?,

@@ -22,6 +22,8 @@ pub struct History {
     pub long_without_workers: bool,
     /// For as long, no coordinator reached the catalog.
     pub long_cut_off: bool,
+    /// The catalog has failed a coordinator that is not cut off, too, and by then that was as long ago.
+    pub catalog_given_up_from: Option<Time>,
     pub store_lost_output: bool,
     pub workers_killed: u32,
     pub table_was_dropped: bool,
@@ -78,7 +80,10 @@ pub fn ending(log: &QueryLog, query: &Query) -> Result<(), Violation> {
         ErrorCode::OutOfMemory => history.out_of_memory.values().any(|&times| times >= 4),
         ErrorCode::NoProgress => history.long_outage || history.long_without_workers,
         ErrorCode::StoreUnavailable => history.long_outage,
-        ErrorCode::CatalogUnavailable => log.acceptance.change.is_some() && history.long_cut_off,
+        ErrorCode::CatalogUnavailable => {
+            let has_failed_all = history.catalog_given_up_from.is_some_and(|from| Some(from) <= query.concluded);
+            log.acceptance.change.is_some() && (history.long_cut_off || has_failed_all)
+        }
         _ => false,
     };
     JustifiedErrors.requires(justified, || format!("{} failed with {error}", log.id))

@@ -27,16 +27,20 @@ pub fn finish(world: &World, query: QueryIndex, id: AttemptId) -> Result<(), Vio
     let (stage, takeover) = (&state.shape.stages[id.task.stage.index()], state.takeover(id.attempt.epoch));
     let (Some(again), Some(takeover)) = (state.executions.get(id), takeover) else { return Ok(()) };
     let could_find = world.store.is_well_since(takeover.claimed)
+        && !has_cut_off_owner(world, query)
         && !state.searches.iter().any(|search| search.contains(&again.launched));
     if !could_find || !is_by_owner(world, query, id) {
         return Ok(());
     }
+    // Any other of a volatile stage was never chosen, or an earlier owner has given it up.
+    let earlier = state.executions.of(id.task).iter().filter(|it| it.attempt.epoch < id.attempt.epoch);
+    let last_read = earlier.filter(|it| it.read).map(|it| it.attempt).max();
     let would_do = |first: &&Execution| {
         first.attempt.epoch < id.attempt.epoch
             && first.basis == again.basis
             && first.find().is_some_and(|report| report.pages.is_none())
             && first.stored.is_some_and(|at| at < takeover.claimed)
-            && (first.read || stage.repeatability != Repeatability::Volatile)
+            && (Some(first.attempt) == last_read || stage.repeatability != Repeatability::Volatile)
     };
     let first = state.executions.of(id.task).iter().find(would_do).map(|first| first.attempt);
     BoundedRework.requires(first.is_none(), || format!("{} ran {id}, and {first:?} was in the store", query.id()))
@@ -61,7 +65,7 @@ pub fn launch(world: &World, query: QueryIndex, launch: &Launch) -> Result<(), V
 }
 
 /// To that one, the store is down.
-fn has_cut_off_owner(world: &World, query: QueryIndex) -> bool {
+pub(super) fn has_cut_off_owner(world: &World, query: QueryIndex) -> bool {
     world.ledger.log(query).is_some_and(|log| world.is_cut_off(log.owner.number() as usize))
 }
 

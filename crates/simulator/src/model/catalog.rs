@@ -9,6 +9,7 @@ use holdfast_protocol::{Attempt, AttemptId, Epoch, ErrorCode, QueryError, Segmen
 use holdfast_scheduler::owner::CommitOutcome;
 
 use super::data;
+use crate::client::Query;
 use crate::check;
 use crate::model::network::Endpoint;
 use crate::moments::Moment;
@@ -98,10 +99,13 @@ impl World {
         if self.is_cut_off(at.from) {
             return self.next_step(at, delay + TIMEOUT, not_sent(ErrorCode::CatalogUnavailable));
         }
-        let table = &mut self.queries[at.query].table;
+        let Query { table, history, .. } = &mut self.queries[at.query];
         table.was_dropped |= table.snapshots.is_empty() && self.random.chance(CHANCE_OF_DROP);
         let step = match () {
-            () if self.random.chance(CHANCE_OF_OUTAGE) => not_sent(ErrorCode::CatalogUnavailable),
+            () if self.random.chance(CHANCE_OF_OUTAGE) => {
+                history.catalog_given_up_from.get_or_insert(self.now + self.settings.owner.stall_timeout);
+                not_sent(ErrorCode::CatalogUnavailable)
+            }
             () if !table.snapshots.is_empty() => applied(at),
             () if table.was_dropped => {
                 let result = Err(QueryError::new(ErrorCode::CommitConflict, "the table was dropped"));

@@ -1,7 +1,5 @@
 //! A coordinator's requests to the store, for outputs that were saved without its hearing of it.
 
-use std::time::Duration;
-
 use holdfast_protocol::{AttemptId, Listing};
 
 use super::coordinator::Event;
@@ -14,8 +12,6 @@ use crate::world::{QueryIndex, World};
 const KEYS_PER_LISTING: usize = 1000;
 /// As in the real coordinator.
 const READS_AT_ONCE: u64 = 128;
-/// A search goes on through the pause after a failure.
-const ASKED_AGAIN_WITHIN: Duration = Duration::from_millis(1200);
 
 impl World {
     pub(super) fn list_saved(&mut self, index: usize, query: QueryIndex) {
@@ -38,8 +34,7 @@ impl World {
             true => (self.store.get(self.now, &mut self.random, &mut self.queries[query].prefix, gets), answer),
             false => (self.now + self.random.seconds(0.01..20.0), Event::SearchFailed(query)),
         };
-        let has_failed = matches!(answer, Event::SearchFailed(_));
-        self.queries[query].searches.push(self.now..if has_failed { at + ASKED_AGAIN_WITHIN } else { at });
+        self.queries[query].searches.push(self.now..at);
         self.tell_coordinator(index, at - self.now, answer);
     }
 }

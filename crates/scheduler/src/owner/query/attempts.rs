@@ -5,7 +5,7 @@ use std::collections::btree_map::Entry;
 
 use holdfast_protocol::{Attempt, AttemptId, Epoch, Lane, NodeId, StageId, TaskId, TaskMetrics};
 
-use super::graph::{StageState, TaskState};
+use super::graph::StageState;
 use crate::Time;
 use crate::owner::Shared;
 use crate::owner::fleet::Fleet;
@@ -26,8 +26,8 @@ pub(super) struct Running {
     pub blocked_since: Option<Time>,
     /// Since when they have said that it waits for the store, and gets nothing, though it is not behind others.
     pub hung_since: Option<Time>,
-    /// Its task has had a winner, whose figures are in the stage's tally.
-    rebuilds: bool,
+    /// Its task has had a winner, whose figures have been counted.
+    is_counted: bool,
     /// As last reported.
     pub metrics: TaskMetrics,
     /// It was launched in a session that broke, so it may never have arrived, or its report may be lost.
@@ -141,7 +141,7 @@ impl Attempts {
     }
 
     fn counted_for(&self, task: TaskId) -> TaskMetrics {
-        let first_runs = self.of(task).filter(|(_, attempt)| !attempt.rebuilds);
+        let first_runs = self.of(task).filter(|(_, attempt)| !attempt.is_counted);
         first_runs.map(|(_, attempt)| attempt.metrics).fold(TaskMetrics::default(), TaskMetrics::max)
     }
 
@@ -211,7 +211,7 @@ impl Attempts {
         worker: NodeId,
         started: Time,
         rerun: bool,
-        task: &TaskState,
+        is_counted: bool,
     ) {
         fleet.attempt_started(worker, self.lane);
         *self.by_worker.entry((worker, id.task.stage)).or_default() += 1;
@@ -227,7 +227,7 @@ impl Attempts {
                 paused: false,
                 blocked_since: None,
                 hung_since: None,
-                rebuilds: task.has_finished(),
+                is_counted,
                 metrics: TaskMetrics::default(),
                 unconfirmed: false,
             },

@@ -67,6 +67,7 @@ impl Query {
             });
         if idle_too_long || recorded_any || reruns > reruns_recorded || attempts > attempts_recorded {
             self.writer.push(Entry::Progress(self.stats()));
+            self.record_finished_stages();
             self.record_releases(shared);
             last_written = shared.now;
         }

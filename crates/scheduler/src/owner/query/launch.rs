@@ -147,7 +147,7 @@ impl Query {
         }
         self.breadths.note_launch(stage, worker);
         let rerun = stage.launch(task.index, self.recorder.age_ms(shared.now));
-        self.attempts.start(&mut shared.fleet, id, worker, shared.now, rerun, stage.task(task.index));
+        self.attempts.start(&mut shared.fleet, id, worker, shared.now, rerun, self.is_counted(task));
         self.note_wait(shared);
         id
     }

@@ -68,6 +68,7 @@ mod search;
 mod stall;
 mod stragglers;
 mod takeover;
+mod usage;
 mod view;
 mod volatile;
 mod workload;
@@ -106,6 +107,7 @@ use self::search::Search;
 use self::stall::{Circumstance, Stall};
 use self::stragglers::Paces;
 use self::takeover::Adoption;
+use self::usage::Usages;
 use self::workload::Workload;
 pub(super) use self::writer::Standing;
 use self::writer::Writer;
@@ -150,6 +152,7 @@ pub(super) struct Query {
     flow: Flow,
     writer: Writer,
     checkpoints: Checkpoints,
+    usages: Usages,
     adoption: Adoption,
     orders: Orders,
     stall: Stall,
@@ -188,6 +191,7 @@ impl Query {
             flow: Flow::default(),
             writer: Writer::new(log.id.clone(), log.next_position),
             checkpoints: Checkpoints::new(shared.now),
+            usages: Usages::new(log),
             adoption: Adoption::default(),
             orders: Orders::new(log.id.clone(), epoch),
             stall: Stall::new(shared.now),

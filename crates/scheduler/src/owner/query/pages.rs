@@ -67,6 +67,8 @@ impl Query {
             self.writer.push(Entry::Published(segments));
             // A successor learns the size of these pages nowhere else.
             self.writer.push(Entry::Progress(self.stats()));
+            self.record_finished_stages();
+            self.record_published_usage();
         }
     }
 
@@ -98,7 +100,9 @@ impl Query {
 
     fn take_segments(&mut self) -> Vec<Segment> {
         let segments: Vec<_> = self.publishable().filter_map(segment).collect();
-        for (segment, bytes) in segments.iter().zip(Vec::from_iter(self.publishable().map(|output| output.bytes))) {
+        let figures = Vec::from_iter(self.publishable().map(|output| (output.bytes, output.metrics)));
+        for (segment, (bytes, metrics)) in segments.iter().zip(figures) {
+            self.usages.note_published(metrics);
             self.flow.note_published(segment.pages, bytes);
         }
         segments.iter().for_each(|segment| self.graph.note_published(segment.output.task));

@@ -268,7 +268,7 @@ impl Query {
                 worker,
                 shared.now,
                 false,
-                self.graph[id.task.stage].task(id.task.index),
+                self.is_counted(id.task),
             );
         }
         self.graph.open_inputs(id.task.stage);

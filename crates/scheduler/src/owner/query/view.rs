@@ -55,17 +55,16 @@ impl Query {
     }
 
     pub(super) fn stats(&self) -> QueryStats {
-        let base = *self.recorder.base();
-        // A successor counts adopted outputs again and knows nothing of released ones, so it takes the larger figure.
+        let (base, used) = (*self.recorder.base(), self.used());
+        // A successor may have yet to see again what earlier owners had counted, so it takes the larger figure.
         QueryStats {
             tasks: self.sum(|stage| stage.tasks.into()),
             tasks_finished: self.sum(|stage| stage.tasks_finished.into()).max(base.tasks_finished),
             tasks_rerun: self.tasks_rerun(),
             attempts: self.attempts.total(),
-            cpu_ms: ((self.sum(|stage| stage.metrics.cpu_us) + self.attempts.counted().cpu_us) / 1000).max(base.cpu_ms),
-            scanned_bytes: (self.sum(|stage| stage.metrics.scanned_bytes) + self.attempts.counted().scanned_bytes)
-                .max(base.scanned_bytes),
-            shuffled_bytes: self.sum(|stage| stage.metrics.fetched_bytes).max(base.shuffled_bytes),
+            cpu_ms: (used.cpu_us / 1000).max(base.cpu_ms),
+            scanned_bytes: used.scanned_bytes.max(base.scanned_bytes),
+            shuffled_bytes: used.fetched_bytes.saturating_sub(self.attempts.counted().fetched_bytes).max(base.shuffled_bytes),
             published_bytes: base.published_bytes + self.flow.published_bytes(),
             ..base
         }
