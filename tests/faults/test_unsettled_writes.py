@@ -274,7 +274,7 @@ def test_a_hang_up_does_not_cut_short_the_wait_for_a_catalog(tmp_path, iceberg_r
         lake.gateway.on(lake.schema, lambda _: refused.append(time.monotonic()) or Answer(503), ALWAYS)
 
         with socket.create_connection((link.hostname, link.port)) as connection:
-            connection.sendall(f"GET {link.path}?{link.query} HTTP/1.1\r\nHost: x\r\nX-Trino-User: ann\r\n\r\n".encode())
+            connection.sendall(f"GET {link.path}?{link.query} HTTP/1.1\r\nHost: {link.netloc}\r\nX-Trino-User: ann\r\n\r\n".encode())
             wait_until(lambda: refused, "the catalog to be asked")
         wait_until(lambda: time.monotonic() - refused[-1] > 3, "the coordinator to stop asking")
 

@@ -129,7 +129,10 @@ struct UserQueries {
 impl Admission {
     pub fn enqueue(&mut self, query: QueryId, context: Arc<QueryContext>) {
         self.waiting += 1;
-        self.users.entry(context.user.clone()).or_default().waiting.push_back((query, context));
+        // One that is taken over keeps its place.
+        let waiting = &mut self.users.entry(context.user.clone()).or_default().waiting;
+        let place = waiting.partition_point(|(_, earlier)| earlier.ledger_time_us <= context.ledger_time_us);
+        waiting.insert(place, (query, context));
     }
 
     /// For a query that was running when it was taken over, and has been counted all along.
@@ -210,6 +213,15 @@ mod tests {
             .collect();
         assert_eq!(order, ["a1", "b1", "a2"]);
         assert_eq!(admission.waiting(), 1);
+    }
+
+    #[test]
+    fn a_query_that_is_taken_over_goes_before_those_that_were_accepted_later() {
+        let mut admission = Admission::default();
+        for (ledger_time_us, query) in [(2, "second"), (3, "third"), (1, "first")] {
+            admission.enqueue(query.parse().unwrap(), Arc::new(QueryContext { ledger_time_us, ..Default::default() }));
+        }
+        assert_eq!(admission.admit_next(1, &mut Accounts::default(), &[]).unwrap().as_str(), "first");
     }
 
     #[test]

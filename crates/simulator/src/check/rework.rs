@@ -32,15 +32,15 @@ pub fn finish(world: &World, query: QueryIndex, id: AttemptId) -> Result<(), Vio
     if !could_find || !is_by_owner(world, query, id) {
         return Ok(());
     }
-    // Any other of a volatile stage was never chosen, or an earlier owner has given it up.
+    // Any earlier one of a volatile stage has been given up for this one.
     let earlier = state.executions.of(id.task).iter().filter(|it| it.attempt.epoch < id.attempt.epoch);
-    let last_read = earlier.filter(|it| it.read).map(|it| it.attempt).max();
+    let last_chosen = earlier.filter(|it| it.chosen).map(|it| it.attempt).max();
     let would_do = |first: &&Execution| {
         first.attempt.epoch < id.attempt.epoch
             && first.basis == again.basis
             && first.find().is_some_and(|report| report.pages.is_none())
             && first.stored.is_some_and(|at| at < takeover.claimed)
-            && (Some(first.attempt) == last_read || stage.repeatability != Repeatability::Volatile)
+            && ((first.read && Some(first.attempt) >= last_chosen) || stage.repeatability != Repeatability::Volatile)
     };
     let first = state.executions.of(id.task).iter().find(would_do).map(|first| first.attempt);
     BoundedRework.requires(first.is_none(), || format!("{} ran {id}, and {first:?} was in the store", query.id()))

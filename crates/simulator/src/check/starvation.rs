@@ -9,6 +9,7 @@ use holdfast_scheduler::Time;
 
 use super::Promise::NoStarvation;
 use super::Violation;
+use super::rework::has_cut_off_owner;
 use crate::client::Query;
 use crate::world::{QueryIndex, World};
 
@@ -23,18 +24,18 @@ pub struct Oldest(BTreeMap<QueryIndex, (Served, Time)>);
 /// Only a change matters.
 type Served = (usize, u64, usize);
 
-/// The queries that have not begun, and that a limit on queries at once keeps from beginning.
+/// The queries that wait for admission while a limit on queries at once is full.
 pub fn queued(world: &World) -> Vec<QueryIndex> {
     let has_begun = |query: &Query| query.executions.all().next().is_some() || !query.launches.is_empty();
-    let (begun, waiting): (Vec<_>, Vec<_>) = world.ledger.live().partition(|&(it, _)| has_begun(&world.queries[it]));
+    let begun: Vec<_> = world.ledger.live().filter(|&(it, _)| has_begun(&world.queries[it])).collect();
     let is_adhoc = |query: QueryIndex| world.queries[query].shape.class == Class::Adhoc;
-    let is_full = |owner| {
-        begun.iter().filter(|&&(it, its)| its == owner && is_adhoc(it)).count()
-            >= world.settings.owner.max_running_adhoc
+    let is_kept = |&(query, owner): &(QueryIndex, _)| {
+        let others = || begun.iter().filter(|(other, _)| *other != query);
+        let beside = others().filter(|&&(other, its)| its == owner && is_adhoc(other));
+        world.settings.queries_at_once.is_some_and(|most| others().count() >= most as usize)
+            || (is_adhoc(query) && beside.count() >= world.settings.owner.max_running_adhoc)
     };
-    let are_all_full = world.settings.queries_at_once.is_some_and(|most| begun.len() >= most as usize);
-    let is_kept = |&(query, owner): &(QueryIndex, _)| are_all_full || (is_adhoc(query) && is_full(owner));
-    waiting.into_iter().filter(is_kept).map(|(query, _)| query).filter(|&query| !is_admitted(world, query)).collect()
+    world.ledger.live().filter(is_kept).map(|(query, _)| query).filter(|&query| !is_admitted(world, query)).collect()
 }
 
 /// A limit may fill up after a query has passed it, and before its first task starts. It is no excuse for that one.
@@ -76,7 +77,8 @@ pub fn of_oldest_queries(world: &World, oldest: &mut Oldest) -> Result<(), Viola
     for (&(query, _), run) in world.live_workers().flat_map(|worker| &world.workers[worker].runs) {
         used.entry(query).and_modify(|used| *used += run.used());
     }
-    for (index, used) in used {
+    // It may have to go round other coordinators that are cut off too. `progress` requires it to end.
+    for (index, used) in used.into_iter().filter(|&(index, _)| !has_cut_off_owner(world, index)) {
         let query = &world.queries[index];
         let served = (query.executions.all().filter(|it| it.finished.is_some()).count(), used, query.table.tries);
         let since = before.get(&index).filter(|(then, _)| *then == served).map_or(world.now, |(_, since)| *since);

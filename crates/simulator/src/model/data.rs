@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use holdfast_protocol::{Attempt, AttemptId, Generation, Output, StageId, TaskId};
+use holdfast_protocol::{Attempt, AttemptId, Choice, Generation, Output, StageId, TaskId};
 use holdfast_scheduler::Time;
 use smallvec::SmallVec;
 
@@ -104,6 +104,8 @@ pub struct Execution {
     pub report_stored: bool,
     /// A reader has taken something from it, so it was a winner.
     pub read: bool,
+    /// A choice in the log has named it.
+    pub chosen: bool,
 }
 
 impl Execution {
@@ -141,6 +143,7 @@ impl Execution {
             report,
             report_stored,
             read,
+            chosen: false,
         }
     }
 }
@@ -174,6 +177,13 @@ impl Executions {
         let execution = self.get_mut(id).expect("added at its start");
         (execution.finished, execution.held) = (Some(now), true);
         execution
+    }
+
+    pub fn note_choice(&mut self, choice: &Choice) {
+        for (index, &attempt) in (0..).zip(&choice.winners) {
+            let winner = self.get_mut(AttemptId { task: TaskId { stage: choice.stage, index }, attempt });
+            winner.into_iter().for_each(|execution| execution.chosen = true);
+        }
     }
 
     pub fn drop_copy(&mut self, now: Time, id: AttemptId, worker: usize) {

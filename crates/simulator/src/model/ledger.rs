@@ -119,6 +119,10 @@ impl World {
                 if self.ledger.log(query).is_some_and(|log| log.ending.is_some()) {
                     self.queries[query].concluded.get_or_insert(self.now);
                 }
+                for entry in &record.entries {
+                    let Entry::Chosen(choice) = entry else { continue };
+                    self.queries[query].executions.note_choice(choice);
+                }
                 self.note(check::writes::agree(self, query));
                 self.collect_released(query, record);
                 self.log_grew(query);
