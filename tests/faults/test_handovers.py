@@ -58,7 +58,9 @@ def test_a_sound_peer_retires_and_audits_the_query_of_an_owner_that_has_lost_the
 
     cluster.add_worker()
 
-    wait_until(lambda: any(query.encode() in client.request("GET", f"/v1/audit/{day}").body for day in days), "its line")
+    wait_until(
+        lambda: any(query.encode() in client.request("GET", f"/v1/audit/{day}").body for day in days), "its line"
+    )
     assert client.result(query).rows == [(1,)]
 
 

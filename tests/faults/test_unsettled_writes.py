@@ -269,12 +269,16 @@ def test_a_hang_up_does_not_cut_short_the_wait_for_a_catalog(tmp_path, iceberg_r
         lake = Lake(*own, iceberg_rest.pyiceberg())
         lake.direct("CREATE TABLE t AS SELECT 1 AS n")
         node = lake.cluster.coordinators[0]
-        held = requests.post(f"{node.url}/v1/statement", f"INSERT INTO lake.{lake.schema}.t VALUES 2", headers=ANN).json()
+        held = requests.post(
+            f"{node.url}/v1/statement", f"INSERT INTO lake.{lake.schema}.t VALUES 2", headers=ANN
+        ).json()
         link, refused = urlsplit(held["nextUri"]), []
         lake.gateway.on(lake.schema, lambda _: refused.append(time.monotonic()) or Answer(503), ALWAYS)
 
         with socket.create_connection((link.hostname, link.port)) as connection:
-            connection.sendall(f"GET {link.path}?{link.query} HTTP/1.1\r\nHost: {link.netloc}\r\nX-Trino-User: ann\r\n\r\n".encode())
+            connection.sendall(
+                f"GET {link.path}?{link.query} HTTP/1.1\r\nHost: {link.netloc}\r\nX-Trino-User: ann\r\n\r\n".encode()
+            )
             wait_until(lambda: refused, "the catalog to be asked")
         wait_until(lambda: time.monotonic() - refused[-1] > 3, "the coordinator to stop asking")
 

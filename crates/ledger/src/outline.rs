@@ -47,17 +47,7 @@ impl Outline for Acceptance {
         let (sql, context, origin) = (abridge(&self.sql), self.context.clone(), self.origin.clone());
         let access = Access { tables: abridge_names(&self.access.tables, KEPT_SQL_BYTES), ..self.access.clone() };
         let columns = if change.is_some() { self.columns.clone() } else { Vec::new() };
-        Self {
-            sql,
-            context,
-            origin,
-            change,
-            access,
-            columns,
-            schema: Bytes::new(),
-            plan: Bytes::new(),
-            ..*self
-        }
+        Self { sql, context, origin, change, access, columns, schema: Bytes::new(), plan: Bytes::new(), ..*self }
     }
 }
 

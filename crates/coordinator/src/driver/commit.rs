@@ -132,11 +132,20 @@ pub async fn lock(
 }
 
 impl Effects {
-    pub(super) async fn commit(self: Arc<Self>, query: QueryId, epoch: Epoch, in_doubt: bool, is_overdue: bool, is_last_to_try: bool) {
+    pub(super) async fn commit(
+        self: Arc<Self>,
+        query: QueryId,
+        epoch: Epoch,
+        in_doubt: bool,
+        is_overdue: bool,
+        is_last_to_try: bool,
+    ) {
         // A ledger that is restored to before this write must be refused, or the write's repeat would be made again.
         self.ledger.witness_now(LONGEST_WAIT_FOR_WITNESS).await;
         let (effects, id) = (self.clone(), query.clone());
-        let turn = async move { Turn { effects: &effects, query: &id, epoch, is_last_to_try }.try_once(in_doubt, is_overdue).await };
+        let turn = async move {
+            Turn { effects: &effects, query: &id, epoch, is_last_to_try }.try_once(in_doubt, is_overdue).await
+        };
         let outcome = match tokio::spawn(turn).await.unwrap_or_else(|panic| Err(Unsettled::InDoubt(internal(panic)))) {
             Ok(outcome) => outcome,
             Err(Unsettled::NotSent(error)) => {

@@ -154,7 +154,10 @@ fn records_read_as_they_were_written() {
     let admitted = QueryStats { admitted_ms: Some(0), published_bytes: 13, ..stats() };
     check("admitted", record(Entry::Progress(admitted)));
     check("crashed", record(Entry::Crashed(attempt())));
-    check("used", record(Entry::Used(vec![Usage { stage: StageId(1), cpu_us: 2, scanned_bytes: 3, fetched_bytes: 4 }])));
+    check(
+        "used",
+        record(Entry::Used(vec![Usage { stage: StageId(1), cpu_us: 2, scanned_bytes: 3, fetched_bytes: 4 }])),
+    );
     check("crashed_owner", record(Entry::CrashedOwner));
     check("complete", ended(Outcome::Complete));
     check("failed", failed(ErrorCode::SnapshotGone));

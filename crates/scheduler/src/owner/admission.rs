@@ -102,7 +102,8 @@ impl Accounts {
         {
             let limits = &first.limits.concurrency;
             // One that could not start for another limit has no claim on a place.
-            let is_else_free = |limit: &&Concurrency| limits.iter().all(|it| it == *limit || self.has_place(first, it, peers));
+            let is_else_free =
+                |limit: &&Concurrency| limits.iter().all(|it| it == *limit || self.has_place(first, it, peers));
             for limit in limits.iter().filter(is_else_free) {
                 let since = &mut summary.entry(limit.account.clone()).or_default().waiting_since_us;
                 *since = Some(since.unwrap_or(i64::MAX).min(first.ledger_time_us));

@@ -41,7 +41,8 @@ pub fn queued(world: &World) -> Vec<QueryIndex> {
 /// A limit may fill up after a query has passed it, and before its first task starts. It is no excuse for that one.
 fn is_admitted(world: &World, query: QueryIndex) -> bool {
     let schedulers = world.live_coordinators().filter_map(|index| world.coordinators[index].scheduler.as_ref());
-    let told = schedulers.filter_map(|scheduler| scheduler.profile(world.now, &world.queries[query].id)).map(|it| it.stats);
+    let told =
+        schedulers.filter_map(|scheduler| scheduler.profile(world.now, &world.queries[query].id)).map(|it| it.stats);
     told.chain(world.ledger.log(query).map(|log| log.stats)).any(|stats| stats.admitted_ms.is_some())
 }
 

@@ -9,8 +9,8 @@ use holdfast_protocol::{Attempt, AttemptId, Epoch, ErrorCode, QueryError, Segmen
 use holdfast_scheduler::owner::CommitOutcome;
 
 use super::data;
-use crate::client::Query;
 use crate::check;
+use crate::client::Query;
 use crate::model::network::Endpoint;
 use crate::moments::Moment;
 use crate::node::coordinator;

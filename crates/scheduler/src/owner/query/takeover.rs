@@ -262,14 +262,7 @@ impl Query {
                 return self.orders.discard(&mut shared.fleet, worker, vec![id]);
             }
             shared.counters.count(Event::AttemptAdopted);
-            self.attempts.start(
-                &mut shared.fleet,
-                id,
-                worker,
-                shared.now,
-                false,
-                self.is_counted(id.task),
-            );
+            self.attempts.start(&mut shared.fleet, id, worker, shared.now, false, self.is_counted(id.task));
         }
         self.graph.open_inputs(id.task.stage);
         self.adoption.uninformed.insert((id.task.stage, worker));

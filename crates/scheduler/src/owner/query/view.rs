@@ -64,7 +64,10 @@ impl Query {
             attempts: self.attempts.total(),
             cpu_ms: (used.cpu_us / 1000).max(base.cpu_ms),
             scanned_bytes: used.scanned_bytes.max(base.scanned_bytes),
-            shuffled_bytes: used.fetched_bytes.saturating_sub(self.attempts.counted().fetched_bytes).max(base.shuffled_bytes),
+            shuffled_bytes: used
+                .fetched_bytes
+                .saturating_sub(self.attempts.counted().fetched_bytes)
+                .max(base.shuffled_bytes),
             published_bytes: base.published_bytes + self.flow.published_bytes(),
             ..base
         }
