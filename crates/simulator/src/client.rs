@@ -65,12 +65,25 @@ pub struct Query {
     pub recorded_crashes: Vec<AttemptId>,
     /// When it was last seen to wait behind a limit on queries at once.
     pub queued_until: Time,
+    /// The same, before its first task. A successor that knows of none may queue it again.
+    pub first_queued_until: Time,
     /// An attempt of it has had to wait for its reader.
     pub has_paused: bool,
     read_due: bool,
 }
 
 impl Query {
+    pub fn has_begun(&self) -> bool {
+        self.executions.all().next().is_some() || !self.launches.is_empty()
+    }
+
+    pub fn note_queued(&mut self, now: Time) {
+        self.queued_until = now;
+        if !self.has_begun() {
+            self.first_queued_until = now;
+        }
+    }
+
     pub fn note_claim(&mut self, now: Time) {
         self.takeovers.push(Takeover { cause: self.owner_troubled.take(), claimed: now, resumed: None });
     }
@@ -109,6 +122,7 @@ impl World {
             searches: Vec::new(),
             recorded_crashes: Vec::new(),
             queued_until: Time::default(),
+            first_queued_until: Time::default(),
             has_paused: false,
             read_due: false,
         });

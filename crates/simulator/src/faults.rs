@@ -180,7 +180,13 @@ impl World {
             }
         }
         let has_worker = self.workers.iter().any(|worker| worker.host.is_up() && !worker.noticed);
-        *since = (!has_worker).then(|| since.unwrap_or(now));
+        // Workers that go again before they can have joined do not close it.
+        let reopened = self.mischief.last_gap.clone().filter(|gap| now - gap.end < SLACK).map(|gap| gap.start);
+        if has_worker {
+            self.mischief.last_gap = since.take().map(|since| since..now).or(self.mischief.last_gap.take());
+        } else {
+            since.get_or_insert(reopened.unwrap_or(now));
+        }
     }
 
     fn strike(&mut self, fault: Fault) {

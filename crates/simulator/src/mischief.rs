@@ -1,5 +1,6 @@
 //! The faults that are in force, and how much the world has been disturbed.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use holdfast_protocol::{ErrorCode, Failure, QueryError};
@@ -27,6 +28,7 @@ pub struct Mischief {
     pub disturbed_until: Time,
     /// Since when every worker is gone or has a notice.
     pub no_workers_since: Option<Time>,
+    pub last_gap: Option<Range<Time>>,
     /// Since when every coordinator is cut off from the store and the catalog.
     pub all_cut_off_since: Option<Time>,
 }
@@ -45,6 +47,7 @@ impl Mischief {
             confusing_since,
             disturbed_until,
             no_workers_since,
+            last_gap: None,
             all_cut_off_since: None,
         }
     }

@@ -176,9 +176,7 @@ impl World {
                 let blamed = check::blame::set_aside(self);
                 self.note(blamed);
                 self.note(check::slots::of_ended_queries(self));
-                check::starvation::queued(self)
-                    .into_iter()
-                    .for_each(|query| self.queries[query].queued_until = self.now);
+                check::starvation::queued(self).into_iter().for_each(|query| self.queries[query].note_queued(self.now));
                 let mut oldest = std::mem::take(&mut self.oldest);
                 self.note(check::starvation::of_oldest_queries(self, &mut oldest));
                 self.oldest = oldest;

@@ -56,7 +56,7 @@ fn ran_out_of_time(log: &QueryLog, query: &Query) -> bool {
     let has_passed = |limit_ms: Option<u64>, since: Time| {
         limit_ms.zip(query.concluded).is_some_and(|(limit_ms, ended)| ended - since >= Duration::from_millis(limit_ms))
     };
-    has_passed(limits.run_ms, accepted) || has_passed(limits.execution_ms, accepted.max(query.queued_until))
+    has_passed(limits.run_ms, accepted) || has_passed(limits.execution_ms, accepted.max(query.first_queued_until))
 }
 
 pub fn ending(log: &QueryLog, query: &Query) -> Result<(), Violation> {

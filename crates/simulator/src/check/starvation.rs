@@ -26,8 +26,7 @@ type Served = (usize, u64, usize);
 
 /// The queries that wait for admission while a limit on queries at once is full.
 pub fn queued(world: &World) -> Vec<QueryIndex> {
-    let has_begun = |query: &Query| query.executions.all().next().is_some() || !query.launches.is_empty();
-    let begun: Vec<_> = world.ledger.live().filter(|&(it, _)| has_begun(&world.queries[it])).collect();
+    let begun: Vec<_> = world.ledger.live().filter(|&(it, _)| world.queries[it].has_begun()).collect();
     let is_adhoc = |query: QueryIndex| world.queries[query].shape.class == Class::Adhoc;
     let is_kept = |&(query, owner): &(QueryIndex, _)| {
         let others = || begun.iter().filter(|(other, _)| *other != query);

@@ -17,6 +17,8 @@ use crate::{Event, Sabotage, Time};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+/// On a slow ledger a peer needs longer than a pause to see an offer and to claim.
+const LONGEST_OFFER: Duration = Duration::from_secs(30);
 /// Requests have their timeouts, so a try is taken to hang only after this many times its owner's patience.
 const HUNG_FACTOR: u32 = 20;
 
@@ -146,7 +148,8 @@ impl Query {
                 if !is_ledgers_fault && outcome != CommitOutcome::Unknown {
                     commit.tries.put_off_for += pause;
                 }
-                let until = shared.now + if is_offered { LONGEST_PAUSE } else { pause };
+                let offer = ((shared.now - commit.since) / 2).clamp(LONGEST_PAUSE, LONGEST_OFFER);
+                let until = shared.now + if is_offered { offer } else { pause };
                 commit.turn = Turn::Pausing { until, is_offered };
                 return;
             }
