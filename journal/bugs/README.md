@@ -200,6 +200,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [Restores served an owner's queries in the order of their ids](known-restores-by-id.md)
 - [A `--stable` coordinator answers 503 for ever to wrong SQL that takes over 5 s to plan](promises-12-front-door-never-refuses.md)
 - [A write never ended if its owner alone lost the store as it committed](promises-21-cut-off-owner-keeps-commit.md)
+- [Raising `queries_at_once` stopped a waiting query for as long as its group stayed busy](promises-raised-limit-starves-queued.md)
 - [A query that names something unrepeatable could wait for its recovery without end if a saved output was damaged](promises-recovery-never-ends.md)
 - [A stage of over 256 MiB jams the link to a worker, so that others' queries do not run](security-11-large-stage-jams-links.md)
 - [Statements that have waited for a planning thread compute on long after their clients have gone](security-12-waiting-to-be-planned-has-no-deadline.md)
@@ -255,7 +256,14 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A write's files that lost stayed for ever if its query expired before a sweep got there](promises-27-expiry-strands-files.md)
 - [Audit lines, expiry and the removal of files waited behind the deletion of every expired page](promises-28-audit-waits-behind-the-sweep.md)
 - [With `AWS_SKIP_SIGNATURE`, the collector asked the cloud's metadata service for credentials](promises-29-unsigned-store-asks-for-credentials.md)
+- [On a slow ledger a cut-off owner kept its write from the peer that it had offered it to](promises-handover-on-slow-ledger.md)
+- [A write by Trino's protocol failed at its catalog's first error if one request for its link was hung up](promises-hang-up-fails-held-write.md)
 - [An output that is saved after its query has ended can stay in the store for minutes](promises-late-outputs-stay.md)
+- [A complete write whose record the store had lost answered 410 at once](promises-lost-record-of-a-write-is-410.md)
+- [A write failed for good if the store refused its owner alone, or only once](promises-refused-owner-fails-rest-write.md)
+- [An ended query had no audit line for as long as its owner alone was without the store](promises-storeless-owner-keeps-ended-queries.md)
+- [A takeover forgot what finished tasks had used, so a query passed its limit and completed](promises-takeover-forgets-usage.md)
+- [A takeover put a waiting query behind all that its user had sent later](promises-takeover-reorders-queue.md)
 - [A time limit came up to 2 s early if a frozen coordinator woke just as its replacement started](promises-time-limit-comes-early.md)
 - [After its folder of logs was removed, `up` never replaced a node](promises-up-without-its-logs.md)
 - [A user with no rights filled the store with writes that never started](security-17-held-writes-fill-store.md)

@@ -9,8 +9,8 @@ Kind: promise. State: fixed.
 **Cause.** An owner waits for 5 s after [an offer](promises-21-cut-off-owner-keeps-commit.md), and then takes the log's next position
 itself. The peer needs several calls to see the offer and to claim.
 
-**Fix.** The wait is half of the time for which this owner has been trying, from 5 s up to 30 s.
+**Fix.** The wait doubles each time that nobody has come, up to 20 s.
 
-**Cost.** If there are peers and none takes it, a commit is tried less often, and so fails up to six times later than `--stall-seconds`.
+**Cost.** If there are peers and none takes it, a commit is tried less often, and so fails up to four times later than `--stall-seconds`.
 
-**Test.** `crates/simulator/scenarios/handover-on-slow-ledger.txt`
+**Test.** `crates/simulator/tests/simulation.rs::a_peer_gets_an_offered_write_on_a_slow_ledger`

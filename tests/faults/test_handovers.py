@@ -84,3 +84,16 @@ def test_a_denial_ends_a_commit_only_when_every_coordinator_has_had_it(new_clust
         assert (status["error"]["code"] if status.get("error") else status["state"]) == ending
         of_owner.clear()
         assert client.query(f"SELECT count(*) FROM {schema}.t").rows == [(2 if ending == "complete" else 1,)]
+
+
+@pytest.mark.parametrize("folder", ["metadata", "_catalog"])
+def test_one_denial_of_a_warehouses_file_fails_no_write(new_cluster, s3, folder):
+    with Gateway(s3.endpoint) as gateway:
+        settings = {"catalog": f"w=warehouse:{s3.new_url()}"}
+        client = new_cluster(None, env=s3_env(gateway.url), coordinator=settings).start(1, 1).client()
+        client.query("CREATE TABLE w.default.t AS SELECT 1 AS a")
+        gateway.on(f"^PUT [^ ]*/{folder}/", lambda _: Answer(403, b"<Error><Code>AccessDenied</Code></Error>"))
+
+        client.query("INSERT INTO w.default.t VALUES 2")
+
+        assert client.query("SELECT a FROM w.default.t ORDER BY a").rows == [(1,), (2,)]

@@ -131,6 +131,13 @@ fn the_promises_hold_when_some_coordinators_lose_the_store_and_the_catalog_for_g
     }
 }
 
+/// It takes six lost races in a row, which no script can order. A change to the scheduler may give the seed another history.
+#[test]
+fn a_peer_gets_an_offered_write_on_a_slow_ledger() {
+    let options = Options { mix: Mix::Coinciding, writes: true, cut_off: true, ..Options::default() };
+    assert_eq!(fuzz::run_seed(62_402_495, options).violations, []);
+}
+
 #[cfg(feature = "sabotage")]
 #[test]
 fn each_rule_for_writes_is_missed_when_it_is_switched_off() {

@@ -39,7 +39,7 @@ pub trait Fence: Sync {
     /// Returns once the query has them, and it keeps them until it has ended. After an error it keeps its place in the queue.
     async fn lock(&self, token: &str, locks: &[Lock]) -> Result<()>;
 
-    /// Whether a denial may be meant for this coordinator alone, as when it has a stale key.
+    /// Whether a denial may pass, or be meant for this coordinator alone, as when it has a stale key.
     async fn doubts_denial(&self) -> bool {
         false
     }
@@ -47,12 +47,17 @@ pub trait Fence: Sync {
 
 impl Commit<'_> {
     /// A denial that is in doubt becomes an error that will pass.
+    pub(crate) async fn weigh_error(&self, error: QueryError) -> QueryError {
+        match error.code == ErrorCode::PermissionDenied && self.fence.doubts_denial().await {
+            true => QueryError { code: ErrorCode::StoreUnavailable, ..error },
+            false => error,
+        }
+    }
+
     pub(crate) async fn weigh<T>(&self, result: Result<T>) -> Result<T> {
         match result {
-            Err(error) if error.code == ErrorCode::PermissionDenied && self.fence.doubts_denial().await => {
-                Err(QueryError { code: ErrorCode::StoreUnavailable, ..error })
-            }
-            result => result,
+            Err(error) => Err(self.weigh_error(error).await),
+            done => done,
         }
     }
 }

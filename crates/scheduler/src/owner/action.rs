@@ -29,7 +29,7 @@ pub enum Action {
     Plan { query: QueryId, step: u32, plan: Bytes, progress: Bytes, finished: Vec<StageSizes> },
     /// Offer the prepared write to its catalog, and answer with `handle_committed`, passing `epoch` back. If `in_doubt`,
     /// an earlier try may have succeeded, or may yet. If `is_overdue`, it has been tried for as long as a query may stall.
-    /// If `is_last_to_try`, no other coordinator is left that might fare better.
+    /// If `is_last_to_try`, this owner has failed at it before, and no other is left that might fare better.
     Commit { query: QueryId, epoch: Epoch, in_doubt: bool, is_overdue: bool, is_last_to_try: bool },
     /// The query's end is in the ledger, and the scheduler has forgotten it.
     Ended { query: QueryId, profile: Box<Profile> },

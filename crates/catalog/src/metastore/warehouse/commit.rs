@@ -67,7 +67,7 @@ impl<'a> Committer<'a> {
                 _ => {}
             }
             searched = searched.max(state.position);
-            let decision = match self.decide(&state).await {
+            let decision = match self.commit.weigh(self.decide(&state).await).await {
                 Err(error) if will_pass(&error) => return Err(unsettled(error)),
                 decision => decision,
             };
@@ -90,6 +90,7 @@ impl<'a> Committer<'a> {
 
     /// No offer of this try has been taken, or ever will be. If that goes for every try, a refusal needs no receipt.
     async fn give_up(self, error: QueryError) -> Result<Settled, Unsettled> {
+        let error = self.commit.weigh_error(error).await;
         let is_final = !self.commit.in_doubt && !will_pass(&error);
         self.tidy_up(&[]).await;
         if is_final { Ok(Verdict::Refused(error).into()) } else { Err(Unsettled::NotSent(error)) }

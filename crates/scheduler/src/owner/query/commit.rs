@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use holdfast_protocol::{Entry, ErrorCode, Outcome, QueryError, Segment};
+use holdfast_retry::Backoff;
 use serde::{Deserialize, Serialize};
 
 use super::{Phase, Query};
@@ -17,8 +18,8 @@ use crate::{Event, Sabotage, Time};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
-/// On a slow ledger a peer needs longer than a pause to see an offer and to claim.
-const LONGEST_OFFER: Duration = Duration::from_secs(30);
+/// How long an offer stands. On a slow ledger a peer needs long to see it and to claim, so it doubles whenever nobody has come.
+const OFFER: Backoff = Backoff::from_millis(5_000, 20_000);
 /// Requests have their timeouts, so a try is taken to hang only after this many times its owner's patience.
 const HUNG_FACTOR: u32 = 20;
 
@@ -50,6 +51,9 @@ pub(super) struct Commit {
     recorded_at: u32,
     since: Time,
     turn: Turn,
+    /// How often this owner has offered it to its peers.
+    offers: u32,
+    has_failed: bool,
     /// It has `lasted` so long before `since`.
     tries: Tries,
 }
@@ -58,7 +62,14 @@ impl Commit {
     /// For a write that the log shows to be prepared.
     pub fn found(now: Time, in_doubt: bool) -> Self {
         let turn = Turn::Pausing { until: now, is_offered: false };
-        Self { recorded_at: 0, since: now, turn, tries: Tries { in_doubt, ..Tries::default() } }
+        Self {
+            recorded_at: 0,
+            since: now,
+            turn,
+            offers: 0,
+            has_failed: false,
+            tries: Tries { in_doubt, ..Tries::default() },
+        }
     }
 
     pub fn tries(&self, now: Time) -> Tries {
@@ -113,7 +124,7 @@ impl Query {
             commit.turn = Turn::Trying { since: shared.now };
             let (query, epoch) = (self.orders.query().clone(), self.orders.epoch());
             let is_overdue = commit.tries(shared.now).lasted >= shared.settings.stall_timeout;
-            let is_last_to_try = self.round.is_over(shared, shared.now - commit.since);
+            let is_last_to_try = commit.has_failed && self.round.is_over(shared, shared.now - commit.since);
             shared.act(Action::Commit { query, epoch, in_doubt: commit.tries.in_doubt, is_overdue, is_last_to_try });
         }
     }
@@ -148,7 +159,9 @@ impl Query {
                 if !is_ledgers_fault && outcome != CommitOutcome::Unknown {
                     commit.tries.put_off_for += pause;
                 }
-                let offer = ((shared.now - commit.since) / 2).clamp(LONGEST_PAUSE, LONGEST_OFFER);
+                let offer = OFFER.ceiling(commit.offers);
+                commit.has_failed = true;
+                commit.offers += u32::from(is_offered);
                 let until = shared.now + if is_offered { offer } else { pause };
                 commit.turn = Turn::Pausing { until, is_offered };
                 return;
