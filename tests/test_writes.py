@@ -234,12 +234,21 @@ def test_a_view_keeps_the_meaning_that_anti_had_when_it_was_made(place):
     place.run("CREATE TABLE t AS SELECT * FROM (VALUES 1, 2) t(k)")
     place.run("CREATE TABLE u AS SELECT 2 AS k")
     place.run("CREATE VIEW aliased AS SELECT k FROM t anti JOIN u USING (k)")
-    place.run("CREATE VIEW joined AS SELECT * FROM t ANTI JOIN u ON u.k = 3")
-    place.run("CREATE TABLE copy AS SELECT * FROM t SEMI JOIN u ON u.k = 2")
+    place.run("CREATE VIEW joined AS SELECT t.* FROM t ANTI JOIN u ON u.k = 3")
+    place.run("CREATE TABLE copy AS SELECT t.* FROM t SEMI JOIN u ON u.k = 2")
     assert place.run("TABLE aliased") == [(2,)]
     assert sorted(place.run("TABLE joined")) == sorted(place.run("TABLE copy")) == [(1,), (2,)]
     assert "t AS anti JOIN" in place.run("SHOW CREATE VIEW aliased")[0][0]
     assert "t LEFT ANTI JOIN" in place.run("SHOW CREATE VIEW joined")[0][0]
+
+
+@pytest.mark.parametrize("place", ["local"], indirect=True)
+@pytest.mark.parametrize("kind", ["TABLE", "VIEW"])
+def test_anti_does_not_become_a_join_because_its_rows_are_stored(place, kind):
+    place.run("CREATE TABLE t AS SELECT * FROM (VALUES (1, 0), (2, 0)) t(k, v)")
+    query = "SELECT * FROM t ANTI JOIN (SELECT 2 AS k, 3 AS v) u USING (k)"
+    assert place.run(query) == [(2, 0, 3)]
+    assert "'v'" in refusal(place, f"CREATE {kind} stored AS {query}").message
 
 
 @pytest.mark.parametrize("place", ["local"], indirect=True)

@@ -148,3 +148,7 @@ GROUP BY k; --> fails NUMERIC_OVERFLOW
 SELECT checksum(TIMESTAMP '2024-01-01 00:00:00.000001 UTC'), checksum(TIMESTAMP '1960-01-01 00:00:00.000000001'),
        checksum(ROW(CHAR 'a  ', TIMESTAMP '2024-01-01 00:00:00.000000001 UTC')), checksum(MAP(ARRAY[CHAR 'a '], ARRAY[ARRAY[CHAR 'b ']]));
 --> varbinary, varbinary, varbinary, varbinary | [["Rcp/LGCybUc=", "vRuoiLwmMDY=", "Bq/D5fSN5Vw=", "QPx5SP1+psw="]]
+
+-- `DISTINCT` compares the arguments as they were written.
+SELECT regr_count(DISTINCT y, x) FROM (VALUES (1, 1), (2, 1), (3, 4), (3, 4), (NULL, 5)) v(y, x); --> extension bigint | [[3]]
+SELECT round(geometric_mean(DISTINCT x)) FROM (VALUES 9007199254740992, 9007199254740993, 1) v(x); --> double | [[43290557639.0]]

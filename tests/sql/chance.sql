@@ -31,3 +31,11 @@ FROM (SELECT row_number() OVER (ORDER BY random()) a, rank() OVER (ORDER BY rand
       FROM TABLE(sequence(1, 100)) WINDOW w AS (ORDER BY random())); --> extension boolean, boolean | [[false, true]]
 SELECT min(s) > 0.5 FROM (SELECT sum(random()) s FROM TABLE(sequence(1, 1000)) t(n) GROUP BY n HAVING s > 0.5);
 --> extension boolean | [[true]]
+
+-- An aggregate draws its argument once for each row, and only for those that its `FILTER` keeps.
+SELECT max(ROW(random(), n))[1] > 0.99, min(ARRAY[random()])[1] < 0.01, max(uuid()) > UUID 'fc000000-0000-0000-0000-000000000000' FROM UNNEST(sequence(1, 5000)) t(n);
+--> boolean, boolean, boolean | [[true, true, true]]
+SELECT DISTINCT max(ARRAY[random()]) OVER ()[1] > 0.99 FROM UNNEST(sequence(1, 5000)) t(n); --> boolean | [[true]]
+SELECT reduce_agg(if(random() < 0.5, 1), 0, (a, b) -> a + b, (a, b) -> a + b) > 0 FROM UNNEST(sequence(1, 5000)) t(n); --> boolean | [[true]]
+SELECT contains(array_agg(if(random() < 0.5, 1)) IGNORE NULLS, 2) FROM UNNEST(sequence(1, 5000)) t(n); --> extension boolean | [[false]]
+SELECT count(random(10 / (n - 1) + 1)) FILTER (WHERE n > 1) FROM UNNEST(sequence(1, 5000)) t(n); --> extension bigint | [[4999]]

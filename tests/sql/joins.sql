@@ -187,3 +187,35 @@ WITH t(k) AS (VALUES 1, 2), u(j) AS (VALUES 2) SELECT k FROM t ANTI JOIN u ON k 
 SELECT k, e, m
 FROM (SELECT k, a, (SELECT max(x) FROM (VALUES 1, 2) v(x) WHERE x <= k) m FROM (VALUES (1, ARRAY[1, 2]), (2, ARRAY[3])) t(k, a)), UNNEST(a) u(e);
 --> integer, integer, integer | [[1, 1, 1], [1, 2, 1], [2, 3, 2]]
+
+-- Trino rejects a statement with any extension, so there the word is a join, unless something uses the alias.
+WITH t(k, s, d) AS (VALUES (1, 'a', DATE '2024-01-02'), (2, 'b', DATE '2024-01-02')), u(k) AS (VALUES 2, 2)
+SELECT * EXCLUDE (s, d) FROM t ANTI JOIN u USING (k); --> extension integer | [[1]]
+WITH t(k, s, d) AS (VALUES (1, 'a', DATE '2024-01-02'), (2, 'b', DATE '2024-01-02')), u(k) AS (VALUES 2, 2)
+FROM t ANTI JOIN u USING (k) SELECT k; --> extension integer | [[1]]
+WITH t(k, s, d) AS (VALUES (1, 'a', DATE '2024-01-02'), (2, 'b', DATE '2024-01-02')), u(k) AS (VALUES 2, 2)
+SELECT k::integer FROM t ANTI JOIN u USING (k); --> extension integer | [[1]]
+WITH t(k, s, d) AS (VALUES (1, 'a', DATE '2024-01-02'), (2, 'b', DATE '2024-01-02')), u(k) AS (VALUES 2, 2)
+SELECT k FROM t ANTI JOIN u USING (k) WHERE s ILIKE '_'; --> extension integer | [[1]]
+WITH t(k, s, d) AS (VALUES (1, 'a', DATE '2024-01-02'), (2, 'b', DATE '2024-01-02')), u(k) AS (VALUES 2, 2)
+SELECT k FROM t ANTI JOIN u USING (k) QUALIFY row_number() OVER () = 1; --> extension integer | [[1]]
+WITH t(k, s, d) AS (VALUES (1, 'a', DATE '2024-01-02'), (2, 'b', DATE '2024-01-02')), u(k) AS (VALUES 2, 2)
+SELECT k FROM t ANTI JOIN u USING (k) GROUP BY ALL; --> extension integer | [[1]]
+WITH t(k, s, d) AS (VALUES (1, 'a', DATE '2024-01-02'), (2, 'b', DATE '2024-01-02')), u(k) AS (VALUES 2, 2)
+SELECT k AS n FROM t ANTI JOIN u USING (k) GROUP BY n; --> extension integer | [[1]]
+WITH t(k, s, d) AS (VALUES (1, 'a', DATE '2024-01-02'), (2, 'b', DATE '2024-01-02')), u(k) AS (VALUES 2, 2)
+SELECT k FROM t ANTI JOIN u USING (k) WHERE d > '2024-01-01'; --> extension integer | [[1]]
+WITH t(k, s, d) AS (VALUES (1, 'a', DATE '2024-01-02'), (2, 'b', DATE '2024-01-02')), u(k) AS (VALUES 2, 2)
+SELECT mode(k) FROM t ANTI JOIN u USING (k); --> extension integer | [[1]]
+WITH t(k, s, d) AS (VALUES (1, 'a', DATE '2024-01-02'), (2, 'b', DATE '2024-01-02')), u(k) AS (VALUES 2, 2)
+SELECT nvl(k, 0) FROM t ANTI JOIN u USING (k); --> extension integer | [[1]]
+WITH t(k, s, d) AS (VALUES (1, 'a', DATE '2024-01-02'), (2, 'b', DATE '2024-01-02')), u(k) AS (VALUES 2, 2)
+SELECT [k][1] FROM t ANTI JOIN u USING (k); --> extension integer | [[1]]
+WITH t(k, s, d) AS (VALUES (1, 'a', DATE '2024-01-02'), (2, 'b', DATE '2024-01-02')), u(k) AS (VALUES 2, 2)
+SELECT k FROM t ANTI JOIN u USING (k) WHERE k > 0 IS TRUE; --> extension integer | [[1]]
+WITH t(k, s, d) AS (VALUES (1, 'a', DATE '2024-01-02'), (2, 'b', DATE '2024-01-02')), u(k) AS (VALUES 2, 2)
+SELECT CAST(k AS int4) FROM t ANTI JOIN u USING (k); --> extension integer | [[1]]
+WITH t(k, s, d) AS (VALUES (1, 'a', DATE '2024-01-02'), (2, 'b', DATE '2024-01-02')), u(k) AS (VALUES 2, 2)
+SELECT anti.k::integer FROM t anti JOIN u ON anti.k = u.k; --> extension integer | [[2], [2]]
+WITH t(k, s, d) AS (VALUES (1, 'a', DATE '2024-01-02'), (2, 'b', DATE '2024-01-02')), u(k) AS (VALUES 2, 2)
+SELECT ROW(any_value(k))[1] FROM t ANTI JOIN u USING (k) WHERE d > DATE '2024-01-01' AND extract(dow FROM d) < pow(2, 3) LIMIT 1; --> integer | [[2]]

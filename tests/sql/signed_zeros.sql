@@ -20,3 +20,15 @@ SELECT id, (SELECT count(*) FROM (VALUES 1, 2) r(x) WHERE 1 / f[2] > x) FROM (VA
 -- What equals zero is not constant.
 SELECT CAST(1 / f AS varchar) FROM (SELECT * FROM (VALUES (1, 0e0), (2, -0e0), (3, 1e0)) t(id, f) ORDER BY id LIMIT 9) WHERE f = 0 ORDER BY 1 / f LIMIT 1;
 --> varchar | [["-Infinity"]]
+
+-- A group shows a value that one of its rows has.
+SELECT CAST(x AS varchar) FROM (SELECT DISTINCT x FROM (SELECT round(x) x FROM (VALUES -0.2e0, -0.3e0) v(x))); --> varchar | [["-0E0"]]
+SELECT CAST(x AS varchar), count(*) FROM (SELECT round(x) x FROM (VALUES -0.2e0, -0.3e0) v(x)) GROUP BY ROLLUP (x); --> varchar, bigint | [["-0E0", 2], [null, 2]]
+SELECT CAST(x AS varchar) FROM (SELECT REAL '-0' x UNION SELECT REAL '1'); --> varchar | [["-0E0"], ["1.0E0"]]
+SELECT CAST(x AS varchar) FROM (SELECT x FROM (SELECT round(x) x FROM (VALUES -0.2e0, -0.3e0) v(x)) INTERSECT SELECT -0e0); --> varchar | [["-0E0"]]
+SELECT CAST(a[1] AS varchar) FROM (SELECT DISTINCT ARRAY[x] a FROM (SELECT round(x) x FROM (VALUES -0.2e0, -0.3e0) v(x))); --> varchar | [["-0E0"]]
+SELECT CAST(array_agg(DISTINCT x)[1] AS varchar), CAST(max(DISTINCT x) AS varchar) FROM (SELECT round(x) x FROM (VALUES -0.2e0, -0.3e0) v(x)); --> varchar, varchar | [["-0E0", "-0E0"]]
+SELECT cardinality(array_agg(DISTINCT x)) FROM (VALUES 0e0, -0e0, nan(), -nan()) v(x); --> bigint | [[2]]
+-- Of both zeros it shows 0.0, in any order of the rows. Trino shows the first that it meets.
+SELECT CAST(x AS varchar), CAST(a[1] AS varchar) FROM (SELECT DISTINCT x, ARRAY[x] a FROM (VALUES -0e0, 0e0, -0e0) v(x));
+--> extension varchar, varchar | [["0E0", "0E0"]]

@@ -3,6 +3,7 @@
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Expr, lit};
 
+use crate::error::invalid_query;
 use crate::{Type, Zone};
 
 /// Arrow's types cannot tell `varchar(3)` from `json`, so the SQL type travels beside the expression, whose Arrow
@@ -52,9 +53,16 @@ pub struct Context {
     pub schema: String,
     /// Beneath `try` and in `TRY_CAST`, Trino's error is an answer: NULL. So no extension may give a value in its place.
     pub is_tried: bool,
+    /// The statement is bound only to learn whether Trino takes it.
+    pub is_strict: bool,
 }
 
 impl Context {
+    /// To be called wherever a statement may use something that Trino lacks.
+    pub fn check_extension(&self, is_used: bool) -> Result<()> {
+        if is_used && self.is_strict { Err(invalid_query("Trino does not take this")) } else { Ok(()) }
+    }
+
     pub fn tried(&self) -> Self {
         Self { is_tried: true, ..self.clone() }
     }

@@ -8,7 +8,7 @@ use holdfast_plan::write::WriteSpec;
 use holdfast_protocol::{Access, Change, Column, ErrorCode, QueryContext, QueryError};
 use itertools::Itertools;
 
-use crate::bind::{Bound, PinnedTables, bind, bind_write, in_either_reading, mentions, output_columns};
+use crate::bind::{Bound, PinnedTables, bind, bind_write, mentions, output_columns, reading_of};
 use crate::limits::Memory;
 use crate::optimize::{Capacity, avoid_cliffs, guard_risky_conditions, optimize};
 use crate::pin::{pin, reached};
@@ -108,16 +108,12 @@ async fn analyze_write(
                 "EXPLAIN ANALYZE of a statement that writes",
             )));
         }
-        let (asked, reading) = in_either_reading(&request.query, |query| {
-            let columns = write.takes_columns().then(|| output_columns(query, &pinned, &context)).transpose()?;
-            let mut asked = write.request(&columns.unwrap_or_default(), &context)?;
-            let are_joins = query.join_words.is_none();
-            if let (CreateView { view, .. }, Some(words)) = (&mut asked, &request.query.join_words) {
-                words.spell_out(&mut view.sql, are_joins);
-            }
-            Ok((asked, query))
-        })
-        .map_err(render)?;
+        let reading = reading_of(&request.query, &pinned, &context);
+        let columns = write.takes_columns().then(|| output_columns(reading, &pinned, &context)).transpose();
+        let mut asked = columns.and_then(|it| write.request(&it.unwrap_or_default(), &context)).map_err(render)?;
+        if let (CreateView { view, .. }, Some(words)) = (&mut asked, &request.query.join_words) {
+            words.spell_out(&mut view.sql, reading.join_words.is_none());
+        }
         let target = write.target(&context).map_err(render)?;
         Ok((Request { query: Box::new(reading.clone()), ..request }, pinned, context, target, asked))
     })?;
@@ -173,6 +169,7 @@ fn context_of(query: &QueryContext) -> Result<Context, QueryError> {
     let unknown = || QueryError::new(ErrorCode::BadRequest, format!("there is no time zone '{}'", query.time_zone));
     Ok(Context {
         is_tried: false,
+        is_strict: false,
         zone: Zone::parse(&query.time_zone).ok_or_else(unknown)?,
         now_us: query.accepted_at_us,
         user: query.user.clone(),

@@ -214,7 +214,7 @@ fn statistics(registry: &mut Registry) {
         aliases
             .iter()
             .fold(registry.aggregate(name, description), |function, alias| function.alias(alias))
-            .lower("bigint -> double", in_doubles(name))
+            .lower("bigint -> double", to(name))
             .lower("double -> double", to(name));
     }
     registry.aggregate("geometric_mean", "").lower("real -> real", in_doubles("geometric_mean"));
@@ -244,13 +244,10 @@ fn regressions(registry: &mut Registry) {
     ] {
         registry.aggregate(name, description).extension().lower("double, double -> double", to(name));
     }
-    registry.aggregate("regr_count", "The number of rows that have both arguments.").extension().lower(
-        "double, double -> bigint",
-        |mut call| {
-            let [y, x] = call.take()?;
-            Ok(function("count").call(vec![when(y.expr.is_not_null(), x.expr).end()?]))
-        },
-    );
+    registry
+        .aggregate("regr_count", "The number of rows that have both arguments.")
+        .extension()
+        .lower("double, double -> bigint", |call| Ok(crate::call("count", call.args, call.context)?.expr));
 }
 
 fn estimates(registry: &mut Registry) {

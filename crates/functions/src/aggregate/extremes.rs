@@ -6,7 +6,7 @@ use arrow::array::{Array, ArrayRef, AsArray, Int64Array};
 use datafusion::common::Result;
 use serde::{Deserialize, Serialize};
 
-use super::function::{Aggregate, Setup};
+use super::function::{Aggregate, Repeatable, Setup};
 use super::small_bytes::SmallBytes;
 use super::state::State;
 use super::values::{Encoded, decode_one, decode_or_null, lists};
@@ -21,6 +21,8 @@ const GREATEST: u8 = 1;
 const ANY: u8 = 2;
 const FIRST: u8 = 3;
 const LAST: u8 = 4;
+/// Of values that SQL takes for equal, it picks the same in any order.
+const GREATEST_BITS: u8 = 5;
 
 pub fn functions() -> Vec<Aggregate> {
     let (same, array) = (|types: &[Type]| types[0].clone(), |types: &[Type]| Type::array(types[0].clone()));
@@ -28,6 +30,7 @@ pub fn functions() -> Vec<Aggregate> {
         Aggregate::new("min_by", same, Pick::<LEAST>::finish),
         Aggregate::new("max_by", same, Pick::<GREATEST>::finish),
         Aggregate::new("arbitrary", same, Pick::<ANY>::finish),
+        Aggregate::new("greatest_bits", same, Pick::<GREATEST_BITS>::finish).repeatable(Repeatable::Always),
         Aggregate::new("first", same, Pick::<FIRST>::finish).heeding_order(),
         Aggregate::new("last", same, Pick::<LAST>::finish).heeding_order(),
         Aggregate::new("least_n", array, Top::<LEAST>::finish),
@@ -65,7 +68,11 @@ impl<const CHOICE: u8> Pick<CHOICE> {
     }
 
     fn offer(&mut self, rank: &[u8], value: &[u8]) {
-        let wins = |held: &Candidate| if CHOICE == LAST { *rank >= *held.rank } else { *rank < *held.rank };
+        let wins = |held: &Candidate| match CHOICE {
+            LAST => *rank >= *held.rank,
+            GREATEST_BITS => *value > *held.value,
+            _ => *rank < *held.rank,
+        };
         if self.0.as_ref().is_none_or(wins) {
             self.0 = Some(Candidate::new(rank, value));
         }

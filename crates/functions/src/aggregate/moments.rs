@@ -6,6 +6,8 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Float64Array};
+use arrow::compute::cast;
+use arrow::datatypes::DataType;
 use datafusion::common::Result;
 use serde::{Deserialize, Serialize};
 
@@ -72,7 +74,9 @@ impl<M: Moments> State for M {
     const IS_SMALL: bool = true;
 
     fn read(arguments: &[ArrayRef], _: &Setup) -> Result<Self::Batch> {
-        Ok([&arguments[0], &arguments[arguments.len() - 1]].map(|values| values.as_primitive().clone()))
+        // Integers come as they are, since those that differ may be one double.
+        let read = |at: usize| cast(&arguments[at], &DataType::Float64).map(|values| values.as_primitive().clone());
+        Ok([read(0)?, read(arguments.len() - 1)?])
     }
 
     #[inline]

@@ -62,6 +62,7 @@ pub fn coerce(value: Typed, to: &Type, context: &Context) -> Result<Typed> {
     if !is_spelled && !can_coerce(&value.ty, to) {
         return Err(invalid_query(format!("expected {to}, but found {}", value.ty)));
     }
+    context.check_extension(!can_coerce(&value.ty, to))?;
     if is_spelled { cast(value, to, &context.with_extensions()) } else { cast(value, to, context) }
 }
 

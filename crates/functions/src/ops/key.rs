@@ -8,10 +8,12 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::{DataType, Float32Type, Float64Type};
 use datafusion::common::Result;
-use datafusion::logical_expr::Expr;
 use datafusion::logical_expr::expr::ScalarFunction;
+use datafusion::logical_expr::{Expr, lit, when};
 
 use super::constant::fold;
+use crate::aggregate::function;
+use crate::cast::cast;
 use crate::{Context, Kernel, Registry, RowField, Type, Typed, Zone};
 
 const KEY: Kernel = Kernel::new("$key", |call| key_array(&call.array(0)?, call.arg_type(0)));
@@ -23,9 +25,12 @@ const LOW_KEY: Kernel = Kernel::new("$low_key", |call| match call.arg_type(0) {
 /// These keep the sign of zero.
 pub const NAN_FIRST: Kernel = Kernel::new("$nan_first", |call| Ok(floats(&call.array(0)?, -1., -0.)));
 pub const NAN_LAST: Kernel = Kernel::new("$nan_last", |call| Ok(floats(&call.array(0)?, 1., -0.)));
+/// 1 for -0.0, and 0 for any other number.
+const MINUS_ZERO: Kernel =
+    Kernel::new("$minus_zero", |call| call.map1(|number: f64| Ok(i8::from(number == 0. && number.is_sign_negative()))));
 
 pub fn register(registry: &mut Registry) {
-    registry.kernels(&[KEY, LOW_KEY, NAN_FIRST, NAN_LAST]);
+    registry.kernels(&[KEY, LOW_KEY, NAN_FIRST, NAN_LAST, MINUS_ZERO]);
 }
 
 /// For grouping, sorting, `DISTINCT` and `IS DISTINCT FROM`. All NaNs are one, and come after every number.
@@ -35,6 +40,24 @@ pub fn key(value: Typed) -> Expr {
     }
     let returns = key_type(&value.ty);
     fold(KEY.call(vec![value], returns, &Context::default())).expr
+}
+
+/// One of the values of a group, from its `key` and aggregates of its rows. `None` if the key is the value.
+///
+/// Only a zone depends on the order of the rows. Where a grouping set lacks the key, it is NULL.
+pub fn value_of_group(value: Typed, key: Expr, context: &Context) -> Result<Option<Typed>> {
+    let (ty, is_present) = (value.ty.clone(), key.clone().is_not_null());
+    let expr = if ty.is_float() {
+        let is_minus_zero = MINUS_ZERO.call(vec![cast(value, &Type::Double, context)?], Type::Tinyint, context);
+        let all_are = function("min").call(vec![is_minus_zero.expr]).eq(lit(1_i8));
+        when(all_are, -key.clone()).otherwise(key)?
+    } else if has_key(&ty) {
+        let sample = if key_type(&ty) == ty { "greatest_bits" } else { "arbitrary" };
+        when(is_present, function(sample).call(vec![value.expr])).end()?
+    } else {
+        return Ok(None);
+    };
+    Ok(Some(Typed { expr, ty }))
 }
 
 pub fn low_key(value: Typed) -> Expr {

@@ -76,6 +76,7 @@ pub fn comparands(values: Vec<Typed>, context: &Context) -> Result<Vec<Typed>> {
 /// An extension: beside an interval of days, a month has 30, as in PostgreSQL and DuckDB.
 fn with_one_kind_of_interval(values: Vec<Typed>, context: &Context) -> Result<Vec<Typed>> {
     let has_days = values.iter().any(|value| value.ty == Type::IntervalDayTime);
+    context.check_extension(has_days && values.iter().any(|value| value.ty == Type::IntervalYearMonth))?;
     let in_days = |value: Typed| match value.ty {
         Type::IntervalYearMonth if has_days => crate::call("$months_as_days", vec![value], context),
         _ => Ok(value),
@@ -121,6 +122,7 @@ pub fn read_text(values: Vec<Typed>, purpose: Purpose, context: &Context) -> Res
         if !value.ty.is_text() || (purpose == Purpose::Choose && value.as_literal().is_none()) {
             return Ok(value);
         }
+        context.check_extension(true)?;
         // Never into a type that would round it, and so make it equal what it does not.
         let text = value.as_literal().and_then(|literal| literal.try_as_str().flatten()).map(str::trim);
         let digits = |own: u8| match text.map(places) {

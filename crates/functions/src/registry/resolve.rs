@@ -22,6 +22,13 @@ pub enum Argument {
     },
 }
 
+/// Every other alias is an extension.
+#[rustfmt::skip]
+const TRINOS_ALIASES: &[&str] = &[
+    "any_value", "ceil", "day_of_month", "dow", "doy", "every", "parse_presto_data_size", "pow", "rand", "stddev", "substr",
+    "variance", "week_of_year", "yow",
+];
+
 /// Binds the body of the lambda at a position, with its parameters' names standing for the given values.
 pub type BindLambda<'a> = &'a mut dyn FnMut(usize, Vec<Typed>) -> Result<Typed>;
 
@@ -35,7 +42,12 @@ pub fn call(name: &str, args: Vec<Typed>, context: &Context) -> Result<Typed> {
 pub fn call_with_lambdas(name: &str, args: Vec<Argument>, context: &Context, bind_lambda: BindLambda) -> Result<Typed> {
     let function = registry().get(name).ok_or_else(|| not_found(name))?;
     let mut lambdas = Lambdas { bind: bind_lambda, bound: Vec::new() };
-    let (overload, fit, args) = match choose(function, &args, &mut lambdas, context)? {
+    let chosen = choose(function, &args, &mut lambdas, context)?;
+    let is_our_alias = name != function.name && !name.starts_with('$') && !TRINOS_ALIASES.contains(&name);
+    // Trino has the subscript of a row, which is an extension only in coming last.
+    let is_ours = |(overload, _): &(&Overload, Fit)| overload.is_extension && name != "$subscript";
+    context.check_extension(is_our_alias || chosen.as_ref().is_none_or(is_ours))?;
+    let (overload, fit, args) = match chosen {
         Some((overload, fit)) => (overload, fit, args),
         None => with_text_read(function, &args, &mut lambdas, context)?.ok_or_else(|| no_fit(name, function, &args))?,
     };

@@ -49,8 +49,8 @@ async fn a_volatile_function_makes_its_stage_volatile_wherever_it_hides() {
         "select k, count(*) from facts where random() < 0.5 group by k",
         "select count(*) from facts group by uuid()",
         "select id from facts order by random()",
+        "select k, count(*) filter (where random() < 0.5) from facts group by k",
     ];
     check([Volatile, Exact], &queries).await;
-    check([Volatile, Volatile], &["select k, count(*) filter (where random() < 0.5) from facts group by k"]).await;
     check([Exact, Volatile], &["select f.id from facts f join dims d on f.k = d.k and f.id * random() < d.id"]).await;
 }

@@ -1,14 +1,12 @@
 //! Calls of scalar functions and aggregates.
 
-use std::borrow::Cow;
-
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::logical_expr::expr::{AggregateFunctionParams, NullTreatment};
-use datafusion::logical_expr::{Expr, SortExpr};
+use datafusion::logical_expr::{Expr, SortExpr, when};
 use holdfast_functions::kernel::drawn_at;
 use holdfast_functions::lambda::{self, Argument};
 use holdfast_functions::registry::Kind;
-use holdfast_functions::{Typed, ops, registry};
+use holdfast_functions::{Type, Typed, ops, registry};
 
 use super::scope::{Names, Scope};
 use super::{Binder, Result, invalid};
@@ -32,6 +30,7 @@ impl Binder<'_> {
             (Some(Kind::Aggregate | Kind::Window), Some(window)) => self.window_call(call, window, scope),
             (Some(Kind::Aggregate), None) => self.aggregate_call(call, scope),
             (Some(Kind::Window), None) if let Some(aggregate) = without_over(name) => {
+                self.context.check_extension(true)?;
                 self.aggregate_call(&Call { name: Ident::new(aggregate, span), ..call.clone() }, scope)
             }
             (Some(Kind::Window), None) => Err(invalid(span, format!("{name} is a window function, so it needs OVER"))),
@@ -48,7 +47,7 @@ impl Binder<'_> {
     pub(super) fn plain_call(&mut self, call: &Call, scope: &Scope) -> Result<Typed> {
         let (name, context) = (call.name.name.as_str(), self.context);
         if call.args.iter().any(|arg| matches!(arg.kind, ExprKind::Lambda(..))) {
-            return self.call_with_lambdas(call, scope);
+            return self.call_with_lambdas(call, scope, |binder, arg| binder.expr(arg, scope));
         }
         let mut args = Vec::new();
         for (position, arg) in call.args.iter().enumerate() {
@@ -61,12 +60,17 @@ impl Binder<'_> {
         Ok(drawn_at(holdfast_functions::call(name, args, context)?, call.name.span.start))
     }
 
-    fn call_with_lambdas(&mut self, call: &Call, scope: &Scope) -> Result<Typed> {
+    fn call_with_lambdas(
+        &mut self,
+        call: &Call,
+        scope: &Scope,
+        mut bind_value: impl FnMut(&mut Self, &ast::Expr) -> Result<Typed>,
+    ) -> Result<Typed> {
         let mut args = Vec::new();
         for arg in &call.args {
             args.push(match &arg.kind {
                 ExprKind::Lambda(parameters, _) => Argument::Lambda { arity: parameters.len() },
-                _ => Argument::Value(self.expr(arg, scope)?),
+                _ => Argument::Value(bind_value(self, arg)?),
             });
         }
         // An error of the body has its own place in the text, which the functions' errors cannot carry.
@@ -95,7 +99,8 @@ impl Binder<'_> {
             let advice = if clause == "WHERE" { "; use HAVING" } else { "" };
             return Err(invalid(name.span, format!("the aggregate {name} cannot be used in {clause}{advice}")));
         };
-        let (windows, call) = (self.block.windows.take(), &with_nulls_filtered(call));
+        self.context.check_extension(call.ignore_nulls.is_some())?;
+        let windows = self.block.windows.take();
         let bound = self.in_clause("an aggregate", |binder| binder.aggregate(call, &rows));
         self.block.windows = windows;
         let (value, steps) = bound?;
@@ -105,15 +110,28 @@ impl Binder<'_> {
 
     /// The call with all its clauses but `OVER`.
     pub(super) fn aggregate(&mut self, call: &Call, scope: &Scope) -> Result<Typed> {
-        let value = match call.distinct {
-            true => {
-                let args = self.exprs(&call.args, scope)?;
-                let args = args.into_iter().map(|arg| distinct_form(arg, call)).collect();
-                holdfast_functions::call(&call.name.name, args, self.context)?
-            }
-            false => self.plain_call(call, scope)?,
-        };
         let filter = call.filter.as_ref().map(|filter| self.predicate(filter, scope)).transpose()?;
+        let mut filter = filter.map(|filter| self.computed_once(Typed::new(filter, Type::Boolean), scope));
+        let guard = filter.clone();
+        // An extension: an aggregate's `IGNORE NULLS` is a `FILTER` on its first argument.
+        let mut ignores_nulls = call.over.is_none() && call.ignore_nulls == Some(true);
+        let value = self.call_with_lambdas(call, scope, |binder, arg| {
+            let mut arg = binder.expr(arg, scope)?;
+            // A function may write its argument out twice. One that is drawn beforehand must not fail for a dropped row.
+            if let Some(guard) = guard.as_ref().filter(|_| arg.expr.is_volatile()) {
+                arg.expr = when(guard.expr.clone(), arg.expr).end()?;
+            }
+            let arg = binder.computed_once(arg, scope);
+            if std::mem::take(&mut ignores_nulls) {
+                let is_given = ops::not(ops::is_null(arg.clone()), binder.context)?;
+                filter = Some(match filter.take() {
+                    Some(filter) => ops::and(filter, is_given, binder.context)?,
+                    None => is_given,
+                });
+            }
+            Ok(if call.distinct { distinct_form(arg, call) } else { arg })
+        })?;
+        let filter = filter.map(|filter| filter.expr);
         let order_by = self.sort_keys(&call.order_by, scope)?;
         if call.distinct {
             let is_argument = |key: &SortItem| {
@@ -126,13 +144,13 @@ impl Binder<'_> {
         let with_clauses = |mut expr: Expr| {
             let Expr::AggregateFunction(function) = &mut expr else { return Ok(Transformed::no(expr)) };
             let is_ordered = !function.func.order_sensitivity().is_insensitive();
-            let AggregateFunctionParams { distinct, filter: own_filter, order_by: own_order, null_treatment, .. } =
+            let is_extreme = matches!(function.func.name(), "min" | "max");
+            let AggregateFunctionParams { distinct, filter: own_filter, order_by: own_order, .. } =
                 &mut function.params;
-            *distinct |= call.distinct;
+            *distinct |= call.distinct && !is_extreme;
             *own_filter =
                 filter.clone().into_iter().chain(own_filter.take().map(|it| *it)).reduce(Expr::and).map(Box::new);
             own_order.extend(order_by.iter().filter(|_| is_ordered).cloned());
-            *null_treatment = null_treatment_of(call).or(*null_treatment);
             Ok(Transformed::yes(expr))
         };
         Ok(Typed { expr: value.expr.transform_up(with_clauses).data()?, ty: value.ty })
@@ -143,20 +161,15 @@ impl Binder<'_> {
     }
 }
 
-/// An extension: an aggregate's `IGNORE NULLS` is a `FILTER` on its first argument.
-fn with_nulls_filtered(call: &Call) -> Cow<'_, Call> {
-    let (Some(true), Some(value)) = (call.ignore_nulls, call.args.first()) else { return Cow::Borrowed(call) };
-    let node = |kind| ast::Expr { kind, ..value.clone() };
-    let is_given = node(ExprKind::Not(Box::new(node(ExprKind::IsNull(Box::new(value.clone()))))));
-    let filter = node(ExprKind::And(call.filter.iter().cloned().chain([is_given]).collect()));
-    Cow::Owned(Call { filter: Some(filter), ignore_nulls: None, ..call.clone() })
-}
-
-/// An argument under which equal values are identical, if the function can take that in its place.
-/// Those that cannot are ours, and make their own keys.
+/// An argument under which equal values are identical, for the functions that compare bits and show no value of theirs.
+/// The others make their own keys.
 fn distinct_form(arg: Typed, call: &Call) -> Typed {
-    let ty = ops::key_type(&arg.ty);
-    if ty == arg.ty || call.name.name == "count" { Typed { expr: ops::key(arg), ty } } else { arg }
+    let takes_keys = match registry().get(&call.name.name).map(|function| function.name) {
+        Some("count") => true,
+        Some("sum" | "avg") => arg.ty.is_float(),
+        _ => false,
+    };
+    if takes_keys { Typed { ty: ops::key_type(&arg.ty), expr: ops::key(arg) } } else { arg }
 }
 
 pub fn sort_key(value: Typed, item: &SortItem) -> Result<SortExpr> {

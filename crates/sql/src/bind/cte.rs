@@ -102,6 +102,8 @@ impl Binder<'_> {
             let mut grown = None;
             for (field, next) in fields.iter_mut().zip(&next.fields) {
                 let ty = widened(&field.ty, &next.ty, self.context.zone);
+                // A zone is no part of Trino's type, nor of its name.
+                self.context.check_extension(ty.to_string() != field.ty.to_string())?;
                 if std::mem::replace(&mut field.ty, ty) != field.ty {
                     grown.get_or_insert_with(|| field.label().to_owned());
                 }

@@ -66,6 +66,7 @@ impl Binder<'_> {
             ExprKind::Field(row, name) => field(self.expr(row, scope)?, name)?,
             ExprKind::Subscript(base, index) => match (self.expr(base, scope)?, &index.kind) {
                 (row @ Typed { ty: Type::Row(_), .. }, ExprKind::Literal(Literal::String(name))) => {
+                    context.check_extension(true)?;
                     field(row, &Ident::new(name.to_lowercase(), index.span))?
                 }
                 (base, _) => call("$subscript", vec![base, self.expr(index, scope)?], context)?,
@@ -158,9 +159,13 @@ impl Binder<'_> {
             && let Some(expr) = self.block.aliases.iter().find(|(it, _)| it == alias).map(|(_, expr)| expr.clone())
             && !scope.lookup(name)?.is_some_and(|found| found.is_available())
         {
+            self.context.check_extension(true)?;
             return self.alias(&expr, alias.span, scope);
         }
-        scope.resolve(name)?.value(name.span())
+        let found = scope.resolve(name)?;
+        self.context
+            .check_extension(matches!(found.target, Target::Column(it, _) if it.hidden || it.name.is_none()))?;
+        found.value(name.span())
     }
 
     /// The item of `SELECT` that an alias stands for, in a clause that comes before the items are computed.

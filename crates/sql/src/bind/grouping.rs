@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::datatypes::DataType;
 use datafusion::common::Column;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::logical_expr::{Aggregate, Expr, GroupingSet, JoinType, LogicalPlan, cast, lit, when};
+use datafusion::logical_expr::{Aggregate, Expr, GroupingSet, JoinType, LogicalPlan, cast, lit};
 use holdfast_functions::{Type, Typed, call, ops};
 use itertools::Itertools;
 
@@ -142,7 +142,12 @@ impl Binder<'_> {
         groups: &mut Groups<'q>,
     ) -> Result<Vec<Vec<usize>>> {
         let mut set = |exprs: &'q Vec<ast::Expr>| -> Result<Vec<usize>> {
-            exprs.iter().map(|expr| self.key(&super::items::meant_by(expr, items, rows)?, rows, groups)).collect()
+            let key = |expr: &'q ast::Expr| {
+                let is_alias = matches!(&expr.kind, ExprKind::Name(name) if rows.lookup(name)?.is_none());
+                self.context.check_extension(is_alias)?;
+                self.key(&super::items::meant_by(expr, items, rows)?, rows, groups)
+            };
+            exprs.iter().map(key).collect()
         };
         Ok(match element {
             GroupingElement::Keys(exprs) => vec![set(exprs)?],
@@ -202,14 +207,10 @@ impl Binder<'_> {
             (Expr::Column(column), Written::Column(..)) => column.clone(),
             _ => self.ids.fresh("key"),
         };
-        let mut column = input.clone();
-        let mut shown = None;
-        if ops::key_type(&ty) != ty {
-            let sample = call("any_value", vec![value], self.context)?;
-            let sample = self.block.aggregates.add(sample, "any_value", &mut self.ids)?;
-            shown = Some(when(Expr::Column(input.clone()).is_not_null(), sample.expr).end()?);
-            column = self.ids.fresh("key");
-        }
+        let shown = ops::value_of_group(value, input.clone().into(), self.context)?;
+        let shown = shown.map(|shown| self.block.aggregates.add(shown, "sample", &mut self.ids)).transpose()?;
+        let shown = shown.map(|shown| shown.expr);
+        let column = if shown.is_some() { self.ids.fresh("key") } else { input.clone() };
         Ok(Key { written, input: (input, key), value: Typed { expr: Expr::Column(column), ty }, shown })
     }
 

@@ -18,6 +18,9 @@ use crate::syntax::ast::{self, ExprKind, Ident, Join, JoinCondition, JoinKind, L
 impl Binder<'_> {
     pub(super) fn join(&mut self, join: &Join, outer: &Scope, lateral: &Scope) -> Result<Relation> {
         let left = self.relation(&join.left, outer, lateral)?;
+        let right = if let RelationKind::Aliased(right, _) = &join.right.kind { right } else { &join.right };
+        let has_condition = !matches!(join.condition, JoinCondition::None) && !is_on_true(join);
+        self.context.check_extension(has_condition && matches!(right.kind, RelationKind::Unnest { .. }))?;
         if let Some(unnest) = as_unnest(join) {
             return self.join_unnest(left, join, unnest, lateral);
         }

@@ -1,16 +1,25 @@
 //! What `t SEMI JOIN u` and `t ANTI JOIN u` mean. The words are aliases in a query that Trino takes, and else joins.
 
+use holdfast_functions::Context;
 use holdfast_protocol::ErrorCode;
 
-use super::Result;
+use super::scope::Scope;
+use super::{Binder, PinnedTables, Result};
 use crate::syntax::SqlError;
 use crate::syntax::ast::Query;
 
-/// Binds the query as Trino reads it or, if Trino would reject that, with the words as joins.
-pub fn in_either_reading<'q, T>(query: &'q Query, mut bind: impl FnMut(&'q Query) -> Result<T>) -> Result<T> {
-    match (bind(query), &query.join_words) {
-        (Err(error), Some(words)) if rules_out_reading(&error) => bind(&words.as_joins),
-        (bound, _) => bound,
+/// The query itself, or that with the words as joins. What is done with its rows has no say.
+pub fn reading_of<'q>(query: &'q Query, tables: &PinnedTables, context: &Context) -> &'q Query {
+    let Some(words) = &query.join_words else { return query };
+    let is_possible = |query, is_strict| {
+        let context = Context { is_strict, ..context.clone() };
+        !Binder::new(tables, &context).query(query, &Scope::EMPTY).is_err_and(|error| rules_out_reading(&error))
+    };
+    let is_trinos = !words.has_extended_syntax && is_possible(query, true);
+    if is_trinos || (!is_possible(&words.as_joins, false) && is_possible(query, false)) {
+        query
+    } else {
+        &words.as_joins
     }
 }
 

@@ -46,7 +46,7 @@ use crate::plan::{self, ColumnIds, Plans};
 use crate::syntax::SqlError;
 use crate::syntax::ast::{self, Ident, Span};
 pub use expr::type_of;
-pub use join_words::in_either_reading;
+pub use join_words::reading_of;
 pub use period::{Mention, mentions};
 use scope::{Relation, Scope};
 pub use view::Expansion;
@@ -76,11 +76,9 @@ pub struct Bound {
 }
 
 pub fn bind(query: &ast::Query, tables: &PinnedTables, context: &Context) -> Result<Bound> {
-    in_either_reading(query, |query| {
-        let mut binder = Binder::new(tables, context);
-        let result = binder.ordered_query(query, &Scope::EMPTY, true)?;
-        binder.into_bound(result)
-    })
+    let mut binder = Binder::new(tables, context);
+    let result = binder.ordered_query(reading_of(query, tables, context), &Scope::EMPTY, true)?;
+    binder.into_bound(result)
 }
 
 struct Binder<'a> {

@@ -129,6 +129,13 @@ impl Binder<'_> {
         if !value.expr.is_volatile() || scope.is_in_lambda() {
             return value;
         }
+        // An alias stands for an aggregate that is bound once more, and must then be the same.
+        let is_it = |step: &&Step| matches!(&step.kind, Kind::Value(drawn) if *drawn == value.expr);
+        if self.block.clause == "an aggregate"
+            && let Some(step) = self.block.aggregates.steps.iter().find(is_it)
+        {
+            return Typed { expr: step.output.clone().into(), ty: value.ty };
+        }
         self.add_step("drawn", Kind::Value(value.expr), value.ty, Span::default())
     }
 

@@ -86,6 +86,7 @@ impl Binder<'_> {
 
     /// The extension `SELECT unnest(array)`.
     pub(super) fn unnest_call(&mut self, call: &Call, scope: &Scope) -> Result<Typed> {
+        self.context.check_extension(true)?;
         if self.block.clause != "SELECT" || scope.is_in_lambda() {
             return Err(invalid(call.name.span, "UNNEST belongs in FROM, as in CROSS JOIN UNNEST(list) AS t(element)"));
         }

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use datafusion::common::Column;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction, WindowFunctionParams};
-use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{Expr, LogicalPlan, SortExpr, WindowFrame, WindowFunctionDefinition, when};
 use holdfast_functions::registry::Kind;
 use holdfast_functions::{Typed, ops};
@@ -99,13 +98,6 @@ impl Windows {
                 other => return Ok(Transformed::no(other)),
             };
             let WindowFunctionParams { args, filter, .. } = &mut function.params;
-            // A random argument is computed beside the `FILTER`, so only the rest of that can guard it.
-            let steady = filter.iter().flat_map(|filter| split_conjunction(filter)).filter(|part| !part.is_volatile());
-            if let Some(guard) = conjunction(steady.cloned()) {
-                for value in args.iter_mut().filter(|value| value.is_volatile()) {
-                    *value = when(guard.clone(), std::mem::take(value)).end()?;
-                }
-            }
             // A row is in many frames, and must bring the same value to each.
             let order = call_order.iter_mut().map(|key| &mut key.expr);
             for value in args.iter_mut().chain(filter.as_deref_mut()).chain(order).filter(|value| value.is_volatile()) {
@@ -200,6 +192,7 @@ impl Binder<'_> {
         } else if call.ignore_nulls.is_some() && !TAKING_IGNORE_NULLS.contains(&name.name.as_str()) {
             return Err(invalid(name.span, format!("{name} takes neither IGNORE NULLS nor RESPECT NULLS")));
         }
+        self.context.check_extension(call.filter.is_some())?;
         // What comes from a named window means what it does in the `WINDOW` clause.
         let scope_of = |is_own: bool| if is_own { *scope } else { scope.of_clauses() };
         let [partitions, keys, offsets] =

@@ -8,7 +8,7 @@ use holdfast_protocol::ErrorCode;
 use itertools::Itertools;
 
 use super::scope::{Field, Relation, Scope};
-use super::{Binder, Bound, PinnedTables, Result, at, in_either_reading, invalid};
+use super::{Binder, Bound, PinnedTables, Result, at, invalid};
 use crate::plan::build;
 use crate::statement::write::check_unique;
 use crate::syntax::SqlError;
@@ -33,12 +33,10 @@ pub fn bind_write(
     tables: &PinnedTables,
     context: &Context,
 ) -> Result<Bound> {
-    in_either_reading(query, |query| {
-        let mut binder = Binder::new(tables, context);
-        let rows = binder.query(query, &Scope::EMPTY)?;
-        let stored = binder.as_stored(write, rows, layout).map_err(at(write.name.span()))?;
-        binder.into_bound(stored)
-    })
+    let mut binder = Binder::new(tables, context);
+    let rows = binder.query(query, &Scope::EMPTY)?;
+    let stored = binder.as_stored(write, rows, layout).map_err(at(write.name.span()))?;
+    binder.into_bound(stored)
 }
 
 impl Binder<'_> {

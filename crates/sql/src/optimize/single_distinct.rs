@@ -41,8 +41,10 @@ fn grouped_twice(aggregate: &Aggregate) -> Result<Option<LogicalPlan>> {
     let Ok([value]) = distinct.iter().map(|call| &call.params.args[..]).unique_by(exactly).exactly_one() else {
         return Ok(None);
     };
-    // It may hold zoned times, which are distinct by their instants alone. Only `count` is given those.
-    if value.get_type(input)?.is_nested() && distinct.iter().any(|call| call.func.name() != "count") {
+    // A grouping compares bits, but zeros are distinct by their value alone, and zoned times by their instants.
+    let data_type = value.get_type(input)?;
+    let is_given_keys = |call: &&AggregateFunction| matches!(call.func.name(), "count" | "sum" | "avg");
+    if (data_type.is_nested() || data_type.is_floating()) && !distinct.iter().all(is_given_keys) {
         return Ok(None);
     }
     // Distinct integers are counted so fast that a second grouping does not pay for carrying a plain count along.

@@ -26,6 +26,8 @@ pub struct JoinWords {
     /// In bytes from the start of the query, rising.
     pub offsets: Vec<usize>,
     pub as_joins: Query,
+    /// Whether Trino could not parse the query even with the aliases.
+    pub has_extended_syntax: bool,
 }
 
 impl JoinWords {

@@ -65,10 +65,11 @@ impl Parser<'_> {
         }
         // Trino takes one predicate; a chain such as `a = b IS NULL` is an extension.
         let mut value = self.value()?;
-        for _ in 0..MAX_EXPRESSION_DEPTH {
+        for chained in 0..MAX_EXPRESSION_DEPTH {
             if !self.starts_predicate() {
                 return Ok(value);
             }
+            self.has_extended_syntax |= chained > 0;
             let (kind, negated) = self.predicate(Box::new(value))?;
             value = self.node(start, kind);
             if negated {
@@ -109,6 +110,7 @@ impl Parser<'_> {
         }
         let negated = self.eat("not");
         let (key, span) = (self.key(0), self.advance().span);
+        self.has_extended_syntax |= matches!(key, "ilike" | "similar");
         let kind = match key {
             "is" => return self.is_test(value),
             "<=>" => return Ok((ExprKind::IsDistinctFrom(value, self.operand()?), true)),
@@ -157,6 +159,7 @@ impl Parser<'_> {
         if self.opens_query(0) {
             return Ok((ExprKind::Quantified { value, op, all, query: self.subquery()? }, false));
         }
+        self.has_extended_syntax = true;
         let array = self.bracketed(Self::expr)?;
         if matches!((op, all), (CompareOp::Eq, false) | (CompareOp::NotEq, true)) {
             return Ok((call("contains", span, vec![array, *value]), all));
@@ -172,6 +175,7 @@ impl Parser<'_> {
         if self.eat("null") || self.eat("unknown") {
             Ok((ExprKind::IsNull(value), negated))
         } else if let Some(truth) = self.choose(&[("true", true), ("false", false)]) {
+            self.has_extended_syntax = true;
             Ok((ExprKind::IsDistinctFrom(value, Box::new(literal(Literal::Boolean(truth), span))), !negated))
         } else if self.eat("distinct") {
             self.expect("from")?;
@@ -256,7 +260,10 @@ impl Parser<'_> {
         let sign: fn(Box<Expr>) -> ExprKind = match self.key(0) {
             "-" if !self.is_number(1) => ExprKind::Negate,
             "+" => ExprKind::Positive,
-            "not" => return self.nested(Self::negation),
+            "not" => {
+                self.has_extended_syntax = true;
+                return self.nested(Self::negation);
+            }
             _ => return self.at_time_zone(),
         };
         self.advance();

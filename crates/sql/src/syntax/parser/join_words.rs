@@ -5,21 +5,37 @@ use super::Parser;
 use crate::syntax::Result;
 use crate::syntax::ast::{JoinWords, Query};
 
+/// The keys, as the parser eats them, that only an extension has.
+#[rustfmt::skip]
+pub(super) const EXTENDED_KEYS: &[&str] = &[
+    "qualify", "distinct on", "replace", "materialized", "not materialized", "by name", "natural", "asof join",
+    "semi join", "left semi join", "right semi join", "anti join", "left anti join", "right anti join", "exclude no others",
+    "exclude current row", "exclude group", "exclude ties", "unknown", "unsigned", "[ ]", "> >", "character varying",
+];
+#[rustfmt::skip]
+const EXTENDED_SYMBOLS: &[&str] = &[
+    "::", "|>", "==", "<=>", "~", "!~", "~*", "!~*", "~~", "!~~", "~~*", "!~~*", "@>", "<@", "<<", "&", "|", "^", "{",
+];
+
 impl Parser<'_> {
     /// A query that is within no other.
     pub(super) fn query_in_both_readings(&mut self) -> Result<Box<Query>> {
         let start = (self.at, self.parameters);
+        self.has_extended_syntax = false;
         let mut query = self.query()?;
         let words = std::mem::take(&mut self.join_words);
         if !words.is_empty() {
             let end = (self.at, self.parameters);
+            let mut texts = self.tokens[start.0..end.0].iter().map(|token| token.span.text(self.sql));
+            let has_extended_syntax = self.has_extended_syntax || texts.any(|text| EXTENDED_SYMBOLS.contains(&text));
             (self.at, self.parameters) = start;
             self.reads_join_words = true;
             let as_joins = self.query().ok().filter(|_| self.at == end.0);
             self.reads_join_words = false;
             (self.at, self.parameters) = end;
             let offsets = words.iter().map(|word| (word.start - self.tokens[start.0].span.start) as usize).collect();
-            query.join_words = as_joins.map(|as_joins| Box::new(JoinWords { offsets, as_joins: *as_joins }));
+            query.join_words =
+                as_joins.map(|as_joins| Box::new(JoinWords { offsets, as_joins: *as_joins, has_extended_syntax }));
         }
         Ok(query)
     }

@@ -98,9 +98,10 @@ impl Parser<'_> {
                 }
             }
             // Trino refuses an integer that no bigint holds.
-            (_, None) => format!("{sign}{digits}")
-                .parse()
-                .map_or_else(|_| Literal::Decimal(format!("{sign}{digits}.")), Literal::Integer),
+            (_, None) => format!("{sign}{digits}").parse().map(Literal::Integer).unwrap_or_else(|_| {
+                self.has_extended_syntax = true;
+                Literal::Decimal(format!("{sign}{digits}."))
+            }),
         })
     }
 
@@ -124,8 +125,10 @@ impl Parser<'_> {
     fn interval(&mut self) -> Result<Literal> {
         self.expect("interval")?;
         let negative = self.choose(&[("-", true), ("+", false)]).unwrap_or(false);
-        let mut text = if self.is_string(0) { self.string()? } else { self.advance().span.text(self.sql).to_owned() };
+        let is_quoted = self.is_string(0);
+        let mut text = if is_quoted { self.string()? } else { self.advance().span.text(self.sql).to_owned() };
         let from = self.choose(&INTERVAL_FIELDS);
+        self.has_extended_syntax |= from.is_none() || !is_quoted;
         if from.is_none() && self.is_unit(0) {
             text = format!("{text} {}", self.advance().span.text(self.lowercase));
         }

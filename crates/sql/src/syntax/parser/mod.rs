@@ -93,6 +93,8 @@ struct Parser<'a> {
     /// Whether `SEMI` and `ANTI` begin a join where an alias can stand, and those that were taken for an alias.
     reads_join_words: bool,
     join_words: Vec<Span>,
+    /// Whether something was read that Trino cannot parse.
+    has_extended_syntax: bool,
     /// How many `?`s have been read.
     parameters: usize,
 }
@@ -143,6 +145,7 @@ impl<'a> Parser<'a> {
         let found = self.at(keys);
         if found {
             self.at += keys.split(' ').count();
+            self.has_extended_syntax |= join_words::EXTENDED_KEYS.contains(&keys);
         }
         found
     }

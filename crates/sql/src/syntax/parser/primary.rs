@@ -29,7 +29,7 @@ impl Parser<'_> {
                 ExprKind::Parameter(self.parameters - 1)
             }
             ("[", _) | ("array", "[") => {
-                self.eat("array");
+                self.has_extended_syntax |= !self.eat("array");
                 self.advance();
                 ExprKind::Array(self.list_until("]", Self::expr)?)
             }

@@ -117,6 +117,7 @@ impl Parser<'_> {
     pub(super) fn row_counts(&mut self, query: &mut Query) -> Result<()> {
         query.offset = self.offset()?;
         if self.eat("limit") {
+            self.has_extended_syntax |= self.at("null");
             query.limit = if self.eat("all") || self.eat("null") { None } else { Some(self.expr()?) };
             self.refuse(&[
                 (",", "LIMIT with two numbers"),
@@ -137,7 +138,11 @@ impl Parser<'_> {
         }
         if query.offset.is_none() {
             query.offset = self.offset()?;
+            self.has_extended_syntax |= query.offset.is_some();
         }
+        let is_plain =
+            |rows: &Expr| matches!(rows.kind, ExprKind::Literal(Literal::Integer(_)) | ExprKind::Parameter(_));
+        self.has_extended_syntax |= !query.limit.iter().chain(&query.offset).all(is_plain);
         Ok(())
     }
 

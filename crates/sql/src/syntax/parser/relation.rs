@@ -69,7 +69,10 @@ impl Parser<'_> {
                 let right = self.nested(Self::relation)?;
                 match self.join_condition()? {
                     JoinCondition::None if kind != JoinKind::Inner => return Err(self.expected("ON or USING")),
-                    condition => join(kind, left, right, condition),
+                    condition => {
+                        self.has_extended_syntax |= matches!(condition, JoinCondition::None);
+                        join(kind, left, right, condition)
+                    }
                 }
             } else {
                 return Ok(left);
@@ -112,11 +115,13 @@ impl Parser<'_> {
         let start = self.span();
         // What is beside `UNNEST` is in its scope with or without the word.
         if self.at("lateral unnest") {
+            self.has_extended_syntax = true;
             self.advance();
         }
         let kind = if self.opens_query(0) {
             RelationKind::Subquery(self.subquery()?)
         } else if self.key(1) == "(" && self.eat("values") {
+            self.has_extended_syntax = true;
             RelationKind::Subquery(Box::new(Query::of(QueryBody::Values(self.list(Self::expr)?), self.since(start))))
         } else if self.at("(") {
             return self.bracketed(Self::relation);
@@ -136,6 +141,7 @@ impl Parser<'_> {
         } else {
             let name = self.name()?;
             if self.at("(") {
+                self.has_extended_syntax = true;
                 self.table_function(&name)?
             } else {
                 RelationKind::Table(TableRef { name, period: self.period()? })

@@ -8,6 +8,7 @@ use crate::syntax::{Result, SqlError};
 impl Parser<'_> {
     pub(super) fn select(&mut self) -> Result<Box<Select>> {
         let start = self.span();
+        self.has_extended_syntax |= self.at("from");
         let mut select = Box::new(Select { from: self.after("from", Self::relations)?, ..Select::default() });
         if self.eat("select") {
             self.select_list(&mut select)?;
@@ -45,6 +46,7 @@ impl Parser<'_> {
         while self.eat(",") && !self.at("from") {
             select.items.push(self.select_item()?);
         }
+        self.has_extended_syntax |= self.tokens[self.at - 1].span.text(self.sql) == ",";
         Ok(())
     }
 
@@ -64,6 +66,7 @@ impl Parser<'_> {
         self.refuse(&[("ilike", "* ILIKE"), ("rename", "* RENAME")])?;
         let mut all = Wildcard { of, ..Wildcard::default() };
         if self.eat("exclude") || (self.at("except (") && !self.opens_query(1) && self.eat("except")) {
+            self.has_extended_syntax = true;
             all.exclude = if self.at("(") { self.idents()? } else { vec![self.ident()?] };
         }
         let replacement = |p: &mut Self| {
@@ -105,6 +108,7 @@ impl Parser<'_> {
         let start = self.span();
         let is_alone = !self.starts_expr(1) || self.starts_row_count(1) || matches!(self.key(1), "qualify" | "window");
         if is_alone && self.eat("all") {
+            self.has_extended_syntax = true;
             return Ok(GroupBy { distinct: false, elements: vec![GroupingElement::Auto], span: start });
         }
         let distinct = self.choose(&[("distinct", true), ("all", false)]).unwrap_or(false);

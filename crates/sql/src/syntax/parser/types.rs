@@ -73,6 +73,7 @@ impl Parser<'_> {
             None => self.ident()?.name,
         };
         let name = usual_name(&written);
+        self.has_extended_syntax |= name != written && written != "int";
         if let Some((_, signed)) = UNSIGNED.iter().find(|(integer, _)| *integer == name && self.eat("unsigned")) {
             return Ok((*signed).to_owned());
         }
