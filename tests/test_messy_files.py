@@ -160,6 +160,7 @@ def write_conversions(tables: Path) -> None:
     folder("latencies", pa.array([0, 999], pa.duration("us")))
     folder("nested_latencies", pa.array([[1]], pa.list_(pa.duration("ns"))))
     folder("ages", pa.array([[2**62]], pa.list_(pa.duration("s"))))
+    folder("infinite", pa.array([2**62, 2**63 - 1], pa.timestamp("ms")))
     folder("large_ids", pa.array([2**53, 2**53 + 1]), pa.array([0.5]))
     folder("long_decimals", pa.array([7], pa.decimal256(60)), pa.array([10**50], pa.decimal256(60)))
     folder("uuids", pa.array([ID.bytes], pa.uuid()), store_schema=False)
@@ -363,7 +364,7 @@ def test_what_is_read(client, sql, expected):
         ("SELECT max(noon) FROM spark2", "NOT_SUPPORTED", "legacy calendar"),
         *[
             (f"SELECT v FROM {table}", "NOT_SUPPORTED", "the column v of")
-            for table in ("latencies", "nested_latencies", "ages", "large_ids", "long_decimals")
+            for table in ("latencies", "nested_latencies", "ages", "infinite", "large_ids", "long_decimals")
         ],
         ("SELECT count(*) FROM latencies WHERE v > INTERVAL '0' SECOND", "NOT_SUPPORTED", "the column v of"),
         ("SELECT midnight FROM hours", "NOT_SUPPORTED", "the column midnight of"),

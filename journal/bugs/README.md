@@ -91,10 +91,15 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [`LIMIT 'ten'` gave every row](sql-19-limit-of-bad-text.md)
 - [Aggregates took `row(time, offset)` and `row(instant, zone)` for zoned times](sql-20-row-taken-for-zoned-time.md)
 - [`RIGHT JOIN LATERAL ... ON true` gave no rows when its left side was empty](sql-23-right-join-lateral.md)
+- [`min` and `max` of a random row, array or UUID gave any value](sql-aggregate-draws-twice.md)
+- [`t ANTI JOIN u USING (k)` was an inner join in statements that Trino rejects, and an anti join once its rows were stored](sql-anti-join-beside-an-extension.md)
 - [`d BETWEEN` a zoned time `AND DATE 'x'` lost the day x if the clocks went forward on it](sql-between-loses-its-last-day.md)
 - [`(?i)(a)\1` did not match `aA`](sql-case-of-back-references.md)
+- [A group of only -0.0 showed 0.0, and an aggregate's `DISTINCT` compared converted arguments](sql-group-shows-its-key.md)
 - [A page of JSON wrote a summer after 2099 with winter's offset](sql-json-offset-after-2099.md)
+- [A repeated group that can match nothing captured another text than in Trino](sql-regex-empty-rounds.md)
 - [A stored view's `t ANTI JOIN u USING (k)` became an inner join](sql-stored-anti-join.md)
+- [`TRY_CAST` of odd text failed the query, or differed from Trino in what is NULL](sql-try-cast-of-odd-text.md)
 - [A chain of `UNION`s over three types had other values than in Trino](sql-union-chain-converts-once.md)
 - [Two constants of one instant in different zones were taken for one expression](sql-zoned-constants-merged.md)
 - [A table that was dropped and made again gave the dropped table's rows](tables-01-dropped-tables-rows.md)
@@ -111,6 +116,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [Rows vanished from filters and joins where a file's minimum was above its maximum](tables-15-impossible-bounds.md)
 - [Nested Iceberg fields were NULL if a file's embedded Arrow schema lacked their ids](tables-16-field-ids.md)
 - [A DuckLake table's folder gave deleted rows, and rows of NULLs](tables-ducklake-read-as-parquet.md)
+- [Timestamps beyond 2⁶¹ milliseconds all read as one time](tables-far-off-milliseconds.md)
 - [A partition's folder cut the time in its file, and two texts became one timestamp](tables-folder-names-change-times.md)
 - [A table's folder that was swapped by a rename gave a mix of both versions, or a part of one](tables-folder-swapped-while-listed.md)
 - [Hive's summer timestamps after 2099 were an hour off](tables-hive-summer-after-2099.md)

@@ -103,3 +103,36 @@ SELECT try((SELECT date_add('days', 1, DATE '2024-01-01'))), try(max(date_add('d
 --> extension date, date | [["2024-01-02", "2024-01-02"]]
 SELECT date_parse('01 1970 999000', '%v %Y %f'), date_parse('01 1970', '%v %Y');
 --> timestamp(3), timestamp(3) | [["1969-12-30 00:00:00.999", "1969-12-29 00:00:00.000"]]
+
+-- `TRY_CAST` of odd text is NULL just where Trino's is.
+SELECT TRY_CAST(x AS date) IS NOT NULL
+FROM (VALUES (0, '20240101-01-01'), (1, '2024-02-29'), (2, U&'2024-02-29\00a0'), (3, U&'\001f2024-02-29\2003')) v(i, x) ORDER BY i;
+--> boolean | [[false], [true], [false], [true]]
+SELECT TRY_CAST(x AS timestamp) IS NOT NULL
+FROM (VALUES (0, U&'2024-02-29 12:30\0085'), (1, U&'2024-02-29 12:30\2003UTC'), (2, '2024-02-29 12:30z'), (3, '2024-02-29 12:30Z'), (4, '2024-02-29 12:30 utc'), (5, '2024-02-29 12:30 america/new_york'), (6, '2024-02-29 12:30 +5:30'), (7, '2024-02-29 12:30+0530'), (8, '2024-02-29 12:30 UTC+3'), (9, '2024-02-29 12:30 Etc/GMT+3'), (10, '2024-02-29 12:30 Etc/GMT+03')) v(i, x) ORDER BY i;
+--> boolean | [[false], [false], [false], [true], [false], [false], [false], [true], [true], [true], [false]]
+SELECT TRY_CAST(x AS timestamp with time zone) IS NOT NULL
+FROM (VALUES (0, '80000-01-01'), (1, '73000-01-01'), (2, '2024-02-29 America/New_York')) v(i, x) ORDER BY i;
+--> boolean | [[false], [true], [true]]
+SELECT TRY_CAST(x AS time) IS NOT NULL
+FROM (VALUES (0, U&'12:30\3000'), (1, U&'12:30\001f'), (2, U&'12:30\000b')) v(i, x) ORDER BY i;
+--> boolean | [[false], [false], [true]]
+SELECT try(with_timezone(TIMESTAMP '2020-01-01 00:00', x)) IS NOT NULL
+FROM (VALUES (0, 'aMERICA/nEW_yORK'), (1, 'America/New_York'), (2, '+5:30'), (3, 'UTC+3:00'), (4, 'UTC+0300'), (5, 'Etc/GMT+03')) v(i, x) ORDER BY i;
+--> boolean | [[false], [true], [false], [true], [false], [true]]
+SELECT try(date_parse(x, '%b')) IS NOT NULL
+FROM (VALUES (0, 'mAY'), (1, 'may'), (2, 'MAY'), (3, 'May')) v(i, x) ORDER BY i;
+--> boolean | [[false], [true], [true], [true]]
+SELECT try(parse_datetime(x, 'z')) IS NOT NULL OR try(parse_datetime(x, 'ZZZ')) IS NOT NULL
+FROM (VALUES (0, 'utc'), (1, 'UTC')) v(i, x) ORDER BY i;
+--> boolean | [[false], [true]]
+SELECT try(parse_duration(x)) IS NOT NULL
+FROM (VALUES (0, U&'1\00a0s'), (1, ' 1 s ')) v(i, x) ORDER BY i;
+--> boolean | [[false], [true]]
+SELECT TRY_CAST('１２３' AS integer), CAST('-٣' AS bigint), CAST('１.5' AS decimal(3, 1)), TRY_CAST('1ｅ1' AS decimal(3, 1)), TRY_CAST('１' AS double),
+  from_base('Ｆ１', 16), CAST(CAST('::ａ' AS ipaddress) AS varchar), CAST(JSON '"１２"' AS integer);
+--> integer, bigint, decimal(3, 1), decimal(3, 1), double, bigint, varchar, integer | [[123, -3, "1.5", null, null, 241, "::a", 12]]
+SELECT CAST(TRY_CAST(x AS double) AS varchar)
+FROM (VALUES (0, '0x1p3'), (1, '-0X.8P-1f'), (2, '0x1'), (3, '0x1p'), (4, '0x1p99999999999'), (5, '0x1p-1074'), (6, '0x1p-1075'), (7, '0x1.00000000000008p0'), (8, '0x1.000000000000080000000000000000000001p0')) v(i, x) ORDER BY i;
+--> varchar | [["8.0E0"], ["-2.5E-1"], [null], [null], ["Infinity"], ["4.9E-324"], ["0E0"], ["1.0E0"], ["1.0000000000000002E0"]]
+SELECT CAST('0x1.00000100000000000001p0' AS real) > 1, CAST('0x1.000001p0' AS real) > 1; --> boolean, boolean | [[true, false]]

@@ -49,3 +49,16 @@ SELECT try(regexp_like('ab', '\p{InGreek}')); --> refused: a block of Unicode
 SELECT regexp_like('aA', '(?i)(a)\1'), regexp_like('éÉÉ', '^(?<n>é)(?i:\k<n>+)$'), regexp_like('AaA', '^(?i:(a)a*?)\1$'), regexp_like('aA', '(?i:(a+))\1');
 --> boolean, boolean, boolean, boolean | [[true, true, true, false]]
 SELECT try(regexp_like('aab', '(?:\2b|(x)?(a))+')); --> refused: a group that has not begun
+
+-- A repetition ends with a round that matches nothing, if it can.
+SELECT regexp_extract(s, p, 1), regexp_extract(s, p) FROM (VALUES ('aab', '(a*)+b'), ('a,b', '(\w*,?)+'), ('xab', '(a|)*b'), ('ab', '(|a)+'), ('a', '(b*)*c')) v(s, p);
+--> varchar(3), varchar(3) | [["", "aab"], ["", "a,b"], ["", "ab"], ["", ""], [null, null]]
+SELECT regexp_replace('12-', '(\d?)+-', '[$1]') = '[]'; --> boolean | [[true]]
+SELECT regexp_like(s, '(a*)*b'), regexp_extract(s, '(a*)*b', 1) IS NULL FROM (SELECT rpad('', 200, 'a') s); --> extension boolean, boolean | [[false, true]]
+
+-- Ignoring case leaves a class outside brackets as it is, and takes a ligature for its letters.
+SELECT regexp_like('a', '(?i)\p{Lu}'), regexp_like('a', '(?i)[\p{Lu}]'), regexp_like('a', '(?i)\P{Lu}'), regexp_like(U&'\212a', '(?i)\w');
+--> boolean, boolean, boolean, boolean | [[false, true, true, false]]
+SELECT regexp_like('STRASSE', '(?i)straße'), regexp_like('straße', '(?i)^STRASSE$'), regexp_like('ß', '(?i:s)s'), regexp_like('ß', '(?i)(?-i)ss'), regexp_like('ﬁ', '(?i)fi');
+--> boolean, boolean, boolean, boolean, boolean | [[true, true, false, false, true]]
+SELECT regexp_replace('SSS-sSs', '(?i)(?<first>ss+)-\k<first>(?<=ss)', '${first}') = 'SSS', regexp_like('s', '(?i)ss?'); --> boolean, boolean | [[true, true]]

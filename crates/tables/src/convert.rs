@@ -23,6 +23,7 @@ pub fn cast_exactly(array: &ArrayRef, target: &DataType) -> Result<ArrayRef, Arr
             return cast_exactly(&(Arc::new(lengths) as _), target);
         }
         DataType::Time32(unit) | DataType::Time64(unit) => check_times_of_day(array, *unit)?,
+        DataType::Timestamp(unit @ (TimeUnit::Second | TimeUnit::Millisecond), _) => check_timestamps(array, *unit)?,
         _ => {}
     }
     if array.data_type() == target {
@@ -64,6 +65,16 @@ fn check_times_of_day(times: &ArrayRef, unit: TimeUnit) -> Result<(), ArrowError
     }
 }
 
+/// SQL's functions and its text of a time end at 2⁶¹ milliseconds. DuckDB's `infinity` is beyond that.
+fn check_timestamps(timestamps: &ArrayRef, unit: TimeUnit) -> Result<(), ArrowError> {
+    let (ticks, most) =
+        (cast(timestamps, &DataType::Int64)?, (1 << 61) / if unit == TimeUnit::Second { 1000 } else { 1 });
+    match ticks.as_primitive::<Int64Type>().iter().flatten().all(|tick| tick.unsigned_abs() <= most) {
+        true => Ok(()),
+        false => Err(ArrowError::CastError("a timestamp must be within 73 million years of 1970".into())),
+    }
+}
+
 /// Parquet's days and milliseconds are unsigned, and Arrow's decoder takes them as signed.
 pub(crate) fn unsigned_intervals(array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
     let carry = |interval: IntervalDayTime| {
@@ -95,6 +106,8 @@ mod tests {
             (Duration(Second), Duration(Millisecond), 1, i64::MAX),
             (Timestamp(Nanosecond, None), Timestamp(Microsecond, None), 1000, 1001),
             (Timestamp(Microsecond, None), Timestamp(Nanosecond, None), 1, i64::MAX / 10),
+            (Timestamp(Millisecond, None), Timestamp(Millisecond, None), 1 << 61, i64::MAX),
+            (Timestamp(Second, None), Timestamp(Millisecond, None), -(1 << 51), -(1 << 52)),
             (Date64, Date32, MILLISECONDS_IN_DAY, 1),
             (Date64, Date32, 0, MILLISECONDS_IN_DAY << 32),
             (Time64(Microsecond), Time64(Microsecond), 86_399_999_999, 86_400_000_000),

@@ -44,8 +44,11 @@ pub fn try_cast_array(values: &ArrayRef, from: &Type, to: &Type, context: &Conte
         return scalars::try_cast(values, from, to);
     }
     let context = &context.tried();
-    if from.is_text() && datetime::is_temporal(to) {
-        return datetime::try_read(values, from, to, context);
+    if from.is_text()
+        && datetime::is_temporal(to)
+        && let Ok(read) = datetime::try_read(values, from, to, context)
+    {
+        return Ok(read);
     }
     null_on_failure(values.len(), to, |rows| {
         // A copy, unlike a slice, leaves the other rows' elements behind.

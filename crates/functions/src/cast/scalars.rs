@@ -131,7 +131,9 @@ impl<'a> Rows<'a> {
             Type::Boolean => self.map(|text| parse_boolean(content(text))),
             Type::Real => self.map(parse_float::<f32>),
             Type::Double => self.map(parse_float::<f64>),
-            Type::Decimal { scale, .. } => self.as_exact(|text| parse_decimal(content(text), scale)),
+            Type::Decimal { scale, .. } => {
+                self.as_exact(|text| parse_decimal(&with_ascii_digits(content(text), 10), scale))
+            }
             Type::Varchar(None) => Ok(std::sync::Arc::clone(self.values)),
             Type::Varchar(Some(length)) => self.map(|text| Some(truncated(text, length))),
             Type::Char(length) => self.map(|text| Some(padded(text, length))),

@@ -1,5 +1,6 @@
 //! Numbers and booleans as text, and back.
 
+use std::borrow::Cow;
 use std::fmt::UpperExp;
 use std::str::FromStr;
 
@@ -86,19 +87,72 @@ fn trimmed(text: &str) -> &str {
     text.trim_matches(|c| c <= ' ')
 }
 
+/// Exact numbers may be written in the digits of any script of the first plane of Unicode, and in bases beyond ten with
+/// wide letters.
+pub fn with_ascii_digits(text: &str, radix: u32) -> Cow<'_, str> {
+    #[rustfmt::skip]
+    const ZEROS: [u32; 36] = [
+        0x660, 0x6f0, 0x7c0, 0x966, 0x9e6, 0xa66, 0xae6, 0xb66, 0xbe6, 0xc66, 0xce6, 0xd66, 0xde6, 0xe50, 0xed0, 0xf20,
+        0x1040, 0x1090, 0x17e0, 0x1810, 0x1946, 0x19d0, 0x1a80, 0x1a90, 0x1b50, 0x1bb0, 0x1c40, 0x1c50, 0xa620, 0xa8d0,
+        0xa900, 0xa9d0, 0xa9f0, 0xaa50, 0xabf0, 0xff10,
+    ];
+    if text.is_ascii() {
+        return Cow::Borrowed(text);
+    }
+    let digit = |symbol: char| {
+        let within = |first: u32, count| u32::from(symbol).checked_sub(first).filter(|value| *value < count);
+        let letter = || Some(10 + within('Ａ'.into(), 26).or(within('ａ'.into(), 26))?);
+        char::from_digit(ZEROS.into_iter().find_map(|zero| within(zero, 10)).or_else(letter)?, radix)
+    };
+    text.chars().map(|symbol| digit(symbol).unwrap_or(symbol)).collect()
+}
+
 pub fn parse_integer(text: &str) -> Option<i64> {
-    trimmed(text).parse().ok()
+    with_ascii_digits(trimmed(text), 10).parse().ok()
 }
 
 pub fn parse_float<F: FromStr>(text: &str) -> Option<F> {
     let text = trimmed(text);
     match text.strip_prefix(['+', '-']).unwrap_or(text) {
         "NaN" | "Infinity" => text.parse().ok(),
+        unsigned if let Some(digits) = unsigned.strip_prefix("0x").or(unsigned.strip_prefix("0X")) => {
+            let (bits, least) = if size_of::<F>() == size_of::<f32>() { (24, -149) } else { (53, -1074) };
+            let magnitude = hexadecimal(digits.strip_suffix(['d', 'D', 'f', 'F']).unwrap_or(digits), bits, least)?;
+            format!("{:E}", if text.starts_with('-') { -magnitude } else { magnitude }).parse().ok()
+        }
         unsigned if unsigned.starts_with(|c: char| c.is_ascii_digit() || c == '.') => {
             text.strip_suffix(['d', 'D', 'f', 'F']).unwrap_or(text).parse().ok()
         }
         _ => None,
     }
+}
+
+/// `1.8p3`, rounded half to even to so many bits, of which none is below 2 to the power of `least`.
+fn hexadecimal(text: &str, bits: i64, least: i64) -> Option<f64> {
+    use std::num::IntErrorKind::{NegOverflow, PosOverflow};
+    let (number, exponent) = text.split_once(['p', 'P'])?;
+    let is_digits = exponent.bytes().skip(1).all(|digit| digit.is_ascii_digit());
+    let exponent = match exponent.parse::<i32>().map_err(|error| *error.kind()) {
+        Err(PosOverflow) if is_digits => i32::MAX,
+        Err(NegOverflow) if is_digits => i32::MIN,
+        other => other.ok()?,
+    };
+    let (whole, fraction) = number.split_once('.').unwrap_or((number, ""));
+    (whole.len() + fraction.len() > 0).then_some(())?;
+    let (mut mantissa, mut exponent) = (0_u128, i64::from(exponent) - 4 * fraction.len() as i64);
+    for symbol in whole.chars().chain(fraction.chars()) {
+        match u128::from(symbol.to_digit(16)?) {
+            digit if mantissa >> 120 == 0 => mantissa = mantissa << 4 | digit,
+            // It can only break a tie.
+            digit => (mantissa, exponent) = (mantissa | u128::from(digit != 0), exponent + 4),
+        }
+    }
+    let dropped = (i64::from(128 - mantissa.leading_zeros()) - bits).max(least - exponent).clamp(0, 126);
+    let (kept, rest) = (mantissa >> dropped, mantissa % (1 << dropped));
+    let rounded = kept + u128::from(2 * rest + kept % 2 > 1 << dropped);
+    // In two steps, since the power by itself may be no double.
+    let exponent = (exponent + dropped).clamp(-2000, 2000) as i32;
+    Some(rounded as f64 * 2_f64.powi(exponent / 2) * 2_f64.powi(exponent - exponent / 2))
 }
 
 pub fn parse_boolean(text: &str) -> Option<bool> {

@@ -62,7 +62,7 @@ pub fn cast(array: &ArrayRef, from: &Type, to: &Type, context: &Context) -> Resu
     }
 }
 
-/// `TRY_CAST` of text.
+/// `TRY_CAST` of text. It fails if a value is out of range.
 pub fn try_read(array: &ArrayRef, from: &Type, to: &Type, context: &Context) -> Result<ArrayRef> {
     map_array(array, from, to, |text: &str| Ok(read(text, to, context)))
 }
@@ -97,7 +97,10 @@ fn read(text: &str, to: &Type, context: &Context) -> Option<Moment> {
             written.instant(present_offset(context.zone, context))
         }
         Type::Timestamp(precision) => parse::timestamp(text, precision)?.instant(Zone::UTC),
-        Type::TimestampTz { precision, .. } => parse::timestamp(text, precision)?.instant(context.zone),
+        Type::TimestampTz { precision, .. } => {
+            let moment = parse::timestamp(text, precision)?.instant(context.zone);
+            if context.is_tried { moment.within_zoned_range()? } else { moment }
+        }
         _ => Moment::utc(parse::date(text).or_else(|| Some(parse::timestamp(text, 9)?.local.days()))? * DAY),
     })
 }

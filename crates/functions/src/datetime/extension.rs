@@ -283,7 +283,7 @@ impl Format {
 
     fn read(&self, text: &str, is_time: bool) -> Option<Moment> {
         let items = match self {
-            Self::Teradata(pattern) => return pattern.read(text, Zone::UTC),
+            Self::Teradata(pattern) => return pattern.read(text, Zone::UTC, false),
             Self::Strftime(items) => items,
         };
         let mut parsed = Parsed::new();

@@ -50,7 +50,9 @@ fn register_iso_readers(registry: &mut Registry) {
     fn read_iso(call: &Invocation, pattern: fn() -> Pattern, zone: Zone) -> Result<ArrayRef> {
         let pattern = call.prepared("", || Ok(pattern()))?;
         let fits = fitting(call);
-        call.map1(|text: &str| pattern.read(text, zone).filter(&fits).ok_or_else(|| is_not(text, "as ISO 8601 has it")))
+        call.map1(|text: &str| {
+            pattern.read(text, zone, false).filter(&fits).ok_or_else(|| is_not(text, "as ISO 8601 has it"))
+        })
     }
     (registry.scalar("from_iso8601_date", "Reads a calendar date, week date or ordinal date of ISO 8601."))
         .kernel("varchar -> date", |call| read_iso(call, Pattern::iso_date, Zone::UTC));
@@ -68,6 +70,7 @@ fn register_iso_readers(registry: &mut Registry) {
 /// A region may follow the offset, as in `2024-01-31T10:30+01:00[Europe/Paris]`.
 fn iso_nanos(text: &str, context: &Context) -> Option<Moment> {
     let (text, region) = match text.strip_suffix(']').and_then(|text| text.split_once('[')) {
+        Some((_, region)) if context.is_tried && !Zone::is_trinos_in_timestamp(region) => return None,
         Some((text, region)) => (text, Some(Zone::parse(region)?)),
         None => (text, None),
     };
@@ -124,14 +127,16 @@ pub fn mismatch(text: &str, format: &str) -> DataFusionError {
 
 fn read(call: &Invocation, zone: Zone, compile: impl Fn(&str) -> Result<Pattern>) -> Result<ArrayRef> {
     let mut patterns = Compiled::new(call, 1, compile);
-    let fits = fitting(call);
-    call.map2(|text, format| patterns.get(format)?.read(text, zone).filter(&fits).ok_or_else(|| mismatch(text, format)))
+    let (fits, is_tried) = (fitting(call), call.context().is_tried);
+    call.map2(|text, format| {
+        patterns.get(format)?.read(text, zone, is_tried).filter(&fits).ok_or_else(|| mismatch(text, format))
+    })
 }
 
 fn date_parse(call: &Invocation) -> Result<ArrayRef> {
     match call.constant(1)? {
         Some(format @ "%Y-%m-%d") => call.map1(|text: &str| {
-            let days = parse::date(text).filter(|_| text.trim() == text);
+            let days = parse::date(text).filter(|_| text.trim_matches(crate::text::is_space) == text);
             Ok(Moment::utc(days.ok_or_else(|| mismatch(text, format))? * DAY))
         }),
         _ => read(call, Zone::UTC, Pattern::mysql),

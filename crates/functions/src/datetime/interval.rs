@@ -4,7 +4,7 @@ use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::lit;
 
 use super::calendar::{DAY, HOUR, MINUTE, SECOND};
-use super::parse::{Cursor, scaled};
+use super::parse::{Cursor, is_ascii_space, scaled};
 use super::unit::{Length, Unit};
 use crate::error::{invalid_query, not_supported, quoted};
 use crate::{Type, Typed};
@@ -145,10 +145,10 @@ pub fn millis_of_text(text: &str) -> Option<i64> {
 
 /// `3.5 h`, as `parse_duration` takes it.
 pub fn duration(text: &str) -> Option<i64> {
-    let text = text.trim();
+    let text = text.trim_matches(is_ascii_space);
     let (number, unit) = text.split_at(text.find(|c: char| !c.is_ascii_digit() && c != '.')?);
     let number: f64 = number.parse().ok().filter(|_| !number.starts_with('.') && !number.ends_with('.'))?;
-    let unit_ms = match unit.trim_start() {
+    let unit_ms = match unit.trim_start_matches(is_ascii_space) {
         "ns" => 1e-6,
         "us" => 1e-3,
         "ms" => 1.,

@@ -2,6 +2,7 @@
 
 use super::calendar::{Civil, DAY, HOUR, MINUTE, SECOND};
 use super::moment::{Moment, NANOS_PER_MILLI};
+use crate::text::is_space;
 use crate::{Type, Zone};
 
 /// What a text says: a time on the clocks, and perhaps whose clocks.
@@ -80,6 +81,11 @@ impl<'a> Cursor<'a> {
     }
 }
 
+/// What `\s` matches in a regular expression.
+pub fn is_ascii_space(symbol: char) -> bool {
+    matches!(symbol, ' ' | '\t'..='\r')
+}
+
 /// The first `places` digits of a fraction, as a whole number.
 pub fn scaled(fraction: &str, places: usize) -> i64 {
     let digits = fraction.bytes().chain(std::iter::repeat(b'0')).take(places);
@@ -88,15 +94,15 @@ pub fn scaled(fraction: &str, places: usize) -> i64 {
 
 /// `2024-01-31`, as days since 1970.
 pub fn date(text: &str) -> Option<i64> {
-    let mut cursor = Cursor(text.trim());
+    let mut cursor = Cursor(text.trim_matches(is_space));
     cursor.date().filter(|_| cursor.0.is_empty())
 }
 
 /// `10:30:15.123`, perhaps with an offset.
 pub fn time(text: &str, precision: u8) -> Option<Written> {
-    let mut cursor = Cursor(text.trim());
+    let mut cursor = Cursor(text.trim_matches(is_space));
     let (local, digits) = cursor.time(precision)?;
-    let zone = match cursor.0.trim_start() {
+    let zone = match cursor.0.trim_start_matches(is_ascii_space) {
         "" => None,
         name => Some(Zone::parse(name).filter(|zone| zone.fixed_minutes().is_some())?),
     };
@@ -105,14 +111,14 @@ pub fn time(text: &str, precision: u8) -> Option<Written> {
 
 /// `2024-01-31 10:30:15.123 Europe/Paris`, where only the date is needed. A `T` may stand before the time.
 pub fn timestamp(text: &str, precision: u8) -> Option<Written> {
-    let mut cursor = Cursor(text.trim());
+    let mut cursor = Cursor(text.trim_matches(is_space));
     let midnight = cursor.date()? * DAY;
     if !(cursor.0.is_empty() || cursor.eat(' ') || cursor.eat('T')) {
         return None;
     }
     let has_time = cursor.0.starts_with(|c: char| c.is_ascii_digit());
     let (time, digits) = if has_time { cursor.time(precision)? } else { (Moment::default(), 0) };
-    let zone = match cursor.0.trim_start() {
+    let zone = match cursor.0.trim_start_matches(is_ascii_space) {
         "" => None,
         name => Some(Zone::parse(name)?),
     };
@@ -120,19 +126,28 @@ pub fn timestamp(text: &str, precision: u8) -> Option<Written> {
 }
 
 /// Whether a text that can be read as `ty` is so without any of our extensions: a `T`, a time after a date, an offset
-/// after a time that has no use for it, a year of fewer than four digits, a zone that Trino lacks.
+/// after a time that has no use for it, a year of fewer than four digits, a zone that Trino lacks or spells
+/// otherwise.
 pub fn is_standard(text: &str, ty: &Type) -> bool {
-    let mut cursor = Cursor(text.trim());
+    let mut cursor = Cursor(text.trim_matches(is_space));
     match ty {
         Type::Date => date(text).is_some(),
-        Type::Time(_) => text.trim_end().bytes().all(|byte| byte.is_ascii_digit() || b":.".contains(&byte)),
+        Type::Time(_) => {
+            text.trim_end_matches(is_ascii_space).bytes().all(|byte| byte.is_ascii_digit() || b":.".contains(&byte))
+        }
         Type::Timestamp(_) | Type::TimestampTz { .. } => {
             let year_digits = Cursor(cursor.0.trim_start_matches(['+', '-'])).digits(4).len();
-            let has_known_zone = || timestamp(text, 0).and_then(|written| written.zone).is_none_or(Zone::is_trinos);
-            year_digits == 4 && cursor.date().is_some() && !cursor.eat('T') && has_known_zone()
+            let has_date = year_digits == 4 && cursor.date().is_some() && !cursor.eat('T');
+            let zone =
+                cursor.0.trim_start_matches(|c: char| is_ascii_space(c) || c.is_ascii_digit() || ":.".contains(c));
+            has_date && (zone.is_empty() || Zone::is_trinos_in_timestamp(zone))
         }
         Type::TimeTz(_) => {
-            cursor.time(0).is_some() && matches!(cursor.0.trim_start().as_bytes(), [] | [b'+' | b'-', _, _, b':', _, _])
+            cursor.time(0).is_some()
+                && matches!(
+                    cursor.0.trim_start_matches(is_ascii_space).as_bytes(),
+                    [] | [b'+' | b'-', _, _, b':', _, _]
+                )
         }
         _ => true,
     }

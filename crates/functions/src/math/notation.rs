@@ -5,7 +5,7 @@ use datafusion::common::Result;
 
 use super::require;
 use crate::cast::numbers::within;
-use crate::cast::text::parse_decimal;
+use crate::cast::text::{parse_decimal, with_ascii_digits};
 use crate::error::{invalid_value, overflow, quoted};
 use crate::types::MAX_DECIMAL_PRECISION;
 use crate::{Registry, Typed};
@@ -36,7 +36,8 @@ fn checked_base(base: i64) -> Result<u32> {
 }
 
 fn from_base(text: &str, base: i64) -> Result<i64> {
-    i64::from_str_radix(text, checked_base(base)?)
+    let radix = checked_base(base)?;
+    i64::from_str_radix(&with_ascii_digits(text, radix), radix)
         .map_err(|_| invalid_value(format!("{} is not a bigint in base {base}", quoted(text))))
 }
 

@@ -7,6 +7,7 @@ use data_encoding::{HEXLOWER, HEXLOWER_PERMISSIVE};
 use datafusion::common::{Result, internal_err};
 
 use super::binary::exactly;
+use crate::cast::text::with_ascii_digits;
 use crate::error::{invalid_value, quoted};
 use crate::kernel::map_array;
 use crate::{Context, Registry, Type};
@@ -76,7 +77,7 @@ fn write_uuid(bytes: [u8; 16]) -> String {
 /// The scope of an address of version 6, as in `fe80::1%eth0`, is dropped.
 fn read_address(text: &str) -> Option<[u8; 16]> {
     let unscoped = text.split_once('%').filter(|(address, _)| address.contains(':'));
-    unscoped.map_or(text, |(address, _)| address).parse().ok().map(mapped)
+    with_ascii_digits(unscoped.map_or(text, |(address, _)| address), 16).parse().ok().map(mapped)
 }
 
 fn mapped(address: IpAddr) -> [u8; 16] {

@@ -20,6 +20,7 @@ mod url;
 pub use color::describe as describe_color;
 use datafusion::common::Result;
 pub use identifiers::{can_cast, cast};
+pub use slice::is_space;
 
 use crate::error::invalid_value;
 use crate::{Registry, Type, Typed};

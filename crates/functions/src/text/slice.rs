@@ -69,7 +69,7 @@ fn from(text: &str, start: i64) -> &str {
 
 /// Java's white space, which has the separators of files and records, and lacks the spaces that do not break.
 #[inline]
-fn is_space(symbol: char) -> bool {
+pub fn is_space(symbol: char) -> bool {
     match symbol {
         '\u{1c}'..='\u{1f}' => true,
         '\u{85}' | '\u{a0}' | '\u{2007}' | '\u{202f}' => false,

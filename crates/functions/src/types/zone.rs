@@ -54,8 +54,7 @@ impl Zone {
                 return Self::from_offset(if prefix == "Etc/GMT" { -minutes } else { minutes });
             }
         }
-        let position = REGIONS.binary_search_by(|region| in_lower_case(&region.name).cmp(in_lower_case(name))).ok()?;
-        Some(Self(MAX_OFFSET_MINUTES + 1 + position as i16))
+        Some(Self(MAX_OFFSET_MINUTES + 1 + position_of_region(name)? as i16))
     }
 
     /// The zone that is always so many minutes ahead of UTC.
@@ -73,6 +72,28 @@ impl Zone {
 
     pub(crate) fn is_trinos(self) -> bool {
         !NOT_IN_TRINO.contains(&self.name())
+    }
+
+    /// Whether the database has the name, in just these capitals.
+    pub(crate) fn is_region(name: &str) -> bool {
+        position_of_region(name).is_some_and(|position| REGIONS[position].name == name)
+    }
+
+    /// Whether Trino takes a name that we can parse, after a time in a text.
+    pub(crate) fn is_trinos_in_timestamp(name: &str) -> bool {
+        let offset =
+            ["", "GMT", "UTC", "UT"].into_iter().find_map(|prefix| shape_of_offset(name.strip_prefix(prefix)?));
+        let is_offset = offset.is_some_and(|shape| ["0", "00", "0000", "00:00", "00:00:00"].contains(&&*shape));
+        is_offset || matches!(name, "Z" | "UT") || (Self::is_region(name) && !NOT_IN_TRINO.contains(&name))
+    }
+
+    /// Likewise for a function's argument, where an offset after a word has other forms.
+    pub(crate) fn is_trinos_as_argument(name: &str) -> bool {
+        let unprefixed = name.strip_prefix("Etc/").unwrap_or(name);
+        match ["GMT", "UTC", "UT"].into_iter().find_map(|prefix| shape_of_offset(unprefixed.strip_prefix(prefix)?)) {
+            Some(shape) => ["0", "00", "0:00", "00:00"].contains(&&*shape),
+            None => name == "Etc/UT" || (name != "Etc/Zulu" && Self::is_trinos_in_timestamp(name)),
+        }
     }
 
     /// The name that the database prefers: `America/Los_Angeles` for `US/Pacific`.
@@ -138,6 +159,15 @@ impl Zone {
         let guess = self.offset(local_ms);
         if self.offset(local_ms - guess) == guess { local_ms - guess } else { self.first_instant_or_later(local_ms) }
     }
+}
+
+fn position_of_region(name: &str) -> Option<usize> {
+    REGIONS.binary_search_by(|region| in_lower_case(&region.name).cmp(in_lower_case(name))).ok()
+}
+
+/// `00:00` for `+05:30`.
+fn shape_of_offset(text: &str) -> Option<String> {
+    Some(text.strip_prefix(['+', '-'])?.replace(|c: char| c.is_ascii_digit(), "0"))
 }
 
 fn in_lower_case(name: &str) -> impl Iterator<Item = u8> {

@@ -25,12 +25,14 @@ struct Reading {
     fields: SmallVec<[(Field, i64); 8]>,
     fraction_ms: Option<i64>,
     zone: Option<Zone>,
+    /// Then a name must be spelt as Trino wants it.
+    is_tried: bool,
 }
 
 impl Pattern {
     /// `None` unless the whole text fits, and names a time that the clocks of its zone, or else of `session`, show.
-    pub fn read(&self, text: &str, session: Zone) -> Option<Moment> {
-        let (mut reading, mut cursor) = (Reading::default(), Cursor(text));
+    pub fn read(&self, text: &str, session: Zone, is_tried: bool) -> Option<Moment> {
+        let (mut reading, mut cursor) = (Reading { is_tried, ..Reading::default() }, Cursor(text));
         reading.items(&self.0, &mut cursor).filter(|()| cursor.0.is_empty())?;
         let zone = reading.zone.unwrap_or(session);
         Some(Moment { millis: zone.first_instant(reading.local()?)?, nanos: 0, zone })
@@ -79,9 +81,12 @@ impl Reading {
                 self.fields.push((*field, if abridged { first + (year - first).rem_euclid(100) } else { year }));
             }
             Item::Name { field, .. } => {
-                let (names, first) = names(*field);
+                let ((names, first), start) = (names(*field), cursor.0);
                 let position =
                     names.iter().position(|name| eat_word(cursor, name) || eat_word(cursor, shortened(name)));
+                let (name, written) = (names[position?], &start[..start.len() - cursor.0.len()]);
+                let has_one_case = written == written.to_ascii_lowercase() || written == written.to_ascii_uppercase();
+                (!self.is_tried || has_one_case || name.starts_with(written)).then_some(())?;
                 self.fields.push((*field, first + position? as i64));
             }
             Item::Fraction { unit_ms, most, .. } => {
@@ -91,13 +96,15 @@ impl Reading {
             Item::Offset { .. } => self.zone = Some(offset(cursor)?),
             Item::ZoneId => {
                 let longest = cursor.0.bytes().take(40).take_while(u8::is_ascii).count();
-                let found = |length| Some((Zone::parse(&cursor.0[..length])?, length));
+                let is_taken = |name: &&str| !self.is_tried || Zone::is_region(name);
+                let found = |length| Some((Zone::parse(cursor.0.get(..length).filter(is_taken)?)?, length));
                 let (zone, length) = (1..=longest).rev().find_map(found)?;
                 (self.zone, cursor.0) = (Some(zone.primary()), &cursor.0[length..]);
             }
             Item::ZoneName { .. } => {
                 let mut known = ZONE_ABBREVIATIONS.iter();
-                let (_, zone) = known.find(|(names, _)| names.iter().any(|name| eat_word(cursor, name)))?;
+                let mut eat = |name: &str| (!self.is_tried || cursor.0.starts_with(name)) && eat_word(cursor, name);
+                let (_, zone) = known.find(|(names, _)| names.iter().any(|name| eat(name)))?;
                 self.zone = Zone::parse(zone);
             }
             Item::Longest(choices) => {

@@ -188,6 +188,29 @@ impl Backtracker {
     }
 }
 
+/// Whether a round of a repetition in a regular pattern can match the empty text.
+pub fn may_repeat_nothing(pattern: &str) -> bool {
+    #[recursive::recursive]
+    fn may_be_empty(expr: &Expr, is_repeated: &mut bool) -> bool {
+        match expr {
+            Expr::Concat(parts) => parts.iter().filter(|part| may_be_empty(part, is_repeated)).count() == parts.len(),
+            Expr::Alt(choices) => choices.iter().filter(|choice| may_be_empty(choice, is_repeated)).count() > 0,
+            Expr::Group(inner) => may_be_empty(inner, is_repeated),
+            Expr::Repeat { child, lo, hi, .. } => {
+                let is_round_empty = may_be_empty(child, is_repeated);
+                *is_repeated |= is_round_empty && *hi > 1;
+                is_round_empty || *lo == 0
+            }
+            leaf => width(leaf) == 0,
+        }
+    }
+    let mut is_repeated = false;
+    if let Ok(tree) = Expr::parse_tree(pattern) {
+        may_be_empty(&tree.expr, &mut is_repeated);
+    }
+    is_repeated
+}
+
 /// `None` unless it is some characters, a class or an anchor.
 fn steps_of_leaf(leaf: &Expr) -> Option<Vec<Step>> {
     fn steps_of(kind: &HirKind) -> Option<Vec<Step>> {

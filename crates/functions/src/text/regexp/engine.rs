@@ -1,6 +1,7 @@
 //! A compiled regular expression, and its successive matches.
 //!
 //! Matching takes linear time, unless the pattern looks around or refers back. Then it backtracks, within a limit.
+//! It also backtracks to learn the groups and the end of a match that repeats something which may be empty.
 
 use std::ops::Range;
 use std::sync::OnceLock;
@@ -8,7 +9,7 @@ use std::sync::OnceLock;
 use datafusion::common::{DataFusionError, Result};
 use fancy_regex::{Captures, CompileError, Error, ParseError, Regex};
 
-use super::backtrack::Backtracker;
+use super::backtrack::{Backtracker, may_repeat_nothing};
 use super::long_search::{LongSearch, Slots, longest_usual_text};
 use super::syntax::{Anchors, translate};
 use crate::error::{invalid_value, not_supported, quoted};
@@ -26,8 +27,10 @@ struct Engine {
     usual: Regex,
     longest_usual_text: usize,
     long: OnceLock<Option<LongSearch>>,
-    /// If the pattern backtracks. The usual engine could not be stopped then.
+    /// If the pattern is not regular, since the usual engine could not be stopped then. And if it may repeat the empty
+    /// text, since the usual engine then tries the ways in another order.
     backtracker: Option<Backtracker>,
+    is_regular: bool,
 }
 
 /// Of one match. The first is the whole.
@@ -67,15 +70,21 @@ impl Engine {
 
     fn is_match(&self, text: &str) -> Option<bool> {
         match self.long(text) {
-            _ if self.backtracker.is_some() => Some(self.groups(text, 0)?.is_some()),
+            _ if !self.is_regular => Some(self.groups(text, 0)?.is_some()),
             Some(long) => Some(long.find(text, 0).is_some()),
             None => self.usual.is_match(text).ok(),
         }
     }
 
     fn find(&self, text: &str, from: usize) -> Option<Option<Range<usize>>> {
+        match self.backtracker {
+            Some(_) => Some(self.groups(text, from)?.map(|groups| groups.whole())),
+            None => self.find_by_automaton(text, from),
+        }
+    }
+
+    fn find_by_automaton(&self, text: &str, from: usize) -> Option<Option<Range<usize>>> {
         match self.long(text) {
-            _ if self.backtracker.is_some() => Some(self.groups(text, from)?.map(|groups| groups.whole())),
             Some(long) => Some(long.find(text, from)),
             None => Some(self.usual.find_from_pos(text, from).ok()?.map(|found| found.range())),
         }
@@ -84,7 +93,9 @@ impl Engine {
     fn groups<'t>(&self, text: &'t str, from: usize) -> Option<Option<Groups<'t>>> {
         match self.long(text) {
             _ if let Some(backtracker) = &self.backtracker => {
-                Some(backtracker.groups(text, from).ok()?.map(Groups::Long))
+                let start =
+                    if self.is_regular { self.find_by_automaton(text, from)?.map(|it| it.start) } else { Some(from) };
+                start.map_or(Some(None), |start| Some(backtracker.groups(text, start).ok()?.map(Groups::Long)))
             }
             Some(long) => Some(long.groups(text, from).map(Groups::Long)),
             None => Some(self.usual.captures_from_pos(text, from).ok()?.map(Groups::Usual)),
@@ -121,8 +132,9 @@ fn compile(pattern: &str, anchors: Anchors) -> Result<Engine> {
     })?;
     let (longest_usual_text, long) = (longest_usual_text(&translated), OnceLock::new());
     let backtracker = || Backtracker::new(&translated, usual.captures_len()).ok_or_else(|| invalid("unknown syntax"));
-    let backtracker = longest_usual_text.is_none().then(backtracker).transpose()?;
-    Ok(Engine { longest_usual_text: longest_usual_text.unwrap_or(usize::MAX), usual, long, backtracker })
+    let is_regular = longest_usual_text.is_some();
+    let backtracker = (!is_regular || may_repeat_nothing(&translated)).then(backtracker).transpose()?;
+    Ok(Engine { longest_usual_text: longest_usual_text.unwrap_or(usize::MAX), usual, long, backtracker, is_regular })
 }
 
 impl Regexp {

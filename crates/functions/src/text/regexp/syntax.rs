@@ -4,6 +4,9 @@
 //! last line feed, and much that is an error or an operator in the engine is a plain character in Java.
 
 use std::fmt::Write;
+use std::sync::LazyLock;
+
+use itertools::Itertools;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Anchors {
@@ -33,6 +36,21 @@ const NAMED_CLASSES: [(&str, &str); 14] = [
     ("xdigit", "0-9A-Fa-f"),
 ];
 
+/// The letters that are several others where case is ignored, as `ß` is `ss`. The longest come first.
+static LIGATURES: LazyLock<Vec<(char, String)>> = LazyLock::new(|| {
+    let ligatures = ('\u{80}'..='\u{ffff}').filter(|letter| letter.to_uppercase().len() > 1);
+    let spelled =
+        ligatures.map(|letter| (letter, letter.to_uppercase().flat_map(char::to_lowercase).collect::<String>()));
+    spelled.sorted_by_key(|(_, letters)| std::cmp::Reverse(letters.chars().count())).collect()
+});
+
+#[derive(Clone, Copy, Default)]
+struct Mode {
+    ignores_case: bool,
+    /// What is looked for behind must have one length.
+    is_behind: bool,
+}
+
 struct Translator<'a> {
     rest: &'a str,
     out: String,
@@ -43,11 +61,15 @@ struct Translator<'a> {
     last_member: u32,
     /// Where in `out` each open group starts.
     groups: Vec<usize>,
+    mode: Mode,
+    /// What holds again after each open group.
+    outer_modes: Vec<Mode>,
 }
 
 pub fn translate(pattern: &str, anchors: Anchors) -> String {
-    let (out, groups) = (String::new(), Vec::new());
-    let mut translator = Translator { rest: pattern, out, anchors, depth: 0, last_member: 0, groups };
+    let (out, groups, mode, outer_modes) = Default::default();
+    let mut translator =
+        Translator { rest: pattern, out, anchors, depth: 0, last_member: 0, groups, mode, outer_modes };
     while let Some(symbol) = translator.next() {
         let (start, is_in_class) = (translator.out.len(), translator.depth > 0);
         match symbol {
@@ -103,7 +125,9 @@ impl<'a> Translator<'a> {
     }
 
     fn class(&mut self, members: &str, negated: bool) {
-        let _ = write!(self.out, "[{}{members}]", if negated { "^" } else { "" });
+        // Case is ignored only for a class that stands in brackets.
+        let (open, close) = if self.depth == 0 && self.mode.ignores_case { ("(?-i:", ")") } else { ("", "") };
+        let _ = write!(self.out, "{open}[{}{members}]{close}", if negated { "^" } else { "" });
         // In Java the dash of `[\w-.]` is itself. In Trino it makes a range, from the member before the class or from 0.
         if self.depth > 0 && self.rest.starts_with("-]") && self.eat("-") {
             self.plain('-');
@@ -175,8 +199,49 @@ impl<'a> Translator<'a> {
                     self.plain('{')
                 }
             }
+            '(' => self.open_group(),
+            ')' => {
+                self.mode = self.outer_modes.pop().unwrap_or_default();
+                self.out.push(')');
+            }
+            _ if self.mode.ignores_case && !self.mode.is_behind => self.in_any_case(symbol),
             _ => self.out.push(symbol),
         }
+    }
+
+    /// Copies its flags or its name, whose letters match nothing.
+    fn open_group(&mut self) {
+        let (start, mut outer) = (self.rest, self.mode);
+        if self.eat("?<=") || self.eat("?<!") {
+            self.mode.is_behind = true;
+        } else if self.enclosed("?<", ">").is_none() && self.eat("?") {
+            let flags;
+            (flags, self.rest) = self.rest.split_at(self.rest.find(|c| !"imsx-".contains(c)).unwrap_or(0));
+            let (on, off) = flags.split_once('-').unwrap_or((flags, ""));
+            self.mode.ignores_case = (self.mode.ignores_case || on.contains('i')) && !off.contains('i');
+            if self.rest.starts_with(')') {
+                outer = self.mode;
+            }
+        }
+        self.outer_modes.push(outer);
+        self.out.extend(["(", &start[..start.len() - self.rest.len()]]);
+    }
+
+    /// A ligature and its letters match each other, unless only the last of those is repeated.
+    fn in_any_case(&mut self, symbol: char) {
+        let after = |(ligature, letters): &(char, String)| {
+            let mut written = self.rest.chars();
+            let is_spelled = std::iter::once(symbol).chain(written.by_ref()).take(letters.chars().count());
+            let is_spelled = is_spelled.flat_map(char::to_lowercase).eq(letters.chars());
+            let rest = Some(written.as_str()).filter(|rest| is_spelled && !rest.starts_with(['?', '*', '+', '{']));
+            if symbol == *ligature { Some(self.rest) } else { rest }
+        };
+        let Some(((_, letters), rest)) = LIGATURES.iter().find_map(|it| Some((it, after(it)?))) else {
+            return self.out.push(symbol);
+        };
+        let ligatures: String = LIGATURES.iter().filter(|(_, its)| its == letters).map(|(it, _)| it).collect();
+        self.rest = rest;
+        let _ = write!(self.out, "(?:{letters}|[{ligatures}])");
     }
 
     fn escape(&mut self) {
@@ -209,6 +274,7 @@ impl<'a> Translator<'a> {
             'b' if self.depth > 0 => self.plain(8_u8),
             _ if self.depth > 0 => self.plain(symbol),
             'Z' => self.out.push_str(if self.anchors == Anchors::Exact { r"(?=\n?\z)" } else { r"\z" }),
+            'k' if let Some(name) = self.enclosed("<", ">") => self.out.extend([CASE_PROBE, r"\k<", name, ">"]),
             'k' | '1'..='9' => self.out.extend(CASE_PROBE.chars().chain(['\\', symbol])),
             'A' | 'b' | 'B' | 'G' | 'z' => self.out.extend(['\\', symbol]),
             _ => self.plain(symbol),
