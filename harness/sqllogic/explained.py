@@ -156,7 +156,7 @@ EXPLAINED = {
     },
     "maps are equal in any order, as in Trino": {
         "map.slt:592": "2f89a8",
-        "map.slt:1028": "a05d00",
+        "map.slt:1028": "1d5270",
     },
     "in ORDER BY, an alias hides a column inside an expression too, as in Trino": {
         "distinct_on.slt:331": "35da2a",
