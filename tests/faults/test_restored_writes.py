@@ -153,3 +153,22 @@ def test_a_warehouse_that_has_lost_its_last_records_is_refused_until_they_are_gi
             scene.query(client, "TABLE t")
         Path(str(refusal.value).rpartition("file://")[2]).touch()
         assert scene.query(client, "TABLE t") == [("first",)]
+
+
+@pytest.mark.parametrize("ledger", ["the same", "a new one"])
+def test_records_that_were_given_up_and_come_back_are_not_joined_to_their_successors(ledger, tmp_path):
+    """They reach a checkpoint, to which a coordinator leaps."""
+    scene, records = Scene(tmp_path, f"warehouse:{tmp_path}/warehouse", "insert"), tmp_path / "warehouse" / "_catalog"
+    with scene.cluster("real") as cluster:
+        client = cluster.start(1, 1).client()
+        for n in range(62):
+            scene.query(client, f"CREATE SCHEMA s{n}")
+    found = {path: path.read_bytes() for path in sorted(records.iterdir())[3:]}
+    [path.unlink() for path in found]
+    records.with_suffix(".lost-65").touch()
+    name = "real" if ledger == "the same" else "new"
+    with scene.cluster(name) as cluster:
+        scene.query(cluster.start(1, 1).client(), "INSERT INTO t VALUES 'later'")
+    [path.write_bytes(content) for path, content in found.items() if not path.exists()]
+    with scene.cluster(name) as cluster, pytest.raises(QueryFailed, match=r"CORRUPT_FILE.*two histories"):
+        scene.query(cluster.start(1, 1).client(), "TABLE t")

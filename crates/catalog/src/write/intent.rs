@@ -28,6 +28,9 @@ pub struct Intent {
     /// The token at that position. Earlier releases do not write it.
     #[serde(default)]
     pub(crate) previous: Option<String>,
+    /// See `Writable::root`. Earlier releases do not write it.
+    #[serde(default)]
+    pub(crate) root: Option<String>,
     pub(crate) operation: Operation,
     /// With `IF EXISTS` or `IF NOT EXISTS`: it is no error that another writer got there first.
     pub(crate) is_lenient: bool,

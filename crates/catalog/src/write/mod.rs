@@ -93,6 +93,11 @@ pub(crate) trait Writable: Send + Sync {
         Ok((0, None))
     }
 
+    /// What tells it from another that some coordinator has under its name.
+    fn root(&self) -> Option<String> {
+        None
+    }
+
     fn remember_in(&self, _catalog: &str, _positions: Arc<dyn Positions>) {}
 
     /// What the intent's commit must hold in the ledger, if the metastore cannot keep it apart from others.

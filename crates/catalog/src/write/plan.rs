@@ -91,6 +91,7 @@ impl Catalog {
             name: table,
             position,
             previous,
+            root: metastore.root(),
             operation: Operation::Nothing,
             is_lenient: request.is_lenient(),
             uses_private_names: true,

@@ -3,6 +3,7 @@
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_retry::Backoff;
 use holdfast_tables::error::{Result, internal};
+use holdfast_tables::storage::parse_address;
 use serde::Serialize;
 
 use super::Warehouse;
@@ -43,7 +44,10 @@ impl<'a> Committer<'a> {
         let (mut searched, mut has_offered, mut pauses) = (0, false, BACKOFF.pauses());
         // What became of the last offer, how many have failed, and whether any may still arrive.
         let (mut offered, mut failures, mut is_unaccounted) = (None, 0, false);
-        log.remember(self.intent.position).await?;
+        if self.intent.position > 0 && self.intent.previous.is_none() {
+            // An earlier release has seen it, and did not tell the ledger.
+            log.tips.raise(self.intent.position).await?;
+        }
         for round in 0..MOST_ROUNDS {
             let unsettled = |error| if has_offered { Unsettled::InDoubt(error) } else { Unsettled::NotSent(error) };
             if round > 2 || matches!(offered, Some(Err(_))) {
@@ -56,6 +60,9 @@ impl<'a> Committer<'a> {
             if let Some(receipt) = log.receipt(token, searched + 1..=state.position).await.map_err(unsettled)? {
                 self.tidy_up(&receipt.edits).await;
                 return Ok(receipt.verdict().into());
+            }
+            if let Some(root) = self.other_root()? {
+                return self.leave_to(root);
             }
             match offered.take() {
                 // Somebody has said that the position is taken, and it is not.
@@ -78,6 +85,24 @@ impl<'a> Committer<'a> {
             failures += usize::from(outcome.is_err());
         }
         Err(Unsettled::InDoubt(self.intent.conflict("was committed to by many others")))
+    }
+
+    fn other_root(&self) -> Result<Option<&'a str>> {
+        let Some(root) = self.intent.root.as_deref() else { return Ok(None) };
+        let is_ours = parse_address(root)?.below(&self.warehouse.root).is_some_and(|way| way.as_ref().is_empty());
+        Ok((!is_ours).then_some(root))
+    }
+
+    /// Only the warehouse that the statement means can say what became of an earlier try. A peer may have that one.
+    fn leave_to(&self, root: &str) -> Result<Settled, Unsettled> {
+        let why =
+            format!("it is in the warehouse {root}, but this coordinator has {} by that name", self.warehouse.root);
+        let error = |code| QueryError::new(code, format!("cannot change '{}': {why}", self.intent));
+        match (self.commit.in_doubt, self.commit.is_overdue) {
+            (false, _) => Ok(Verdict::Refused(error(ErrorCode::NotSupported)).into()),
+            (true, false) => Err(Unsettled::InDoubt(error(ErrorCode::CatalogUnavailable))),
+            (true, true) => Ok(self.intent.unknown(&why)),
+        }
     }
 
     /// A gateway that lets no offer through would otherwise hold up every statement for ever.

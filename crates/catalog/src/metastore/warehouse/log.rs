@@ -9,7 +9,7 @@
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -23,8 +23,9 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 
+use super::tip::{Tip, Tips};
+use crate::DEFAULT_SCHEMA;
 use crate::write::{Identity, Intent, Unsettled, Verdict};
-use crate::{DEFAULT_SCHEMA, Positions};
 
 /// So often a record has the whole catalog too, so that a new coordinator reads only a few.
 const CHECKPOINT_EVERY: u64 = 64;
@@ -97,8 +98,7 @@ pub struct Log {
     probed: OnceCell<()>,
     latest: Mutex<Arc<State>>,
     receipts: Cache<u64, Arc<Receipt>>,
-    /// With the name that the catalog has there.
-    positions: OnceLock<(String, Arc<dyn Positions>)>,
+    pub tips: Tips,
 }
 
 impl Receipt {
@@ -148,30 +148,14 @@ impl Log {
             probed: OnceCell::new(),
             latest: Mutex::new(Arc::new(State { position: 0, schemas, token: None, e_tag: None })),
             receipts: Cache::new(RECEIPTS_CACHED),
-            positions: OnceLock::new(),
-        }
-    }
-
-    pub fn remember_in(&self, catalog: &str, positions: Arc<dyn Positions>) {
-        self.positions.get_or_init(|| (catalog.to_owned(), positions));
-    }
-
-    /// For a position that somebody has seen, be it an earlier release.
-    pub async fn remember(&self, position: u64) -> Result<()> {
-        let is_new = position > self.latest.lock().position;
-        match self.positions.get().filter(|_| is_new) {
-            Some((catalog, positions)) => positions.raise(catalog, position).await,
-            None => Ok(()),
+            tips: Tips::default(),
         }
     }
 
     /// Has every record that was written before this call. If there is none that is new, it takes two requests.
     pub async fn state(&self) -> Result<Arc<State>> {
         let known = self.latest.lock().clone();
-        let expected = match self.positions.get().filter(|_| known.position == 0) {
-            Some((catalog, positions)) => positions.highest(catalog).await?,
-            None => 0,
-        };
+        let tip = if known.position == 0 { Some(self.tips.latest().await?) } else { None };
         let mut state = self.read_on(known.clone()).await?;
         let listed = self.list_from(state.position).await?;
         if !state.e_tag.as_ref().zip(listed.get(&state.position)).is_some_and(|(ours, it)| same_e_tag(ours, it)) {
@@ -183,12 +167,20 @@ impl Log {
                 return Err(self.gap(state.position + 1).await?);
             }
         }
-        if state.position < expected {
-            self.check_given_up(state.position, expected).await?;
+        match tip {
+            Some(tip) if state.position < tip.position => self.branch_off(&tip, state.position).await?,
+            Some(tip) => {
+                self.check_seam(tip.position, &state).await?;
+                self.tips.follow(tip.branch);
+            }
+            None if state.position >= known.position + CHECKPOINT_EVERY => {
+                self.check_seam(self.tips.latest().await?.position, &state).await?;
+            }
+            None => {}
         }
         if state.position > known.position {
             self.make_durable().await?;
-            self.remember(state.position).await?;
+            self.tips.raise(state.position).await?;
         }
         let mut latest = self.latest.lock();
         if latest.position <= state.position {
@@ -198,10 +190,14 @@ impl Log {
     }
 
     /// The operator's word is kept in the warehouse, so it does not count for a folder that is found in its place.
-    async fn check_given_up(&self, found: u64, expected: u64) -> Result<()> {
-        let waiver = parse_address(&format!("{}.lost-{expected}", self.folder))?;
+    async fn branch_off(&self, tip: &Tip, found: u64) -> Result<()> {
+        let (expected, branch) = (tip.position, tip.next_branch());
+        let waiver = parse_address(&format!("{}.lost-{}", self.folder, &branch[1..]))?;
         match self.storage.store(&waiver).await?.head(&waiver.path).await {
-            Ok(_) => return Ok(()),
+            Ok(_) => {
+                self.tips.follow(branch);
+                return Ok(());
+            }
             Err(object_store::Error::NotFound { .. }) => {}
             Err(error) => return Err(unavailable(from_store(&waiver, error))),
         }
@@ -220,16 +216,31 @@ impl Log {
     /// As far as the first position that seems free.
     async fn read_on(&self, mut state: Arc<State>) -> Result<Arc<State>> {
         while let Some(record) = self.read(state.position + 1).await? {
-            if record.previous.is_some() && record.previous != state.token {
-                let reason = "it does not follow from the record before it, so the catalog's log has two histories";
-                return Err(corrupt(self.address(state.position + 1), format!("{reason}; {RESTORE}")));
-            }
+            self.check_follows(&record, state.position, state.token.as_ref())?;
             Arc::make_mut(&mut state).apply(&record);
             if state.position % CHECKPOINT_EVERY == 1 {
                 state = self.leap(state).await?;
             }
         }
         Ok(state)
+    }
+
+    fn check_follows(&self, record: &Record, position: u64, token: Option<&String>) -> Result<()> {
+        if record.previous.is_some() && record.previous.as_ref() != token {
+            let reason = "it does not follow from the record before it, so the catalog's log has two histories";
+            return Err(corrupt(self.address(position + 1), format!("{reason}; {RESTORE}")));
+        }
+        Ok(())
+    }
+
+    /// Records that were lost and are put back begin where the log ended, and a leap may have passed over that.
+    async fn check_seam(&self, tip: u64, state: &State) -> Result<()> {
+        if (1..state.position).contains(&tip)
+            && let Some(next) = self.read(tip + 1).await?
+        {
+            self.check_follows(&next, tip, Some(&self.receipt_at(tip).await?.token))?;
+        }
+        Ok(())
     }
 
     /// To a later checkpoint, by steps that double.

@@ -13,6 +13,7 @@ mod commit;
 mod log;
 #[cfg(test)]
 mod tests;
+mod tip;
 
 use std::sync::Arc;
 
@@ -176,8 +177,12 @@ impl Writable for Warehouse {
         Ok((state.position, state.token.clone()))
     }
 
+    fn root(&self) -> Option<String> {
+        Some(self.root.to_string())
+    }
+
     fn remember_in(&self, catalog: &str, positions: Arc<dyn Positions>) {
-        self.log.remember_in(catalog, positions);
+        self.log.tips.keep_in(catalog, positions);
     }
 
     async fn whereabouts(&self, _: &Intent, write: &TableWrite, _: &Storage) -> Result<Whereabouts> {

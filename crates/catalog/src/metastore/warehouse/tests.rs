@@ -178,6 +178,24 @@ async fn a_missing_record_is_never_taken_for_the_end_of_the_log() {
 }
 
 #[tokio::test]
+async fn another_warehouse_of_the_same_name_gives_no_verdict_on_a_commit_in_doubt() {
+    let ((_folder, catalog), (other_folder, other)) = (with_tables(&["a"]).await, with_tables(&["a", "b", "c"]).await);
+    let (intent, query) = (run(&catalog, "a", Request::Insert).await, "q".parse().unwrap());
+    let at = |is_overdue| Commit {
+        query: &query,
+        intent: &intent,
+        files: Ok(Arc::new([])),
+        in_doubt: true,
+        is_overdue,
+        note: Bytes::new(),
+        fence: &NoFence,
+    };
+    assert!(other.commit(&at(false)).await.is_err());
+    assert_eq!(code(other.commit(&at(true)).await.unwrap().verdict), Some(ErrorCode::CommitUnknown));
+    assert!(!record(&other_folder, 4).exists());
+}
+
+#[tokio::test]
 async fn a_write_that_was_planned_before_its_log_was_rewound_is_made_once() {
     let (folder, catalog) = with_tables(&["a", "b", "c", "d"]).await;
     let insert = plan(&catalog, "a", Request::Insert).await;

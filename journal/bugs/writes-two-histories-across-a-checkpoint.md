@@ -1,0 +1,17 @@
+# Two histories of a warehouse's log were joined in silence if a checkpoint lay beyond the seam
+Kind: loss. State: fixed.
+
+**Showed.** The last records were lost, and the cluster went on without them. Once they were put back without overwriting, a new coordinator answered
+without a later `INSERT`'s rows.
+
+**Cause.** A coordinator leaps to the last checkpoint, and compared records only from there on.
+
+**Fix.** Such records begin where the log had ended, and [the ledger knows that place](writes-absent-warehouse.md). Whoever has leapt looks there too. A log that goes on
+without records gets a new position in the ledger for that. A ledger that has seen neither history cannot tell where to look, and one history that is put
+wholly in the other's place is noticed only if it is shorter.
+
+**Cost.** Two reads of the ledger, and at most two of the log, when a coordinator starts or is 64 records behind.
+
+**Found by** a tester of operations.
+
+**Test.** `tests/faults/test_restored_writes.py::test_records_that_were_given_up_and_come_back_are_not_joined_to_their_successors`
