@@ -27,6 +27,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A warehouse lost complete writes on a bucket that ignores `If-None-Match`, and hid them behind a gateway's 404](writes-27-bucket-trusted-blindly.md)
 - [A copy of a warehouse wrote into the original, whose `DROP` then deleted the copy's table](writes-29-copy-of-a-warehouse.md)
 - [A warehouse whose disk was not mounted was taken for a new one](writes-absent-warehouse.md)
+- [A coordinator with another warehouse under the same name failed a committed `INSERT`, and its files were deleted](writes-another-warehouse-of-one-name.md)
 - [A write to a warehouse that a gateway had refused failed, landed later, and left its table unreadable](writes-gateway-before-a-warehouse.md)
 - [An `INSERT` that a gateway had refused failed, landed later, and left its table unreadable](writes-gateways-refusal.md)
 - [Names that collide in a write moved values, or put one in two columns](writes-names-that-collide.md)
@@ -34,7 +35,9 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [`CREATE OR REPLACE` could leave a warehouse's table that Trino could not read, or a shared one that it could not write](writes-replaced-beyond-other-engines.md)
 - [A ledger that was restored or copied with its store deleted and overwrote a table's committed files](writes-restored-ledger-deletes-files.md)
 - [With SeaweedFS's catalog a late `DROP SCHEMA` destroyed the tables of the next schema of its name](writes-seaweedfs-late-drop-of-a-schema.md)
+- [With SeaweedFS's catalog a coordinator that died during a `CREATE` could leave a table without its files](writes-seaweedfs-rename-cut-in-half.md)
 - [With SeaweedFS's catalog two statements at once could lose a table or its files](writes-seaweedfs-statements-race.md)
+- [Two histories of a warehouse's log were joined in silence if a checkpoint lay beyond the seam](writes-two-histories-across-a-checkpoint.md)
 - [A write to a warehouse on a disk could be reported complete before its record would survive a power cut](writes-unsynced-record.md)
 - [A worker that lacked a table's mount wrote to its own disk, and the `INSERT` was `complete`](writes-worker-without-the-mount.md)
 

@@ -15,8 +15,8 @@ success, and it looks just like a drop and a create. After a rename the loser's 
 A late `DROP SCHEMA` can still destroy the tables of a new schema of that name, if only other engines have used that. To guard it before it exists
 was tried: the server answers 403 to a file in a schema's folder, and 404 to a view in a schema that is missing.
 
-Any drop there deletes the table's folder. So the hidden copy that a late `CREATE` makes is never removed, and keeps its schema from being dropped. A `RENAME`
-that meets another engine's commit may leave both names, and ends with `COMMIT_UNKNOWN`. Holdfast can drop either safely, but another engine cannot.
+Any drop there deletes the table's folder. So the hidden copy that a late `CREATE` makes, or one whose connection ends in mid-rename, is never removed, and keeps its schema from being dropped. A `RENAME`
+that meets another engine's commit, or loses its connection, may leave both names, and ends with `COMMIT_UNKNOWN`. Holdfast can drop either safely, but another engine cannot.
 A file that is uploaded just after its schema was dropped brings the folder back, and the server then answers 500 to whoever creates that schema, until an
 operator removes the folder. Such a `CREATE SCHEMA` ends with `COMMIT_UNKNOWN` after `--stall-seconds`.
 

@@ -6,11 +6,11 @@ without a later `INSERT`'s rows.
 
 **Cause.** A coordinator leaps to the last checkpoint, and compared records only from there on.
 
-**Fix.** Such records begin where the log had ended, and [the ledger knows that place](writes-absent-warehouse.md). Whoever has leapt looks there too. A log that goes on
+**Fix.** Such records begin where the log had ended, and [the ledger knows that place](writes-absent-warehouse.md). Whoever finds more looks there too. A log that goes on
 without records gets a new position in the ledger for that. A ledger that has seen neither history cannot tell where to look, and one history that is put
 wholly in the other's place is noticed only if it is shorter.
 
-**Cost.** Two reads of the ledger, and at most two of the log, when a coordinator starts or is 64 records behind.
+**Cost.** At most two reads of the log, when it is longer than the ledger knew.
 
 **Found by** a tester of operations.
 

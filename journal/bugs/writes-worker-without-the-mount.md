@@ -6,11 +6,12 @@ Kind: loss. State: fixed.
 **Cause.** A worker makes the folders that its files need, and nobody looked whether the files had arrived.
 
 **Fix.** [A commit lists its files first](writes-restored-ledger-deletes-files.md). And so that such a worker fails only its attempt, a write to a disk names a path that its coordinator
-has seen: a warehouse's `_catalog`, or else the last folder that exists on the way to the files. A worker that lacks it writes nothing. The very first table below a mount point has
-no such path, and its write fails with `COMMIT_CONFLICT`.
+has seen: a warehouse's `_catalog`, or else the table's `metadata`. A worker that lacks it writes nothing. A warehouse's first table, and a new one through REST, have no such
+folder, and there the write fails with `COMMIT_CONFLICT`. Taking any folder on the way to the files failed sound writes, as a tester found: the collector removes those that it empties.
 
 **Cost.** A write's plan has a new field, and a worker makes one `stat` for each file on a disk.
 
 **Found by** a tester of operations.
 
-**Test.** `tests/faults/test_sick_workers.py::test_a_worker_that_lacks_a_tables_mount_leaves_the_write_to_another`
+**Test.** `tests/faults/test_sick_workers.py::test_a_worker_that_lacks_a_tables_mount_leaves_the_write_to_another`;
+`tests/faults/test_rest_commits.py::test_a_write_needs_no_folder_that_the_collector_may_remove`

@@ -1,5 +1,6 @@
 """Writing through SeaweedFS's REST catalog, which keeps its tables as folders, and deletes those whole."""
 
+import json
 import threading
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -166,6 +167,25 @@ def test_a_table_that_a_rename_has_left_with_two_names_survives_the_drop_of_one(
 def test_a_drop_that_has_left_a_table_its_name_goes_on(lake):
     half_done(lake)
     assert (lake.run("DROP TABLE a"), lake.contents()) == ("complete", {})
+
+
+@pytest.mark.parametrize("moves_on", [False, True])
+def test_a_create_whose_last_rename_stops_half_way_keeps_its_files(moves_on, lake):
+    """The server does so when the connection ends. With `moves_on`, other engines leave nothing to tell by."""
+
+    def rename(request: Request) -> None:
+        creation = next(it for it in lake.gateway.seen if b"assert-create" in it.body)
+        request.forward(), creation.forward()
+        holding = json.loads(request.body)["source"]["name"]
+        lake.other.rename_table((lake.schema, creation.path.rpartition("/")[2]), (lake.schema, holding))
+        if moves_on:
+            lake.other.rename_table((lake.schema, "t"), (lake.schema, "u"))
+            lake.other.create_table((lake.schema, "t"), pa.schema([("n", pa.int32())]))
+
+    lake.gateway.on('"destination":{[^}]*"name":"t"', rename)
+    ending = lake.run("CREATE TABLE t AS SELECT 1 AS n")
+    assert ending == "complete" or moves_on
+    assert lake.other.load_table((lake.schema, "u" if moves_on else "t")).scan().to_arrow()["n"].to_pylist() == [1]
 
 
 def test_a_copy_that_a_late_request_makes_is_not_dropped_with_the_originals_files(lake):

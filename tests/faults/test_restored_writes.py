@@ -172,3 +172,28 @@ def test_records_that_were_given_up_and_come_back_are_not_joined_to_their_succes
     [path.write_bytes(content) for path, content in found.items() if not path.exists()]
     with scene.cluster(name) as cluster, pytest.raises(QueryFailed, match=r"CORRUPT_FILE.*two histories"):
         scene.query(cluster.start(1, 1).client(), "TABLE t")
+
+
+def test_a_coordinator_that_has_not_seen_the_lost_records_misses_them_too(tmp_path):
+    scene = Scene(tmp_path, f"warehouse:{tmp_path}/warehouse", "insert")
+    with scene.cluster("real") as cluster:
+        writer, idle = [Client([node.url]) for node in cluster.start(2, 1).coordinators]
+        assert scene.query(idle, "TABLE t") == scene.rows
+        idle_node = cluster.coordinators[1]
+        idle_node.freeze()
+        scene.query(writer, "CREATE SCHEMA lost")
+        max((tmp_path / "warehouse" / "_catalog").iterdir()).unlink()
+        idle_node.thaw()
+        with pytest.raises(QueryFailed, match="has 3 records, but this cluster has seen 4"):
+            scene.query(idle, "TABLE t")
+
+
+def test_giving_up_records_once_covers_no_later_loss(tmp_path):
+    scene, records = Scene(tmp_path, f"warehouse:{tmp_path}/warehouse", "insert"), tmp_path / "warehouse" / "_catalog"
+    shutil.rmtree(records), records.with_suffix(".lost-3").touch()
+    with scene.cluster("real") as cluster:
+        client = cluster.start(1, 1).client()
+        client.query("CREATE SCHEMA lake.kept"), client.query("CREATE SCHEMA lake.lost")
+    max(records.iterdir()).unlink()
+    with scene.cluster("real") as cluster, pytest.raises(QueryFailed, match=r"has 1 records.*_catalog\.lost-3\.2"):
+        cluster.start(1, 1).client().query("SHOW SCHEMAS FROM lake")

@@ -132,6 +132,11 @@ def test_a_worker_that_lacks_a_tables_mount_leaves_the_write_to_another(catalog,
     client.submit(sql, id="w", **session)
     client.wait_for("w", lambda it: it["state"] in ("complete", "failed") or "disk mounted?" in blind.process.tail())
     cluster.add_worker()
+    if (catalog, sql.split()[0]) == ("rest", "CREATE"):
+        # Nothing tells the worker, so the commit must.
+        assert client.wait_ended("w")["error"]["code"] == "COMMIT_CONFLICT"
+        assert client.query("SHOW TABLES", **session).rows == [("t",)]
+        return
     assert client.result("w").rows == [(1,)]
     blind.kill()
     assert client.query(f"SELECT max(n) FROM {sql.split()[2]}", **session).rows == [(2,)]

@@ -17,7 +17,7 @@ use crate::template::EncodedSchema;
 pub struct WriteSpec {
     /// No other write has files in it.
     pub folder: String,
-    /// For a folder on a disk, a path that its coordinator has seen there. A worker that lacks it has another disk.
+    /// A lasting folder on the table's disk, which the coordinator has seen. A worker that lacks it has another disk.
     pub landmark: Option<String>,
     /// See `Address::grant`.
     pub grant: Option<Arc<str>>,

@@ -1,15 +1,13 @@
 //! From what a statement asks for, and the catalog as it is now, to an intent.
 
-use std::path::PathBuf;
-
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_store::{Address, Volume};
 use holdfast_tables::error::{Result, unsupported};
 use holdfast_tables::storage::parse_address;
 
 use super::definition::{invalid, schema};
-use super::replace;
 use super::{Base, ColumnDefinition, Intent, Kind, Layout, Operation, Relation, TableDefinition, TableWrite, Writable};
+use super::{manifests, replace};
 use crate::catalog::meant;
 use crate::iceberg::TableMetadata;
 use crate::metastore::refuse_overlap;
@@ -96,14 +94,13 @@ impl Catalog {
             is_lenient: request.is_lenient(),
             uses_private_names: true,
         };
-        let mut planner = Planner { metastore, plan: Plan { intent, layout: None } };
+        let mut planner = Planner { metastore, plan: Plan { intent, layout: None }, metadata_folder: None };
         planner.plan.intent.operation = planner.operation(request).await?;
         if let Some((layout, store)) = planner.plan.layout.as_ref().zip(self.readers.store.as_ref()) {
             refuse_overlap(&parse_address(&layout.spec.folder)?, store)?;
         }
-        if let Some(spec) = planner.plan.layout.as_mut().map(|layout| &mut layout.spec) {
-            let place = metastore.landmark().map_or_else(|| parse_address(&spec.folder), Ok)?;
-            spec.landmark = nearest_on_disk(&place).await;
+        if let Some(layout) = &mut planner.plan.layout {
+            layout.spec.landmark = path_on_disk(metastore.landmark().or(planner.metadata_folder)).await;
         }
         Ok(planner.plan)
     }
@@ -125,6 +122,8 @@ impl Catalog {
 struct Planner<'a> {
     metastore: &'a dyn Writable,
     plan: Plan,
+    /// Of a table that exists already. Unlike that of its data, it is never empty, and so is never removed.
+    metadata_folder: Option<Address>,
 }
 
 impl Planner<'_> {
@@ -218,6 +217,7 @@ impl Planner<'_> {
     fn write(&mut self, table: &TableMetadata, base: Base) -> Result<Operation> {
         let Intent { schema, name, token, .. } = &self.plan.intent;
         let grant = self.metastore.grant(schema, name, table.location());
+        self.metadata_folder = parse_address(&manifests::folder(table)).ok().filter(|_| !matches!(base, Base::New(_)));
         let layout = self.plan.layout.insert(Layout::of(table, token, grant.clone())?);
         Ok(Operation::Write(Box::new(TableWrite {
             uuid: table.uuid().to_string(),
@@ -243,11 +243,10 @@ impl Planner<'_> {
     }
 }
 
-/// The place itself if it exists, or else the last folder on the way there that does.
-async fn nearest_on_disk(place: &Address) -> Option<String> {
-    let path = (place.volume == Volume::Disk).then(|| PathBuf::from(format!("/{}", place.path)))?;
-    let nearest = move || path.ancestors().find(|it| it.exists())?.to_str().map(str::to_owned);
-    tokio::task::spawn_blocking(nearest).await.ok()?
+/// If it is on a disk, and is there.
+async fn path_on_disk(place: Option<Address>) -> Option<String> {
+    let path = format!("/{}", place.filter(|place| place.volume == Volume::Disk)?.path);
+    tokio::fs::metadata(&path).await.ok().map(|_| path)
 }
 
 /// Other engines and servers make paths of names, and `$` leads to a table about a table.

@@ -4,8 +4,8 @@
 //! writer that has slept for any length of time can only lose.
 //!
 //! The storage is not taken on trust. It must refuse to create an object twice, and the log's end is where a listing
-//! agrees that it is. Each record names the one before it, so that those of two histories are never joined. A coordinator
-//! that has seen none yet asks the ledger how many there must be.
+//! agrees that it is. Each record names the one before it, so that those of two histories are never joined. And the
+//! ledger says how many there must be.
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
@@ -152,10 +152,10 @@ impl Log {
         }
     }
 
-    /// Has every record that was written before this call. If there is none that is new, it takes two requests.
+    /// Has every record that was written before this call. If there is none that is new, it takes two requests, and two of the ledger.
     pub async fn state(&self) -> Result<Arc<State>> {
         let known = self.latest.lock().clone();
-        let tip = if known.position == 0 { Some(self.tips.latest().await?) } else { None };
+        let tip = self.tips.latest().await?;
         let mut state = self.read_on(known.clone()).await?;
         let listed = self.list_from(state.position).await?;
         if !state.e_tag.as_ref().zip(listed.get(&state.position)).is_some_and(|(ours, it)| same_e_tag(ours, it)) {
@@ -167,16 +167,11 @@ impl Log {
                 return Err(self.gap(state.position + 1).await?);
             }
         }
-        match tip {
-            Some(tip) if state.position < tip.position => self.branch_off(&tip, state.position).await?,
-            Some(tip) => {
-                self.check_seam(tip.position, &state).await?;
-                self.tips.follow(tip.branch);
-            }
-            None if state.position >= known.position + CHECKPOINT_EVERY => {
-                self.check_seam(self.tips.latest().await?.position, &state).await?;
-            }
-            None => {}
+        if state.position < tip.position {
+            self.branch_off(&tip, state.position).await?;
+        } else {
+            self.check_seam(tip.position, &state).await?;
+            self.tips.follow(tip.branch);
         }
         if state.position > known.position {
             self.make_durable().await?;

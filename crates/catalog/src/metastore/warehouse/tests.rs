@@ -51,12 +51,16 @@ async fn plan(catalog: &Catalog, table: &str, request: Request) -> Intent {
 }
 
 async fn commit(catalog: &Catalog, intent: &Intent) -> Verdict {
+    commit_until_settled(catalog, intent, true).await
+}
+
+async fn commit_until_settled(catalog: &Catalog, intent: &Intent, in_doubt: bool) -> Verdict {
     let query = "q".parse().unwrap();
     let commit = Commit {
         query: &query,
         intent,
         files: Ok(Arc::new([])),
-        in_doubt: true,
+        in_doubt,
         is_overdue: false,
         note: Bytes::new(),
         fence: &NoFence,
@@ -244,7 +248,7 @@ async fn a_copy_of_a_warehouse_neither_reads_nor_writes_the_originals_tables() {
     assert!(refusal(&coordinator(&copy)).await.contains("copied or moved"));
 
     let insert = plan(&coordinator(&original), "a", Request::Insert).await;
-    assert_eq!(code(commit(&coordinator(&copy), &insert).await), Some(ErrorCode::NotSupported));
+    assert_eq!(code(commit_until_settled(&coordinator(&copy), &insert, false).await), Some(ErrorCode::NotSupported));
     let dropped = run(&coordinator(&copy), "a", DROP).await;
     assert_eq!(coordinator(&copy).purge(&dropped).await, Ok(0));
 }

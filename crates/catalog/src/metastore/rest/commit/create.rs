@@ -118,7 +118,7 @@ impl<'a> Committer<'a> {
         let (catalog, kind, mut given_up) = (self.catalog, kind_of(&self.intent.operation), None);
         loop {
             let next = holding.named(format!("{}0", holding.name));
-            if catalog.load_at(kind, &holding).await?.is_none() {
+            let Some(found) = catalog.load_at(kind, &holding).await? else {
                 if !self.in_doubt || catalog.load_at(kind, &next).await?.is_none() {
                     return Ok(Verdict::Applied);
                 }
@@ -126,13 +126,20 @@ impl<'a> Committer<'a> {
                 (holding, self.in_doubt) = (next, false);
                 self.step_on();
                 continue;
-            }
+            };
             if given_up.is_none() {
                 let refusal = self.refusal().await?.map(Verdict::Refused);
                 given_up = self.obstacle(home).await?.or(refusal);
                 if given_up.is_some() {
                     self.step_on();
                 }
+            }
+            // A catalog of folders renames by copying and then clearing, and stops if the connection ends in between.
+            if given_up.is_some()
+                && found.is_a_folder()
+                && catalog.load_if_meant(kind, home, &found.uuid).await?.is_some()
+            {
+                return Ok(Verdict::Applied);
             }
             match given_up.clone() {
                 None => self.send(holding.rename(kind, home)).await?,
