@@ -149,6 +149,27 @@ def test_a_service_reads_no_result_that_took_its_users_own_token(provider, beari
     assert [query["id"] for query in listed] == [f"for-{name}"] and status(user, f"/v1/queries/for-{name}") == 200
 
 
+def test_a_lesser_token_of_the_same_name_reads_nothing_but_hears_of_a_write(provider, new_cluster, tmp_path):
+    def users(admin_group: str) -> None:
+        oidc = f"[oidc]\nissuer = '{provider.issuer}'\naudience = '{AUDIENCE}'\nadmin_group = '{admin_group}'\n"
+        (tmp_path / "new").write_text(oidc)
+        (tmp_path / "new").rename(tmp_path / "users.toml")
+
+    users("ops")
+    settings = {"users": tmp_path / "users.toml", "catalog": f"w=warehouse:{tmp_path}/warehouse"}
+    cluster = new_cluster(None, coordinator=settings, env={"HOLDFAST_CLUSTER_SECRET": "x" * 32})
+    first, second = provider.token("rita"), provider.token("rita")
+    admin, sql = cluster.start(1, 1, token=first).client(token=first), "CREATE TABLE w.default.t AS SELECT 1 n"
+    read, write = admin.query("SELECT 1").id, admin.query(sql).id
+    assert b"credential" not in admin.request("GET", "/v1/queries").body
+
+    users("others")
+    lesser = cluster.client(token=second)
+    wait_until(lambda: status(lesser, f"/v1/queries/{read}") == 404, "the demotion")
+    assert status(lesser, f"/v1/queries/{write}") == 403 and status(admin, f"/v1/queries/{write}") == 200
+    assert "do not run it again" in lesser.request("PUT", f"/v1/queries/{write}", {"sql": sql}).body.decode()
+
+
 def test_nobody_sheds_a_group_of_their_token_by_a_view_or_a_service(provider, bearing):
     guest, other, superset = (bearing(provider.token(name)) for name in ("abe", "amy", "superset"))
     # For a guest this is the outer column, since `*` leaves the hidden one out.

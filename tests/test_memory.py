@@ -83,6 +83,10 @@ TEXTS = {
     "lag by many rows": ("lag(s, 600000) OVER (ORDER BY id)", 600_000),
     "lag to rows all over": ("lag(s, if(g < 40, id * g / 40, 0)) OVER (ORDER BY id)", 0),
     "computed tiles": ("if(ntile(g + 1) OVER (ORDER BY id) > 0, s)", 0),
+    "two counts of distinct values": (
+        "if(count(DISTINCT s) OVER () = count(*) OVER () AND count(DISTINCT g) OVER () = 1000, s)",
+        0,
+    ),
     "running count of distinct values": ("if(count(DISTINCT s) OVER (ORDER BY id) = id + 1, s)", 0),
     "sliding count of distinct values": (
         "if(count(DISTINCT g / 10) OVER (ORDER BY id ROWS 600000 PRECEDING) = least(id / 10 + 1, 100), s)",

@@ -197,3 +197,10 @@ def test_a_task_that_no_link_could_carry_fails_its_query(new_cluster, tmp_path):
 
     assert (sent.wait(), sent.code) == (400, "QUERY_TOO_COMPLEX")
     assert outcome(cluster.client(), "SELECT 1") == [(1,)]
+
+
+def test_a_wide_union_whose_types_settle_one_by_one_is_answered(new_cluster, tables):
+    width = range(110)
+    operands = ["SELECT " + ", ".join("1" if column == own else "NULL" for column in width) for own in width]
+    client = new_cluster(tables).start(1, 1).client()
+    assert client.query(" UNION ALL ".join(operands)).table.num_rows == len(width)

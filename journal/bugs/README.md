@@ -153,6 +153,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [An idle fleet's metrics told any user what was pruned beneath a view](security-fleet-figures.md)
 - [A file of rules was applied half written if its writer stalled](security-half-written-rules.md)
 - [The error of a broken view named tables and columns that its reader is denied](security-hints-within-views.md)
+- [The reader's own error gave the greatest key among a view's hidden rows](security-key-ranges-leave-the-barrier.md)
 - [Errors and a plan named hidden columns, their values and denied tables](security-names-of-hidden-things.md)
 - [During an upgrade, an old coordinator showed a barrier's errors](security-old-coordinator-shows-errors.md)
 - [A statement whose body was too large or malformed had no line in the audit log](security-refused-body-without-audit-line.md)
@@ -230,6 +231,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A grouping above a window failed for memory under a small `--spill-bytes`, on an idle worker](exec-10-grouping-of-sorted-rows.md)
 - [A `CUBE` of many columns failed for memory instead of spilling](exec-11-cube-holds-all-its-sets.md)
 - [`HAVING sum(n) <> 0` did not guard a division by `sum(n)`](exec-12-select-list-is-computed-before-its-filter.md)
+- [Two `count(DISTINCT) OVER ()` in one query failed for memory](exec-two-distinct-windows-do-not-spill.md)
 - [One lost worker failed a query that was within its limits, for good](faults-01-lost-attempts-count-against-limits.md)
 - [A result task that ran for over an hour always failed, with no fault](faults-06-collector-aborts-live-uploads.md)
 - [Two workers that could not read the tables failed queries for good, beside sound ones](faults-10-sick-workers-as-witnesses.md)

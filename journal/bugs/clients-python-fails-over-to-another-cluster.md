@@ -7,8 +7,8 @@ Kind: loss. State: fixed.
 
 **Cause.** Nothing checked whom a learnt address belonged to.
 
-**Fix.** A request to such an address names the node that was there, and any other answers 503. The shell learns no addresses, and nodes check each other already.
+**Fix.** A request to such an address names the cluster, by the pairing of its ledger and store, and any other answers 503. The first fix named the node, and a tester found that it then refused one that had restarted. The shell learns no addresses, and nodes check each other already.
 
-**Cost.** A coordinator that restarts at a learnt address is used only once the client has heard of it again. An earlier version ignores the header.
+**Cost.** One more header. An earlier version ignores it, and a cluster that was copied with its ledger and store has the same pairing.
 
 **Test.** `tests/clients/test_own_python.py::test_a_learnt_address_leads_to_no_other_cluster`

@@ -7,6 +7,6 @@ Kind: wrong. State: fixed.
 
 **Cause.** Each operand was converted straight to the last type.
 
-**Fix.** It goes through each earlier common type that is held differently.
+**Fix.** It goes through each earlier common type that may round it, within one projection. The first fix had a projection for each, and a tester found that 105 wide operands were then too complex.
 
-**Test.** `tests/sql/set_operations.sql`
+**Test.** `tests/sql/set_operations.sql`, `tests/test_planning_limits.py::test_a_wide_union_whose_types_settle_one_by_one_is_answered`

@@ -36,8 +36,8 @@ class Transport:
     def __init__(self, urls: Sequence[str], token: str | None, tls_ca: str | None, retry_seconds: float):
         self._given = [(url if "://" in url else f"http://{url}").rstrip("/") for url in urls]
         self._urls, self._current = self._given, self._given[0]
-        # Who was at each address that it has learnt. Another cluster may come to have that.
-        self._addressees: dict[str, str] = {}
+        # Whose the addresses are that it has learnt. Another cluster may come to have one.
+        self._cluster: str | None = None
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
         self._pool = urllib3.PoolManager(maxsize=16, ca_certs=tls_ca)
         self._retry_seconds = retry_seconds
@@ -99,8 +99,8 @@ class Transport:
             self._discover_at = time.monotonic() + DISCOVER_EVERY_SECONDS
             # A token that was meant for TLS never travels without it.
             scheme = self._current.partition("://")[0] + "://"
-            found = {peer["url"]: peer["id"] for peer in answer["coordinators"] if peer["url"].startswith(scheme)}
-            self._addressees |= {url: id for url, id in found.items() if url not in self._given}
+            found = [peer["url"] for peer in answer["coordinators"] if peer["url"].startswith(scheme)]
+            self._cluster = answer.get("cluster") or self._cluster
             self._urls = list(dict.fromkeys([*self._given, *found]))
 
     def _unless_silent(
@@ -138,8 +138,8 @@ class Transport:
         self, url: str, method: str, path: str, body: dict | None, accept: str, timeout: float
     ) -> urllib3.BaseHTTPResponse:
         headers = self._headers | {"Accept": accept or "application/json", "Content-Type": "application/json"}
-        if addressee := self._addressees.get(url):
-            headers["Holdfast-Addressee"] = addressee
+        if self._cluster and url not in self._given:
+            headers["Holdfast-Cluster"] = self._cluster
         return self._pool.request(
             method,
             f"{url}/v1/{path}",

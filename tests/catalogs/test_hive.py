@@ -212,6 +212,9 @@ def test_a_table_that_is_renamed_as_it_is_planned_is_not_taken_for_an_empty_one(
         with pytest.raises(QueryFailed, match="TABLE_NOT_FOUND"):
             client.query("SELECT count(*) FROM h.db.leaving")
 
+    lakehouse.spark(f"ALTER TABLE db.left SET LOCATION '{tmp_path}/not_made_yet'")
+    assert lakehouse.holdfast('SELECT count(*) FROM metastore.db."left"') == [[4]]
+
     # As it is just before the metastore commits a rename.
     [[file]] = lakehouse.spark("SELECT input_file_name() FROM db.moving LIMIT 1")
     Path(file.removeprefix("file:")).parents[1].rename(tmp_path / "moved")

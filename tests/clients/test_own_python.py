@@ -203,10 +203,14 @@ def test_a_learnt_address_leads_to_no_other_cluster(new_cluster, tables):
     given, learnt = ours.coordinators
     wait_until(lambda: learnt.id in Client([given.url]).request("GET", "/v1/coordinators").body.decode(), "the peer")
     connection = holdfast.connect(given.url, retry_seconds=1)
-    connection.sql("SELECT 1").to_arrow()
+    (first := connection.sql("SELECT 1")).to_arrow()
     learnt.kill()
-    theirs.add_coordinator(port=int(learnt.url.rpartition(":")[2]))
+    port = int(learnt.url.rpartition(":")[2])
+    stranger = theirs.add_coordinator(port=port)
     given.kill()
 
-    with pytest.raises(holdfast.OperationalError, match="another coordinator has this address"):
+    with pytest.raises(holdfast.OperationalError, match="another cluster has this address"):
         connection.sql("SELECT 2")
+    stranger.kill()
+    ours.add_coordinator(port=port)
+    assert connection.attach(first.id).status()["state"] == "complete"

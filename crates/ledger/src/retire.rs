@@ -51,6 +51,7 @@ pub struct Digest {
     pub stats: QueryStats,
     #[serde(skip)]
     pub clearance: Clearance,
+    #[serde(skip)]
     pub credential: Option<u64>,
     #[serde(skip)]
     pub has_barrier: bool,

@@ -21,20 +21,30 @@ pub async fn children(folder: Path) -> Result<ListResult> {
 
 /// Every file below the folder. An empty folder is there as a bucket has it: as an empty object.
 pub async fn contents(folder: Path) -> Result<Vec<ObjectMeta>> {
-    let walk = |folder: &Path| {
-        let ListResult { mut objects, common_prefixes: mut folders, .. } = list(folder)?;
-        while let Some(location) = folders.pop() {
-            let within = list(&location)?;
-            if within.objects.is_empty() && within.common_prefixes.is_empty() {
-                let (last_modified, e_tag, version) = Default::default();
-                objects.push(ObjectMeta { location, size: 0, last_modified, e_tag, version });
-            }
-            objects.extend(within.objects);
-            folders.extend(within.common_prefixes);
+    count_list(blocking(move || Ok(walk(&folder, 0, &mut list)?.unwrap_or_default()))).await
+}
+
+/// `None` if the folder is empty.
+fn walk(
+    folder: &Path,
+    depth: usize,
+    list: &mut dyn FnMut(&Path) -> Result<ListResult>,
+) -> Result<Option<Vec<ObjectMeta>>> {
+    const DEEPEST: usize = 100;
+    if depth > DEEPEST {
+        return Err(failure(folder, io::Error::other("its folders are nested too deeply")));
+    }
+    of_one_version(folder, |folder| {
+        let ListResult { mut objects, common_prefixes: folders, .. } = list(folder)?;
+        for location in folders {
+            let (last_modified, e_tag, version) = Default::default();
+            let within = walk(&location, depth + 1, list)?;
+            objects.extend(
+                within.unwrap_or_else(|| vec![ObjectMeta { location, size: 0, last_modified, e_tag, version }]),
+            );
         }
-        Ok(objects)
-    };
-    count_list(blocking(move || of_one_version(&folder, walk))).await
+        Ok(Some(objects).filter(|objects| !objects.is_empty()))
+    })
 }
 
 /// Looks again if another folder has taken this one's name meanwhile, as when a table is published by a rename.
@@ -185,4 +195,23 @@ fn a_folder_that_is_swapped_while_it_is_listed_is_listed_again() {
         listed
     });
     assert_eq!(listed.unwrap().common_prefixes[0].filename(), Some("newest"));
+}
+
+#[test]
+fn a_partition_that_is_swapped_while_it_is_walked_is_walked_again() {
+    let root = tempfile::tempdir().unwrap();
+    let at = |name: &str| root.path().join(name);
+    for name in ["table/day/1/old", "table/day/2/old", "next/1/new", "next/2/new"] {
+        fs::create_dir_all(at(name)).unwrap();
+    }
+    let mut swapping = |folder: &Path| {
+        let listed = list(folder);
+        if folder.filename() == Some("1") && at("next").exists() {
+            fs::rename(at("table/day"), at("gone")).and_then(|()| fs::rename(at("next"), at("table/day"))).unwrap();
+        }
+        listed
+    };
+
+    let found = walk(&Path::parse(at("table").to_str().unwrap()).unwrap(), 0, &mut swapping).unwrap().unwrap();
+    assert_eq!(Vec::from_iter(found.iter().filter_map(|it| it.location.filename())), ["new", "new"]);
 }

@@ -181,7 +181,8 @@ pub async fn data_files(
     let log = inspect(storage, location, &children).await?;
     let is_flat = children.common_prefixes.is_empty() || (!is_recursive && log.is_none());
     let objects = if is_flat { children.objects } else { storage.all_descendants(location).await? };
-    if !is_flat && objects.is_empty() {
+    // A disk lists even an empty folder.
+    if location.volume == Volume::Disk && !is_flat && objects.is_empty() {
         return Err(QueryError::new(ErrorCode::SnapshotGone, format!("{location} went away while it was listed")));
     }
     let Listing { mut files, marks } = listing::sort_out(location, objects)?;

@@ -2,6 +2,7 @@
 //! accepted, lists the files of those that it cannot rule out, and pins each by its ETag.
 
 use std::collections::HashMap;
+use std::path::Path;
 use std::sync::Arc;
 
 use arrow::array::UInt64Array;
@@ -58,10 +59,13 @@ impl std::fmt::Debug for HiveSnapshot {
 }
 
 /// A table that has been renamed seems to have no partitions and no files, or has those of its successor.
-async fn check_unmoved(table: &HiveTable) -> Result<()> {
+/// `listed` are the folders that have just been looked at.
+async fn check_unmoved(table: &HiveTable, listed: &[String]) -> Result<()> {
     let description = &table.description;
     // The metastore makes a managed table's folder with it, and moves that before it commits a new name.
-    let own = parse_address(&description.folder.location).ok().filter(|_| description.kind == "MANAGED_TABLE");
+    let holds_any = listed.iter().any(|folder| Path::new(folder).starts_with(&description.folder.location));
+    let own =
+        parse_address(&description.folder.location).ok().filter(|_| holds_any && description.kind == "MANAGED_TABLE");
     let is_moving = match own.filter(|folder| folder.volume == Volume::Disk) {
         Some(folder) => matches!(tokio::fs::try_exists(format!("/{}", folder.path)).await, Ok(false)),
         None => false,
@@ -88,7 +92,7 @@ impl HiveSnapshot {
             [] => vec![Partition { name: String::new(), values: Vec::new(), folder: Some(description.folder.clone()) }],
             _ => {
                 let partitions = table.partitions.list().await?;
-                check_unmoved(&table).await?;
+                check_unmoved(&table, &[]).await?;
                 partitions
             }
         };
@@ -145,10 +149,11 @@ impl HiveSnapshot {
         let mut listed = self.listed.lock().await;
         let missing = partitions.iter().copied().filter(|position| !listed.contains_key(position)).collect_vec();
         let wanted = missing.iter().map(|position| &self.partitions[*position]).collect_vec();
-        let folders = match wanted.iter().all(|partition| partition.folder.is_some()) {
+        let folders: Vec<_> = match wanted.iter().all(|partition| partition.folder.is_some()) {
             true => wanted.iter().map(|partition| partition.folder.clone()).collect(),
             false => self.table.partitions.folders(&wanted).await?,
         };
+        let locations = folders.iter().flatten().map(|folder| folder.location.clone()).collect_vec();
         let listings = missing.into_iter().zip(folders).map(|(position, folder)| self.list(position, folder));
         let mut listings = stream::iter(listings.collect_vec()).buffer_unordered(CONCURRENT_READS);
         let (mut count, mut found) = (0, Vec::new());
@@ -163,7 +168,7 @@ impl HiveSnapshot {
             found.push((position, files));
         }
         if !found.is_empty() {
-            check_unmoved(&self.table).await?;
+            check_unmoved(&self.table, &locations).await?;
             listed.extend(found);
         }
         let files = partitions.iter().flat_map(|position| listed[position].iter().map(move |file| (file, position)));

@@ -16,9 +16,8 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use axum::routing::{get, post, put};
 use holdfast_net::{ApiError, LINK_PATH};
-use holdfast_protocol::{ErrorCode, QueryId};
+use holdfast_protocol::{ErrorCode, QueryError, QueryId};
 
-use crate::membership::ADDRESSEE;
 use crate::service::{QueryService, not_found};
 
 type Service = State<Arc<QueryService>>;
@@ -48,8 +47,10 @@ pub fn router(service: Arc<QueryService>) -> Router {
 
 /// An address that a client has learnt may have passed to a coordinator of another cluster since.
 async fn only_if_meant(State(service): Service, request: Request, next: Next) -> Result<Response, ApiError> {
-    if request.headers().get(ADDRESSEE).is_some_and(|addressee| *addressee != service.id.to_string()) {
-        let other = ApiError::new(ErrorCode::Overloaded, "another coordinator has this address now");
+    if let Some(meant) = request.headers().get("holdfast-cluster")
+        && *meant != service.ledger.pairing().map_err(QueryError::from)?
+    {
+        let other = ApiError::new(ErrorCode::Overloaded, "another cluster has this address now");
         return Err(other.with_status(StatusCode::SERVICE_UNAVAILABLE));
     }
     Ok(next.run(request).await)

@@ -111,9 +111,23 @@ impl QueryService {
 fn visible(user: &User, query: &QueryId, found: Found) -> Result<Reading, QueryError> {
     match found {
         Found::Query(reading) if may_read(user, &reading.log) => Ok(reading),
+        Found::Query(reading) if is_own_write(user, &reading.log) => Err(out_of_reach(query)),
         Found::Expired { user: submitter } if user.may_see(&submitter) => Err(expired(query)),
         _ => Err(not_found(query.as_str())),
     }
+}
+
+/// To say that there is no such query would invite a second run.
+fn is_own_write(user: &User, log: &QueryLog) -> bool {
+    log.acceptance.change.is_some() && user.may_see(&log.acceptance.context.user)
+}
+
+fn out_of_reach(query: &QueryId) -> QueryError {
+    let advice = "it may take effect, or has, so do not run it again, but ask an admin";
+    QueryError::new(
+        ErrorCode::PermissionDenied,
+        format!("the write {query} was accepted with more rights than this token has; {advice}"),
+    )
 }
 
 fn may_read(user: &User, log: &QueryLog) -> bool {

@@ -20,7 +20,7 @@ use holdfast_sql::statement::session::may_write;
 use serde::{Deserialize, Serialize};
 
 use super::forward::Forwarded;
-use super::{QueryService, Status, expired, may_read};
+use super::{QueryService, Status, expired, is_own_write, may_read, out_of_reach};
 use crate::access::VisibleTables;
 use crate::driver::fleet;
 use crate::live_memory::{Room, Size};
@@ -184,6 +184,7 @@ impl QueryService {
             Found::Query(reading) if request.is_repeat_of(&reading.log) => {
                 Ok(Submitted { created: false, status: self.status_of(user, reading).await })
             }
+            Found::Query(it) if is_own_write(user, &it.log) && !may_read(user, &it.log) => Err(out_of_reach(query)),
             _ => Err(QueryError::new(ErrorCode::IdConflict, format!("the id {query} belongs to another query"))),
         }
     }

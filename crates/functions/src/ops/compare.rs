@@ -144,8 +144,10 @@ pub fn between(value: Typed, low: Typed, high: Typed, context: &Context) -> Resu
         // The bounds bring the type of all three with them, and the value may still stay bare. Exact numbers compare
         // alike in any type, and might not fit that one.
         let are_exact = operands.iter().all(|operand| operand.ty.is_numeric() && !operand.ty.is_float());
-        let mut operands = if are_exact { operands } else { comparands(operands, context)? };
-        let [low, high] = pair(operands.split_off(1))?;
+        let common = if are_exact { operands.clone() } else { comparands(operands.clone(), context)? };
+        // So do two dates, though where the clocks change one may become a time of the day before.
+        let is_date = |at: usize| value.ty == Type::Date && operands[at].ty == Type::Date;
+        let [low, high] = [1, 2].map(|at| if is_date(at) { &operands[at] } else { &common[at] }.clone());
         let from_low = compare(Comparison::GtEq, value.clone(), low, context)?;
         return and(from_low, compare(Comparison::LtEq, value, high, context)?, context);
     }
@@ -235,11 +237,6 @@ fn narrowed(comparison: Comparison, ty: &Type, constant: &Typed, context: &Conte
     };
     let exact = cast_scalar(literal, &constant.ty, &finer, context).ok()?;
     let neighbour = cast_scalar(&exact, &finer, ty, context).ok()?;
-    // Where the clocks change, a date may become a time of the day before.
-    if let ScalarValue::Date32(Some(day)) = neighbour {
-        let start = |day| cast_scalar(&ScalarValue::Date32(Some(day)), ty, &finer, context).ok();
-        (start(day.checked_sub(1)?)? < exact && exact < start(day.checked_add(1)?)?).then_some(())?;
-    }
     let comparison = match (cast_scalar(&neighbour, ty, &finer, context).ok()?.partial_cmp(&exact)?, comparison) {
         (Ordering::Equal, _) => comparison,
         (_, Comparison::Eq | Comparison::NotEq) => return None,

@@ -90,6 +90,7 @@ impl Gate {
             return Ok(user.clone());
         }
         let provider = users.borrow().provider.clone();
+        let credential = Some(Digest::of(token.as_bytes()).fingerprint());
         let (provider, token) =
             provider.zip(Token::parse(&token)).ok_or_else(|| unauthenticated("the token belongs to no user"))?;
         let user = self.keys.user(&provider, &token).await?;
@@ -97,7 +98,7 @@ impl Gate {
         if !user.admin && users.borrow().has(&user.name) {
             return Err(unauthenticated("the token bears the name of a user of the users file"));
         }
-        Ok(User { credential: Some(Digest::of(b"provider").fingerprint()), ..user })
+        Ok(User { credential, ..user })
     }
 
     fn is_peer(&self, headers: &HeaderMap) -> bool {
@@ -124,7 +125,7 @@ pub struct User {
     /// As an OIDC provider tells them. Files of rules may put the user in more. `None` if they are not known, as
     /// without the user's own token: the user may then be in any.
     pub groups: Option<Vec<String>>,
-    /// What vouched for the name: a token of the users file, the provider, or a service.
+    /// What vouched for the name: a token, or a service with its own.
     pub credential: Option<u64>,
 }
 

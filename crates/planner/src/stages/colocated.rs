@@ -132,8 +132,9 @@ impl<'a> Walk<'a> {
                 let clustering = clustering.filter(|found| !(nulls_matter && found.may_have_nulls))?;
                 (hull(&clustering.spans), Step::Scan { column })
             }
-            // Only the keys of a grouping have an origin.
-            Kind::RowWise(_) | Kind::Barrier | Kind::Partial(..) | Kind::PartialTopN(_) | Kind::Grouped { .. } => {
+            // Only the keys of a grouping have an origin. Not through a barrier: its files' bounds, which are of hidden
+            // rows too, would decide which of the reader's rows are computed.
+            Kind::RowWise(_) | Kind::Partial(..) | Kind::PartialTopN(_) | Kind::Grouped { .. } => {
                 let input = beneath(origins.first()?, known)?;
                 (input.values.clone(), Step::Over(input))
             }

@@ -25,16 +25,13 @@ impl Binder<'_> {
         let types = so_far.last().expect("it has operands").clone();
         if operation.op == SetOp::Union {
             let fields = self.new_fields(&inputs[0], &types);
-            // `A UNION B UNION C` takes A through the common type of A and B, which may round it.
-            let layout = |at: &usize| so_far[*at].iter().map(Type::to_arrow).collect_vec();
-            let changes = (1..so_far.len() - 1).filter(|at| layout(at) != layout(&(at + 1))).collect_vec();
-            let mut branches = Vec::new();
-            for (position, mut input) in inputs.into_iter().enumerate() {
-                for at in changes.iter().filter(|at| **at >= position) {
-                    input = self.with_types(input, &so_far[*at])?;
-                }
-                branches.push(self.convert(input, &fields)?);
-            }
+            let detours = (0..types.len()).map(|column| detours(&so_far, column)).collect_vec();
+            let convert = |(position, input)| {
+                self.convert(input, &fields, |column| {
+                    detours[column].iter().filter(|(last, _)| *last >= position).map(|(_, ty)| *ty).collect()
+                })
+            };
+            let branches = inputs.into_iter().enumerate().map(convert).try_collect()?;
             let all = Relation { plan: build::union(branches)?, fields };
             return if operation.all { Ok(all) } else { self.distinct(all) };
         }
@@ -78,11 +75,18 @@ impl Binder<'_> {
         model.fields.iter().zip(types).map(renewed).collect()
     }
 
-    /// A plan whose columns are exactly `fields`.
-    fn convert(&self, input: Relation, fields: &[Field]) -> Result<LogicalPlan> {
+    /// A plan whose columns are exactly `fields`. Each is first cast to the types that `by_way_of` gives for its position.
+    fn convert<'t>(
+        &self,
+        input: Relation,
+        fields: &[Field],
+        by_way_of: impl Fn(usize) -> Vec<&'t Type>,
+    ) -> Result<LogicalPlan> {
         let mut columns = Vec::new();
-        for (own, field) in input.fields.iter().zip(fields) {
-            columns.push((field.column.clone(), cast::cast(own.value(), &field.ty, self.context)?.expr));
+        for (position, (own, field)) in input.fields.iter().zip(fields).enumerate() {
+            let mut way = by_way_of(position).into_iter().chain([&field.ty]);
+            let value = way.try_fold(own.value(), |value, ty| cast::cast(value, ty, self.context))?;
+            columns.push((field.column.clone(), value.expr));
         }
         Ok(build::project(input.plan, Vec::new(), columns)?)
     }
@@ -92,7 +96,7 @@ impl Binder<'_> {
             return Ok(input);
         }
         let fields = self.new_fields(&input, types);
-        Ok(Relation { plan: self.convert(input, &fields)?, fields })
+        Ok(Relation { plan: self.convert(input, &fields, |_| Vec::new())?, fields })
     }
 
     /// The keys by which rows are matched. With `ALL`, the copies of a row are numbered, and so pair off one by one.
@@ -158,6 +162,15 @@ fn common_types(inputs: &[Relation], operation: &SetOperation, zone: Zone) -> Re
         so_far.push(types.clone());
     }
     Ok(so_far)
+}
+
+/// `A UNION B UNION C` takes A through the common type of A and B, which may round it. Gives each such type of a column,
+/// with the last operand that goes through it. A wider exact number changes no value.
+fn detours(so_far: &[Vec<Type>], column: usize) -> Vec<(usize, &Type)> {
+    let is_exact = |ty: &Type| *ty == Type::Unknown || ty.is_numeric() && !ty.is_float();
+    let steps = so_far.iter().map(|types| &types[column]).tuple_windows().enumerate().skip(1);
+    let changes = steps.filter(|(_, (ty, next))| ty != next && !is_exact(ty) && ty.to_arrow() != next.to_arrow());
+    changes.map(|(last, (ty, _))| (last, ty)).collect()
 }
 
 fn check_names(sides: [&Relation; 2], clause: &str, operation: &SetOperation) -> Result<()> {

@@ -104,8 +104,9 @@ impl Capacity {
 /// The rewrites that read some rows twice. They come last, when the sizes are best known and no rule can part the readers.
 pub fn avoid_cliffs(plan: LogicalPlan, materializer: &mut Materializer, capacity: Capacity) -> Result<LogicalPlan> {
     let plan = alternative_keys::join_by_each_alternative(plan, materializer)?;
-    let plan = large_distinct::group_by_each_value(plan, materializer)?;
-    large_windows::spread_large_windows(plan, materializer, capacity)
+    // It makes groupings, which may need the next.
+    let plan = large_windows::spread_large_windows(plan, materializer, capacity)?;
+    large_distinct::group_by_each_value(plan, materializer)
 }
 
 /// It numbers the columns that rules add, so each plan has its own.
