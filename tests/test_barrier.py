@@ -112,6 +112,54 @@ def test_whether_a_view_fails_on_a_hidden_row_does_not_depend_on_its_reader(bob,
             assert failure(bob, f"SELECT count(*) FROM local.default.fragile {rest}").code == "DIVISION_BY_ZERO"
 
 
+@pytest.fixture(scope="module")
+def odd(cluster, security) -> None:
+    """A table in which only the row with the salary 41,007 makes anything fail."""
+    cluster.client(**security.client_options()).query("""CREATE TABLE local.hr.odd AS
+        SELECT IF(odd, 'us', 'eu') region, value * 1000 + 7 salary, IF(odd, '', 'x') pad, IF(odd, 0, 1) n,
+            IF(odd, 1000, 1) code, IF(odd, 9223372036854775807, 1) big, IF(odd, '$9', 'a') replacement,
+            to_utf8(IF(odd, 'x', '0123456789abcdef')) bytes
+        FROM (SELECT value, value = 41 odd FROM range(100))""")
+
+
+REFUSING = [
+    "CAST(code AS varchar(2)) <> ''",
+    "CAST(bytes AS uuid) IS NOT NULL",
+    "lpad('a', 3, pad) <> ''",
+    "strpos('aa', 'a', n) > 0",
+    "cardinality(split('a,b', ',', n)) > 0",
+    "regexp_extract('a', '(a)', code) <> ''",
+    "regexp_replace('a', 'a', replacement) <> ''",
+]
+
+
+@pytest.mark.parametrize(
+    "rest",
+    [
+        *(f"WHERE {it} AND region IN (SELECT region FROM local.hr.acl)" for it in REFUSING),
+        ", range(2) GROUP BY salary HAVING sum(big) < 100",
+        "QUALIFY ntile(n) OVER (PARTITION BY salary) = 1",
+        "WHERE (SELECT value FROM range(1, 3) WHERE value <= code) = 1",
+    ],
+)
+def test_whatever_a_view_calls_its_failure_tells_of_no_hidden_row(bob, root, odd, rest):
+    root.query(f"CREATE OR REPLACE VIEW local.default.odd AS SELECT salary FROM local.hr.odd {rest}")
+
+    def outcome(salary: int):
+        try:
+            return bob.query(f"SELECT count(*) FROM local.default.odd WHERE salary = {salary}").rows
+        except QueryFailed as failed:
+            return failed.code
+
+    assert outcome(41_007) == outcome(41_008)
+
+
+@pytest.mark.parametrize("condition", REFUSING)
+def test_a_condition_does_not_fail_on_a_row_that_a_join_drops(root, odd, condition):
+    sql = f"SELECT count(*) FROM local.hr.odd JOIN local.hr.acl ON lower(odd.region) = acl.region WHERE {condition}"
+    assert root.query(sql).rows == [(99,)]
+
+
 def test_no_plan_status_profile_or_limit_measures_what_is_beneath(cluster, security, ann, bob, root):
     sql = "SELECT count(*) FROM local.default.plain WHERE salary > {}"
     for explain in ("EXPLAIN", "EXPLAIN ANALYZE", "EXPLAIN CREATE TABLE local.sandbox.copy AS"):

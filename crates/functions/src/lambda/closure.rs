@@ -63,6 +63,10 @@ impl Closure {
         Ok((closure, captures))
     }
 
+    pub fn body(&self) -> Result<Expr> {
+        self.body.decode()
+    }
+
     pub fn encoded_bytes(&self) -> usize {
         self.body.bytes()
     }
@@ -100,7 +104,7 @@ impl Closure {
         let field =
             |(position, input): (usize, &ArrayRef)| Field::new(input_name(position), input.data_type().clone(), true);
         let schema = Arc::new(DFSchema::try_from(Schema::new(inputs.iter().enumerate().map(field).collect_vec()))?);
-        let body = self.body.decode()?;
+        let body = self.body()?;
         let simplifier = ExprSimplifier::new(SimplifyContext::builder().with_schema(Arc::clone(&schema)).build());
         // A constant that cannot be folded must fail only when a row meets it.
         let body = simplifier.simplify(body.clone()).unwrap_or(body);

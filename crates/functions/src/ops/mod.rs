@@ -15,6 +15,7 @@ mod range_key;
 mod ranges;
 mod risk;
 mod select;
+mod total;
 
 pub use arithmetic::cannot_fail;
 pub use arithmetic::{decimal_modulus, decimal_modulus_type, integer_modulus};
@@ -32,6 +33,7 @@ pub use range_key::range_key;
 pub use ranges::{range_bound, range_of};
 pub use risk::is_risky;
 pub use select::select;
+pub use total::is_total;
 
 use crate::Registry;
 

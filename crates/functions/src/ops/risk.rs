@@ -16,7 +16,7 @@ const TOTAL: &[&str] = &[
     "$field", "$between", "$in", "$equal", "$not_equal", "$less", "$less_or_equal", "$greater", "$greater_or_equal",
     "$to_bits", "$from_bits", "try", "sign", "ceiling", "floor", "truncate", "sqrt", "ln", "log10",
     "exp", "power", "greatest", "least", "is_nan", "is_finite", "bitwise_and", "bitwise_or", "concat", "concat_ws",
-    "length", "lower", "upper", "substring", "trim", "ltrim", "rtrim", "replace", "reverse", "strpos",
+    "length", "lower", "upper", "substring", "trim", "ltrim", "rtrim", "replace", "reverse",
     "starts_with", "ends_with", "left", "right", "to_utf8", "to_hex", "md5", "xxhash64", "url_extract_host",
     "url_extract_path", "contains", "cardinality", "arrays_overlap", "map_keys", "map_values", "year", "quarter",
     "month", "week", "day", "day_of_week", "day_of_year", "hour", "minute", "second", "last_day_of_month",
@@ -27,13 +27,13 @@ const TOTAL: &[&str] = &[
 const OVERFLOWING: &[&str] =
     &["$add", "$subtract", "$multiply", "$negate", "abs", "round", "date_add", "from_unixtime"];
 
-/// They refuse only a unit, a pattern, a position or the like, and so all rows or none if this argument is constant.
+/// They refuse only a unit, a pattern, a position or the like, and so all rows or none if these arguments are constant.
 #[rustfmt::skip]
-const TOTAL_BUT_FOR: &[(&str, usize)] = &[
-    ("date_trunc", 0), ("date_diff", 0), ("date_format", 1), ("format_datetime", 1),
-    ("at_timezone", 1), ("with_timezone", 1), ("regexp_like", 1), ("regexp_extract", 1),
-    ("regexp_replace", 1), ("split", 1), ("json_extract", 1), ("json_extract_scalar", 1), ("element_at", 1),
-    ("lpad", 1), ("rpad", 1), ("split_part", 2),
+const TOTAL_BUT_FOR: &[(&str, &[usize])] = &[
+    ("date_trunc", &[0]), ("date_diff", &[0]), ("date_format", &[1]), ("format_datetime", &[1]),
+    ("at_timezone", &[1]), ("with_timezone", &[1]), ("regexp_like", &[1]), ("regexp_extract", &[1, 2]),
+    ("regexp_replace", &[1, 2]), ("split", &[1, 2]), ("json_extract", &[1]), ("json_extract_scalar", &[1]),
+    ("element_at", &[1]), ("lpad", &[1, 2]), ("rpad", &[1, 2]), ("split_part", &[2]), ("strpos", &[2]),
 ];
 
 pub fn is_risky(expr: &Expr) -> bool {
@@ -43,21 +43,21 @@ pub fn is_risky(expr: &Expr) -> bool {
 
 fn refuses_some_values(call: &ScalarFunction) -> bool {
     let Some(binding) = BoundKernel::of(&call.func).map(BoundKernel::binding) else { return false };
-    let is_constant = |position: usize| call.args[position].as_literal().is_some();
+    let is_constant = |position: &usize| call.args.get(*position).is_none_or(|it| it.as_literal().is_some());
     let is_total = match call.name() {
         "$divide" | "$modulus" | "mod" => call.args[1].as_literal().is_some_and(|divisor| !is_zero(divisor)),
         "$cast" | "date" => {
             let (from, to) = (&binding.args[0], &binding.returns);
             let narrows = from.is_numeric() && to.is_numeric() && !to.is_float() && !can_coerce(from, to);
-            let is_plain = !from.is_text() && !from.is_float() && !narrows;
-            !from.is_nested() && *from != Type::Json && (*to == Type::VARCHAR || is_plain)
+            let is_plain = !from.is_text() && !from.is_float() && !narrows && !to.is_text();
+            !from.is_nested() && !matches!(from, Type::Json | Type::Varbinary) && (*to == Type::VARCHAR || is_plain)
         }
         // One without columns will be folded.
         name if OVERFLOWING.contains(&name) => binding.returns.is_float() || !call.args.iter().any(varies),
         name => {
             TOTAL.contains(&name)
                 || name.starts_with("$extract_")
-                || TOTAL_BUT_FOR.iter().any(|(known, position)| *known == name && is_constant(*position))
+                || TOTAL_BUT_FOR.iter().any(|(known, positions)| *known == name && positions.iter().all(is_constant))
         }
     };
     !is_total && !cannot_fail(call)

@@ -6,9 +6,10 @@
 use datafusion::common::Column;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator};
-use holdfast_functions::ops::is_risky;
+use holdfast_functions::ops::is_total;
 
 use super::SharedTable;
+use crate::plan::subquery::MarkJoin;
 
 /// `condition` is on the column at `position` of the `view`, which has been optimized.
 pub fn may_cross(condition: &Expr, view: &LogicalPlan, position: usize) -> bool {
@@ -30,10 +31,21 @@ pub fn fails_on_hidden_rows(view: &LogicalPlan) -> bool {
 pub fn may_fail(plan: &LogicalPlan) -> bool {
     let mut found = false;
     let walked = plan.apply_with_subqueries(|node| {
-        found |= node.expressions().iter().any(is_risky) || SharedTable::of(node).is_some_and(|table| table.may_fail);
+        found |= !is_total_operator(node) || !node.expressions().iter().all(is_total);
         Ok(TreeNodeRecursion::Continue)
     });
     found || walked.is_err()
+}
+
+/// Whether it fails on no rows, if its expressions do not.
+fn is_total_operator(node: &LogicalPlan) -> bool {
+    use LogicalPlan::*;
+    match node {
+        TableScan(_) => SharedTable::of(node).is_none_or(|table| !table.may_fail),
+        Projection(_) | Filter(_) | Join(_) | Aggregate(_) | Window(_) | Sort(_) | Limit(_) | Union(_) => true,
+        Values(_) | EmptyRelation(_) | Subquery(_) | SubqueryAlias(_) => true,
+        _ => MarkJoin::of(node).is_some(),
+    }
 }
 
 fn only_compares(condition: &Expr) -> bool {
