@@ -88,6 +88,72 @@ def test_a_second_catalog_of_the_same_files_leads_round_no_rule(start, tables, t
         assert failure(bob, sql).code == "PERMISSION_DENIED"
 
 
+def test_a_link_leads_round_no_rule_on_a_table_that_is_made_of_links(start, tables, tmp_path):
+    root, bob = start(DENYING)
+    (tables / "secret").rename(tmp_path / "moved")
+    links = {"secret/day=1": tmp_path / "moved", "a/day=1": "../secret/day=1", "b/0.parquet": "../a/day=1/0.parquet"}
+    for link, target in links.items():
+        (tables / link).parent.mkdir()
+        (tables / link).symlink_to(target)
+    assert_denied(root, bob, "a", "b")
+
+
+def test_no_error_or_listing_tells_more_under_a_second_name(start, tables, tmp_path):
+    root, bob = start(DENYING, f"folders={tmp_path}/warehouse/default")
+    for link, target in {"a": "secret", "b": "people", "c": next(tmp_path.glob("warehouse/*/pay-*"))}.items():
+        (tables / link).symlink_to(target)
+    for name in ("secret", "people"):
+        (tables / name / "SECRET.parquet").write_bytes(b"PAR1, and its writer is still at it")
+
+    for name in ("a", "b"):
+        assert "SECRET" in failure(root, f"TABLE {name}").message
+        assert "SECRET" not in failure(bob, f"TABLE {name}").message
+    assert failure(bob, "SELECT * FROM c FOR TIMESTAMP AS OF DATE '2000-01-01'").code == "PERMISSION_DENIED"
+    assert bob.query("SHOW TABLES").rows == [("b",), ("open",), ("people",)]
+    assert [name.split("-")[0] for (name,) in bob.query("SHOW TABLES FROM folders.default").rows] == ["rates"]
+
+
+def test_a_rule_on_a_second_name_holds_for_writes(start, tables, tmp_path):
+    _, bob = start("{ catalog = 'holdfast', table = 'closed', allow = [] }, { allow = ['read', 'write'] }")
+    (tables / "closed").symlink_to(next(tmp_path.glob("warehouse/*/pay-*")))
+    for sql in (
+        "INSERT INTO {} VALUES 2",
+        "CREATE OR REPLACE TABLE {} AS SELECT 3 id",
+        "ALTER TABLE {} RENAME TO mine",
+    ):
+        assert failure(bob, sql.format("local.default.pay")).code == "PERMISSION_DENIED"
+        bob.query(sql.format("local.default.rates"))
+    assert failure(bob, "DROP TABLE local.default.pay").code == "PERMISSION_DENIED"
+    bob.query("DROP TABLE local.default.mine")
+
+
+def test_the_files_of_a_dropped_table_stay_denied(start, tmp_path):
+    root, bob = start(DENYING, f"folders={tmp_path}/warehouse/default")
+    by_folder = next(tmp_path.glob("warehouse/*/pay-*")).name
+    root.query("DROP TABLE local.default.pay")
+    assert_denied(root, bob, f'folders.default."{by_folder}"')
+    assert (by_folder,) not in bob.query("SHOW TABLES FROM folders.default").rows
+
+
+def test_a_folder_that_cannot_be_read_stops_only_those_whose_rights_depend_on_it(start, security, tables, tmp_path):
+    rules = "{ users = ['ann'], catalog = 'other', table = 'x', allow = [] }," + DENYING
+    root, bob = start(rules, f"other={tmp_path}/other")
+    # A loop of links stops even a node that may read every folder.
+    (tmp_path / "other").symlink_to("other")
+    for client in (root, bob):
+        assert client.query("SELECT id FROM open").rows == client.query("TABLE local.default.rates").rows == [(1,)]
+    as_ann = {"Authorization": f"Bearer {security.tokens['ann']}"}
+    refusal = bob.request("PUT", "/v1/queries/q", {"sql": "TABLE open"}, headers=as_ann)
+    assert refusal.status == 503 and b"the catalog other" in refusal.body
+
+
+def test_a_link_that_no_reader_follows_changes_nothing(start, tables):
+    _, bob = start(DENYING)
+    (tables / "open" / "_source").symlink_to("../secret")
+    (tables / "a\tb").symlink_to("nowhere")
+    assert bob.query("SELECT id FROM open").rows == [(1,)]
+
+
 def test_a_catalog_that_no_rule_names_takes_nothing_from_its_twin(start, tables):
     root, bob = start("{ catalog = 'again', allow = ['read'] }, { allow = [] }", f"again={tables}")
     assert bob.query("SELECT id FROM again.default.open").rows == [(1,)]

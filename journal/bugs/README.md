@@ -137,6 +137,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 
 ## Security
 - **Open:** [A query's time and pages tell whether a row that a view hides lies in a range](security-pruning-shows-in-metrics.md)
+- **Open:** [A rule does not hold where the target of a link within its table is reached directly](security-target-of-an-inner-link.md)
 - **Open:** [A rule on a server's table does not hold where a folder or another URL reaches its files](security-two-metastores-one-table.md)
 - [A web page could be the admin of a cluster without users](known-10-dns-rebinding.md)
 - [One REST catalog's credential went to every other](known-secrets-go-to-every-catalog.md)
@@ -150,18 +151,23 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A pattern with a sigma before its star hid nothing](security-25-final-sigma.md)
 - [A page of Arrow had the booleans of rows beyond a view's `LIMIT`](security-bits-beyond-a-limit.md)
 - [`CONSTRAINT_VIOLATION` named a hidden column](security-constraint-names-hidden-column.md)
+- [A denied table could be read by its folder once it was dropped](security-dropped-table-is-open.md)
+- [Under a second name, errors and listings told of a denied table](security-errors-under-a-second-name.md)
 - [An idle fleet's metrics told any user what was pruned beneath a view](security-fleet-figures.md)
 - [A file of rules was applied half written if its writer stalled](security-half-written-rules.md)
 - [The error of a broken view named tables and columns that its reader is denied](security-hints-within-views.md)
 - [The reader's own error gave the greatest key among a view's hidden rows](security-key-ranges-leave-the-barrier.md)
+- [A link into a denied table was not seen if it led on from there](security-link-into-a-table-of-links.md)
 - [Errors and a plan named hidden columns, their values and denied tables](security-names-of-hidden-things.md)
 - [During an upgrade, an old coordinator showed a barrier's errors](security-old-coordinator-shows-errors.md)
 - [A statement whose body was too large or malformed had no line in the audit log](security-refused-body-without-audit-line.md)
 - [A view ran as an admin who shared its owner's name, and a token could leave its groups untold](security-rights-of-a-name.md)
 - [A symbolic link or a second catalog gave a denied table another name](security-second-names.md)
 - [Without a cluster secret, anybody got the credentials that a catalog vends](security-vended-credentials-for-strangers.md)
+- [Whether a view failed still told a hidden row's values, by functions that were believed not to fail](security-view-fails-by-an-unlisted-function.md)
 - [Whether a view's own expression failed told the values of a hidden row](security-view-fails-on-hidden-row.md)
 - [An idle node took a token whose key had been withdrawn](security-withdrawn-oidc-key.md)
+- [A rule on a second name stopped reads but no writes](security-write-ignores-second-names.md)
 
 ## A node ends
 - [One query can take a worker a fifth past `--memory`](exec-06-worker-passes-its-memory.md)
@@ -279,6 +285,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [After its folder of logs was removed, `up` never replaced a node](promises-up-without-its-logs.md)
 - [A user with no rights filled the store with writes that never started](security-17-held-writes-fill-store.md)
 - [A type of over 16 levels gives `INTERNAL`, or a view that cannot be read](security-24-deep-types.md)
+- [With rules, one folder that could not be read stopped the tables of all catalogs](security-one-folder-stops-all-catalogs.md)
 - [Planning panicked on a lambda that gives a boolean key of an outer join](sql-10-lambda-on-join-key.md)
 - [A condition failed for a row that `EXISTS`, or a condition to its left, drops](sql-21-condition-fails-for-dropped-row.md)
 - [A grouped `sum` of decimals failed although its total fits](sql-22-sum-overflows-on-the-way.md)

@@ -1,7 +1,7 @@
 //! The other names of a table. Access rules go by names, so they must hear of each.
 
-use std::collections::HashSet;
-use std::path::{Path, PathBuf};
+use std::collections::{HashMap, HashSet};
+use std::path::{Component, Path, PathBuf};
 use std::{fs, io};
 
 use holdfast_protocol::{ErrorCode, QueryError};
@@ -10,7 +10,15 @@ use holdfast_tables::error::{Result, internal};
 use holdfast_tables::storage::parse_address;
 use itertools::Itertools;
 
+use crate::folder::is_hidden;
 use crate::{Catalogs, DEFAULT_SCHEMA, TableName};
+
+/// In one path. Linux follows no more.
+const MOST_LINKS: usize = 40;
+
+/// Whether the rules for an alias, which stands for a whole catalog, could take anything from the table. A catalog where
+/// they could not is left alone, and so may be down.
+pub type Matters<'a> = &'a (dyn Fn(&TableName, &Alias) -> bool + Sync);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Alias {
@@ -19,7 +27,18 @@ pub struct Alias {
     pub is_target: bool,
 }
 
-/// Where a pinned table's files are.
+impl Alias {
+    /// For a table whose name is not known, so that it may be any of the catalog's.
+    pub fn any_in(catalog: &str, is_target: bool) -> Self {
+        Self { name: TableName::new(catalog, "", ""), is_target }
+    }
+
+    pub fn is_any(&self) -> bool {
+        self.name.table.is_empty()
+    }
+}
+
+/// Where a table's files are.
 #[derive(Clone, Debug)]
 pub enum Location {
     /// Whatever is in the folder is the table's.
@@ -28,8 +47,9 @@ pub enum Location {
     Iceberg(Address),
 }
 
-/// A folder or a file that a table reads, by its real path.
+/// A folder or a file that a table reads, or a link on the way to one. No link leads to it.
 pub(crate) struct Place {
+    table: TableName,
     pub address: Address,
     pub is_linked: bool,
     may_be_part: bool,
@@ -72,58 +92,152 @@ impl Catalogs {
 
     /// The tables of folders and warehouses that share files with the one at `location`. No server is asked, since none
     /// finds a table by where it lies.
-    pub async fn aliases(&self, table: &TableName, location: Location) -> Result<Vec<Alias>> {
-        // Within a catalog of Iceberg tables, each has a folder to itself.
-        let own = matches!(location, Location::Iceberg(_)).then_some(table.catalog.as_str());
-        let (places, mut aliases) = (on_disk(move || places(location)).await?, Vec::new());
-        for (name, catalog) in self.iter().filter(|(name, _)| Some(*name) != own) {
-            aliases.extend(catalog.metastore.tables_at(name, &places).await?);
+    pub async fn aliases(&self, table: &TableName, location: Location, matters: Matters<'_>) -> Result<Vec<Alias>> {
+        if !self.any_matters(table, matters) {
+            return Ok(Vec::new());
         }
-        Ok(aliases.into_iter().unique().collect())
+        let name = table.clone();
+        let find =
+            move || Ok(own_places(&name, &location).into_iter().chain(linked_places(&name, &location)?).collect());
+        let places: Vec<_> = on_disk(find).await.map_err(|error| untold(&table.catalog, error))?;
+        Ok(self.tables_at(&places, matters).await?.into_values().flatten().collect())
+    }
+
+    /// The same for a table that is not pinned.
+    pub async fn aliases_by_name(&self, table: &TableName, matters: Matters<'_>) -> Result<Vec<Alias>> {
+        let Some(catalog) = self.get(&table.catalog).filter(|_| self.any_matters(table, matters)) else {
+            return Ok(Vec::new());
+        };
+        match catalog.locate(&table.schema, &table.table).await? {
+            Some(location) => self.aliases(table, location, matters).await,
+            None => Ok(Vec::new()),
+        }
+    }
+
+    /// For a listing, which looks into no table and loads none from a server.
+    pub async fn aliases_in(
+        &self,
+        catalog: &str,
+        schema: &str,
+        matters: Matters<'_>,
+    ) -> Result<HashMap<TableName, Vec<Alias>>> {
+        let any = TableName::new(catalog, schema, "");
+        let Some(own) = self.get(catalog).filter(|_| self.any_matters(&any, matters)) else {
+            return Ok(HashMap::new());
+        };
+        let located = own.metastore.locations(schema).await?.into_iter();
+        let located =
+            located.map(|(table, location)| (TableName::new(catalog, schema, &table), location)).collect_vec();
+        let find = move || Ok(located.iter().flat_map(|(table, location)| own_places(table, location)).collect_vec());
+        self.tables_at(&on_disk(find).await?, matters).await
+    }
+
+    fn any_matters(&self, table: &TableName, matters: Matters<'_>) -> bool {
+        self.iter().any(|(catalog, _)| matters(table, &Alias::any_in(catalog, true)))
+    }
+
+    async fn tables_at(&self, places: &[Place], matters: Matters<'_>) -> Result<HashMap<TableName, Vec<Alias>>> {
+        let mut found = Vec::new();
+        for (name, catalog) in self.iter() {
+            // Within a catalog of Iceberg tables, each has a folder to itself.
+            let shared = places.iter().filter(|place| place.may_be_part || place.table.catalog != name);
+            let places = shared.filter(|it| matters(&it.table, &Alias::any_in(name, it.is_linked))).collect_vec();
+            if !places.is_empty() {
+                found.extend(catalog.metastore.tables_at(name, &places).await.map_err(|error| untold(name, error))?);
+            }
+        }
+        Ok(found.into_iter().map(|(place, alias)| (place.table.clone(), alias)).unique().into_group_map())
     }
 }
 
-fn places(location: Location) -> io::Result<Vec<Place>> {
-    let folder = match location {
-        Location::Iceberg(folder) => {
-            return Ok(vec![Place { address: folder.real(), is_linked: false, may_be_part: false }]);
-        }
-        Location::Folder(folder) => folder,
+/// The cause may name a file, and is kept for the log.
+fn untold(catalog: &str, cause: QueryError) -> QueryError {
+    tracing::warn!(catalog, %cause, "cannot look for the other names of a table");
+    let message = format!("the rules need a table's names in the catalog {catalog}, which cannot be read");
+    QueryError::new(cause.code, message)
+}
+
+/// The table's folder, and the links on the way to it.
+fn own_places(table: &TableName, location: &Location) -> Vec<Place> {
+    let (folder, may_be_part) = match location {
+        Location::Folder(folder) => (folder, true),
+        Location::Iceberg(folder) => (folder, false),
     };
-    let place = |address: &Address, is_linked| Place { address: address.real(), is_linked, may_be_part: true };
-    let Some(path) = path_of(&folder) else { return Ok(vec![place(&folder, false)]) };
-    let mut places = vec![place(&folder, path.is_symlink())];
-    let (mut unvisited, mut targets) = (vec![path], HashSet::new());
+    let place = |address, is_linked| Place { table: table.clone(), address, is_linked, may_be_part };
+    let Some(path) = path_of(folder) else { return vec![place(folder.clone(), false)] };
+    let (mut above, mut beyond) = (Vec::new(), Vec::new());
+    let parent = resolve(PathBuf::new(), path.parent().unwrap_or(&path), &mut above);
+    let entry = parent.join(path.file_name().unwrap_or_default());
+    match entry.read_link() {
+        Ok(target) => {
+            let end = resolve(parent, &target, &mut beyond);
+            beyond.push(end);
+        }
+        Err(_) => above.push(entry),
+    }
+    let paths = above.iter().map(|path| (path, false)).chain(beyond.iter().map(|path| (path, may_be_part)));
+    paths.filter_map(|(path, is_linked)| Some(place(nearest_address(path)?, is_linked))).collect()
+}
+
+/// Where the links in the table's folder lead, and by which other links.
+fn linked_places(table: &TableName, location: &Location) -> io::Result<Vec<Place>> {
+    let Location::Folder(folder) = location else { return Ok(Vec::new()) };
+    let mut unvisited = Vec::from_iter(path_of(folder).map(|path| resolve(PathBuf::new(), &path, &mut Vec::new())));
+    let (mut passed, mut targets) = (Vec::new(), HashSet::new());
     while let Some(folder) = unvisited.pop() {
-        for (path, kind) in entries(&folder)? {
+        for (name, kind) in entries(&folder)?.into_iter().filter(|(name, _)| !is_hidden(name)) {
             if kind.is_symlink() {
-                let place = place(&address_of(&path)?, true);
-                if targets.insert(place.address.clone()) {
-                    places.push(place);
-                    unvisited.push(path);
-                }
+                let target = resolve(folder.clone(), &folder.join(name).read_link()?, &mut passed);
+                unvisited.extend(targets.insert(target.clone()).then_some(target));
             } else if kind.is_dir() {
-                unvisited.push(path);
+                unvisited.push(folder.join(name));
             }
         }
     }
-    Ok(places)
+    let place = |address| Place { table: table.clone(), address, is_linked: true, may_be_part: true };
+    Ok(passed.iter().unique().chain(&targets).filter_map(|path| nearest_address(path)).map(place).collect())
+}
+
+/// Where `way` leads from the real folder `at`. Each link that it meets is added to `links`.
+fn resolve(at: PathBuf, way: &Path, links: &mut Vec<PathBuf>) -> PathBuf {
+    fn follow(mut at: PathBuf, way: &Path, links: &mut Vec<PathBuf>, most: usize) -> PathBuf {
+        for step in way.components().filter(|step| *step != Component::CurDir) {
+            if step == Component::ParentDir {
+                at.pop();
+                continue;
+            }
+            let next = at.join(step);
+            at = match next.read_link() {
+                Ok(target) if links.len() < most => {
+                    links.push(next);
+                    follow(at, &target, links, most)
+                }
+                _ => next,
+            };
+        }
+        at
+    }
+    let most = links.len() + MOST_LINKS;
+    follow(at, way, links, most)
 }
 
 /// The name of each symbolic link in the folder, and where it leads.
 pub(crate) async fn links_in(folder: &Address) -> Result<Vec<(String, Address)>> {
     let Some(folder) = path_of(folder) else { return Ok(Vec::new()) };
-    let describe = |(path, _): (PathBuf, _)| {
-        let link = address_of(&path)?;
-        Ok((link.path.filename().unwrap_or_default().to_owned(), link.real()))
+    let find = move || {
+        let links = entries(&folder)?.into_iter().filter(|(_, kind)| kind.is_symlink());
+        let target = |name: &str| nearest_address(&resolve(PathBuf::new(), &folder.join(name), &mut Vec::new()));
+        Ok(links.filter_map(|(name, _)| target(&name).map(|target| (name, target))).collect())
     };
-    on_disk(move || entries(&folder)?.into_iter().filter(|(_, kind)| kind.is_symlink()).map(describe).collect()).await
+    on_disk(find).await
 }
 
-/// What is missing, or is a file, has none.
-fn entries(folder: &Path) -> io::Result<Vec<(PathBuf, fs::FileType)>> {
-    let listed = fs::read_dir(folder)
-        .and_then(|all| all.map(|entry| entry.and_then(|entry| Ok((entry.path(), entry.file_type()?)))).collect());
+/// What is missing, or is a file, has none. A name that is no text is that of no table or file.
+fn entries(folder: &Path) -> io::Result<Vec<(String, fs::FileType)>> {
+    let describe = |entry: io::Result<fs::DirEntry>| {
+        entry.and_then(|entry| Ok(entry.file_name().into_string().ok().zip(Some(entry.file_type()?)))).transpose()
+    };
+    let listed = fs::read_dir(folder).and_then(|all| all.filter_map(describe).collect());
     match listed {
         Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => Ok(Vec::new()),
         listed => listed,
@@ -134,12 +248,12 @@ fn path_of(address: &Address) -> Option<PathBuf> {
     (address.volume == Volume::Disk).then(|| format!("/{}", address.path).into())
 }
 
-fn address_of(path: &Path) -> io::Result<Address> {
-    parse_address(&path.to_string_lossy()).map_err(|_| io::ErrorKind::InvalidFilename.into())
+/// A path that no address can spell counts as the folder around it.
+fn nearest_address(path: &Path) -> Option<Address> {
+    path.ancestors().find_map(|path| parse_address(path.to_str()?).ok())
 }
 
 async fn on_disk<T: Send + 'static>(look: impl FnOnce() -> io::Result<T> + Send + 'static) -> Result<T> {
-    tokio::task::spawn_blocking(look).await.map_err(internal)?.map_err(|error| {
-        QueryError::new(ErrorCode::StoreUnavailable, format!("cannot tell which names a table has: {error}"))
-    })
+    let found = tokio::task::spawn_blocking(look).await.map_err(internal)?;
+    found.map_err(|error| QueryError::new(ErrorCode::StoreUnavailable, error.to_string()))
 }

@@ -22,8 +22,6 @@ use crate::table::Table;
 use crate::write::Turns;
 use crate::{Location, MetadataTable, Selection};
 
-type Located<T> = (Arc<T>, Option<Location>);
-
 const FOOTER_CACHE_BYTES: u64 = 256 << 20;
 
 /// A pin that meets a writer sees a file vanish or half written. It looks again a few times.
@@ -94,31 +92,30 @@ impl Catalog {
     /// The table as it is now: every file and commit that was there before this call is in it. If no schema or table
     /// has exactly this name, but just one differs from it only in case, that one is meant. No other schema is tried.
     pub async fn pin(&self, schema: &str, name: &str, selection: &Selection) -> Result<Option<Arc<dyn TableProvider>>> {
-        Ok(self.pin_and_locate(schema, name, selection).await?.map(|(table, _)| table))
+        self.pin_and_locate(schema, name, selection, &mut None).await
     }
 
-    /// Like [`Self::pin`]. A view has no location.
+    /// Like [`Self::pin`]. It sets `location` even if it then fails to read the table. A view has none.
     pub async fn pin_and_locate(
         &self,
         schema: &str,
         name: &str,
         selection: &Selection,
-    ) -> Result<Option<Located<dyn TableProvider>>> {
+        location: &mut Option<Location>,
+    ) -> Result<Option<Arc<dyn TableProvider>>> {
         let mut pauses = PIN_BACKOFF.pauses().take(PIN_RETRIES);
         let wanted = match selection {
             Selection::Current | Selection::Metadata(MetadataTable::Files) => Wanted::Current,
             Selection::AsOf(_) | Selection::Metadata(_) => Wanted::History,
         };
         let current = loop {
-            let mut found = self.snapshot(schema, name, false, wanted).await;
+            let mut found = self.snapshot(schema, name, false, wanted, location).await;
             if let Ok(None) = found {
                 if let Some(view) = self.metastore.load_view(schema, name).await? {
                     let refusal = || unsupported(format!("{name} is a view, and so has no snapshots"));
-                    return (*selection == Selection::Current)
-                        .then(|| Some((Arc::new(view) as _, None)))
-                        .ok_or_else(refusal);
+                    return (*selection == Selection::Current).then(|| Some(Arc::new(view) as _)).ok_or_else(refusal);
                 }
-                found = self.find_alike(schema, name, wanted).await;
+                found = self.find_alike(schema, name, wanted, location).await;
             }
             match (found, pauses.next()) {
                 (Err(error), Some(pause)) if matches!(error.code, ErrorCode::SnapshotGone | ErrorCode::CorruptFile) => {
@@ -127,32 +124,45 @@ impl Catalog {
                 (found, _) => break found?,
             }
         };
-        let Some((current, location)) = current else { return Ok(None) };
+        let Some(current) = current else { return Ok(None) };
         let snapshot = match (selection, current.as_iceberg()) {
             (Selection::Current, _) => current,
             (Selection::AsOf(as_of), Some(table)) => self.readers.iceberg.as_of(table, name, as_of).await?,
             (Selection::Metadata(kind), Some(table)) => {
                 let rows = metadata_tables::rows(table, *kind).await?;
                 let rows = MemTable::try_new(rows.schema(), vec![vec![rows]]).map_err(internal)?;
-                return Ok(Some((Arc::new(rows), location)));
+                return Ok(Some(Arc::new(rows)));
             }
             (_, None) => return Err(unsupported(format!("{name} is no Iceberg table, and so has no snapshots"))),
         };
         let origin = Box::new(Entry { catalog: self.clone(), schema: schema.to_owned(), name: name.to_owned() });
-        Ok(Some((Arc::new(Table::new(origin, name, snapshot)), location)))
+        Ok(Some(Arc::new(Table::new(origin, name, snapshot))))
     }
 
-    async fn find(&self, schema: &str, name: &str) -> Result<Option<Located<dyn Snapshot>>> {
-        match self.snapshot(schema, name, false, Wanted::Current).await? {
-            None => self.find_alike(schema, name, Wanted::Current).await,
+    /// Of a table that may be written. It reads none of its files.
+    pub(crate) async fn locate(&self, schema: &str, name: &str) -> Result<Option<Location>> {
+        let Some(writable) = self.metastore.writable() else { return Ok(None) };
+        let (schema, name) = self.spelled(writable, schema, name).await?;
+        Ok(self.metastore.load(&schema, &name).await?.and_then(|definition| definition.location()))
+    }
+
+    async fn find(&self, schema: &str, name: &str) -> Result<Option<Arc<dyn Snapshot>>> {
+        match self.snapshot(schema, name, false, Wanted::Current, &mut None).await? {
+            None => self.find_alike(schema, name, Wanted::Current, &mut None).await,
             found => Ok(found),
         }
     }
 
-    async fn find_alike(&self, schema: &str, name: &str, wanted: Wanted) -> Result<Option<Located<dyn Snapshot>>> {
+    async fn find_alike(
+        &self,
+        schema: &str,
+        name: &str,
+        wanted: Wanted,
+        location: &mut Option<Location>,
+    ) -> Result<Option<Arc<dyn Snapshot>>> {
         let (schema, names) = self.list(schema).await?;
         match meant(name, &names) {
-            Some(name) => self.snapshot(&schema, name, true, wanted).await,
+            Some(name) => self.snapshot(&schema, name, true, wanted, location).await,
             None => Ok(None),
         }
     }
@@ -178,10 +188,12 @@ impl Catalog {
         name: &str,
         exists: bool,
         wanted: Wanted,
-    ) -> Result<Option<Located<dyn Snapshot>>> {
+        location: &mut Option<Location>,
+    ) -> Result<Option<Arc<dyn Snapshot>>> {
         let Readers { storage, folders, hive, iceberg, store } = &self.readers;
-        let Some(definition) = self.metastore.load(schema, name).await? else { return Ok(None) };
-        let location = definition.location();
+        let definition = self.metastore.load(schema, name).await?;
+        *location = definition.as_ref().and_then(Definition::location);
+        let Some(definition) = definition else { return Ok(None) };
         let snapshot: Arc<dyn Snapshot> = match definition {
             Definition::Iceberg(table) => {
                 if let Some((store, location)) = store.as_ref().zip(table.location()) {
@@ -201,7 +213,7 @@ impl Catalog {
                 }
             }
         };
-        Ok(Some((snapshot, location)))
+        Ok(Some(snapshot))
     }
 }
 
@@ -214,7 +226,7 @@ struct Entry {
 #[async_trait]
 impl Origin for Entry {
     async fn is_current(&self, snapshot: &Arc<dyn Snapshot>) -> bool {
-        matches!(self.catalog.find(&self.schema, &self.name).await, Ok(Some((current, _))) if Arc::ptr_eq(&current, snapshot))
+        matches!(self.catalog.find(&self.schema, &self.name).await, Ok(Some(current)) if Arc::ptr_eq(&current, snapshot))
     }
 }
 

@@ -21,7 +21,7 @@ mod table;
 mod view;
 mod write;
 
-pub use aliases::{Alias, Location};
+pub use aliases::{Alias, Location, Matters};
 pub use catalog::Catalog;
 pub use catalogs::{CatalogUrl, Catalogs};
 pub use name::{AsOf, MetadataTable, Selection, TableName};

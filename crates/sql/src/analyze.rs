@@ -50,9 +50,9 @@ pub async fn analyze(
     if let Some([catalog, schema]) = &request.schema {
         metadata::check_schema(catalog, schema, tables).await?;
     }
-    let pinned = match request.write.as_ref().map(|write| write.check_access(tables, &context, &request.sql)) {
-        Some(Err(denied)) => Err(denied),
-        _ => pin(names, tables, &context, &request.sql, &memory).await,
+    let pinned = match check_target(&request, tables, &context).await {
+        Ok(()) => pin(names, tables, &context, &request.sql, &memory).await,
+        Err(denied) => Err(denied),
     };
     let access = pinned.as_ref().map(|pinned| access(&request, pinned, &context)).unwrap_or_default();
     let analyzed = match request.write {
@@ -68,6 +68,17 @@ pub async fn analyze(
         listing.fill(tables, &memory).await.map_err(|error| access.conceal(error))?;
     }
     Ok(Analyzed { access, ..analyzed })
+}
+
+/// By the name that is given, which asks no catalog, and then by the table's other names.
+async fn check_target(request: &Request, tables: &dyn Tables, context: &Context) -> Result<(), QueryError> {
+    let Some(write) = &request.write else { return Ok(()) };
+    write.check_access(tables, context, &request.sql)?;
+    let target = write.target(context).map_err(|error| error.render(&request.sql))?;
+    if !target.table.is_empty() {
+        tables.find_aliases(&target).await?;
+    }
+    write.check_access(tables, context, &request.sql)
 }
 
 fn access(request: &Request, pinned: &PinnedTables, context: &Context) -> Access {

@@ -70,6 +70,11 @@ pub trait Tables: Send + Sync {
         Ok(())
     }
 
+    /// After this, `check_write` goes by all the names that the table has.
+    async fn find_aliases(&self, _table: &TableName) -> Result<(), QueryError> {
+        Ok(())
+    }
+
     /// The tables as a view sees them. `None` if that is no different.
     fn within(&self, _definer: &Definer) -> Option<Box<dyn Tables + '_>> {
         None

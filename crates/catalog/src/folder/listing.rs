@@ -132,7 +132,7 @@ fn is_acid_folder(name: &str) -> bool {
 }
 
 /// Writers keep their bookkeeping and their unfinished work under such names.
-fn is_hidden(segment: &str) -> bool {
+pub fn is_hidden(segment: &str) -> bool {
     segment.starts_with('.') || (segment.starts_with('_') && !segment.contains('='))
 }
 

@@ -26,6 +26,7 @@ use object_store::{ListResult, ObjectStore};
 use tokio::sync::{Mutex, Semaphore};
 
 use self::listing::Listing;
+pub use self::listing::is_hidden;
 use self::pack::Pack;
 pub use self::snapshot::FolderSnapshot;
 use self::streaming_sink::LOG_FOLDER;

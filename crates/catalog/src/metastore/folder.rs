@@ -7,7 +7,7 @@ use holdfast_tables::storage::{Storage, parse_address};
 use object_store::path::{Path, PathPart};
 
 use super::{Definition, Metastore, refuse_overlap};
-use crate::aliases::{Alias, Place, links_in};
+use crate::aliases::{Alias, Location, Place, links_in};
 use crate::{DEFAULT_SCHEMA, TableName};
 
 #[derive(Debug)]
@@ -52,13 +52,25 @@ impl Metastore for FolderOfTables {
         Ok(name.map(|name| Definition::Folder(self.root.at(self.root.path.clone().join(name)))))
     }
 
-    async fn tables_at(&self, catalog: &str, places: &[Place]) -> Result<Vec<Alias>> {
-        let (root, links) = (self.root.real(), links_in(&self.root).await?);
+    async fn locations(&self, schema: &str) -> Result<Vec<(String, Location)>> {
+        let locate = |name: String| {
+            let folder = self.root.at(self.root.path.clone().join(folder_name(&name)?));
+            Some((name, Location::Folder(folder)))
+        };
+        Ok(self.table_names(schema).await?.into_iter().filter_map(locate).collect())
+    }
+
+    async fn tables_at<'p>(&self, catalog: &str, places: &[&'p Place]) -> Result<Vec<(&'p Place, Alias)>> {
+        if places.iter().all(|place| place.address.volume != self.root.volume) {
+            return Ok(Vec::new());
+        }
+        let (root, mut links) = (self.root.real(), links_in(&self.root).await?);
+        links.retain(|(name, _)| folder_name(name).is_some());
         let alias = |name: &str, is_target| Alias { name: TableName::new(catalog, DEFAULT_SCHEMA, name), is_target };
         let mut aliases = Vec::new();
-        for place in places {
-            let linked = links.iter().filter(|(name, target)| folder_name(name).is_some() && place.overlaps(target));
-            aliases.extend(linked.map(|(name, _)| alias(name, false)));
+        for &place in places {
+            let linked = links.iter().filter(|(_, target)| place.overlaps(target));
+            aliases.extend(linked.map(|(name, _)| (place, alias(name, false))));
             if !place.touches(&root) {
                 continue;
             }
@@ -69,7 +81,9 @@ impl Metastore for FolderOfTables {
                 Some(_) => Vec::new(),
                 None => self.table_names(DEFAULT_SCHEMA).await?,
             };
-            aliases.extend(names.iter().filter(|it| folder_name(it).is_some()).map(|it| alias(it, place.is_linked)));
+            aliases.extend(
+                names.iter().filter(|it| folder_name(it).is_some()).map(|it| (place, alias(it, place.is_linked))),
+            );
         }
         Ok(aliases)
     }

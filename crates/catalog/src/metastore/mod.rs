@@ -50,8 +50,13 @@ pub trait Metastore: Debug + Send + Sync {
         Ok(None)
     }
 
+    /// Of the schema's tables, if that takes no request for each.
+    async fn locations(&self, _schema: &str) -> Result<Vec<(String, Location)>> {
+        Ok(Vec::new())
+    }
+
     /// Its tables that have files in these places, if it can tell. `catalog` is its own name.
-    async fn tables_at(&self, _catalog: &str, _places: &[Place]) -> Result<Vec<Alias>> {
+    async fn tables_at<'p>(&self, _catalog: &str, _places: &[&'p Place]) -> Result<Vec<(&'p Place, Alias)>> {
         Ok(Vec::new())
     }
 

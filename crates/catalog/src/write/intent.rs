@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::iceberg::TableMetadata;
 use crate::view::ViewMetadata;
 
-const SHORT_TOKEN_DIGITS: usize = 16;
+pub(crate) const SHORT_TOKEN_DIGITS: usize = 16;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Intent {

@@ -35,6 +35,7 @@ pub use self::commit::{Commit, Fence, Settled, Unsettled, Verdict};
 pub(crate) use self::commit::{Turns, will_pass};
 pub use self::definition::{ColumnDefinition, Property, TableDefinition};
 pub(crate) use self::files::Files;
+pub(crate) use self::intent::SHORT_TOKEN_DIGITS;
 pub(crate) use self::intent::{Base, Identity, Operation, TableWrite};
 pub use self::intent::{Intent, Kind};
 pub use self::layout::{Layout, StoredColumn};

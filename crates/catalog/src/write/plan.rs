@@ -106,7 +106,7 @@ impl Catalog {
     }
 
     /// The metastore's own spelling of a name. It means what it does to [`Catalog::pin`], whatever its capitals there.
-    async fn spelled(&self, metastore: &dyn Writable, schema: &str, name: &str) -> Result<(String, String)> {
+    pub(crate) async fn spelled(&self, metastore: &dyn Writable, schema: &str, name: &str) -> Result<(String, String)> {
         if !name.is_empty() && metastore.relation(schema, name).await?.is_some() {
             return Ok((schema.to_owned(), name.to_owned()));
         }

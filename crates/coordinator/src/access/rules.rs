@@ -160,7 +160,10 @@ impl Rights {
         fits: impl Fn(&Rule, &TableName) -> bool,
     ) -> Option<Verdict<'_>> {
         let Verdict(mut rules) = self.verdict(|rule| fits(rule, name))?;
-        for Alias { name: alias, is_target } in aliases {
+        for any in aliases.iter().filter(|alias| alias.is_any()) {
+            rules.extend(self.verdict_on_any(name, any)?.0);
+        }
+        for Alias { name: alias, is_target } in aliases.iter().filter(|alias| !alias.is_any()) {
             if *is_target {
                 rules.extend(self.verdict(|rule| fits(rule, alias))?.0);
             }
@@ -173,11 +176,32 @@ impl Rights {
         Some(Verdict(rules))
     }
 
+    /// All that an alias could add to the verdict on `name`, whichever table of its catalog it is.
+    fn verdict_on_any(&self, name: &TableName, any: &Alias) -> Option<Verdict<'_>> {
+        let mut rules = Vec::new();
+        for candidates in &self.0 {
+            let within = candidates.iter().filter(|it| it.rule.catalog.fits(&any.name.catalog));
+            let is_last = |it: &Candidate| it.is_certain && it.rule.schema.fits_all() && it.rule.table.fits_all();
+            if any.is_target && !within.clone().any(is_last) {
+                return None;
+            }
+            let deciding = within.take_while_inclusive(|it| !is_last(it)).map(|it| &it.rule);
+            rules.extend(deciding.filter(|rule| any.is_target || !rule.fits_table(name)));
+        }
+        Some(Verdict(rules))
+    }
+
+    /// Whether some alias in a catalog could take anything from this right, or from the reading that a write may need.
+    pub fn may_lose(&self, right: Right, name: &TableName, any: &Alias) -> bool {
+        !self.verdict_on_any(name, any).is_some_and(|it| {
+            let reads = it.allows(Right::Read) && it.shows_all_columns();
+            reads && (right == Right::Read || it.allows(right) && it.lets_write_all_columns())
+        })
+    }
+
     /// The verdict on the table, if it gives this right.
     pub fn on_table(&self, right: Right, name: &TableName, aliases: &[Alias]) -> Option<Verdict<'_>> {
-        let fits =
-            |rule: &Rule, it: &TableName| rule.fits_schema(&it.catalog, &it.schema) && rule.table.fits(&it.table);
-        self.joint_verdict(name, aliases, fits).filter(|verdict| verdict.allows(right))
+        self.joint_verdict(name, aliases, Rule::fits_table).filter(|verdict| verdict.allows(right))
     }
 
     /// Whether the first rule for all of the schema lets it be made or dropped.
@@ -214,6 +238,10 @@ impl Rights {
 }
 
 impl Rule {
+    fn fits_table(&self, name: &TableName) -> bool {
+        self.fits_schema(&name.catalog, &name.schema) && self.table.fits(&name.table)
+    }
+
     fn fits_schema(&self, catalog: &str, schema: &str) -> bool {
         self.catalog.fits(catalog) && self.schema.fits(schema)
     }

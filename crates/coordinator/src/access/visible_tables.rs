@@ -25,7 +25,7 @@ pub struct VisibleTables<'a> {
     name: String,
     rights: Rights,
     seat: Option<&'a Seat>,
-    /// Of the tables that the statement has pinned, with whoever's rights: the others that have the same files.
+    /// Of the tables that the statement has pinned or writes, with whoever's rights: the others that have the same files.
     aliases: Arc<Mutex<HashMap<TableName, Vec<Alias>>>>,
 }
 
@@ -55,18 +55,23 @@ impl<'a> VisibleTables<'a> {
         &self.service.catalogs
     }
 
-    /// By all the names that the table is known to have.
-    fn on_table(&self, right: Right, name: &TableName) -> Option<Verdict<'_>> {
+    /// Those that are known so far.
+    fn aliases_of(&self, name: &TableName) -> Vec<Alias> {
         let mut aliases = self.service.catalogs.twins(name);
-        if right == Right::Read {
-            aliases.extend(self.aliases.lock().get(name).into_iter().flatten().cloned());
-        }
-        self.rights.on_table(right, name, &aliases)
+        aliases.extend(self.aliases.lock().get(name).into_iter().flatten().cloned());
+        aliases
     }
 
-    fn shows_table(&self, catalog: &str, schema: &str, table: &str) -> bool {
-        let name = TableName::new(catalog, schema, table);
-        self.rights.shows_table(&name, &self.service.catalogs.twins(&name))
+    fn add_aliases(&self, name: &TableName, aliases: Vec<Alias>) {
+        self.aliases.lock().entry(name.clone()).or_default().extend(aliases);
+    }
+
+    fn on_table(&self, right: Right, name: &TableName) -> Option<Verdict<'_>> {
+        self.rights.on_table(right, name, &self.aliases_of(name))
+    }
+
+    fn shows_table(&self, name: &TableName, aliases: &[Alias]) -> bool {
+        self.rights.shows_table(name, &[&self.service.catalogs.twins(name), aliases].concat())
     }
 
     /// Whether no other spelling of the name could come under another rule.
@@ -99,9 +104,10 @@ impl<'a> VisibleTables<'a> {
             return Ok(true);
         }
         let lists = |names: Vec<String>, name: &str| names.iter().any(|listed| listed.to_lowercase() == name);
-        Ok((is_plain(schema) || lists(self.schemas(catalog).await?, schema))
-            && (lists(self.table_names(catalog, schema).await?, table)
-                || lists(self.view_names(catalog, schema).await?, table)))
+        let all = self.reach(catalog).await;
+        Ok((is_plain(schema) || lists(all.schemas(catalog).await?, schema))
+            && (lists(all.table_names(catalog, schema).await?, table)
+                || lists(all.view_names(catalog, schema).await?, table)))
     }
 }
 
@@ -128,8 +134,14 @@ impl Tables for VisibleTables<'_> {
         if !self.rights.shows_schema(catalog, schema) {
             return Ok(Vec::new());
         }
-        let mut names = self.reach(catalog).await.table_names(catalog, schema).await?;
-        names.retain(|table| self.shows_table(catalog, schema, table));
+        let catalogs = self.reach(catalog).await;
+        let mut names = catalogs.table_names(catalog, schema).await?;
+        let matters = |name: &TableName, any: &Alias| self.rights.may_lose(Right::Read, name, any);
+        let aliases = catalogs.aliases_in(catalog, schema, &matters).await?;
+        names.retain(|table| {
+            let name = TableName::new(catalog, schema, table);
+            self.shows_table(&name, aliases.get(&name).map_or(&[], Vec::as_slice))
+        });
         Ok(names)
     }
 
@@ -138,7 +150,7 @@ impl Tables for VisibleTables<'_> {
             return Ok(Vec::new());
         }
         let mut names = self.reach(catalog).await.view_names(catalog, schema).await?;
-        names.retain(|view| self.shows_table(catalog, schema, view));
+        names.retain(|view| self.shows_table(&TableName::new(catalog, schema, view), &[]));
         Ok(names)
     }
 
@@ -152,22 +164,27 @@ impl Tables for VisibleTables<'_> {
         let (true, Some(catalog)) = (self.is_spelled_as_listed(name).await?, catalogs.get(&name.catalog)) else {
             return Ok(None);
         };
-        // An error may name a column, or a file with its partition's values.
-        let rights = self.rules.of(self.reader);
-        let is_open =
-            rights.on_table(Right::Read, name, &catalogs.twins(name)).is_some_and(|it| it.shows_all_columns());
-        let pinned = catalog.pin_and_locate(&name.schema, &name.table, selection).await;
-        let Some((table, location)) = pinned.map_err(|error| if is_open { error } else { error.concealed() })? else {
-            return Ok(None);
-        };
-        if let Some(location) = location.filter(|_| self.service.settings.access.is_some()) {
-            let aliases = catalogs.aliases(name, location).await?;
-            self.aliases.lock().entry(name.clone()).or_default().extend(aliases);
+        let (readers, mut location) = (self.rules.of(self.reader), None);
+        let pinned = catalog.pin_and_locate(&name.schema, &name.table, selection, &mut location).await;
+        if let Some(location) = location.filter(|_| !matches!(pinned, Ok(None))) {
+            // The reader's rights decide whether a view is a barrier.
+            let matters = |name: &TableName, any: &Alias| {
+                [&self.rights, &readers].iter().any(|rights| rights.may_lose(Right::Read, name, any))
+            };
+            self.add_aliases(name, catalogs.aliases(name, location, &matters).await?);
             self.check_read(name, selection).map_err(|denied| {
                 QueryError::new(denied.code, format!("{}, since its files are also another table's", denied.message))
             })?;
         }
-        Ok(Some(table))
+        // An error may name a column, or a file with its partition's values.
+        let verdict = readers.on_table(Right::Read, name, &self.aliases_of(name));
+        pinned.map_err(|error| if verdict.is_some_and(|it| it.shows_all_columns()) { error } else { error.concealed() })
+    }
+
+    async fn find_aliases(&self, table: &TableName) -> Result<(), QueryError> {
+        let matters = |name: &TableName, any: &Alias| self.rights.may_lose(Right::Write, name, any);
+        self.add_aliases(table, self.reach(&table.catalog).await.aliases_by_name(table, &matters).await?);
+        Ok(())
     }
 
     fn shows_column(&self, table: &TableName, column: &str) -> bool {

@@ -65,7 +65,7 @@ impl Write {
         }
     }
 
-    /// The one place where a statement's permission to write is checked. No catalog has been asked anything yet.
+    /// The one place where a statement's permission to write is checked. It asks no catalog.
     pub fn check_access(
         &self,
         tables: &dyn Tables,

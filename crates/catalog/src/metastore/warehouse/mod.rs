@@ -25,9 +25,11 @@ use holdfast_tables::storage::{Storage, parse_address};
 
 use self::log::{Log, Pointer};
 use super::{Definition, Metastore, refuse_overlap};
-use crate::aliases::{Alias, Place};
+use crate::aliases::{Alias, Location, Place};
 use crate::iceberg::{IcebergTable, TableMetadata, Update, read_metadata};
-use crate::write::{Commit, Identity, Intent, Kind, Relation, Settled, TableWrite, Unsettled, Whereabouts, Writable};
+use crate::write::{
+    Commit, Identity, Intent, Kind, Relation, SHORT_TOKEN_DIGITS, Settled, TableWrite, Unsettled, Whereabouts, Writable,
+};
 use crate::{Positions, TableName, View};
 
 /// What a URL starts with to be a warehouse's.
@@ -54,6 +56,13 @@ impl Warehouse {
         };
         let folder = self.root.path.clone().join(plain(schema)).join(format!("{}-{token}", plain(name)));
         self.root.at(folder).to_string()
+    }
+
+    /// Whether it is in a folder that `new_location` may have named. `root` is the real one.
+    fn is_in_a_tables_folder(address: &Address, root: &Address) -> bool {
+        let folder = address.path.prefix_match(&root.path).and_then(|mut way| way.nth(1));
+        let is_token = |text: &str| text.len() >= SHORT_TOKEN_DIGITS && text.bytes().all(|it| it.is_ascii_hexdigit());
+        folder.is_some_and(|name| name.as_ref().rsplit_once('-').is_some_and(|(_, token)| is_token(token)))
     }
 
     async fn names(&self, schema: &str, kind: Kind) -> Result<Vec<String>> {
@@ -121,17 +130,31 @@ impl Metastore for Warehouse {
         }
     }
 
-    async fn tables_at(&self, catalog: &str, places: &[Place]) -> Result<Vec<Alias>> {
+    async fn locations(&self, schema: &str) -> Result<Vec<(String, Location)>> {
+        let state = self.log.state().await?;
+        let tables = state.schemas.get(schema).into_iter().flatten().filter(|(_, it)| it.identity.kind == Kind::Table);
+        tables.map(|(name, it)| Ok((name.clone(), Location::Iceberg(parse_address(&it.identity.location)?)))).collect()
+    }
+
+    async fn tables_at<'p>(&self, catalog: &str, places: &[&'p Place]) -> Result<Vec<(&'p Place, Alias)>> {
         let root = self.root.real();
         if !places.iter().any(|place| place.touches(&root)) {
             return Ok(Vec::new());
         }
-        let mut aliases = Vec::new();
+        let mut tables = Vec::new();
         for (schema, relations) in &self.log.state().await?.schemas {
             for (name, pointer) in relations.iter().filter(|(_, it)| it.identity.kind == Kind::Table) {
-                let folder = parse_address(&pointer.identity.location)?.real();
-                let alias = |it: &Place| Alias { name: TableName::new(catalog, schema, name), is_target: it.is_linked };
-                aliases.extend(places.iter().filter(|place| place.overlaps(&folder)).map(alias));
+                tables.push((TableName::new(catalog, schema, name), parse_address(&pointer.identity.location)?.real()));
+            }
+        }
+        let mut aliases = Vec::new();
+        for &place in places.iter().filter(|place| place.touches(&root)) {
+            let (known, is_target) = (aliases.len(), place.is_linked);
+            let sharing = tables.iter().filter(|(_, folder)| place.overlaps(folder));
+            aliases.extend(sharing.map(|(name, _)| (place, Alias { name: name.clone(), is_target })));
+            // A table has files before it has a name, and after it is dropped.
+            if aliases.len() == known && Self::is_in_a_tables_folder(&place.address, &root) {
+                aliases.push((place, Alias::any_in(catalog, is_target)));
             }
         }
         Ok(aliases)
