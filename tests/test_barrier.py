@@ -325,8 +325,8 @@ def test_the_plan_of_an_insert_names_no_hidden_column(bob, root):
 def test_the_bounds_of_hidden_keys_do_not_decide_whether_the_reader_fails(
     cluster_with_users, security, write_table, tmp_path
 ):
-    write_table("pay", "SELECT range id, if(range < 400000, 1, range % 2 * 2) kind FROM range(594321)", 5000)
-    write_table("mine", "SELECT range id FROM range(580000, 620000)", 5000)
+    write_table("pay", "SELECT range id, if(range < 400000, 1, range % 2 * 2) kind FROM range(594321)", 4096)
+    write_table("mine", "SELECT range id FROM range(580000, 620000)", 4096)
     (access := tmp_path / "access.toml").write_text("rule = [{ table = 'pay', allow = [] }, { allow = ['read'] }]")
     settings = {"access": access, "catalog": f"w=warehouse:{tmp_path}/warehouse", "single_task_bytes": 20_000}
     cluster = cluster_with_users(coordinator=settings)
@@ -334,4 +334,4 @@ def test_the_bounds_of_hidden_keys_do_not_decide_whether_the_reader_fails(
     root.query("CREATE VIEW w.default.v AS SELECT id FROM pay WHERE kind <> 0 AND kind <> 2")
     sql = "SELECT sum(z) FROM (SELECT id, max(1 / (id - {})) z FROM mine GROUP BY id) JOIN w.default.v USING (id)"
 
-    assert outcome(bob, sql.format(590_000)) == outcome(bob, sql.format(610_000))
+    assert [outcome(bob, sql.format(n)) for n in (590_000, 610_000)] == ["DIVISION_BY_ZERO"] * 2
