@@ -19,7 +19,8 @@ KINDS = {
 }
 INDEX = """# Bugs
 
-One entry for each bug that has been found since `6e38e5b`: how it showed, its cause, its fix and its test. \
+One entry for each bug that has been found since `6e38e5b`: how it showed, its cause, its fix and its test.
+One that names no finder came up among the first fixes, from the outside checks' notes or a review. \
 An open one has
 a test that is [expected to fail](../../tests/known_issues/README.md). `make docs` writes this page \
 from their first lines.

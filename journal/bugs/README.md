@@ -1,6 +1,7 @@
 # Bugs
 
-One entry for each bug that has been found since `6e38e5b`: how it showed, its cause, its fix and its test. An open one has
+One entry for each bug that has been found since `6e38e5b`: how it showed, its cause, its fix and its test.
+One that names no finder came up among the first fixes, from the outside checks' notes or a review. An open one has
 a test that is [expected to fail](../../tests/known_issues/README.md). `make docs` writes this page from their first lines.
 
 ## Lost or damaged data
@@ -61,6 +62,8 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [After an edit of the users file, a user's own running `INSERT` was unknown to them, and took effect](writes-users-file-hides-own-write.md)
 
 ## Wrong answers
+- **Open:** [`t ANTI JOIN u` is still Trino's inner join if Trino would reject the statement only for a value](sql-anti-join-beside-an-odd-value.md)
+- **Open:** [`TRY_CAST` of a time in the zone `Etc/Zulu` gives that time, where Trino gives NULL](sql-try-cast-takes-etc-zulu.md)
 - [`holdfast attach` after a Trino client had died skipped rows that nobody had seen](clients-attach-skips-rows-of-a-trino-reader.md)
 - [`--detach` ran a script's statements side by side, and `--format json` gave a column another's value](clients-shell-scripts-and-keys.md)
 - [`to_pandas` dropped a row's field, gave numbers for timestamps, and failed for arrays of text](clients-to-pandas-changes-nested-values.md)

@@ -1,6 +1,8 @@
 # A range join that was refused memory lost rows
 Kind: wrong. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** A `BETWEEN` join over a top-N or an outer nested loop completed with 4,000 or 0 of its 6,000 rows.
 
 **Cause.** When its held side did not fit, `exec/band_join` dropped what it had read and executed the input again. Operators beneath it keep

@@ -1,6 +1,8 @@
 # An expression failed on a part of a group that a join was about to drop
 Kind: promise. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** `dim JOIN (SELECT k, sum(a) / sum(b) ... GROUP BY k)` gave `DIVISION_BY_ZERO`, though no group's divisor is zero.
 
 **Cause.** The join's keys were applied beneath the grouping to only some rows: as a dynamic filter that a scan takes for a hint, or as a

@@ -1,6 +1,8 @@
 # One lost worker failed a plain join with `NOT_REPEATABLE`
 Kind: promise. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** A scan through a runtime filter of sparse keys gave other rows on a warm worker than on its cold replacement.
 
 **Cause.** The Bloom filter passed one stranger in 200, and the scan was free to skip the pages outside the keys' runs, or not. Which

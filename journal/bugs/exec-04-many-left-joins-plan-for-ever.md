@@ -1,6 +1,8 @@
 # Forty `LEFT JOIN`s on one id were never planned
 Kind: hang. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** Each join doubled the time to cut stages. Forty would have taken two days, and a cancel did not stop that.
 
 **Cause.** `planner/stages/colocated.rs` looked down a join's right input twice.

@@ -1,6 +1,8 @@
 # Thirty-two window totals over a million rows were never planned
 Kind: hang. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** Each window doubled the time to cut stages.
 
 **Cause.** Each large window reads its input twice. A shared node that had to wait was walked again for each mention.

@@ -1,6 +1,8 @@
 # One query can take a worker a fifth past `--memory`
 Kind: crash. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** A window that is ordered by a `real`, in four tasks at once, took a worker to between 113 and 126% of `--memory`. On a machine
 that is a tenth larger, as docs/operations.md asks, the kernel ends it. Any memory that no pool sees will do: 200 arrays in one expression gave 138%.
 

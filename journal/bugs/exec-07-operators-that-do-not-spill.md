@@ -1,6 +1,8 @@
 # Some windows, and `ASOF` joins, fail for memory where their neighbours spill
 Kind: promise. State: fixed. Also: known-07
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** On a worker of 256 MiB, over 280 MB of rows, `lag(s)` and a window that is ordered by a `double` complete. These fail with
 `MEMORY_LIMIT_EXCEEDED`: a key that is a `real`, an array or a row; `lag` or `lead` whose offset or default is a column, or with `IGNORE
 NULLS`; `ntile` of a computed number; a running `count(DISTINCT)`; at times `lag(x, 50000)`; and any `ASOF` join.

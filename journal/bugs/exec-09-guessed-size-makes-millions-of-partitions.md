@@ -1,6 +1,8 @@
 # Three range joins and a `GROUP BY` ended the worker, and their `EXPLAIN` the coordinator
 Kind: crash. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** A grouping of 100 groups was written to 33 million partitions.
 
 **Cause.** A join without keys was guessed to give the product of its sides, the guesses multiplied, and the number of partitions followed

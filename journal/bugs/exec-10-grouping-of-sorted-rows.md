@@ -1,6 +1,8 @@
 # A grouping above a window failed for memory under a small `--spill-bytes`, on an idle worker
 Kind: promise. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** With `--spill-bytes 1MiB`, a grouping of 30,000 rows with `DISTINCT` aggregates failed for good for 2 MB. Without the window
 beneath it, it completes.
 

@@ -1,6 +1,8 @@
 # A `CUBE` of many columns failed for memory instead of spilling
 Kind: promise. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** A `CUBE` of eight columns over 200,000 rows failed with `MEMORY_LIMIT_EXCEEDED` on a worker of 512 MiB. A `CUBE` of four
 completed, and so did a plain grouping with more groups.
 

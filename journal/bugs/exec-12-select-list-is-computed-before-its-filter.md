@@ -1,6 +1,8 @@
 # `HAVING sum(n) <> 0` did not guard a division by `sum(n)`
 Kind: promise. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** The select list was computed for rows that `HAVING`, a `WHERE` above a window, or a top-N had dropped. In a join without keys,
 `CASE` and `OR` guarded nothing.
 

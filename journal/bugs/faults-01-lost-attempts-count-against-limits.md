@@ -1,6 +1,8 @@
 # One lost worker failed a query that was within its limits, for good
 Kind: promise. State: fixed. Also: promises-02
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** A query with a limit of 1.25 times its result failed with `EXCEEDED_RESULT_LIMIT` after one worker was killed. So
 did those with limits on CPU time and scans.
 

@@ -1,6 +1,8 @@
 # One request for a later page stopped a large result for good
 Kind: hang. State: fixed. Also: promises-01
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** After one request for page 8, the reader of page 0 waited until the time limit. The Python client's own resume
 did that.
 

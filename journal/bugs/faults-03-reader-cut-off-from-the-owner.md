@@ -1,6 +1,8 @@
 # A paused result never went on if its reader's coordinator could not call the owner
 Kind: hang. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** With two coordinators cut off from each other, a reader waited for page 0 until the time limit.
 
 **Cause.** Only a direct call told the owner of a reader.

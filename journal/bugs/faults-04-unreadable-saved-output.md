@@ -1,6 +1,8 @@
 # One saved output that the store answered with an error stopped its query for good
 Kind: hang. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** With a 500 or a 403 for one saved output, its readers asked for ever, and `--stall-seconds` never fired.
 
 **Cause.** Readers reported only a 404. And a blocked reader passed for a long task, which switches the stall rule off.

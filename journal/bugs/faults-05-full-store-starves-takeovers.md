@@ -1,6 +1,8 @@
 # While the store is full, ended queries hold up a takeover for a minute or more
 Kind: hang. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** With a store that refuses writes, 160 small queries completed but could not be retired. The query of a lost owner then had no
 new one for over 70 s, instead of 2.5 s. The wait grows with their number.
 

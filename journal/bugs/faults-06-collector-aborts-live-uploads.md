@@ -1,6 +1,8 @@
 # A result task that ran for over an hour always failed, with no fault
 Kind: promise. State: fixed. Also: promises-03
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** The collector aborted the upload of a running task once it was an hour old, or as old as the retention. The third time failed
 the query.
 

@@ -1,6 +1,8 @@
 # Results that nobody read took a worker far beyond its memory
 Kind: crash. State: fixed. Also: promises-11, security-20
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** Forty unread exports took a worker of 512 MiB past 1 GiB, and then its replacements. Another user's task was
 failed as the largest.
 

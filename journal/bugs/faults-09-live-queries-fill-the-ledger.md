@@ -1,6 +1,8 @@
 # One user can fill the ledger with the later records of live queries
 Kind: hang. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** A user whose share was 1 MiB filled an etcd of 32 MiB with about seventy paused queries, whose stages held long literals. From
 then on nobody's query was accepted. Paused queries also add a record every 10 s each.
 

@@ -1,6 +1,8 @@
 # Two workers that could not read the tables failed queries for good, beside sound ones
 Kind: promise. State: fixed. Also: promises-16, promises-17, known-05
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** With two of five workers on the wrong role, most queries failed with a final `PERMISSION_DENIED`. One sick worker
 did the same after two passing refusals. A task bounced between two full disks until `DISK_FULL`.
 

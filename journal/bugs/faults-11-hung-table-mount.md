@@ -1,6 +1,8 @@
 # A query of one task never ended on a worker whose reads of the tables hung
 Kind: hang. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** The worker passed every probe, and no second attempt was started beside two idle workers.
 
 **Cause.** A straggler was judged by its stage's finished tasks, and a stage of one task has none.

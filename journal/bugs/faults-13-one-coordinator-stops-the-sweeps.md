@@ -1,6 +1,8 @@
 # One coordinator that the store refused stopped all collection, and the audit log
 Kind: promise. State: fixed. Also: promises-18
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** A sound peer never swept.
 
 **Cause.** The turn went with the heartbeat, whether or not sweeps succeeded.

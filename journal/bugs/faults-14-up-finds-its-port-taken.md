@@ -1,6 +1,8 @@
 # `up`, run again right after SIGKILL, exited with "Address already in use"
 Kind: promise. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** The folder's lock was free at once, but the old coordinator listened for some milliseconds more.
 
 **Cause.** The port was tried once.

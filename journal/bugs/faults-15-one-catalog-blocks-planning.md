@@ -1,6 +1,8 @@
 # Submissions for a catalog that is down keep the same user's others waiting
 Kind: hang. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** With 200 submissions waiting for a bucket that answered 503, another user's query on a sound catalog got its 201 after 54 s.
 Clients repeat a 503, so the queue does not empty until the bucket is back.
 

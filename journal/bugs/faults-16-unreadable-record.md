@@ -1,6 +1,8 @@
 # A query whose large record the store refuses to give never ends, and cannot be cancelled
 Kind: hang. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** The store answered 403 for one object under `records/`, and the owner died. Status and cancel then gave 503 for good, no
 successor failed the query, and its time limit passed unheeded. With 404 it fails with `OUTPUT_LOST`, as promised.
 

@@ -1,6 +1,8 @@
 # `up`, a worker and the embedded ledger deleted files that they had not made
 Kind: loss. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** `up --dir D` removed `D/workers` with all in it, even if it then refused to start. A worker removed `DATA/c-2024`, and the
 ledger any old file in `LEDGER/scratch`.
 

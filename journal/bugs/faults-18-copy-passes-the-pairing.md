@@ -1,6 +1,8 @@
 # A node on a copy of the ledger or the store was let in, and pages changed or were lost
 Kind: wrong. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** A coordinator on an old copy of the ledger ran beside the real one, and overwrote a page that a client had read. A worker on an
 old copy of the store made complete queries with no pages.
 

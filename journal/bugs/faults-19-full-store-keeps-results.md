@@ -1,6 +1,8 @@
 # While the store was full, a query with a log of over 3 KiB never expired, and its pages stayed
 Kind: promise. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** Those pages may be what fills the store.
 
 **Cause.** Only retired queries expire, and retiring that one needs a write to the store.

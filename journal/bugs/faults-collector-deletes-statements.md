@@ -1,6 +1,8 @@
 # The collector deleted a stranger's `statements/acme/20240131` from the store's bucket
 Kind: loss. State: fixed.
 
+**Found by** a reviewer of the earlier fixes.
+
 **Showed.** Any object below `statements/` whose name was a number or `sql`, and which was an hour old, went at the first sweep. The pairing does not
 look into that folder, so a bucket that had it already was accepted.
 

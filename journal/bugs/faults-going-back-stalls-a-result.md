@@ -1,6 +1,8 @@
 # Going back to an earlier release stalled a paused result
 Kind: hang. State: fixed.
 
+**Found by** a reviewer of the earlier fixes.
+
 **Showed.** After a rolling upgrade from `6e38e5b` was reversed, an export that the newer fleet had paused never went on for a reader at the older coordinators.
 
 **Cause.** That release tells an owner of a reader under its own engine version's path, which the owner answered with 404.

@@ -1,6 +1,8 @@
 # A ledger and a store in one folder were accepted, and overwrote each other
 Kind: loss. State: fixed.
 
+**Found by** a reviewer of the earlier fixes.
+
 **Showed.** Both keep `cluster/sequence`, in different forms. The cluster ran at first, and then took its ledger for rewound, for good.
 
 **Cause.** Only the store and the tables were compared.

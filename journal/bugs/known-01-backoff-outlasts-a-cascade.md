@@ -1,6 +1,8 @@
 # After a cascade had ended, a query rebuilt one task every 32 s on an idle fleet
 Kind: hang. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** After ten losses in a row, a query of seconds took six minutes.
 
 **Cause.** Only a task's first finish ended the back-off for a query that may be killing its workers, and it spaced every

@@ -1,6 +1,8 @@
 # Cancelled searches with look-around kept a worker's memory, or a coordinator's core
 Kind: hang. State: fixed. Also: security-12, security-19
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** One user started and cancelled 18 searches with a look-ahead in long texts, and others' queries failed for memory. In a
 constant, each such search kept a planning thread and a whole core. `a4d663d` had raised a limit in tests/test_runaways.py to let it pass.
 

@@ -1,6 +1,8 @@
 # `try` turned our limit on a regular expression into NULL
 Kind: wrong. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** `try(regexp_like(s, '.*?(?=end)'))` was NULL for 1,800 characters, and is true in Trino. Without `try` it failed.
 
 **Cause.** A search was given up after a million backtracks, with `INVALID_VALUE`.

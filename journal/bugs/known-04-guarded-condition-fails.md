@@ -1,6 +1,8 @@
 # A condition failed on a dropped row in a join without keys, in an outer join's `ON`, or by an overflow
 Kind: promise. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** `ON a.v = 'x' OR CAST(a.v AS integer) > b.k` failed on `'x'`. So did `a.n * 4 > 5` and a cast in the `ON` of a `LEFT JOIN`, for
 rows without a partner.
 

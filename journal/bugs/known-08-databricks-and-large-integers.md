@@ -1,6 +1,8 @@
 # A folder of Databricks gave replaced and uncommitted rows, and ids beyond 2⁵³ merged if another file had doubles
 Kind: wrong. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** Rows were doubled; two ids were one.
 
 **Cause.** Databricks' marks were passed over as hidden names. Integers were cast to doubles unchecked.

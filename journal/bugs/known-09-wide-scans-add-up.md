@@ -1,6 +1,8 @@
 # Several scans of many files at once end a coordinator
 Kind: crash. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** Sixteen queries of 40 days each, on an Iceberg table with 10,959 files a day, took a coordinator past 8 GiB. Each was within the
 limit of 500,000 files. Clients then send them to the next coordinator.
 

@@ -1,6 +1,8 @@
 # A web page could be the admin of a cluster without users
 Kind: hole. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** A request with `Host: page.example` read a table of a default `holdfast up`.
 
 **Cause.** Only `Sec-Fetch-Site` was checked, and after DNS rebinding a page's requests are same-origin.

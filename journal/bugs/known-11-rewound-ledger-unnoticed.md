@@ -1,6 +1,8 @@
 # A ledger that had lost its last second was accepted, and an `INSERT` was made twice
 Kind: loss. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** The ledger was restored from a copy made just before a complete `INSERT`. Its id was 404, and its repeat inserted again.
 
 **Cause.** The sequence number reached the store only in the background, after the commit.

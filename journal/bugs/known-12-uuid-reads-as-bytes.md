@@ -1,6 +1,8 @@
 # A `uuid` column was `varbinary`, so that `TRY_CAST` to text was NULL
 Kind: wrong. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** Also in a table that Holdfast had made with that type.
 
 **Cause.** UUIDs and other bytes of a fixed size had one Arrow type.

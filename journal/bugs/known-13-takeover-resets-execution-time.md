@@ -1,6 +1,8 @@
 # Each takeover gave a query its whole `query_max_execution_time` again
 Kind: promise. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** With a limit of 5 s and a takeover every 3 s, a query still ran after 18 s.
 
 **Cause.** The time counted from the present owner's admission, which was not in the log.

@@ -1,6 +1,8 @@
 # One user, within the share, can fill the ledger with tombstones
 Kind: hang. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** With a quota of 8 MiB, a share of half that and a retention of 1 s, one user's `SELECT 1`s filled etcd, and everybody got 503.
 At the defaults the share allows tombstones of 100 MiB a day, which stay for 30 days, against a quota of 2 GiB.
 

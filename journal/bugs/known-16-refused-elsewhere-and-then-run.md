@@ -1,6 +1,8 @@
 # A write got 503, then 429 from another coordinator, and was then made
 Kind: promise. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** The first coordinator's write to etcd was held up, and landed after the 429.
 
 **Cause.** Only the coordinator that had given the 503 knew that the id was in doubt.

@@ -1,6 +1,8 @@
 # Four ways to starve a query, or to run a task needlessly
 Kind: promise. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** Seeds 1462 and 8001554 of the crowded mix starved a user's oldest query. Seeds 85416 and 5614784 ran a task
 twice.
 

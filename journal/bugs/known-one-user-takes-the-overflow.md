@@ -1,6 +1,8 @@
 # While the store was full, one user could use up the ledger's overflow
 Kind: hang. State: fixed.
 
+**Found by** a reviewer of the earlier fixes.
+
 **Showed.** By reading, in [full-store](../full-store.md). After 512 records of one user, those of all others waited for the store.
 
 **Cause.** The overflow had one limit, for all.

@@ -1,6 +1,8 @@
 # `EXECUTE q` ran the statement that was prepared as `Q`
 Kind: wrong. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** After `PREPARE Q` and `PREPARE q`, `EXECUTE q` ran the first, also after `DEALLOCATE PREPARE q`.
 
 **Cause.** Trino's clients keep both names, and we took the first that matched in any capitals.

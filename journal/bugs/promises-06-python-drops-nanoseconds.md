@@ -1,6 +1,8 @@
 # The Python client cut the nanoseconds off a parameter
 Kind: wrong. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** `ts = ?` missed the row that the value came from.
 
 **Cause.** `literal` wrote six digits.

@@ -1,6 +1,8 @@
 # The shell and Python said to run a write again that went on to commit, and gave no id
 Kind: outcome. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** The ledger was away for longer than the client's patience, just after the `INSERT` was accepted.
 
 **Cause.** The last 503, which is about one request, was shown as the statement's error.

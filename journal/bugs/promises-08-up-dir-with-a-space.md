@@ -1,6 +1,8 @@
 # `up --dir "my data"` kept its ledger and store in `my%20data`
 Kind: loss. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** They were outside the folder that the user keeps, and `DIR/tables` was not found.
 
 **Cause.** `up` percent-encoded the path, and nodes take percent signs literally.

@@ -1,6 +1,8 @@
 # The shell refused `SET SESSION` for limits, and showed the time zone as their value
 Kind: promise. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** `SET SESSION query_max_cpu_time = '10m'` was an error.
 
 **Cause.** The shell's session knew two properties.

@@ -1,6 +1,8 @@
 # A `--stable` coordinator answers 503 for ever to wrong SQL that takes over 5 s to plan
 Kind: hang. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** A query named a column that does not exist, in a folder that took 6 s to list. Any other coordinator answered 400. The stable
 one answered 503 `LEDGER_UNAVAILABLE` five times of five, which clients repeat.
 

@@ -1,6 +1,8 @@
 # Each loss of a coordinator let more queries run than `queries_at_once`
 Kind: promise. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** With a limit of 1, five queries ran after four takeovers.
 
 **Cause.** A dead coordinator's queries dropped out of the count at once, and were admitted regardless when they were taken

@@ -1,6 +1,8 @@
 # A coordinator that woke expired fresh results, and failed fresh queries for their time limit
 Kind: loss. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** The only coordinator was frozen for 25 s and replaced. When it woke, a result 6 s old was 410 under a retention of 20 s.
 
 **Cause.** It had counted through a gap in which the ledger's clock stood still, and everybody leapt to its time.

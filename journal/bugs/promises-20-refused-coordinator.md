@@ -1,6 +1,8 @@
 # One coordinator that the store refuses makes a stable one refuse sound queries for good
 Kind: promise. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** One of two peers had a stale key. The stable coordinator answered half of all submissions with 403 `PERMISSION_DENIED`, not
 retryable. Clients with several addresses stop at that peer's first 403 too.
 

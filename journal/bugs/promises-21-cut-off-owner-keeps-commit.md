@@ -1,6 +1,8 @@
 # A write never ended if its owner alone lost the store as it committed
 Kind: hang. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** The write was still committing after 60 s, with a time limit of 20 s, beside a sound coordinator. It completed, once, as soon as
 its owner was killed. A query whose next record was too large for the ledger itself hung likewise.
 

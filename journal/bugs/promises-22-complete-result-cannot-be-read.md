@@ -1,6 +1,8 @@
 # A date of `infinity` made its page a 400 in JSON, and some rows and maps raised Python's own errors
 Kind: promise. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** Also, a row with two fields of one name lost one in JSON.
 
 **Cause.** Arrow's calendar ends in the year 262,142. JSON's objects and Python's dicts need distinct keys, and Python's must

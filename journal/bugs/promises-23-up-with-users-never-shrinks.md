@@ -1,6 +1,8 @@
 # `up --max-workers` with `--users` never shrank
 Kind: promise. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** Each of its notices got 401.
 
 **Cause.** A worker takes a notice over HTTP only from an admin, and `up` has only the cluster's secret.

@@ -1,6 +1,8 @@
 # `up --config` dropped the catalogs of `[coordinator]`
 Kind: promise. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** The rest of that section was honoured.
 
 **Cause.** `up` gave `--catalog local=...` on the command line, which replaces the file's list.

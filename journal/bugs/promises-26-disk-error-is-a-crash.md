@@ -1,6 +1,8 @@
 # An I/O error in a spill failed its query with `INTERNAL`
 Kind: promise. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** Three attempts met `EIO` within a second, and counted as three crashes.
 
 **Cause.** Only a full disk was recognized among the system's errors.

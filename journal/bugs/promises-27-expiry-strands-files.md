@@ -1,6 +1,8 @@
 # A write's files that lost stayed for ever if its query expired before a sweep got there
 Kind: promise. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** The next sweep found a tombstone, and deleted the note without the files.
 
 **Cause.** Only the log said which files had lost.

@@ -1,6 +1,8 @@
 # Audit lines, expiry and the removal of files waited behind the deletion of every expired page
 Kind: promise. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** Under load the sweep never got to its end. After an hour, 1,059 queries had no audit line, and 30,138 records were left in the
 store.
 

@@ -1,6 +1,8 @@
 # With `AWS_SKIP_SIGNATURE`, the collector asked the cloud's metadata service for credentials
 Kind: promise. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** It did so at every sweep, and never listed the unfinished uploads.
 
 **Cause.** That request is made from a signed URL, whatever the settings say.

@@ -1,6 +1,8 @@
 # The reader of a view could print the rows that it leaves out
 Kind: hole. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** Seven ways on six kinds of view: errors that quote a value, overflows, running out of memory, `EXPLAIN`, and
 `scanned_bytes`.
 

@@ -1,6 +1,8 @@
 # An invoker's view beneath an admin's view ran as the admin
 Kind: hole. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** A user replaced a table beneath an admin's view by a `SECURITY INVOKER` view, and read hidden columns and the names of
 denied tables.
 

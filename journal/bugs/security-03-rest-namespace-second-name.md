@@ -1,6 +1,8 @@
 # With `?namespace=N`, `lake.N.t` escaped the rules on `lake.default.t`
 Kind: hole. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** A denied table and a hidden column were read, and a read-only table was dropped.
 
 **Cause.** The namespace answered to its own name as well as to `default`.

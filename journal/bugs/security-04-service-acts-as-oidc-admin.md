@@ -1,6 +1,8 @@
 # A service read an OIDC admin's results by acting under that name
 Kind: hole. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** With `admin_group` and a pattern of impersonation, the service listed the admin's queries and read their pages.
 
 **Cause.** A query was shown to whoever had its user's name.

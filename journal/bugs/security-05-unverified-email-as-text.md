@@ -1,6 +1,8 @@
 # A token with `email_verified: "false"` signed in under that address
 Kind: hole. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** It read the results of the address's owner.
 
 **Cause.** Only the JSON value `false` was refused.

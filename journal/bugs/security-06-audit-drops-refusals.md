@@ -1,6 +1,8 @@
 # A burst of `USE` made the audit log drop final refusals
 Kind: loss. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** A hundred statements with long comments filled the 32 MiB in which lines wait. The next lines were thrown away, on a
 healthy store.
 

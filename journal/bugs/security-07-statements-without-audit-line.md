@@ -1,6 +1,8 @@
 # Three ways to keep a statement out of the audit log
 Kind: hole. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** A client hung up before its refusal; a write by Trino's protocol was never started; a query began with 64 KiB of
 blanks.
 

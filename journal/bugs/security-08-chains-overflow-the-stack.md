@@ -1,6 +1,8 @@
 # One statement of long chains in brackets ends a coordinator
 Kind: crash. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** `VALUES 1 INTERSECT VALUES 1 ...`, 990 to a bracket in 83 brackets, overflows the stack. It needs no rights. With chains of
 table functions the stack just holds, but 32 of those at once end a machine of 2 GiB, since no budget counts stacks.
 

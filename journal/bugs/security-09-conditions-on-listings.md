@@ -1,6 +1,8 @@
 # A condition on `information_schema` can end a coordinator, or keep its planning threads for ever
 Kind: crash. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** 1 KB of SQL with `lpad` asked for 15 GB, and the coordinator died. 250 bytes with nested `reduce` take 10^12 steps; a few of
 those, and no query is accepted any more, while `/v1/health` says that all is well.
 

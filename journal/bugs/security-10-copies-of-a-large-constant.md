@@ -1,6 +1,8 @@
 # A large constant in a condition above many branches ends a coordinator, and its successors
 Kind: crash. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** A condition with a constant of 8 MiB, above a `UNION ALL` of 300 branches, ended the coordinator before it answered. With 1 MiB
 the query is accepted, since its record compresses well. Four of those ended six coordinators in turn.
 

@@ -1,6 +1,8 @@
 # A stage of over 256 MiB jams the link to a worker, so that others' queries do not run
 Kind: hang. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** After one accepted statement, with a constant of 1 MiB in 270 branches, another user's `SELECT 1` did not run in 45 s. It lasts
 for `--stall-seconds`.
 

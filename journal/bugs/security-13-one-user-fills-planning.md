@@ -1,6 +1,8 @@
 # One user's statements take all places for planning
 Kind: hang. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** A user sent 40 statements that each plan for 30 s, to a coordinator with two threads, and hung up. Another user's `SELECT 1` was
 not accepted in 75 s. The queue holds over an hour of them.
 

@@ -1,6 +1,8 @@
 # A stranger's unfinished heads ended a node, and one user's connections kept all others out
 Kind: crash. State: fixed. Also: security-16
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** 6,000 heads of 400 KB ended a worker and a coordinator. With one user's idle connections at `--max-connections`,
 nobody else got in.
 

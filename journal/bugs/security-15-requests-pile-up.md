@@ -1,6 +1,8 @@
 # Unfinished bodies, statements under one id and unread pages each filled a coordinator's memory
 Kind: crash. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** A user with no rights ended a coordinator in any of four ways.
 
 **Cause.** None of them was counted, and writing an answer had no time limit.

@@ -1,6 +1,8 @@
 # A user with no rights filled the store with writes that never started
 Kind: promise. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** Ten requests of nonsense put 228 MiB there for an hour.
 
 **Cause.** By Trino's protocol, any text that began like a write was kept before it was parsed, under no quota.

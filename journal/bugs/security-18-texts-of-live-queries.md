@@ -1,6 +1,8 @@
 # A few hundred live queries with long comments end their owner, and then its successors
 Kind: crash. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** 472 queries with a comment of 4 MB each ended a coordinator on a machine of 2 GiB, and each one that took them over.
 
 **Cause.** An owner keeps each text in memory. `coordinator/service/submit.rs` admits by the number of queries, `ledger_quota.rs` charges

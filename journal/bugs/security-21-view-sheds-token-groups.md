@@ -1,6 +1,8 @@
 # Members of a restricted OIDC group got round its rules by a view
 Kind: hole. State: fixed. Also: known-15
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** One member's view gave another a hidden column, or a denied table.
 
 **Cause.** A view's owner was taken to be in none of the provider's groups, which can be more than the owner ever had.

@@ -1,6 +1,8 @@
 # A statement with 60,000 sort keys is planned for minutes, past the limit of 30 s
 Kind: hang. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** `ORDER BY value + 0, value + 1, ...` was still being planned after 160 s, though its client had left. Sixteen for each class
 stop a coordinator from accepting anything.
 

@@ -1,6 +1,8 @@
 # A short query that names many large views ends a coordinator
 Kind: crash. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** A view of 240 KB takes 20 MiB as a tree. A query of 120 such views ended a coordinator on a machine of 2 GiB, and one may name
 1,000.
 

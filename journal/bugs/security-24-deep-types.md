@@ -1,6 +1,8 @@
 # A type of over 16 levels gives `INTERNAL`, or a view that cannot be read
 Kind: promise. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** A row of 90 levels within an expression is accepted, and fails on a worker with `INTERNAL`. `CREATE` with 40 levels answers 500,
 which clients repeat. With 17 to 39 it makes a table or view whose column no query can read.
 

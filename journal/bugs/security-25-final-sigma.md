@@ -1,6 +1,8 @@
 # A pattern with a sigma before its star hid nothing
 Kind: hole. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** `hidden_columns = ["ΜΙΣΘΟΣ*"]` did not hide `ΜΙΣΘΟΣΒ`.
 
 **Cause.** `to_lowercase` picks a sigma's form by what follows it.

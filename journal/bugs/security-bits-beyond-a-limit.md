@@ -1,6 +1,8 @@
 # A page of Arrow had the booleans of rows beyond a view's `LIMIT`
 Kind: hole. State: fixed.
 
+**Found by** an attacker.
+
 **Showed.** The byte of the one row of a view held the values of the next seven.
 
 **Cause.** The barrier copied only columns with NULLs or children, and a slice of bits is written by whole bytes.

@@ -1,6 +1,8 @@
 # An idle fleet's metrics told any user what was pruned beneath a view
 Kind: hole. State: fixed.
 
+**Found by** an attacker.
+
 **Showed.** A worker's `/metrics` said whether `WHERE salary > n` had scanned anything, and so whether a hidden row lay in that range.
 
 **Cause.** Only the query's own figures were concealed.

@@ -1,6 +1,8 @@
 # Errors and a plan named hidden columns, their values and denied tables
 Kind: hole. State: fixed.
 
+**Found by** an attacker.
+
 **Showed.** The error for a damaged file had its path, with `ssn=...` in it, though `ssn` was hidden. `EXPLAIN INSERT` listed hidden columns. A refusal within a denied view named that view's tables.
 The text of a view with hidden columns showed in `EXPLAIN` and in errors, if its tables were open.
 

@@ -1,6 +1,8 @@
 # During an upgrade, an old coordinator showed a barrier's errors
 Kind: hole. State: fixed.
 
+**Found by** an attacker.
+
 **Showed.** A query on a view failed on a new coordinator, and one from before barriers gave its user the message, with a hidden row's value.
 
 **Cause.** The log had the whole error, and each coordinator concealed it as it read.

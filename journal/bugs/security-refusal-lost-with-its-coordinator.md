@@ -1,6 +1,8 @@
 # While the store took no writes, a final refusal was lost from the audit log with its coordinator
 Kind: loss. State: fixed.
 
+**Found by** a reviewer of the earlier fixes.
+
 **Showed.** The store was full, a statement was refused, and the coordinator was killed. The log never had its line.
 
 **Cause.** After a second the client was answered, and the line was only in memory.

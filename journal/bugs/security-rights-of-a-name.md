@@ -1,6 +1,8 @@
 # A view ran as an admin who shared its owner's name, and a token could leave its groups untold
 Kind: hole. State: fixed.
 
+**Found by** an attacker.
+
 **Showed.** A name had an admin's token and an ordinary one. A view that was made with the second read a hidden column. And a provider's token with no claim of groups, or with one that held no texts, escaped the rules against its user's groups.
 
 **Cause.** In both, rights that were not established were taken to be the wider ones.

@@ -1,6 +1,8 @@
 # A symbolic link or a second catalog gave a denied table another name
 Kind: hole. State: fixed.
 
+**Found by** an attacker.
+
 **Showed.** A denied table was read through a link to its folder or to one file, through a second catalog of the same folder, warehouse or REST server, and through a folder
 of tables within a warehouse. Hidden columns showed likewise.
 

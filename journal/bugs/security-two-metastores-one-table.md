@@ -1,6 +1,8 @@
 # A rule on a server's table does not hold where a folder or another URL reaches its files
 Kind: hole. State: open.
 
+**Found by** an attacker.
+
 **Showed.** A table that is denied in a REST catalog is read as a folder below `--tables`, if the rules allow that name. The same holds for Hive and Glue, and between
 two servers, or two spellings of one server's address. It takes an operator who has set up both.
 

@@ -1,6 +1,8 @@
 # Without a cluster secret, anybody got the credentials that a catalog vends
 Kind: hole. State: fixed.
 
+**Found by** an attacker.
+
 **Showed.** One request to `/internal/credentials`, with a table's name and folder, gave keys to write there.
 
 **Cause.** Where there is no secret, every caller passes for a node.

@@ -1,6 +1,8 @@
 # Whether a view's own expression failed told the values of a hidden row
 Kind: hole. State: fixed.
 
+**Found by** an attacker.
+
 **Showed.** A view divided by zero on rows that it then left out. With `WHERE salary = n`, or a join on `salary`, it failed only if such a row had that salary.
 
 **Cause.** Comparisons and keys crossed the barrier, and kept the view from the other rows.

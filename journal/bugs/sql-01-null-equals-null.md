@@ -1,6 +1,8 @@
 # `a.v = b.v` held for two NULLs above a join on equal NULLs
 Kind: wrong. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** `WHERE v = (SELECT max(v) FROM b WHERE b.k >= a.k)` kept rows in which both sides are NULL. So did `=` above `IS NOT DISTINCT
 FROM` or a `LATERAL` with `LIMIT`.
 

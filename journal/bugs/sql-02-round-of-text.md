@@ -1,6 +1,8 @@
 # `round(text, 2)` ended the coordinator
 Kind: crash. State: fixed. Also: security-00
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** `round` or `truncate` of anything but a number, with places, overflowed the stack.
 
 **Cause.** The overload `T, bigint` cast the places to `integer` and called the function again, and so found itself for ever.

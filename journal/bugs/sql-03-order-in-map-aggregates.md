@@ -1,6 +1,8 @@
 # `map_agg` and `multimap_agg` ignored their `ORDER BY`, and that of a large window
 Kind: wrong. State: fixed. Also: exec-08
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** The arrays of `multimap_agg(k, v ORDER BY t)` were in the order of arrival, and `map_agg` kept any value.
 
 **Cause.** They were marked as blind to order, so the binder dropped the keys, and a large window became a `GROUP BY`.

@@ -1,6 +1,8 @@
 # A 50% sample of a 50% sample had half of the rows
 Kind: wrong. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** Two random filters that read alike were applied as one.
 
 **Cause.** DataFusion joins stacked filters through a set, and equal expressions are one value to it in other rules too.

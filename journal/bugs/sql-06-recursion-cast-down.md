@@ -1,6 +1,8 @@
 # A recursion rounded numbers, cut texts and changed zones
 Kind: wrong. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** 2.25 became 2 in a column that copies another.
 
 **Cause.** The types were widened once, and what still did not fit was cast down.

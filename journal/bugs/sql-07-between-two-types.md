@@ -1,6 +1,8 @@
 # `BETWEEN` compared with each bound in a type of its own
 Kind: wrong. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** `REAL '0.1' BETWEEN 0e0 AND 0.1` was true, and is false in Trino.
 
 **Cause.** It was two independent comparisons.

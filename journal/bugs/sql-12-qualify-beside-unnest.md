@@ -1,6 +1,8 @@
 # `QUALIFY` beside `unnest` lost elements
 Kind: wrong. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** A window in `QUALIFY` counted elements, and the same one in the list counted rows. `unnest(a) IN (SELECT ...)` failed with an
 internal name.
 

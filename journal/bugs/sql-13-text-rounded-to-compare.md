@@ -1,6 +1,8 @@
 # A column of text was cut or rounded before it was compared
 Kind: wrong. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** A date equalled `'2024-03-10 02:30:00'`, and a long decimal its neighbour.
 
 **Cause.** The text was read as a `date`, or as a `double`.

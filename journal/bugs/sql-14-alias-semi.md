@@ -1,6 +1,8 @@
 # The alias `semi` or `anti` changed a join, and `CUBE (a, a)` had four sets
 Kind: wrong. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** Statements that Trino takes had other rows.
 
 **Cause.** The extension took the word before `JOIN` for its own. `CUBE` kept repeated parts.

@@ -1,6 +1,8 @@
 # `try` and `TRY_CAST` gave a value for Trino's NULL, or NULL for its value
 Kind: wrong. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** Nested text, a unit in the plural, a date plus hours, the zone `EST`, the year 20,240,310, and a repeated anchor in a pattern.
 
 **Cause.** Only a cast of flat text knew that it was beneath `try`.

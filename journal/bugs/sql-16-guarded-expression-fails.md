@@ -1,6 +1,8 @@
 # A long `coalesce` was not lazy, and under `try` gave NULL for a value
 Kind: wrong. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** `try(coalesce(CASE ... END, 10 / n))` was NULL where the `CASE` had a value. Two more expressions failed for rows that the query
 drops: a condition on the left side in the `ON` of a `LEFT JOIN`, and an aggregate's argument in a correlated subquery.
 

@@ -1,6 +1,8 @@
 # Casts of `real` and `double`, and `checksum` of three types, had other last digits than in Trino
 Kind: wrong. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** `CAST(REAL '50675.3125' AS decimal(12, 3))` went up; a large double as text had fewer digits; checksums of long timestamps and
 nested `char`s differed.
 

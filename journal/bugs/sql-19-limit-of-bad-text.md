@@ -1,6 +1,8 @@
 # `LIMIT 'ten'` gave every row
 Kind: wrong. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** A `LIMIT` or `OFFSET` whose text is no whole number was ignored.
 
 **Cause.** A cast that fails stays a call, and whatever was no literal counted as NULL.

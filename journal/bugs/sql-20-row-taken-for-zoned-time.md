@@ -1,6 +1,8 @@
 # Aggregates took `row(time, offset)` and `row(instant, zone)` for zoned times
 Kind: wrong. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** Two rows counted as one, `max` picked the lesser, or the task panicked.
 
 **Cause.** Aggregates know only their arguments' Arrow types, and those were the same.

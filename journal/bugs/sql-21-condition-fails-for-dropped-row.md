@@ -1,6 +1,8 @@
 # A condition failed for a row that `EXISTS`, or a condition to its left, drops
 Kind: promise. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** `(SELECT count(*) ...) > 0 AND CAST(v AS integer) > 5` failed on a text in a row that the first condition drops. So did two
 other shapes.
 

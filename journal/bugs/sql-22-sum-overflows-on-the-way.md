@@ -1,6 +1,8 @@
 # A grouped `sum` of decimals failed although its total fits
 Kind: promise. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** It depended on how the rows fell into tasks.
 
 **Cause.** Groups and partial states had 128 bits.

@@ -1,6 +1,8 @@
 # `RIGHT JOIN LATERAL ... ON true` gave no rows when its left side was empty
 Kind: wrong. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** The right rows were lost.
 
 **Cause.** The binder made it an inner join, to copy an answer that Trino gives with some of its plans.

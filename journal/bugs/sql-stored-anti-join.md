@@ -1,6 +1,8 @@
 # A stored view's `t ANTI JOIN u USING (k)` became an inner join
 Kind: wrong. State: fixed.
 
+**Found by** a reviewer of the earlier fixes.
+
 **Showed.** A view that `6e38e5b` had made gave the rows that it was to leave out, once [the word had become an alias](sql-14-alias-semi.md).
 
 **Cause.** A view is its text, and nothing in it says which build made it.

@@ -1,6 +1,8 @@
 # A table with 1,400 data files and 1,400 equality delete files broke its worker's link again and again
 Kind: hang. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** The count never ended, and the coordinator took 2 GB.
 
 **Cause.** Each data file had its own list of delete files, in memory and in every message, so a task grew with the number of

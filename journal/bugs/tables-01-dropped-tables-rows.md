@@ -1,6 +1,8 @@
 # A table that was dropped and made again gave the dropped table's rows
 Kind: wrong. State: fixed. Also: writes-14
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** With catalogs that name metadata files `v1`, `v2` and so on: SeaweedFS, and Apache's server over Hadoop's.
 
 **Cause.** Snapshots were cached by the file's name.

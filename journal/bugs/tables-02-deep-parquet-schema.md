@@ -1,6 +1,8 @@
 # A Parquet file of 4 kB with a deep schema ended any node that read its footer
 Kind: crash. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** A stack overflow, even from listing `information_schema.columns`.
 
 **Cause.** The decoder recurses once for each level.

@@ -1,6 +1,8 @@
 # A row group of 2 GB, or 60 million equality deletes, took each worker to three times its `--memory`
 Kind: crash. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** Both workers were killed, and the query waited for the next.
 
 **Cause.** A scan's largest allocations are made beside its task, on threads where no scope counted them.

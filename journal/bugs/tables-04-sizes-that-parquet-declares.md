@@ -1,6 +1,8 @@
 # Small Parquet files that declared huge sizes made a coordinator or every worker allocate gigabytes
 Kind: crash. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** A fixed length of 2³¹, a long name above 50,000 columns, a dictionary of 2³¹ values in a delete file, a row group
 of 2⁴⁵ rows, and Iceberg's `fixed[2000000000]`.
 

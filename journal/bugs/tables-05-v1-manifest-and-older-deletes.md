@@ -1,6 +1,8 @@
 # Rows in a manifest of version 1 were deleted by an older equality delete
 Kind: wrong. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** Spark gave rows that we did not, after files were imported into a table of version 2.
 
 **Cause.** Such entries got the sequence number 0, as the specification says.

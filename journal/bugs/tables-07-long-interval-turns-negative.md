@@ -1,6 +1,8 @@
 # A Parquet interval of 597 hours or more was negative
 Kind: wrong. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** DuckDB's 1000 hours were read as -694,967,296 ms.
 
 **Cause.** Parquet's days and milliseconds are unsigned, and Arrow's decoder takes them as signed.

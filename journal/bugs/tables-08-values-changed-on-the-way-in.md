@@ -1,6 +1,8 @@
 # Durations of pandas and Polars were cut to milliseconds, and other values were rounded on their way in
 Kind: wrong. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** 999 distinct latencies of under a millisecond were one zero.
 
 **Cause.** Arrow's cast rounds without a word, and its default makes NULL of what overflows. The binder, the scan and the

@@ -1,6 +1,8 @@
 # A Spark stream's files were read before its first batch had committed
 Kind: wrong. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** A folder with an empty `_spark_metadata` had the rows of two attempts.
 
 **Cause.** The log was recognized only by a file within it.

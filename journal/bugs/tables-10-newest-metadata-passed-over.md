@@ -1,6 +1,8 @@
 # A table that was read by location gave an older commit if its newest metadata file had an unusual name
 Kind: wrong. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** Deleted rows were back.
 
 **Cause.** Files were ignored unless a UUID followed their number.

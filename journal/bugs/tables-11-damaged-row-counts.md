@@ -1,6 +1,8 @@
 # A flipped bit in a row group's count of rows lost rows without an error
 Kind: wrong. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** 1,000 rows were 488.
 
 **Cause.** The count was compared with nothing.

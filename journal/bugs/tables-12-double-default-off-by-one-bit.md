@@ -1,6 +1,8 @@
 # The initial default of a double column was one bit off
 Kind: wrong. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** `WHERE rate = 123456789.12345679` found none of the old rows.
 
 **Cause.** `serde_json` does not always round a fraction correctly.

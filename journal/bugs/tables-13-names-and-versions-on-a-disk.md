@@ -1,6 +1,8 @@
 # On a disk, a file named `batch#2` was left out, and one rewritten with its old size and time gave its old rows
 Kind: wrong. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** Two files with a row each had a count of 1. After `cp -p` over a file, queries gave what was cached.
 
 **Cause.** The library's store for folders hides the names that it uses for its own unfinished files, and its ETag is the

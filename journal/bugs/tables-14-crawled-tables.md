@@ -1,6 +1,8 @@
 # Partitioned Delta Lake and Hudi tables in a metastore were read as plain Parquet, and a location that was a file had no rows
 Kind: wrong. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** Replaced rows were counted with the live ones.
 
 **Cause.** Only each partition's own folder was looked at, and the listing below a file is empty.

@@ -1,6 +1,8 @@
 # Rows vanished from filters and joins where a file's minimum was above its maximum
 Kind: wrong. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** `WHERE a = 5` found nothing in a file with a 5, as fastparquet writes for ordered categories.
 
 **Cause.** The bounds went to the pruner unchecked.

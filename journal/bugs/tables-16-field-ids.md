@@ -1,6 +1,8 @@
 # Nested Iceberg fields were NULL if a file's embedded Arrow schema lacked their ids
 Kind: wrong. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** `s.x` was NULL for 5.
 
 **Cause.** The decoder copies fields' metadata from the embedded schema, in place of the ids of Parquet's.

@@ -1,6 +1,8 @@
 # Four kinds of Iceberg table that Spark or PyIceberg wrote failed with `CORRUPT_FILE`
 Kind: promise. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** Version 1 upgraded to 3; a partition's column dropped, in two ways; a default in version 2.
 
 **Cause.** The `iceberg` crate is stricter than the writers. And a merged manifest's schema may lack its partition's column.

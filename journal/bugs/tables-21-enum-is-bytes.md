@@ -1,6 +1,8 @@
 # Parquet's `ENUM` was `varbinary`
 Kind: promise. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** `RED` came out in Base64.
 
 **Cause.** Arrow's decoder makes bytes of it.

@@ -1,6 +1,8 @@
 # Seven kinds of folder that DuckDB reads were refused
 Kind: promise. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** Maps and times did not widen, and whether three integer types did depended on their files' names. A partition
 column that was all NULL in the files, a dictionary at offset 0 and row groups out of order were errors.
 

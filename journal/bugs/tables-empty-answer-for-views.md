@@ -1,6 +1,8 @@
 # A missing table was an outage, with Apache's REST server over a Hadoop catalog
 Kind: promise. State: fixed.
 
+**Found by** a reviewer of the earlier fixes.
+
 **Showed.** The retryable `CATALOG_UNAVAILABLE`, for ever, where `TABLE_NOT_FOUND` was due. The random lifetimes of tables found it.
 
 **Cause.** That server lists the routes of views whatever its catalog is, and answers them with an empty 200 if it has none.

@@ -1,6 +1,8 @@
 # The footers of one table end a coordinator, though each is within its limit
 Kind: crash. State: fixed.
 
+**Found by** a reviewer of the earlier fixes.
+
 **Showed.** A folder of 200 files of 100 KB, each with a footer that takes 10 MB once it is decoded, took a coordinator past 1 GiB with
 `--planning-memory 128MiB`.
 

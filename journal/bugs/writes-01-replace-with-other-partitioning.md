@@ -1,6 +1,8 @@
 # `CREATE OR REPLACE` with another partitioning left a table that Trino misread and Spark could not open
 Kind: loss. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** Trino read NULL for the new partition column, and its `optimize` wrote that for good. Adding a field hung.
 
 **Cause.** The `iceberg` crate's `add-spec` had no field ids, so the server gave other ids than our manifests had.

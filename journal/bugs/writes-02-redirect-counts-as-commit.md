@@ -1,6 +1,8 @@
 # Behind a redirect an `INSERT` was `complete`, and wrote nothing
 Kind: loss. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** A 301 or 302 before a REST catalog, or any 200 from a gateway, such as a page to sign in.
 
 **Cause.** The HTTP library turned the commit into a `GET`, and any 2xx counted as the commit.

@@ -1,6 +1,8 @@
 # Through REST a write was made twice, or was not what its state said, and live files were deleted
 Kind: loss. State: fixed. Also: writes-05, writes-06, writes-08, writes-09, writes-13
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** A commit that a gateway repeated was answered 409, the next look missed, and its live manifest list was deleted (04). A gateway's
 bare 404 decided a commit (05). An `INSERT` failed, and then its late request landed (06). One was applied twice after an expiry (08). After a lost
 answer and another statement, a table was created twice, and two `DROP`s were both `complete` (09). A commit to another branch failed an append (13).

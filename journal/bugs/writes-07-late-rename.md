@@ -1,6 +1,8 @@
 # Through REST a `RENAME` that is long delayed moves the next table of its name, and one that another engine undoes may be made twice
 Kind: outcome. State: open.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** A request is held up, a second one finishes the statement, the name is used again, and the first arrives. That struck with `DROP`, `CREATE` and `RENAME`.
 
 **Cause.** A rename has two conditions: that its source exists, and that its destination is free. The request for the old table and one for the new

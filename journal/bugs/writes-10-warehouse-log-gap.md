@@ -1,6 +1,8 @@
 # One missing record of a warehouse's log gave old rows, and lost a complete `INSERT`
 Kind: loss. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** Also when the last records went while a coordinator ran.
 
 **Cause.** The first 404 was the end of the log.

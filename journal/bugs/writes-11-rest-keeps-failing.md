@@ -1,6 +1,8 @@
 # A statement at which its REST catalog failed every time never ended
 Kind: hang. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** Replacing a view of Spark's: Apache's server says 500, since a dialect would be lost.
 
 **Cause.** Any 5xx was a reason to try again, for ever.

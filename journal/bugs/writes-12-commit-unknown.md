@@ -1,6 +1,8 @@
 # A write failed with `COMMIT_UNKNOWN`, though its catalog had the receipt
 Kind: outcome. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** Its owner died while it committed, and the store had lost its record, or no coordinator of its version was left.
 
 **Cause.** An orphan that cannot be run was failed without a look at the catalog.

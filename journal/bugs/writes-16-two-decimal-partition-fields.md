@@ -1,6 +1,8 @@
 # After one `INSERT`, Trino and Spark could not read a table with two partition fields of one decimal type
 Kind: loss. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** "Can't redefine: decimal_10_2", for the earlier rows too.
 
 **Cause.** The `iceberg` crate named each fixed type of a manifest's Avro schema by its size alone.

@@ -1,6 +1,8 @@
 # An `INSERT` into a table of version 1 erased the retention of `main`, and its tags could not be read
 Kind: loss. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** The next expiry of snapshots took the history that its owner had asked to keep.
 
 **Cause.** The `iceberg` crate drops `refs` when it parses version 1, and the commit was built from what it kept.

@@ -1,6 +1,8 @@
 # Ten valid statements that write failed
 Kind: promise. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** `REPLACE` back to earlier columns or partitioning, of a sorted table, of a partition column's type, or in version 1; `INSERT`
 with a void partition field, after an upgrade from 1 to 3, or of `fixed(n)`; a partition value out of range was `INTERNAL`; a
 warehouse's table that had lost its metadata file could not be dropped.

@@ -1,6 +1,8 @@
 # `DROP TABLE IF EXISTS orders` was `complete`, and left another engine's `Orders`
 Kind: outcome. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** `CREATE TABLE IF NOT EXISTS orders` hid that table, and `INSERT` did not find it.
 
 **Cause.** A query falls back on the one name that differs only in capitals. A write did not.

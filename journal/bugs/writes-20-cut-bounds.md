@@ -1,6 +1,8 @@
 # Spark's `min` and `max` gave strings that were in no row
 Kind: wrong. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** In a table whose metrics mode is `full`, from which Spark answers them.
 
 **Cause.** The mode was ignored, and bounds were cut at 64 bytes.

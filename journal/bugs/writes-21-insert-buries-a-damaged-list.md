@@ -1,6 +1,8 @@
 # A manifest list that was cut short lost rows in silence, and an `INSERT` made that permanent
 Kind: loss. State: fixed. Also: tables-11, tables-02, tables-04
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** A list cut between two blocks was read as a smaller table, and a commit copied it. A list that held itself, or expanded
 without end, ended the coordinator.
 

@@ -1,6 +1,8 @@
 # A Trino client was told FAILED, and its `INSERT` then took effect
 Kind: outcome. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** One request for the first link was slow, and its repeat was refused by another coordinator.
 
 **Cause.** A refusal left the statement held, and did not look for other requests that were starting it.

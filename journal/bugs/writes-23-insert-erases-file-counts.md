@@ -1,6 +1,8 @@
 # An `INSERT` into a table of version 1 erased the file counts of its manifests
 Kind: loss. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** Spark could not merge or expire, and after an upgrade nobody could write.
 
 **Cause.** The `iceberg` crate read the parent's list by field name, and the counts have had two names.

@@ -1,6 +1,8 @@
 # Through REST `DROP SCHEMA` was `complete`, and the schema lived on
 Kind: outcome. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** A `CREATE TABLE AS` was running in it, or it had a nested namespace.
 
 **Cause.** Apache's server makes up a namespace for a table that is created without one, and drops one that has children.

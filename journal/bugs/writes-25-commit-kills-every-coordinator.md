@@ -1,6 +1,8 @@
 # The commit of a wide table with many partitions ended each coordinator in turn
 Kind: crash. State: fixed. Also: security-26
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** 6,000 files of 300 columns, past the point of no return.
 
 **Cause.** About 500 bytes for each column of each file, and no limit.

@@ -1,6 +1,8 @@
 # A `complete` `INSERT` gave NULL for its count
 Kind: wrong. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** Its answer was lost, and at the next try the store did not give the pages that describe its files.
 
 **Cause.** Any error in reading those became NULL.

@@ -1,6 +1,8 @@
 # A warehouse lost complete writes on a bucket that ignores `If-None-Match`, and hid them behind a gateway's 404
 Kind: loss. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** Two coordinators wrote one position. `NoSuchBucket` gave stale rows.
 
 **Cause.** Neither was checked.

@@ -1,6 +1,8 @@
 # One `INSERT` by a coordinator whose clock was a day fast spoiled the table for a day
 Kind: wrong. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** Time travel lacked complete writes, and other engines could not commit.
 
 **Cause.** A snapshot had the coordinator's time, and later ones must not go back.

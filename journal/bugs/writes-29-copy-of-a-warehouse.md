@@ -1,6 +1,8 @@
 # A copy of a warehouse wrote into the original, whose `DROP` then deleted the copy's table
 Kind: loss. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** A complete `INSERT` was gone.
 
 **Cause.** Iceberg's paths are absolute, and only a purge asked whether one was below the root.

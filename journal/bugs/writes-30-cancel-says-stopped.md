@@ -1,6 +1,8 @@
 # Ctrl-C said that a write was stopped before it was accepted, and it took effect
 Kind: outcome. State: fixed. Also: promises-13
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** A cancel between planning and acceptance got 404, and the `DROP` was then made. For a write that was committing, the shell said
 that it had already ended, and Python's `cancel()` returned the same as when it won.
 

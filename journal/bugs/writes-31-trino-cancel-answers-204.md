@@ -1,6 +1,8 @@
 # Trino's cancel answered 204, and the `DROP` took effect
 Kind: outcome. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** `DELETE /v1/query/ID` came just before the acceptance.
 
 **Cause.** Whether the query writes was taken from a read before the cancel, and was false if that found nothing.

@@ -1,6 +1,8 @@
 # With vended credentials a `CREATE TABLE AS` that lost its name stalled, and then got `COMMIT_CONFLICT`
 Kind: promise. State: fixed.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** After a takeover, and with `IF NOT EXISTS` too.
 
 **Cause.** Credentials were renewed by staging the table's name again, which another table had taken.

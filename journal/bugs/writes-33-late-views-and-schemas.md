@@ -1,6 +1,8 @@
 # Through REST a `CREATE OR REPLACE VIEW`, `CREATE SCHEMA` or `DROP SCHEMA` that is long delayed undoes a later statement
 Kind: outcome. State: open.
 
+**Found by** an outside check of `6e38e5b`.
+
 **Showed.** A late request undoes newer versions of a view, brings a dropped schema back, or drops a new and empty one. No row is at stake, unless
 [the server drops a schema that is not empty](writes-15-seaweedfs-renames-race.md).
 

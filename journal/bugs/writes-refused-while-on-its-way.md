@@ -1,6 +1,8 @@
 # The shell and Python reported a write as refused, and a frozen coordinator then made it
 Kind: outcome. State: fixed.
 
+**Found by** a reviewer of the earlier fixes.
+
 **Showed.** The first coordinator was frozen with the `INSERT` in its socket. The client went on to the second, which said `TABLE_NOT_FOUND`. The table was
 created, the first woke, and the rows were inserted.
 

@@ -18,10 +18,16 @@ pub fn namesake<'a>(record: &'a StructType, name: &str) -> Option<&'a NestedFiel
 pub fn can_become(old: &Type, new: &Type) -> bool {
     use PrimitiveType::{Decimal, Double, Float, Int, Long};
     match (old, new) {
-        (Type::Struct(_), Type::Struct(_)) => true,
+        // Other engines cannot read a row of which no field is left.
+        (Type::Struct(old), Type::Struct(new)) => new
+            .fields()
+            .iter()
+            .any(|new| namesake(old, &new.name).is_some_and(|old| can_become(&old.field_type, &new.field_type))),
         (Type::List(old), Type::List(new)) => can_become(&old.element_field.field_type, &new.element_field.field_type),
         (Type::Map(old), Type::Map(new)) => {
-            can_become(&old.key_field.field_type, &new.key_field.field_type)
+            let [old_key, new_key] = [old, new].map(|map| &*map.key_field.field_type);
+            // Keys that lost a field could become equal.
+            (old_key.is_primitive() && can_become(old_key, new_key) || to_sql(old_key) == to_sql(new_key))
                 && can_become(&old.value_field.field_type, &new.value_field.field_type)
         }
         (Type::Primitive(Int), Type::Primitive(Long)) | (Type::Primitive(Float), Type::Primitive(Double)) => true,
@@ -55,4 +61,20 @@ fn field(old: &NestedField, new: &NestedFieldRef) -> NestedFieldRef {
         }
         false => new.clone(),
     }
+}
+
+#[test]
+fn a_map_whose_keys_or_values_lose_their_meaning_is_a_new_field() {
+    let row = |names: &[&str]| {
+        let field = |(id, name)| Arc::new(NestedField::optional(id, name, Type::Primitive(PrimitiveType::Int)));
+        Type::Struct(StructType::new((1..).zip(names.iter().copied()).map(field).collect()))
+    };
+    let map = |key: &[&str], value: &[&str]| {
+        let [key, value] =
+            [(8, key), (9, value)].map(|(id, names)| Arc::new(NestedField::required(id, "it", row(names))));
+        Type::Map(MapType::new(key, value))
+    };
+    let old = map(&["a", "b"], &["x", "y"]);
+    assert!(can_become(&old, &map(&["a", "b"], &["x", "z"])));
+    assert!(!can_become(&old, &map(&["a"], &["x", "y"])) && !can_become(&old, &map(&["a", "b"], &["z"])));
 }
