@@ -9,13 +9,13 @@ Kind: loss. State: fixed.
 **Fix.** Before a file is deleted its table is looked for by its UUID, and what the manifests name is kept: those of the write's snapshot or, if that has expired,
 of the snapshots that inherit from expired ones. Nothing is deleted in another warehouse, or beside the metadata of a table that the REST catalog lacks. Each attempt
 numbers its files from a random start. Siblings: a commit lists its files first, as the other history may have collected them. Through REST, a `CREATE` whose folder has
-metadata looks for its table, which it would have made twice in one folder, and an `INSERT` looks in the manifest list if snapshots have expired since it was planned.
+metadata looks for its table, which it would have made twice in one folder, and an `INSERT` follows a table that has been renamed, and looks in the manifest list if snapshots have expired since it was planned.
 
 What is left: a copy still writes files that nothing names. A write that is cancelled in the copy is `cancelled`, whatever the table has. And if both histories run at once, one may collect
 the other's files between that listing and the commit.
 
 **Cost.** A listing for each commit with files, and one more for a `CREATE TABLE` through REST. A write that leaves garbage costs a look at its table, and through REST a search
-if that has been renamed or dropped. Its garbage stays while the catalog is down. Intents have a new member, `sequence_number`, which earlier releases ignore.
+if that has been renamed or dropped. So does a commit whose table has lost its name. Its garbage stays while the catalog is down. Intents have a new member, `sequence_number`, which earlier releases ignore.
 
 **Found by** a tester of operations.
 

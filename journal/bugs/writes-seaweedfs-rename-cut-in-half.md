@@ -6,7 +6,7 @@ Kind: loss. State: fixed.
 **Cause.** The server renames by copying and then clearing, and stops in between if the connection ends. The successor took its own table for a rival's, and
 purged the private name, which has the same folder.
 
-**Fix.** Its own UUID at the real name is a receipt. And no private name is purged while a table has its folder. [The second name stays](writes-15-seaweedfs-renames-race.md).
+**Fix.** Its own UUID at the real name is a receipt, and so is any table that has its folder. And no private name is purged while a table has its folder. [The second name stays](writes-15-seaweedfs-renames-race.md).
 
 **Cost.** Only with that server: a `CREATE` that fails with its table made loads every table of the catalog.
 

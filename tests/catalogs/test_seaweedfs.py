@@ -171,7 +171,7 @@ def test_a_drop_that_has_left_a_table_its_name_goes_on(lake):
 
 @pytest.mark.parametrize("moves_on", [False, True])
 def test_a_create_whose_last_rename_stops_half_way_keeps_its_files(moves_on, lake):
-    """The server does so when the connection ends. With `moves_on`, other engines leave nothing to tell by."""
+    """The server does so when the connection ends. With `moves_on`, another engine then takes the name."""
 
     def rename(request: Request) -> None:
         creation = next(it for it in lake.gateway.seen if b"assert-create" in it.body)
@@ -183,8 +183,7 @@ def test_a_create_whose_last_rename_stops_half_way_keeps_its_files(moves_on, lak
             lake.other.create_table((lake.schema, "t"), pa.schema([("n", pa.int32())]))
 
     lake.gateway.on('"destination":{[^}]*"name":"t"', rename)
-    ending = lake.run("CREATE TABLE t AS SELECT 1 AS n")
-    assert ending == "complete" or moves_on
+    assert lake.run("CREATE TABLE t AS SELECT 1 AS n") == "complete"
     assert lake.other.load_table((lake.schema, "u" if moves_on else "t")).scan().to_arrow()["n"].to_pylist() == [1]
 
 

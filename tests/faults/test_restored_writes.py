@@ -80,8 +80,9 @@ def test_only_the_files_that_no_snapshot_names_are_collected(kind, url, tmp_path
     assert (scene.run("TABLE u"), loser.exists()) == (scene.rows, False)
 
 
-def test_a_table_that_has_been_renamed_is_not_created_again(url, tmp_path):
-    scene = Scene(tmp_path, url, "create")
+@pytest.mark.parametrize("kind", WRITES)
+def test_a_write_is_known_again_once_its_table_has_been_renamed(kind, url, tmp_path):
+    scene = Scene(tmp_path, url, kind)
     scene.run("ALTER TABLE t RENAME TO u")
     with scene.restored(workers=1) as client:
         assert client.wait_ended("w")["state"] == "complete"

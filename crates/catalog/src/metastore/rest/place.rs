@@ -200,6 +200,11 @@ impl RestCatalog {
         Ok(None)
     }
 
+    /// A table that SQL can reach, and that has the same folder.
+    pub(super) async fn twin_of(&self, found: &Found) -> Result<Option<Place>> {
+        self.table_within(&found.location, |it| !is_private(&it.name)).await
+    }
+
     /// Looks for a table in the whole catalog, and first beside where it was. That is done twice, as one pass can miss a
     /// table that is being moved. What we may not read is passed over, and if `is_last_try`, any table that fails to load.
     pub(super) async fn search(&self, uuid: &str, was_at: &Place, is_last_try: bool) -> Result<Search> {

@@ -11,7 +11,7 @@ use holdfast_tables::error::{Result, internal};
 use serde_json::{Value, json};
 
 use super::super::client::Request;
-use super::super::place::{Place, Search, fresh, is_private, private_name};
+use super::super::place::{Found, Place, Search, fresh, is_private, private_name};
 use super::table::creation;
 use super::{Committer, TOKEN, kind_of};
 use crate::view::ViewMetadata;
@@ -134,11 +134,7 @@ impl<'a> Committer<'a> {
                     self.step_on();
                 }
             }
-            // A catalog of folders renames by copying and then clearing, and stops if the connection ends in between.
-            if given_up.is_some()
-                && found.is_a_folder()
-                && catalog.load_if_meant(kind, home, &found.uuid).await?.is_some()
-            {
+            if given_up.is_some() && self.has_asked() && self.has_real_name_too(&found, home).await? {
                 return Ok(Verdict::Applied);
             }
             match given_up.clone() {
@@ -150,6 +146,14 @@ impl<'a> Committer<'a> {
                 }
             }
         }
+    }
+
+    /// A catalog of folders renames by copying and then clearing, and stops if the connection ends in between.
+    async fn has_real_name_too(&self, held: &Found, home: &Place) -> Result<bool> {
+        let (catalog, kind) = (self.catalog, kind_of(&self.intent.operation));
+        Ok(held.is_a_folder()
+            && (catalog.load_if_meant(kind, home, &held.uuid).await?.is_some()
+                || catalog.twin_of(held).await?.is_some()))
     }
 
     /// Apache's server makes up a namespace for a relation that is created without one. To tell that from the schema,

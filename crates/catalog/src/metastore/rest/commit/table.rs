@@ -84,7 +84,7 @@ impl<'a> Committer<'a> {
         }
     }
 
-    /// The very table that the write means. It is followed to another name if it may have the write.
+    /// The very table that the write means. It is followed to another name, even if the ledger knows of no request.
     async fn find(&self, write: &TableWrite, place: Place, tag: &str) -> Result<Search> {
         if let Some(Answer::Accepted(body)) = &self.answer
             && let Some(found) = Found::in_answer(body).filter(|found| found.has_ref(tag))
@@ -93,8 +93,7 @@ impl<'a> Committer<'a> {
         }
         match self.catalog.load_if_meant(Kind::Table, &place, &write.uuid).await? {
             Some(found) => Ok(Search::Found(place, found)),
-            None if !self.in_doubt && self.requests == 0 => Ok(Search::Gone),
-            None => self.catalog.search(&write.uuid, &place, self.commit.is_overdue).await,
+            None => self.catalog.search(&write.uuid, &place, self.commit.is_overdue || !self.has_asked()).await,
         }
     }
 

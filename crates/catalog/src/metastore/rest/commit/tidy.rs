@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::super::RestCatalog;
 use super::super::client::{Answer, Request};
-use super::super::place::{Found, Place, Search, is_private, private_mark};
+use super::super::place::{Found, Place, Search, private_mark};
 use super::{Note, TOKEN, kind_of};
 use crate::write::{Base, Identity, Intent, Kind, Operation, Settled, Verdict};
 
@@ -139,7 +139,7 @@ impl Tidier<'_> {
             {
                 // A rename that met another engine's change may have left the table a second name.
                 if found.is_a_folder()
-                    && let Some(twin) = self.twin_of(&found).await?
+                    && let Some(twin) = self.catalog.twin_of(&found).await?
                 {
                     tracing::warn!(target = %self.intent, twin.name, "a dropped table stays hidden, as another has its files");
                     return Ok(());
@@ -162,7 +162,7 @@ impl Tidier<'_> {
     async fn remove_copy(&self, place: &Place) -> Result<()> {
         let (kind, is_applied) = (kind_of(&self.intent.operation), self.settled.verdict == Verdict::Applied);
         match self.catalog.load_at(kind, place).await? {
-            Some(found) if found.is_a_folder() && (is_applied || self.twin_of(&found).await?.is_some()) => {
+            Some(found) if found.is_a_folder() && (is_applied || self.catalog.twin_of(&found).await?.is_some()) => {
                 tracing::warn!(place.name, "a copy stays hidden, as it cannot be dropped without its original");
                 Ok(())
             }
@@ -170,10 +170,6 @@ impl Tidier<'_> {
             Some(_) => self.ask(place.delete(kind, false)).await,
             None => Ok(()),
         }
-    }
-
-    async fn twin_of(&self, found: &Found) -> Result<Option<Place>> {
-        self.catalog.table_within(&found.location, |it| !is_private(&it.name)).await
     }
 
     async fn remove_tag(&self, uuid: &str, place: &Place) -> Result<()> {
