@@ -89,13 +89,14 @@ def test_a_second_catalog_of_the_same_files_leads_round_no_rule(start, tables, t
 
 
 def test_a_link_leads_round_no_rule_on_a_table_that_is_made_of_links(start, tables, tmp_path):
-    root, bob = start(DENYING)
-    (tables / "secret").rename(tmp_path / "moved")
-    links = {"secret/day=1": tmp_path / "moved", "a/day=1": "../secret/day=1", "b/0.parquet": "../a/day=1/0.parquet"}
-    for link, target in links.items():
+    (moved := tmp_path / "disk" / "moved").parent.mkdir()
+    (tables / "secret").rename(moved)
+    root, bob = start(DENYING, f"disk={moved.parent}")
+    links = {"secret/day=1": moved, "a/day=1": "../secret/day=1", "b/0.parquet": "../a/day=1/0.parquet"}
+    for link, target in (links | {"c/day=1": moved}).items():
         (tables / link).parent.mkdir()
         (tables / link).symlink_to(target)
-    assert_denied(root, bob, "a", "b")
+    assert_denied(root, bob, "a", "b", "c", "disk.default.moved")
 
 
 def test_no_error_or_listing_tells_more_under_a_second_name(start, tables, tmp_path):
@@ -150,6 +151,7 @@ def test_a_folder_that_cannot_be_read_stops_only_those_whose_rights_depend_on_it
 def test_a_link_that_no_reader_follows_changes_nothing(start, tables):
     _, bob = start(DENYING)
     (tables / "open" / "_source").symlink_to("../secret")
+    (tables / "people" / "loop").symlink_to("loop")
     (tables / "a\tb").symlink_to("nowhere")
     assert bob.query("SELECT id FROM open").rows == [(1,)]
 

@@ -140,7 +140,6 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 
 ## Security
 - **Open:** [A query's time and pages tell whether a row that a view hides lies in a range](security-pruning-shows-in-metrics.md)
-- **Open:** [A rule does not hold where the target of a link within its table is reached directly](security-target-of-an-inner-link.md)
 - **Open:** [A rule on a server's table does not hold where a folder or another URL reaches its files](security-two-metastores-one-table.md)
 - [A web page could be the admin of a cluster without users](known-10-dns-rebinding.md)
 - [One REST catalog's credential went to every other](known-secrets-go-to-every-catalog.md)

@@ -47,21 +47,3 @@ def test_a_folder_leads_round_no_rule_on_a_table_of_a_server(
         assert root.query("TABLE copy").rows == [(1,)]
 
     assert bob.request("PUT", "/v1/queries/q", {"sql": "TABLE copy"}).status == 403
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/security-target-of-an-inner-link.md")
-def test_a_rule_holds_for_what_a_link_within_its_table_leads_to(
-    cluster_with_users, security, write_table, tables, tmp_path
-):
-    with scene():
-        write_table("moved", "SELECT 1 id")
-        (tables / "secret").mkdir()
-        (tables / "secret" / "day=1").symlink_to("../moved")
-        (access := tmp_path / "access.toml").write_text(
-            "rule = [{ table = 'secret', allow = [] }, { allow = ['read'] }]"
-        )
-        cluster = cluster_with_users(coordinator={"access": access})
-        root, bob = (cluster.client(token=security.tokens[name]) for name in ("root", "bob"))
-        assert root.query("SELECT id FROM secret").rows == [(1,)]
-
-    assert bob.request("PUT", "/v1/queries/q", {"sql": "TABLE moved"}).status == 403

@@ -16,9 +16,9 @@ use crate::{Catalogs, DEFAULT_SCHEMA, TableName};
 /// In one path. Linux follows no more.
 const MOST_LINKS: usize = 40;
 
-/// Whether the rules for an alias, which stands for a whole catalog, could take anything from the table. A catalog where
-/// they could not is left alone, and so may be down.
-pub type Matters<'a> = &'a (dyn Fn(&TableName, &Alias) -> bool + Sync);
+/// Whether the rules for an alias could take anything from the table in question. A catalog or a table where they could
+/// not is left alone, and so may be down.
+pub type Matters<'a> = &'a (dyn Fn(&Alias) -> bool + Sync);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Alias {
@@ -93,7 +93,7 @@ impl Catalogs {
     /// The tables of folders and warehouses that share files with the one at `location`. No server is asked, since none
     /// finds a table by where it lies.
     pub async fn aliases(&self, table: &TableName, location: Location, matters: Matters<'_>) -> Result<Vec<Alias>> {
-        if !self.any_matters(table, matters) {
+        if !self.any_matters(matters) {
             return Ok(Vec::new());
         }
         let name = table.clone();
@@ -105,7 +105,7 @@ impl Catalogs {
 
     /// The same for a table that is not pinned.
     pub async fn aliases_by_name(&self, table: &TableName, matters: Matters<'_>) -> Result<Vec<Alias>> {
-        let Some(catalog) = self.get(&table.catalog).filter(|_| self.any_matters(table, matters)) else {
+        let Some(catalog) = self.get(&table.catalog).filter(|_| self.any_matters(matters)) else {
             return Ok(Vec::new());
         };
         match catalog.locate(&table.schema, &table.table).await? {
@@ -114,15 +114,14 @@ impl Catalogs {
         }
     }
 
-    /// For a listing, which looks into no table and loads none from a server.
+    /// For a listing, which follows no link within its tables and loads none from a server.
     pub async fn aliases_in(
         &self,
         catalog: &str,
         schema: &str,
         matters: Matters<'_>,
     ) -> Result<HashMap<TableName, Vec<Alias>>> {
-        let any = TableName::new(catalog, schema, "");
-        let Some(own) = self.get(catalog).filter(|_| self.any_matters(&any, matters)) else {
+        let Some(own) = self.get(catalog).filter(|_| self.any_matters(matters)) else {
             return Ok(HashMap::new());
         };
         let located = own.metastore.locations(schema).await?.into_iter();
@@ -132,8 +131,8 @@ impl Catalogs {
         self.tables_at(&on_disk(find).await?, matters).await
     }
 
-    fn any_matters(&self, table: &TableName, matters: Matters<'_>) -> bool {
-        self.iter().any(|(catalog, _)| matters(table, &Alias::any_in(catalog, true)))
+    fn any_matters(&self, matters: Matters<'_>) -> bool {
+        self.iter().any(|(catalog, _)| matters(&Alias::any_in(catalog, true)))
     }
 
     async fn tables_at(&self, places: &[Place], matters: Matters<'_>) -> Result<HashMap<TableName, Vec<Alias>>> {
@@ -141,9 +140,10 @@ impl Catalogs {
         for (name, catalog) in self.iter() {
             // Within a catalog of Iceberg tables, each has a folder to itself.
             let shared = places.iter().filter(|place| place.may_be_part || place.table.catalog != name);
-            let places = shared.filter(|it| matters(&it.table, &Alias::any_in(name, it.is_linked))).collect_vec();
+            let places = shared.filter(|it| matters(&Alias::any_in(name, it.is_linked))).collect_vec();
             if !places.is_empty() {
-                found.extend(catalog.metastore.tables_at(name, &places).await.map_err(|error| untold(name, error))?);
+                let tables = catalog.metastore.tables_at(name, &places, matters).await;
+                found.extend(tables.map_err(|error| untold(name, error))?);
             }
         }
         Ok(found.into_iter().map(|(place, alias)| (place.table.clone(), alias)).unique().into_group_map())
@@ -182,20 +182,32 @@ fn own_places(table: &TableName, location: &Location) -> Vec<Place> {
 /// Where the links in the table's folder lead, and by which other links.
 fn linked_places(table: &TableName, location: &Location) -> io::Result<Vec<Place>> {
     let Location::Folder(folder) = location else { return Ok(Vec::new()) };
-    let mut unvisited = Vec::from_iter(path_of(folder).map(|path| resolve(PathBuf::new(), &path, &mut Vec::new())));
-    let (mut passed, mut targets) = (Vec::new(), HashSet::new());
+    let Some(path) = path_of(folder) else { return Ok(Vec::new()) };
+    let mut passed = Vec::new();
+    let targets = targets_within(resolve(PathBuf::new(), &path, &mut Vec::new()), &mut passed)?;
+    let place = |address| Place { table: table.clone(), address, is_linked: true, may_be_part: true };
+    Ok(passed.iter().unique().chain(&targets).filter_map(|path| nearest_address(path)).map(place).collect())
+}
+
+/// Where the links lead that a reader of this real folder follows. They reach those by the links in `passed`.
+fn targets_within(folder: PathBuf, passed: &mut Vec<PathBuf>) -> io::Result<HashSet<PathBuf>> {
+    let (mut unvisited, mut targets) = (vec![folder], HashSet::new());
     while let Some(folder) = unvisited.pop() {
-        for (name, kind) in entries(&folder)?.into_iter().filter(|(name, _)| !is_hidden(name)) {
+        let entries = match entries(&folder) {
+            // No reader gets any further.
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied || folder.is_symlink() => continue,
+            entries => entries?,
+        };
+        for (name, kind) in entries.into_iter().filter(|(name, _)| !is_hidden(name)) {
             if kind.is_symlink() {
-                let target = resolve(folder.clone(), &folder.join(name).read_link()?, &mut passed);
-                unvisited.extend(targets.insert(target.clone()).then_some(target));
+                let target = resolve(folder.clone(), &folder.join(name).read_link()?, passed);
+                unvisited.extend((targets.insert(target.clone()) && target.is_dir()).then_some(target));
             } else if kind.is_dir() {
                 unvisited.push(folder.join(name));
             }
         }
     }
-    let place = |address| Place { table: table.clone(), address, is_linked: true, may_be_part: true };
-    Ok(passed.iter().unique().chain(&targets).filter_map(|path| nearest_address(path)).map(place).collect())
+    Ok(targets)
 }
 
 /// Where `way` leads from the real folder `at`. Each link that it meets is added to `links`.
@@ -221,13 +233,20 @@ fn resolve(at: PathBuf, way: &Path, links: &mut Vec<PathBuf>) -> PathBuf {
     follow(at, way, links, most)
 }
 
-/// The name of each symbolic link in the folder, and where it leads.
-pub(crate) async fn links_in(folder: &Address) -> Result<Vec<(String, Address)>> {
-    let Some(folder) = path_of(folder) else { return Ok(Vec::new()) };
+/// What the wanted tables in a folder of them reach by symbolic links, each with the table's name.
+pub(crate) async fn links_in(root: &Address, is_wanted: impl Fn(&str) -> bool) -> Result<Vec<(String, Address)>> {
+    let Some(root) = path_of(root) else { return Ok(Vec::new()) };
+    let (root, mut tables) = on_disk(move || entries(&root).map(|tables| (root, tables))).await?;
+    tables.retain(|(name, _)| is_wanted(name));
     let find = move || {
-        let links = entries(&folder)?.into_iter().filter(|(_, kind)| kind.is_symlink());
-        let target = |name: &str| nearest_address(&resolve(PathBuf::new(), &folder.join(name), &mut Vec::new()));
-        Ok(links.filter_map(|(name, _)| target(&name).map(|target| (name, target))).collect())
+        let mut links = Vec::new();
+        for (name, kind) in tables {
+            let folder = resolve(PathBuf::new(), &root.join(&name), &mut Vec::new());
+            let within = targets_within(folder.clone(), &mut Vec::new())?;
+            let targets = within.iter().chain(kind.is_symlink().then_some(&folder));
+            links.extend(targets.filter_map(|target| Some((name.clone(), nearest_address(target)?))));
+        }
+        Ok(links)
     };
     on_disk(find).await
 }

@@ -7,7 +7,7 @@ use holdfast_tables::storage::{Storage, parse_address};
 use object_store::path::{Path, PathPart};
 
 use super::{Definition, Metastore, refuse_overlap};
-use crate::aliases::{Alias, Location, Place, links_in};
+use crate::aliases::{Alias, Location, Matters, Place, links_in};
 use crate::{DEFAULT_SCHEMA, TableName};
 
 #[derive(Debug)]
@@ -60,13 +60,18 @@ impl Metastore for FolderOfTables {
         Ok(self.table_names(schema).await?.into_iter().filter_map(locate).collect())
     }
 
-    async fn tables_at<'p>(&self, catalog: &str, places: &[&'p Place]) -> Result<Vec<(&'p Place, Alias)>> {
+    async fn tables_at<'p>(
+        &self,
+        catalog: &str,
+        places: &[&'p Place],
+        matters: Matters<'_>,
+    ) -> Result<Vec<(&'p Place, Alias)>> {
         if places.iter().all(|place| place.address.volume != self.root.volume) {
             return Ok(Vec::new());
         }
-        let (root, mut links) = (self.root.real(), links_in(&self.root).await?);
-        links.retain(|(name, _)| folder_name(name).is_some());
         let alias = |name: &str, is_target| Alias { name: TableName::new(catalog, DEFAULT_SCHEMA, name), is_target };
+        let is_wanted = |name: &str| folder_name(name).is_some() && matters(&alias(name, false));
+        let (root, links) = (self.root.real(), links_in(&self.root, is_wanted).await?);
         let mut aliases = Vec::new();
         for &place in places {
             let linked = links.iter().filter(|(_, target)| place.overlaps(target));

@@ -22,7 +22,7 @@ use holdfast_tables::storage::{Storage, parse_address};
 use holdfast_tables::vended::{Vended, Wanted};
 use itertools::Itertools;
 
-use crate::aliases::{Alias, Location, Place, Source};
+use crate::aliases::{Alias, Location, Matters, Place, Source};
 use crate::hive::HiveTable;
 use crate::iceberg::IcebergTable;
 use crate::write::Writable;
@@ -56,7 +56,12 @@ pub trait Metastore: Debug + Send + Sync {
     }
 
     /// Its tables that have files in these places, if it can tell. `catalog` is its own name.
-    async fn tables_at<'p>(&self, _catalog: &str, _places: &[&'p Place]) -> Result<Vec<(&'p Place, Alias)>> {
+    async fn tables_at<'p>(
+        &self,
+        _catalog: &str,
+        _places: &[&'p Place],
+        _matters: Matters<'_>,
+    ) -> Result<Vec<(&'p Place, Alias)>> {
         Ok(Vec::new())
     }
 

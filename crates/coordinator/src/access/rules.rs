@@ -151,8 +151,7 @@ impl Rights {
         Some(Verdict(rules))
     }
 
-    /// On something that has several names. The target of a link needs a right of its own. Any other alias only takes
-    /// away, by a rule that does not fit `name` too: such a one has had its turn already.
+    /// On something that has several names.
     fn joint_verdict(
         &self,
         name: &TableName,
@@ -160,40 +159,42 @@ impl Rights {
         fits: impl Fn(&Rule, &TableName) -> bool,
     ) -> Option<Verdict<'_>> {
         let Verdict(mut rules) = self.verdict(|rule| fits(rule, name))?;
-        for any in aliases.iter().filter(|alias| alias.is_any()) {
-            rules.extend(self.verdict_on_any(name, any)?.0);
-        }
-        for Alias { name: alias, is_target } in aliases.iter().filter(|alias| !alias.is_any()) {
-            if *is_target {
-                rules.extend(self.verdict(|rule| fits(rule, alias))?.0);
-            }
-            for candidates in &self.0 {
-                let fitting = candidates.iter().filter(|it| fits(&it.rule, alias));
-                let deciding = fitting.take_while_inclusive(|it| !it.is_certain).map(|it| &it.rule);
-                rules.extend(deciding.filter(|rule| !fits(rule, name)));
-            }
+        for alias in aliases {
+            rules.extend(self.verdict_on_alias(name, alias, &fits)?.0);
         }
         Some(Verdict(rules))
     }
 
-    /// All that an alias could add to the verdict on `name`, whichever table of its catalog it is.
-    fn verdict_on_any(&self, name: &TableName, any: &Alias) -> Option<Verdict<'_>> {
+    /// The target of a link needs a right of its own. Any other alias only takes away, by a rule that does not fit `name`
+    /// too: such a one has had its turn already.
+    fn verdict_on_alias(
+        &self,
+        name: &TableName,
+        alias: &Alias,
+        fits: impl Fn(&Rule, &TableName) -> bool,
+    ) -> Option<Verdict<'_>> {
+        let may_fit = |rule: &Rule| match alias.is_any() {
+            true => rule.catalog.fits(&alias.name.catalog),
+            false => fits(rule, &alias.name),
+        };
+        let is_last = |Candidate { rule, is_certain }: &Candidate| {
+            *is_certain && (!alias.is_any() || rule.schema.fits_all() && rule.table.fits_all())
+        };
         let mut rules = Vec::new();
         for candidates in &self.0 {
-            let within = candidates.iter().filter(|it| it.rule.catalog.fits(&any.name.catalog));
-            let is_last = |it: &Candidate| it.is_certain && it.rule.schema.fits_all() && it.rule.table.fits_all();
-            if any.is_target && !within.clone().any(is_last) {
+            let fitting = candidates.iter().filter(|it| may_fit(&it.rule));
+            if alias.is_target && !fitting.clone().any(is_last) {
                 return None;
             }
-            let deciding = within.take_while_inclusive(|it| !is_last(it)).map(|it| &it.rule);
-            rules.extend(deciding.filter(|rule| any.is_target || !rule.fits_table(name)));
+            let deciding = fitting.take_while_inclusive(|it| !is_last(it)).map(|it| &it.rule);
+            rules.extend(deciding.filter(|rule| alias.is_target || !fits(rule, name)));
         }
         Some(Verdict(rules))
     }
 
-    /// Whether some alias in a catalog could take anything from this right, or from the reading that a write may need.
-    pub fn may_lose(&self, right: Right, name: &TableName, any: &Alias) -> bool {
-        !self.verdict_on_any(name, any).is_some_and(|it| {
+    /// Whether the alias would take anything from this right, or from the reading that a write may need.
+    pub fn may_lose(&self, right: Right, name: &TableName, alias: &Alias) -> bool {
+        !self.verdict_on_alias(name, alias, Rule::fits_table).is_some_and(|it| {
             let reads = it.allows(Right::Read) && it.shows_all_columns();
             reads && (right == Right::Read || it.allows(right) && it.lets_write_all_columns())
         })

@@ -136,7 +136,9 @@ impl Tables for VisibleTables<'_> {
         }
         let catalogs = self.reach(catalog).await;
         let mut names = catalogs.table_names(catalog, schema).await?;
-        let matters = |name: &TableName, any: &Alias| self.rights.may_lose(Right::Read, name, any);
+        // Only a rule for all of the schema fits this.
+        let any = TableName::new(catalog, schema, "");
+        let matters = |alias: &Alias| self.rights.may_lose(Right::Read, &any, alias);
         let aliases = catalogs.aliases_in(catalog, schema, &matters).await?;
         names.retain(|table| {
             let name = TableName::new(catalog, schema, table);
@@ -168,9 +170,8 @@ impl Tables for VisibleTables<'_> {
         let pinned = catalog.pin_and_locate(&name.schema, &name.table, selection, &mut location).await;
         if let Some(location) = location.filter(|_| !matches!(pinned, Ok(None))) {
             // The reader's rights decide whether a view is a barrier.
-            let matters = |name: &TableName, any: &Alias| {
-                [&self.rights, &readers].iter().any(|rights| rights.may_lose(Right::Read, name, any))
-            };
+            let matters =
+                |alias: &Alias| [&self.rights, &readers].iter().any(|rights| rights.may_lose(Right::Read, name, alias));
             self.add_aliases(name, catalogs.aliases(name, location, &matters).await?);
             self.check_read(name, selection).map_err(|denied| {
                 QueryError::new(denied.code, format!("{}, since its files are also another table's", denied.message))
@@ -182,7 +183,7 @@ impl Tables for VisibleTables<'_> {
     }
 
     async fn find_aliases(&self, table: &TableName) -> Result<(), QueryError> {
-        let matters = |name: &TableName, any: &Alias| self.rights.may_lose(Right::Write, name, any);
+        let matters = |alias: &Alias| self.rights.may_lose(Right::Write, table, alias);
         self.add_aliases(table, self.reach(&table.catalog).await.aliases_by_name(table, &matters).await?);
         Ok(())
     }

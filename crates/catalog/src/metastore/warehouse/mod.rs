@@ -25,7 +25,7 @@ use holdfast_tables::storage::{Storage, parse_address};
 
 use self::log::{Log, Pointer};
 use super::{Definition, Metastore, refuse_overlap};
-use crate::aliases::{Alias, Location, Place};
+use crate::aliases::{Alias, Location, Matters, Place};
 use crate::iceberg::{IcebergTable, TableMetadata, Update, read_metadata};
 use crate::write::{
     Commit, Identity, Intent, Kind, Relation, SHORT_TOKEN_DIGITS, Settled, TableWrite, Unsettled, Whereabouts, Writable,
@@ -136,7 +136,12 @@ impl Metastore for Warehouse {
         tables.map(|(name, it)| Ok((name.clone(), Location::Iceberg(parse_address(&it.identity.location)?)))).collect()
     }
 
-    async fn tables_at<'p>(&self, catalog: &str, places: &[&'p Place]) -> Result<Vec<(&'p Place, Alias)>> {
+    async fn tables_at<'p>(
+        &self,
+        catalog: &str,
+        places: &[&'p Place],
+        _: Matters<'_>,
+    ) -> Result<Vec<(&'p Place, Alias)>> {
         let root = self.root.real();
         if !places.iter().any(|place| place.touches(&root)) {
             return Ok(Vec::new());
