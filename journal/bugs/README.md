@@ -104,6 +104,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A group of only -0.0 showed 0.0, and an aggregate's `DISTINCT` compared converted arguments](sql-group-shows-its-key.md)
 - [A page of JSON wrote a summer after 2099 with winter's offset](sql-json-offset-after-2099.md)
 - [A repeated group that can match nothing captured another text than in Trino](sql-regex-empty-rounds.md)
+- [A flag within a capturing group held for the rest of the pattern](sql-regex-flags-leave-their-group.md)
 - [A stored view's `t ANTI JOIN u USING (k)` became an inner join](sql-stored-anti-join.md)
 - [`TRY_CAST` of odd text failed the query, or differed from Trino in what is NULL](sql-try-cast-of-odd-text.md)
 - [A chain of `UNION`s over three types had other values than in Trino](sql-union-chain-converts-once.md)

@@ -9,6 +9,7 @@ Kind: wrong. State: fixed.
 
 **Fix.** For such a pattern the automaton only says whether and where a match starts, and the backtracker finds its end and groups. The translation
 keeps a class outside brackets from being folded, and lets a ligature and its letters match each other.
+A tester found that this took letters within a comment, or before a space and a quantifier, for a ligature. That is mended.
 
 **Cost.** Such a match can be refused for backtracking too often. [Two oddities of Trino's inside brackets](../../docs/sql.md#where-the-answer-differs) are not copied.
 

@@ -39,3 +39,7 @@ SELECT DISTINCT max(ARRAY[random()]) OVER ()[1] > 0.99 FROM UNNEST(sequence(1, 5
 SELECT reduce_agg(if(random() < 0.5, 1), 0, (a, b) -> a + b, (a, b) -> a + b) > 0 FROM UNNEST(sequence(1, 5000)) t(n); --> boolean | [[true]]
 SELECT contains(array_agg(if(random() < 0.5, 1)) IGNORE NULLS, 2) FROM UNNEST(sequence(1, 5000)) t(n); --> extension boolean | [[false]]
 SELECT count(random(10 / (n - 1) + 1)) FILTER (WHERE n > 1) FROM UNNEST(sequence(1, 5000)) t(n); --> extension bigint | [[4999]]
+
+-- A group shows the draw that it was made by.
+SELECT count(*), count(DISTINCT a) FROM (SELECT ARRAY[floor(random() * 3)] a FROM UNNEST(sequence(1, 900)) t(n) GROUP BY 1);
+--> bigint, bigint | [[3, 3]]

@@ -62,3 +62,10 @@ SELECT regexp_like('a', '(?i)\p{Lu}'), regexp_like('a', '(?i)[\p{Lu}]'), regexp_
 SELECT regexp_like('STRASSE', '(?i)straße'), regexp_like('straße', '(?i)^STRASSE$'), regexp_like('ß', '(?i:s)s'), regexp_like('ß', '(?i)(?-i)ss'), regexp_like('ﬁ', '(?i)fi');
 --> boolean, boolean, boolean, boolean, boolean | [[true, true, false, false, true]]
 SELECT regexp_replace('SSS-sSs', '(?i)(?<first>ss+)-\k<first>(?<=ss)', '${first}') = 'SSS', regexp_like('s', '(?i)ss?'); --> boolean, boolean | [[true, true]]
+SELECT regexp_extract('sttt', '(?ix) st +'), regexp_extract('clas', '(?ix) class ?'), regexp_like('a', '(?i)(?#first)a');
+--> varchar(4), varchar(4), boolean | [["sttt", "clas", true]]
+
+-- A flag ends with its group.
+SELECT regexp_like('ABCDEF', '((?i)abc)def'), regexp_like('ABCdef', '((?i)abc)def'), regexp_like('ABCDEF', '(?<n>(?i)abc)def'),
+  regexp_like('a' || chr(10) || 'b', '((?s)a).b'), regexp_extract('xABCdef', '((?i)abc)(def)', 1), regexp_like('A', '(?=(?i)a)a');
+--> boolean, boolean, boolean, boolean, varchar(7), boolean | [[false, true, false, false, "ABC", false]]

@@ -32,3 +32,8 @@ SELECT cardinality(array_agg(DISTINCT x)) FROM (VALUES 0e0, -0e0, nan(), -nan())
 -- Of both zeros it shows 0.0, in any order of the rows. Trino shows the first that it meets.
 SELECT CAST(x AS varchar), CAST(a[1] AS varchar) FROM (SELECT DISTINCT x, ARRAY[x] a FROM (VALUES -0e0, 0e0, -0e0) v(x));
 --> extension varchar, varchar | [["0E0", "0E0"]]
+
+-- A comparison of a key still keeps the other groups from being computed.
+SELECT f, sum(6 / k) FROM (VALUES (0e0, 0), (2e0, 2)) t(f, k) GROUP BY f HAVING f > 0; --> extension double, bigint | [[2.0, 3]]
+SELECT s FROM (SELECT f, sum(6 / k) s FROM (VALUES (0e0, 0), (2e0, 2)) t(f, k) GROUP BY f) WHERE f = 2; --> extension bigint | [[3]]
+SELECT CAST(f AS varchar) FROM (VALUES -0e0, 1e0) t(f) GROUP BY f HAVING f = 0 AND 1 / f < 0; --> varchar | [["-0E0"]]

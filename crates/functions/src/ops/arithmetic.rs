@@ -91,7 +91,10 @@ pub fn cannot_fail(call: &ScalarFunction) -> bool {
             has_room && call.args[1].as_literal().is_some_and(|divisor| divisor.is_null() || !is_zero(divisor))
         }
         "$cast" => binding.returns.is_float() && binding.args[0].is_numeric(),
-        name => matches!(name, "$key" | "$low_key" | "$nan_first" | "$nan_last" | "$minus_zero" | "$coalesce"),
+        name => matches!(
+            name,
+            "$key" | "$low_key" | "$nan_first" | "$nan_last" | "$minus_zero" | "$with_sign" | "$coalesce"
+        ),
     }
 }
 

@@ -6,10 +6,13 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::compute::kernels::numeric::neg;
+use arrow::compute::kernels::zip::zip;
 use arrow::datatypes::{DataType, Float32Type, Float64Type};
 use datafusion::common::Result;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::expr::ScalarFunction;
-use datafusion::logical_expr::{Expr, lit, when};
+use datafusion::logical_expr::{BinaryExpr, Expr, Operator, lit, when};
 
 use super::constant::fold;
 use crate::aggregate::function;
@@ -28,9 +31,15 @@ pub const NAN_LAST: Kernel = Kernel::new("$nan_last", |call| Ok(floats(&call.arr
 /// 1 for -0.0, and 0 for any other number.
 const MINUS_ZERO: Kernel =
     Kernel::new("$minus_zero", |call| call.map1(|number: f64| Ok(i8::from(number == 0. && number.is_sign_negative()))));
+/// A group's key, negated if the second argument says that all its rows have -0.0.
+const WITH_SIGN: Kernel = Kernel::new("$with_sign", |call| {
+    let (keys, flags) = (call.array(0)?, call.array(1)?);
+    Ok(zip(flags.as_boolean(), &neg(&keys)?, &keys)?)
+})
+.called_on_null();
 
 pub fn register(registry: &mut Registry) {
-    registry.kernels(&[KEY, LOW_KEY, NAN_FIRST, NAN_LAST, MINUS_ZERO]);
+    registry.kernels(&[KEY, LOW_KEY, NAN_FIRST, NAN_LAST, MINUS_ZERO, WITH_SIGN]);
 }
 
 /// For grouping, sorting, `DISTINCT` and `IS DISTINCT FROM`. All NaNs are one, and come after every number.
@@ -50,7 +59,7 @@ pub fn value_of_group(value: Typed, key: Expr, context: &Context) -> Result<Opti
     let expr = if ty.is_float() {
         let is_minus_zero = MINUS_ZERO.call(vec![cast(value, &Type::Double, context)?], Type::Tinyint, context);
         let all_are = function("min").call(vec![is_minus_zero.expr]).eq(lit(1_i8));
-        when(all_are, -key.clone()).otherwise(key)?
+        WITH_SIGN.call(vec![Typed::new(key, ty.clone()), Typed::new(all_are, Type::Boolean)], ty.clone(), context).expr
     } else if has_key(&ty) {
         let sample = if key_type(&ty) == ty { "greatest_bits" } else { "arbitrary" };
         when(is_present, function(sample).call(vec![value.expr])).end()?
@@ -58,6 +67,24 @@ pub fn value_of_group(value: Typed, key: Expr, context: &Context) -> Result<Opti
         return Ok(None);
     };
     Ok(Some(Typed { expr, ty }))
+}
+
+/// The condition, with a group's key in place of its [value](value_of_group) wherever the sign of zero cannot matter. It then
+/// needs no aggregate, and can keep rows from being grouped.
+pub fn on_keys_of_groups(condition: Expr) -> Result<Transformed<Expr>> {
+    condition.transform_up(|expr| {
+        let ignores_sign = match &expr {
+            Expr::ScalarFunction(call) => is_key(call),
+            Expr::BinaryExpr(BinaryExpr { op, .. }) => matches!(op, Operator::Eq | Operator::NotEq),
+            other => matches!(other, Expr::IsNull(_) | Expr::IsNotNull(_)),
+        };
+        expr.map_children(|operand| match operand {
+            Expr::ScalarFunction(mut call) if ignores_sign && call.name() == WITH_SIGN.name => {
+                Ok(Transformed::yes(call.args.swap_remove(0)))
+            }
+            other => Ok(Transformed::no(other)),
+        })
+    })
 }
 
 pub fn low_key(value: Typed) -> Expr {

@@ -161,12 +161,15 @@ impl Binder<'_> {
     }
 }
 
-/// An argument under which equal values are identical, for the functions that compare bits and show no value of theirs.
+/// An argument under which equal values are identical, for the functions that show no value of theirs.
 /// The others make their own keys.
 fn distinct_form(arg: Typed, call: &Call) -> Typed {
     let takes_keys = match registry().get(&call.name.name).map(|function| function.name) {
         Some("count") => true,
-        Some("sum" | "avg") => arg.ty.is_float(),
+        Some("sum" | "avg" | "approx_distinct" | "checksum" | "geometric_mean" | "kurtosis" | "skewness") => {
+            arg.ty.is_float()
+        }
+        Some(name) if name.starts_with("stddev") || name.starts_with("var") => arg.ty.is_float(),
         _ => false,
     };
     if takes_keys { Typed { ty: ops::key_type(&arg.ty), expr: ops::key(arg) } } else { arg }

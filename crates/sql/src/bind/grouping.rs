@@ -192,7 +192,9 @@ impl Binder<'_> {
                     }
                     _ => Written::Computed(expr),
                 };
-                (written, self.expr(expr, rows)?)
+                let value = self.expr(expr, rows)?;
+                // It is written out for the key, and again for the value that a group shows.
+                (written, if ops::has_key(&value.ty) { self.computed_once(value, rows) } else { value })
             }
             Source::Fields(row, _) => return Err(SqlError::not_supported(row.span, "grouping by the position of .*")),
         };

@@ -9,6 +9,7 @@ use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{Column, Result};
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan};
+use holdfast_functions::ops;
 use itertools::Itertools;
 
 use super::eager_aggregation::Partials;
@@ -44,7 +45,8 @@ fn grouped_twice(aggregate: &Aggregate) -> Result<Option<LogicalPlan>> {
     // A grouping compares bits, but zeros are distinct by their value alone, and zoned times by their instants.
     let data_type = value.get_type(input)?;
     let is_given_keys = |call: &&AggregateFunction| matches!(call.func.name(), "count" | "sum" | "avg");
-    if (data_type.is_nested() || data_type.is_floating()) && !distinct.iter().all(is_given_keys) {
+    let is_key = matches!(value, Expr::ScalarFunction(call) if ops::is_key(call));
+    if (data_type.is_nested() || data_type.is_floating()) && !is_key && !distinct.iter().all(is_given_keys) {
         return Ok(None);
     }
     // Distinct integers are counted so fast that a second grouping does not pay for carrying a plain count along.

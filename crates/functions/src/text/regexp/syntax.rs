@@ -47,6 +47,9 @@ static LIGATURES: LazyLock<Vec<(char, String)>> = LazyLock::new(|| {
 #[derive(Clone, Copy, Default)]
 struct Mode {
     ignores_case: bool,
+    ignores_spaces: bool,
+    /// Whether something like `(?i)` has come in this group.
+    has_flags: bool,
     /// What is looked for behind must have one length.
     is_behind: bool,
 }
@@ -62,8 +65,9 @@ struct Translator<'a> {
     /// Where in `out` each open group starts.
     groups: Vec<usize>,
     mode: Mode,
-    /// What holds again after each open group.
-    outer_modes: Vec<Mode>,
+    /// What holds again after each open group. With it is where in `out` its content starts, if the engine would let its
+    /// flags go on after it.
+    outer_modes: Vec<(Mode, Option<usize>)>,
 }
 
 pub fn translate(pattern: &str, anchors: Anchors) -> String {
@@ -201,7 +205,12 @@ impl<'a> Translator<'a> {
             }
             '(' => self.open_group(),
             ')' => {
-                self.mode = self.outer_modes.pop().unwrap_or_default();
+                let (outer, content) = self.outer_modes.pop().unwrap_or_default();
+                if let Some(content) = content.filter(|_| self.mode.has_flags) {
+                    self.out.insert_str(content, "(?:");
+                    self.out.push(')');
+                }
+                self.mode = outer;
                 self.out.push(')');
             }
             _ if self.mode.ignores_case && !self.mode.is_behind => self.in_any_case(symbol),
@@ -212,19 +221,28 @@ impl<'a> Translator<'a> {
     /// Copies its flags or its name, whose letters match nothing.
     fn open_group(&mut self) {
         let (start, mut outer) = (self.rest, self.mode);
-        if self.eat("?<=") || self.eat("?<!") {
+        let mut ends_its_flags = false;
+        self.mode.has_flags = false;
+        if self.eat("?#") {
+            self.rest = &self.rest[self.rest.find(')').unwrap_or(0)..];
+        } else if self.eat("?<=") || self.eat("?<!") {
             self.mode.is_behind = true;
-        } else if self.enclosed("?<", ">").is_none() && self.eat("?") {
+        } else if !["?=", "?!", "?>"].iter().any(|it| self.eat(it))
+            && self.enclosed("?<", ">").is_none()
+            && self.eat("?")
+        {
+            ends_its_flags = true;
             let flags;
             (flags, self.rest) = self.rest.split_at(self.rest.find(|c| !"imsx-".contains(c)).unwrap_or(0));
             let (on, off) = flags.split_once('-').unwrap_or((flags, ""));
             self.mode.ignores_case = (self.mode.ignores_case || on.contains('i')) && !off.contains('i');
+            self.mode.ignores_spaces = (self.mode.ignores_spaces || on.contains('x')) && !off.contains('x');
             if self.rest.starts_with(')') {
-                outer = self.mode;
+                outer = Mode { has_flags: true, ..self.mode };
             }
         }
-        self.outer_modes.push(outer);
         self.out.extend(["(", &start[..start.len() - self.rest.len()]]);
+        self.outer_modes.push((outer, (!ends_its_flags).then_some(self.out.len())));
     }
 
     /// A ligature and its letters match each other, unless only the last of those is repeated.
@@ -233,7 +251,13 @@ impl<'a> Translator<'a> {
             let mut written = self.rest.chars();
             let is_spelled = std::iter::once(symbol).chain(written.by_ref()).take(letters.chars().count());
             let is_spelled = is_spelled.flat_map(char::to_lowercase).eq(letters.chars());
-            let rest = Some(written.as_str()).filter(|rest| is_spelled && !rest.starts_with(['?', '*', '+', '{']));
+            // Beneath `(?x)` a space or a comment may come before the quantifier.
+            let may_repeat = |rest: &str| {
+                rest.starts_with(['?', '*', '+', '{'])
+                    || rest.starts_with("(?#")
+                    || self.mode.ignores_spaces && rest.starts_with(|next: char| next.is_whitespace() || next == '#')
+            };
+            let rest = Some(written.as_str()).filter(|rest| is_spelled && !may_repeat(rest));
             if symbol == *ligature { Some(self.rest) } else { rest }
         };
         let Some(((_, letters), rest)) = LIGATURES.iter().find_map(|it| Some((it, after(it)?))) else {

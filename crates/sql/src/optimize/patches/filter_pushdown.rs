@@ -5,12 +5,15 @@
 //! labels its totals. It moves a random condition beneath aggregates and joins, where it draws for other rows, and takes
 //! two that read alike for one. And it moves one that may fail beneath joins, where it meets other rows.
 
+use std::sync::Arc;
+
 use datafusion::common::Result;
 use datafusion::common::tree_node::Transformed;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
-use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, Unnest, Window};
+use datafusion::logical_expr::{Aggregate, Expr, Filter, LogicalPlan, Unnest, Window};
 use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
+use holdfast_functions::ops::on_keys_of_groups;
 
 use crate::optimize::risky_conditions::{Check, check_twice, check_twice_around, hiding_late_checks};
 use crate::plan::build;
@@ -28,6 +31,13 @@ impl OptimizerRule for PushDownFilterSafely {
     }
 
     fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        if let LogicalPlan::Filter(Filter { predicate, input, .. }) = &plan
+            && let LogicalPlan::Aggregate(_) = **input
+            && let Transformed { data, transformed: true, .. } = on_keys_of_groups(predicate.clone())?
+        {
+            let filter = LogicalPlan::Filter(Filter::try_new(data, Arc::clone(input))?);
+            return Ok(Transformed::yes(self.rewrite(filter, config)?.data));
+        }
         // The rule takes filters that lie on each other as one.
         let (mut beneath, mut conditions) = (&plan, Vec::new());
         while let LogicalPlan::Filter(filter) = beneath {
