@@ -10,7 +10,7 @@ one to a warehouse, for a single 403. No row was wrong.
 
 **Fix.** A denial of a table's files, or of a look at the catalog, counts as an outage until every other coordinator has tried the commit
 and the last has tried twice, and for as long as the store refuses the coordinator its marker too. A REST catalog's own refusal of the
-change is believed as before.
+change is believed as before. A warehouse [asks only twice](promises-denied-write-left-in-doubt.md).
 
 **Cost.** A write that is really denied in that way fails about 4 s later for each other coordinator, and a minute later if none takes it.
 If the next owner claims it too late to know that nothing was sent, and may not write either, it waits until it may.

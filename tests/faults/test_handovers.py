@@ -97,3 +97,19 @@ def test_one_denial_of_a_warehouses_file_fails_no_write(new_cluster, s3, folder)
         client.query("INSERT INTO w.default.t VALUES 2")
 
         assert client.query("SELECT a FROM w.default.t ORDER BY a").rows == [(1,), (2,)]
+
+
+@pytest.mark.parametrize("statement", ["DROP TABLE w.default.t", "CREATE VIEW w.default.v AS SELECT 1 AS a"])
+def test_a_warehouse_that_may_only_be_read_fails_a_write_without_a_change_of_owner(new_cluster, s3, statement):
+    """Which could leave it in doubt, until somebody may write."""
+    with Gateway(s3.endpoint) as gateway:
+        root = s3.new_url()
+        cluster = new_cluster(None, env=s3_env(gateway.url), coordinator={"catalog": f"w=warehouse:{root}"})
+        client = Client([cluster.start(2, 1).coordinators[0].url])
+        client.query("CREATE TABLE w.default.t AS SELECT 1 AS a")
+        denial = Answer(403, b"<Error><Code>AccessDenied</Code></Error>")
+        gateway.on(f"^PUT /{root.removeprefix('s3://')}", lambda _: denial, ALWAYS)
+
+        status = client.wait_ended(client.submit(statement)["id"])
+
+        assert (status["error"]["code"], status["stats"]["takeovers"]) == ("PERMISSION_DENIED", 0)

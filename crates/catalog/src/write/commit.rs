@@ -47,17 +47,12 @@ pub trait Fence: Sync {
 
 impl Commit<'_> {
     /// A denial that is in doubt becomes an error that will pass.
-    pub(crate) async fn weigh_error(&self, error: QueryError) -> QueryError {
-        match error.code == ErrorCode::PermissionDenied && self.fence.doubts_denial().await {
-            true => QueryError { code: ErrorCode::StoreUnavailable, ..error },
-            false => error,
-        }
-    }
-
     pub(crate) async fn weigh<T>(&self, result: Result<T>) -> Result<T> {
         match result {
-            Err(error) => Err(self.weigh_error(error).await),
-            done => done,
+            Err(error) if error.code == ErrorCode::PermissionDenied && self.fence.doubts_denial().await => {
+                Err(QueryError { code: ErrorCode::StoreUnavailable, ..error })
+            }
+            result => result,
         }
     }
 }

@@ -1,5 +1,7 @@
 //! Committing to a warehouse: look for the intent's receipt, decide on the latest state, offer the next record, and again.
 
+use std::time::Duration;
+
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_retry::Backoff;
 use holdfast_tables::error::{Result, internal};
@@ -20,6 +22,7 @@ const MOST_ROUNDS: usize = 50;
 /// Of offers in one try.
 const MOST_FAILURES: usize = 5;
 const BACKOFF: Backoff = Backoff::from_millis(2, 100);
+const PAUSE_AFTER_DENIAL: Duration = Duration::from_millis(100);
 
 pub struct Committer<'a> {
     warehouse: &'a Warehouse,
@@ -28,11 +31,12 @@ pub struct Committer<'a> {
     table: Option<TableCommitter<'a>>,
     /// The metadata files of this try, each with what its name pointed to then. The last serves until that changes.
     drafts: Vec<(Option<Pointer>, Pointer)>,
+    was_denied: bool,
 }
 
 impl<'a> Committer<'a> {
     pub fn new(warehouse: &'a Warehouse, commit: &'a Commit<'a>) -> Self {
-        Self { warehouse, commit, intent: commit.intent, table: None, drafts: Vec::new() }
+        Self { warehouse, commit, intent: commit.intent, table: None, drafts: Vec::new(), was_denied: false }
     }
 
     fn files(&self) -> Files<'a> {
@@ -67,6 +71,7 @@ impl<'a> Committer<'a> {
             match offered.take() {
                 // Somebody has said that the position is taken, and it is not.
                 Some(Ok(())) => is_unaccounted |= state.position == searched,
+                Some(Err(Unsettled::NotSent(error))) if failures < MOST_FAILURES && self.doubts(&error).await => {}
                 Some(Err(Unsettled::NotSent(error))) if !will_pass(&error) || failures == MOST_FAILURES => {
                     return if is_unaccounted { Err(Unsettled::InDoubt(error)) } else { self.give_up(error).await };
                 }
@@ -74,7 +79,8 @@ impl<'a> Committer<'a> {
                 _ => {}
             }
             searched = searched.max(state.position);
-            let decision = match self.commit.weigh(self.decide(&state).await).await {
+            let decision = match self.decide(&state).await {
+                Err(error) if self.doubts(&error).await => continue,
                 Err(error) if will_pass(&error) => return Err(unsettled(error)),
                 decision => decision,
             };
@@ -85,6 +91,16 @@ impl<'a> Committer<'a> {
             failures += usize::from(outcome.is_err());
         }
         Err(Unsettled::InDoubt(self.intent.conflict("was committed to by many others")))
+    }
+
+    /// One denial may pass. The second is believed without asking a peer: any change of owner meanwhile would leave the
+    /// statement in doubt, and only a record can settle that, which nobody may be allowed to write.
+    async fn doubts(&mut self, error: &QueryError) -> bool {
+        let is_first = error.code == ErrorCode::PermissionDenied && !std::mem::replace(&mut self.was_denied, true);
+        if is_first {
+            tokio::time::sleep(PAUSE_AFTER_DENIAL).await;
+        }
+        is_first
     }
 
     fn other_root(&self) -> Result<Option<&'a str>> {
@@ -115,7 +131,6 @@ impl<'a> Committer<'a> {
 
     /// No offer of this try has been taken, or ever will be. If that goes for every try, a refusal needs no receipt.
     async fn give_up(self, error: QueryError) -> Result<Settled, Unsettled> {
-        let error = self.commit.weigh_error(error).await;
         let is_final = !self.commit.in_doubt && !will_pass(&error);
         self.tidy_up(&[]).await;
         if is_final { Ok(Verdict::Refused(error).into()) } else { Err(Unsettled::NotSent(error)) }
