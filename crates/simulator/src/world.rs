@@ -92,6 +92,7 @@ pub struct World {
     pub(crate) violation: Option<Violation>,
     oldest: check::starvation::Oldest,
     pub(crate) lone_failures: check::blame::LoneFailures,
+    pub(crate) canvassed: check::blame::Canvassed,
     fingerprint: u64,
     /// Print every event but ticks and heartbeats.
     pub trace: bool,
@@ -118,6 +119,7 @@ impl World {
             violation: None,
             oldest: Default::default(),
             lone_failures: Default::default(),
+            canvassed: Default::default(),
             fingerprint: seed,
             trace: false,
             settings,

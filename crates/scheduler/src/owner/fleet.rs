@@ -184,9 +184,9 @@ impl Fleet {
         self.members.keys().copied()
     }
 
-    /// Whether it takes tasks, or will once it is no longer silent.
-    pub fn may_be_sound(&self, id: NodeId) -> bool {
-        self.members.get(&id).is_some_and(|it| it.gone_since.is_none() && !it.draining && it.sickness.is_none())
+    /// Whether it has neither gone nor had a notice.
+    pub fn is_staying(&self, id: NodeId) -> bool {
+        self.members.get(&id).is_some_and(|it| it.gone_since.is_none() && !it.draining)
     }
 
     pub fn can_examine(&self, id: NodeId) -> bool {

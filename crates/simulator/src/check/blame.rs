@@ -1,14 +1,15 @@
 //! The right party is blamed, and soon: a sick worker gets no more tasks, a sound one is never set aside, and a task
 //! that crashes workers crashes three at most. Other faults can delay or hide the evidence, so these hold only without.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use holdfast_protocol::{NodeId, Role, TaskId};
+use holdfast_protocol::{Epoch, Launch, NodeId, Role, TaskId};
 use holdfast_scheduler::Time;
 
 use super::Promise::RightBlame;
 use super::Violation;
+use crate::model::planner::{Flaw, Work};
 use crate::node::worker;
 use crate::world::{QueryIndex, World};
 
@@ -53,9 +54,17 @@ pub fn finish(world: &mut World, query: QueryIndex, task: TaskId, worker: usize)
     Ok(())
 }
 
-pub fn launch(world: &World, worker: usize) -> Result<(), Violation> {
+/// The sick workers that have been sent a task whose file nobody may read. Each owner may ask each once, before it blames the file.
+pub type Canvassed = BTreeSet<(QueryIndex, Epoch, TaskId, usize)>;
+
+pub fn launch(world: &mut World, query: QueryIndex, launch: &Launch, worker: usize) -> Result<(), Violation> {
     let felt_for = world.bout(worker).and_then(|bout| bout.felt_since).map(|since| world.now - since);
-    RightBlame.requires(!world.mischief.is_single_kind || felt_for.is_none_or(|it| it < GRACE), || {
+    if !world.mischief.is_single_kind || felt_for.is_none_or(|it| it < GRACE) {
+        return Ok(());
+    }
+    let (task, epoch) = (launch.id.task, launch.id.attempt.epoch);
+    let is_forbidden = Work::of(&launch.body).flaw == Some(Flaw::Forbidden) && task.index == 0;
+    RightBlame.requires(is_forbidden && world.canvassed.insert((query, epoch, task, worker)), || {
         format!("{} is sent a task after {felt_for:?} of illness", worker::id(worker))
     })
 }

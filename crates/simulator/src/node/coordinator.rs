@@ -184,7 +184,8 @@ impl World {
                 }
                 if let ToWorker::Launch { query, launch, .. } = &envelope.message {
                     self.queries[QueryIndex::of(query)].launches.insert(launch.id, self.now);
-                    self.note(check::blame::launch(self, worker.number() as usize));
+                    let verdict = check::blame::launch(self, QueryIndex::of(query), launch, worker.number() as usize);
+                    self.note(verdict);
                     self.note(check::rework::launch(self, QueryIndex::of(query), launch));
                 }
                 let bytes = measure::wire_bytes(&envelope.message);

@@ -54,7 +54,8 @@ impl Query {
         if let Some((index, undecided)) = stage.to_canvass() {
             let task = stage.task_id(index);
             let is_free = |&worker: &NodeId| {
-                shared.fleet.is_active(worker) && self.attempts.of(task).all(|(_, it)| it.worker != worker)
+                shared.triage.is_worth_asking(&shared.fleet, worker)
+                    && self.attempts.of(task).all(|(_, it)| it.worker != worker)
             };
             let workers: Vec<_> = undecided.iter().copied().filter(is_free).collect();
             if let Some(allowance) = self.allowance(shared, task).filter(|_| !workers.is_empty()) {

@@ -133,6 +133,9 @@ impl Query {
         } else {
             self.poison.note_progress();
         }
+        if let Some(worker) = holder.filter(|&it| stage.is_canvassing(id.task.index, it)) {
+            shared.triage.note_needed(&mut shared.fleet, &mut shared.counters, worker);
+        }
         for mishap in stage.note_success(id.task.index).into_iter().filter(|mishap| Some(mishap.worker) != holder) {
             shared.triage.note_lone_failure(shared.now, &mut shared.fleet, mishap);
         }

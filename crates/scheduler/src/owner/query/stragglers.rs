@@ -115,6 +115,16 @@ impl Query {
         if self.attempts.iter().any(|(_, attempt)| hung_for(attempt) >= patience) {
             self.stall.note_trouble(QueryError::new(ErrorCode::StoreUnavailable, "a task's requests get no answer"));
         }
+        let is_given_up = |id: AttemptId, attempt: &Running| {
+            hung_for(attempt) >= patience
+                && shared.fleet.sickness(attempt.worker).is_some()
+                && self.graph[id.task.stage].is_canvassing(id.task.index, attempt.worker)
+        };
+        for id in self.attempts.select(is_given_up) {
+            let worker = self.attempts.get(id).expect("it was just selected").worker;
+            self.graph[id.task.stage].stop_canvassing(id.task.index, worker);
+            self.attempts.mark_straggler(id);
+        }
         let needs_rival = |id: AttemptId, attempt: &Running| {
             let attempts = || self.attempts.of(id.task).count();
             !attempt.straggler

@@ -4,7 +4,8 @@
 //! only leads to an experiment. The worker and a panel of others run the same probes at the same moment, and it is set
 //! aside if, round after round, it fails one that another passes. No error's text is ever read.
 //!
-//! A worker that is set aside gets no tasks, and those that it has get speculative attempts. It still serves its outputs.
+//! A worker that is set aside gets no tasks, and those that it has get speculative attempts. It still serves its outputs,
+//! and is asked before a file is blamed.
 
 mod chart;
 mod verdict;
@@ -129,6 +130,28 @@ impl Triage {
     /// Whether one has found either of them out of order.
     pub fn has_faulted(&self, worker: NodeId, time: Time) -> bool {
         self.charts.get(&worker).is_some_and(|chart| chart.failed_probe >= Some(time))
+    }
+
+    pub fn has_examined(&self, worker: NodeId, time: Time) -> bool {
+        self.has_cleared(worker, time) || self.has_faulted(worker, time)
+    }
+
+    /// Whether it may be sent a task that others were refused: it takes tasks, or has lately had its disk, the store and its peers.
+    pub fn is_worth_asking(&self, fleet: &Fleet, worker: NodeId) -> bool {
+        let Some((sickness, chart)) = fleet.sickness(worker).zip(self.charts.get(&worker)) else {
+            return fleet.is_active(worker);
+        };
+        let is_cut_off = sickness.symptom == Symptom::Peers && chart.strikes > 0;
+        fleet.can_examine(worker) && chart.cleared >= chart.failed_probe && !is_cut_off
+    }
+
+    /// It has done what the workers that take tasks cannot, so it is taken back if it is set aside.
+    pub fn note_needed(&mut self, fleet: &mut Fleet, counters: &mut Counters, worker: NodeId) {
+        if let Some(chart) = self.charts.get_mut(&worker).filter(|_| fleet.sickness(worker).is_some()) {
+            counters.count(Event::WorkerTakenBack);
+            chart.strikes = 0;
+            fleet.set_sickness(worker, None);
+        }
     }
 
     pub fn shared_faults(&self) -> Vec<Sickness> {
@@ -289,11 +312,7 @@ impl Triage {
                 && (chart.was_slow || fleet.sickness(worker).is_some_and(|it| it.symptom == Symptom::Slow));
             let is_fast = speed_percent.is_some_and(|own| u32::from(own) * CURED_DIVISOR >= usual_speed_percent.into());
             match (sickness, set_aside.contains(&worker)) {
-                (_, true) if lacks_tables && needed.contains(&worker) => {
-                    counters.count(Event::WorkerTakenBack);
-                    chart.strikes = 0;
-                    fleet.set_sickness(worker, None);
-                }
+                (_, true) if lacks_tables && needed.contains(&worker) => self.note_needed(fleet, counters, worker),
                 (Some(sickness), true) => fleet.set_sickness(worker, Some(sickness.clone())),
                 (Some(sickness), false) if chart.strikes >= strikes_needed(sickness.symptom, is_common) => {
                     self.set_aside(now, fleet, worker, sickness.clone());

@@ -1,41 +1,62 @@
-//! The last step before a file is blamed, in a fleet too large for a task to go round.
+//! The last step before a file is blamed: the task goes to the workers that it has not come to in turn.
 //!
-//! The workers that have refused the file are a sample, and the few sound ones may all be outside it. So the task is sent to
-//! all the others at once. That costs each worker one slot for one attempt, and only one task of a stage does it at a time.
+//! In a large fleet those that have refused the file are a sample, and the few sound ones may all be outside it. In any fleet,
+//! one that is set aside may be well again, or lack something else. So the task is sent to all the others at once. That costs
+//! each worker one slot for one attempt, and only one task of a stage does it at a time.
 
 use std::collections::BTreeSet;
 
 use holdfast_protocol::NodeId;
 
 use super::StageState;
-use crate::owner::fleet::Fleet;
+use crate::Time;
+use crate::owner::Shared;
 
 #[derive(Debug)]
 pub(super) struct Canvass {
     pub index: u32,
+    began: Time,
     /// Workers that come later are left out, or a fleet that keeps changing would never be done.
     undecided: BTreeSet<NodeId>,
 }
 
 impl StageState {
     /// The task has found a file unreadable on `worker`, and `is_likely` to on any. Returns whether that is now certain.
-    pub(super) fn note_refusal(&mut self, fleet: &Fleet, index: u32, worker: NodeId, is_likely: bool) -> bool {
+    pub(super) fn note_refusal(&mut self, shared: &Shared, index: u32, worker: NodeId, is_likely: bool) -> bool {
+        let Shared { fleet, triage, now, .. } = shared;
+        let is_set_aside = |worker| fleet.sickness(worker).is_some();
+        // Its error may be its illness's, and not the file's.
+        if is_set_aside(worker) {
+            return false;
+        }
         self.canvass.take_if(|it| it.index != index && !self.need.is_missing(it.index));
-        if let Some(canvass) = self.canvass.as_mut().filter(|it| it.index == index) {
-            canvass.undecided.retain(|&it| it != worker && fleet.may_be_sound(it));
-            return canvass.undecided.is_empty();
+        if let Some(Canvass { began, undecided, .. }) = self.canvass.as_mut().filter(|it| it.index == index) {
+            let is_ruled_out = |it| !triage.is_worth_asking(fleet, it) && triage.has_examined(it, *began);
+            undecided.retain(|&it| it != worker && fleet.is_staying(it) && !is_ruled_out(it));
+            return undecided.is_empty();
         }
         if !is_likely {
             return false;
         }
         let witnesses: BTreeSet<_> = self.retries(index).witnesses().chain([worker]).collect();
-        let undecided: BTreeSet<_> =
-            fleet.members().filter(|it| fleet.may_be_sound(*it) && !witnesses.contains(it)).collect();
+        let is_undecided = |&it: &NodeId| fleet.is_staying(it) && (is_set_aside(it) || !witnesses.contains(&it));
+        let undecided: BTreeSet<_> = fleet.members().filter(is_undecided).collect();
         if undecided.is_empty() {
             return true;
         }
-        self.canvass.get_or_insert(Canvass { index, undecided });
+        self.canvass.get_or_insert(Canvass { index, began: *now, undecided });
         false
+    }
+
+    pub fn is_canvassing(&self, index: u32, worker: NodeId) -> bool {
+        self.canvass.as_ref().is_some_and(|it| it.index == index && it.undecided.contains(&worker))
+    }
+
+    /// A worker that is set aside has one try, however that fails or hangs.
+    pub fn stop_canvassing(&mut self, index: u32, worker: NodeId) {
+        if let Some(canvass) = self.canvass.as_mut().filter(|it| it.index == index) {
+            canvass.undecided.remove(&worker);
+        }
     }
 
     /// A pending task, and the workers that it is to go to.

@@ -195,8 +195,12 @@ impl StageState {
     ) -> Result<(), QueryError> {
         self.stale = true;
         let noted = self.retries[index as usize].note(shared, worker, failure);
+        if shared.fleet.sickness(worker).is_some() && matches!(failure, Failure::Transient(_) | Failure::Unreadable(_))
+        {
+            self.stop_canvassing(index, worker);
+        }
         let Failure::Unreadable(error) = failure else { return noted };
-        if self.note_refusal(&shared.fleet, index, worker, noted.is_err()) { Err(error.clone()) } else { Ok(()) }
+        if self.note_refusal(shared, index, worker, noted.is_err()) { Err(error.clone()) } else { Ok(()) }
     }
 
     pub fn put_on_trial(&mut self, index: u32) {
