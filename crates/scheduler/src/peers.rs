@@ -16,6 +16,8 @@ const SLOW_ROUNDS: u32 = 4;
 
 /// After a peer's last query has been claimed, its new owner's heartbeat tells of it within so many rounds.
 const HANDOVER_ROUNDS: u32 = 4;
+/// Orphans that are left after this long wait for room, which a count of what their owner ran may keep from becoming free.
+const LONGEST_HANDOVER: Duration = Duration::from_secs(10);
 
 /// The queries that their owners, though alive, ask others to take: by query and owner, who has tried already.
 pub type Offered = BTreeMap<(QueryId, NodeId), Vec<NodeId>>;
@@ -106,7 +108,11 @@ impl Peers {
     }
 
     pub fn company(&self) -> Company {
-        let gone = self.peers.values().filter(|it| !self.is_alive(it) && it.rounds_without_queries < HANDOVER_ROUNDS);
+        let gone = self.peers.values().filter(|it| {
+            !self.is_alive(it)
+                && it.rounds_without_queries < HANDOVER_ROUNDS
+                && self.stillness(it) < self.silence + LONGEST_HANDOVER
+        });
         Company {
             alive: self.alive().cloned().collect(),
             leaving_orphans: gone.map(|it| it.heartbeat.clone()).collect(),
@@ -238,6 +244,19 @@ mod tests {
             });
             assert_eq!(alive.collect::<Vec<_>>(), [3, 3, 3, 3, 2, 2, 2, 2, 2]);
         }
+    }
+
+    #[test]
+    fn what_a_lost_owner_ran_counts_only_for_a_while_if_one_of_its_queries_is_never_claimed() {
+        let [me, lost] = [1, 2].map(|number| NodeId::new(Role::Coordinator, number));
+        let mut peers = Peers::new(me, Duration::from_secs(2));
+        let counted = (0..60).filter(|&second| {
+            let now = Time::from_micros(second * 1_000_000);
+            peers.handle_heartbeats(now, vec![heartbeat(me, second, 1), heartbeat(lost, 0, 1)]);
+            peers.orphans(now, [("q".parse().unwrap(), lost)], &Offered::new());
+            !peers.company().leaving_orphans.is_empty()
+        });
+        assert_eq!(Vec::from_iter(counted), Vec::from_iter(2..12));
     }
 
     #[test]
