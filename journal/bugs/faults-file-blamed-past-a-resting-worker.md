@@ -9,7 +9,7 @@ Kind: promise. State: fixed.
 **Cause.** Only the workers that take tasks had a say, so setting one aside completed the verdict.
 
 **Fix.** Those that are set aside get the task too, once, unless an examination since has found them without their disk, the store or
-their peers. One on which it succeeds is taken back. The error that the client gets is never theirs.
+their peers. One on which it succeeds is taken back.
 
 **Cost.** While a worker is set aside, a file that is really bad fails its query a few seconds later, or 10 s later if the task hangs there.
 

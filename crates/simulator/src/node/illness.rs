@@ -26,7 +26,7 @@ pub enum Illness {
     /// Its probes show a third of the speed, which is not slow enough to be set aside for.
     Sluggish,
     RefusedTables,
-    /// Only those of which a task scans less than `LARGE_SCAN_BYTES`,
+    /// Only those of which a task scans less than `LARGE_SCAN_BYTES`, whose files it does not find,
     RefusedSmallTables,
     /// or only the others.
     RefusedLargeTables,

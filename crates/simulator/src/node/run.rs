@@ -335,7 +335,7 @@ impl World {
             if is_telling || illness == Illness::RefusedByStore {
                 self.feel(worker, illness);
             }
-            return Step::Fail(refused());
+            return Step::Fail(if illness == Illness::RefusedSmallTables { not_found() } else { refused() });
         } else if bytes > 0 && !self.reaches_store(worker) {
             return Step::Fail(store_unavailable());
         } else if bytes > 0 {
@@ -483,6 +483,10 @@ fn is_inline(run: &Run) -> bool {
 
 fn refused() -> Failure {
     Failure::Unreadable(QueryError::new(ErrorCode::PermissionDenied, "the store refuses"))
+}
+
+fn not_found() -> Failure {
+    Failure::Unreadable(QueryError::new(ErrorCode::SnapshotGone, "there is no such file"))
 }
 
 fn store_unavailable() -> Failure {

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use holdfast_protocol::NodeId;
+use holdfast_protocol::{NodeId, QueryError};
 
 use super::StageState;
 use crate::Time;
@@ -15,37 +15,42 @@ use crate::owner::Shared;
 #[derive(Debug)]
 pub(super) struct Canvass {
     pub index: u32,
+    /// That of the workers which have been asked in turn. Whoever answers last may have another, for an illness of its own.
+    error: QueryError,
     began: Time,
     /// Workers that come later are left out, or a fleet that keeps changing would never be done.
     undecided: BTreeSet<NodeId>,
 }
 
 impl StageState {
-    /// The task has found a file unreadable on `worker`, and `is_likely` to on any. Returns whether that is now certain.
-    pub(super) fn note_refusal(&mut self, shared: &Shared, index: u32, worker: NodeId, is_likely: bool) -> bool {
+    /// The task has found a file unreadable on `worker`, and is `likely` to on any. Returns the error once that is certain.
+    pub(super) fn note_refusal(
+        &mut self,
+        shared: &Shared,
+        index: u32,
+        worker: NodeId,
+        likely: Option<QueryError>,
+    ) -> Option<QueryError> {
         let Shared { fleet, triage, now, .. } = shared;
-        let is_set_aside = |worker| fleet.sickness(worker).is_some();
-        // Its error may be its illness's, and not the file's.
-        if is_set_aside(worker) {
-            return false;
-        }
         self.canvass.take_if(|it| it.index != index && !self.need.is_missing(it.index));
-        if let Some(Canvass { began, undecided, .. }) = self.canvass.as_mut().filter(|it| it.index == index) {
-            let is_ruled_out = |it| !triage.is_worth_asking(fleet, it) && triage.has_examined(it, *began);
+        if let Some(Canvass { error, began, undecided, .. }) = self.canvass.as_mut().filter(|it| it.index == index) {
+            let is_ruled_out = |it| {
+                fleet.sickness(it).is_some() && !triage.is_worth_asking(fleet, it) && triage.has_examined(it, *began)
+            };
             undecided.retain(|&it| it != worker && fleet.is_staying(it) && !is_ruled_out(it));
-            return undecided.is_empty();
+            return undecided.is_empty().then(|| error.clone());
         }
-        if !is_likely {
-            return false;
-        }
-        let witnesses: BTreeSet<_> = self.retries(index).witnesses().chain([worker]).collect();
-        let is_undecided = |&it: &NodeId| fleet.is_staying(it) && (is_set_aside(it) || !witnesses.contains(&it));
+        let error = likely?;
+        let witnesses: BTreeSet<_> = self.retries(index).witnesses().collect();
+        let is_undecided = |&it: &NodeId| {
+            it != worker && fleet.is_staying(it) && (fleet.sickness(it).is_some() || !witnesses.contains(&it))
+        };
         let undecided: BTreeSet<_> = fleet.members().filter(is_undecided).collect();
         if undecided.is_empty() {
-            return true;
+            return Some(error);
         }
-        self.canvass.get_or_insert(Canvass { index, began: *now, undecided });
-        false
+        self.canvass.get_or_insert(Canvass { index, error, began: *now, undecided });
+        None
     }
 
     pub fn is_canvassing(&self, index: u32, worker: NodeId) -> bool {

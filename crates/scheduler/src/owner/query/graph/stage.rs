@@ -195,12 +195,12 @@ impl StageState {
     ) -> Result<(), QueryError> {
         self.stale = true;
         let noted = self.retries[index as usize].note(shared, worker, failure);
-        if shared.fleet.sickness(worker).is_some() && matches!(failure, Failure::Transient(_) | Failure::Unreadable(_))
-        {
-            self.stop_canvassing(index, worker);
+        match failure {
+            Failure::Unreadable(_) => return self.note_refusal(shared, index, worker, noted.err()).map_or(Ok(()), Err),
+            Failure::Transient(_) if shared.fleet.sickness(worker).is_some() => self.stop_canvassing(index, worker),
+            _ => {}
         }
-        let Failure::Unreadable(error) = failure else { return noted };
-        if self.note_refusal(shared, index, worker, noted.is_err()) { Err(error.clone()) } else { Ok(()) }
+        noted
     }
 
     pub fn put_on_trial(&mut self, index: u32) {
