@@ -198,3 +198,17 @@ def test_giving_up_records_once_covers_no_later_loss(tmp_path):
     max(records.iterdir()).unlink()
     with scene.cluster("real") as cluster, pytest.raises(QueryFailed, match=r"has 1 records.*_catalog\.lost-3\.2"):
         cluster.start(1, 1).client().query("SHOW SCHEMAS FROM lake")
+
+
+def test_a_longer_history_does_not_take_the_place_of_confirmed_writes(tmp_path):
+    scene, warehouse = Scene(tmp_path, f"warehouse:{tmp_path}/warehouse", "insert"), tmp_path / "warehouse"
+    warehouse.rename(tmp_path / "disk"), warehouse.mkdir(), (warehouse / "_catalog.lost-3").touch()
+    with scene.cluster("real") as cluster:
+        cluster.start(1, 1).client().query("CREATE SCHEMA lake.confirmed")
+    warehouse.rename(tmp_path / "hidden"), (tmp_path / "disk").rename(warehouse)
+    with scene.cluster("real") as cluster:
+        client = cluster.start(1, 1).client()
+        with pytest.raises(QueryFailed, match=r"CORRUPT_FILE.* has 3 records, but this cluster has seen others"):
+            scene.query(client, "TABLE t")
+        (warehouse / "_catalog.lost-3.1").touch()
+        assert scene.query(client, "TABLE t") == scene.rows

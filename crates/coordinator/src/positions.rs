@@ -17,11 +17,11 @@ impl fmt::Debug for WarehousePositions {
 
 #[async_trait]
 impl Positions for WarehousePositions {
-    async fn highest(&self, catalog: &str) -> Result<u64, QueryError> {
+    async fn highest(&self, catalog: &str) -> Result<(u64, Option<(u64, String)>), QueryError> {
         Ok(self.0.warehouse_position(catalog).await?)
     }
 
-    async fn raise(&self, catalog: &str, position: u64) -> Result<(), QueryError> {
-        Ok(self.0.raise_warehouse_position(catalog, position).await?)
+    async fn raise(&self, catalog: &str, position: u64, token: Option<&str>) -> Result<(), QueryError> {
+        Ok(self.0.raise_warehouse_position(catalog, position, token).await?)
     }
 }

@@ -50,6 +50,10 @@ pub fn warehouse(catalog: &str) -> String {
     format!("warehouse/{catalog}")
 }
 
+pub fn warehouse_sample(catalog: &str) -> String {
+    format!("{}.sample", warehouse(catalog))
+}
+
 pub fn overflow(query: &QueryId) -> String {
     format!("{OVERFLOW}{query}.")
 }

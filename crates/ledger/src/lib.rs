@@ -24,7 +24,7 @@
 //! | `cluster/sequence`, `cluster/time`, `cluster/rewound` | What shows that the ledger has not gone back in time, or that it has. | for ever |
 //! | `cluster/stamp` | What shows that the store is no old copy. | for ever |
 //! | `cluster/stamp-drawn.<number>`, `cluster/stamp-after.<number>` | What a stamp holds, and the one stamp that may follow it. | until there is a later one |
-//! | `warehouse/<catalog>[.<position>...]` | The last record that a coordinator has seen in that warehouse's log, since it gave up those up to each position. | for ever |
+//! | `warehouse/<catalog>[.<position>...]` | The last record that a coordinator has seen in that warehouse's log, since it gave up those up to each position. With `.sample`, a late record's token. | for ever |
 //! | `cluster/swept.<duty>` | When the collector last did that. | for ever |
 //!
 //! `format` declares the values, in an encoding that every later version can read and add to.

@@ -49,9 +49,10 @@ use crate::view::ViewMetadata;
 /// Keeps the highest position that each catalog is known to have had, apart from the catalog.
 #[async_trait]
 pub trait Positions: std::fmt::Debug + Send + Sync {
-    async fn highest(&self, catalog: &str) -> Result<u64>;
+    /// With a position and a token that it has been given together, lately.
+    async fn highest(&self, catalog: &str) -> Result<(u64, Option<(u64, String)>)>;
 
-    async fn raise(&self, catalog: &str, position: u64) -> Result<()>;
+    async fn raise(&self, catalog: &str, position: u64, token: Option<&str>) -> Result<()>;
 }
 
 /// A metastore that can be changed. Its names are exact.

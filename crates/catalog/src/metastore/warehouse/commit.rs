@@ -50,7 +50,7 @@ impl<'a> Committer<'a> {
         let (mut offered, mut failures, mut is_unaccounted) = (None, 0, false);
         if self.intent.position > 0 && self.intent.previous.is_none() {
             // An earlier release has seen it, and did not tell the ledger.
-            log.tips.raise(self.intent.position).await?;
+            log.tips.raise(self.intent.position, None).await?;
         }
         for round in 0..MOST_ROUNDS {
             let unsettled = |error| if has_offered { Unsettled::InDoubt(error) } else { Unsettled::NotSent(error) };

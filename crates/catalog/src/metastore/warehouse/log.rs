@@ -167,7 +167,7 @@ impl Log {
                 return Err(self.gap(state.position + 1).await?);
             }
         }
-        if state.position < tip.position {
+        if state.position < tip.position || !self.has_sample(&tip, &state).await? {
             self.branch_off(&tip, state.position).await?;
         } else {
             self.check_seam(tip.position, &state).await?;
@@ -175,13 +175,21 @@ impl Log {
         }
         if state.position > known.position {
             self.make_durable().await?;
-            self.tips.raise(state.position).await?;
+            self.tips.raise(state.position, state.token.as_deref()).await?;
         }
         let mut latest = self.latest.lock();
         if latest.position <= state.position {
             *latest = state.clone();
         }
         Ok(state)
+    }
+
+    async fn has_sample(&self, tip: &Tip, state: &State) -> Result<bool> {
+        Ok(match &tip.sample {
+            None => true,
+            Some((position, token)) if *position == state.position => state.token.as_ref() == Some(token),
+            Some((position, token)) => self.read(*position).await?.is_some_and(|it| it.receipt.token == *token),
+        })
     }
 
     /// The operator's word is kept in the warehouse, so it does not count for a folder that is found in its place.
@@ -200,8 +208,9 @@ impl Log {
             0 => (ErrorCode::CatalogUnavailable, "mount the warehouse's disk, or correct its URL"),
             _ => (ErrorCode::CorruptFile, RESTORE),
         };
+        let seen = if found < expected { expected.to_string() } else { "others".to_owned() };
         let message = format!(
-            "{} has {found} records, but this cluster has seen {expected} in that catalog; {remedy}. To go on without \
+            "{} has {found} records, but this cluster has seen {seen} in that catalog; {remedy}. To go on without \
             the writes that are lost, create the empty file {waiver}",
             self.folder
         );

@@ -13,6 +13,8 @@ use crate::Positions;
 #[derive(Debug, Default)]
 pub struct Tip {
     pub position: u64,
+    /// A late record of this branch and its token, which another history lacks however long it is.
+    pub sample: Option<(u64, String)>,
     /// Such as `.71`. Empty for the first.
     pub branch: String,
 }
@@ -39,8 +41,8 @@ impl Tips {
     pub async fn latest(&self) -> Result<Tip> {
         let (mut tip, mut branch) = (Tip::default(), String::new());
         let Some((catalog, positions)) = self.ledger.get() else { return Ok(tip) };
-        while let position @ 1.. = positions.highest(&format!("{catalog}{branch}")).await? {
-            tip = Tip { position, branch };
+        while let (position @ 1.., sample) = positions.highest(&format!("{catalog}{branch}")).await? {
+            tip = Tip { position, sample, branch };
             branch = tip.next_branch();
         }
         Ok(tip)
@@ -50,9 +52,9 @@ impl Tips {
         *self.branch.lock() = branch;
     }
 
-    pub async fn raise(&self, position: u64) -> Result<()> {
+    pub async fn raise(&self, position: u64, token: Option<&str>) -> Result<()> {
         let Some((catalog, positions)) = self.ledger.get() else { return Ok(()) };
         let name = format!("{catalog}{}", self.branch.lock());
-        positions.raise(&name, position).await
+        positions.raise(&name, position, token).await
     }
 }
