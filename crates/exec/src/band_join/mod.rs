@@ -4,6 +4,7 @@
 //! search. The whole condition is still tested on the pairs that are found. A row with a flag that stands in an `OR` with
 //! either comparison is tried with every other.
 
+mod pieces;
 mod points;
 
 use std::ops::Range;
@@ -26,9 +27,10 @@ use itertools::Itertools;
 
 use crate::batches::{Batches, coalesced};
 use crate::broadcast::Charged;
-use crate::leaf;
+use crate::sort::write_run;
 use crate::spill::Hoard;
-use crate::stand_in::{Run, with_inputs};
+use crate::stand_in::Run;
+use pieces::Pieces;
 use points::Points;
 
 /// The sides, as indexes.
@@ -61,15 +63,25 @@ async fn start(band: Arc<Band>, operator: Exec, context: Arc<TaskContext>) -> Re
     let inputs = operator.children();
     let mut hoard = Hoard::of_join_side(inputs[HELD].schema(), context.memory_pool());
     let mut rest = inputs[HELD].execute(0, Arc::clone(&context))?.boxed();
-    if hoard.fill(&mut rest).await?.is_err() {
-        // DataFusion's nested loop can spill. It reads on, since an input that is executed again may give other rows.
-        let begun = leaf::from_stream(inputs[HELD].schema(), hoard.into_stream().chain(rest).boxed())?;
-        let sides = vec![begun, Arc::clone(inputs[STREAMED])];
-        return Ok(with_inputs(Arc::clone(&operator), sides)?.execute(0, context)?.boxed());
-    }
-    let held = hoard.into_rows()?;
-    let step = async |mut joining: Joining| Ok(joining.next().await?.map(|batch| (batch, joining)));
-    Ok(stream::try_unfold(Joining::new(band, held, inputs[STREAMED], context)?, step).boxed())
+    let streamed = || inputs[STREAMED].execute(0, Arc::clone(&context)).map(coalesced);
+    let batch_rows = context.session_config().batch_size();
+    let joining = if hoard.fill(&mut rest).await?.is_ok() {
+        Joining::new(band, (hoard.into_rows()?, streamed()?), inputs[STREAMED].schema(), batch_rows, None)?
+    } else {
+        // Each input is executed once, since it may give other rows the next time.
+        let held = write_run(hoard.into_stream().chain(rest).boxed(), &inputs[HELD].schema(), &context).await?;
+        let sides = [held, write_run(streamed()?, &inputs[STREAMED].schema(), &context).await?];
+        let mut pieces = Pieces::new(sides, band.keeps_unmatched[STREAMED], Arc::clone(&context))?;
+        Joining::new(band, pieces.take().await?, inputs[STREAMED].schema(), batch_rows, Some(pieces))?
+    };
+    let step = async |mut joining: Joining| loop {
+        if let Some(batch) = joining.next().await? {
+            return Ok(Some((batch, joining)));
+        }
+        let Some(next) = joining.of_next_piece().await? else { return Ok(None) };
+        joining = next;
+    };
+    Ok(stream::try_unfold(joining, step).boxed())
 }
 
 impl Band {
@@ -175,7 +187,7 @@ fn alternatives(term: &Expr) -> Vec<&Expr> {
     }
 }
 
-/// One execution.
+/// One execution, or its part for one piece of the held side.
 struct Joining {
     band: Arc<Band>,
     batch_rows: usize,
@@ -187,21 +199,40 @@ struct Joining {
     /// What is left to try for the streamed batch.
     key_ranges: Vec<(u32, Range<usize>)>,
     matched: [Vec<bool>; 2],
+    /// Whether the pieces know what has been matched of the streamed batch.
+    is_settled: bool,
+    pieces: Option<Pieces>,
 }
 
 impl Joining {
-    fn new(band: Arc<Band>, held: Arc<Charged<RecordBatch>>, input: &Exec, context: Arc<TaskContext>) -> Result<Self> {
-        let streamed = RecordBatch::new_empty(input.schema());
+    fn new(
+        band: Arc<Band>,
+        (held, input): (Arc<Charged<RecordBatch>>, Batches),
+        streamed: SchemaRef,
+        batch_rows: usize,
+        pieces: Option<Pieces>,
+    ) -> Result<Self> {
+        let streamed = RecordBatch::new_empty(streamed);
         Ok(Self {
-            batch_rows: context.session_config().batch_size(),
-            input: Some(coalesced(input.execute(0, context)?)),
+            batch_rows,
+            input: Some(input),
             points: band.points([&held.value, &streamed][band.point.0])?,
             key_ranges: Vec::new(),
             matched: [vec![false; held.value.num_rows()], Vec::new()],
+            is_settled: true,
+            pieces,
             streamed,
             held,
             band,
         })
+    }
+
+    async fn of_next_piece(mut self) -> Result<Option<Self>> {
+        let Some(mut pieces) = self.pieces.take().filter(|pieces| !pieces.are_all_taken()) else { return Ok(None) };
+        let (band, streamed, batch_rows) = (Arc::clone(&self.band), self.streamed.schema(), self.batch_rows);
+        // The next piece needs this one's memory.
+        drop(self);
+        Self::new(band, pieces.take().await?, streamed, batch_rows, Some(pieces)).map(Some)
     }
 
     async fn next(&mut self) -> Result<Option<RecordBatch>> {
@@ -210,6 +241,9 @@ impl Joining {
             tokio::task::coop::consume_budget().await;
             let made = if !self.key_ranges.is_empty() {
                 self.try_pairs()?
+            } else if !std::mem::replace(&mut self.is_settled, true) {
+                self.pieces.iter_mut().for_each(|pieces| pieces.settle(&mut self.matched[STREAMED]));
+                continue;
             } else if !self.matched[STREAMED].is_empty() {
                 self.unmatched(STREAMED)?
             } else if self.input.is_some() {
@@ -237,7 +271,7 @@ impl Joining {
         let bounds = self.band.bounds.map(|bound| bounded.column(bound));
         self.key_ranges = self.points.key_ranges(bounds, &self.band.flagged(1 - side, bounded))?;
         self.matched[STREAMED] = vec![false; batch.num_rows()];
-        (self.input, self.streamed) = (Some(input), batch);
+        (self.input, self.streamed, self.is_settled) = (Some(input), batch, false);
         Ok(())
     }
 

@@ -128,7 +128,8 @@ async fn merge_from(
     Ok(())
 }
 
-async fn write_run(mut rows: Batches, schema: &SchemaRef, context: &Arc<TaskContext>) -> Result<Spilled> {
+/// In small blocks, so that little is held when they are read back.
+pub async fn write_run(mut rows: Batches, schema: &SchemaRef, context: &Arc<TaskContext>) -> Result<Spilled> {
     let mut spiller = Spiller::new(Arc::clone(schema), 1, context);
     while let Some(batch) = rows.try_next().await? {
         let (batch, bytes) = without_slack(&batch)?;

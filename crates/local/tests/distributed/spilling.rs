@@ -183,6 +183,20 @@ async fn a_band_join_that_is_refused_memory_executes_its_held_side_only_once() {
     }
 }
 
+/// Few rows match, and those in one piece only. Some points and bounds are NULL.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_band_join_takes_its_held_side_piece_by_piece() {
+    let world = World::new().await;
+    let points = format!("(select i as p, s, nullif(i * 7 % 50000, 14) as x from {MANY} where i % 3 = 0)");
+    let bands = format!("(select i as b, nullif(i, 31) as low, i + i % 4 - 1 as high from {MANY} where i % 3 = 1)");
+    for join in ["inner", "left", "right", "full"] {
+        for (left, right) in [(&points, &bands), (&bands, &points)] {
+            let sql = format!("select p, s, b from {left} {join} join {right} on x between low and high");
+            check(&world, single(), ("rows of a join", 4), &sql).await;
+        }
+    }
+}
+
 /// Runs of peers, of NULLs and of rows without a match are longer than a batch. Peers have the same values.
 #[tokio::test(flavor = "multi_thread")]
 async fn an_asof_join_takes_its_right_side_piece_by_piece() {
