@@ -112,6 +112,24 @@ def test_a_paused_result_goes_on_as_it_is_read_even_under_a_new_owner(cluster, h
     assert client.result(query).table.num_rows == 600_572
 
 
+@pytest.mark.parametrize("is_acknowledged", [False, True])
+def test_a_paused_result_fails_once_a_page_that_its_reader_lacks_is_lost(cluster, is_acknowledged):
+    cluster.settings["coordinator"] |= {"single_task_bytes": 0, "split_bytes": "1MiB"}
+    owner, door = (Client([url], patience=60) for url in cluster.start(2, 1).urls())
+    query = owner.submit(EXPORT, page_rows=5000, limits={"result_max_unread_size": "2MB"})["id"]
+    wait_until(lambda: owner.request("GET", f"/v1/queries/{query}/pages/0").status == 200, "the first page")
+    owner.wait_for(query, lambda status: status["waiting_for"] == "reader")
+    if is_acknowledged:
+        door.acknowledge(query, 0)
+    (cluster.folder / "store" / "pages" / query).rename(cluster.folder / "lost")
+
+    page = door.request("GET", f"/v1/queries/{query}/pages/0")
+
+    assert (page.status, page.json()["error"]["code"]) == (503, "OUTPUT_LOST")
+    error = owner.status(query)["error"]
+    assert (error and error["code"]) == (None if is_acknowledged else "OUTPUT_LOST")
+
+
 def test_a_result_that_may_leave_nothing_unread_goes_on_for_a_reader_at_any_coordinator(cluster):
     owner, door = cluster.start(2, 1).urls()
     client = Client([door], patience=90)

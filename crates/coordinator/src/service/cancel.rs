@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use holdfast_ledger::{Appended, Found};
+use holdfast_ledger::{Appended, Found, Reading};
 use holdfast_net::User;
 use holdfast_protocol::{Ending, Entry, ErrorCode, Outcome, QueryError, QueryId, QueryLog, Record};
 
@@ -17,8 +17,7 @@ const WAIT_FOR_COMMIT: Duration = Duration::from_secs(2);
 impl QueryService {
     /// Cancels the query, unless it has ended or is committing.
     pub async fn cancel(&self, user: &User, query: &QueryId) -> Result<Status, QueryError> {
-        let started = Instant::now();
-        let mut reading = match self.read_at_least_outline(user, query).await {
+        let reading = match self.read_at_least_outline(user, query).await {
             Err(error) if error.code == ErrorCode::NotFound => {
                 self.cancel_announced(user, query).await?;
                 self.withdraw(user, query);
@@ -27,21 +26,38 @@ impl QueryService {
             }
             reading => reading?,
         };
+        let mut reading = self.end_for_owner(user, reading, Outcome::Cancelled).await?;
+        let too_late_at = Instant::now();
+        while reading.log.is_committing() && too_late_at.elapsed() < WAIT_FOR_COMMIT {
+            tokio::time::sleep(WAIT_FOR_COMMIT / 40).await;
+            reading = self.read_at_least_outline(user, query).await?;
+        }
+        Ok(Status::new(user, &reading.log, reading.acknowledged, None, &self.settings.prices))
+    }
+
+    /// Returns once the query has ended, in this way or another, or is committing.
+    pub(super) async fn end_for_owner(
+        &self,
+        user: &User,
+        mut reading: Reading,
+        outcome: Outcome,
+    ) -> Result<Reading, QueryError> {
+        let (started, query) = (Instant::now(), &reading.log.id.clone());
         let stats = self.view(&reading.log).await.map(|view| view.stats);
         while reading.log.can_be_cancelled() {
             if started.elapsed() > GIVE_UP_AFTER {
-                return Err(QueryError::new(ErrorCode::LedgerUnavailable, "the query is not cancelled yet; ask again"));
+                return Err(QueryError::new(ErrorCode::LedgerUnavailable, "the query has not ended yet; ask again"));
             }
             let log = &reading.log;
             let record = Record {
                 writer: self.id,
                 entries: vec![Entry::Ended(Ending {
                     stats: stats.unwrap_or(log.stats),
-                    ..self.ending(log, Outcome::Cancelled)
+                    ..self.ending(log, outcome.clone())
                 })],
             };
             if self.ledger.append(query, log.next_position, &record).await? == Appended::Written {
-                tracing::info!(%query, user = user.name, "cancelled");
+                tracing::info!(%query, user = user.name, ?outcome, "ended for its owner");
                 self.logs.appended(query, log.next_position, &record);
                 if log.owner == self.id {
                     self.log_changed(query).await;
@@ -53,12 +69,7 @@ impl QueryService {
             }
             reading = self.read_at_least_outline(user, query).await?;
         }
-        let too_late_at = Instant::now();
-        while reading.log.is_committing() && too_late_at.elapsed() < WAIT_FOR_COMMIT {
-            tokio::time::sleep(WAIT_FOR_COMMIT / 40).await;
-            reading = self.read_at_least_outline(user, query).await?;
-        }
-        Ok(Status::new(user, &reading.log, reading.acknowledged, None, &self.settings.prices))
+        Ok(reading)
     }
 
     /// A query that is not in the ledger may be being planned, on any coordinator.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use holdfast_net::{Charge, User};
-use holdfast_protocol::{ErrorCode, PageLookup, QueryError, QueryId, QueryLog};
+use holdfast_protocol::{ErrorCode, Outcome, PageLookup, QueryError, QueryId, QueryLog};
 use holdfast_shuffle::Page;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -106,13 +106,22 @@ impl QueryService {
     }
 
     async fn read_page(&self, user: &User, log: &Arc<QueryLog>, number: u64) -> Result<(Page, Charge), QueryError> {
-        let page = match self.pages.charge(user, log, number).await {
-            Ok(charge) => self.pages.read(log, number).await.map(|page| (page, charge)),
-            Err(error) => Err(error),
+        let read = async || -> Result<_, QueryError> {
+            let charge = self.pages.charge(user, log, number).await?;
+            Ok((self.pages.read(log, number).await?, charge))
         };
-        if page.is_err() {
+        let page = match read().await {
+            // It may have been damaged on its way here.
+            Err(error) if error.code == ErrorCode::OutputLost => read().await,
+            page => page,
+        };
+        if let Err(error) = &page {
             // The collector may have been there first, and then the query's expiry is the better answer.
-            self.read(user, &log.id).await?;
+            let reading = self.read(user, &log.id).await?;
+            // A page is never made again, so the result cannot be whole. But a reader who has had this one can carry on.
+            if error.code == ErrorCode::OutputLost && reading.acknowledged < Some(number) {
+                self.end_for_owner(user, reading, Outcome::Failed(error.clone())).await?;
+            }
         }
         page
     }
