@@ -82,3 +82,8 @@ broadcast the script took 4.9 s, and 5.9 s with the handshakes. The four wide st
 Those stages made about 6.9 million requests, producers times readers, at 43,000 to 61,000 a second on 200 cores: 3 to 5 ms
 of a core for each, on VMs whose network runs through tunnels. One constant would reproduce that. We did not add it, because
 its only source would be the run that it is then said to predict, and it would describe those tunnels more than the engine.
+
+## A wait that was fair
+In crowded seed 73300307 a user's oldest query had nothing for 20.6 s, and `starvation` allows 20. The queue had kept its rule. Each worker got 4.3 MB/s
+of the store, and the query had just had 9 MB there, nearly alone. Its lane then had a fifth, of which two other users were owed as much
+first. It was served as soon as they had had that. Neither the rule nor the checker's limit was changed.

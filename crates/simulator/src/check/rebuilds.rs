@@ -36,8 +36,12 @@ pub fn finish(world: &World, query: QueryIndex, id: AttemptId) -> Result<(), Vio
     let would_do = |first: &&Execution| {
         let long_before = |at| again.launched - at > STRAGGLER_SLACK;
         let is_young = |end| end - first.launched < STRAGGLER_SLACK;
-        let saved_winner =
-            first.read && first.attempt.epoch == id.attempt.epoch && first.stored.is_some_and(long_before);
+        // It may be deleted at any moment. Only a loss in the store excuses wanting it after that.
+        let is_past_use = first.given_up && world.queries[query].history.store_lost_output;
+        let saved_winner = !is_past_use
+            && first.read
+            && first.attempt.epoch == id.attempt.epoch
+            && first.stored.is_some_and(long_before);
         first.attempt < id.attempt
             && first.basis == again.basis
             && match first.finished {

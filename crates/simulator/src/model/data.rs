@@ -96,6 +96,8 @@ pub struct Execution {
     pub spoiled: bool,
     /// The store still lists it, but its bytes are of no use.
     pub damaged: bool,
+    /// Its owner has sent the ledger its release, which may not have arrived.
+    pub given_up: bool,
     /// The store had it, and it was deleted on the log's word.
     pub deleted: bool,
     /// Once it has finished.
@@ -139,6 +141,7 @@ impl Execution {
             stored,
             spoiled: false,
             damaged: false,
+            given_up: false,
             deleted: false,
             report,
             report_stored,

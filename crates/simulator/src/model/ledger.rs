@@ -86,6 +86,7 @@ impl World {
     }
 
     pub(crate) fn append(&mut self, append: Append) {
+        self.note_given_up(append.query, &append.record);
         // As if every step of a plan were too large for the ledger itself. The first is the client's to send elsewhere.
         let is_large = append.record.entries.iter().any(|entry| matches!(entry, Entry::Planned(_)));
         if is_large && self.is_cut_off(append.from) {
@@ -133,6 +134,16 @@ impl World {
         };
         if let Some(delay) = answer_after {
             self.answer_append(append, outcome, delay);
+        }
+    }
+
+    fn note_given_up(&mut self, query: QueryIndex, record: &Record) {
+        for entry in &record.entries {
+            let Entry::Released(releases) = entry else { continue };
+            for (stage, execution) in self.queries[query].executions.all_mut() {
+                execution.given_up |=
+                    releases.iter().any(|it| it.stage.index() == stage && execution.attempt < it.before);
+            }
         }
     }
 

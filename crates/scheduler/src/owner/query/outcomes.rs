@@ -137,6 +137,11 @@ impl Query {
             shared.triage.note_needed(&mut shared.fleet, &mut shared.counters, worker);
         }
         for mishap in stage.note_success(id.task.index).into_iter().filter(|mishap| Some(mishap.worker) != holder) {
+            // When it was examined, there may have been nobody who could read these files.
+            if mishap.is_refusal {
+                let splits = &stage.definition().tasks[id.task.index as usize].splits;
+                shared.triage.note_doubted_files(shared.now, mishap.worker, splits);
+            }
             shared.triage.note_lone_failure(shared.now, &mut shared.fleet, mishap);
         }
         if let Some(replaced) = stage.crown(output, holder, self.recorder.age_ms(shared.now)) {

@@ -34,7 +34,7 @@ pub struct Mishap {
     pub worker: NodeId,
     pub at: Time,
     pub code: ErrorCode,
-    is_refusal: bool,
+    pub is_refusal: bool,
     /// When it first failed in the same way after an examination had cleared the worker.
     repeated: Option<Time>,
 }
