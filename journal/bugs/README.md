@@ -173,6 +173,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A rule on a second name stopped reads but no writes](security-write-ignores-second-names.md)
 
 ## A node ends
+- **Open:** [A query that has its owners aborted, or killed for memory, ends every coordinator that takes it over](security-query-aborts-its-owners.md)
 - [One query can take a worker a fifth past `--memory`](exec-06-worker-passes-its-memory.md)
 - [Three range joins and a `GROUP BY` ended the worker, and their `EXPLAIN` the coordinator](exec-09-guessed-size-makes-millions-of-partitions.md)
 - [Results that nobody read took a worker far beyond its memory](faults-08-paused-results-outgrow-a-worker.md)
@@ -196,8 +197,10 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [The memory that commits share was counted in pages, whatever their size](writes-commits-are-counted-in-pages.md)
 
 ## A query or a node is stuck
+- **Open:** [A worker whose inventory is over 256 MiB cannot link to the owner of its outputs](faults-inventory-too-large-for-link.md)
 - [Forty `LEFT JOIN`s on one id were never planned](exec-04-many-left-joins-plan-for-ever.md)
 - [Thirty-two window totals over a million rows were never planned](exec-05-many-windows-plan-for-ever.md)
+- [A range join whose held side did not fit tried every pair of rows](exec-band-join-becomes-a-nested-loop.md)
 - [One request for a later page stopped a large result for good](faults-02-later-page-hangs-a-result.md)
 - [A paused result never went on if its reader's coordinator could not call the owner](faults-03-reader-cut-off-from-the-owner.md)
 - [One saved output that the store answered with an error stopped its query for good](faults-04-unreadable-saved-output.md)
@@ -220,6 +223,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A `--stable` coordinator answers 503 for ever to wrong SQL that takes over 5 s to plan](promises-12-front-door-never-refuses.md)
 - [A write never ended if its owner alone lost the store as it committed](promises-21-cut-off-owner-keeps-commit.md)
 - [A statement that a warehouse denied never ended if its owner was reclaimed meanwhile](promises-denied-write-left-in-doubt.md)
+- [A paused result that had lost a page ran on until its time limit](promises-paused-result-with-lost-page.md)
 - [Raising `queries_at_once` stopped a waiting query for as long as its group stayed busy](promises-raised-limit-starves-queued.md)
 - [A query that names something unrepeatable could wait for its recovery without end if a saved output was damaged](promises-recovery-never-ends.md)
 - [A stage of over 256 MiB jams the link to a worker, so that others' queries do not run](security-11-large-stage-jams-links.md)
@@ -234,6 +238,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 
 ## Other promises
 - **Open:** [Scans of small row groups are not shared, though the store is the limit](faults-small-row-groups-not-shared.md)
+- **Open:** [A submission is refused for good if a catalog's bucket refuses only the coordinator that it reaches](promises-bucket-refuses-one-coordinator.md)
 - **Open:** [Through REST a `RENAME` that is in doubt ends with `COMMIT_UNKNOWN` if another statement renames or drops its table first](writes-overtaken-rename-is-unknown.md)
 - [An expression failed on a part of a group that a join was about to drop](exec-02-filter-leaves-half-a-group.md)
 - [One lost worker failed a plain join with `NOT_REPEATABLE`](exec-03-filtered-scan-is-not-repeatable.md)
@@ -255,6 +260,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A `.DS_Store` in the ledger's folder stopped the audit log for good](faults-hidden-file-stops-the-audit-log.md)
 - [A query whose file was overwritten failed with a sick worker's `PERMISSION_DENIED`](faults-last-witness-names-the-error.md)
 - [A query that its owner still runs fails because a peer has no room for it](faults-query-of-a-leaving-owner-fails-for-lack-of-room.md)
+- [A worker that was refused the tables while it was alone was not set aside when others came](faults-refused-while-alone.md)
 - [A coordinator whose clock was ahead failed writes to a folder ledger, and a killed one left a file there for ten minutes](faults-scratch-files-age-by-the-wall-clock.md)
 - [A worker that could not read the tables was set aside late, and several such were not at all](faults-sick-tables-not-set-aside.md)
 - [A slow worker that had been set aside was given tasks again while it was still slow](faults-slow-worker-taken-back.md)

@@ -1,13 +1,14 @@
-"""Some scans are not shared, and a catalog that is down holds up what it has nothing to do with."""
+"""Some scans are not shared, and some faults are blamed on the wrong party or on none."""
 
+import contextlib
 import random
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from harness import Oracle
-from harness.known_issues import happens, scene
+from harness import Oracle, paths, wait_until
+from harness.known_issues import Submission, happens, scene
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bugs/faults-small-row-groups-not-shared.md")
@@ -43,3 +44,36 @@ def test_scans_of_small_row_groups_are_shared_when_the_store_is_the_limit(new_cl
         proxy.set(bytes_per_s=4e6)
 
     assert happens(has_riders_after_a_crowd, 15)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/promises-bucket-refuses-one-coordinator.md")
+def test_a_coordinator_that_only_the_tables_bucket_refuses_fails_no_submission_for_good(
+    new_cluster, tpch_on_s3, s3, proxy
+):
+    sql = "SELECT count(*) FROM nation"
+    with scene():
+        cluster = new_cluster(tpch_on_s3, env=s3.env).start(1, 1)
+        sound = cluster.coordinators[0]
+        cluster.env["coordinator"] = proxy.env
+        refused = cluster.add_coordinator()
+        proxy.set(refuse=True)
+        assert Submission(sound.url, sql).wait() == 201
+
+    assert Submission(refused.url, sql).wait() in (201, 503)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/security-query-aborts-its-owners.md")
+def test_a_query_that_aborts_its_owners_does_not_end_them_all(new_cluster, tables):
+    """In this build a coordinator aborts when it runs a query of that name. tests/faults/test_poison.py has a panic."""
+    with scene():
+        cluster = new_cluster(tables, binary=paths.SABOTAGE_BINARY).start(5, 1)
+        query = Submission(cluster.urls()[0], "SELECT 1", id="abort-running-owner")
+        query.wait()
+
+    def has_ended() -> bool:
+        with contextlib.suppress(Exception):
+            return cluster.client(patience=1).status(query.id)["error"] is not None
+        return False
+
+    wait_until(lambda: not cluster.coordinators or has_ended(), "the query or the last coordinator to end")
+    assert cluster.coordinators
