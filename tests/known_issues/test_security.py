@@ -47,3 +47,20 @@ def test_a_folder_leads_round_no_rule_on_a_table_of_a_server(
         assert root.query("TABLE copy").rows == [(1,)]
 
     assert bob.request("PUT", "/v1/queries/q", {"sql": "TABLE copy"}).status == 403
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/security-listed-though-denied-by-a-link.md")
+def test_a_table_that_is_denied_by_a_link_within_it_is_not_listed(
+    cluster_with_users, security, tables, write_table, tmp_path
+):
+    with scene():
+        write_table("secret", "SELECT 1 id")
+        (tables / "sample").mkdir()
+        (tables / "sample/0.parquet").symlink_to(tables / "secret/0.parquet")
+        (access := tmp_path / "access.toml").write_text(
+            "rule = [{ table = 'secret', allow = [] }, { allow = ['read'] }]"
+        )
+        bob = cluster_with_users(coordinator={"access": access}).client(token=security.tokens["bob"])
+        assert bob.request("PUT", "/v1/queries/q", {"sql": "TABLE sample"}).status == 403
+
+    assert bob.query("SHOW TABLES").rows == []

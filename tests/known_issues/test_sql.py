@@ -23,3 +23,15 @@ def test_try_cast_takes_no_spelling_of_utc_that_trino_does_not(new_cluster, tabl
         assert outcome(client, sql.format("UTC")) == [(False,)]
 
     assert outcome(client, sql.format("Etc/Zulu")) == [(True,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/exec-underestimated-distinct-counts.md")
+def test_two_distinct_counts_spill_though_their_rows_were_underestimated(new_cluster, tables, write_table):
+    values = """(SELECT (i * 8 + x) * 1.5e0 AS n, CAST(i * 8 + x AS varchar) AS s
+        FROM t, UNNEST(sequence(0, 7)) u(x) WHERE i < 1000000)"""
+    with scene():
+        write_table("t", "SELECT range AS i FROM range(8000000)")
+        client = new_cluster(tables, worker={"memory": "256MiB", "cores": 2}).start(1, 1).client()
+        assert outcome(client, f"SELECT count(DISTINCT s) FROM {values}") == [(8_000_000,)]
+
+    assert outcome(client, f"SELECT count(DISTINCT n), count(DISTINCT s) FROM {values}") == [(8_000_000, 8_000_000)]

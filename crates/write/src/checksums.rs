@@ -35,14 +35,15 @@ impl ChecksummedWriter {
     }
 
     pub fn write(&mut self, rows: &RecordBatch) -> Result<()> {
+        if self.row_group.as_ref().is_some_and(|group| group.in_progress_rows() + rows.num_rows() > MOST_ROWS_IN_GROUP) {
+            self.end_row_group()?;
+        }
         let group = match &mut self.row_group {
             Some(group) => group,
             none => none.insert(plain_writer(&self.schema, &self.properties)?),
         };
         group.write(rows)?;
-        let is_full =
-            group.in_progress_size() >= self.row_group_bytes || group.in_progress_rows() >= MOST_ROWS_IN_GROUP;
-        if is_full { self.end_row_group() } else { Ok(()) }
+        if group.in_progress_size() >= self.row_group_bytes { self.end_row_group() } else { Ok(()) }
     }
 
     pub fn end_row_group(&mut self) -> Result<()> {
