@@ -187,6 +187,25 @@ def test_a_create_whose_last_rename_stops_half_way_keeps_its_files(moves_on, lak
     assert lake.other.load_table((lake.schema, "u" if moves_on else "t")).scan().to_arrow()["n"].to_pylist() == [1]
 
 
+@pytest.mark.parametrize(
+    ("sql", "ending"), [("DROP VIEW v", "complete"), ("CREATE VIEW w AS SELECT 1 n", "COMMIT_UNKNOWN")]
+)
+def test_a_statement_ends_whose_view_has_become_a_table_half_way_through_a_rename(sql, ending, lake):
+    """The server says that an entry is a view only after it has made it, and stops when the connection ends."""
+
+    def rename(request: Request) -> None:
+        source, to = [json.loads(request.body)[it] for it in ("source", "destination")]
+        path = request.path.replace("views/rename", f"namespaces/{lake.schema}/views/{source['name']}")
+        view = Request(request.upstream, "GET", path, request.headers | {"content-length": "0"}, b"").forward()
+        location = json.loads(view.body)["metadata"]["location"] + "/half"
+        lake.other.create_table((*to["namespace"], to["name"]), pa.schema([("n", pa.int32())]), location=location)
+
+    lake.direct("CREATE VIEW v AS SELECT 1 n")
+    lake.gateway.on('"destination":{[^}]*"name":"(held|w)"', rename)
+    assert lake.run(sql) == ending
+    assert (("v",) in lake.direct("SHOW TABLES")) == (ending != "complete")
+
+
 def test_a_copy_that_a_late_request_makes_is_not_dropped_with_the_originals_files(lake):
     late = lake.keep(CHANGE)
     assert lake.run("CREATE TABLE t AS SELECT 1 AS n") == "complete"

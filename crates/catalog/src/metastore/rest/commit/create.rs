@@ -134,8 +134,11 @@ impl<'a> Committer<'a> {
                     self.step_on();
                 }
             }
-            if given_up.is_some() && self.has_asked() && self.has_real_name_too(&found, home).await? {
-                return Ok(Verdict::Applied);
+            if given_up.is_some()
+                && self.has_asked()
+                && let Some(verdict) = self.half_renamed(&found, home).await?
+            {
+                return Ok(verdict);
             }
             match given_up.clone() {
                 None => self.send(holding.rename(kind, home)).await?,
@@ -149,11 +152,18 @@ impl<'a> Committer<'a> {
     }
 
     /// A catalog of folders renames by copying and then clearing, and stops if the connection ends in between.
-    async fn has_real_name_too(&self, held: &Found, home: &Place) -> Result<bool> {
+    async fn half_renamed(&self, held: &Found, home: &Place) -> Result<Option<Verdict>> {
         let (catalog, kind) = (self.catalog, kind_of(&self.intent.operation));
-        Ok(held.is_a_folder()
-            && (catalog.load_if_meant(kind, home, &held.uuid).await?.is_some()
-                || catalog.twin_of(held).await?.is_some()))
+        if !held.is_a_folder() {
+            return Ok(None);
+        }
+        if catalog.load_if_meant(kind, home, &held.uuid).await?.is_some() {
+            return Ok(Some(Verdict::Applied));
+        }
+        Ok(catalog.twin_of(held).await?.map(|_| match kind {
+            Kind::Table => Verdict::Applied,
+            Kind::View => self.intent.unknown("the catalog has made a table of it, which should be dropped").verdict,
+        }))
     }
 
     /// Apache's server makes up a namespace for a relation that is created without one. To tell that from the schema,

@@ -98,7 +98,9 @@ impl Committer<'_> {
                 self.step_on();
                 return Ok(false);
             }
-            if self.barrier().is_some() {
+            // SeaweedFS leaves a table where it has half renamed a view. That keeps the namespace, and shuts the rename out.
+            let is_blocked = kind == Kind::View && self.catalog.load_at(Kind::Table, holding).await?.is_some();
+            if is_blocked || self.barrier().is_some() {
                 break;
             }
             self.insist().await?;
