@@ -180,7 +180,7 @@ impl World {
             }
         }
         let has_worker = self.workers.iter().any(|worker| worker.host.is_up() && !worker.noticed);
-        // Workers that go again before they can have joined do not close it.
+        // Workers that go again before they have linked to a coordinator do not close it.
         let reopened = self.mischief.last_gap.clone().filter(|gap| now - gap.end < SLACK).map(|gap| gap.start);
         if has_worker {
             self.mischief.last_gap = since.take().map(|since| since..now).or(self.mischief.last_gap.take());

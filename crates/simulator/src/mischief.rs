@@ -28,6 +28,7 @@ pub struct Mischief {
     pub disturbed_until: Time,
     /// Since when every worker is gone or has a notice.
     pub no_workers_since: Option<Time>,
+    /// The latest such time that is over, until a worker links to a coordinator.
     pub last_gap: Option<Range<Time>>,
     /// Since when every coordinator is cut off from the store and the catalog.
     pub all_cut_off_since: Option<Time>,

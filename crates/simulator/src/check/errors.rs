@@ -24,6 +24,8 @@ pub struct History {
     pub long_cut_off: bool,
     /// The catalog has failed a coordinator that is not cut off, too, and by then that was as long ago.
     pub catalog_given_up_from: Option<Time>,
+    /// Its last try was such a failure.
+    pub catalog_failed_last_try: bool,
     pub store_lost_output: bool,
     pub workers_killed: u32,
     pub table_was_dropped: bool,
@@ -81,7 +83,8 @@ pub fn ending(log: &QueryLog, query: &Query) -> Result<(), Violation> {
         ErrorCode::NoProgress => history.long_outage || history.long_without_workers,
         ErrorCode::StoreUnavailable => history.long_outage,
         ErrorCode::CatalogUnavailable => {
-            let has_failed_all = history.catalog_given_up_from.is_some_and(|from| Some(from) <= query.concluded);
+            let has_failed_all = history.catalog_failed_last_try
+                && history.catalog_given_up_from.is_some_and(|from| Some(from) <= query.concluded);
             log.acceptance.change.is_some() && (history.long_cut_off || has_failed_all)
         }
         _ => false,

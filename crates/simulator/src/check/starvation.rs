@@ -15,6 +15,8 @@ use crate::world::{QueryIndex, World};
 
 /// The least share is a few percent, of turns that each take a fraction of a second.
 const LONGEST_WAIT: Duration = Duration::from_secs(20);
+/// For an owner that is cut off to try a write and offer it, and for a peer to claim it on a slow ledger.
+const HANDOVER: Duration = Duration::from_secs(20);
 /// After a fault: for deaths to be declared, tasks that dawdle to begin, and pauses between retries to end.
 const RECOVERY: Duration = Duration::from_secs(45);
 
@@ -22,7 +24,7 @@ const RECOVERY: Duration = Duration::from_secs(45);
 pub struct Oldest(BTreeMap<QueryIndex, (Served, Time)>);
 
 /// Only a change matters.
-type Served = (usize, u64, usize);
+type Served = (usize, u64, usize, bool);
 
 /// The queries that wait for admission while a limit on queries at once is full.
 pub fn queued(world: &World) -> Vec<QueryIndex> {
@@ -77,12 +79,16 @@ pub fn of_oldest_queries(world: &World, oldest: &mut Oldest) -> Result<(), Viola
     for (&(query, _), run) in world.live_workers().flat_map(|worker| &world.workers[worker].runs) {
         used.entry(query).and_modify(|used| *used += run.used());
     }
-    // It may have to go round other coordinators that are cut off too. `progress` requires it to end.
-    for (index, used) in used.into_iter().filter(|&(index, _)| !has_cut_off_owner(world, index)) {
+    let cut_off = world.live_coordinators().filter(|&index| world.is_cut_off(index)).count() as u32;
+    for (index, used) in used {
         let query = &world.queries[index];
-        let served = (query.executions.all().filter(|it| it.finished.is_some()).count(), used, query.table.tries);
+        // A write may have to go round every coordinator that is cut off, once.
+        let goes_round = world.settings.writes && has_cut_off_owner(world, index);
+        let longest = LONGEST_WAIT + if goes_round { HANDOVER * cut_off } else { Duration::ZERO };
+        let finished = query.executions.all().filter(|it| it.finished.is_some()).count();
+        let served = (finished, used, query.table.tries, goes_round);
         let since = before.get(&index).filter(|(then, _)| *then == served).map_or(world.now, |(_, since)| *since);
-        NoStarvation.requires(world.now - since < LONGEST_WAIT, || {
+        NoStarvation.requires(world.now - since < longest, || {
             format!("{} of user {} has had nothing for {:.0?}", query.id, query.shape.user, world.now - since)
         })?;
         oldest.0.insert(index, (served, since));

@@ -26,7 +26,7 @@ const TIMEOUT: Duration = Duration::from_secs(4);
 #[derive(Debug, Default)]
 pub struct Table {
     version: u32,
-    /// How often a coordinator has set out to commit the write.
+    /// How often a coordinator that is not cut off has set out to commit the write.
     pub tries: usize,
     /// The files of each commit that the write has made.
     pub snapshots: Vec<Vec<Segment>>,
@@ -86,7 +86,7 @@ impl World {
     }
 
     fn look_at_table(&mut self, at: Try) {
-        self.queries[at.query].table.tries += 1;
+        self.queries[at.query].table.tries += usize::from(!self.is_cut_off(at.from));
         let not_sent = |code| Step::Answer(CommitOutcome::NotSent(QueryError::new(code, "not now")));
         let Some(delay) = self.ledger_round_trip(at.from) else {
             return self.next_step(at, Duration::from_secs(1), not_sent(ErrorCode::LedgerUnavailable));
@@ -96,6 +96,7 @@ impl World {
             self.read_log(at.from, at.query, coordinator::Event::Log);
             return self.next_step(at, delay, not_sent(ErrorCode::LedgerUnavailable));
         };
+        self.queries[at.query].history.catalog_failed_last_try = false;
         if self.is_cut_off(at.from) {
             return self.next_step(at, delay + TIMEOUT, not_sent(ErrorCode::CatalogUnavailable));
         }
@@ -103,6 +104,7 @@ impl World {
         table.was_dropped |= table.snapshots.is_empty() && self.random.chance(CHANCE_OF_DROP);
         let step = match () {
             () if self.random.chance(CHANCE_OF_OUTAGE) => {
+                history.catalog_failed_last_try = true;
                 history.catalog_given_up_from.get_or_insert(self.now + self.settings.owner.stall_timeout);
                 not_sent(ErrorCode::CatalogUnavailable)
             }

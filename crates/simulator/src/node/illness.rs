@@ -15,7 +15,7 @@ pub const SLOWDOWN: u32 = 20;
 const PATIENCE: Duration = Duration::from_secs(1);
 const SPIN: Duration = Duration::from_millis(200);
 /// An attempt that is taken elsewhere sooner may only have met a slow answer.
-const TELLING_HANG: Duration = Duration::from_secs(4);
+const TELLING_HANG: Duration = Duration::from_secs(1);
 const LARGE_SCAN_BYTES: u64 = 8 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -237,6 +237,9 @@ impl World {
         let (to, mut session) = (to.id, None);
         self.feed(index, |machine, now| session = Some(machine.handle_connected(now, to)));
         *self.workers[index].link(coordinator) = Link { session, ..Link::default() };
+        if !self.workers[index].noticed {
+            self.mischief.last_gap = None;
+        }
     }
 
     fn perform_for_worker(&mut self, index: usize, action: Action) {
