@@ -7,11 +7,12 @@ Kind: loss. State: fixed.
 **Cause.** The collector took garbage from the ledger alone. And a file's name came from its attempt, which a second history names again.
 
 **Fix.** Before a file is deleted its table is looked for by its UUID, and what the manifests name is kept: those of the write's snapshot or, if that has expired,
-of the snapshots that inherit from expired ones. Nothing is deleted in another warehouse, or beside the metadata of a table that the REST catalog lacks. Each attempt
+of the snapshots that inherit from expired ones. Nothing is deleted in another warehouse, or beside the metadata and manifests of a table that the REST catalog lacks.
+Each attempt
 numbers its files from a random start. Siblings: a commit lists its files first, as the other history may have collected them. Through REST, a `CREATE` whose folder has
 metadata looks for its table, which it would have made twice in one folder, and an `INSERT` follows a table that has been renamed, and looks in the manifest list if snapshots have expired since it was planned.
 
-What is left: a copy still writes files that nothing names. A write that is cancelled in the copy is `cancelled`, whatever the table has. And if both histories run at once, one may collect
+What is left: [some garbage stays](writes-garbage-beside-stray-metadata.md). A copy still writes files that nothing names. A write that is cancelled in the copy is `cancelled`, whatever the table has. And if both histories run at once, one may collect
 the other's files between that listing and the commit.
 
 **Cost.** A listing for each commit with files, and one more for a `CREATE TABLE` through REST. A write that leaves garbage costs a look at its table, and through REST a search
@@ -19,4 +20,4 @@ if that has been renamed or dropped. So does a commit whose table has lost its n
 
 **Found by** a tester of operations.
 
-**Test.** `tests/faults/test_restored_writes.py`; `tests/faults/test_rest_commits.py::test_no_commit_names_a_file_that_is_gone`
+**Test.** `tests/faults/test_restored_writes.py`; `tests/faults/test_rest_commits.py::test_no_commit_names_a_file_that_is_gone`, `::test_a_stray_metadata_file_keeps_no_lost_attempts_files`

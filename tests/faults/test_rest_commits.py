@@ -491,6 +491,22 @@ def test_a_write_needs_no_folder_that_the_collector_may_remove(catalog, new_clus
     assert cluster.client().status("w")["state"] == "complete"
 
 
+def test_a_stray_metadata_file_keeps_no_lost_attempts_files(lake, iceberg_rest):
+    """A request that failed may leave one, which no purge removes."""
+
+    def overtake(request: Request) -> Answer:
+        (file,) = (iceberg_rest.warehouse / lake.schema).rglob("*.parquet")
+        losers.append(file.with_name("s9-t9-e9-a9_0.parquet")), losers[0].touch()
+        (file.parents[2] / "metadata" / "00000-stray.metadata.json").touch()
+        lake.direct("CREATE TABLE t (n int)")
+        return request.forward()
+
+    losers = []
+    lake.gateway.on('"destination":{[^}]*"name":"t"', overtake)
+    assert lake.run(table(1)) == "ALREADY_EXISTS"
+    wait_until(lambda: not losers[0].exists(), "the file to be collected")
+
+
 def test_another_engines_view_is_not_replaced(lake):
     lake.gateway.on("^POST .*/views ", lambda it: Request(**vars(it) | _for_spark(it)).forward())
     assert lake.run(view(1)) == "complete"

@@ -35,7 +35,8 @@ impl ChecksummedWriter {
     }
 
     pub fn write(&mut self, rows: &RecordBatch) -> Result<()> {
-        if self.row_group.as_ref().is_some_and(|group| group.in_progress_rows() + rows.num_rows() > MOST_ROWS_IN_GROUP) {
+        if self.row_group.as_ref().is_some_and(|group| group.in_progress_rows() + rows.num_rows() > MOST_ROWS_IN_GROUP)
+        {
             self.end_row_group()?;
         }
         let group = match &mut self.row_group {

@@ -23,6 +23,12 @@ pub(crate) enum Whereabouts {
     Unknown,
 }
 
+/// What a table's folder of metadata has. Without a manifest, no table there can name a file.
+pub(crate) struct Remains {
+    pub has_metadata: bool,
+    pub has_manifests: bool,
+}
+
 impl TableWrite {
     pub(crate) fn files<'a>(&'a self, storage: &'a Storage) -> Files<'a> {
         Files { storage, grant: self.grant.as_ref() }
@@ -41,16 +47,19 @@ impl TableWrite {
         Ok(files.iter().any(|file| !names.contains(file.name.as_str())))
     }
 
-    /// Whether the table's folder has what a catalog puts there, and takes away with a purge. Of a table that was there
-    /// before the write, that folder is known only if its files are in their usual place.
-    pub(crate) async fn has_metadata_files(&self, storage: &Storage) -> Result<bool> {
+    /// Of a table that was there before the write, the folder is known only if its files are in their usual place.
+    pub(crate) async fn remains(&self, storage: &Storage) -> Result<Remains> {
         let folder = match (&self.base, self.folder.rsplit_once("/data/")) {
             (Base::New(staged), _) => super::manifests::folder(staged),
             (_, Some((location, _))) => format!("{location}/metadata"),
-            (_, None) => return Ok(true),
+            (_, None) => return Ok(Remains { has_metadata: true, has_manifests: true }),
         };
         let found = storage.descendants(&self.files(storage).address(&folder)?).await?;
-        Ok(found.iter().any(|file| file.location.as_ref().contains(".metadata.json")))
+        let mut names = found.iter().filter_map(|file| file.location.filename());
+        Ok(Remains {
+            has_metadata: names.clone().any(|name| name.contains(".metadata.json")),
+            has_manifests: names.any(|name| name.ends_with(".avro") && !name.starts_with("snap-")),
+        })
     }
 
     /// Those that came after the write was planned, and have files from a snapshot that has been expired.

@@ -178,13 +178,13 @@ impl Writable for RestCatalog {
         if let Some(found) = self.load_if_meant(Kind::Table, &home, &write.uuid).await? {
             return found.parse().map(Whereabouts::Here);
         }
-        let has_metadata = write.has_metadata_files(storage).await?;
-        if !has_metadata && matches!(write.base, Base::New(_)) {
+        let may_name_files = write.remains(storage).await.map(|it| it.has_metadata && it.has_manifests)?;
+        if !may_name_files && matches!(write.base, Base::New(_)) {
             return Ok(Whereabouts::Nowhere);
         }
         Ok(match self.search(&write.uuid, &home, true).await? {
             Search::Found(_, found) => Whereabouts::Here(found.parse()?),
-            _ if has_metadata => Whereabouts::Unknown,
+            _ if may_name_files => Whereabouts::Unknown,
             _ => Whereabouts::Nowhere,
         })
     }

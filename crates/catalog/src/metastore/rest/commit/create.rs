@@ -90,7 +90,7 @@ impl<'a> Committer<'a> {
 
     /// For a ledger that has been restored to before it was. A second table would share its folder.
     async fn was_created(&self, write: &TableWrite, home: &Place) -> Result<bool> {
-        match write.has_metadata_files(self.storage).await {
+        match write.remains(self.storage).await.map(|it| it.has_metadata) {
             Ok(false) => return Ok(false),
             Err(error) if !will_pass(&error) => return Ok(false),
             found => found?,

@@ -1,0 +1,13 @@
+# Through REST the files of lost attempts stay if their table is gone, and has left a metadata file and a manifest
+Kind: promise. State: open.
+
+**Showed.** Under lost and repeated requests and takeovers, 37 folders of `CREATE TABLE AS` kept their garbage, against promise 5. No row is at stake.
+
+**Cause.** A purge removes only what its table names, and not what a failed request or a dead coordinator has left. Such a folder looks like that of a table which another
+catalog has, whose files [a copied ledger must not delete](writes-restored-ledger-deletes-files.md).
+
+**Fix.** In part: without a manifest the folder counts as nobody's. Not tried: reading each such metadata file, and keeping only what it names.
+
+**Found by** the recorded check.
+
+**Test.** `tests/known_issues/test_writes.py::test_a_purged_tables_lost_files_go_though_strays_are_beside_them`
