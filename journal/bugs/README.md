@@ -240,6 +240,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - **Open:** [Two `count(DISTINCT)` in one grouping fail for memory if the planner expects few values](exec-underestimated-distinct-counts.md)
 - **Open:** [Scans of small row groups are not shared, though the store is the limit](faults-small-row-groups-not-shared.md)
 - **Open:** [A submission is refused for good if a catalog's bucket refuses only the coordinator that it reaches](promises-bucket-refuses-one-coordinator.md)
+- **Open:** [A flood of joins with a catalog that hangs holds up the joins of other catalogs](promises-stuck-joins-hold-up-other-joins.md)
 - **Open:** [`SHOW TABLES` lists a table that is denied only by a link within it](security-listed-though-denied-by-a-link.md)
 - **Open:** [Through REST the files of lost attempts stay if their table is gone, and has left a metadata file and a manifest](writes-garbage-beside-stray-metadata.md)
 - **Open:** [Through REST a `RENAME` that is in doubt ends with `COMMIT_UNKNOWN` if another statement renames or drops its table first](writes-overtaken-rename-is-unknown.md)
@@ -295,6 +296,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A complete write whose record the store had lost answered 410 at once](promises-lost-record-of-a-write-is-410.md)
 - [A write failed for good if the store refused its owner alone, or only once](promises-refused-owner-fails-rest-write.md)
 - [An ended query had no audit line for as long as its owner alone was without the store](promises-storeless-owner-keeps-ended-queries.md)
+- [Joins with a catalog that hangs took all of a user's planning threads](promises-stuck-joins-take-all-threads.md)
 - [A takeover forgot what finished tasks had used, so a query passed its limit and completed](promises-takeover-forgets-usage.md)
 - [A takeover put a waiting query behind all that its user had sent later](promises-takeover-reorders-queue.md)
 - [A time limit came up to 2 s early if a frozen coordinator woke just as its replacement started](promises-time-limit-comes-early.md)

@@ -145,8 +145,8 @@ fn assemble(
         workers: 0,
         state: NodeState::Active,
     };
-    // For each catalog alone, for none, and for statements that name several.
-    let bulkheads = catalogs.iter().count() + 2;
+    // For each catalog alone, for none and one to spare, and as many again for statements that name several.
+    let bulkheads = 2 * (catalogs.iter().count() + 2);
     let planning = || Planning::new(settings.planning_threads.into(), bulkheads, settings.planning_queue);
     let commits = Commits::new(catalogs.clone(), store.clone());
     let service = QueryService {

@@ -3,6 +3,7 @@
 //! A statement keeps its thread while it waits for a catalog. So each set of catalogs is a *bulkhead* with threads of its
 //! own, and one that is down holds up only the statements that name it. A statement begins in that of no catalog, and
 //! moves as it comes upon them. If it finds no thread free there, it waits as mere text and is planned anew.
+//! There are too many sets for all to have threads, so those of several catalogs share half of them.
 
 use std::collections::{BTreeSet, HashMap};
 use std::hash::Hash;
@@ -35,7 +36,12 @@ pub struct Planning {
 struct Bulkheads {
     threads_each: usize,
     in_use: InUse<CatalogSet, Places>,
+    /// Of all sets of several catalogs together.
+    for_several: Arc<Places>,
 }
+
+/// In a bulkhead, and among those `for_several` if it is one of them.
+type Berth = (Place, Option<Place>);
 
 /// Users take turns at them, and none gets more than a share.
 struct Places {
@@ -64,7 +70,7 @@ pub struct Seat {
     bulkheads: Arc<Bulkheads>,
     user: String,
     /// The catalogs that it has come upon, and its place in their bulkhead.
-    at: Mutex<(CatalogSet, Option<Place>)>,
+    at: Mutex<(CatalogSet, Option<Berth>)>,
     lost: Notify,
 }
 
@@ -114,6 +120,18 @@ impl Bulkheads {
     fn of(&self, catalogs: &CatalogSet) -> Arc<Places> {
         self.in_use.get(catalogs, || Places::new(self.threads_each, 1))
     }
+
+    async fn enter(&self, catalogs: &CatalogSet, user: &str) -> Berth {
+        let own = self.of(catalogs).take(user).await;
+        (own, if catalogs.len() > 1 { Some(self.for_several.clone().take(user).await) } else { None })
+    }
+
+    fn try_move(&self, (_left, mut shared): Berth, catalogs: &CatalogSet, user: &str) -> Option<Berth> {
+        if catalogs.len() > 1 && shared.is_none() {
+            shared = Some(self.for_several.clone().try_take(user, 1)?);
+        }
+        Some((self.of(catalogs).try_take(user, 1)?, shared))
+    }
 }
 
 impl Seat {
@@ -121,8 +139,8 @@ impl Seat {
     pub async fn reach(&self, catalog: &str) {
         let is_seated = {
             let (catalogs, place) = &mut *self.at.lock();
-            if catalogs.insert(catalog.into()) && place.is_some() {
-                *place = self.bulkheads.of(catalogs).try_take(&self.user, 1);
+            if catalogs.insert(catalog.into()) {
+                *place = place.take().and_then(|from| self.bulkheads.try_move(from, catalogs, &self.user));
             }
             place.is_some()
         };
@@ -145,7 +163,11 @@ impl Planning {
             threads: Some(pool),
             queue: Arc::new(Places::new(threads + queue.max(PERMITS_OF_LONGEST), PERMITS_OF_LONGEST)),
             all_threads: Arc::new(Places::new(threads * bulkheads, 1)),
-            bulkheads: Arc::new(Bulkheads { threads_each: threads, in_use: InUse::new() }),
+            bulkheads: Arc::new(Bulkheads {
+                threads_each: threads,
+                in_use: InUse::new(),
+                for_several: Arc::new(Places::new(threads * bulkheads / 2, 1)),
+            }),
         })
     }
 
@@ -162,7 +184,7 @@ impl Planning {
         let _queued = self.queue.clone().try_take(user, permits).ok_or_else(full)?;
         let mut catalogs = CatalogSet::new();
         loop {
-            let place = self.bulkheads.of(&catalogs).take(user).await;
+            let place = self.bulkheads.enter(&catalogs, user).await;
             let thread = self.all_threads.clone().take(user).await;
             let (bulkheads, at) = (self.bulkheads.clone(), Mutex::new((catalogs, Some(place))));
             let seat = Arc::new(Seat { bulkheads, user: user.into(), at, lost: Notify::new() });
@@ -219,6 +241,7 @@ fn for_good(error: QueryError) -> QueryError {
 #[cfg(test)]
 mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+    use std::time::Duration;
 
     use futures::future::join_all;
 
@@ -254,5 +277,46 @@ mod tests {
             answers.add_permits(1);
         };
         assert!(tokio::join!(stuck, others).0.iter().all(Result::is_ok));
+    }
+
+    /// Whether a statement that names `catalogs` is planned while others join many with one that is down.
+    async fn is_planned_beside_stuck_joins(catalogs: &[&'static str]) -> bool {
+        let (planning, asked) = (Planning::new(1, 8, 100).unwrap(), Arc::new(AtomicUsize::new(0)));
+        let answers = Arc::new(Semaphore::new(0));
+        let plan = |catalogs: Vec<&'static str>| {
+            let shared = (&answers, &asked);
+            planning.run("ann", 0, move |seat| {
+                let (answers, asked, catalogs) = (shared.0.clone(), shared.1.clone(), catalogs.clone());
+                async move {
+                    for catalog in catalogs {
+                        seat.reach(catalog).await;
+                        if catalog == "down" {
+                            asked.fetch_add(1, Relaxed);
+                            drop(answers.acquire().await);
+                        }
+                    }
+                    Ok(())
+                }
+            })
+        };
+        let stuck = join_all(["a", "b", "c", "d", "e", "f", "g", "h"].map(|other| plan(vec![other, "down"])));
+        let other = async {
+            while asked.load(Relaxed) < 3 {
+                tokio::task::yield_now().await;
+            }
+            // Any others that can get as far have time to.
+            tokio::time::sleep(Duration::from_millis(300)).await;
+            let is_planned = tokio::time::timeout(Duration::from_secs(60), plan(catalogs.to_vec())).await.is_ok();
+            answers.add_permits(1);
+            is_planned
+        };
+        tokio::join!(stuck, other).1
+    }
+
+    #[tokio::test]
+    async fn joins_with_a_catalog_that_is_down_hold_up_no_statement_of_one_catalog_or_none() {
+        for catalogs in [&[][..], &["a"]] {
+            assert!(is_planned_beside_stuck_joins(catalogs).await);
+        }
     }
 }

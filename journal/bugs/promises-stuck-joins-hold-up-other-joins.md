@@ -1,0 +1,13 @@
+# A flood of joins with a catalog that hangs holds up the joins of other catalogs
+Kind: promise. State: open.
+
+**Showed.** While statements that name a hanging catalog in many different combinations wait for it, one that joins two sound catalogs waits too.
+
+**Found by** a tester of the coordinator's fixes.
+
+**Cause.** A statement keeps its thread while it waits for a catalog, and the sets of several catalogs [share theirs](promises-stuck-joins-take-all-threads.md).
+
+**Fix.** Only statements of one catalog or none are safe so far. A statement should have a catalog's place only while it waits for that
+catalog, and must then not be planned anew without end between two busy ones.
+
+**Test.** `tests/known_issues/test_planning.py::test_joins_with_a_catalog_that_hangs_hold_up_no_join_of_others`
