@@ -4,7 +4,7 @@ import itertools
 
 import pytest
 
-from harness.trino.answers import Answer, Verdict, judge
+from harness.trino.answers import Answer, Endpoint, Verdict, judge
 
 
 def verdict(sql: str, ours: list[list], *trinos: list[list]) -> Verdict:
@@ -40,6 +40,33 @@ def test_the_clock_and_a_free_choice_excuse_only_what_depends_on_them(sql):
 @pytest.mark.parametrize("condition", ["now() = now()", "d < current_date", "b = (SELECT any_value(x) FROM u)"])
 def test_the_clock_and_a_chosen_value_excuse_no_lost_row(condition):
     assert verdict(f"SELECT a, b FROM t WHERE {condition}", [], [[1, 8]], []) is Verdict.DIFFERENT
+
+
+def test_another_count_of_rows_excuses_no_value_that_never_changes():
+    sql, trinos = "SELECT a, b FROM t WHERE rand() < 0.5", ([[1, 8]], [[1, 8], [2, 8]], [])
+    assert verdict(sql, [[2, 8]], *trinos) is Verdict.OPEN
+    assert verdict(sql, [[2, 7]], *trinos) is Verdict.DIFFERENT
+    assert verdict(sql, [[1, 8], [2, 7]], *trinos) is Verdict.DIFFERENT
+
+
+@pytest.mark.xdist_group("trino")
+@pytest.mark.parametrize(
+    ("sql", "ours", "expected"),
+    [
+        ("SELECT count(*) FROM {} WHERE now() = now()", 7, Verdict.DIFFERENT),
+        ("SELECT count(*) FROM {} WHERE current_date = date(now()) AND version() = version()", 7, Verdict.DIFFERENT),
+        ("SELECT max(to_unixtime(now())) FROM {}", 7.0, Verdict.OPEN),
+        ("SELECT to_unixtime(current_date)", 7.0, Verdict.OPEN),
+        ("SELECT version()", "ours", Verdict.OPEN),
+        ("SELECT n FROM (SELECT n FROM {} LIMIT 1)", 70, Verdict.OPEN),
+        ("SELECT n FROM (SELECT n FROM {} LIMIT 1)", 700, Verdict.DIFFERENT),
+        ("SELECT sum(n) FROM (SELECT n FROM {} LIMIT 9)", 700, Verdict.OPEN),
+    ],
+)
+def test_the_clock_and_a_limit_excuse_no_value_that_they_cannot_give(sql, ours, expected, trino_url):
+    sql, ask = sql.format("UNNEST(sequence(1, 99)) t(n)"), Endpoint(trino_url).ask
+    theirs = ask(sql)
+    assert judge(sql, Answer(theirs.names, theirs.types, [[ours]]), theirs, ask) is expected
 
 
 @pytest.mark.parametrize(

@@ -6,6 +6,7 @@ No client library stands between: what is compared is the JSON on the wire, with
 import itertools
 import math
 import os
+import random
 import re
 import threading
 import time
@@ -100,12 +101,13 @@ REFUSALS = {"NOT_SUPPORTED", "FUNCTION_NOT_FOUND"}
 _DRAWS = re.compile(r'\b(rand|random|uuid|shuffle)"?\s*\(|\btablesample\b', re.I)
 # Enough for a coin to show both sides.
 _REDRAWS = 20
-# Values that depend on the clock or on the engine, each with one of its type that depends on chance.
+# Values that depend on the clock or on the engine, each with another of its type for a number of seconds.
 _OF_THE_ENGINE = {
-    r"\bcurrent_date\b": r"date_add('day', random(999), \g<0>)",
-    r"\b(now\s*\(\s*\)|(current_|local)time(stamp)?\b(\s*\(\d+\))?)": r"date_add('second', random(999999999), \g<0>)",
-    r"\b(version\s*\(\s*\)|current_(catalog|schema)\b)": "CAST(uuid() AS varchar)",
+    r"\b(now\s*\(\s*\)|(current_|local)time(stamp)?\b(\s*\(\d+\))?)": r"date_add('second', {}, \g<0>)",
+    r"\bcurrent_date\b": "CAST(date_add('second', {}, localtimestamp) AS date)",
+    r"\b(version\s*\(\s*\)|current_(catalog|schema)\b)": "CAST({} AS varchar)",
 }
+_LATEST_SECONDS = 999 * 86400
 _CHOOSES = re.compile(r"\b(arbitrary|any_value)\s*\(", re.I)
 _ESTIMATES = re.compile(r'\b(approx_\w+|[qt]digest_agg|make_set_digest)"?\s*\(', re.I)
 # Three standard errors of the difference between two estimates that each have the documented 2.3%.
@@ -133,10 +135,8 @@ def judge(sql: str, ours: Answer, theirs: Answer, ask_trino: Callable[[str], Ans
         if not has_same_columns:
             return Verdict.OTHER_TYPE
         return Verdict.OPEN if keys is None and not _close(mine, wanted, tolerance) else Verdict.SAME
-    # Chance differs from row to row and from call to call, as the clock does not, so it would excuse any count of rows.
-    drawn = _cut_by_chance(_values_by_chance(sql) if len(mine) == len(wanted) else sql)
     is_open = (
-        (_DRAWS.search(drawn) and _is_another_draw(drawn, mine, wanted, ask_trino, alike))
+        _is_another_draw(sql, mine, wanted, ask_trino, alike)
         or (in_order and len(mine) == len(wanted) and _is_another_cut(sql, mine, ask_trino))
         or (
             _gathers_in_any_order(sql)
@@ -160,25 +160,25 @@ def same_rows(sql: str, left: list[list], right: list[list], tolerance: float) -
     return _close(left, right, tolerance)
 
 
-def _values_by_chance(sql: str) -> str:
-    """The statement, with chance in place of the clock and of each value that it leaves to the engine."""
-    for pattern, drawn in _OF_THE_ENGINE.items():
-        sql = re.sub(pattern, drawn, sql, flags=re.I)
+def _values_by_chance(sql: str, draw: int) -> str:
+    """The statement at another time, the same in all its rows and calls, and with chance for the engine's choices."""
+    seconds = random.Random(draw).randrange(_LATEST_SECONDS)
+    for pattern, other in _OF_THE_ENGINE.items():
+        sql = re.sub(pattern, other.format(seconds), sql, flags=re.I)
     while call := _CHOOSES.search(sql):
         end = _past_brackets(sql, call.end() - 1) - 1
         sql = f"{sql[: call.start()]}min_by({sql[call.end() : end]}, random()){sql[end + 1 :]}"
     return sql
 
 
-def _cut_by_chance(sql: str) -> str:
-    """The statement, with random rows wherever a subquery has a LIMIT but no ORDER BY."""
+def _recut(sql: str, form: str) -> str:
+    """The statement, with `form` in place of each subquery that has a LIMIT but no ORDER BY."""
     # From the last bracket to the first, so that no change moves one that is still to come.
     for start in reversed([bracket.end() for bracket in re.finditer(r"\(", sql)]):
         inner = sql[start : _past_brackets(sql, start - 1) - 1]
         cut = re.search(f"(?:{_CUT})+$", inner, re.I)
         if cut and _sort_keys(inner, []) == []:
-            rows = f"SELECT * FROM ({inner[: cut.start()]}) ORDER BY random() "
-            sql = sql[:start] + rows + sql[start + cut.start() :]
+            sql = sql[:start] + form.format(rows=inner[: cut.start()], cut=cut[0]) + sql[start + len(inner) :]
     return sql
 
 
@@ -192,19 +192,42 @@ def _is_another_draw(
 ) -> bool:
     """Whether Trino's own answer changes, when it is asked again, in each way in which ours differs from it."""
 
+    def drawn(draw: int) -> str:
+        # Another time, or another choice of a value, would excuse any count of rows.
+        moved = _values_by_chance(sql, draw) if len(mine) == len(wanted) else sql
+        return _recut(moved, "SELECT * FROM ({rows}) ORDER BY random() {cut}")
+
+    if drawn(0) == sql and not _DRAWS.search(sql):
+        return False
+
+    def counted(values: list) -> Counter:
+        return Counter(str(_rank(_sorted(value))) for value in values)
+
+    uncut = _recut(sql, "{rows}")
+    without_limits = None if uncut == sql else counted(_values(ask_trino(uncut)))
+
+    def beyond_limits(rows: list[list]) -> set:
+        return set() if without_limits is None or counted(rows) <= without_limits else {"beyond"}
+
     def differences(rows: list[list]) -> set:
-        columns = range(len(wanted[0]) if wanted else 0)
-        if len(rows) != len(wanted):
-            return {"count", "rows", "order", *columns}
         if alike(rows, wanted):
             return set() if rows == wanted else {"order"}
-        changed = (n for n in columns if not alike(*([[row[n]] for row in part] for part in (rows, wanted))))
-        return {"rows", "order", *changed}
+        found = {"rows", "order", *beyond_limits(rows)} | ({"count"} if len(rows) != len(wanted) else set())
+        for n in range(len(wanted[0]) if wanted else 0):
+            these, those = ([[row[n]] for row in part] for part in (rows, wanted))
+            if not alike(these, those):
+                seen, known = counted(these).keys(), counted(those).keys()
+                # More or fewer rows of one and the same value say nothing of that column.
+                if len(rows) == len(wanted) or len(seen | known) > 1:
+                    found.add(("values", n))
+                if seen - known:
+                    found.add(("new values", n))
+        return found
 
-    unexplained = differences(mine)
+    unexplained = differences(mine) - beyond_limits(wanted)
     for draw in range(_REDRAWS):
         # The comment keeps a cache from answering.
-        if not (again := ask_trino(f"/* {draw} */ {sql}")).error:
+        if not (again := ask_trino(f"/* {draw} */ {drawn(draw)}")).error:
             unexplained -= differences(_values(again))
         if not unexplained:
             return True
