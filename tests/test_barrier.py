@@ -118,13 +118,15 @@ def odd(cluster, security) -> None:
     cluster.client(**security.client_options()).query("""CREATE TABLE local.hr.odd AS
         SELECT IF(odd, 'us', 'eu') region, value * 1000 + 7 salary, IF(odd, '', 'x') pad, IF(odd, 0, 1) n,
             IF(odd, 1000, 1) code, IF(odd, 9223372036854775807, 1) big, IF(odd, '$9', 'a') replacement,
-            to_utf8(IF(odd, 'x', '0123456789abcdef')) bytes
+            to_utf8(IF(odd, 'x', '0123456789abcdef')) bytes, IF(odd, DATE '9999-12-31', DATE '2020-01-01') day
         FROM (SELECT value, value = 41 odd FROM range(100))""")
 
 
 REFUSING = [
     "CAST(code AS varchar(2)) <> ''",
     "CAST(bytes AS uuid) IS NOT NULL",
+    "TRY_CAST(day AS timestamp(9)) IS NOT NULL",
+    "try(CAST(CAST(day AS timestamp) AS timestamp(9))) IS NOT NULL",
     "lpad('a', 3, pad) <> ''",
     "strpos('aa', 'a', n) > 0",
     "cardinality(split('a,b', ',', n)) > 0",

@@ -130,6 +130,32 @@ def test_a_paused_result_fails_once_a_page_that_its_reader_lacks_is_lost(cluster
     assert (error and error["code"]) == (None if is_acknowledged else "OUTPUT_LOST")
 
 
+@pytest.mark.parametrize("fault", ["a bad read", "no mount"])
+def test_a_paused_result_outlasts_a_fault_that_passes(cluster, fault):
+    cluster.settings["coordinator"] |= {"single_task_bytes": 0, "split_bytes": "1MiB"}
+    owner, door = (Client([url], patience=60) for url in cluster.start(2, 1).urls())
+    query = owner.submit(EXPORT, page_rows=5000, limits={"result_max_unread_size": "2MB"})["id"]
+    wait_until(lambda: owner.request("GET", f"/v1/queries/{query}/pages/0").status == 200, "the first page")
+    owner.wait_for(query, lambda status: status["waiting_for"] == "reader")
+    store, page = cluster.folder / "store", f"/v1/queries/{query}/pages/0"
+    if fault == "no mount":
+        hidden = [store / "cluster/pairing", store / "pages" / query]
+        for number, path in enumerate(hidden):
+            path.rename(cluster.folder / f"away-{number}")
+        assert door.request("GET", page).status == 503
+        for number, path in enumerate(hidden):
+            (cluster.folder / f"away-{number}").rename(path)
+    else:
+        small = owner.query("SELECT l_comment FROM lineitem WHERE l_orderkey < 1500", page_rows=5000).id
+        [file] = [path for path in (store / "pages" / small).rglob("*") if path.is_file()]
+        sound, page = file.read_bytes(), f"/v1/queries/{small}/pages/0"
+        file.write_bytes(sound[:999] + bytes([sound[999] ^ 1]) + sound[1000:])
+        assert door.request("GET", page).status == 503
+        file.write_bytes(sound)
+
+    assert door.request("GET", page).status == 200 and owner.status(query)["error"] is None
+
+
 def test_a_result_that_may_leave_nothing_unread_goes_on_for_a_reader_at_any_coordinator(cluster):
     owner, door = cluster.start(2, 1).urls()
     client = Client([door], patience=90)

@@ -9,6 +9,7 @@ Kind: hang. State: fixed.
 
 **Fix.** That coordinator reads the page once more. If it is still lost or damaged, and has not been acknowledged, it fails the query with
 `OUTPUT_LOST`, in the way that it would cancel it.
+A tester of this fix found that the second read came from the cache, and that a missing mount passed for a loss. A failed read now empties that cache, and a page is lost only while the store's marker can be read.
 
 **Cost.** A second reader who is past the page, and has not acknowledged it, loses the rest of the result too.
 

@@ -8,7 +8,7 @@ in a file or a row group, hidden or not.
 
 **Fix.** [The fleet's figures](security-fleet-figures.md) no longer show it. Three things still do: the query's time; its shape, since what is left
 after pruning decides whether it runs in one task, and so the order of unordered rows and the number of pages; and whether it passes a limit of `--limits`
-on bytes or CPU.
+on bytes or CPU. Where a file has a value that cannot be read, so does whether the query fails.
 
 No pruning can hide this: to skip a file that has no visible row in the range, while reading one that has a hidden row there, is what shows. Pruning only files
 whose rows are all visible would be safe, but leaves none to prune where tenants share files. Ending a stage at each barrier would hide some of the shape, at the price of a shuffle of the view's rows, and

@@ -8,6 +8,7 @@ Kind: hole. State: fixed.
 **Cause.** Comparisons and keys crossed the barrier, and kept the view from the other rows.
 
 **Fix.** Nothing crosses into a view that has an expression which may fail at or beneath an operator that drops rows (`plan/shared/barrier.rs`).
+A tester then found that a cast to nanoseconds fails even beneath `try`, so that counts too.
 
 **Cost.** Its reader's conditions prune nothing. `try` around the expression brings that back.
 

@@ -69,3 +69,4 @@ SELECT regexp_extract('sttt', '(?ix) st +'), regexp_extract('clas', '(?ix) class
 SELECT regexp_like('ABCDEF', '((?i)abc)def'), regexp_like('ABCdef', '((?i)abc)def'), regexp_like('ABCDEF', '(?<n>(?i)abc)def'),
   regexp_like('a' || chr(10) || 'b', '((?s)a).b'), regexp_extract('xABCdef', '((?i)abc)(def)', 1), regexp_like('A', '(?=(?i)a)a');
 --> boolean, boolean, boolean, boolean, varchar(7), boolean | [[false, true, false, false, "ABC", false]]
+SELECT regexp_like('Ab', '(?x)((?i)a #c)' || chr(10) || ') b'); --> extension boolean | [[true]]

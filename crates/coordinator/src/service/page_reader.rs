@@ -105,7 +105,12 @@ impl PageReader {
 
     async fn fetch(&self, log: &QueryLog, number: u64) -> Result<Page, QueryError> {
         let (object, index) = self.open(log, number).await?;
-        object.page(index).await
+        let page = object.page(index).await;
+        // An open object holds its last bytes, which may have been damaged on their way here.
+        if let (Err(_), PageLookup::Ready(address)) = (&page, log.page(number)) {
+            self.objects.invalidate(&(log.id.clone(), address.segment.output)).await;
+        }
+        page
     }
 
     /// The object that has the page, and its place there.

@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use holdfast_net::{Charge, User};
+use holdfast_protocol::keys::PAIRING;
 use holdfast_protocol::{ErrorCode, Outcome, PageLookup, QueryError, QueryId, QueryLog};
 use holdfast_shuffle::Page;
+use object_store::ObjectStoreExt;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{QueryService, record_lost};
@@ -110,16 +112,19 @@ impl QueryService {
             let charge = self.pages.charge(user, log, number).await?;
             Ok((self.pages.read(log, number).await?, charge))
         };
-        let page = match read().await {
-            // It may have been damaged on its way here.
-            Err(error) if error.code == ErrorCode::OutputLost => read().await,
-            page => page,
-        };
+        let has_store = async || self.store.head(&PAIRING.into()).await.is_ok();
+        let (mut page, mut is_lost) = (read().await, false);
+        // It may have been damaged on its way here, or all of the store may be missing from this machine.
+        let is_missed = |page: &Result<_, QueryError>| page.as_ref().is_err_and(|it| it.code == ErrorCode::OutputLost);
+        if is_missed(&page) && has_store().await {
+            page = read().await;
+            is_lost = is_missed(&page) && has_store().await;
+        }
         if let Err(error) = &page {
             // The collector may have been there first, and then the query's expiry is the better answer.
             let reading = self.read(user, &log.id).await?;
             // A page is never made again, so the result cannot be whole. But a reader who has had this one can carry on.
-            if error.code == ErrorCode::OutputLost && reading.acknowledged < Some(number) {
+            if is_lost && reading.acknowledged < Some(number) {
                 self.end_for_owner(user, reading, Outcome::Failed(error.clone())).await?;
             }
         }

@@ -76,15 +76,18 @@ pub fn on_keys_of_groups(condition: Expr) -> Result<Transformed<Expr>> {
         let ignores_sign = match &expr {
             Expr::ScalarFunction(call) => is_key(call),
             Expr::BinaryExpr(BinaryExpr { op, .. }) => matches!(op, Operator::Eq | Operator::NotEq),
-            other => matches!(other, Expr::IsNull(_) | Expr::IsNotNull(_)),
+            other => matches!(other, Expr::IsNull(_) | Expr::IsNotNull(_) | Expr::InList(_)),
         };
-        expr.map_children(|operand| match operand {
-            Expr::ScalarFunction(mut call) if ignores_sign && call.name() == WITH_SIGN.name => {
-                Ok(Transformed::yes(call.args.swap_remove(0)))
-            }
-            other => Ok(Transformed::no(other)),
-        })
+        if ignores_sign { expr.map_children(without_sign) } else { Ok(Transformed::no(expr)) }
     })
+}
+
+fn without_sign(operand: Expr) -> Result<Transformed<Expr>> {
+    match operand {
+        Expr::ScalarFunction(mut call) if call.name() == WITH_SIGN.name => Ok(Transformed::yes(call.args.swap_remove(0))),
+        Expr::Cast(ref cast) if cast.field.data_type().is_floating() => operand.map_children(without_sign),
+        other => Ok(Transformed::no(other)),
+    }
 }
 
 pub fn low_key(value: Typed) -> Expr {

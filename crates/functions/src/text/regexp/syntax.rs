@@ -76,6 +76,10 @@ pub fn translate(pattern: &str, anchors: Anchors) -> String {
         Translator { rest: pattern, out, anchors, depth: 0, last_member: 0, groups, mode, outer_modes };
     while let Some(symbol) = translator.next() {
         let (start, is_in_class) = (translator.out.len(), translator.depth > 0);
+        if symbol == '#' && translator.mode.ignores_spaces && !is_in_class {
+            translator.rest = translator.rest.trim_start_matches(|other| other != '\n');
+            continue;
+        }
         match symbol {
             '\\' => translator.escape(),
             '[' => translator.open_class(),
