@@ -84,7 +84,9 @@ pub fn on_keys_of_groups(condition: Expr) -> Result<Transformed<Expr>> {
 
 fn without_sign(operand: Expr) -> Result<Transformed<Expr>> {
     match operand {
-        Expr::ScalarFunction(mut call) if call.name() == WITH_SIGN.name => Ok(Transformed::yes(call.args.swap_remove(0))),
+        Expr::ScalarFunction(mut call) if call.name() == WITH_SIGN.name => {
+            Ok(Transformed::yes(call.args.swap_remove(0)))
+        }
         Expr::Cast(ref cast) if cast.field.data_type().is_floating() => operand.map_children(without_sign),
         other => Ok(Transformed::no(other)),
     }
