@@ -45,6 +45,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 ## A write that is not what its client was told
 - **Open:** [Through REST a `RENAME` that is long delayed moves the next table of its name, and one that another engine undoes may be made twice](writes-07-late-rename.md)
 - **Open:** [Through REST a `CREATE OR REPLACE VIEW`, `CREATE SCHEMA` or `DROP SCHEMA` that is long delayed undoes a later statement](writes-33-late-views-and-schemas.md)
+- **Open:** [After a ledger and its store are restored together, a write that was committed since can be cancelled, though its rows stay](writes-cancelled-in-a-restored-ledger.md)
 - [A folder ledger that was restored from a backup by hard links was not refused, and a write was made twice](faults-backup-by-hard-links.md)
 - [The shell and Python said to run a write again that went on to commit, and gave no id](promises-07-clients-invite-a-second-write.md)
 - [A write failed with `COMMIT_UNKNOWN`, though its catalog had the receipt](writes-12-commit-unknown.md)

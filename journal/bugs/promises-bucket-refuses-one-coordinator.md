@@ -5,6 +5,7 @@ Kind: promise. State: open.
 to a query that the other accepted. Nothing runs or is written. A stable coordinator in front of it tries for itself.
 
 **Found by** the fixer of another bug, reading for siblings.
+The same goes for a commit to a warehouse that only its owner may not write: [the second denial is believed](promises-denied-write-left-in-doubt.md).
 
 **Cause.** `coordinator/service/submit.rs` doubts a denial only if the store refuses the node its marker too.
 
