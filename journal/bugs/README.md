@@ -239,6 +239,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 
 ## Other promises
 - **Open:** [Two `count(DISTINCT)` in one grouping fail for memory if the planner expects few values](exec-underestimated-distinct-counts.md)
+- **Open:** [A worker whose disk is full keeps a bad file from being blamed](faults-full-disk-blocks-a-verdict.md)
 - **Open:** [Scans of small row groups are not shared, though the store is the limit](faults-small-row-groups-not-shared.md)
 - **Open:** [A submission is refused for good if a catalog's bucket refuses only the coordinator that it reaches](promises-bucket-refuses-one-coordinator.md)
 - **Open:** [A flood of joins with a catalog that hangs holds up the joins of other catalogs](promises-stuck-joins-hold-up-other-joins.md)

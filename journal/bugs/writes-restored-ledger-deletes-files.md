@@ -8,6 +8,7 @@ Kind: loss. State: fixed.
 
 **Fix.** Before a file is deleted its table is looked for by its UUID, and what the manifests name is kept: those of the write's snapshot or, if that has expired,
 of the snapshots that inherit from expired ones. Nothing is deleted in another warehouse, or beside the metadata and manifests of a table that the REST catalog lacks.
+Only a new table is looked at for manifests, since a reviewer saw that an older one may keep them elsewhere.
 Each attempt
 numbers its files from a random start. Siblings: a commit lists its files first, as the other history may have collected them. Through REST, a `CREATE` whose folder has
 metadata looks for its table, which it would have made twice in one folder, and an `INSERT` follows a table that has been renamed, and looks in the manifest list if snapshots have expired since it was planned.

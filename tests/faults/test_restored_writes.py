@@ -126,6 +126,17 @@ def test_a_table_that_another_rest_catalog_may_have_keeps_its_files(kind, iceber
     assert scene.run("TABLE t") == scene.rows
 
 
+def test_so_does_one_whose_manifests_lie_elsewhere(iceberg_rest, tmp_path):
+    scene, catalog = Scene(tmp_path, iceberg_rest.url, "insert"), iceberg_rest.pyiceberg()
+    catalog.drop_table((scene.schema, "t"))
+    for manifest in list((scene.files.parents[1] / "metadata").glob("*.avro")):
+        shutil.move(manifest, tmp_path)
+    files = set(scene.files.iterdir())
+    with scene.restored(workers=0) as client:
+        client.cancel("w")
+    assert all(file.exists() for file in files)
+
+
 @pytest.mark.parametrize("ledger", ["real", "backup"])
 def test_a_warehouse_that_is_absent_is_waited_for(ledger, tmp_path):
     """Its coordinator finds an empty folder. In the backup the `INSERT` has not ended."""

@@ -58,7 +58,9 @@ impl TableWrite {
         let mut names = found.iter().filter_map(|file| file.location.filename());
         Ok(Remains {
             has_metadata: names.clone().any(|name| name.contains(".metadata.json")),
-            has_manifests: names.any(|name| name.ends_with(".avro") && !name.starts_with("snap-")),
+            // An older table may keep them elsewhere.
+            has_manifests: !matches!(self.base, Base::New(_))
+                || names.any(|name| name.ends_with(".avro") && !name.starts_with("snap-")),
         })
     }
 
