@@ -125,20 +125,23 @@ def odd(cluster, security) -> None:
 REFUSING = [
     "CAST(code AS varchar(2)) <> ''",
     "CAST(bytes AS uuid) IS NOT NULL",
-    "TRY_CAST(day AS timestamp(9)) IS NOT NULL",
-    "try(CAST(CAST(day AS timestamp) AS timestamp(9))) IS NOT NULL",
     "lpad('a', 3, pad) <> ''",
     "strpos('aa', 'a', n) > 0",
     "cardinality(split('a,b', ',', n)) > 0",
     "regexp_extract('a', '(a)', code) <> ''",
     "regexp_replace('a', 'a', replacement) <> ''",
 ]
+# No `try` catches these.
+BEYOND_A_LIMIT = [
+    "TRY_CAST(day AS timestamp(9)) IS NOT NULL",
+    "try(CAST(CAST(day AS timestamp) AS timestamp(9))) IS NOT NULL",
+]
 
 
 @pytest.mark.parametrize(
     "rest",
     [
-        *(f"WHERE {it} AND region IN (SELECT region FROM local.hr.acl)" for it in REFUSING),
+        *(f"WHERE {it} AND region IN (SELECT region FROM local.hr.acl)" for it in REFUSING + BEYOND_A_LIMIT),
         ", range(2) GROUP BY salary HAVING sum(big) < 100",
         "QUALIFY ntile(n) OVER (PARTITION BY salary) = 1",
         "WHERE (SELECT value FROM range(1, 3) WHERE value <= code) = 1",

@@ -35,3 +35,16 @@ def test_two_distinct_counts_spill_though_their_rows_were_underestimated(new_clu
         assert outcome(client, f"SELECT count(DISTINCT s) FROM {values}") == [(8_000_000,)]
 
     assert outcome(client, f"SELECT count(DISTINCT n), count(DISTINCT s) FROM {values}") == [(8_000_000, 8_000_000)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/sql-limit-fails-for-a-dropped-row.md")
+@pytest.mark.parametrize("cast", ["TRY_CAST(day AS {})", "try(CAST(CAST(day AS timestamp) AS {}))"])
+def test_a_limit_of_ours_fails_no_row_that_a_join_drops(cast, new_cluster, tables, write_table):
+    sql = f"SELECT count(*) FROM days JOIN kept ON lower(days.k) = kept.k WHERE {cast} IS NOT NULL"
+    with scene():
+        write_table("days", "FROM (VALUES ('a', DATE '2020-01-01'), ('b', DATE '9999-12-31')) t(k, day)")
+        write_table("kept", "SELECT 'a' AS k")
+        client = new_cluster(tables).start(1, 1).client()
+        assert outcome(client, sql.format("timestamp(6)")) == [(1,)]
+
+    assert outcome(client, sql.format("timestamp(9)")) == [(1,)]
