@@ -36,6 +36,7 @@ SELECT CAST(x AS varchar), CAST(a[1] AS varchar) FROM (SELECT DISTINCT x, ARRAY[
 -- A comparison of a key still keeps the other groups from being computed.
 SELECT f, sum(6 / k) FROM (VALUES (0e0, 0), (2e0, 2)) t(f, k) GROUP BY f HAVING f > 0; --> extension double, bigint | [[2.0, 3]]
 SELECT s FROM (SELECT f, sum(6 / k) s FROM (VALUES (0e0, 0), (2e0, 2)) t(f, k) GROUP BY f) WHERE f = 2; --> extension bigint | [[3]]
-SELECT CAST(f AS varchar) FROM (VALUES -0e0, 1e0) t(f) GROUP BY f HAVING f = 0 AND 1 / f < 0; --> varchar | [["-0E0"]]
+-- Trino gives no row, as if `f` were the 0 that it equals.
+SELECT CAST(f AS varchar) FROM (VALUES -0e0, 1e0) t(f) GROUP BY f HAVING f = 0 AND 1 / f < 0; --> extension varchar | [["-0E0"]]
 SELECT sum(6 / k) FROM (VALUES (0e0, 0), (2e0, 2)) t(f, k) GROUP BY f HAVING f = 1 OR f = 2; --> extension bigint | [[3]]
 SELECT sum(6 / k) FROM (VALUES (REAL '0', 0), (REAL '2', 2)) t(r, k) GROUP BY r HAVING r > 0e0; --> extension bigint | [[3]]
