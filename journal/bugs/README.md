@@ -241,7 +241,6 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - **Open:** [Two `count(DISTINCT)` in one grouping fail for memory if the planner expects few values](exec-underestimated-distinct-counts.md)
 - **Open:** [A worker whose disk is full keeps a bad file from being blamed](faults-full-disk-blocks-a-verdict.md)
 - **Open:** [Scans of small row groups are not shared, though the store is the limit](faults-small-row-groups-not-shared.md)
-- **Open:** [A submission is refused for good if a catalog's bucket refuses only the coordinator that it reaches](promises-bucket-refuses-one-coordinator.md)
 - **Open:** [A flood of joins with a catalog that hangs holds up the joins of other catalogs](promises-stuck-joins-hold-up-other-joins.md)
 - **Open:** [`SHOW TABLES` lists a table that is denied only by a link within it](security-listed-though-denied-by-a-link.md)
 - **Open:** [A cast to `timestamp(9)` of a date after 2261 fails the query, though a join drops its row](sql-limit-fails-for-a-dropped-row.md)
@@ -292,6 +291,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A write's files that lost stayed for ever if its query expired before a sweep got there](promises-27-expiry-strands-files.md)
 - [Audit lines, expiry and the removal of files waited behind the deletion of every expired page](promises-28-audit-waits-behind-the-sweep.md)
 - [With `AWS_SKIP_SIGNATURE`, the collector asked the cloud's metadata service for credentials](promises-29-unsigned-store-asks-for-credentials.md)
+- [A statement failed for good if a catalog's bucket refused only the coordinator that it reached](promises-bucket-refuses-one-coordinator.md)
 - [On a slow ledger a cut-off owner kept its write from the peer that it had offered it to](promises-handover-on-slow-ledger.md)
 - [A write by Trino's protocol failed at its catalog's first error if one request for its link was hung up](promises-hang-up-fails-held-write.md)
 - [An output that is saved after its query has ended can stay in the store for minutes](promises-late-outputs-stay.md)

@@ -1,15 +1,17 @@
-# A submission is refused for good if a catalog's bucket refuses only the coordinator that it reaches
-Kind: promise. State: open.
+# A statement failed for good if a catalog's bucket refused only the coordinator that it reached
+Kind: promise. State: fixed.
 
 **Showed.** Of two coordinators, one was refused by the tables' bucket but not by the store. It answered 403 `PERMISSION_DENIED`, which is not retryable,
-to a query that the other accepted. Nothing runs or is written. A stable coordinator in front of it tries for itself.
+to a query that the other accepted. One that alone might not write a warehouse failed its statements likewise.
 
 **Found by** the fixer of another bug, reading for siblings.
-The same goes for a commit to a warehouse that only its owner may not write: [the second denial is believed](promises-denied-write-left-in-doubt.md).
 
-**Cause.** `coordinator/service/submit.rs` doubts a denial only if the store refuses the node its marker too.
+**Cause.** A denial was doubted only if the store refused the node its marker too. Only a peer can tell a forbidden table from a refused node.
 
-**Fix.** Not made. Only a peer can tell a forbidden table from a refused node. But a denial by the access rules has the same code, and must not be
-put to peers, whose rules may be older. So denials need a kind first. Until then, give all coordinators the same keys.
+**Fix.** Up to four peers are asked. A submission gets 503 if one that has the same access rules can plan it. A commit is handed on if one can write
+the warehouse's probe, so [none is left in doubt](promises-denied-write-left-in-doubt.md) where nobody may write.
 
-**Test.** `tests/known_issues/test_faults.py::test_a_coordinator_that_only_the_tables_bucket_refuses_fails_no_submission_for_good`
+**Cost.** A statement that is denied is planned by those peers too, and waits 2 s at most for them. A peer that takes longer counts as denied.
+
+**Test.** `tests/faults/test_silent_coordinators.py::test_a_denial_of_the_tables_bucket_is_final_only_if_peers_get_it_too`, and the next there;
+`tests/faults/test_handovers.py::test_a_peer_commits_for_an_owner_that_alone_may_not_write_a_warehouse`

@@ -113,3 +113,20 @@ def test_a_warehouse_that_may_only_be_read_fails_a_write_without_a_change_of_own
         status = client.wait_ended(client.submit(statement)["id"])
 
         assert (status["error"]["code"], status["stats"]["takeovers"]) == ("PERMISSION_DENIED", 0)
+
+
+@pytest.mark.parametrize("statement", ["DROP TABLE w.default.t", "INSERT INTO w.default.t VALUES 2"])
+def test_a_peer_commits_for_an_owner_that_alone_may_not_write_a_warehouse(new_cluster, s3, statement):
+    with Gateway(s3.endpoint) as gateway:
+        root = s3.new_url()
+        cluster = new_cluster(None, env=s3.env, coordinator={"catalog": f"w=warehouse:{root}"}).start(1, 1)
+        cluster.client().query("CREATE TABLE w.default.t AS SELECT 1 AS a")
+        cluster.env["coordinator"] = s3_env(gateway.url)
+        client = Client([cluster.add_coordinator().url])
+        cluster.wait_ready()
+        denial = Answer(403, b"<Error><Code>AccessDenied</Code></Error>")
+        gateway.on(f"^PUT /{root.removeprefix('s3://')}", lambda _: denial, ALWAYS)
+
+        status = client.wait_ended(client.submit(statement)["id"])
+
+        assert (status["state"], status["stats"]["takeovers"]) == ("complete", 1)

@@ -66,3 +66,30 @@ def test_a_coordinator_that_the_store_refuses_fails_no_submission_for_good(front
     proxy.set(refuse=True)
     assert Submission(peer, SQL).wait() == 503
     assert [Submission(door, SQL).wait() for _ in range(10)] == [201] * 10
+
+
+def test_a_denial_of_the_tables_bucket_is_final_only_if_peers_get_it_too(new_cluster, tpch_on_s3, s3, proxy):
+    cluster = new_cluster(tpch_on_s3, env=s3.env).start(1, 1)
+    sound = cluster.coordinators[0]
+    cluster.env["coordinator"] = proxy.env
+    refused = cluster.add_coordinator()
+    cluster.add_coordinator()
+    cluster.wait_ready()
+    proxy.set(refuse=True)
+
+    assert Submission(sound.url, SQL).wait() == 201
+    assert Submission(refused.url, SQL).wait() == 503
+    sound.kill()
+    assert Submission(refused.url, SQL).wait() == 403
+
+
+def test_a_peer_with_other_rules_casts_no_doubt_on_a_denial(cluster_with_users, security, write_table, tmp_path):
+    write_table("pay", "SELECT 1 id")
+    (lenient := tmp_path / "lenient.toml").write_text("rule = [{ allow = ['read'] }]")
+    (strict := tmp_path / "strict.toml").write_text("rule = [{ allow = [] }]")
+    cluster = cluster_with_users(coordinator={"access": lenient})
+    node = cluster.add_coordinator(access=strict)
+    cluster.wait_ready(token=security.tokens["root"])
+    bob = Client([node.url], token=security.tokens["bob"])
+
+    assert bob.request("PUT", "/v1/queries/q", {"sql": "TABLE pay"}).status == 403

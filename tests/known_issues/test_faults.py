@@ -46,22 +46,6 @@ def test_scans_of_small_row_groups_are_shared_when_the_store_is_the_limit(new_cl
     assert happens(has_riders_after_a_crowd, 15)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/promises-bucket-refuses-one-coordinator.md")
-def test_a_coordinator_that_only_the_tables_bucket_refuses_fails_no_submission_for_good(
-    new_cluster, tpch_on_s3, s3, proxy
-):
-    sql = "SELECT count(*) FROM nation"
-    with scene():
-        cluster = new_cluster(tpch_on_s3, env=s3.env).start(1, 1)
-        sound = cluster.coordinators[0]
-        cluster.env["coordinator"] = proxy.env
-        refused = cluster.add_coordinator()
-        proxy.set(refuse=True)
-        assert Submission(sound.url, sql).wait() == 201
-
-    assert Submission(refused.url, sql).wait() in (201, 503)
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/security-query-aborts-its-owners.md")
 def test_a_query_that_aborts_its_owners_does_not_end_them_all(new_cluster, tables):
     """In this build a coordinator aborts when it runs a query of that name. tests/faults/test_poison.py has a panic."""

@@ -9,9 +9,13 @@ use std::iter::successors;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::future::ready;
+use futures::stream::FuturesUnordered;
 use holdfast_protocol::{ENGINE_VERSION, Heartbeat, NodeId, QueryId, codec};
 use holdfast_retry::{SilentPeers, Unanswered};
 use holdfast_scheduler::owner::NodeState;
+use rand::seq::SliceRandom;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
@@ -30,11 +34,15 @@ pub mod calls {
     pub const MAY_ACCEPT: &str = "may-accept";
     pub const STAMP: &str = "stamp";
     pub const DETECT: &str = "detect";
+    pub const CAN_PLAN: &str = "can-plan";
+    pub const CAN_WRITE: &str = "can-write";
 }
 
 /// How long a client waits for a coordinator that may be frozen.
 pub const BRIEFLY: Duration = Duration::from_millis(400);
 const WAIT_FOR_BUSY_PEER: Duration = Duration::from_secs(2);
+/// For a second opinion.
+const MOST_PEERS_ASKED: usize = 4;
 const AVOID_SILENT_FOR: Duration = Duration::from_secs(5);
 const PROBE_EVERY: Duration = Duration::from_millis(150);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(100);
@@ -169,6 +177,20 @@ impl Membership {
     pub async fn tell_all(&self, call: &str, request: &impl Serialize) {
         let calls = self.active_peers().into_iter().map(|peer| self.call::<()>(peer.id, call, request));
         let _ = tokio::time::timeout(BRIEFLY, futures::future::join_all(calls)).await;
+    }
+
+    /// Whether any of a few peers soon says yes.
+    pub async fn any_peer(&self, call: &str, request: &impl Serialize) -> bool {
+        let mut peers = self.active_peers();
+        peers.shuffle(&mut rand::rng());
+        let ask = async |peer: NodeId| {
+            tokio::select! {
+                answer = self.call(peer, call, request) => answer == Some(true),
+                () = self.falls_silent(peer) => false,
+            }
+        };
+        let answers: FuturesUnordered<_> = peers.iter().take(MOST_PEERS_ASKED).map(|peer| ask(peer.id)).collect();
+        tokio::time::timeout(WAIT_FOR_BUSY_PEER, answers.any(ready)).await.unwrap_or(false)
     }
 
     pub async fn ask_briefly<R: DeserializeOwned>(&self, node: NodeId, call: &str, query: &QueryId) -> Option<R> {

@@ -88,6 +88,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
         steps: Planning::new(service.settings.planning_threads.into(), 1, 0)?,
         step_memory: StepMemory::new(service.settings.planning_memory),
         ledger: service.ledger.clone(),
+        membership: service.membership.clone(),
         quota: service.quota.clone(),
         logs: service.logs.clone(),
         metrics: service.metrics.clone(),

@@ -43,6 +43,11 @@ pub trait Fence: Sync {
     async fn doubts_denial(&self) -> bool {
         false
     }
+
+    /// Whether [`Catalog::can_write`] holds on another coordinator.
+    async fn can_peer_write(&self, _catalog: &str) -> bool {
+        false
+    }
 }
 
 impl Commit<'_> {
@@ -140,6 +145,12 @@ impl Catalog {
         }
         let _turn = turns[xxh3_64(intent.to_string().as_bytes()) as usize % turns.len()].lock().await;
         metastore.commit(commit, &self.readers.storage).await
+    }
+
+    /// Whether it is a warehouse whose storage has just let this node write.
+    pub async fn can_write(&self) -> bool {
+        let Some(metastore) = self.metastore.writable() else { return false };
+        metastore.passes_probe().await
     }
 
     /// How many rows a commit that was applied has added, if its table still tells.

@@ -84,6 +84,11 @@ pub(crate) trait Writable: Send + Sync {
         None
     }
 
+    /// False if it has no way to try a write that changes nothing.
+    async fn passes_probe(&self) -> bool {
+        false
+    }
+
     /// Whether other engines may write to its tables.
     fn has_other_writers(&self) -> bool {
         true

@@ -1,5 +1,6 @@
 //! The access file. As in Trino's, the first rule that fits a user and a table decides, and without one nothing is allowed.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::path::Path;
 
 use holdfast_catalog::{Alias, TableName};
@@ -9,21 +10,21 @@ use serde::Deserialize;
 use std::sync::Arc;
 use tokio::sync::watch;
 
-#[derive(Debug, Default, Deserialize)]
+#[derive(Debug, Default, Hash, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Rules {
     group: Vec<Group>,
     rule: Vec<Rule>,
 }
 
-#[derive(Debug, Deserialize)]
+#[derive(Debug, Hash, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Group {
     name: String,
     users: Vec<String>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Right {
     Read,
@@ -31,7 +32,7 @@ pub enum Right {
 }
 
 /// Every name in it is a pattern.
-#[derive(Clone, Debug, Default, Deserialize)]
+#[derive(Clone, Debug, Default, Hash, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Rule {
     /// With neither these nor groups, the rule is for everybody.
@@ -52,7 +53,7 @@ pub struct Rule {
 }
 
 /// A pattern for the names of SQL, in which case does not count.
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Hash, Deserialize)]
 #[serde(from = "String")]
 struct Name(String);
 
@@ -97,6 +98,11 @@ pub fn watch(path: Option<&Path>) -> Result<watch::Receiver<Arc<Rules>>, SetupEr
 }
 
 impl Rules {
+    /// The same on each node of this build that has the same rules.
+    pub fn digest(&self) -> u64 {
+        BuildHasherDefault::<DefaultHasher>::default().hash_one(self)
+    }
+
     /// An admin sees everybody's results, so no rule could keep anything from one.
     pub fn of(&self, user: &User) -> Rights {
         if user.admin {

@@ -20,6 +20,7 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::{Effects, Event};
+use crate::membership::calls;
 
 const READS_AT_ONCE: usize = 32;
 /// The scheduler prepares no write of more than half of this.
@@ -110,6 +111,10 @@ impl Fence for Turn<'_> {
 
     async fn doubts_denial(&self) -> bool {
         !self.is_last_to_try || self.effects.ledger.is_refused_by_store().await
+    }
+
+    async fn can_peer_write(&self, catalog: &str) -> bool {
+        self.effects.membership.any_peer(calls::CAN_WRITE, &catalog).await
     }
 }
 

@@ -16,6 +16,7 @@ use crate::Settings;
 use crate::being_planned::BeingPlanned;
 use crate::ledger_quota::LedgerQuota;
 use crate::logs::Logs;
+use crate::membership::Membership;
 use crate::metrics::Metrics;
 use crate::planning::Planning;
 use crate::query_locks::QueryLocks;
@@ -24,6 +25,7 @@ pub struct Effects {
     pub id: NodeId,
     pub settings: Arc<Settings>,
     pub ledger: Ledger,
+    pub membership: Arc<Membership>,
     pub quota: Arc<LedgerQuota>,
     pub logs: Arc<Logs>,
     pub metrics: Arc<Metrics>,

@@ -38,6 +38,11 @@ pub fn router() -> Router<Service> {
             &path(calls::STAMP),
             call(async |service: Service, (): ()| service.ledger.leave_copies_behind().await.is_ok()),
         )
+        .route(
+            &path(calls::CAN_PLAN),
+            call(async |service: Service, (request, rules): (Request, u64)| service.can_plan(&request, rules).await),
+        )
+        .route(&path(calls::CAN_WRITE), call(async |service: Service, name: String| service.can_write(&name).await))
         .route(&path(calls::DETECT), call(async |service: Service, (): ()| service.detect_now.notify_one()))
         .route(
             &route_of_every_version(calls::READ),

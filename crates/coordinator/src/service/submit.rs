@@ -165,14 +165,33 @@ impl QueryService {
                 Ok(None) => unsettled(),
                 Err(error) if error.code == ErrorCode::LedgerUnavailable => return Err(error),
                 Err(error) if error.code == ErrorCode::Overloaded => self.overloaded(request, &error.message),
-                Err(error) if error.code == ErrorCode::PermissionDenied && self.ledger.is_refused_by_store().await => {
-                    QueryError::new(ErrorCode::StoreUnavailable, "the store refuses this coordinator; ask another")
+                Err(error) if error.code == ErrorCode::PermissionDenied && self.is_denied_alone(request).await => {
+                    let message = "the store or a catalog refuses this coordinator; ask another";
+                    QueryError::new(ErrorCode::StoreUnavailable, message)
                 }
                 Err(refusal) => refusal,
             },
         };
         drop(guard);
         self.find(request, refusal).await
+    }
+
+    /// Whether a denial is of this node, as when it has a stale key, and not of the statement.
+    async fn is_denied_alone(&self, request: &Request) -> bool {
+        let question = (request, self.access.borrow().digest());
+        let asking = self.membership.any_peer(calls::CAN_PLAN, &question);
+        let (by_store, suits_peer) = tokio::join!(self.ledger.is_refused_by_store(), asking);
+        by_store || suits_peer
+    }
+
+    /// For a peer that has been denied it. Access rules other than the peer's would prove nothing.
+    pub async fn can_plan(self: &Arc<Self>, request: &Request, rules: u64) -> bool {
+        let has_same_rules = || self.access.borrow().digest() == rules;
+        has_same_rules() && self.plan(request).await.is_ok() && has_same_rules()
+    }
+
+    pub async fn can_write(&self, catalog: &str) -> bool {
+        OptionFuture::from(self.catalogs.get(catalog).map(|it| it.can_write())).await.unwrap_or(false)
     }
 
     /// What has become of the request's id, or the refusal if it is free.

@@ -93,8 +93,7 @@ impl<'a> Committer<'a> {
         Err(Unsettled::InDoubt(self.intent.conflict("was committed to by many others")))
     }
 
-    /// One denial may pass. The second is believed without asking a peer: any change of owner meanwhile would leave the
-    /// statement in doubt, and only a record can settle that, which nobody may be allowed to write.
+    /// One denial may pass.
     async fn doubts(&mut self, error: &QueryError) -> bool {
         let is_first = error.code == ErrorCode::PermissionDenied && !std::mem::replace(&mut self.was_denied, true);
         if is_first {
@@ -131,6 +130,13 @@ impl<'a> Committer<'a> {
 
     /// No offer of this try has been taken, or ever will be. If that goes for every try, a refusal needs no receipt.
     async fn give_up(self, error: QueryError) -> Result<Settled, Unsettled> {
+        // A change of owner may leave the statement in doubt, and only a record can settle that. So a denial is handed
+        // on only if somebody can write one.
+        let fence = self.commit.fence;
+        let is_only_ours = error.code == ErrorCode::PermissionDenied
+            && fence.can_peer_write(&self.intent.catalog).await
+            && fence.doubts_denial().await;
+        let error = if is_only_ours { QueryError { code: ErrorCode::StoreUnavailable, ..error } } else { error };
         let is_final = !self.commit.in_doubt && !will_pass(&error);
         self.tidy_up(&[]).await;
         if is_final { Ok(Verdict::Refused(error).into()) } else { Err(Unsettled::NotSent(error)) }

@@ -355,7 +355,7 @@ impl Log {
     }
 
     /// Some services that speak S3 ignore the condition, and would let two writers have one position.
-    async fn probe(&self) -> Result<()> {
+    pub async fn probe(&self) -> Result<()> {
         let address = parse_address(&format!("{}.probe", self.folder))?;
         let is_created = async || create(&self.storage, &address, b"probe".into()).await.map_err(Unsettled::into_error);
         if is_created().await? && is_created().await? {

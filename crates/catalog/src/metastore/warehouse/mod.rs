@@ -172,6 +172,10 @@ impl Metastore for Warehouse {
 
 #[async_trait]
 impl Writable for Warehouse {
+    async fn passes_probe(&self) -> bool {
+        self.log.state().await.is_ok() && self.log.probe().await.is_ok()
+    }
+
     async fn has_schema(&self, schema: &str) -> Result<bool> {
         Ok(self.log.state().await?.schemas.contains_key(schema))
     }
