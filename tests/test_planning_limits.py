@@ -1,5 +1,8 @@
 """Planning has a budget and a deadline, so that no statement ends a coordinator or keeps others from being planned."""
 
+import json
+from urllib.request import Request, urlopen
+
 import pyarrow as pa
 import pytest
 from pyiceberg.typedef import Record
@@ -204,3 +207,39 @@ def test_a_wide_union_whose_types_settle_one_by_one_is_answered(new_cluster, tab
     operands = ["SELECT " + ", ".join("1" if column == own else "NULL" for column in width) for own in width]
     client = new_cluster(tables).start(1, 1).client()
     assert client.query(" UNION ALL ".join(operands)).table.num_rows == len(width)
+
+
+def test_what_trinos_protocol_parses_for_the_session_has_a_limit_on_memory(cluster, small_machines):
+    def explain(depth: int) -> dict:
+        sql = "EXPLAIN SELECT " + "mode() WITHIN GROUP (ORDER BY " * depth + "1" + ")" * depth
+        with urlopen(Request(f"{cluster.urls()[0]}/v1/statement", sql.encode(), {"X-Trino-User": "ann"})) as reply:
+            next_uri = json.load(reply)["nextUri"]
+        with urlopen(Request(next_uri, headers={"X-Trino-User": "ann"})) as reply:
+            return json.load(reply)
+
+    machines = small_machines(cluster)
+    assert "error" not in explain(1)
+
+    assert explain(36)["error"]["failureInfo"]["type"] == "QUERY_TOO_COMPLEX"
+    assert not machines.outgrown()
+
+
+def test_stars_that_double_the_columns_are_refused_and_leave_nothing_running(cluster):
+    def doubled(times: int) -> str:
+        return "SELECT *, * FROM (" * times + "SELECT value FROM range(1)" + ")" * times
+
+    assert outcome(cluster.client(), doubled(8)) == [(0,) * 256]
+
+    assert_is_answered_in_time(cluster, doubled(18))
+
+
+@pytest.mark.parametrize("kind", ["TABLE", "VIEW"])
+def test_nothing_is_made_with_a_long_name_over_very_many_fields(cluster, kind):
+    def create(length: int) -> int:
+        row = ", ".join(f"f{n} int" for n in range(500))
+        sql = f'CREATE {kind} w.default.t{length} AS SELECT CAST(NULL AS row({row})) "{"n" * length}"'
+        return Submission(cluster.urls()[0], sql).wait()
+
+    assert create(255) == 201
+
+    assert create(30_000) == 400

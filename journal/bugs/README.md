@@ -68,6 +68,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [`holdfast attach` after a Trino client had died skipped rows that nobody had seen](clients-attach-skips-rows-of-a-trino-reader.md)
 - [`--detach` ran a script's statements side by side, and `--format json` gave a column another's value](clients-shell-scripts-and-keys.md)
 - [`to_pandas` dropped a row's field, gave numbers for timestamps, and failed for arrays of text](clients-to-pandas-changes-nested-values.md)
+- [`to_pandas` cast a column to the type of another of the same name](clients-to-pandas-twin-names.md)
 - [The shell, JSON and Python lost the zones of values and of parameters](clients-zones-are-lost.md)
 - [A range join that was refused memory lost rows](exec-01-band-join-executes-its-input-twice.md)
 - [`random()` in a window function's argument had two values for one row](exec-13-window-draws-a-rows-random-twice.md)
@@ -186,7 +187,9 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [Unfinished bodies, statements under one id and unread pages each filled a coordinator's memory](security-15-requests-pile-up.md)
 - [A few hundred live queries with long comments end their owner, and then its successors](security-18-texts-of-live-queries.md)
 - [A short query that names many large views ends a coordinator](security-23-each-view-has-a-budget.md)
+- [`CREATE TABLE`s of 45 KB ended their owner and each successor](security-long-name-over-many-fields.md)
 - [A query that makes the scheduler panic ends every coordinator that takes it over](security-query-crashes-its-owners.md)
+- [1 KB of `EXPLAIN` by Trino's protocol ended a coordinator](security-session-parse-has-no-budget.md)
 - [Unread statuses and profiles, and tiny pages with a large JSON form, filled a coordinator's memory](security-unread-answers.md)
 - [`round(text, 2)` ended the coordinator](sql-02-round-of-text.md)
 - [A Parquet file of 4 kB with a deep schema ended any node that read its footer](tables-02-deep-parquet-schema.md)
@@ -231,6 +234,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [Statements that have waited for a planning thread compute on long after their clients have gone](security-12-waiting-to-be-planned-has-no-deadline.md)
 - [One user's statements take all places for planning](security-13-one-user-fills-planning.md)
 - [A statement with 60,000 sort keys is planned for minutes, past the limit of 30 s](security-22-lowering-has-no-deadline.md)
+- [330 bytes of `SELECT *, *` kept a planning thread for many minutes](security-stars-double-columns.md)
 - [A table with 1,400 data files and 1,400 equality delete files broke its worker's link again and again](tables-00-many-delete-files.md)
 - [A scan could hang if another failed or was cancelled while it loaded their shared equality deletes](tables-equality-deletes-deadlock.md)
 - [A statement at which its REST catalog failed every time never ended](writes-11-rest-keeps-failing.md)

@@ -121,7 +121,12 @@ def frame_of(table: pa.Table, columns: list[tuple[str, str]], options: dict) -> 
     objects = {at: _values(it, *columns[at]) for at, it in enumerate(table.columns) if not _suits_pandas(it)}
     for at in objects:
         table = table.set_column(at, table.column_names[at], pa.nulls(len(table)))
-    frame = table.to_pandas(**{"integer_object_nulls": not _fits_doubles(table)} | options)
+    options = {"integer_object_nulls": not _fits_doubles(table)} | options
+    if len(set(table.column_names)) == table.num_columns:
+        frame = table.to_pandas(**options)
+    else:
+        # pyarrow chooses a column's type by its name.
+        frame = pandas.concat([table.select([at]).to_pandas(**options) for at in range(table.num_columns)], axis=1)
     for at, values in objects.items():
         frame.isetitem(at, pandas.Series(values, frame.index, dtype=object))
     return frame

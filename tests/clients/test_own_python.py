@@ -82,6 +82,14 @@ def test_pandas_is_not_let_round_integers(connection):
     assert column(1).dtype == float
 
 
+@pytest.mark.parametrize("options", [{}, {"types_mapper": pd.ArrowDtype}])
+def test_pandas_keeps_the_types_of_columns_that_share_a_name(connection, options):
+    query = connection.sql("SELECT 7 a, TIMESTAMP '2020-01-01 10:00' b, DATE '2020-01-02' b, '007' a")
+    frame = query.to_pandas(**options)
+    assert frame.columns.tolist() == ["a", "b", "b", "a"]
+    assert frame.iloc[0].tolist() == [7, dt.datetime(2020, 1, 1, 10), dt.date(2020, 1, 2), "007"]
+
+
 def test_times_are_in_the_connections_zone_and_those_in_several_are_instants(connection):
     sql = "SELECT current_timezone(), with_timezone(TIMESTAMP '2024-01-01 00:00', z) FROM (VALUES '+01:00', 'UTC') t(z)"
     instants = [dt.datetime(2023, 12, 31, 23, tzinfo=dt.UTC), dt.datetime(2024, 1, 1, tzinfo=dt.UTC)]

@@ -68,6 +68,7 @@ pub(crate) struct ViewMetadata {
     current_version_id: i32,
     pub versions: Vec<Version>,
     version_log: Vec<Value>,
+    #[serde(deserialize_with = "crate::iceberg::parse::schemas")]
     pub schemas: Vec<Schema>,
     #[serde(default)]
     pub properties: HashMap<String, String>,

@@ -4,19 +4,52 @@ use std::collections::BTreeMap;
 
 use holdfast_tables::error::Parsed;
 use iceberg::spec::{PartitionField, PartitionSpec, Schema, SchemaRef, UnboundPartitionField};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use super::metadata::FIRST_PARTITION_FIELD_ID;
 
 const UNKNOWN_TO_THE_LIBRARY: [&str; 3] = ["geometry", "geography", "unknown"];
+/// A field takes some 60 bytes of text, so full names may have about 2,000 on average.
+const MOST_GROWTH_OF_NAMES: usize = 32;
 
 /// A type that the library does not know becomes `variant`, which it knows and which no query may read either. So the
 /// other columns can be read.
 pub fn schema(json: &str) -> Parsed<SchemaRef> {
     let mut schema = exactly(json)?;
     replace_types(&mut schema);
-    Ok(serde_json::from_value::<Schema>(schema)?.into())
+    Ok(schema_from(schema)?.into())
+}
+
+fn schema_from(json: Value) -> Parsed<Schema> {
+    check_full_names(&json)?;
+    Ok(serde_json::from_value(json)?)
+}
+
+/// The library keeps several copies of each field's full name, such as `a.b.c`. So a long name with many fields below
+/// it would take memory out of all proportion to its text.
+pub fn check_full_names(schema: &Value) -> Parsed<()> {
+    let fits = bytes_of_full_names(schema, 0) <= MOST_GROWTH_OF_NAMES * schema.to_string().len();
+    fits.then_some(()).ok_or("the name of a column is too long for so many fields within it".into())
+}
+
+/// Of the fields within a type whose own full name has `prefix_bytes`.
+fn bytes_of_full_names(ty: &Value, prefix_bytes: usize) -> usize {
+    let fields = ty["fields"].as_array().into_iter().flatten();
+    let fields = fields.map(|field| (field["name"].as_str().unwrap_or_default(), &field["type"]));
+    let parts = ["element", "key", "value"].into_iter().filter_map(|name| Some((name, ty.get(name)?)));
+    let with_those_within = |(name, ty): (&str, _)| {
+        let bytes = prefix_bytes + 1 + name.len();
+        bytes + bytes_of_full_names(ty, bytes)
+    };
+    fields.chain(parts).map(with_those_within).sum()
+}
+
+/// For `deserialize_with`.
+pub fn schemas<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Schema>, D::Error> {
+    Vec::deserialize(from)?.into_iter().map(|json| schema_from(json).map_err(D::Error::custom)).collect()
 }
 
 /// It is not judged by the rules for making a new one, which a dropped field breaks. Early writers gave fields no ids.
@@ -76,5 +109,26 @@ fn replace_types(value: &mut Value) {
             }
         }
         _ => {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_name_over_very_many_fields_is_refused() {
+        let with_name = |length: usize| {
+            let field =
+                |id: usize, name: String, ty: Value| json!({"id": id, "name": name, "required": false, "type": ty});
+            let within = Vec::from_iter((3..500).map(|id| field(id, format!("f{id}"), "int".into())));
+            let element = json!({"type": "struct", "fields": within});
+            let list = json!({"type": "list", "element-id": 2, "element-required": false, "element": element});
+            schema(
+                &json!({"type": "struct", "schema-id": 0, "fields": [field(1, "n".repeat(length), list)]}).to_string(),
+            )
+        };
+        assert!(with_name(1_000).is_ok());
+        assert!(with_name(30_000).is_err());
     }
 }

@@ -123,8 +123,12 @@ impl IcebergSnapshot {
 
     pub fn memory_bytes(&self) -> usize {
         const BYTES_PER_RECORD: usize = 600;
+        const COPIES_OF_A_NAME: usize = 4;
         let Metadata { listed, iceberg, columns, .. } = &*self.table;
-        (listed.len() + iceberg.snapshots().len() + columns.len()) * BYTES_PER_RECORD + iceberg.json().get().len()
+        let names = iceberg.schemas().flat_map(|schema| schema.field_id_to_name_map().values());
+        let name_bytes: usize = names.map(|name| COPIES_OF_A_NAME * name.len()).sum();
+        let records = listed.len() + iceberg.snapshots().len() + columns.len();
+        records * BYTES_PER_RECORD + name_bytes + iceberg.json().get().len()
     }
 
     /// The manifests at these positions in the list, in order.

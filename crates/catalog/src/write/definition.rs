@@ -10,12 +10,14 @@ use iceberg::spec::{
     FormatVersion, NestedField, Schema, SortOrder, TableMetadataBuilder, Transform, UnboundPartitionSpec,
 };
 use itertools::Itertools;
+use serde_json::json;
 
 use super::evolution::{can_become, namesake, with_ids_of};
 use super::layout::{COMPRESSION, compression};
 use super::replace;
 use super::types::{to_iceberg, to_sql};
 use crate::iceberg::TableMetadata;
+use crate::iceberg::parse;
 
 #[derive(Clone, Debug, Default)]
 pub struct TableDefinition {
@@ -99,6 +101,7 @@ pub(crate) fn schema(columns: &[ColumnDefinition], replaced: Option<&TableMetada
         let field = NestedField::new(id, &column.name, ty, column.is_required);
         fields.push(Arc::new(NestedField { doc: column.comment.clone(), ..field }));
     }
+    parse::check_full_names(&json!({ "fields": fields })).map_err(|error| invalid(error.to_string()))?;
     Schema::builder().with_fields(fields).build().map_err(|error| invalid(error.message()))
 }
 

@@ -277,13 +277,29 @@ impl QueryService {
             time_zone,
             limits,
         });
-        let listed = Arc::new(self.being_planned.list(&request.query, Some(&request.user.name)));
         let planning = |seat: Arc<Seat>| {
-            let (service, request, context, listed) = (self.clone(), request.clone(), context.clone(), listed.clone());
-            async move { listed.run(service.plan_at(&seat, request, context, fleet)).await }
+            let (service, request, context) = (self.clone(), request.clone(), context.clone());
+            async move { service.plan_at(&seat, request, context, fleet).await }
+        };
+        self.within_budget(&request.user, &request.query, class, sql.len(), planning).await
+    }
+
+    /// Does some of a submission's planning: on a thread for that, within its memory and deadline, and until a cancel.
+    pub async fn within_budget<T: Send + 'static, F: Future<Output = Result<T, QueryError>> + Send + 'static>(
+        &self,
+        user: &User,
+        query: &QueryId,
+        class: Class,
+        sql_bytes: usize,
+        work: impl Fn(Arc<Seat>) -> F,
+    ) -> Result<T, QueryError> {
+        let listed = Arc::new(self.being_planned.list(query, Some(&user.name)));
+        let budgeted = |seat| {
+            let (listed, work) = (listed.clone(), work(seat));
+            async move { listed.run(work).await }
         };
         tokio::select! {
-            planned = self.planning[class as usize].run(&request.user.name, sql.len(), planning) => planned,
+            done = self.planning[class as usize].run(&user.name, sql_bytes, budgeted) => done,
             error = listed.given_up() => Err(error),
         }
     }
@@ -319,7 +335,12 @@ impl QueryService {
     }
 
     /// Whether a write is worth keeping until it is submitted.
-    pub async fn check_write(self: &Arc<Self>, user: &User, submission: &Submission) -> Result<(), QueryError> {
+    pub async fn check_write(
+        self: &Arc<Self>,
+        user: &User,
+        query: &QueryId,
+        submission: &Submission,
+    ) -> Result<(), QueryError> {
         if !self.quota.may_announce(&user.name) {
             return Err(QueryError::new(ErrorCode::Overloaded, SHARE_IS_FULL));
         }
@@ -329,7 +350,7 @@ impl QueryService {
             let (service, user, sql, context) = (self.clone(), user.clone(), submission.sql.clone(), context.clone());
             async move { holdfast_sql::check_write(&sql, &VisibleTables::new(&service, &user), &context) }
         };
-        self.planning[submission.class.unwrap_or_default() as usize].run(&user.name, submission.sql.len(), check).await
+        self.within_budget(user, query, submission.class.unwrap_or_default(), submission.sql.len(), check).await
     }
 
     /// Whether a query passes a limit of its user's own choosing would measure what lies beneath a view.

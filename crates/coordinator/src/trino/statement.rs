@@ -42,7 +42,7 @@ pub async fn start(service: &Service, session: &Session, id: &QueryId, text: Str
         // What an `EXECUTE` stands for came in a header.
         let executed = OnceLock::new();
         let attempt = || async {
-            let command = command(&service, &session, text.clone()).await?;
+            let command = command(&service, &session, &id, text.clone()).await?;
             if let Command::Query(sql) = &command
                 && *sql != text
             {
@@ -207,7 +207,7 @@ async fn try_to_start(
     let (kind, headers) = match command {
         Command::Query(sql) if writes(&sql) => {
             let (origin, submission) = (session.sender.origin.clone(), session.submission(sql)?);
-            service.check_write(user, &submission).await?;
+            service.check_write(user, id, &submission).await?;
             let ledger_time_us = Some(clock(service)?.now_us());
             let held = Kept::Waiting(Held { user: user.name.clone(), origin, submission, sent_at_us, ledger_time_us });
             service.held_quota.charge(service, &user.name, id, held.encode().len() as u64).await?;
@@ -246,15 +246,15 @@ async fn try_to_start(
     Ok(Started::Update { kind, headers })
 }
 
-async fn command(service: &Service, session: &Session, text: String) -> Result<Command, QueryError> {
+async fn command(service: &Service, session: &Session, id: &QueryId, text: String) -> Result<Command, QueryError> {
     if !may_concern_session(&text) {
         return Ok(Command::Query(text));
     }
     let class: Class = session.submission(String::new())?.class.unwrap_or_default();
-    let (user, bytes) = (&session.sender.permitted()?.name, text.len());
+    let (user, bytes) = (session.sender.permitted()?, text.len());
     let interpreting = |_| {
         let (text, session) = (text.clone(), session.clone());
         async move { interpret(&text, &session) }
     };
-    service.planning[class as usize].run(user, bytes, interpreting).await
+    service.within_budget(user, id, class, bytes, interpreting).await
 }

@@ -8,6 +8,7 @@ use itertools::Itertools;
 use super::call::has_aggregate;
 use super::scope::{Field, Scope};
 use super::{Binder, Result, invalid};
+use crate::limits::MAX_EXPANDED_COLUMNS;
 use crate::syntax::SqlError;
 use crate::syntax::ast::{Expr, ExprKind, Ident, Literal, SelectItem, Span, Wildcard};
 
@@ -54,6 +55,9 @@ pub fn expand<'q>(items: &'q [SelectItem], from: &'q [Field], scope: &Scope<'q>)
                 expanded.push(Item { source: Source::Expr(expr), name, span: expr.span });
             }
             SelectItem::Wildcard(wildcard) => expanded.extend(expand_wildcard(wildcard, from, scope)?),
+        }
+        if expanded.len() > MAX_EXPANDED_COLUMNS {
+            return Err(SqlError::too_complex(format!("a SELECT of more than {MAX_EXPANDED_COLUMNS} columns")));
         }
     }
     Ok(expanded)

@@ -7,6 +7,7 @@ use holdfast_functions::Zone;
 use holdfast_protocol::{ErrorCode, QueryError};
 
 use super::show::{matches, quote};
+use crate::limits::Memory;
 use crate::syntax::ast::*;
 use crate::syntax::{SqlError, bind_parameters, count_parameters, first_token, first_tokens, parse};
 
@@ -82,6 +83,10 @@ pub fn may_write(sql: &str) -> bool {
 
 /// It parses, so it needs a planning thread's stack.
 pub fn interpret(sql: &str, session: &dyn Session) -> Result<Command, QueryError> {
+    Memory::new().run(|| resolve(sql, session))
+}
+
+fn resolve(sql: &str, session: &dyn Session) -> Result<Command, QueryError> {
     let bound = match parse(sql).map_err(|error| error.render(sql))? {
         Statement::Explain { kind, ref statement } if let Statement::Execute { name, parameters } = &**statement => {
             let explain = match kind {
