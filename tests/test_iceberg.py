@@ -19,7 +19,15 @@ from pyiceberg.table import Table
 from harness import Cluster, QueryFailed
 from harness.cluster import DISTRIBUTE
 from harness.tables.footers import File
-from harness.tables.iceberg import NAMESPACE, append_files, data_files, delete_equal, delete_positions, folder_catalog
+from harness.tables.iceberg import (
+    NAMESPACE,
+    append_files,
+    commit_files,
+    data_files,
+    delete_equal,
+    delete_positions,
+    folder_catalog,
+)
 
 SMALL_ROW_GROUPS = {"write.parquet.row-group-limit": "10"}
 
@@ -259,6 +267,20 @@ def test_a_file_without_field_ids_needs_the_name_mapping(lake, tmp_path):
     table.transaction().remove_properties("schema.name-mapping.default").commit_transaction()
     error = lake.failure(table)
     assert error.code == "NOT_SUPPORTED" and "imported.parquet" in error.message
+
+
+@pytest.mark.parametrize("unit", ["ms", "us", "ns"])
+def test_an_imported_file_is_found_though_its_bounds_are_in_its_own_unit(lake, unit):
+    """As Spark's `add_files` records them."""
+    times = pa.array([dt.datetime(2024, 6, 1)], pa.timestamp(unit))
+    pq.write_table(numbered([1], at=times), file := pa.BufferOutputStream())
+    table = lake.create(numbered([1], at=times.cast(pa.timestamp("us"))).schema)
+    mapping = {"schema.name-mapping.default": table.schema().name_mapping.model_dump_json()}
+    table.transaction().set_properties(mapping).commit_transaction()
+    bounds = {2: times[0].value.to_bytes(8, "little")}
+    commit_files(table, [file.getvalue().to_pybytes()], lower_bounds=bounds, upper_bounds=bounds)
+
+    assert lake.ids(table, "at BETWEEN TIMESTAMP '2024-03-01' AND TIMESTAMP '2024-09-01'") == [1]
 
 
 @pytest.mark.parametrize("within", ["", "record."])

@@ -6,6 +6,7 @@
 pub(crate) mod avro;
 mod deletes;
 mod history;
+mod imported;
 mod location;
 mod manifest;
 mod manifest_list;

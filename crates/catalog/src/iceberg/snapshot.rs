@@ -22,7 +22,9 @@ use super::deletes::{DeleteFiles, DeleteIndex};
 use super::location::Locator;
 use super::manifest::{Entry, Manifest, Manifests, Partition};
 use super::types::{self, Names, Refusal};
-use super::{Iceberg, Key, ManifestList, TableMetadata, Wanted, metadata, partitions, row_groups, statistics};
+use super::{
+    Iceberg, Key, ManifestList, TableMetadata, Wanted, imported, metadata, partitions, row_groups, statistics,
+};
 use crate::off_thread::off_thread;
 use crate::snapshot::{Pruned, Snapshot};
 
@@ -251,7 +253,7 @@ struct Scan {
 impl Scan {
     fn extend(&self, mut pruned: Pruned, listed: &ManifestFile, manifest: &Manifest) -> Result<Pruned> {
         let spec = self.table.spec(listed)?;
-        let by_statistics = self.pruner.keep(&manifest.rows, |position| manifest.bounds(self.column(position)));
+        let by_statistics = self.pruner.keep(&manifest.rows, |position| self.bounds(manifest, position));
         let partitions = self.partitions(spec, manifest);
         let numbered = manifest.entries.iter().enumerate();
         let kept = numbered.filter(|(n, entry)| by_statistics[*n] && partitions.contains(&entry.partition));
@@ -265,7 +267,7 @@ impl Scan {
         for (position, found) in pruned.clusterings.iter_mut().enumerate() {
             *found = found
                 .take()
-                .and_then(|found| found.extended(manifest.bounds(self.column(position)), &manifest.rows, &entries));
+                .and_then(|found| found.extended(self.bounds(manifest, position), &manifest.rows, &entries));
         }
         Ok(pruned)
     }
@@ -296,6 +298,12 @@ impl Scan {
             .filter_map(|(partition, keep)| keep.then_some(partition))
             .filter(in_buckets)
             .collect()
+    }
+
+    fn bounds(&self, manifest: &Manifest, position: usize) -> Bounds {
+        let bounds = manifest.bounds(self.column(position));
+        let has_imported = self.table.iceberg.property(types::NAME_MAPPING_PROPERTY).is_some();
+        if has_imported { imported::credible(bounds) } else { bounds }
     }
 
     fn column(&self, position: usize) -> &TableColumn {

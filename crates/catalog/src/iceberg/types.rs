@@ -10,7 +10,7 @@ use iceberg::spec::{Literal, MappedField, NameMapping, NestedField, PrimitiveLit
 
 use super::TableMetadata;
 
-const NAME_MAPPING_PROPERTY: &str = "schema.name-mapping.default";
+pub const NAME_MAPPING_PROPERTY: &str = "schema.name-mapping.default";
 
 /// The names of fields in files that were written without ids, if the table has any such.
 pub struct Names(Option<Vec<Arc<MappedField>>>);
