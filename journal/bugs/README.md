@@ -10,6 +10,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [`up`, a worker and the embedded ledger deleted files that they had not made](faults-17-nodes-delete-strangers-files.md)
 - [The collector deleted a stranger's `statements/acme/20240131` from the store's bucket](faults-collector-deletes-statements.md)
 - [A ledger and a store in one folder were accepted, and overwrote each other](faults-ledger-and-store-in-one-folder.md)
+- [A node that lost the mount of its store wrote audit lines and pages to its own disk](faults-store-mount-is-lost.md)
 - [One coordinator that was given the store of a copy of the cluster ended the real cluster for good](faults-wrong-store-condemns-the-ledger.md)
 - [A ledger that had lost its last second was accepted, and an `INSERT` was made twice](known-11-rewound-ledger-unnoticed.md)
 - [`up --dir "my data"` kept its ledger and store in `my%20data`](promises-08-up-dir-with-a-space.md)

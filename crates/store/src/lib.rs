@@ -9,6 +9,7 @@ mod counted;
 pub mod disk;
 pub mod gate;
 mod gcs;
+mod mounted;
 mod s3;
 mod shared_key;
 mod transport;
@@ -25,6 +26,7 @@ use object_store::prefix::PrefixStore;
 pub use address::{Address, Volume};
 use counted::Counted;
 pub use counted::{Requests, requests};
+use mounted::Mounted;
 pub use shared_key::shared_key;
 pub use transport::Transport;
 pub use unfinished::UnfinishedUploads;
@@ -53,10 +55,11 @@ pub fn open(url: &str) -> Result<Arc<dyn ObjectStore>, OpenError> {
     match &address.volume {
         Volume::Disk => {
             let path = format!("/{}", address.path);
-            create_durably(path.as_ref()).map_err(|source| OpenError::Folder { path: path.clone(), source })?;
+            let failed = |source| OpenError::Folder { path: path.clone(), source };
+            create_durably(path.as_ref()).map_err(failed)?;
             // Empty folders are removed so that, as on S3, a prefix exists only while it holds an object.
-            let folder = LocalFileSystem::new_with_prefix(path)?.with_fsync(true).with_automatic_cleanup(true);
-            Ok(Arc::new(Counted(folder)))
+            let folder = LocalFileSystem::new_with_prefix(&path)?.with_fsync(true).with_automatic_cleanup(true);
+            Ok(Arc::new(Counted(Mounted::new(folder, path.as_ref()).map_err(failed)?)))
         }
         bucket => {
             let whole = open_volume(bucket, Transport::new(RETRY_FOR), &Properties::default())?;
