@@ -135,6 +135,7 @@ REFUSING = [
 BEYOND_A_LIMIT = [
     "TRY_CAST(day AS timestamp(9)) IS NOT NULL",
     "try(CAST(CAST(day AS timestamp) AS timestamp(9))) IS NOT NULL",
+    "try(IF(n = 0, TIMESTAMP '2262-04-11 00:00:00.000000001') + INTERVAL '30' DAY) IS NULL",
 ]
 
 

@@ -230,3 +230,20 @@ def test_an_error_quotes_only_the_ends_of_a_long_value(new_cluster, tpch):
         client.query("SELECT CAST(lpad(n_name, 100000, 'x') AS integer) FROM nation")
     assert not failure.value.retryable
     assert len(failure.value.message) <= 4096
+
+
+def test_the_description_of_a_results_columns_is_bounded_wherever_it_is_made(new_cluster, tables):
+    def wide(columns: int) -> str:
+        return f"SELECT {', '.join(['x'] * columns)} FROM (SELECT CAST(NULL AS row({', '.join(['date'] * 1000)})) x)"
+
+    cluster = new_cluster(tables).start(1, 1)
+    client = cluster.client()
+    for columns in (2, 340):
+        client.wait_ended(client.submit(wide(columns), id=f"q{columns}")["id"])
+
+    def end(query: str) -> dict:
+        return requests.get(f"{cluster.urls()[0]}/v1/statement/{query}/end").json()
+
+    assert len(end("q2")["columns"]) == 2
+    assert end("q340")["error"]["code"] == "MEMORY_LIMIT_EXCEEDED"
+    assert client.request("PUT", "/v1/queries/wider", {"sql": wide(400)}).json()["error"]["code"] == "QUERY_TOO_COMPLEX"

@@ -9,6 +9,7 @@ use writers::Writers;
 use crate::SetupError;
 
 const REREAD_EVERY: Duration = Duration::from_secs(1);
+const WARN_EVERY_READS: u64 = 10;
 
 /// What the file says, from now on. One that has become wrong or has gone leaves things as they were.
 ///
@@ -24,12 +25,19 @@ pub fn watch_file<T: Send + Sync + 'static>(
     let (current, watched) = watch::channel(parse(&text).map_err(|reason| SetupError::file(flag, path, reason))?);
     let path = PathBuf::from(path);
     tokio::spawn(async move {
-        let (mut settled, mut latest) = (Ok(text.clone()), Ok(text));
+        let (mut settled, mut latest, mut waited) = (Ok(text.clone()), Ok(text), 0);
         while !current.is_closed() {
             tokio::time::sleep(REREAD_EVERY).await;
             let path = path.clone();
             let Ok(now) = tokio::task::spawn_blocking(move || read(&path)).await else { return };
-            if !writers.are_at_work() && now == latest && now != settled {
+            let (is_open, is_new) = (writers.are_at_work(), now == latest && now != settled);
+            waited = if is_open && is_new { waited + 1 } else { 0 };
+            if waited % WARN_EVERY_READS == WARN_EVERY_READS - 1 {
+                tracing::warn!(
+                    "{flag} has changed, but seems to be open for writing; close it, or replace it by renaming"
+                );
+            }
+            if !is_open && is_new {
                 match now.clone().and_then(|text| parse(&text)) {
                     Ok(value) => {
                         current.send_replace(value);
@@ -53,12 +61,13 @@ fn read(path: &Path) -> Result<String, String> {
 mod writers {
     use std::path::{Path, PathBuf};
 
-    use nix::sys::inotify::{AddWatchFlags as Event, InitFlags, Inotify};
+    use nix::sys::inotify::{AddWatchFlags as Event, InitFlags, Inotify, WatchDescriptor};
 
     /// Whether the file has been changed by somebody who has not closed it since.
     pub struct Writers {
         path: PathBuf,
         events: Option<Inotify>,
+        watch: Option<WatchDescriptor>,
         is_open: bool,
     }
 
@@ -67,7 +76,7 @@ mod writers {
             let events = Inotify::init(InitFlags::IN_NONBLOCK | InitFlags::IN_CLOEXEC).inspect_err(|error| {
                 tracing::warn!(%error, "cannot tell whether {flag} is being written; replace it by renaming");
             });
-            let mut writers = Self { path: path.into(), events: events.ok(), is_open: false };
+            let mut writers = Self { path: path.into(), events: events.ok(), watch: None, is_open: false };
             writers.are_at_work();
             writers
         }
@@ -75,11 +84,15 @@ mod writers {
         pub fn are_at_work(&mut self) -> bool {
             let (Some(events), Ok(file)) = (&self.events, self.path.canonicalize()) else { return false };
             // The folder tells of a file that is made anew, and the file of writes by way of another mount.
-            for watched in file.ancestors().take(2) {
-                let _ = events.add_watch(watched, Event::IN_MODIFY | Event::IN_CLOSE_WRITE | Event::IN_MOVED_TO);
+            let kinds = Event::IN_MODIFY | Event::IN_CLOSE_WRITE | Event::IN_MOVED_TO;
+            let [of_file, of_folder] = [Some(&*file), file.parent()].map(|it| events.add_watch(it?, kinds).ok());
+            if std::mem::replace(&mut self.watch, of_file) != of_file {
+                // Whoever had the file before this one open no longer matters.
+                self.is_open = false;
             }
             for event in std::iter::from_fn(|| events.read_events().ok()).flatten() {
-                if event.name.is_none() || event.name.as_deref() == file.file_name() {
+                let is_named = Some(event.wd) == of_folder && event.name.as_deref() == file.file_name();
+                if is_named || Some(event.wd) == of_file || event.mask.contains(Event::IN_Q_OVERFLOW) {
                     self.is_open = event.mask.contains(Event::IN_MODIFY);
                 }
             }
@@ -119,4 +132,26 @@ async fn a_file_counts_only_once_its_writer_has_closed_it() {
     drop(file);
     watched.changed().await.unwrap();
     assert_eq!(*watched.borrow(), "half and half");
+}
+
+#[cfg(all(test, target_os = "linux"))]
+#[test]
+fn neither_the_folders_time_nor_a_file_that_was_replaced_is_taken_for_a_writer() {
+    use std::fs::{self, File};
+    use std::io::Write;
+
+    let dir = tempfile::tempdir().unwrap();
+    let [path, link, next] = ["rules", "link", "next"].map(|name| dir.path().join(name));
+    fs::write(&path, "old").and_then(|()| std::os::unix::fs::symlink(&path, &link)).unwrap();
+    let mut writers = Writers::of("--access", &link);
+
+    // As `tar` does last.
+    File::open(dir.path()).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    assert!(!writers.are_at_work());
+
+    let mut old = File::create(&path).unwrap();
+    assert!(writers.are_at_work());
+    fs::write(&next, "new").and_then(|()| fs::remove_file(&link)).and_then(|()| fs::rename(&next, &link)).unwrap();
+    write!(old, "late").unwrap();
+    assert!(!writers.are_at_work());
 }

@@ -1,5 +1,7 @@
 //! Which of the files in a folder are the table's data.
 
+use std::collections::HashSet;
+
 use holdfast_store::Address;
 use holdfast_tables::error::{Result, unsupported};
 use holdfast_tables::file::{PinnedFile, Version};
@@ -58,6 +60,7 @@ pub struct Listing {
 /// A file is data unless it is known not to be. If it then is not Parquet, reading its footer fails and names it.
 pub fn sort_out(location: &Address, objects: Vec<ObjectMeta>) -> Result<Listing> {
     let (mut files, mut marks, mut other_file) = (Vec::new(), Vec::new(), None);
+    let markers = markers(&objects);
     for object in objects {
         let relative = object.location.as_ref().strip_prefix(location.path.as_ref()).unwrap_or_default();
         let relative = relative.trim_start_matches('/');
@@ -74,8 +77,8 @@ pub fn sort_out(location: &Address, objects: Vec<ObjectMeta>) -> Result<Listing>
         let (stem, extension) = name.rsplit_once('.').unwrap_or((&name, ""));
         // Rust's writers add `#1` to a name until the file is whole, and others may number their files so.
         let follows_parquet = stem.ends_with(".parquet") || extension.starts_with("parquet#");
-        if object.e_tag.is_none() && object.size == 0 {
-            // An empty folder.
+        if object.e_tag.is_none() && object.size == 0 || markers.contains(object.location.as_ref()) {
+            // A folder.
         } else if FOREIGN_EXTENSIONS.contains(&extension) {
             return Err(unsupported(format!("{url} is not a Parquet file, and no other format is supported")));
         } else if IGNORED_EXTENSIONS.contains(&extension) {
@@ -95,6 +98,14 @@ pub fn sort_out(location: &Address, objects: Vec<ObjectMeta>) -> Result<Listing>
     }
     files.sort_by(|a, b| a.url.cmp(&b.url));
     Ok(Listing { files, marks })
+}
+
+/// The empty objects that have others below them. In a bucket some tools put one for each folder, whatever its name ends in.
+fn markers(objects: &[ObjectMeta]) -> HashSet<String> {
+    let empty: HashSet<&str> = objects.iter().filter(|it| it.size == 0).map(|it| it.location.as_ref()).collect();
+    let keys = objects.iter().map(|it| it.location.as_ref());
+    let folders = keys.flat_map(|key| key.match_indices('/').map(|(end, _)| &key[..end]));
+    folders.filter(|folder| empty.contains(folder)).map(Into::into).collect()
 }
 
 pub fn refuse_other_formats(location: &Address, relative: &str) -> Result<()> {
@@ -140,4 +151,16 @@ fn pin(url: String, object: ObjectMeta) -> Result<PinnedFile> {
     let e_tag =
         object.e_tag.ok_or_else(|| unsupported(format!("{url} is a link to nothing, or has no ETag to pin it by")))?;
     Ok(PinnedFile { url, size: object.size, version: Version::ETag(e_tag), grant: None })
+}
+
+#[test]
+fn the_marker_of_a_folder_is_no_file_whatever_its_name_ends_in() {
+    let object = |(key, size): (&str, u64)| {
+        let (location, last_modified) = (format!("t/{key}").into(), Default::default());
+        ObjectMeta { location, last_modified, size, e_tag: Some("1".into()), version: None }
+    };
+    let objects = [("a.parquet", 0), ("a.parquet/k=x.csv", 0), ("a.parquet/k=x.csv/0.parquet", 9), ("cut.parquet", 0)];
+    let listing = sort_out(&Address::parse("s3://bucket/t").unwrap(), objects.map(object).into()).unwrap();
+    let names = Vec::from_iter(listing.files.iter().map(|it| it.url.trim_start_matches("s3://bucket/t/")));
+    assert_eq!(names, ["a.parquet/k=x.csv/0.parquet", "cut.parquet"]);
 }

@@ -42,6 +42,8 @@ pub struct Submission {
 
 /// The ledger keeps these names with the query, and a lookup of a longer one could only fail.
 const MAX_NAME_BYTES: usize = 1_024;
+/// Every status has them.
+const MAX_COLUMN_BYTES: usize = 2 << 20;
 pub(super) const SHARE_IS_FULL: &str =
     "your queries fill your share of the ledger (--user-ledger-bytes) until some end, expire or are forgotten";
 
@@ -313,6 +315,11 @@ impl QueryService {
     ) -> Result<Planned, QueryError> {
         let tables = VisibleTables::new(self, &user).planned_at(seat);
         let planned = holdfast_planner::plan(&sql, &tables, &context, &self.settings.planner, fleet).await?;
+        if planned.columns.iter().map(|it| it.name.len() + it.sql_type.len()).sum::<usize>() > MAX_COLUMN_BYTES {
+            let message =
+                format!("the names and types of the result's columns take over {} MiB", MAX_COLUMN_BYTES >> 20);
+            return Err(QueryError::new(ErrorCode::QueryTooComplex, message));
+        }
         let no_schema =
             |error| QueryError::new(ErrorCode::NotSupported, format!("the result has no Arrow form: {error}"));
         let context = if planned.access.has_barrier { self.without_probes(&user, &context)? } else { context };

@@ -124,21 +124,34 @@ fn used(catalog: String, schema: String, document: Document) -> Response {
 }
 
 /// The document after the last page.
-async fn end(State(service): State<Service>, session: Session, Path(id): Path<QueryId>) -> Result<Document, ApiError> {
-    let (user, document) = (session.sender.permitted()?, Document::new(&session, &id));
+async fn end(State(service): State<Service>, session: Session, Path(id): Path<QueryId>) -> Result<Response, ApiError> {
+    let (user, document) = (session.sender.permitted()?, || Document::new(&session, &id));
     match timeout(GIVE_UP_AFTER, service.log(user, &id)).await {
         Ok(Ok(log)) => {
-            let document = with_log(document, &log).rows(&log.acceptance.columns, &[])?;
-            let Some(change) = &log.acceptance.change else { return Ok(document) };
             // JDBC takes the count from the last document.
-            Ok(document.written(change, &service.pages.read(&log, 0).await?.batches().unwrap_or_default()))
+            let count = match log.acceptance.change {
+                Some(_) => service.pages.read(&log, 0).await?.batches().unwrap_or_default(),
+                None => Vec::new(),
+            };
+            let blank = document();
+            let describe = move || {
+                let document = with_log(blank, &log).rows(&log.acceptance.columns, &[])?;
+                Ok(match &log.acceptance.change {
+                    Some(change) => document.written(change, &count).into_json(),
+                    None => document.into_json(),
+                })
+            };
+            match in_background(&user.name, || bounded(describe)).await {
+                Ok(json) => return Ok(document::json_response(json)),
+                Err(error) if matches!(error.code, ErrorCode::OutOfMemory | ErrorCode::Overloaded) => {}
+                Err(error) => return Err(error.into()),
+            }
         }
-        Ok(Err(error)) if !will_pass(&error) => Err(error.into()),
-        _ => {
-            sleep(BACKOFF.pauses().draw()).await;
-            Ok(document.followed_by_end())
-        }
+        Ok(Err(error)) if !will_pass(&error) => return Err(error.into()),
+        _ => {}
     }
+    sleep(BACKOFF.pauses().draw()).await;
+    Ok(document().followed_by_end().into_response())
 }
 
 async fn query_info(

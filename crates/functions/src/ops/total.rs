@@ -54,7 +54,7 @@ fn is_total_call(call: &ScalarFunction, is_tried: bool) -> bool {
     let Some(binding) = BoundKernel::of(&call.func).map(BoundKernel::binding) else { return false };
     match call.name() {
         // A time that nanoseconds cannot hold is a limit of ours, which `try` does not catch.
-        "$cast" | "$try_cast" if binding.returns.contains(&has_nanoseconds) => false,
+        "$cast" | "$try_cast" | "$add" | "$subtract" if binding.returns.contains(&has_nanoseconds) => false,
         "$field" | "$import" => true,
         "try" => binding.closures.iter().all(|it| it.body().is_ok_and(|body| has_only_total_steps(&body, true))),
         name => {
