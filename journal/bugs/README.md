@@ -156,6 +156,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [Three ways to keep a statement out of the audit log](security-07-statements-without-audit-line.md)
 - [Members of a restricted OIDC group got round its rules by a view](security-21-view-sheds-token-groups.md)
 - [A pattern with a sigma before its star hid nothing](security-25-final-sigma.md)
+- [A user could keep a query out of `GET /v1/audit` by decoys under its id](security-audit-route-drops-lines.md)
 - [A page of Arrow had the booleans of rows beyond a view's `LIMIT`](security-bits-beyond-a-limit.md)
 - [`CONSTRAINT_VIOLATION` named a hidden column](security-constraint-names-hidden-column.md)
 - [A denied table could be read by its folder once it was dropped](security-dropped-table-is-open.md)
@@ -254,7 +255,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - **Open:** [`SHOW TABLES` lists a table that is denied only by a link within it](security-listed-though-denied-by-a-link.md)
 - **Open:** [A cast to `timestamp(9)` of a date after 2261 fails the query, though a join drops its row](sql-limit-fails-for-a-dropped-row.md)
 - **Open:** [Through REST the files of lost attempts stay if their table is gone, and has left a metadata file and a manifest](writes-garbage-beside-stray-metadata.md)
-- **Open:** [Through REST a `RENAME` that is in doubt ends with `COMMIT_UNKNOWN` if another statement renames or drops its table first](writes-overtaken-rename-is-unknown.md)
+- **Open:** [Through REST a `RENAME` that is in doubt ends with `COMMIT_UNKNOWN` if another engine renames or drops its table first](writes-overtaken-rename-is-unknown.md)
 - [An expression failed on a part of a group that a join was about to drop](exec-02-filter-leaves-half-a-group.md)
 - [One lost worker failed a plain join with `NOT_REPEATABLE`](exec-03-filtered-scan-is-not-repeatable.md)
 - [Some windows, and `ASOF` joins, fail for memory where their neighbours spill](exec-07-operators-that-do-not-spill.md)
@@ -337,3 +338,4 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A table from which Spark had deleted a file that was listed twice failed with `CORRUPT_FILE` for good](tables-totals-that-are-too-high.md)
 - [Ten valid statements that write failed](writes-18-valid-writes-fail.md)
 - [With vended credentials a `CREATE TABLE AS` that lost its name stalled, and then got `COMMIT_CONFLICT`](writes-32-vended-create-loses-its-name.md)
+- [Through REST a `RENAME` in doubt ended with `COMMIT_UNKNOWN` if the cluster's own next statement moved or dropped its table](writes-own-statement-overtakes-a-rename.md)

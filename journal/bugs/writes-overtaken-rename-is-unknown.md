@@ -1,4 +1,4 @@
-# Through REST a `RENAME` that is in doubt ends with `COMMIT_UNKNOWN` if another statement renames or drops its table first
+# Through REST a `RENAME` that is in doubt ends with `COMMIT_UNKNOWN` if another engine renames or drops its table first
 Kind: promise. State: open.
 
 **Showed.** Its request was lost, or it was taken over. Promise 4 has `TABLE_NOT_FOUND` for it. No row is touched, and nothing untrue is said.
@@ -6,7 +6,7 @@ Kind: promise. State: open.
 **Cause.** A rename leaves no receipt. A table that is gone may have had the new name before it was dropped. One that is elsewhere has the signature of
 the rename that moved it last, but none of another engine's.
 
-**Fix.** None that does not guess. A later signature at the new name proves that the statement was made, and is believed. One at the old name does not
+**Fix.** [The cluster's own statements wait for it](writes-own-statement-overtakes-a-rename.md). For another engine, another cluster or another address of the server, none that does not guess. A later signature at the new name proves that the statement was made, and is believed. One at the old name does not
 prove the opposite, even with a property for each signer: the table may have gone to the new name and been brought back by another engine. Besides, a statement that
 fails must never take effect, and [its request cannot be shut out](writes-07-late-rename.md).
 

@@ -13,7 +13,7 @@ import pyarrow as pa
 import pytest
 
 from harness import wait_until
-from harness.known_issues import outcome
+from harness.known_issues import happens, outcome
 from harness.services.gateway import Answer, Gateway, Request
 from harness.services.iceberg_rest import IcebergRest
 from harness.system.relay import Relay
@@ -243,6 +243,21 @@ def test_a_rename_leaves_the_next_table_of_its_new_name_alone(leaves, comes, lak
     lake.direct(table(1), table(3, "fresh"))
     lake.gateway.on(RENAME, answer_slowly)
     assert (lake.run("ALTER TABLE t RENAME TO u"), lake.contents().get("u")) == ("complete", [3])
+
+
+@pytest.mark.parametrize("rival", ["ALTER TABLE t RENAME TO v", "DROP TABLE t"])
+def test_no_statement_of_the_cluster_overtakes_a_rename_that_is_in_doubt(lake, rival):
+    def overtake() -> None:
+        rivals.append(lake.submit(rival))
+        happens(lambda: lake.client.status(rivals[0])["state"] == "complete", 3)
+
+    rivals: list[str] = []
+    lake.direct("CREATE TABLE t AS SELECT 1 AS n")
+    lake.keep(RENAME, overtake)
+
+    assert lake.run("ALTER TABLE t RENAME TO u") == "complete"
+    assert lake.ending(rivals[0]) == "TABLE_NOT_FOUND"
+    assert lake.contents() == {"u": [1]}
 
 
 @pytest.mark.parametrize("at", [CHANGE, RENAME])

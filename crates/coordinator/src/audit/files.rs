@@ -12,20 +12,31 @@ use holdfast_protocol::keys::AUDIT;
 use itertools::Itertools;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, Result};
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer};
 
-use super::line::Line;
+use super::line::{Line, SHORT_BYTES};
 
 const EXTENSION: &str = "jsonl";
 const READS_AT_ONCE: usize = 8;
 
 pub struct Files(Arc<dyn ObjectStore>);
 
-/// Two lines that agree in this are about one statement.
+/// Two lines that agree in this are about one statement. A user chooses the id, and can send many in one microsecond.
 #[derive(Deserialize, PartialEq, Eq, Hash)]
 struct Identity {
     id: Option<String>,
     at: String,
+    user: Option<String>,
+    #[serde(default, deserialize_with = "start_of")]
+    sql: String,
+    /// Only a query has it.
+    elapsed_ms: Option<u64>,
+}
+
+/// What a line and its short form are sure to have in common.
+fn start_of<'de, D: Deserializer<'de>>(text: D) -> Result<String, D::Error> {
+    let text = String::deserialize(text)?;
+    Ok(text.chars().take(SHORT_BYTES / 4).map(|it| if it.is_control() { ' ' } else { it }).collect())
 }
 
 impl Files {
@@ -83,4 +94,20 @@ fn is_ours(key: &Path) -> bool {
     let stem = key.filename().and_then(|name| name.strip_suffix(EXTENSION)?.strip_suffix('.'));
     let is_number = |part: &str| part.len() == 16 && u64::from_str_radix(part, 16).is_ok();
     stem.and_then(|stem| stem.split_once('-')).is_some_and(|(time, random)| is_number(time) && is_number(random))
+}
+
+#[tokio::test]
+async fn a_line_is_hidden_by_none_that_only_shares_its_id_and_time() {
+    let files = Files::new(Arc::new(object_store::memory::InMemory::new()));
+    let line = |user: &str, sql: &str, elapsed_ms: Option<u64>| {
+        let fields = serde_json::json!({"id": "q", "at": "noon", "user": user, "sql": sql, "elapsed_ms": elapsed_ms});
+        Line { day: Default::default(), json: format!("{fields}\n") }
+    };
+    for _ in 0..2 {
+        let refusals = [line("bob", "TABLE pay", None), line("bob", "SELECT 1", None), line("eve", "SELECT 1", None)];
+        files.write(&refusals).await.unwrap();
+        files.write(&[line("bob", "TABLE pay", Some(1))]).await.unwrap();
+    }
+    let texts: Vec<_> = files.read(Default::default()).await.unwrap().try_collect().await.unwrap();
+    assert_eq!(String::from_utf8(texts.concat()).unwrap().lines().count(), 4);
 }

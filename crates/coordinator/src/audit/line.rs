@@ -12,7 +12,7 @@ const MAX_SQL_BYTES: usize = 64 << 10;
 /// These have not been checked yet.
 const MAX_NAME_BYTES: usize = 256;
 /// Of each text in a line that is to be short.
-const SHORT_BYTES: usize = 256;
+pub(super) const SHORT_BYTES: usize = 256;
 
 /// One that has not become a query.
 #[derive(Clone, Copy)]

@@ -152,6 +152,11 @@ impl Client {
         Ok(routes.is_seaweed.then(|| routes.prefix.concat()))
     }
 
+    /// The same for each catalog that reaches the same tables in the same way.
+    pub fn address(&self) -> String {
+        format!("{} {}", self.base, self.warehouse.as_deref().unwrap_or_default())
+    }
+
     /// `None` if the catalog has no such thing, or finds its name malformed. It is tried a few times.
     pub async fn get<T: DeserializeOwned>(&self, segments: &[&str], query: Query<'_>) -> Result<Option<T>> {
         self.keep_trying(segments, query, |reply| match reply.status {

@@ -1,8 +1,11 @@
-//! Which statements must not overlap in a catalog that looks and then acts, with no lock of its own.
+//! Which statements must not overlap.
 //!
-//! SeaweedFS renames by copying an entry and then clearing the source. Two renames to one name lose a table. One that
-//! meets any other change to its source leaves two names for one folder. And it drops a schema's folder with whatever
-//! has come into it since it looked.
+//! A rename leaves no receipt. If its answer is lost, only where its table is can tell what became of it, so nothing
+//! else may move that until then.
+//!
+//! SeaweedFS needs more, since it looks and then acts with no lock of its own. It renames by copying an entry and then
+//! clearing the source. Two renames to one name lose a table. One that meets any other change to its source leaves two
+//! names for one folder. And it drops a schema's folder with whatever has come into it since it looked.
 
 use holdfast_protocol::Lock;
 use holdfast_tables::error::Result;
@@ -13,15 +16,21 @@ use super::super::RestCatalog;
 use crate::write::{Base, Intent, Operation};
 
 pub async fn needed(catalog: &RestCatalog, intent: &Intent) -> Result<Vec<Lock>> {
-    let Some(bucket) = catalog.client.seaweed_bucket().await? else { return Ok(Vec::new()) };
+    let bucket = catalog.client.seaweed_bucket().await?;
+    let (is_seaweed, server) = (bucket.is_some(), bucket.unwrap_or_else(|| catalog.client.address()));
     let lock = |name: Option<(&str, &str)>, group: &str| {
         let place = name.map(|(schema, name)| catalog.place(schema, name).ok());
-        Lock { name: xxh3_64(json!([bucket, place]).to_string().as_bytes()), group: xxh3_64(group.as_bytes()) }
+        Lock { name: xxh3_64(json!([server, place]).to_string().as_bytes()), group: xxh3_64(group.as_bytes()) }
     };
     let home = Some((intent.schema.as_str(), intent.name.as_str()));
     // A table's files may be in the folder of any schema, so none is dropped while a name comes or goes.
     let (alone, among_names) = (lock(home, &intent.token), lock(None, "names"));
     Ok(match &intent.operation {
+        Operation::Rename { to_schema, to_name, .. } if !is_seaweed => {
+            vec![alone, lock(Some((to_schema, to_name)), &intent.token)]
+        }
+        Operation::Drop(_) if !is_seaweed => vec![lock(home, "drops")],
+        _ if !is_seaweed => Vec::new(),
         Operation::Nothing => Vec::new(),
         Operation::Write(write) if !matches!(write.base, Base::New(_)) => vec![lock(home, "commits")],
         Operation::Write(_) | Operation::PutView { .. } | Operation::Drop(_) => vec![alone, among_names],
