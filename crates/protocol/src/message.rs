@@ -69,6 +69,8 @@ pub enum ToCoordinator {
         round: u64,
         holdings: Vec<Holding>,
     },
+    /// Comes before an `Inventory` that is too large for one message, and counts only together with that.
+    InventoryPart(Vec<Holding>),
     /// What attempts that have been here for a while have used and waited for so far.
     Progress(Vec<(QueryId, AttemptId, TaskMetrics)>),
     Finished {
@@ -134,7 +136,7 @@ pub struct Risk {
     pub notice_ms: u32,
 }
 
-/// All that one worker has of one query.
+/// What one worker has of one query.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holding {
     pub query: QueryId,

@@ -7,7 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use holdfast_protocol::{Envelope, Lane, Load, NodeId, Risk, Sickness, ToCoordinator, ToWorker, WorkerInfo};
+use holdfast_protocol::{
+    AttemptId, Envelope, Epoch, Holding, Lane, Load, NodeId, QueryId, Risk, Sickness, ToCoordinator, ToWorker,
+    WorkerInfo,
+};
 
 use super::losses::Losses;
 use super::placement::{Occupancy, Placement};
@@ -42,6 +45,8 @@ struct Member {
     gone_since: Option<Time>,
     occupancy: Occupancy,
     answered_round: u64,
+    /// What has come so far of an inventory, in this session.
+    inventory: BTreeMap<QueryId, Holding>,
 }
 
 /// How a worker's `Hello` relates to what came before.
@@ -97,6 +102,7 @@ impl Fleet {
             gone_since: None,
             occupancy: before.map(|before| before.occupancy).unwrap_or_default(),
             answered_round: 0,
+            inventory: BTreeMap::new(),
         };
         self.members.insert(id, member);
         self.send(id, ToWorker::Welcome { expelled: arrival == Arrival::Expelled });
@@ -126,7 +132,19 @@ impl Fleet {
         }
     }
 
+    /// Orders that follow each other share a message, since an inventory may bring more of them than a link can queue.
+    pub fn discard(&mut self, worker: NodeId, query: &QueryId, epoch: Epoch, attempts: Vec<AttemptId>) {
+        if let Some(Action::Send { worker: to, envelope }) = self.outbox.last_mut()
+            && let ToWorker::Discard { query: of, epoch: under, attempts: earlier } = &mut envelope.message
+            && (*to, &*of, *under) == (worker, query, epoch)
+        {
+            return earlier.extend(attempts);
+        }
+        self.send(worker, ToWorker::Discard { query: query.clone(), epoch, attempts });
+    }
+
     pub fn disconnect(&mut self, worker: NodeId) {
+        self.take_inventory(worker);
         if let Some(session) = self.members.get_mut(&worker).and_then(|member| member.session.take()) {
             self.outbox.push(Action::Disconnect { worker, session: session.id });
         }
@@ -264,6 +282,22 @@ impl Fleet {
     /// The workers that are silent, and have not been given up yet.
     pub fn suspects(&self) -> usize {
         self.suspects.len()
+    }
+
+    pub fn note_inventory_part(&mut self, id: NodeId, holdings: Vec<Holding>) {
+        let Some(Member { inventory, .. }) = self.members.get_mut(&id) else { return };
+        for holding in holdings {
+            if let Some(earlier) = inventory.get_mut(&holding.query) {
+                earlier.running.extend(holding.running);
+                earlier.outputs.extend(holding.outputs);
+            } else {
+                inventory.insert(holding.query.clone(), holding);
+            }
+        }
+    }
+
+    pub fn take_inventory(&mut self, id: NodeId) -> BTreeMap<QueryId, Holding> {
+        self.members.get_mut(&id).map(|member| std::mem::take(&mut member.inventory)).unwrap_or_default()
     }
 
     pub fn answered(&mut self, id: NodeId, round: u64) {

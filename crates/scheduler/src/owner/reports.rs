@@ -1,7 +1,5 @@
 //! What the scheduler does when a worker speaks, or stops speaking.
 
-use std::collections::BTreeMap;
-
 use holdfast_protocol::{Envelope, Holding, NodeId, QueryId, Symptom, ToCoordinator, ToWorker, WorkerInfo};
 
 use super::Scheduler;
@@ -48,6 +46,7 @@ impl Scheduler {
             }
             ToCoordinator::Goodbye => self.bury(worker, Churn::Drained),
             ToCoordinator::Inventory { round, holdings } => self.handle_inventory(worker, round, holdings),
+            ToCoordinator::InventoryPart(holdings) => self.shared.fleet.note_inventory_part(worker, holdings),
             ToCoordinator::Progress(attempts) => {
                 // Nothing follows from it that cannot wait for the next tick.
                 for (query, attempt, metrics) in attempts {
@@ -110,9 +109,10 @@ impl Scheduler {
         self.shared.fleet.send(worker, ToWorker::AskInventory { round, queries });
     }
 
-    fn handle_inventory(&mut self, worker: NodeId, round: u64, holdings: Vec<Holding>) {
+    fn handle_inventory(&mut self, worker: NodeId, round: u64, last_part: Vec<Holding>) {
+        self.shared.fleet.note_inventory_part(worker, last_part);
+        let mut holdings = self.shared.fleet.take_inventory(worker);
         self.shared.fleet.answered(worker, round);
-        let mut holdings: BTreeMap<_, _> = holdings.into_iter().map(|it| (it.query.clone(), it)).collect();
         let concerned = |id: &QueryId, query: &Query| holdings.contains_key(id) || query.awaits(worker, round);
         let ids: Vec<_> =
             self.queries.iter().filter(|(id, query)| concerned(id, query)).map(|(id, _)| id.clone()).collect();

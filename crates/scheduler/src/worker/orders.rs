@@ -1,6 +1,6 @@
 //! Obeying coordinators: for each query, only the one with the highest epoch that this worker has seen.
 
-use holdfast_protocol::{Epoch, Hold, NodeId, QueryId, StageId, ToCoordinator, ToWorker};
+use holdfast_protocol::{Epoch, Hold, Holding, NodeId, QueryId, StageId, ToCoordinator, ToWorker, codec};
 
 use super::local_query::{ENDED, LocalQuery};
 use super::{Action, Worker};
@@ -102,6 +102,9 @@ impl Worker {
             }
         }
         self.saver.review();
+        let mut parts = cut_into_parts(holdings, self.settings.inventory_part_bytes);
+        let holdings = parts.pop().unwrap_or_default();
+        parts.into_iter().for_each(|part| self.send(from, ToCoordinator::InventoryPart(part)));
         self.send(from, ToCoordinator::Inventory { round, holdings });
     }
 
@@ -145,4 +148,24 @@ impl Worker {
         self.saver.forget(query, None);
         self.actions.push(Action::Forget { query: query.clone() });
     }
+}
+
+/// Only the outputs count, since a worker has few attempts. A part passes `most_bytes` by one of them at most.
+fn cut_into_parts(holdings: Vec<Holding>, most_bytes: usize) -> Vec<Vec<Holding>> {
+    let (mut parts, mut part, mut bytes) = (Vec::new(), Vec::new(), 0);
+    for Holding { query, running, outputs } in holdings {
+        let mut holding = Holding { query: query.clone(), running, outputs: Vec::new() };
+        for output in outputs {
+            if bytes >= most_bytes {
+                part.push(holding);
+                parts.push(std::mem::take(&mut part));
+                (holding, bytes) = (Holding { query: query.clone(), running: Vec::new(), outputs: Vec::new() }, 0);
+            }
+            bytes += codec::encode(&output).len();
+            holding.outputs.push(output);
+        }
+        part.push(holding);
+    }
+    parts.push(part);
+    parts
 }

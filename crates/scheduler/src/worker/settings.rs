@@ -15,6 +15,8 @@ pub struct Settings {
     pub write_behind_after: Duration,
     /// The most that may be needed and unsaved. Beyond it, tasks wait for uploads.
     pub unsaved_cap_bytes: u64,
+    /// An inventory is sent in parts of about this size.
+    pub inventory_part_bytes: usize,
     pub sabotage: Option<Sabotage>,
 }
 
@@ -26,6 +28,7 @@ impl Default for Settings {
             orphan_timeout: Duration::from_secs(300),
             write_behind_after: Duration::from_secs(3),
             unsaved_cap_bytes: u64::MAX,
+            inventory_part_bytes: 1 << 20,
             sabotage: None,
         }
     }

@@ -258,6 +258,7 @@ fn configure(mut settings: Settings, line: &mut Line) -> Result<Settings, Error>
     line.update("long-after", &mut settings.owner.long_after)?;
     line.update("write-behind-after", &mut settings.worker.write_behind_after)?;
     line.update("unsaved-cap", &mut settings.worker.unsaved_cap_bytes)?;
+    line.update("inventory-part", &mut settings.worker.inventory_part_bytes)?;
     settings.unread_bytes = line.optional("unread")?.or(settings.unread_bytes);
     settings.execution_limit = line.optional("execution-limit")?.or(settings.execution_limit);
     settings.queries_at_once = line.optional("queries-at-once")?.or(settings.queries_at_once);

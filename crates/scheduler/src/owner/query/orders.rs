@@ -102,7 +102,7 @@ impl Orders {
     }
 
     pub fn discard(&self, fleet: &mut Fleet, worker: NodeId, attempts: Vec<AttemptId>) {
-        fleet.send(worker, ToWorker::Discard { query: self.query.clone(), epoch: self.epoch, attempts });
+        fleet.discard(worker, &self.query, self.epoch, attempts);
     }
 
     pub fn discard_copies(&self, fleet: &mut Fleet, winner: &Winner) {

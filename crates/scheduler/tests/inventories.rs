@@ -1,0 +1,139 @@
+//! An inventory of any size, and what its owner answers, must fit a link. The simulator's links have no limits.
+
+use std::ops::Range;
+
+use holdfast_protocol::{
+    Acceptance, Attempt, AttemptId, Entry, Envelope, Epoch, Holding, Launch, NodeId, OperatorProfile, Output, QueryId,
+    QueryLog, Record, Repeatability, Role, Saving, Sink, StageId, Task, TaskId, ToCoordinator, ToWorker, WorkerInfo,
+    codec,
+};
+use holdfast_scheduler::Time;
+use holdfast_scheduler::owner::{self, Scheduler};
+use holdfast_scheduler::worker::{Action, Settings, Worker};
+
+const NOW: Time = Time::from_micros(1 << 40);
+/// What `holdfast_net` lets a link carry.
+const MAX_FRAME_BYTES: usize = 256 << 20;
+
+fn launch(id: AttemptId) -> Launch {
+    Launch {
+        id,
+        basis: Default::default(),
+        context: Default::default(),
+        body: Default::default(),
+        task: Task { splits: Default::default(), reads: Vec::new(), affinity: None, scan_key: None },
+        inputs: Vec::new(),
+        repeatability: Repeatability::Exact,
+        sink: Sink::Shuffle { partitions: 1 },
+        saving: Saving::Later,
+        inline_limit_bytes: 0,
+        allowed_result_bytes: 0,
+        report_partition_bytes: false,
+        rebuild: false,
+        spill_level: 0,
+        expected_ms: None,
+        depth: 0,
+        breadth: 1,
+        standing: Default::default(),
+        waits_for_store: false,
+        time_left_ms: 1000,
+        cache_peers: Vec::new(),
+    }
+}
+
+fn attempt(index: u32) -> AttemptId {
+    AttemptId { task: TaskId { stage: StageId(0), index }, attempt: Attempt { epoch: Epoch::FIRST, number: index } }
+}
+
+fn info() -> WorkerInfo {
+    let (url, pool, zone) = Default::default();
+    WorkerInfo { id: NodeId::new(Role::Worker, 1), url, pool, zone, slots: 1, memory_bytes: 1 << 30 }
+}
+
+fn output(id: AttemptId, report_bytes: usize) -> Output {
+    let operator = OperatorProfile { name: "x".repeat(report_bytes), rows: 0, time_us: 0, peak_memory_bytes: 0 };
+    let (basis, rows, bytes, stored_bytes, digest, partition_bytes, pages, saved, metrics) = Default::default();
+    Output {
+        id,
+        basis,
+        rows,
+        bytes,
+        stored_bytes,
+        digest,
+        partition_bytes,
+        pages,
+        saved,
+        metrics,
+        operators: vec![operator],
+    }
+}
+
+/// One report of 1 MiB stands for a thousand or so real ones.
+#[test]
+fn a_link_can_carry_the_inventory_of_a_worker_with_very_many_outputs() {
+    let (mut worker, owner) = (Worker::new(info(), Settings::default(), NOW), NodeId::new(Role::Coordinator, 1));
+    let (query, epoch): (QueryId, _) = ("q".parse().unwrap(), Epoch::FIRST);
+    let (session, mut sequences) = (worker.handle_connected(NOW, owner), 0..);
+    let mut tell = |worker: &mut Worker, message| {
+        worker.handle_message(NOW, owner, Envelope { session, sequence: sequences.next().unwrap(), message });
+        worker.poll(NOW)
+    };
+    let ids: Vec<_> = (0..257).map(attempt).collect();
+    for &id in &ids {
+        tell(&mut worker, ToWorker::Launch { query: query.clone(), epoch, launch: launch(id) });
+        worker.handle_finished(NOW, &query, output(id, 1 << 20));
+    }
+
+    let mut listed = Vec::new();
+    for action in tell(&mut worker, ToWorker::AskInventory { round: 1, queries: vec![(query, epoch)] }) {
+        let Action::Send { envelope, .. } = action else { continue };
+        let bytes = codec::encode(&envelope).len();
+        assert!(bytes <= MAX_FRAME_BYTES, "no link carries {bytes} bytes");
+        if let ToCoordinator::InventoryPart(holdings) | ToCoordinator::Inventory { holdings, .. } = envelope.message {
+            listed.extend(holdings.iter().flat_map(|it| &it.outputs).map(|it| it.id));
+        }
+    }
+    assert_eq!(listed, ids);
+}
+
+/// Sends each session's messages to an owner that has no use for any output. Returns its orders to discard.
+fn discards_after(sessions: Vec<Vec<ToCoordinator>>) -> Vec<Vec<AttemptId>> {
+    let me = NodeId::new(Role::Coordinator, 1);
+    let (sql, context, engine_version, columns, schema, plan, origin, change, access) = Default::default();
+    let acceptance = Acceptance { sql, context, engine_version, columns, schema, plan, origin, change, access };
+    let first = Record { writer: me, entries: vec![Entry::Accepted(acceptance.into())] };
+    let mut scheduler = Scheduler::new(me, owner::Settings::default(), NOW);
+    scheduler.handle_accepted(NOW, QueryLog::new("q".parse().unwrap(), &first).unwrap(), Vec::new());
+    for (session, messages) in (1..).zip(sessions) {
+        for (sequence, message) in (0..).zip([ToCoordinator::Hello(info())].into_iter().chain(messages)) {
+            scheduler.handle_message(NOW, info().id, Envelope { session, sequence, message });
+        }
+    }
+    let discarded = |action| match action {
+        owner::Action::Send { envelope: Envelope { message: ToWorker::Discard { attempts, .. }, .. }, .. } => {
+            Some(attempts)
+        }
+        _ => None,
+    };
+    scheduler.poll(NOW).into_iter().filter_map(discarded).collect()
+}
+
+fn holdings(indexes: Range<u32>) -> Vec<Holding> {
+    let outputs = indexes.map(|index| output(attempt(index), 1)).collect();
+    vec![Holding { query: "q".parse().unwrap(), running: Vec::new(), outputs }]
+}
+
+/// A link ends when 16,384 messages wait for it, and the next one would begin with the same inventory.
+#[test]
+fn very_many_useless_outputs_are_discarded_with_one_order() {
+    let inventory = ToCoordinator::Inventory { round: 1, holdings: holdings(0..20_000) };
+    assert_eq!(Vec::from_iter(discards_after(vec![vec![inventory]]).iter().map(Vec::len)), [20_000]);
+}
+
+#[test]
+fn the_parts_of_an_inventory_count_only_with_its_end_in_the_same_session() {
+    let part = |indexes| ToCoordinator::InventoryPart(holdings(indexes));
+    let end = ToCoordinator::Inventory { round: 2, holdings: holdings(3..4) };
+    let sessions = vec![vec![part(0..1)], vec![part(1..2), part(2..3), end, part(4..5)]];
+    assert_eq!(discards_after(sessions), [[1, 2, 3].map(attempt)]);
+}
