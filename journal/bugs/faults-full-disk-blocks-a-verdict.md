@@ -1,12 +1,18 @@
-# A worker whose disk is full keeps a bad file from being blamed
-Kind: promise. State: open.
+# A worker whose disk was full kept a bad file from being blamed
+Kind: promise. State: fixed.
 
 **Found by** the fixer of the canvass, and a reviewer of its scenario.
 
-**Showed.** In the simulator, a query on a file that nobody may read does not fail within 30 s. It gets a retryable error after `--stall-seconds`.
+**Showed.** In the simulator, a query on a file that nobody may read did not fail within 30 s. It got a retryable error after `--stall-seconds`.
 
 **Cause.** A file is blamed once every worker has been asked, and one that takes tasks and fails each with `DISK_FULL` never answers.
 
-**Fix.** To try: count such a worker as asked after a few of those failures.
+**Fix.** A worker counts as asked once it has failed the task with `DISK_FULL` or `DISK_FAILED` over 10 s, or a third of `--stall-seconds`
+if that is less. A few failures are not enough: a neighbour's spill may fill a disk for a moment. Nor does it count while all the witnesses
+are set aside, as they are when a probe shows that it can read what they cannot.
 
-**Test.** `crates/simulator/tests/known_issues.rs::a_bad_file_is_blamed_though_a_worker_has_a_full_disk`
+**Cost.** If the only workers that may write a table have full disks for that long, the write fails with the others' `PERMISSION_DENIED`.
+It used to wait for them.
+
+**Test.** `crates/simulator/scenarios/bad-file-beside-a-full-disk.txt`, `crates/simulator/scenarios/bad-file-beside-a-full-disk-in-large-fleet.txt`,
+`crates/simulator/scenarios/only-reader-has-a-full-disk.txt`, `crates/simulator/scenarios/only-writer-has-a-full-disk.txt`

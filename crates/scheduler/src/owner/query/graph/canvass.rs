@@ -57,7 +57,7 @@ impl StageState {
         self.canvass.as_ref().is_some_and(|it| it.index == index && it.undecided.contains(&worker))
     }
 
-    /// A worker that is set aside has one try, however that fails or hangs.
+    /// A worker that is set aside has one try, however that fails or hangs. One whose disk stays full is given up too.
     pub fn stop_canvassing(&mut self, index: u32, worker: NodeId) {
         if let Some(canvass) = self.canvass.as_mut().filter(|it| it.index == index) {
             canvass.undecided.remove(&worker);

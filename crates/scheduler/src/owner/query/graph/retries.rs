@@ -1,10 +1,13 @@
 //! What a task's failures mean for its next attempt.
 
+use std::collections::BTreeSet;
+
 use holdfast_protocol::{ErrorCode, Failure, NodeId, QueryError};
 use holdfast_retry::Backoff;
 
 use crate::Time;
 use crate::owner::Shared;
+use crate::owner::query::stall::patience_with_store;
 
 /// A file counts as unreadable once every worker has found it so, since any number of them may lack a role or a mount. So
 /// many are asked one after the other, and the rest in a canvass.
@@ -37,6 +40,7 @@ pub struct Mishap {
     pub is_refusal: bool,
     /// When it first failed in the same way after an examination had cleared the worker.
     repeated: Option<Time>,
+    latest: Time,
 }
 
 #[derive(Debug, Default)]
@@ -83,6 +87,20 @@ impl Retries {
         self.mishaps.iter().filter(|it| it.is_refusal).map(|it| it.worker)
     }
 
+    /// Whether the worker has long failed the task for its disk, and so will not get as far as the file. It is waited for all
+    /// the same while no witness takes tasks: they are set aside once a probe shows that it can read what they cannot.
+    pub(super) fn cannot_witness(&self, shared: &Shared, worker: NodeId) -> bool {
+        let is_lasting = |it: &Mishap| {
+            it.worker == worker
+                && matches!(it.code, ErrorCode::DiskFull | ErrorCode::DiskFailed)
+                && it.repeated.is_some()
+                && it.latest - it.at >= patience_with_store(shared)
+        };
+        self.mishaps.iter().any(is_lasting)
+            && self.witnesses().all(|it| it != worker)
+            && self.witnesses().any(|it| shared.fleet.is_active(it))
+    }
+
     pub(super) fn take_mishaps(&mut self) -> Vec<Mishap> {
         std::mem::take(&mut self.mishaps)
     }
@@ -125,12 +143,15 @@ impl Retries {
 
     fn note_mishap(&mut self, shared: &Shared, worker: NodeId, code: ErrorCode, is_refusal: bool) {
         match self.mishaps.iter_mut().find(|mishap| (mishap.worker, mishap.code) == (worker, code)) {
-            Some(first) if shared.triage.has_cleared(worker, first.at) => {
-                first.repeated = first.repeated.or(Some(shared.now));
+            Some(first) => {
+                first.latest = shared.now;
+                if shared.triage.has_cleared(worker, first.at) {
+                    first.repeated = first.repeated.or(Some(shared.now));
+                }
             }
-            Some(_) => {}
             None => {
-                self.mishaps.insert(0, Mishap { worker, at: shared.now, code, is_refusal, repeated: None });
+                let at = shared.now;
+                self.mishaps.insert(0, Mishap { worker, at, code, is_refusal, repeated: None, latest: at });
                 self.mishaps.truncate(MOST_MISHAPS);
             }
         }
@@ -148,7 +169,8 @@ impl Retries {
         let Shared { fleet, triage, .. } = shared;
         let witnesses = || self.mishaps.iter().filter(|it| it.code == code && triage.has_cleared(it.worker, it.at));
         let firm = witnesses().filter(|it| it.repeated.is_some_and(|at| triage.has_cleared(it.worker, at)));
-        let workers = fleet.placement.workers();
+        let unable = self.mishaps.iter().map(|it| it.worker).filter(|&it| self.cannot_witness(shared, it));
+        let workers = fleet.placement.workers() - BTreeSet::from_iter(unable.filter(|&it| fleet.is_active(it))).len();
         // A worker that is only silent may be back in a moment.
         firm.count() >= (workers + fleet.suspects()).clamp(1, FIRM_WITNESSES)
             && (witnesses().count() >= MOST_WITNESSES

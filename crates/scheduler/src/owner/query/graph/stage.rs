@@ -197,7 +197,11 @@ impl StageState {
         let noted = self.retries[index as usize].note(shared, worker, failure);
         match failure {
             Failure::Unreadable(_) => return self.note_refusal(shared, index, worker, noted.err()).map_or(Ok(()), Err),
-            Failure::Transient(_) if shared.fleet.sickness(worker).is_some() => self.stop_canvassing(index, worker),
+            Failure::Transient(_)
+                if shared.fleet.sickness(worker).is_some() || self.retries(index).cannot_witness(shared, worker) =>
+            {
+                self.stop_canvassing(index, worker);
+            }
             _ => {}
         }
         noted
