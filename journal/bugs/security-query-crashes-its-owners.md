@@ -12,7 +12,7 @@ ends the node. After three, the query fails with `QUERY_CRASHES_COORDINATORS`. A
 its catalog, and is complete if it turns out to have been made.
 
 Counting silent losses was not built: a kill looks like a reclaim, and every neighbour of the query would be counted with it. So a query
-that had its owners killed for memory, or aborted, [is not stopped this way](security-query-aborts-its-owners.md). [The](security-18-texts-of-live-queries.md)
+that had its owners killed for memory [is not stopped this way](security-query-has-its-owners-killed.md). [The](security-18-texts-of-live-queries.md)
 [budgets](known-09-wide-scans-add-up.md) are there to prevent that, and a later step of planning is now within `--planning-memory` too.
 
 **Cost.** A new entry in the log, which earlier versions skip, and a new error code.

@@ -3,20 +3,23 @@
 import pytest
 
 from harness import Cluster, paths, wait_until
+from harness.cluster import DISTRIBUTE
 from harness.known_issues import outcome
 
 ENDLESS = "SELECT count(*) FROM generate_series(1, 1000000000000) WHERE value % 7 = 9"
+IN_STEPS = "SELECT o_custkey, count(*) FROM orders GROUP BY 1 ORDER BY 2"
 
 
 @pytest.fixture
-def cluster(new_cluster, tables, tmp_path) -> Cluster:
-    """In this build a scheduler panics on a query named `crash-PHASE-owner`, once that is in the phase.
+def cluster(new_cluster, tpch, tmp_path) -> Cluster:
+    """In this build a scheduler panics on a query named `crash-PHASE-owner`, once that is in the phase. It aborts on
+    `abort-running-owner`, and `overflow-WORK-owner` overflows a stack in a step of planning or in a commit.
 
     Only an owner that has exited loses its queries, and not one that is slow to write its last words.
     """
     (warehouse := tmp_path / "warehouse").mkdir()
-    settings = {"catalog": f"w=warehouse:{warehouse}", "takeover_after_ms": 60_000}
-    return new_cluster(tables, coordinator=settings, binary=paths.SABOTAGE_BINARY).start(5, 1)
+    settings = DISTRIBUTE | {"catalog": f"w=warehouse:{warehouse}", "takeover_after_ms": 60_000}
+    return new_cluster(tpch, coordinator=settings, binary=paths.SABOTAGE_BINARY).start(5, 1)
 
 
 def ending_of(cluster: Cluster, query: str, sql: str) -> tuple[str, str | None]:
@@ -29,12 +32,17 @@ def ending_of(cluster: Cluster, query: str, sql: str) -> tuple[str, str | None]:
     return status["state"], status["error"] and status["error"]["code"]
 
 
-def test_a_query_fails_at_the_third_owner_that_it_crashes_and_its_neighbours_do_not(cluster):
+@pytest.mark.parametrize(
+    ("query", "sql"),
+    [("crash-running-owner", ENDLESS), ("abort-running-owner", ENDLESS), ("overflow-planning-owner", IN_STEPS)],
+    ids=["panic", "abort", "overflow"],
+)
+def test_a_query_fails_at_the_third_owner_that_it_crashes_and_its_neighbours_do_not(cluster, query, sql):
     client = cluster.client()
     for number, url in enumerate(cluster.urls()):
         assert client.request("PUT", f"/v1/queries/n{number}", {"sql": ENDLESS}, url=url).status == 201
 
-    assert ending_of(cluster, "crash-running-owner", ENDLESS) == ("failed", "QUERY_CRASHES_COORDINATORS")
+    assert ending_of(cluster, query, sql) == ("failed", "QUERY_CRASHES_COORDINATORS")
 
     left = {node.id for node in cluster.coordinators}
     for number in range(5):
@@ -42,15 +50,19 @@ def test_a_query_fails_at_the_third_owner_that_it_crashes_and_its_neighbours_do_
 
 
 @pytest.mark.parametrize(
-    ("phase", "ending", "rows"),
-    [("committing", ("failed", "QUERY_CRASHES_COORDINATORS"), []), ("ending", ("complete", None), [(7,)])],
+    ("query", "ending", "rows"),
+    [
+        ("crash-committing-owner", ("failed", "QUERY_CRASHES_COORDINATORS"), []),
+        ("overflow-committing-owner", ("failed", "QUERY_CRASHES_COORDINATORS"), []),
+        ("crash-ending-owner", ("complete", None), [(7,)]),
+    ],
 )
 def test_a_write_that_crashes_its_owners_past_its_point_of_no_return_ends_as_its_table_says(
-    cluster, phase, ending, rows
+    cluster, query, ending, rows
 ):
     cluster.client().query("CREATE TABLE w.default.t (n bigint)")
 
-    assert ending_of(cluster, f"crash-{phase}-owner", "INSERT INTO w.default.t VALUES 7") == ending
+    assert ending_of(cluster, query, "INSERT INTO w.default.t VALUES 7") == ending
 
     assert cluster.client().query("SELECT n FROM w.default.t").rows == rows
 

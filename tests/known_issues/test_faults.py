@@ -46,12 +46,12 @@ def test_scans_of_small_row_groups_are_shared_when_the_store_is_the_limit(new_cl
     assert happens(has_riders_after_a_crowd, 15)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/security-query-aborts-its-owners.md")
-def test_a_query_that_aborts_its_owners_does_not_end_them_all(new_cluster, tables):
-    """In this build a coordinator aborts when it runs a query of that name. tests/faults/test_poison.py has a panic."""
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/security-query-has-its-owners-killed.md")
+def test_a_query_that_has_its_owners_killed_does_not_end_them_all(new_cluster, tables):
+    """In this build a coordinator ends without a word when it runs a query of that name."""
     with scene():
         cluster = new_cluster(tables, binary=paths.SABOTAGE_BINARY).start(5, 1)
-        query = Submission(cluster.urls()[0], "SELECT 1", id="abort-running-owner")
+        query = Submission(cluster.urls()[0], "SELECT 1", id="kill-running-owner")
         query.wait()
 
     def has_ended() -> bool:

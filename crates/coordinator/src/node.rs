@@ -19,7 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::audit::AuditLog;
 use crate::being_planned::BeingPlanned;
 use crate::collector::Collector;
-use crate::driver::{Commits, Driver, Effects, Engine, StepMemory, StoreSearch};
+use crate::driver::{Commits, Driver, Effects, Engine, StepMemory, StoreSearch, watch_for_crashes};
 use crate::failure_detector::FailureDetector;
 use crate::heartbeat::HeartbeatWriter;
 use crate::ledger_quota::LedgerQuota;
@@ -52,7 +52,7 @@ pub enum StartError {
     SharedFolder,
     #[error("{}", .0.message)]
     Catalogs(QueryError),
-    #[error("cannot start the planning threads: {0}")]
+    #[error("cannot start its threads: {0}")]
     Threads(#[from] std::io::Error),
     #[error("a part of the coordinator stopped: {0}")]
     Crashed(#[from] JoinError),
@@ -82,7 +82,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     }
 
     let (service, engine) = assemble(Arc::new(settings), &listener, ledger, catalogs, store.clone())?;
-    let effects = Effects {
+    let effects = Arc::new(Effects {
         id: service.id,
         settings: service.settings.clone(),
         steps: Planning::new(service.settings.planning_threads.into(), 1, 0)?,
@@ -97,10 +97,11 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
         being_planned: service.being_planned.clone(),
         search: StoreSearch::new(store.clone()),
         commits: service.commits.clone(),
-    };
+    });
+    watch_for_crashes(effects.clone())?;
 
     let mut parts = JoinSet::new();
-    parts.spawn(engine.run(Arc::new(effects)));
+    parts.spawn(engine.run(effects));
     let (mut heartbeats, mut detector) =
         (HeartbeatWriter::new(service.clone(), listener.url()), FailureDetector::new(service.clone()));
     // Peers should know of this node, and it of them, before it takes a query.

@@ -50,6 +50,9 @@ pub fn run<Role: clap::Args, E: Into<anyhow::Error>>(
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     if let Some(threads) = threads(&settings.role) {
         runtime.worker_threads(threads).max_blocking_threads(8 * threads);
+    } else if std::thread::available_parallelism().map_or(true, |cores| cores.get() == 1) {
+        // If one crashes, the other says the node's last words.
+        runtime.worker_threads(2);
     }
     let runtime = runtime.enable_all().build()?;
     let outcome = runtime.block_on(node(settings.role));

@@ -19,7 +19,7 @@ use holdfast_shuffle::{PageLimits, PageObject, PageWriter, StoreAccess, Throttle
 use object_store::{ObjectStore, ObjectStoreExt};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use super::{Effects, Event};
+use super::{Effects, Event, crash};
 use crate::membership::calls;
 
 const READS_AT_ONCE: usize = 32;
@@ -149,8 +149,11 @@ impl Effects {
         self.ledger.witness_now(LONGEST_WAIT_FOR_WITNESS).await;
         let (effects, id) = (self.clone(), query.clone());
         let turn = async move {
+            #[cfg(feature = "sabotage")]
+            crash::provoke("committing");
             Turn { effects: &effects, query: &id, epoch, is_last_to_try }.try_once(in_doubt, is_overdue).await
         };
+        let turn = crash::poll_for(query.clone(), turn);
         let outcome = match tokio::spawn(turn).await.unwrap_or_else(|panic| Err(Unsettled::InDoubt(internal(panic)))) {
             Ok(outcome) => outcome,
             Err(Unsettled::NotSent(error)) => {

@@ -8,10 +8,10 @@ use futures::future::OptionFuture;
 use holdfast_ledger::{Appended, Found, Ledger, LedgerError};
 use holdfast_planner::Fleet;
 use holdfast_protocol::{Entry, NodeId, Profile, QueryId, Record, StageSizes};
-use holdfast_scheduler::owner::AppendOutcome;
+use holdfast_scheduler::owner::{AppendOutcome, InHand};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use super::{Commits, Driver, Event, StoreSearch};
+use super::{Commits, Driver, Event, StoreSearch, crash};
 use crate::Settings;
 use crate::being_planned::BeingPlanned;
 use crate::ledger_quota::LedgerQuota;
@@ -87,7 +87,7 @@ impl Effects {
 
     /// Tells the query's later owners that it has crashed this one. It keeps trying until that is written, or of no use.
     pub(super) async fn blame(&self, query: &QueryId) {
-        tracing::error!(%query, "a query has crashed the scheduler");
+        tracing::error!(%query, "a query has crashed this coordinator");
         let (record, mut position) = (Record { writer: self.id, entries: vec![Entry::CrashedOwner] }, None);
         loop {
             if position.is_none() {
@@ -131,8 +131,13 @@ impl Effects {
         }
         let listed = self.being_planned.list(&query, None);
         let _room = self.step_memory.room_for(&plan).await;
-        let advance = move || holdfast_planner::advance(&plan, &progress, &finished, &settings.planner, fleet);
-        let result = self.steps.run_accepted(move || listed.compute(advance)).await;
+        let suspect = InHand::from(query.clone());
+        let advance = move || {
+            #[cfg(feature = "sabotage")]
+            crash::provoke("planning");
+            holdfast_planner::advance(&plan, &progress, &finished, &settings.planner, fleet)
+        };
+        let result = self.steps.run_accepted(move || crash::run_for(&suspect, || listed.compute(advance))).await;
         self.driver.post(Event::Planned { query, step, result }).await;
     }
 

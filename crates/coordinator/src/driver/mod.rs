@@ -5,6 +5,7 @@
 //! the ledger or the planner is done by another task, which posts the answer to the inbox.
 
 mod commit;
+mod crash;
 mod effects;
 mod encoding;
 mod links;
@@ -17,6 +18,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 pub use commit::{Commits, Try, lock};
+use crash::LONGEST_LAST_WORDS;
+pub use crash::watch_for_crashes;
 pub use effects::{Effects, StepMemory};
 use holdfast_ledger::{Clock, Found, Steady};
 use holdfast_planner::Fleet;
@@ -38,7 +41,6 @@ use crate::live_memory::Room;
 const INBOX_EVENTS: usize = 16_384;
 const EVENTS_PER_ROUND: usize = 2048;
 const TICK: Duration = Duration::from_millis(50);
-const LONGEST_LAST_WORDS: Duration = Duration::from_secs(10);
 
 type Inspection = Box<dyn FnOnce(&Scheduler, Time) + Send>;
 
@@ -143,15 +145,17 @@ impl Engine {
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut events = Vec::with_capacity(EVENTS_PER_ROUND);
+        let in_hand = self.scheduler.in_hand();
         loop {
             let ticked = tokio::select! {
                 _ = self.inbox.recv_many(&mut events, EVENTS_PER_ROUND) => false,
                 _ = ticks.tick() => true,
             };
-            if let Err(panic) = catch_unwind(AssertUnwindSafe(|| self.round(ticked, &mut events, &effects))) {
+            let round = || crash::run_for(&in_hand, || self.round(ticked, &mut events, &effects));
+            if let Err(panic) = catch_unwind(AssertUnwindSafe(round)) {
                 // What the scheduler knows may be half changed, so the node must end all the same.
-                if let Some(query) = self.scheduler.in_hand() {
-                    let _ = timeout(LONGEST_LAST_WORDS, effects.blame(query)).await;
+                if let Some(query) = in_hand.get() {
+                    let _ = timeout(LONGEST_LAST_WORDS, effects.blame(&query)).await;
                 }
                 resume_unwind(panic);
             }

@@ -42,6 +42,7 @@ pub use self::history::Shape;
 pub use self::intake::Refusal;
 use self::laggards::Laggards;
 use self::losses::Losses;
+pub use self::owned::InHand;
 use self::owned::Owned;
 use self::pressure::Pressure;
 use self::query::{Query, Standing};
@@ -161,7 +162,7 @@ impl Scheduler {
     pub fn handle_accepted(&mut self, now: Time, log: QueryLog, forecasts: Vec<Forecast>) {
         self.set_time(now);
         if log.owner == self.shared.me && log.ending.is_none() && !self.owns(&log.id) {
-            self.queries.in_hand = Some(log.id.clone());
+            self.queries.in_hand.set(Some(log.id.clone()));
             self.insert(Query::accepted(&self.shared, log, forecasts));
         }
     }
@@ -171,7 +172,7 @@ impl Scheduler {
         self.set_time(now);
         if log.ending.is_none() && !self.owns(&log.id) {
             self.round += 1;
-            self.queries.in_hand = Some(log.id.clone());
+            self.queries.in_hand.set(Some(log.id.clone()));
             self.insert(Query::claiming(&self.shared, log, self.round));
         }
     }
@@ -307,13 +308,13 @@ impl Scheduler {
         self.admit_waiting();
         Lane::ALL.into_iter().for_each(|lane| self.dispatch(lane));
         self.launch_riders();
-        self.queries.in_hand = None;
+        self.queries.in_hand.set(None);
         std::mem::take(&mut self.shared.fleet.outbox)
     }
 
-    /// After a panic: the query that it was dealing with.
-    pub fn in_hand(&self) -> Option<&QueryId> {
-        self.queries.in_hand.as_ref()
+    /// Says, after a crash, which query it was dealing with.
+    pub fn in_hand(&self) -> InHand {
+        self.queries.in_hand.clone()
     }
 
     /// Whether this node runs the query, or is claiming it.
@@ -391,7 +392,7 @@ impl Scheduler {
     /// After a pause of its own, a coordinator blames no worker for the silence, and launches nothing until the
     /// ledger has confirmed that its queries are still its own.
     fn set_time(&mut self, now: Time) {
-        self.queries.in_hand = None;
+        self.queries.in_hand.set(None);
         let gap = now - self.shared.now;
         self.shared.now = self.shared.now.max(now);
         if gap >= OWN_PAUSE {

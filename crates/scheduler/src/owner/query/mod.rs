@@ -336,7 +336,7 @@ impl Query {
         self.note_wait(shared);
     }
 
-    /// In the build for tests, a query's id can ask for a panic in one phase, or for an end without last words.
+    /// In the build for tests, a query's id can ask for a panic in one phase, an abort, or an end without a word.
     #[cfg(feature = "sabotage")]
     fn provoke_panic(&self) {
         let is_asked = match self.id().as_str() {
@@ -345,6 +345,7 @@ impl Query {
                 self.phase == Phase::Committing && self.writer.is_idle() && !self.writer.is_due()
             }
             "abort-running-owner" if self.phase == Phase::Running => std::process::abort(),
+            "kill-running-owner" if self.phase == Phase::Running => std::process::exit(137),
             "crash-ending-owner" => self.phase == Phase::Ending,
             _ => false,
         };
