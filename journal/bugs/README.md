@@ -180,7 +180,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A rule on a second name stopped reads but no writes](security-write-ignores-second-names.md)
 
 ## A node ends
-- **Open:** [A query that has its owners aborted, or killed for memory, ends every coordinator that takes it over](security-query-aborts-its-owners.md)
+- **Open:** [A query that has its owners killed for memory ends every coordinator that takes it over](security-query-has-its-owners-killed.md)
 - [One query can take a worker a fifth past `--memory`](exec-06-worker-passes-its-memory.md)
 - [Three range joins and a `GROUP BY` ended the worker, and their `EXPLAIN` the coordinator](exec-09-guessed-size-makes-millions-of-partitions.md)
 - [Results that nobody read took a worker far beyond its memory](faults-08-paused-results-outgrow-a-worker.md)
@@ -193,6 +193,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A few hundred live queries with long comments end their owner, and then its successors](security-18-texts-of-live-queries.md)
 - [A short query that names many large views ends a coordinator](security-23-each-view-has-a-budget.md)
 - [`CREATE TABLE`s of 45 KB ended their owner and each successor](security-long-name-over-many-fields.md)
+- [A query that made its owner abort, or overflow a stack, ended every coordinator that took it over](security-query-aborts-its-owners.md)
 - [A query that makes the scheduler panic ends every coordinator that takes it over](security-query-crashes-its-owners.md)
 - [1 KB of `EXPLAIN` by Trino's protocol ended a coordinator](security-session-parse-has-no-budget.md)
 - [Unread statuses and profiles, and tiny pages with a large JSON form, filled a coordinator's memory](security-unread-answers.md)
@@ -206,7 +207,6 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [The memory that commits share was counted in pages, whatever their size](writes-commits-are-counted-in-pages.md)
 
 ## A query or a node is stuck
-- **Open:** [A worker whose inventory is over 256 MiB cannot link to the owner of its outputs](faults-inventory-too-large-for-link.md)
 - [Forty `LEFT JOIN`s on one id were never planned](exec-04-many-left-joins-plan-for-ever.md)
 - [Thirty-two window totals over a million rows were never planned](exec-05-many-windows-plan-for-ever.md)
 - [A range join whose held side did not fit tried every pair of rows](exec-band-join-becomes-a-nested-loop.md)
@@ -221,6 +221,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [Submissions for a catalog that is down keep the same user's others waiting](faults-15-one-catalog-blocks-planning.md)
 - [A query whose large record the store refuses to give never ends, and cannot be cancelled](faults-16-unreadable-record.md)
 - [Going back to an earlier release stalled a paused result](faults-going-back-stalls-a-result.md)
+- [A worker whose inventory was over 256 MiB could not link to the owner of its outputs](faults-inventory-too-large-for-link.md)
 - [The test of the winner rule now and then waited in vain for a zombie's pages](faults-sabotaged-zombie-says-nothing.md)
 - [A result never ended for a reader that asked seldom, on a worker that was short of memory](faults-seldom-reader.md)
 - [After a cascade had ended, a query rebuilt one task every 32 s on an idle fleet](known-01-backoff-outlasts-a-cascade.md)
@@ -249,7 +250,6 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 
 ## Other promises
 - **Open:** [Two `count(DISTINCT)` in one grouping fail for memory if the planner expects few values](exec-underestimated-distinct-counts.md)
-- **Open:** [A worker whose disk is full keeps a bad file from being blamed](faults-full-disk-blocks-a-verdict.md)
 - **Open:** [Scans of small row groups are not shared, though the store is the limit](faults-small-row-groups-not-shared.md)
 - **Open:** [A flood of joins with a catalog that hangs holds up the joins of other catalogs](promises-stuck-joins-hold-up-other-joins.md)
 - **Open:** [`SHOW TABLES` lists a table that is denied only by a link within it](security-listed-though-denied-by-a-link.md)
@@ -273,11 +273,13 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A query that others had crowded out of memory could fail with the final `MEMORY_LIMIT_EXCEEDED`](faults-crowded-out-is-final.md)
 - [In a fleet of more than 32, a query could fail for good if most workers could not read its tables](faults-few-sound-in-large-fleet.md)
 - [A file was blamed for good without asking the workers that were set aside](faults-file-blamed-past-a-resting-worker.md)
+- [A worker whose disk was full kept a bad file from being blamed](faults-full-disk-blocks-a-verdict.md)
 - [A `.DS_Store` in the ledger's folder stopped the audit log for good](faults-hidden-file-stops-the-audit-log.md)
 - [A query whose file was overwritten failed with a sick worker's `PERMISSION_DENIED`](faults-last-witness-names-the-error.md)
 - [A query that its owner still runs fails because a peer has no room for it](faults-query-of-a-leaving-owner-fails-for-lack-of-room.md)
 - [A worker that was refused the tables while it was alone was not set aside when others came](faults-refused-while-alone.md)
 - [A coordinator whose clock was ahead failed writes to a folder ledger, and a killed one left a file there for ten minutes](faults-scratch-files-age-by-the-wall-clock.md)
+- [A worker whose tables hung was never examined if its queries ended within 2 s](faults-short-hangs-go-unexamined.md)
 - [A worker that could not read the tables was set aside late, and several such were not at all](faults-sick-tables-not-set-aside.md)
 - [A slow worker that had been set aside was given tasks again while it was still slow](faults-slow-worker-taken-back.md)
 - [Two coordinators that started at once on two copies of the store were both let in](faults-two-starts-on-two-copies.md)

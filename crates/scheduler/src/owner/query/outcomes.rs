@@ -23,7 +23,7 @@ impl Query {
     /// For an attempt whose task needs none any more.
     pub(super) fn dismiss(&mut self, shared: &mut Shared, id: AttemptId, end: AttemptEnd) -> Option<Running> {
         let attempt = self.attempts.dismiss(&mut shared.fleet, id)?;
-        self.recorder.attempt_ended(shared.now, id, &attempt, end);
+        self.note_end(shared, id, &attempt, end);
         Some(attempt)
     }
 
@@ -32,8 +32,16 @@ impl Query {
         if let Some(attempt) = self.attempts.write_off(&mut shared.fleet, id) {
             let reported = Duration::from_micros(attempt.metrics.queued_us + attempt.metrics.run_us);
             self.latency.note_lost((shared.now - attempt.started).saturating_sub(reported));
-            self.recorder.attempt_ended(shared.now, id, &attempt, end);
+            self.note_end(shared, id, &attempt, end);
         }
+    }
+
+    fn note_end(&mut self, shared: &mut Shared, id: AttemptId, attempt: &Running, end: AttemptEnd) {
+        // Or a worker on which every task hangs could lose each too soon to be examined.
+        if attempt.hung_since.is_some() && end != AttemptEnd::Won {
+            self.doubt_files(shared, attempt.worker, id.task);
+        }
+        self.recorder.attempt_ended(shared.now, id, attempt, end);
     }
 
     pub(super) fn cancel(&mut self, shared: &mut Shared, id: AttemptId, end: AttemptEnd) {
