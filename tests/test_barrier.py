@@ -271,6 +271,13 @@ def test_no_plan_or_error_quotes_a_view_that_has_hidden_columns(bob, root):
         assert "SECRET" not in failure(bob, "TABLE local.hr.people_2").message
 
 
+def test_an_admin_may_explain_a_view_over_one_with_columns_that_its_owner_may_not_see(bob, root):
+    root.query("CREATE VIEW local.hr.people_3 AS SELECT 1 id, 'SECRET' ssn")
+    bob.query("CREATE VIEW local.sandbox.over_people AS SELECT id FROM local.hr.people_3")
+    assert root.query("EXPLAIN TABLE local.sandbox.over_people").rows
+    assert failure(bob, "EXPLAIN TABLE local.sandbox.over_people").code == "PERMISSION_DENIED"
+
+
 def test_plain_comparisons_still_prune(bob, root):
     columns = """1 i, 'b' s, DATE '2020-01-02' d, TIMESTAMP '2020-01-02 00:00:00' t, 1.5 n, true b,
                  TIMESTAMP '2020-01-02 00:00:00 UTC' z"""

@@ -99,6 +99,16 @@ def test_a_result_that_nobody_reads_stops_growing_and_is_deleted_when_cancelled(
     wait_until(lambda: stored_bytes(cluster) == 0, "its pages to be deleted")
 
 
+def test_a_result_pauses_within_a_batch_whose_pages_are_far_larger_than_its_rows(cluster):
+    sql = f'SELECT value "{"n" * 50_000}" FROM range(8000)'
+    client = cluster.start(1, 1).client()
+    query = client.submit(sql, page_rows=1, limits={"result_max_unread_size": "1MB"})["id"]
+
+    status = client.wait_for(query, lambda it: it["state"] == "complete" or it["waiting_for"] == "reader")
+
+    assert status["state"] == "running" and stored_bytes(cluster) < 100 * MIB
+
+
 def test_a_paused_result_goes_on_as_it_is_read_even_under_a_new_owner(cluster, history):
     cluster.settings["coordinator"] |= {"single_task_bytes": 0, "split_bytes": "1MiB"}
     client = cluster.start(2, 2).client(history=history)

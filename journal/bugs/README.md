@@ -142,6 +142,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [One `INSERT` by a coordinator whose clock was a day fast spoiled the table for a day](writes-28-fast-clock.md)
 - [A flipped bit in a data file that Holdfast had written gave a wrong answer](writes-own-files-have-no-checksums.md)
 - [After a warehouse was restored, a running `INSERT` was committed once for each lost record, and once more](writes-rewound-warehouse-repeats-a-write.md)
+- [With SeaweedFS's catalog a view that was being created or renamed was read as an empty table](writes-seaweedfs-view-read-as-a-table.md)
 
 ## Security
 - **Open:** [A query's time and pages tell whether a row that a view hides lies in a range](security-pruning-shows-in-metrics.md)
@@ -309,6 +310,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [An output that is saved after its query has ended can stay in the store for minutes](promises-late-outputs-stay.md)
 - [While one orphan had no room, what its lost owner had run stopped all of the account's queries](promises-lost-owners-count-blocks-orphans.md)
 - [A complete write whose record the store had lost answered 410 at once](promises-lost-record-of-a-write-is-410.md)
+- [With pages of one row and long names, a result wrote gigabytes past its limits](promises-pages-of-one-batch.md)
 - [A write failed for good if the store refused its owner alone, or only once](promises-refused-owner-fails-rest-write.md)
 - [An ended query had no audit line for as long as its owner alone was without the store](promises-storeless-owner-keeps-ended-queries.md)
 - [Joins with a catalog that hangs took all of a user's planning threads](promises-stuck-joins-take-all-threads.md)
@@ -318,6 +320,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [After its folder of logs was removed, `up` never replaced a node](promises-up-without-its-logs.md)
 - [A user with no rights filled the store with writes that never started](security-17-held-writes-fill-store.md)
 - [A type of over 16 levels gives `INTERNAL`, or a view that cannot be read](security-24-deep-types.md)
+- [An admin could not explain a user's view over a view with columns hidden from that user](security-admin-cannot-explain.md)
 - [With rules, one folder that could not be read stopped the tables of all catalogs](security-one-folder-stops-all-catalogs.md)
 - [Planning panicked on a lambda that gives a boolean key of an outer join](sql-10-lambda-on-join-key.md)
 - [A condition failed for a row that `EXISTS`, or a condition to its left, drops](sql-21-condition-fails-for-dropped-row.md)

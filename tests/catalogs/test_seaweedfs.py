@@ -188,7 +188,12 @@ def test_a_create_whose_last_rename_stops_half_way_keeps_its_files(moves_on, lak
 
 
 @pytest.mark.parametrize(
-    ("sql", "ending"), [("DROP VIEW v", "complete"), ("CREATE VIEW w AS SELECT 1 n", "COMMIT_UNKNOWN")]
+    ("sql", "ending"),
+    [
+        ("DROP VIEW v", "complete"),
+        ("CREATE VIEW w AS SELECT 1 n", "COMMIT_UNKNOWN"),
+        ("ALTER VIEW v RENAME TO w", "COMMIT_UNKNOWN"),
+    ],
 )
 def test_a_statement_ends_whose_view_has_become_a_table_half_way_through_a_rename(sql, ending, lake):
     """The server says that an entry is a view only after it has made it, and stops when the connection ends."""
@@ -204,6 +209,20 @@ def test_a_statement_ends_whose_view_has_become_a_table_half_way_through_a_renam
     lake.gateway.on('"destination":{[^}]*"name":"(held|w)"', rename)
     assert lake.run(sql) == ending
     assert (("v",) in lake.direct("SHOW TABLES")) == (ending != "complete")
+
+
+def test_a_view_that_is_half_renamed_is_not_read_as_an_empty_table(lake):
+    """Until the server has marked the entry, it makes up a table without columns for it."""
+
+    def without_columns(request: Request) -> Answer:
+        loaded = json.loads(request.forward().body)
+        loaded["metadata"]["schemas"][0]["fields"] = []
+        return Answer(200, json.dumps(loaded).encode())
+
+    lake.other.create_table((lake.schema, "w"), pa.schema([("n", pa.int32())]))
+    lake.gateway.on("^GET .*/tables/w", without_columns)
+    answer = lake.client.request("PUT", "/v1/queries/half", {"sql": f"SELECT count(*) FROM lake.{lake.schema}.w"})
+    assert (answer.status, answer.json()["error"]["code"]) == (503, "CATALOG_UNAVAILABLE")
 
 
 def test_a_copy_that_a_late_request_makes_is_not_dropped_with_the_originals_files(lake):

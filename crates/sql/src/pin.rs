@@ -111,16 +111,16 @@ impl Pins<'_> {
             let path = [&name.catalog, &name.schema, &mention.name.last().name].map(String::clone).into();
             let columns = provider.schema().fields().iter().map(|field| field.name().to_lowercase()).collect_vec();
             let denied = columns.into_iter().filter(|it| !is_own(name) && !tables.shows_column(name, it)).collect_vec();
+            let hides_text = !denied.is_empty() && reader.user.hides_any_of(name);
             let expansion = match provider.downcast_ref::<View>() {
                 Some(view) => {
-                    let conceal =
-                        |error: QueryError| if denied.is_empty() { conceal(error) } else { error.concealed() };
+                    let conceal = |error: QueryError| if hides_text { error.concealed() } else { conceal(error) };
                     Some(self.expand(name, view.clone(), reader, context).await.map_err(conceal)?)
                 }
                 None => None,
             };
             let is_hidden = reader.hides(name, context);
-            pinned.insert(mention, PinnedTable { path, provider, denied, is_hidden, expansion });
+            pinned.insert(mention, PinnedTable { path, provider, denied, is_hidden, hides_text, expansion });
         }
         Ok(pinned)
     }

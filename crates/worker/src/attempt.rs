@@ -307,15 +307,16 @@ impl Runner {
         allowance: &Allowance,
         plan: &mut TaskPlan,
     ) -> Result<Finished> {
-        let limits = PageLimits {
-            page_rows: launch.context.page_rows as usize,
-            page_bytes: PAGE_BYTES,
-            inline_bytes: launch.inline_limit_bytes as usize,
-        };
+        let page_rows = launch.context.page_rows.max(1) as usize;
+        let limits = PageLimits { page_rows, page_bytes: PAGE_BYTES, inline_bytes: launch.inline_limit_bytes as usize };
         let mut writer = PageWriter::new(store, query, launch.id, plan.schema.clone(), limits);
         while let Some(routed) = plan.batches.try_next().await? {
-            writer.write(&routed.batch).await.map_err(wrap)?;
-            allowance.pass(writer.written_bytes()).await;
+            // Each page has the schema, so those of one batch may be far larger than it is.
+            let rows = routed.batch.num_rows();
+            for start in (0..rows).step_by(page_rows) {
+                writer.write(&routed.batch.slice(start, page_rows.min(rows - start))).await.map_err(wrap)?;
+                allowance.pass(writer.written_bytes()).await;
+            }
             tokio::task::coop::consume_budget().await;
         }
         let written = writer.finish().await.map_err(wrap)?;

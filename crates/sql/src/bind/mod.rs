@@ -63,6 +63,8 @@ pub struct PinnedTable {
     pub provider: Arc<dyn TableProvider>,
     /// The columns that the user may not read.
     pub denied: Vec<String>,
+    /// Whether some are, and the query's user may not see all of it either. The text of a view would tell of them.
+    pub hides_text: bool,
     /// Whether a view names it that may read more of it than the query's user.
     pub is_hidden: bool,
     /// Present if it is a view.

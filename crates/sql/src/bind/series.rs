@@ -112,6 +112,7 @@ impl Binder<'_> {
                 path: Arc::new([function.name().to_owned()]),
                 provider,
                 denied: Vec::new(),
+                hides_text: false,
             },
             span,
         )

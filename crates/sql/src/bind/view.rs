@@ -27,7 +27,7 @@ pub struct Expansion {
 impl PinnedTable {
     /// Whether it is a view of something that the query's user may not see. With hidden columns, that goes for its text.
     pub fn is_barrier(&self) -> bool {
-        self.expansion.as_ref().is_some_and(|it| !self.denied.is_empty() || it.tables.values().any(|it| it.is_hidden))
+        self.expansion.as_ref().is_some_and(|it| self.hides_text || it.tables.values().any(|it| it.is_hidden))
     }
 }
 

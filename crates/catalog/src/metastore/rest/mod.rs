@@ -17,7 +17,7 @@ use holdfast_tables::error::{Result, unsupported};
 use holdfast_tables::vended::{Vended, Wanted};
 use itertools::Itertools;
 use serde::Deserialize;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::value::RawValue;
 use url::Origin;
 use xxhash_rust::xxh3::xxh3_64;
@@ -83,6 +83,21 @@ pub struct RestCatalog {
     vending: Option<Vending>,
 }
 
+impl LoadedTable {
+    fn lacks_columns(&self) -> bool {
+        #[derive(Deserialize)]
+        struct Table {
+            schemas: Vec<Schema>,
+        }
+        #[derive(Deserialize)]
+        struct Schema {
+            fields: Option<Vec<IgnoredAny>>,
+        }
+        let has_none = |table: Table| table.schemas.iter().flat_map(|it| it.fields.iter().flatten()).next().is_none();
+        serde_json::from_str(self.metadata.get()).is_ok_and(has_none)
+    }
+}
+
 impl std::fmt::Debug for RestCatalog {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(f, "RestCatalog({})", self.client.name())
@@ -120,8 +135,14 @@ impl RestCatalog {
 
     async fn load_table(&self, schema: &str, name: &str) -> Result<Option<(IcebergTable, Option<Vended>)>> {
         let Some(namespace) = self.namespace_of(schema).filter(|_| is_plain(name)) else { return Ok(None) };
-        let loaded = self.client.get(&["namespaces", &namespace, "tables", name], &[]).await?;
-        Ok(loaded.map(|loaded| self.receive(schema, name, loaded)))
+        let loaded: Option<LoadedTable> = self.client.get(&["namespaces", &namespace, "tables", name], &[]).await?;
+        let Some(loaded) = loaded else { return Ok(None) };
+        // That server says that an entry is a view only after it has given it its new name.
+        if self.client.seaweed_bucket().await?.is_some() && loaded.lacks_columns() {
+            let why = format!("{schema}.{name} is a view that is half renamed; if that lasts, drop it as a table");
+            return Err(self.client.unavailable(why));
+        }
+        Ok(Some(self.receive(schema, name, loaded)))
     }
 
     /// Keeps the credentials that came with a table. Its grant is named for its folder too, as another table may take its

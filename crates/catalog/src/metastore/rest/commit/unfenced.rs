@@ -175,6 +175,12 @@ impl Committer<'_> {
                         .intent
                         .unknown(&format!("the catalog has it under its old name and as {schema}.{name}")));
                 }
+                let may_be_half =
+                    self.has_asked() && (*kind, other) == (Kind::View, Kind::Table) && found.is_a_folder();
+                if may_be_half && catalog.twin_of(&found).await?.is_some() {
+                    let why = format!("the catalog has made a table {schema}.{name} of it, which should be dropped");
+                    return Ok(self.intent.unknown(&why));
+                }
                 return Ok(Verdict::Refused(intent.taken(other, schema, name)).into());
             }
             if catalog.properties_of(&to.namespace).await?.is_none() {
