@@ -273,6 +273,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A crash was not counted if its query had no owner at that moment](faults-crash-without-owner.md)
 - [A query that others had crowded out of memory could fail with the final `MEMORY_LIMIT_EXCEEDED`](faults-crowded-out-is-final.md)
 - [In a fleet of more than 32, a query could fail for good if most workers could not read its tables](faults-few-sound-in-large-fleet.md)
+- [An owner that reached only sick workers failed queries for good](faults-file-blamed-by-part-of-the-fleet.md)
 - [A file was blamed for good without asking the workers that were set aside](faults-file-blamed-past-a-resting-worker.md)
 - [A worker whose disk was full kept a bad file from being blamed](faults-full-disk-blocks-a-verdict.md)
 - [A `.DS_Store` in the ledger's folder stopped the audit log for good](faults-hidden-file-stops-the-audit-log.md)

@@ -20,6 +20,7 @@ from harness.system.network import Network
 # As when the tables are far larger than the caches.
 COLD = {"cache_memory": "1MiB", "cache_disk": 0, "peer_cache": "never"}
 SQL = "SELECT l_shipmode, count(DISTINCT l_suppkey), sum(l_quantity) FROM lineitem GROUP BY 1"
+ONE_TASK = "SELECT count(*) FROM nation WHERE n_name > 'B'"
 
 
 def symptoms(cluster: Cluster) -> list[dict[str, str]]:
@@ -178,6 +179,46 @@ def test_workers_that_lack_only_the_tables_are_set_aside_until_they_have_them(fa
     wait_until(lambda: symptoms(cluster) == [{}], "both to be taken back")
 
 
+def wait_for_many_refusals(client: Client, query: str, worker: Node) -> None:
+    """Far more than it takes for one worker to be sure of a file."""
+    client.wait_for(query, lambda status: status["error"] or worker.metric('attempts_total{end="unreadable"}') >= 8)
+
+
+def test_no_file_is_blamed_while_the_only_sound_worker_is_being_replaced(new_cluster, tpch):
+    cluster = new_cluster(tpch).start(workers=1)
+    client, sound = cluster.client(), cluster.workers[0]
+    blind = add_worker_without(tpch, cluster)
+    cluster.wait_ready()
+    sound.notice(60)
+    cluster.wait_until_gone(sound)
+
+    query = client.submit(ONE_TASK)["id"]
+    wait_for_many_refusals(client, query, blind)
+    cluster.add_worker()
+
+    assert client.result(query).rows == [(23,)]
+
+
+def test_no_file_is_blamed_by_an_owner_that_is_cut_off_from_the_sound_workers(new_cluster, tpch, tmp_path):
+    """It has never met the sound one, and knows of it only from its peer's heartbeat."""
+    with Network(tmp_path) as network, new_cluster(tpch, network=network) as cluster:
+        owner, peer = cluster.start(coordinators=2, workers=0).coordinators
+        blind = add_worker_without(tpch, cluster)
+        cluster.wait_ready()
+        owner.freeze()
+        sound = cluster.add_worker()
+        network.partition([owner], [sound])
+        wait_until(lambda: sound.id in Client([peer.url]).nodes(), "the peer to have the sound worker")
+        owner.thaw()
+
+        client = Client([owner.url])
+        query = client.submit(ONE_TASK)["id"]
+        wait_for_many_refusals(client, query, blind)
+        network.heal()
+
+        assert client.result(query).rows == [(23,)]
+
+
 def test_a_task_whose_reads_of_a_table_hang_is_started_elsewhere(new_cluster, tpch, tmp_path):
     """The stage has no other task to compare this one with."""
     mount = tmp_path / "mount"
@@ -185,7 +226,7 @@ def test_a_task_whose_reads_of_a_table_hang_is_started_elsewhere(new_cluster, tp
     mount.with_suffix(".hung").touch()
     cluster = new_cluster(mount, worker_env=fragile_disk(mount)).start(workers=1)
     client = cluster.client()
-    query = client.submit("SELECT count(*) FROM nation WHERE n_name > 'B'")["id"]
+    query = client.submit(ONE_TASK)["id"]
     wait_until(lambda: cluster.workers[0].metric("running_attempts"), "the task to start")
     cluster.env["worker"] = cluster.env["coordinator"]
     cluster.add_worker()

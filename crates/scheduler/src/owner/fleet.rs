@@ -207,6 +207,11 @@ impl Fleet {
         self.members.get(&id).is_some_and(|it| it.gone_since.is_none() && !it.draining)
     }
 
+    /// How many have a notice, or have gone within that time.
+    pub fn left_within(&self, now: Time, time: Duration) -> usize {
+        self.members.values().filter(|it| it.gone_since.map_or(it.draining, |since| now - since < time)).count()
+    }
+
     pub fn can_examine(&self, id: NodeId) -> bool {
         self.session(id).is_some() && !self.is_suspect(id) && !self.is_draining(id)
     }

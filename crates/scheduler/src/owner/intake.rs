@@ -60,7 +60,7 @@ impl Scheduler {
         let (lanes, readers) = (self.shared.pressure.own().clone(), self.relay.readers());
         let running = self.accounts.summary(&self.admissions, &self.shared.pressure.peers);
         let offers = self.queries.values().filter_map(|it| it.offer_to_peers(&self.shared)).take(MOST_OFFERS).collect();
-        codec::encode(&Demand { lanes, running, readers, offers })
+        codec::encode(&Demand { lanes, running, readers, offers, census: self.shared.census() })
     }
 
     pub fn offered(&self) -> Offered {

@@ -5,6 +5,7 @@
 
 mod action;
 mod admission;
+mod census;
 mod convoys;
 mod dispatch;
 mod fleet;

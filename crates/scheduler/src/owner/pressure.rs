@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Settings;
 use super::admission::Running;
+use super::census::Census;
 use super::query::Offer;
 use crate::Time;
 
@@ -36,6 +37,7 @@ pub(super) struct Demand {
     pub readers: Vec<(QueryId, u64)>,
     /// The queries that it asks its peers to take.
     pub offers: Vec<Offer>,
+    pub census: Census,
 }
 
 impl Demand {

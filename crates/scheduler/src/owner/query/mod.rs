@@ -32,6 +32,7 @@
 //! | `zone` | In which zone do its shuffles stay? |
 //! | `riding` | Which tasks start out of turn, beside another query's that fetches the same bytes? |
 //! | `outcomes` | What happens when an attempt ends? |
+//! | `blame` | May a file be blamed, or may there be workers that have not tried it? |
 //! | `limits` | Has it used more than it may? |
 //! | `stragglers` | Which tasks are taken from a slow worker, or run a second time beside it? |
 //! | `loss` | What is lost when a worker or an output goes? |
@@ -42,6 +43,7 @@
 //! | `view`, `invariants` | What does it show, and what must always hold? |
 
 mod attempts;
+mod blame;
 mod breadth;
 mod checkpoints;
 mod commit;
@@ -85,6 +87,7 @@ use holdfast_protocol::{
 use holdfast_sharing::Priority;
 
 use self::attempts::{Attempts, Running};
+use self::blame::Reprieve;
 use self::breadth::Breadths;
 use self::checkpoints::Checkpoints;
 use self::commit::Commit;
@@ -156,6 +159,7 @@ pub(super) struct Query {
     adoption: Adoption,
     orders: Orders,
     stall: Stall,
+    reprieve: Option<Reprieve>,
     poison: PoisonBackoff,
     workload: Workload,
     zone: Option<ZoneId>,
@@ -195,6 +199,7 @@ impl Query {
             adoption: Adoption::default(),
             orders: Orders::new(log.id.clone(), epoch),
             stall: Stall::new(shared.now),
+            reprieve: None,
             poison: PoisonBackoff::new(&log.crashes),
             workload: Workload::new(&log.acceptance),
             zone: None,

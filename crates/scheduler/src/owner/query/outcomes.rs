@@ -134,6 +134,7 @@ impl Query {
         shared.counters.count(Event::AttemptWon);
         self.stall.note_progress(shared.now);
         let id = output.id;
+        self.reprieve.take_if(|it| it.task == id.task);
         let stage = &mut self.graph[id.task.stage];
         if stage.task(id.task.index).has_finished() {
             self.recorder.wasted(Duration::from_micros(output.metrics.run_us));
@@ -202,7 +203,9 @@ impl Query {
             self.shelve_if_paused(id);
         }
         self.write_off(shared, id, if returned { AttemptEnd::Returned } else { AttemptEnd::Failed });
-        if let Err(error) = self.graph[id.task.stage].note_failure(shared, id.task.index, worker, &failure) {
+        if let Err(error) = self.graph[id.task.stage].note_failure(shared, id.task.index, worker, &failure)
+            && !(matches!(failure, Failure::Unreadable(_)) && self.put_off_verdict(shared, id.task))
+        {
             self.fail(shared, error);
         } else if let Failure::Transient(error) | Failure::Unreadable(error) = &failure {
             shared.triage.note_concern(worker, Concern::Own);

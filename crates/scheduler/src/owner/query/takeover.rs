@@ -21,12 +21,6 @@ use crate::owner::Shared;
 const ADOPTION_LIMIT: Duration = Duration::from_millis(700);
 /// And for that of one that still speaks: the request may be on its way behind a megabyte of shuffle locations.
 const SLOW_ADOPTION_LIMIT: Duration = Duration::from_secs(3);
-/// How long workers take to find a coordinator that has just started.
-const DISCOVERY: Duration = Duration::from_millis(1500);
-/// A new coordinator waits on while workers keep arriving with no longer a gap than this,
-const ARRIVAL_GAP: Duration = Duration::from_millis(350);
-/// but not for ever, since on a large fleet some worker is always new.
-const LONGEST_DISCOVERY: Duration = Duration::from_millis(4500);
 
 /// The ledger's clock stands still while no coordinator runs, and starts again from a heartbeat of about this age.
 const CLOCK_LAG: Duration = Duration::from_secs(1);
@@ -133,11 +127,8 @@ impl Query {
 
     pub(super) fn finish_adoption(&mut self, shared: &Shared) {
         let Phase::Adopting { round, since } = self.phase else { return };
-        let up_for = shared.now - shared.started;
-        let fleet_is_known =
-            up_for >= DISCOVERY && (shared.now - shared.last_arrival >= ARRIVAL_GAP || up_for >= LONGEST_DISCOVERY);
         let all_answered = || shared.fleet.all_answered(round, shared.now, ADOPTION_LIMIT);
-        if fleet_is_known && (shared.now - since >= SLOW_ADOPTION_LIMIT || all_answered()) {
+        if shared.is_discovered() && (shared.now - since >= SLOW_ADOPTION_LIMIT || all_answered()) {
             self.phase = Phase::Running;
             self.infer_launches(shared);
             self.note_vanished_attempts();

@@ -34,6 +34,7 @@ const LONGEST_ROUND: Duration = Duration::from_secs(3);
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
 /// A shared fault is shown for this long after it was last found.
 const SHOWN_FOR: Duration = Duration::from_secs(10);
+const DISAGREEMENT_MEMORY: Duration = Duration::from_secs(600);
 /// A slow worker is taken back at this fraction of the others' speed. That is well above the one for which it was set aside,
 /// since a measurement is short, and the next may be luckier.
 const CURED_DIVISOR: u32 = 2;
@@ -73,12 +74,25 @@ pub(super) struct Triage {
     shared: BTreeMap<Symptom, (Sickness, Time)>,
     /// Those that the queries have yet to be told of.
     newly_set_aside: Vec<NodeId>,
+    /// When a file that one worker was refused last proved readable to another.
+    disagreed: Option<Time>,
 }
 
 impl Triage {
     pub fn new() -> Self {
-        let (charts, round, rounds, next_round, last_on_panel, shared, newly_set_aside) = Default::default();
-        Self { charts, round, rounds, next_round, last_on_panel, usual_speed_percent: 100, shared, newly_set_aside }
+        let (charts, round, rounds, next_round, last_on_panel, shared, newly_set_aside, disagreed) = Default::default();
+        let usual_speed_percent = 100;
+        Self {
+            charts,
+            round,
+            rounds,
+            next_round,
+            last_on_panel,
+            usual_speed_percent,
+            shared,
+            newly_set_aside,
+            disagreed,
+        }
     }
 
     pub fn note_concern(&mut self, worker: NodeId, concern: Concern) {
@@ -91,7 +105,11 @@ impl Triage {
     }
 
     /// A task that failed on one worker has since succeeded on another.
-    pub fn note_lone_failure(&mut self, now: Time, fleet: &mut Fleet, Mishap { worker, at, code, .. }: Mishap) {
+    pub fn note_lone_failure(&mut self, now: Time, fleet: &mut Fleet, mishap: Mishap) {
+        let Mishap { worker, at, code, is_refusal, .. } = mishap;
+        if is_refusal {
+            self.disagreed = Some(now);
+        }
         if self.is_singled_out(now, fleet, worker, at, 1) {
             let message = format!("tasks keep failing on it with {}, and then succeed elsewhere", code.name());
             self.set_aside(now, fleet, worker, Sickness { symptom: Symptom::Tasks, message });
@@ -152,6 +170,11 @@ impl Triage {
             chart.strikes = 0;
             fleet.set_sickness(worker, None);
         }
+    }
+
+    /// Whether workers have lately differed in which files they may use.
+    pub fn workers_disagree(&self, now: Time) -> bool {
+        self.disagreed.is_some_and(|at| now - at < DISAGREEMENT_MEMORY)
     }
 
     pub fn shared_faults(&self) -> Vec<Sickness> {
@@ -282,6 +305,9 @@ impl Triage {
         let (findings, panel, usual_speed_percent) = (&round.findings, &round.panel, self.usual_speed_percent);
         let Verdict { own, shared, cuts, failed_samples, needed } =
             Evidence { findings, panel, set_aside, usual_speed_percent }.verdict();
+        if !failed_samples.is_empty() {
+            self.disagreed = Some(now);
+        }
         self.shared.retain(|symptom, _| !matches!(symptom, Symptom::Disk | Symptom::Store));
         for sickness in shared {
             counters.count(Event::SharedFaultFound);

@@ -64,6 +64,11 @@ impl StageState {
         }
     }
 
+    /// Another one would ask the workers that have come since.
+    pub fn end_canvass(&mut self, index: u32) {
+        self.canvass.take_if(|it| it.index == index);
+    }
+
     /// A pending task, and the workers that it is to go to.
     pub fn to_canvass(&self) -> Option<(u32, &BTreeSet<NodeId>)> {
         let canvass = self.canvass.as_ref().filter(|it| self.need.pending().binary_search(&it.index).is_ok())?;

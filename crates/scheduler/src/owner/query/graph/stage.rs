@@ -224,7 +224,7 @@ impl StageState {
     /// Returns the task's earlier failures, which this success may put down to their workers.
     pub fn note_success(&mut self, index: u32) -> Vec<Mishap> {
         self.stale |= self.on_trial.take_if(|tried| *tried == index).is_some();
-        self.canvass.take_if(|it| it.index == index);
+        self.end_canvass(index);
         self.retries[index as usize].take_mishaps()
     }
 }
