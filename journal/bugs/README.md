@@ -67,6 +67,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - **Open:** [`t ANTI JOIN u` is still Trino's inner join if Trino would reject the statement only for a value](sql-anti-join-beside-an-odd-value.md)
 - **Open:** [`TRY_CAST` of a time in the zone `Etc/Zulu` gives that time, where Trino gives NULL](sql-try-cast-takes-etc-zulu.md)
 - [`holdfast attach` after a Trino client had died skipped rows that nobody had seen](clients-attach-skips-rows-of-a-trino-reader.md)
+- [After a fork, the Python client gave one process the rows of another's query](clients-python-after-a-fork.md)
 - [`--detach` ran a script's statements side by side, and `--format json` gave a column another's value](clients-shell-scripts-and-keys.md)
 - [`to_pandas` dropped a row's field, gave numbers for timestamps, and failed for arrays of text](clients-to-pandas-changes-nested-values.md)
 - [`to_pandas` cast a column to the type of another of the same name](clients-to-pandas-twin-names.md)
@@ -241,6 +242,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [Statements that have waited for a planning thread compute on long after their clients have gone](security-12-waiting-to-be-planned-has-no-deadline.md)
 - [One user's statements take all places for planning](security-13-one-user-fills-planning.md)
 - [A statement with 60,000 sort keys is planned for minutes, past the limit of 30 s](security-22-lowering-has-no-deadline.md)
+- [A manifest list of 300 KB kept a coordinator's core for many minutes](security-avro-values-of-no-size.md)
 - [One user's requests for a Trino query's last document stopped a coordinator for everybody](security-last-document-is-unbounded.md)
 - [330 bytes of `SELECT *, *` kept a planning thread for many minutes](security-stars-double-columns.md)
 - [A table with 1,400 data files and 1,400 equality delete files broke its worker's link again and again](tables-00-many-delete-files.md)

@@ -7,6 +7,7 @@ send the same request to the next address.
 import contextlib
 import functools
 import json
+import os
 import queue
 import random
 import threading
@@ -39,10 +40,18 @@ class Transport:
         # Whose the addresses are that it has learnt. Another cluster may come to have one.
         self._cluster: str | None = None
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
-        self._pool = urllib3.PoolManager(maxsize=16, ca_certs=tls_ca)
+        self._tls_ca = tls_ca
+        self._pools: dict[int, urllib3.PoolManager] = {}
         self._retry_seconds = retry_seconds
         self._has_answered = False
         self._discover_at = 0.0
+
+    @property
+    def _pool(self) -> urllib3.PoolManager:
+        """Processes that shared sockets after a fork would read each other's answers."""
+        if (process := os.getpid()) not in self._pools:
+            self._pools = {process: urllib3.PoolManager(maxsize=16, ca_certs=self._tls_ca)}
+        return self._pools[process]
 
     def close(self) -> None:
         self._pool.clear()

@@ -5,6 +5,7 @@ import functools
 import ipaddress
 import math
 import signal
+import subprocess
 import sys
 import uuid
 from collections.abc import Iterator
@@ -222,3 +223,17 @@ def test_a_learnt_address_leads_to_no_other_cluster(new_cluster, tables):
     stranger.kill()
     ours.add_coordinator(port=port)
     assert connection.attach(first.id).status()["state"] == "complete"
+
+
+def test_forked_processes_get_their_own_answers(new_cluster, tables):
+    program = """
+import multiprocessing, sys, holdfast
+connection = holdfast.connect(sys.argv[1])
+def ask(number):
+    return connection.cursor().execute("SELECT ?", [number]).fetchone()[0]
+ask(0)
+with multiprocessing.get_context("fork").Pool(8) as pool:
+    assert pool.map(ask, range(200), 1) == list(range(200))
+"""
+    url = new_cluster(tables).start(1, 1).urls()[0]
+    subprocess.run([sys.executable, "-c", program, url], cwd=paths.ROOT / "python", check=True, timeout=300)

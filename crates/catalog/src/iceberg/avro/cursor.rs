@@ -2,18 +2,21 @@
 
 use holdfast_tables::error::Parsed;
 
-use super::shape::Shape;
+use super::shape::{MOST_TYPES, Shape};
 
+const SKIPS_PER_BYTE: usize = 4;
 const CUT_OFF: &str = "it ends in the middle of a value";
 const MISMATCH: &str = "a field is not of the type that Iceberg gives it";
 
 pub struct Cursor<'a> {
     rest: &'a [u8],
+    /// Nulls and records take no bytes of their own, so a byte could stand for thousands of them.
+    skips_left: usize,
 }
 
 impl<'a> Cursor<'a> {
     pub fn new(bytes: &'a [u8]) -> Self {
-        Self { rest: bytes }
+        Self { rest: bytes, skips_left: SKIPS_PER_BYTE * bytes.len() + MOST_TYPES }
     }
 
     pub fn is_at_end(&self) -> bool {
@@ -83,6 +86,7 @@ impl<'a> Cursor<'a> {
     }
 
     pub fn skip(&mut self, shape: &Shape) -> Parsed<()> {
+        self.skips_left = self.skips_left.checked_sub(1).ok_or("it has far more values than bytes")?;
         match shape {
             Shape::Null => Ok(()),
             Shape::Boolean => self.take(1).map(drop),
@@ -153,4 +157,17 @@ impl<'a> Cursor<'a> {
         }
         Err("a number has no end".into())
     }
+}
+
+#[test]
+fn a_byte_cannot_stand_for_very_many_values() {
+    let skip = |nulls: usize| {
+        let fields =
+            (0..=nulls).map(|n| serde_json::json!({"name": "f", "type": if n == 0 { "boolean" } else { "null" }}));
+        let record = serde_json::json!({"type": "record", "name": "r", "fields": Vec::from_iter(fields)});
+        let shape = Shape::Array(Shape::parse(record.to_string().as_bytes()).unwrap().into());
+        // A block of 8,128 items, and the end.
+        Cursor::new(&[&[0x80, 0x7f][..], &[0; 8_129]].concat()).skip(&shape).is_ok()
+    };
+    assert!(skip(1) && !skip(1_000));
 }

@@ -6,7 +6,7 @@ use holdfast_tables::error::Parsed;
 use serde_json::Value;
 
 /// A name stands for a copy of its type, so a short schema could otherwise stand for a huge one.
-const MOST_TYPES: usize = 2_000;
+pub const MOST_TYPES: usize = 2_000;
 
 #[derive(Clone)]
 pub enum Shape {
