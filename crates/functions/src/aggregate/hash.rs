@@ -46,7 +46,7 @@ fn unpadded(values: &ArrayRef, ty: &Type) -> Result<ArrayRef> {
 
 /// `None` for NULL.
 pub fn hashes(values: &ArrayRef) -> Result<Vec<Option<u64>>> {
-    of_keys(&ops::key_array(values, &type_of(values.data_type())?)?, whole)
+    of_keys(&ops::key_array(values, &type_of(values.data_type())?)?, false)
 }
 
 fn whole(word: i64) -> u64 {
@@ -58,7 +58,13 @@ fn one_round(word: i64) -> u64 {
     (word as u64).wrapping_mul(PRIMES[1]).rotate_left(31).wrapping_mul(PRIMES[0])
 }
 
-fn of_keys(keys: &ArrayRef, of_word: fn(i64) -> u64) -> Result<Vec<Option<u64>>> {
+/// Of a value of 128 bits.
+fn of_halves(value: i128) -> u64 {
+    whole(value as i64) ^ whole((value >> 64) as i64)
+}
+
+fn of_keys(keys: &ArrayRef, is_in_row: bool) -> Result<Vec<Option<u64>>> {
+    let of_word = if is_in_row { one_round } else { whole };
     let words = |scale: i64| -> Result<_> {
         let words = cast(keys, &DataType::Int64)?;
         Ok(words.as_primitive::<Int64Type>().iter().map(|word| Some(of_word(word?.wrapping_mul(scale)))).collect())
@@ -82,7 +88,8 @@ fn of_keys(keys: &ArrayRef, of_word: fn(i64) -> u64) -> Result<Vec<Option<u64>>>
         DataType::Timestamp(TimeUnit::Microsecond, Some(_)) => in_two_words(1000, 1_000_000)?,
         DataType::Timestamp(TimeUnit::Nanosecond, Some(_)) => in_two_words(1_000_000, 1000)?,
         DataType::Time64(_) => words(1000)?,
-        DataType::Boolean | DataType::Date32 | DataType::Timestamp(..) | DataType::Duration(_) => words(1)?,
+        DataType::Boolean => valid(&|row| whole(keys.as_boolean().value(row).into())),
+        DataType::Date32 | DataType::Timestamp(..) | DataType::Duration(_) => words(1)?,
         integer if integer.is_integer() => words(1)?,
         DataType::Interval(_) => valid(&|row| of_word(keys.as_primitive::<IntervalYearMonthType>().value(row).into())),
         DataType::Float32 => {
@@ -91,26 +98,29 @@ fn of_keys(keys: &ArrayRef, of_word: fn(i64) -> u64) -> Result<Vec<Option<u64>>>
         DataType::Float64 => valid(&|row| of_word(keys.as_primitive::<Float64Type>().value(row).to_bits() as i64)),
         DataType::Decimal128(precision, _) => valid(&|row| {
             let value = keys.as_primitive::<Decimal128Type>().value(row);
-            of_word(value as i64) ^ if *precision > 18 { of_word((value >> 64) as i64) } else { 0 }
+            if *precision > 18 { of_halves(value) } else { of_word(value as i64) }
         }),
         DataType::Utf8View => valid(&|row| xxh64(keys.as_string_view().value(row).as_bytes(), 0)),
         DataType::BinaryView => valid(&|row| xxh64(keys.as_binary_view().value(row), 0)),
         DataType::List(_) => {
             let lists = keys.as_list::<i32>();
-            let elements = of_keys(lists.values(), of_word)?;
+            let elements = of_keys(lists.values(), is_in_row)?;
             valid(&|row| chained(&mut span(lists.value_offsets(), row).map(|at| elements[at]), 0))
         }
         DataType::Map(..) => {
             let maps = keys.as_map();
-            let (keys, values) = (of_keys(maps.keys(), of_word)?, of_keys(maps.values(), of_word)?);
+            let (keys, values) = (of_keys(maps.keys(), is_in_row)?, of_keys(maps.values(), is_in_row)?);
             let entry = |at: usize| keys[at].unwrap_or(0) ^ values[at].unwrap_or(0);
             valid(&|row| span(maps.value_offsets(), row).map(entry).fold(0, u64::wrapping_add))
         }
         DataType::Struct(_) => {
-            let fields: Vec<_> = keys.as_struct().columns().iter().map(|it| of_keys(it, one_round)).try_collect()?;
+            let fields: Vec<_> = keys.as_struct().columns().iter().map(|it| of_keys(it, true)).try_collect()?;
             valid(&|row| chained(&mut fields.iter().map(|field| field[row]), 1))
         }
-        _ => valid(&|row| xxh64(keys.as_fixed_size_binary().value(row), 0)),
+        _ => valid(&|row| {
+            let (words, _) = keys.as_fixed_size_binary().value(row).as_chunks();
+            words.iter().fold(0, |all, word| all ^ whole(i64::from_le_bytes(*word)))
+        }),
     })
 }
 
