@@ -174,6 +174,15 @@ def test_every_window_and_join_spills(select, nulls, new_cluster, tables, write_
     assert outcome(client, f"SELECT count(*), sum(length(c)) FROM ({select})") == [(ROWS, (ROWS - nulls) * WIDTH)]
 
 
+def test_distinct_counts_spill_though_their_rows_were_underestimated(new_cluster, tables, write_table):
+    values = """(SELECT (i * 8 + x) * 1.5e0 AS n, CAST(i * 8 + x AS varchar) AS s
+        FROM t, UNNEST(sequence(0, 7)) u(x) WHERE i < 1000000)"""
+    write_table("t", "SELECT range AS i FROM range(8000000)")
+    client = new_cluster(tables, worker={"memory": LIMIT, "cores": 2}).start(1, 1).client()
+
+    assert outcome(client, f"SELECT count(DISTINCT n), count(DISTINCT s) FROM {values}") == [(8_000_000, 8_000_000)]
+
+
 def test_a_cube_of_eight_columns_spills(new_cluster, tables, write_table):
     def cube(columns: int) -> list[tuple] | str:
         keys = ", ".join(f"c{n}" for n in range(columns))

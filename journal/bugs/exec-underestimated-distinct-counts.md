@@ -1,12 +1,15 @@
-# Two `count(DISTINCT)` in one grouping fail for memory if the planner expects few values
-Kind: promise. State: open.
+# Two `count(DISTINCT)` in one grouping failed for memory if the planner expected few values
+Kind: promise. State: fixed.
 
 **Found by** a tester of the fixes of SQL.
 
-**Showed.** Over millions of unnested rows. One such count spills, and so do two over a table of as many values.
+**Showed.** Over millions of unnested rows. One such count spilled, and so did two over a table of as many values.
 
-**Cause.** By reading, `sql/optimize/large_distinct.rs` splits the grouping only if it estimates many values, and a `DISTINCT` aggregate's own set cannot spill.
+**Cause.** A `DISTINCT` aggregate's own set cannot spill. `sql/optimize/large_distinct.rs` split the grouping only if it estimated many values, and never for floats.
 
-**Fix.** To try: split every grouping that has several, or let the sets spill.
+**Fix.** An estimate also says how many values there would be if every guess about filters, joins and `UNNEST` were wrong. A grouping of up to a thousand
+groups is split if that is a million. One of more groups spills by its keys, as before, so each group's values must fit.
 
-**Test.** `tests/known_issues/test_sql.py::test_two_distinct_counts_spill_though_their_rows_were_underestimated`
+**Cost.** More such groupings read their input once for each distinct value, though a filter may leave them few rows.
+
+**Test.** `tests/test_memory.py::test_distinct_counts_spill_though_their_rows_were_underestimated`, `tests/sql/aggregates.sql`

@@ -152,3 +152,11 @@ SELECT checksum(TIMESTAMP '2024-01-01 00:00:00.000001 UTC'), checksum(TIMESTAMP 
 -- `DISTINCT` compares the arguments as they were written.
 SELECT regr_count(DISTINCT y, x) FROM (VALUES (1, 1), (2, 1), (3, 4), (3, 4), (NULL, 5)) v(y, x); --> extension bigint | [[3]]
 SELECT round(geometric_mean(DISTINCT x)) FROM (VALUES 9007199254740992, 9007199254740993, 1) v(x); --> double | [[43290557639.0]]
+
+SELECT checksum(ROW(1, true)), checksum(ROW(ARRAY[false])), checksum(ROW(1, CAST(-1.5 AS decimal(20, 2)))),
+       checksum(UUID '12151fd2-7586-11e9-8f9e-2a86e4085a59'), checksum(ROW(IPADDRESS '1.2.3.4'));
+--> varbinary, varbinary, varbinary, varbinary, varbinary | [["XEWh+l4uJo8=", "9rOjsOsMSRM=", "ZoAHPY0uuiI=", "Hb9IhSbLumI=", "WqlLTFO7ZqE="]]
+-- Beside other aggregates, the distinct values of unnested rows get groupings of their own.
+SELECT k, count(DISTINCT x), sum(DISTINCT x) FILTER (WHERE x < 9), count(DISTINCT CAST(x AS varchar)), count(*)
+FROM (VALUES 1, NULL) t(k), UNNEST(ARRAY[0e0, -0e0, nan(), -nan(), 2e0, NULL]) u(x) GROUP BY k;
+--> integer, bigint, double, bigint, bigint | [[null, 3, 2.0, 4, 6], [1, 3, 2.0, 4, 6]]

@@ -19,6 +19,8 @@ pub struct Estimate {
     pub rows: f64,
     /// The rows there would be without filters, which bounds how many combinations of values exist.
     pub unfiltered_rows: f64,
+    /// The rows there would be if every guess were wrong. Infinite if nothing bounds them.
+    pub most_rows: f64,
     /// In the order of the plan's schema.
     pub columns: Vec<Values>,
 }
@@ -29,6 +31,8 @@ pub struct Values {
     pub distinct: f64,
     /// How many values it had before filters on other columns thinned it out.
     pub domain: f64,
+    /// Likewise if every guess about the operators were wrong.
+    pub most: f64,
     /// The rows of the scan that it comes from. Columns that agree in this are taken to come from the same one.
     pub source_rows: Option<u64>,
     pub null_share: f64,
@@ -38,17 +42,27 @@ pub struct Values {
 
 impl Values {
     pub fn unknown(distinct: f64) -> Self {
-        Self { distinct, domain: distinct, source_rows: None, null_share: 0., range: None, bytes: DEFAULT_BYTES }
+        Self {
+            distinct,
+            domain: distinct,
+            most: f64::INFINITY,
+            source_rows: None,
+            null_share: 0.,
+            range: None,
+            bytes: DEFAULT_BYTES,
+        }
     }
 
     fn from_statistics(statistics: &ColumnStatistics, rows: f64) -> Self {
         let per_row = |total: Option<&usize>| total.map(|total| *total as f64 / rows);
         let [min, max] = [&statistics.min_value, &statistics.max_value].map(|bound| position(bound.get_value()?));
+        let distinct = statistics.distinct_count.get_value().map_or(rows, |count| *count as f64).max(1.);
         Self {
+            most: distinct,
             null_share: per_row(statistics.null_count.get_value()).unwrap_or(0.).min(1.),
             range: min.zip(max),
             bytes: per_row(statistics.byte_size.get_value()).unwrap_or(DEFAULT_BYTES),
-            ..Self::unknown(statistics.distinct_count.get_value().map_or(rows, |count| *count as f64).max(1.))
+            ..Self::unknown(distinct)
         }
     }
 
@@ -105,16 +119,21 @@ impl Estimate {
                 _ => inputs.remove(0),
             },
             LogicalPlan::SubqueryAlias(_) | LogicalPlan::Window(_) => inputs.remove(0),
-            LogicalPlan::Values(values) => Self::new(values.values.len() as f64),
-            LogicalPlan::EmptyRelation(_) => Self::new(1.),
+            LogicalPlan::Values(values) => Self::exactly(values.values.len() as f64),
+            LogicalPlan::EmptyRelation(_) => Self::exactly(1.),
             _ => Self::new(inputs.iter().map(|input| input.rows).reduce(f64::max).unwrap_or(UNKNOWN_ROWS)),
         };
         estimate.columns.resize(width, Values::unknown(estimate.rows));
+        estimate.columns.iter_mut().for_each(|column| column.most = column.most.min(estimate.most_rows));
         estimate
     }
 
     fn new(rows: f64) -> Self {
-        Self { rows: rows.max(1.), unfiltered_rows: rows.max(1.), columns: Vec::new() }
+        Self { rows: rows.max(1.), unfiltered_rows: rows.max(1.), most_rows: f64::INFINITY, columns: Vec::new() }
+    }
+
+    fn exactly(rows: f64) -> Self {
+        Self { most_rows: rows.max(1.), ..Self::new(rows) }
     }
 
     pub fn row_bytes(&self) -> f64 {
@@ -131,7 +150,8 @@ impl Estimate {
 
     fn at_most(self, limit: Option<usize>) -> Self {
         let rows = limit.map_or(self.rows, |limit| self.rows.min(limit as f64));
-        self.with_rows(rows)
+        let most_rows = limit.map_or(self.most_rows, |limit| self.most_rows.min(limit.max(1) as f64));
+        Self { most_rows, ..self }.with_rows(rows)
     }
 
     /// What `expr` gives over these rows, whose schema is `schema`.
@@ -145,6 +165,7 @@ impl Estimate {
         let combinations = |count: fn(&Values) -> f64| sources.iter().map(count).product::<f64>().min(most);
         Values {
             domain: combinations(|values| values.domain).min(self.unfiltered_rows),
+            most: if expr.is_volatile() { self.most_rows } else { combinations(|values| values.most) },
             source_rows: sources.iter().map(|values| values.source_rows).all_equal_value().ok().flatten(),
             ..Values::unknown(combinations(|values| values.distinct).min(self.rows))
         }
@@ -156,7 +177,7 @@ impl Estimate {
         }
         let statistics = source_as_provider(&scan.source).ok().and_then(|provider| provider.statistics());
         let rows = statistics.as_ref().and_then(|statistics| statistics.num_rows.get_value());
-        let mut all = Self::new(rows.map_or(UNKNOWN_ROWS, |rows| *rows as f64));
+        let mut all = rows.map_or(Self::new(UNKNOWN_ROWS), |rows| Self::exactly(*rows as f64));
         let known = statistics.iter().flat_map(|statistics| &statistics.column_statistics);
         all.columns = known.map(|column| Values::from_statistics(column, all.rows)).collect();
         all
@@ -191,16 +212,19 @@ impl Estimate {
         let rows = combinations.product::<f64>().min(self.rows);
         let unfiltered_rows =
             (self.unfiltered_rows * rows / self.rows).min(columns.iter().map(|values| values.domain).product());
-        Self { rows, unfiltered_rows: unfiltered_rows.max(rows), columns }
+        let most_rows = columns.iter().map(|values| values.most).product::<f64>().min(self.most_rows);
+        Self { rows, unfiltered_rows: unfiltered_rows.max(rows), most_rows, columns }
     }
 
     fn union(mut self, other: Self) -> Self {
         self.rows += other.rows;
         self.unfiltered_rows += other.unfiltered_rows;
+        self.most_rows += other.most_rows;
         for (ours, theirs) in self.columns.iter_mut().zip(other.columns) {
             // Branches usually draw on one set of values, such as the same customers in two years.
             ours.domain = ours.domain.max(theirs.domain);
             ours.distinct = (ours.distinct + theirs.distinct).min(ours.domain);
+            ours.most += theirs.most;
             ours.range = ours.range.zip(theirs.range).map(|(a, b)| (a.0.min(b.0), a.1.max(b.1)));
         }
         self
@@ -233,7 +257,8 @@ impl Estimate {
         };
         let columns = sides.iter().flat_map(|side| side.columns.iter().copied()).collect();
         let unfiltered_rows = sides.iter().map(|side| side.unfiltered_rows).fold(1., f64::max);
-        Self { rows, unfiltered_rows, columns }.with_rows(rows).with_keys_matched(join)
+        let most_rows = sides.iter().map(|side| side.most_rows).product();
+        Self { rows, unfiltered_rows, most_rows, columns }.with_rows(rows).with_keys_matched(join)
     }
 
     /// After an inner join, each key has only the values that its partner has too.

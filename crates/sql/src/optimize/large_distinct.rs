@@ -10,6 +10,7 @@ use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, when
 use holdfast_functions::aggregate::function;
 use itertools::Itertools;
 
+use super::cardinality::Values;
 use super::large_windows::attach;
 use super::{Estimate, prune_columns};
 use crate::optimize::ExactExpr;
@@ -19,6 +20,10 @@ use crate::plan::{Materializer, build, reads_work_table};
 const MANY_VALUES: f64 = 2e5;
 /// Groups with fewer are spread well enough by their keys, and would be many to join.
 const VALUES_PER_GROUP: f64 = 100.;
+/// One group's values cannot spill. So where there may be so many, the estimate of their number is not trusted.
+const TOO_MANY_VALUES: f64 = 1e6;
+/// Among more, a grouping spills by its keys.
+const FEW_GROUPS: f64 = 1000.;
 
 pub fn group_by_each_value(plan: LogicalPlan, materializer: &mut Materializer) -> Result<LogicalPlan> {
     let split = plan.transform_up_with_subqueries(|node| match &node {
@@ -57,9 +62,9 @@ fn large_values(aggregate: &Aggregate) -> Option<Vec<Expr>> {
     let values = aggregate.aggr_expr.iter().filter_map(distinct_call).map(|(_, value)| value);
     let values = values.unique_by(|value| ExactExpr::of(value.clone())).collect_vec();
     let input = aggregate.input.schema();
-    let is_plain = |expr: &Expr| {
-        !matches!(expr, Expr::GroupingSet(_))
-            && expr.get_type(input).is_ok_and(|it| !it.is_nested() && !it.is_floating() && !it.is_null())
+    let is_flat = |expr: &Expr| expr.get_type(input).is_ok_and(|it| !it.is_nested() && !it.is_null());
+    let is_plain = |key: &Expr| {
+        !matches!(key, Expr::GroupingSet(_)) && is_flat(key) && key.get_type(input).is_ok_and(|it| !it.is_floating())
     };
     if values.is_empty() || !aggregate.group_expr.iter().all(is_plain) {
         return None;
@@ -67,11 +72,11 @@ fn large_values(aggregate: &Aggregate) -> Option<Vec<Expr>> {
     let (rows, groups) =
         (Estimate::of(&aggregate.input), Estimate::of(&LogicalPlan::Aggregate(aggregate.clone())).rows);
     let is_large = |value: &Expr| {
-        let distinct = rows.values(value, input).distinct;
-        distinct.min(rows.rows / groups) >= VALUES_PER_GROUP && (distinct * groups).min(rows.rows) >= MANY_VALUES
+        let Values { distinct, most, .. } = rows.values(value, input);
+        (distinct.min(rows.rows / groups) >= VALUES_PER_GROUP && (distinct * groups).min(rows.rows) >= MANY_VALUES)
+            || (groups <= FEW_GROUPS && most.min(rows.most_rows) >= TOO_MANY_VALUES)
     };
-    Some(values.into_iter().filter(|value| is_plain(value) && is_large(value)).collect_vec())
-        .filter(|it| !it.is_empty())
+    Some(values.into_iter().filter(|value| is_flat(value) && is_large(value)).collect_vec()).filter(|it| !it.is_empty())
 }
 
 fn join_of_groupings(aggregate: &Aggregate, values: &[Expr], with: &mut Materializer) -> Result<LogicalPlan> {

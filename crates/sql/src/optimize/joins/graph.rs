@@ -172,7 +172,7 @@ impl Graph {
         let parts = Parts::of(&plan, with_subqueries_by_cost)?;
         let Some(schema) = parts.schema() else { return internal_err!("the columns of a join tree clash") };
         let mut graph = Self { relations: Vec::new(), classes: Vec::new(), predicates: Vec::new(), output };
-        let all = Estimate { rows: f64::MAX, unfiltered_rows: f64::MAX, columns: Vec::new() };
+        let all = Estimate { rows: f64::MAX, unfiltered_rows: f64::MAX, most_rows: f64::MAX, columns: Vec::new() };
         let mut row = Row { schema, owners: Vec::new(), all };
         for (plan, join) in parts.inputs {
             graph.add_relation(by_cost(plan)?, join, &mut row);
