@@ -12,6 +12,6 @@ reading if the first one's columns did not suit it.
 **Fix.** The parser notes syntax that Trino lacks, and the alias is tried in a strict context, in which an extension of names, types or
 functions is an error. Only if that passes, or the join makes no sense, is the word an alias. The query alone decides, before any write.
 
-**Cost.** A query with such a word is bound up to four times. An extension that lies only in a value, such as a `T` in a timestamp, does not count.
+**Cost.** A query with such a word is bound up to four times. Extensions that lie in a value, or that nothing marks, [needed more](sql-anti-join-beside-an-odd-value.md).
 
 **Test.** `tests/sql/joins.sql`, `tests/test_writes.py::test_anti_does_not_become_a_join_because_its_rows_are_stored`

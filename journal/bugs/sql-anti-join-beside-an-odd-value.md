@@ -1,12 +1,17 @@
-# `t ANTI JOIN u` is still Trino's inner join if Trino would reject the statement only for a value
-Kind: wrong. State: open.
+# `t ANTI JOIN u` was still Trino's inner join if Trino would reject the statement only for a value
+Kind: wrong. State: fixed.
 
 **Found by** the fixer of [its sibling](sql-anti-join-beside-an-extension.md).
 
-**Showed.** Beside `TIMESTAMP '2024-01-01T00:00'`, the word is an alias. So it is beside one of Trino's limits, or an extension that nothing marks. `LEFT ANTI JOIN`, or an alias before the word, always gives the join.
+**Showed.** Beside `TIMESTAMP '2024-01-01T00:00'`, the word was an alias. A comparison of 1,250 statements with Trino found over a hundred more
+that it rejects and that nothing marked, such as `lag(x) OVER ()`, `current_date()` and 128 arguments.
 
-**Cause.** Which reading holds depends on whether Trino takes the statement, and only syntax, names, types and functions are asked that.
+**Cause.** Which reading holds depends on whether Trino takes the statement, and we took it that it does unless a mark said otherwise.
 
-**Fix.** To try: parse literals strictly too while the alias is tried.
+**Fix.** Literals and casts are marked. For the rest the burden is turned round: if both readings make sense, the word is an alias only in a query
+whose every form is on a list of those that Trino takes (`bind/doubt.rs`). Any other is refused, with what to write. A query with the alias then runs without the
+extensions that lie in values, so a `T` in a column of times is an error. Its meaning never depends on its rows.
 
-**Test.** `tests/known_issues/test_sql.py::test_anti_is_the_join_beside_a_value_that_trino_rejects`
+**Cost.** A statement that Trino takes is refused if it has such an alias without `AS`, never uses it, and has a form that the list lacks. Kernels have one more field.
+
+**Test.** `tests/sql/joins.sql`

@@ -136,3 +136,18 @@ SELECT CAST(TRY_CAST(x AS double) AS varchar)
 FROM (VALUES (0, '0x1p3'), (1, '-0X.8P-1f'), (2, '0x1'), (3, '0x1p'), (4, '0x1p99999999999'), (5, '0x1p-1074'), (6, '0x1p-1075'), (7, '0x1.00000000000008p0'), (8, '0x1.000000000000080000000000000000000001p0')) v(i, x) ORDER BY i;
 --> varchar | [["8.0E0"], ["-2.5E-1"], [null], [null], ["Infinity"], ["4.9E-324"], ["0E0"], ["1.0E0"], ["1.0000000000000002E0"]]
 SELECT CAST('0x1.00000100000000000001p0' AS real) > 1, CAST('0x1.000001p0' AS real) > 1; --> boolean, boolean | [[true, false]]
+
+-- Each place takes its own spellings of a zone.
+SELECT z, TRY_CAST('2024-04-28 02:30 ' || z AS timestamp(0) with time zone), TRY_CAST('2024-04-28 02:30 ' || z AS timestamp(0))
+FROM UNNEST(ARRAY['Etc/Zulu', 'Etc/Greenwich', 'Zulu', 'Etc/UT', '+053000', 'UTC-053015', '+18', '+18:01', 'GMT+5:3', 'SystemV/EST5', 'SystemV/EST5EDT']) t(z);
+--> varchar(15), timestamp(0) with time zone, timestamp(0) | [["Etc/Zulu", null, "2024-04-28 02:30:00"], ["Etc/Greenwich", null, "2024-04-28 02:30:00"], ["Zulu", "2024-04-28 02:30:00 UTC", "2024-04-28 02:30:00"], ["Etc/UT", null, null], ["+053000", "2024-04-28 02:30:00 +05:30", "2024-04-28 02:30:00"], ["UTC-053015", null, "2024-04-28 02:30:00"], ["+18", null, "2024-04-28 02:30:00"], ["+18:01", null, null], ["GMT+5:3", null, null], ["SystemV/EST5", null, "2024-04-28 02:30:00"], ["SystemV/EST5EDT", null, "2024-04-28 03:30:00"]]
+SELECT z, try(with_timezone(TIMESTAMP '2024-01-01 00:00', z))
+FROM UNNEST(ARRAY['Etc/Greenwich', 'America/Coyhaique', 'Etc/UT', '+053000', '+5:30', 'GMT+5:3', 'Etc/GMT-005:30', 'UTC+٥', 'UTC+0000', 'UTC+0530']) t(z);
+--> varchar(17), timestamp(0) with time zone | [["Etc/Greenwich", null], ["America/Coyhaique", null], ["Etc/UT", "2024-01-01 00:00:00 UTC"], ["+053000", "2024-01-01 00:00:00 +05:30"], ["+5:30", null], ["GMT+5:3", "2024-01-01 00:00:00 +05:03"], ["Etc/GMT-005:30", "2024-01-01 00:00:00 +05:30"], ["UTC+٥", "2024-01-01 00:00:00 +05:00"], ["UTC+0000", "2024-01-01 00:00:00 UTC"], ["UTC+0530", null]]
+SELECT z, try(from_iso8601_timestamp_nanos('2024-01-01T00:00' || z))
+FROM UNNEST(ARRAY['[Europe/Paris]', 'Z[Europe/Paris]', 'Z[+05]', 'Z[GMT+0530]', 'Z[GMT+05:30]', 'Z[Etc/GMT+5]']) t(z);
+--> varchar(15), timestamp(9) with time zone | [["[Europe/Paris]", null], ["Z[Europe/Paris]", "2024-01-01 01:00:00.000000000 Europe/Paris"], ["Z[+05]", null], ["Z[GMT+0530]", null], ["Z[GMT+05:30]", "2024-01-01 05:30:00.000000000 +05:30"], ["Z[Etc/GMT+5]", "2023-12-31 19:00:00.000000000 -05:00"]]
+SELECT z, parse_datetime('2024 ' || z, 'yyyy ZZZ'), format_datetime(with_timezone(TIMESTAMP '2024-01-01 00:00', z), 'ZZZ')
+FROM UNNEST(ARRAY['CET', 'MET', 'EST5EDT', 'Atlantic/Jan_Mayen', 'US/Pacific']) t(z);
+--> varchar(18), timestamp(3) with time zone, varchar | [["CET", "2024-01-01 00:00:00.000 CET", "CET"], ["MET", "2024-01-01 00:00:00.000 CET", "CET"], ["EST5EDT", "2024-01-01 00:00:00.000 America/New_York", "America/New_York"], ["Atlantic/Jan_Mayen", "2024-01-01 00:00:00.000 Europe/Oslo", "Europe/Oslo"], ["US/Pacific", "2024-01-01 00:00:00.000 America/Los_Angeles", "America/Los_Angeles"]]
+SELECT TIMESTAMP '2024-01-01 00:00 UTC-00:30'; --> extension timestamp(0) with time zone | [["2024-01-01 00:00:00 -00:30"]]

@@ -219,3 +219,24 @@ WITH t(k, s, d) AS (VALUES (1, 'a', DATE '2024-01-02'), (2, 'b', DATE '2024-01-0
 SELECT anti.k::integer FROM t anti JOIN u ON anti.k = u.k; --> extension integer | [[2], [2]]
 WITH t(k, s, d) AS (VALUES (1, 'a', DATE '2024-01-02'), (2, 'b', DATE '2024-01-02')), u(k) AS (VALUES 2, 2)
 SELECT ROW(any_value(k))[1] FROM t ANTI JOIN u USING (k) WHERE d > DATE '2024-01-01' AND extract(dow FROM d) < pow(2, 3) LIMIT 1; --> integer | [[2]]
+
+-- A literal or a cast that Trino rejects makes the words joins too.
+SELECT k FROM (VALUES 1, 2) t(k), (SELECT TIMESTAMP '2024-01-01T00:00' AS at) ANTI JOIN (VALUES 1) u(n) ON n = 1 WHERE k = 1; --> extension integer | []
+WITH t(k) AS (VALUES 1, 2), u(k) AS (VALUES 2) SELECT k FROM t ANTI JOIN u USING (k) WHERE TIME '10:00 +01' IS NOT NULL; --> extension integer | [[1]]
+WITH t(k) AS (VALUES 1, 2), u(k) AS (VALUES 2) SELECT k FROM t ANTI JOIN u USING (k) WHERE DATE '2025-01-01' > TIMESTAMP WITH TIME ZONE '2024-01-01 00:00 UTC';
+--> extension integer | [[1]]
+WITH t(k) AS (VALUES 1, 2), u(k) AS (VALUES 2) SELECT k FROM t ANTI JOIN u USING (k) WHERE CAST(k AS char(2)) <> 'x'; --> extension integer | [[1]]
+WITH t(k) AS (VALUES 1, 2), u(k) AS (VALUES 2) SELECT k FROM t ANTI JOIN u USING (k) WHERE DATE '2025-01-01' > TIMESTAMP '2024-01-01 00:00 UTC' + INTERVAL '1' DAY;
+--> integer | [[2]]
+-- With the alias, a value on which Trino fails is an error.
+WITH t(k, s) AS (VALUES (1, '2024-01-01T00:00'), (2, '2024-01-01T00:00')), u(k) AS (VALUES 2) SELECT CAST(s AS timestamp) FROM t ANTI JOIN u USING (k);
+--> fails INVALID_VALUE: write LEFT before it
+WITH t(k) AS (VALUES 1, 2), u(k) AS (VALUES 2) SELECT date_add('days', k, DATE '2024-01-01') FROM t ANTI JOIN u USING (k);
+--> fails INVALID_VALUE: write LEFT before it
+WITH t(k) AS (VALUES 1, 2), u(k) AS (VALUES 2) SELECT date_add('days', k, DATE '2024-01-01') FROM t AS anti JOIN u USING (k); --> extension date | [["2024-01-03"]]
+-- Where it is not certain that Trino takes the statement, it is refused, unless only one reading makes sense.
+WITH t(k) AS (VALUES 1, 2), u(k) AS (VALUES 2) SELECT k, lag(k) OVER () FROM t ANTI JOIN u USING (k); --> fails NOT_SUPPORTED: write LEFT or AS
+WITH t(k) AS (VALUES 1, 2), u(k) AS (VALUES 2) SELECT k, current_date() FROM t ANTI JOIN u USING (k); --> fails NOT_SUPPORTED: write LEFT or AS
+WITH t(k) AS (VALUES 1, 2), u(k) AS (VALUES 2) SELECT k, INTERVAL '1.5' DAY FROM t ANTI JOIN u USING (k); --> fails NOT_SUPPORTED: write LEFT or AS
+WITH t(k) AS (VALUES 1, 2), u(k) AS (VALUES 2) SELECT +k FROM t ANTI JOIN u USING (k); --> refused: write LEFT or AS
+WITH t(k) AS (VALUES 1, 2), u(k) AS (VALUES 2) SELECT +anti.k FROM t anti JOIN u ON anti.k = u.k; --> integer | [[2]]

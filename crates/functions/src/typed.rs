@@ -53,7 +53,8 @@ pub struct Context {
     pub schema: String,
     /// Beneath `try` and in `TRY_CAST`, Trino's error is an answer: NULL. So no extension may give a value in its place.
     pub is_tried: bool,
-    /// The statement is bound only to learn whether Trino takes it.
+    /// The statement has its meaning only because Trino takes it. So any extension is an error, even one that lies in a
+    /// value.
     pub is_strict: bool,
 }
 
@@ -61,6 +62,11 @@ impl Context {
     /// To be called wherever a statement may use something that Trino lacks.
     pub fn check_extension(&self, is_used: bool) -> Result<()> {
         if is_used && self.is_strict { Err(invalid_query("Trino does not take this")) } else { Ok(()) }
+    }
+
+    /// Whether a value on which Trino fails must fail here too.
+    pub fn fails_as_trino(&self) -> bool {
+        self.is_tried || self.is_strict
     }
 
     pub fn tried(&self) -> Self {

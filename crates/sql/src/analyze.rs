@@ -119,14 +119,14 @@ async fn analyze_write(
                 "EXPLAIN ANALYZE of a statement that writes",
             )));
         }
-        let reading = reading_of(&request.query, &pinned, &context);
-        let columns = write.takes_columns().then(|| output_columns(reading, &pinned, &context)).transpose();
+        let columns = write.takes_columns().then(|| output_columns(&request.query, &pinned, &context)).transpose();
         let mut asked = columns.and_then(|it| write.request(&it.unwrap_or_default(), &context)).map_err(render)?;
         if let (CreateView { view, .. }, Some(words)) = (&mut asked, &request.query.join_words) {
+            let (reading, _) = reading_of(&request.query, &pinned, &context).map_err(render)?;
             words.spell_out(&mut view.sql, reading.join_words.is_none());
         }
         let target = write.target(&context).map_err(render)?;
-        Ok((Request { query: Box::new(reading.clone()), ..request }, pinned, context, target, asked))
+        Ok((request, pinned, context, target, asked))
     })?;
     let planned = match metadata::check_catalog(&target.catalog, tables) {
         Ok(()) => tables.plan_write(&target, asked).await,

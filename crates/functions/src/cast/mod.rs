@@ -48,6 +48,17 @@ pub fn try_cast(value: Typed, to: &Type, context: &Context) -> Result<Typed> {
     convert(value, to, TRY_CAST, context)
 }
 
+/// Whether a cast that we have is one that Trino lacks.
+pub fn is_extension(from: &Type, to: &Type) -> bool {
+    use Type::*;
+    match (from, to) {
+        (Unknown, _) => false,
+        (Char(_), other) | (other, Char(_)) => !other.is_text(),
+        (Varbinary, Varchar(_)) | (Varchar(_), IntervalDayTime | IntervalYearMonth) => true,
+        _ => from.children().into_iter().zip(to.children()).any(|(from, to)| is_extension(from, to)),
+    }
+}
+
 /// What is converted, if the value is a cast to its own type that may fail.
 pub(crate) fn operand_of_cast(value: &Typed) -> Option<Typed> {
     let Expr::ScalarFunction(call) = &value.expr else { return None };

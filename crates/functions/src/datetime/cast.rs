@@ -86,8 +86,8 @@ fn at_offset(local: Moment, zone: Zone) -> Moment {
     Moment { millis: local.millis - zone.offset(local.millis), nanos: local.nanos, zone }
 }
 
-fn read(text: &str, to: &Type, context: &Context) -> Option<Moment> {
-    if context.is_tried && !parse::is_standard(text, to) {
+pub(super) fn read(text: &str, to: &Type, context: &Context) -> Option<Moment> {
+    if context.fails_as_trino() && !parse::is_standard(text, to) {
         return None;
     }
     Some(match *to {
@@ -96,10 +96,10 @@ fn read(text: &str, to: &Type, context: &Context) -> Option<Moment> {
             let written = parse::time(text, precision)?;
             written.instant(present_offset(context.zone, context))
         }
-        Type::Timestamp(precision) => parse::timestamp(text, precision)?.instant(Zone::UTC),
+        Type::Timestamp(precision) => parse::local_timestamp(text, precision)?,
         Type::TimestampTz { precision, .. } => {
             let moment = parse::timestamp(text, precision)?.instant(context.zone);
-            if context.is_tried { moment.within_zoned_range()? } else { moment }
+            if context.fails_as_trino() { moment.within_zoned_range()? } else { moment }
         }
         _ => Moment::utc(parse::date(text).or_else(|| Some(parse::timestamp(text, 9)?.local.days()))? * DAY),
     })

@@ -70,7 +70,7 @@ fn register_iso_readers(registry: &mut Registry) {
 /// A region may follow the offset, as in `2024-01-31T10:30+01:00[Europe/Paris]`.
 fn iso_nanos(text: &str, context: &Context) -> Option<Moment> {
     let (text, region) = match text.strip_suffix(']').and_then(|text| text.split_once('[')) {
-        Some((_, region)) if context.is_tried && !Zone::is_trinos_in_timestamp(region) => return None,
+        Some((_, region)) if context.is_tried && !is_trinos_region(region) => return None,
         Some((text, region)) => (text, Some(Zone::parse(region)?)),
         None => (text, None),
     };
@@ -80,11 +80,18 @@ fn iso_nanos(text: &str, context: &Context) -> Option<Moment> {
         let shape = text.replace(|c: char| c.is_ascii_digit(), "0");
         let rest = shape.strip_prefix("0000-00-00T00:00")?;
         let offset = rest.strip_prefix(":00").map_or(rest, |rest| rest.trim_start_matches(['.', '0']));
-        matches!(offset, "" | "Z" | "+00:00" | "-00:00" | "+00:00:00" | "-00:00:00").then_some(())?;
+        let is_whole = matches!(offset, "Z" | "+00:00" | "-00:00" | "+00:00:00" | "-00:00:00");
+        (is_whole || (offset.is_empty() && region.is_none())).then_some(())?;
     }
     let written = parse::timestamp(&text, 9).filter(|written| written.digits <= 9 && text.contains('T'))?;
     let moment = written.instant(context.zone);
     Some(Moment { zone: region.unwrap_or(moment.zone), ..moment })
+}
+
+/// In brackets, an offset needs its colon.
+fn is_trinos_region(name: &str) -> bool {
+    let is_offset = name.trim_start_matches(['G', 'M', 'T', 'U', 'C']).starts_with(['+', '-']);
+    Zone::is_trinos_in_timestamp(name) && (!is_offset || name.contains(':'))
 }
 
 /// Whether Trino would read it too. `20240310` is a year to a pattern, but none that a timestamp can have.

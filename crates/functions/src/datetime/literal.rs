@@ -80,6 +80,15 @@ pub fn literal(type_name: &str, text: &str) -> Result<Typed> {
     constant(written.instant(Zone::UTC), ty)
 }
 
+/// Whether Trino takes the text of a [`literal`] too.
+pub fn is_standard_literal(text: &str, value: &Typed, context: &Context) -> bool {
+    let has_zone = matches!(value.ty, Type::TimeTz(_) | Type::TimestampTz { .. });
+    let unpadded = if has_zone { text } else { text.trim_end_matches(parse::is_ascii_space) };
+    let read = |ty| super::cast::read(text, ty, &context.tried());
+    value.ty == Type::Date
+        || (unpadded.trim() == unpadded && read(&value.ty).is_some_and(|at| at.millis.abs() <= i64::MAX / 1000))
+}
+
 /// `current_date`, `current_time`, `current_timestamp`, `localtime` or `localtimestamp`.
 pub fn current(name: &str, precision: Option<u8>, context: &Context) -> Result<Typed> {
     let precision = checked_precision(precision.unwrap_or(3).into())?;

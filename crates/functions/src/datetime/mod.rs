@@ -24,7 +24,7 @@ mod zoned;
 pub use cast::{can_cast, cast, cast_type, display, is_temporal, try_read};
 pub use column::key;
 pub use interval::{interval, mixed_interval};
-pub use literal::literal;
+pub use literal::{is_standard_literal, literal};
 pub use moment::Moment;
 pub(crate) use preimage::preimage;
 pub use unit::Unit;

@@ -50,7 +50,7 @@ fn shifted_type(args: &[Typed], context: &Context) -> Result<Type> {
         if args[0].ty == Type::IntervalDayTime { (&args[1], &args[0]) } else { (&args[0], &args[1]) };
     Ok(match (&moved.ty, interval.as_literal()) {
         (Type::Date, Some(ScalarValue::DurationMillisecond(Some(millis))))
-            if millis % DAY != 0 && !context.is_tried =>
+            if millis % DAY != 0 && !context.fails_as_trino() =>
         {
             Type::Timestamp(3)
         }

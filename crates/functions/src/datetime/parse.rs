@@ -1,9 +1,17 @@
 //! Reads dates and times as SQL writes them, in literals and in casts from text.
 
-use super::calendar::{Civil, DAY, HOUR, MINUTE, SECOND};
+use super::calendar::{Civil, DAY, HOUR, MINUTE, SECOND, day_of_week};
 use super::moment::{Moment, NANOS_PER_MILLI};
 use crate::text::is_space;
 use crate::{Type, Zone};
+
+/// Zones that Java has kept, and the database has not.
+#[rustfmt::skip]
+const SYSTEM_V: [&str; 13] = [
+    "SystemV/AST4", "SystemV/AST4ADT", "SystemV/CST6", "SystemV/CST6CDT", "SystemV/EST5", "SystemV/EST5EDT",
+    "SystemV/HST10", "SystemV/MST7", "SystemV/MST7MDT", "SystemV/PST8", "SystemV/PST8PDT", "SystemV/YST9",
+    "SystemV/YST9YDT",
+];
 
 /// What a text says: a time on the clocks, and perhaps whose clocks.
 #[derive(Clone, Copy)]
@@ -111,6 +119,36 @@ pub fn time(text: &str, precision: u8) -> Option<Written> {
 
 /// `2024-01-31 10:30:15.123 Europe/Paris`, where only the date is needed. A `T` may stand before the time.
 pub fn timestamp(text: &str, precision: u8) -> Option<Written> {
+    match timestamp_and_rest(text, precision)? {
+        (written, "") => Some(written),
+        (written, name) => Some(Written { zone: Some(Zone::parse(name)?), ..written }),
+    }
+}
+
+/// The same for a cast that drops the zone, which may then be one that only Java knows.
+pub fn local_timestamp(text: &str, precision: u8) -> Option<Moment> {
+    if let Some(written) = timestamp(text, precision) {
+        return Some(written.instant(Zone::UTC));
+    }
+    let (Written { local, .. }, name) = timestamp_and_rest(text, precision)?;
+    match SYSTEM_V.contains(&name) {
+        true if name.ends_with("DT") && is_skipped_in_system_v(local) => local.plus_millis(HOUR),
+        is_known => (is_known || Zone::is_javas(name)).then_some(local),
+    }
+}
+
+fn is_skipped_in_system_v(local: Moment) -> bool {
+    let Civil { year, month, day } = Civil::from_days(local.days());
+    let is_the_day = match year {
+        ..1900 => false,
+        1974 => (month, day) == (1, 6),
+        1975 => (month, day) == (2, 23),
+        _ => month == 4 && day >= 24 && day_of_week(local.days()) == 7,
+    };
+    is_the_day && local.millis.rem_euclid(DAY) / HOUR == 2
+}
+
+fn timestamp_and_rest(text: &str, precision: u8) -> Option<(Written, &str)> {
     let mut cursor = Cursor(text.trim_matches(is_space));
     let midnight = cursor.date()? * DAY;
     if !(cursor.0.is_empty() || cursor.eat(' ') || cursor.eat('T')) {
@@ -118,11 +156,8 @@ pub fn timestamp(text: &str, precision: u8) -> Option<Written> {
     }
     let has_time = cursor.0.starts_with(|c: char| c.is_ascii_digit());
     let (time, digits) = if has_time { cursor.time(precision)? } else { (Moment::default(), 0) };
-    let zone = match cursor.0.trim_start_matches(is_ascii_space) {
-        "" => None,
-        name => Some(Zone::parse(name)?),
-    };
-    Some(Written { local: time.plus_millis(midnight)?, digits, zone })
+    let written = Written { local: time.plus_millis(midnight)?, digits, zone: None };
+    Some((written, cursor.0.trim_start_matches(is_ascii_space)))
 }
 
 /// Whether a text that can be read as `ty` is so without any of our extensions: a `T`, a time after a date, an offset
@@ -140,7 +175,11 @@ pub fn is_standard(text: &str, ty: &Type) -> bool {
             let has_date = year_digits == 4 && cursor.date().is_some() && !cursor.eat('T');
             let zone =
                 cursor.0.trim_start_matches(|c: char| is_ascii_space(c) || c.is_ascii_digit() || ":.".contains(c));
-            has_date && (zone.is_empty() || Zone::is_trinos_in_timestamp(zone))
+            let is_taken = || match ty {
+                Type::Timestamp(_) => Zone::is_javas(zone) || SYSTEM_V.contains(&zone),
+                _ => Zone::is_trinos_in_timestamp(zone),
+            };
+            has_date && (zone.is_empty() || is_taken())
         }
         Type::TimeTz(_) => {
             cursor.time(0).is_some()

@@ -95,7 +95,7 @@ fn zones<'a>(call: &Invocation) -> impl FnMut(&'a str) -> Result<Zone> + use<'a>
     let (mut last, is_tried) = (("UTC", Zone::UTC), call.context().is_tried);
     move |name| {
         if last.0 != name {
-            let zone = Zone::parse(name).filter(|_| !is_tried || Zone::is_trinos_as_argument(name));
+            let zone = Zone::of_trinos_argument(name).or_else(|| Zone::parse(name).filter(|_| !is_tried));
             last = (name, zone.ok_or_else(|| invalid_value(format!("{} is not a time zone", quoted(name))))?);
         }
         Ok(last.1)

@@ -14,13 +14,14 @@ use std::sync::{Arc, LazyLock, OnceLock};
 use arrow::array::{Array, ArrayRef};
 use arrow::datatypes::DataType;
 pub use compiled::Compiled;
-use datafusion::common::{Result, ScalarValue, internal_err};
+use datafusion::common::{DataFusionError, Result, ScalarValue, internal_err};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::preimage::PreimageResult;
 use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
+use holdfast_protocol::{ErrorCode, QueryError};
 pub use input::{Column, Input};
 pub use invocation::Invocation;
 use itertools::Itertools;
@@ -28,8 +29,9 @@ pub use output::{Output, check_size, map_array};
 use serde::{Deserialize, Serialize};
 pub use size::{bytes_of_rows, total_bytes};
 
+use crate::error::error;
 use crate::lambda::Closure;
-use crate::{Context, Type, Typed, Zone, datetime};
+use crate::{Context, Type, Typed, Zone, classify, datetime};
 
 pub type Run = fn(&Invocation) -> Result<ArrayRef>;
 
@@ -54,7 +56,10 @@ pub struct Binding {
     pub zone: Zone,
     /// The start of the query, in microseconds since 1970. A time of day takes its offset from it.
     pub now_us: i64,
+    /// It fails on the values on which Trino does.
     pub is_tried: bool,
+    /// It does so because its statement is [strict](Context::is_strict), and an error says that.
+    is_strict: bool,
     /// Of a random call: see [`drawn_at`].
     place: u32,
     /// The body of each argument that is a lambda. What they capture follows the arguments that `args` describes.
@@ -63,8 +68,29 @@ pub struct Binding {
 
 impl Binding {
     pub fn new(args: Vec<Type>, returns: Type, context: &Context) -> Self {
-        let Context { zone, now_us, is_tried, .. } = *context;
-        Self { args, returns, zone, now_us, is_tried, place: 0, closures: Vec::new() }
+        let (Context { zone, now_us, is_strict, .. }, is_tried) = (context, context.fails_as_trino());
+        Self {
+            args,
+            returns,
+            zone: *zone,
+            now_us: *now_us,
+            is_tried,
+            is_strict: *is_strict,
+            place: 0,
+            closures: Vec::new(),
+        }
+    }
+
+    fn explain(&self, failure: DataFusionError) -> DataFusionError {
+        const ADVICE: &str = "SEMI or ANTI is an alias in this query, as in Trino; for the join, write LEFT before it";
+        match self.is_strict.then(|| classify(&failure)) {
+            Some(QueryError { code: code @ (ErrorCode::InvalidValue | ErrorCode::NumericOverflow), message })
+                if !message.contains(ADVICE) =>
+            {
+                error(code, format_args!("{message} ({ADVICE})"))
+            }
+            _ => failure,
+        }
     }
 }
 
@@ -240,7 +266,8 @@ impl ScalarUDFImpl for BoundKernel {
         }
         let is_constant = !self.is_volatile() && call.args.iter().all(is_scalar);
         let rows = if is_constant { 1 } else { call.number_rows };
-        let result = (self.kernel.run)(&Invocation::new(call.args, rows, &self.binding, &self.prepared)?)?;
+        let result = (self.kernel.run)(&Invocation::new(call.args, rows, &self.binding, &self.prepared)?);
+        let result = result.map_err(|failure| self.binding.explain(failure))?;
         if result.len() != rows || *result.data_type() != self.data_type {
             return internal_err!(
                 "{} gave {} rows of {}, not {rows} of {}",

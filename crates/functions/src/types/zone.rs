@@ -8,13 +8,25 @@ use std::sync::{LazyLock, OnceLock};
 use jiff::Timestamp;
 use jiff::tz::{TimeZone, TimeZoneDatabase};
 
+use crate::cast::text::with_ascii_digits;
 use crate::datetime::calendar::{DAY, DAYS_IN_400_YEARS, MINUTE, SECOND};
 
 const MAX_OFFSET_MINUTES: i16 = 14 * 60;
 /// In seconds. No region had left its local mean time by the year 0, and by 9000 all follow one rule for ever.
 const RULES_KNOWN: (i64, i64) = (-62_000_000_000, 221_000_000_000);
 const NAMES_OF_UTC: [&str; 9] = ["UTC", "GMT", "GMT0", "UT", "UCT", "Z", "Zulu", "Greenwich", "Universal"];
-const NOT_IN_TRINO: [&str; 5] = ["EST", "Factory", "HST", "MST", "ROC"];
+const NOT_IN_JAVA: [&str; 5] = ["EST", "Factory", "HST", "MST", "ROC"];
+/// Java knows these, but no value of Trino's can have them.
+const NOT_IN_TRINO: [&str; 3] = ["America/Coyhaique", "Etc/Greenwich", "Etc/Zulu"];
+/// What may stand before an offset. Java knows only those without `Etc/`.
+const WORDS: [&str; 6] = ["Etc/GMT", "Etc/UTC", "Etc/UT", "GMT", "UTC", "UT"];
+/// Where Joda prefers another name than our database does.
+#[rustfmt::skip]
+const PRIMARY_IN_JODA: [(&str, &str); 9] = [
+    ("Atlantic/Jan_Mayen", "Europe/Oslo"), ("CET", "CET"), ("EET", "EET"), ("MET", "CET"), ("WET", "WET"),
+    ("CST6CDT", "America/Chicago"), ("EST5EDT", "America/New_York"), ("MST7MDT", "America/Denver"),
+    ("PST8PDT", "America/Los_Angeles"),
+];
 
 /// Up to 14 hours, an offset in minutes; beyond that, a position among the regions.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -47,14 +59,33 @@ impl Zone {
         if NAMES_OF_UTC.iter().any(|utc| utc.eq_ignore_ascii_case(name.strip_prefix("Etc/").unwrap_or(name))) {
             return Some(Self::UTC);
         }
-        let prefixes = ["", "Etc/GMT", "Etc/UTC", "Etc/UT", "GMT", "UTC", "UT"];
-        for prefix in prefixes {
-            if let Some(minutes) = name.strip_prefix(prefix).and_then(offset_minutes) {
-                // These names count westwards, as POSIX does.
-                return Self::from_offset(if prefix == "Etc/GMT" { -minutes } else { minutes });
-            }
+        if let Some((word, offset)) = split_offset(name)
+            && let Some(minutes) = offset_minutes(offset)
+        {
+            return Self::after_word(word, minutes);
         }
         Some(Self(MAX_OFFSET_MINUTES + 1 + position_of_region(name)? as i16))
+    }
+
+    /// The zone that a function's argument names, if Trino takes it. An offset after a word has forms of its own there.
+    pub(crate) fn of_trinos_argument(name: &str) -> Option<Self> {
+        let Some((word, offset)) = split_offset(name).filter(|(word, _)| !word.is_empty()) else {
+            return Self::parse(name).filter(|_| name == "Etc/UT" || Self::is_trinos_in_timestamp(name));
+        };
+        let offset = with_ascii_digits(offset, 10);
+        let (hours, minutes) = match offset.split_once(':') {
+            Some(parts) => parts,
+            None if offset.len() <= "+05".len() => (&*offset, "0"),
+            None => return Self::parse(name).filter(|zone| *zone == Self::UTC && Self::is_trinos_in_timestamp(name)),
+        };
+        let minutes = minutes.parse::<i64>().ok().filter(|minutes| (0..60).contains(minutes))?;
+        let total = i64::from(hours.parse::<i32>().ok()?).abs() * 60 + minutes;
+        Self::after_word(word, if offset.starts_with('-') { -total } else { total })
+    }
+
+    fn after_word(word: &str, minutes: i64) -> Option<Self> {
+        // These names count westwards, as POSIX does.
+        Self::from_offset(if word == "Etc/GMT" { -minutes } else { minutes })
     }
 
     /// The zone that is always so many minutes ahead of UTC.
@@ -71,7 +102,7 @@ impl Zone {
     }
 
     pub(crate) fn is_trinos(self) -> bool {
-        !NOT_IN_TRINO.contains(&self.name())
+        !NOT_IN_JAVA.contains(&self.name()) && !NOT_IN_TRINO.contains(&self.name())
     }
 
     /// Whether the database has the name, in just these capitals.
@@ -79,26 +110,23 @@ impl Zone {
         position_of_region(name).is_some_and(|position| REGIONS[position].name == name)
     }
 
-    /// Whether Trino takes a name that we can parse, after a time in a text.
-    pub(crate) fn is_trinos_in_timestamp(name: &str) -> bool {
-        let offset =
-            ["", "GMT", "UTC", "UT"].into_iter().find_map(|prefix| shape_of_offset(name.strip_prefix(prefix)?));
-        let is_offset = offset.is_some_and(|shape| ["0", "00", "0000", "00:00", "00:00:00"].contains(&&*shape));
-        is_offset || matches!(name, "Z" | "UT") || (Self::is_region(name) && !NOT_IN_TRINO.contains(&name))
-    }
-
-    /// Likewise for a function's argument, where an offset after a word has other forms.
-    pub(crate) fn is_trinos_as_argument(name: &str) -> bool {
-        let unprefixed = name.strip_prefix("Etc/").unwrap_or(name);
-        match ["GMT", "UTC", "UT"].into_iter().find_map(|prefix| shape_of_offset(unprefixed.strip_prefix(prefix)?)) {
-            Some(shape) => ["0", "00", "0:00", "00:00"].contains(&&*shape),
-            None => name == "Etc/UT" || (name != "Etc/Zulu" && Self::is_trinos_in_timestamp(name)),
+    /// Whether Java takes the name, which is all that Trino asks of a zone that it then drops.
+    pub(crate) fn is_javas(name: &str) -> bool {
+        match split_offset(name) {
+            Some((word, offset)) if !word.starts_with("Etc/") => is_javas_offset(offset),
+            _ => matches!(name, "Z" | "UT") || (Self::is_region(name) && !NOT_IN_JAVA.contains(&name)),
         }
     }
 
-    /// The name that the database prefers: `America/Los_Angeles` for `US/Pacific`.
+    /// Whether Trino takes a name that we can parse, for the zone of a timestamp in a text.
+    pub(crate) fn is_trinos_in_timestamp(name: &str) -> bool {
+        Self::is_javas(name) && !NOT_IN_TRINO.contains(&name)
+    }
+
+    /// The name that Joda's formats prefer: `America/Los_Angeles` for `US/Pacific`.
     pub(crate) fn primary(self) -> Self {
-        self.rules().and_then(TimeZone::primary_iana_name).and_then(Self::parse).unwrap_or(self)
+        let listed = PRIMARY_IN_JODA.iter().find_map(|(name, primary)| (*name == self.name()).then_some(*primary));
+        listed.or_else(|| self.rules()?.primary_iana_name()).and_then(Self::parse).unwrap_or(self)
     }
 
     /// The minutes by which the zone is ahead of UTC, unless that changes.
@@ -165,9 +193,20 @@ fn position_of_region(name: &str) -> Option<usize> {
     REGIONS.binary_search_by(|region| in_lower_case(&region.name).cmp(in_lower_case(name))).ok()
 }
 
-/// `00:00` for `+05:30`.
-fn shape_of_offset(text: &str) -> Option<String> {
-    Some(text.strip_prefix(['+', '-'])?.replace(|c: char| c.is_ascii_digit(), "0"))
+/// `UTC` and `+3` for `UTC+3`. The word may be empty.
+fn split_offset(name: &str) -> Option<(&str, &str)> {
+    Some(name.split_at(name.find(['+', '-'])?)).filter(|(word, _)| word.is_empty() || WORDS.contains(word))
+}
+
+/// Of a text that starts with a sign. Java's offsets may have seconds, and reach 18 hours.
+fn is_javas_offset(text: &str) -> bool {
+    let shape = text[1..].replace(|c: char| c.is_ascii_digit(), "0");
+    let digits = text[1..].replace(':', "");
+    let padded = if digits.len() == 1 { format!("0{digits}0000") } else { format!("{digits:0<6}") };
+    ["0", "00", "0000", "00:00", "000000", "00:00:00"].contains(&&*shape)
+        && &padded[..] <= "180000"
+        && &padded[2..4] < "60"
+        && &padded[4..] < "60"
 }
 
 fn in_lower_case(name: &str) -> impl Iterator<Item = u8> {
@@ -184,12 +223,13 @@ fn within_rules(instant_ms: i64) -> Timestamp {
     Timestamp::from_second(second).expect("the instant is between the years 0 and 9000")
 }
 
-/// Reads `+5`, `+05`, `+0530` or `+05:30`.
+/// Reads `+5`, `+05`, `+0530` or `+05:30`, and the last two with no seconds after them: `+053000`.
 fn offset_minutes(text: &str) -> Option<i64> {
     let digits = text.strip_prefix(['+', '-'])?;
     let (hours, minutes) = match digits.split_once(':') {
         Some((hours, minutes)) => (hours, minutes.strip_suffix(":00").unwrap_or(minutes)),
         None if digits.len() == 4 => digits.split_at_checked(2)?,
+        None if digits.len() == 6 => digits.strip_suffix("00")?.split_at_checked(2)?,
         None => (digits, "0"),
     };
     let number = |part: &str| part.parse::<u8>().ok().filter(|n| *n < 60 && part.len() <= 2 && !part.starts_with('+'));

@@ -116,6 +116,7 @@ impl Binder<'_> {
             ExprKind::Cast { value, to, or_null } => {
                 let value = self.expr(value, scope)?;
                 let to = datetime::cast_type(&value, type_of(to)?, context);
+                context.check_extension(cast::is_extension(&value.ty, &to))?;
                 if *or_null { cast::try_cast(value, &to, context)? } else { cast::cast(value, &to, context)? }
             }
             ExprKind::Array(elements) => call("$array", self.exprs(elements, scope)?, context)?,
@@ -142,7 +143,11 @@ impl Binder<'_> {
             Literal::String(text) => literal::string(text),
             Literal::Binary(bytes) => literal::binary(bytes.clone()),
             Literal::Typed(name, text) => match name.text.as_str() {
-                kind @ ("date" | "time" | "timestamp") => datetime::literal(kind, text)?,
+                kind @ ("date" | "time" | "timestamp") => {
+                    let value = datetime::literal(kind, text)?;
+                    self.context.check_extension(!datetime::is_standard_literal(text, &value, self.context))?;
+                    value
+                }
                 // The text decides the length.
                 "char" => literal::typed(&Type::Char(1), text, self.context)?,
                 _ => literal::typed(&type_of(name)?, text, self.context)?,

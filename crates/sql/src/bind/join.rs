@@ -38,6 +38,7 @@ impl Binder<'_> {
         }
         let is_lateral = may_be_lateral(&join.right)
             && outer_references(&right.plan)?.iter().any(|it| left.plan.schema().has_column(it));
+        self.context.check_extension(is_lateral && matches!(join.right.kind, RelationKind::Join(_)))?;
         if !is_lateral {
             check_right_lateral(join)?;
         }

@@ -10,6 +10,7 @@
 
 mod call;
 mod cte;
+mod doubt;
 mod equivalence;
 mod expr;
 mod frame;
@@ -48,7 +49,7 @@ use crate::syntax::ast::{self, Ident, Span};
 pub use expr::type_of;
 pub use join_words::reading_of;
 pub use period::{Mention, mentions};
-use scope::{Relation, Scope};
+use scope::Relation;
 pub use view::Expansion;
 pub use write::{OutputColumn, bind_write, output_columns};
 
@@ -79,7 +80,7 @@ pub struct Bound {
 
 pub fn bind(query: &ast::Query, tables: &PinnedTables, context: &Context) -> Result<Bound> {
     let mut binder = Binder::new(tables, context);
-    let result = binder.ordered_query(reading_of(query, tables, context), &Scope::EMPTY, true)?;
+    let result = binder.outermost_query(query, true)?;
     binder.into_bound(result)
 }
 

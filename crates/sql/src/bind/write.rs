@@ -7,7 +7,7 @@ use holdfast_functions::{Context, Type, Typed, cast};
 use holdfast_protocol::ErrorCode;
 use itertools::Itertools;
 
-use super::scope::{Field, Relation, Scope};
+use super::scope::{Field, Relation};
 use super::{Binder, Bound, PinnedTables, Result, at, invalid};
 use crate::plan::build;
 use crate::statement::write::check_unique;
@@ -20,7 +20,7 @@ pub struct OutputColumn {
 }
 
 pub fn output_columns(query: &Query, tables: &PinnedTables, context: &Context) -> Result<Vec<OutputColumn>> {
-    let fields = Binder::new(tables, context).query(query, &Scope::EMPTY)?.fields;
+    let fields = Binder::new(tables, context).outermost_query(query, false)?.fields;
     fields.iter().try_for_each(|field| crate::limits::check_column_type(&field.ty.to_arrow()))?;
     Ok(fields.into_iter().map(|field| OutputColumn { name: field.name, ty: field.ty }).collect())
 }
@@ -34,7 +34,7 @@ pub fn bind_write(
     context: &Context,
 ) -> Result<Bound> {
     let mut binder = Binder::new(tables, context);
-    let rows = binder.query(query, &Scope::EMPTY)?;
+    let rows = binder.outermost_query(query, false)?;
     let stored = binder.as_stored(write, rows, layout).map_err(at(write.name.span()))?;
     binder.into_bound(stored)
 }

@@ -25,9 +25,12 @@ pub struct Query {
 pub struct JoinWords {
     /// In bytes from the start of the query, rising.
     pub offsets: Vec<usize>,
+    pub first: Span,
     pub as_joins: Query,
     /// Whether Trino could not parse the query even with the aliases.
     pub has_extended_syntax: bool,
+    /// Whether it has a spelling that Trino may lack, and that its tree does not show.
+    pub has_doubtful_syntax: bool,
 }
 
 impl JoinWords {

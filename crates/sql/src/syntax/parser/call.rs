@@ -25,6 +25,8 @@ impl Parser<'_> {
         let special = if name.quoted { String::new() } else { name.name.clone() };
         let mut call = Box::new(Call::new(name, Vec::new()));
         self.expect("(")?;
+        self.has_doubtful_syntax |=
+            special.starts_with("local") || special.starts_with("current_") && special != "current_timezone";
         match special.as_str() {
             "extract" => self.extract(&mut call)?,
             "position" => self.position(&mut call)?,
@@ -38,6 +40,7 @@ impl Parser<'_> {
             return Err(self.expected("',' or ')'"));
         }
         if self.eat("within group") {
+            self.has_doubtful_syntax = true;
             let span = self.span();
             within_group(&mut call, self.bracketed(Self::order_by)?, span)?;
         } else if let (true, [key]) = (PERCENTILES.contains(&special.as_str()), &call.order_by[..]) {
@@ -76,6 +79,7 @@ impl Parser<'_> {
             _ => &[],
         };
         if call.args.len() == 1 {
+            self.has_doubtful_syntax |= self.at("for") || (self.at("from") && call.name.name != "substring");
             if words.first() == Some(&"from") && self.eat("for") {
                 call.args.extend([literal(Literal::Integer(1), call.name.span), self.expr()?]);
             }
@@ -121,6 +125,7 @@ impl Parser<'_> {
 
     fn extract(&mut self, call: &mut Call) -> Result<()> {
         let span = self.span();
+        self.has_doubtful_syntax |= self.is_string(0) || self.key(0).ends_with('s') || self.key(1) != "from";
         let field = if self.is_string(0) { self.string()?.to_lowercase() } else { self.label()?.name };
         if !self.eat(",") {
             self.expect("from")?;
@@ -134,6 +139,7 @@ impl Parser<'_> {
         let first = self.value()?;
         call.name = Ident::new("strpos", call.name.span);
         call.args = if self.eat(",") {
+            self.has_extended_syntax = true;
             vec![first, self.value()?]
         } else {
             self.expect("in")?;
@@ -145,13 +151,17 @@ impl Parser<'_> {
     fn trim(&mut self, call: &mut Call) -> Result<()> {
         let is_keyword = self.starts_expr(1) || self.key(1) == "from";
         let sides = [("both", "trim"), ("leading", "ltrim"), ("trailing", "rtrim")];
+        let start = self.at;
         if let Some(name) = is_keyword.then(|| self.choose(&sides)).flatten() {
             call.name = Ident::new(name, call.name.span);
         }
         self.eat("from");
+        let has_keyword = self.at > start;
         call.args = self.list(Self::expr)?;
         if call.args.len() == 1 && self.eat("from") {
             call.args.insert(0, self.expr()?);
+        } else {
+            self.has_doubtful_syntax |= has_keyword;
         }
         Ok(())
     }

@@ -21,21 +21,23 @@ impl Parser<'_> {
     /// A query that is within no other.
     pub(super) fn query_in_both_readings(&mut self) -> Result<Box<Query>> {
         let start = (self.at, self.parameters);
-        self.has_extended_syntax = false;
+        (self.has_extended_syntax, self.has_doubtful_syntax) = (false, false);
         let mut query = self.query()?;
         let words = std::mem::take(&mut self.join_words);
-        if !words.is_empty() {
+        if let Some(&first) = words.first() {
             let end = (self.at, self.parameters);
             let mut texts = self.tokens[start.0..end.0].iter().map(|token| token.span.text(self.sql));
             let has_extended_syntax = self.has_extended_syntax || texts.any(|text| EXTENDED_SYMBOLS.contains(&text));
+            let has_doubtful_syntax = self.has_doubtful_syntax;
             (self.at, self.parameters) = start;
             self.reads_join_words = true;
             let as_joins = self.query().ok().filter(|_| self.at == end.0);
             self.reads_join_words = false;
             (self.at, self.parameters) = end;
             let offsets = words.iter().map(|word| (word.start - self.tokens[start.0].span.start) as usize).collect();
-            query.join_words =
-                as_joins.map(|as_joins| Box::new(JoinWords { offsets, as_joins: *as_joins, has_extended_syntax }));
+            query.join_words = as_joins.map(|as_joins| {
+                Box::new(JoinWords { offsets, first, as_joins: *as_joins, has_extended_syntax, has_doubtful_syntax })
+            });
         }
         Ok(query)
     }

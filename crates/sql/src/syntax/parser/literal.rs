@@ -39,7 +39,10 @@ impl Parser<'_> {
             }
             "interval" if self.is_string(1 + signed) => self.interval()?,
             "interval" if self.is_number(1 + signed) && self.is_unit(2 + signed) => self.interval()?,
-            _ if self.starts_typed_literal() => Literal::Typed(self.type_name()?, self.string()?),
+            _ if self.starts_typed_literal() => {
+                self.has_extended_syntax |= !self.is_string(1) && !self.at("double precision");
+                Literal::Typed(self.type_name()?, self.string()?)
+            }
             _ => return Ok(None),
         }))
     }

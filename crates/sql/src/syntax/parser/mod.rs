@@ -95,6 +95,7 @@ struct Parser<'a> {
     join_words: Vec<Span>,
     /// Whether something was read that Trino cannot parse.
     has_extended_syntax: bool,
+    has_doubtful_syntax: bool,
     /// How many `?`s have been read.
     parameters: usize,
 }
@@ -218,6 +219,7 @@ impl<'a> Parser<'a> {
     /// A name in a place where no keyword could be meant.
     fn label(&mut self) -> Result<Ident> {
         let text = self.span().text(self.sql);
+        self.has_doubtful_syntax |= !self.is_ident(0) || text.starts_with('`');
         match self.kind(0) {
             Kind::Word => Ok(Ident::new(text, self.advance().span)),
             Kind::QuotedName if text.len() == 2 => Err(self.error("a name cannot be empty")),

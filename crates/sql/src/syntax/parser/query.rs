@@ -117,7 +117,7 @@ impl Parser<'_> {
     pub(super) fn row_counts(&mut self, query: &mut Query) -> Result<()> {
         query.offset = self.offset()?;
         if self.eat("limit") {
-            self.has_extended_syntax |= self.at("null");
+            self.has_extended_syntax |= self.at("null") || self.at("-");
             query.limit = if self.eat("all") || self.eat("null") { None } else { Some(self.expr()?) };
             self.refuse(&[
                 (",", "LIMIT with two numbers"),
@@ -127,6 +127,8 @@ impl Parser<'_> {
         } else if self.eat("fetch first") || self.eat("fetch next") {
             let one = Expr { kind: ExprKind::Literal(Literal::Integer(1)), span: self.span() };
             query.limit = Some(if matches!(self.key(0), "row" | "rows") { one } else { self.expr()? });
+            self.has_extended_syntax |=
+                query.limit.as_ref().is_some_and(|rows| rows.kind == ExprKind::Literal(Literal::Integer(0)));
             self.refuse(&[("percent", "FETCH PERCENT")])?;
             self.choose(&[("row", ()), ("rows", ())]).ok_or_else(|| self.expected("ROW or ROWS"))?;
             let ties = self.span();
