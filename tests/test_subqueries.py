@@ -89,3 +89,36 @@ def test_each_round_of_a_recursion_sees_only_the_round_before(new_cluster, tmp_p
         oracle.check(recursive_query(seed), client.query(recursive_query(seed)))
 
     assert_all_right(check, seeds("one-task", COUNT // 3), recursive_query)
+
+
+@pytest.mark.parametrize(
+    ("sizes", "key"),
+    [("one-task", "day"), ("one-task", "score"), ("shuffled", "status"), ("shuffled", "substr(note, 1, 1)")],
+)
+def test_a_repeated_key_is_not_paired_with_all_its_equals(sizes, key, new_cluster, tables, write_table):
+    """There are 10¹¹ pairs. Of the last key's few values the planner knows nothing."""
+    rows = """SELECT DATE '2024-01-01' + (i % {0})::int AS day, (i % {0})::double AS score,
+        'status ' || i % {0} AS status, i % {0} || md5(i::varchar) AS note FROM range({1}) t(i)"""
+    write_table("orders", rows.format(3, 450_000))
+    write_table("events", rows.format(2, 800_000))
+    cluster = new_cluster(tables, coordinator={"single_task_bytes": SIZES[sizes]["single_task_bytes"]})
+    client = cluster.start(1, 1).client()
+    exists = f"EXISTS (SELECT 1 FROM (SELECT {key} AS k FROM events) WHERE k = wanted)"
+
+    for condition, count in {exists: 300_000, f"NOT {exists}": 150_000, f"{exists} OR day IS NULL": 300_000}.items():
+        sql = f"SELECT count(*) FROM (SELECT *, {key} AS wanted FROM orders) WHERE {condition}"
+        query = client.submit(sql)["id"]
+        client.wait_ended(query)
+        assert client.result(query).rows == [(count,)]
+
+
+@pytest.mark.parametrize("cast", ["TRY_CAST(day AS timestamp(9))", "try(CAST(CAST(day AS timestamp) AS timestamp(9)))"])
+@pytest.mark.parametrize(
+    "rows", ["days JOIN kept ON lower(days.k) = kept.k WHERE", "days WHERE lower(k) IN (SELECT k FROM kept) AND"]
+)
+def test_a_limit_of_ours_fails_no_row_that_a_join_drops(cast, rows, new_cluster, tables, write_table):
+    write_table("days", "FROM (VALUES ('a', DATE '2020-01-01'), ('b', DATE '9999-12-31')) t(k, day)")
+    write_table("kept", "SELECT 'a' AS k")
+    client = new_cluster(tables).start(1, 1).client()
+
+    assert client.query(f"SELECT count(*) FROM {rows} {cast} IS NOT NULL").rows == [(1,)]

@@ -64,8 +64,6 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [After an edit of the users file, a user's own running `INSERT` was unknown to them, and took effect](writes-users-file-hides-own-write.md)
 
 ## Wrong answers
-- **Open:** [`t ANTI JOIN u` is still Trino's inner join if Trino would reject the statement only for a value](sql-anti-join-beside-an-odd-value.md)
-- **Open:** [`TRY_CAST` of a time in the zone `Etc/Zulu` gives that time, where Trino gives NULL](sql-try-cast-takes-etc-zulu.md)
 - [`holdfast attach` after a Trino client had died skipped rows that nobody had seen](clients-attach-skips-rows-of-a-trino-reader.md)
 - [After a fork, the Python client gave one process the rows of another's query](clients-python-after-a-fork.md)
 - [`--detach` ran a script's statements side by side, and `--format json` gave a column another's value](clients-shell-scripts-and-keys.md)
@@ -103,14 +101,17 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [`RIGHT JOIN LATERAL ... ON true` gave no rows when its left side was empty](sql-23-right-join-lateral.md)
 - [`min` and `max` of a random row, array or UUID gave any value](sql-aggregate-draws-twice.md)
 - [`t ANTI JOIN u USING (k)` was an inner join in statements that Trino rejects, and an anti join once its rows were stored](sql-anti-join-beside-an-extension.md)
+- [`t ANTI JOIN u` was still Trino's inner join if Trino would reject the statement only for a value](sql-anti-join-beside-an-odd-value.md)
 - [`d BETWEEN` a zoned time `AND DATE 'x'` lost the day x if the clocks went forward on it](sql-between-loses-its-last-day.md)
 - [`(?i)(a)\1` did not match `aA`](sql-case-of-back-references.md)
+- [`checksum` was not Trino's for a boolean or a long decimal in a row, a `uuid` or an `ipaddress`](sql-checksum-of-rows.md)
 - [A group of only -0.0 showed 0.0, and an aggregate's `DISTINCT` compared converted arguments](sql-group-shows-its-key.md)
 - [A page of JSON wrote a summer after 2099 with winter's offset](sql-json-offset-after-2099.md)
 - [A repeated group that can match nothing captured another text than in Trino](sql-regex-empty-rounds.md)
 - [A flag within a capturing group held for the rest of the pattern](sql-regex-flags-leave-their-group.md)
 - [A stored view's `t ANTI JOIN u USING (k)` became an inner join](sql-stored-anti-join.md)
 - [`TRY_CAST` of odd text failed the query, or differed from Trino in what is NULL](sql-try-cast-of-odd-text.md)
+- [`TRY_CAST` of a time in the zone `Etc/Zulu` gave that time, where Trino gives NULL](sql-try-cast-takes-etc-zulu.md)
 - [A chain of `UNION`s over three types had other values than in Trino](sql-union-chain-converts-once.md)
 - [Two constants of one instant in different zones were taken for one expression](sql-zoned-constants-merged.md)
 - [A table that was dropped and made again gave the dropped table's rows](tables-01-dropped-tables-rows.md)
@@ -212,6 +213,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [Forty `LEFT JOIN`s on one id were never planned](exec-04-many-left-joins-plan-for-ever.md)
 - [Thirty-two window totals over a million rows were never planned](exec-05-many-windows-plan-for-ever.md)
 - [A range join whose held side did not fit tried every pair of rows](exec-band-join-becomes-a-nested-loop.md)
+- [`status IN (SELECT status FROM events)` tried every pair of equal rows, and so did not end](exec-semi-join-tries-every-pair.md)
 - [One request for a later page stopped a large result for good](faults-02-later-page-hangs-a-result.md)
 - [A paused result never went on if its reader's coordinator could not call the owner](faults-03-reader-cut-off-from-the-owner.md)
 - [One saved output that the store answered with an error stopped its query for good](faults-04-unreadable-saved-output.md)
@@ -252,11 +254,9 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A write to a warehouse whose bucket may only be read was committing for ever](writes-read-only-warehouse.md)
 
 ## Other promises
-- **Open:** [Two `count(DISTINCT)` in one grouping fail for memory if the planner expects few values](exec-underestimated-distinct-counts.md)
 - **Open:** [Scans of small row groups are not shared, though the store is the limit](faults-small-row-groups-not-shared.md)
 - **Open:** [A flood of joins with a catalog that hangs holds up the joins of other catalogs](promises-stuck-joins-hold-up-other-joins.md)
 - **Open:** [`SHOW TABLES` lists a table that is denied only by a link within it](security-listed-though-denied-by-a-link.md)
-- **Open:** [A cast to `timestamp(9)` of a date after 2261 fails the query, though a join drops its row](sql-limit-fails-for-a-dropped-row.md)
 - **Open:** [Through REST the files of lost attempts stay if their table is gone, and has left a metadata file and a manifest](writes-garbage-beside-stray-metadata.md)
 - **Open:** [Through REST a `RENAME` that is in doubt ends with `COMMIT_UNKNOWN` if another engine renames or drops its table first](writes-overtaken-rename-is-unknown.md)
 - [An expression failed on a part of a group that a join was about to drop](exec-02-filter-leaves-half-a-group.md)
@@ -266,6 +266,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A `CUBE` of many columns failed for memory instead of spilling](exec-11-cube-holds-all-its-sets.md)
 - [`HAVING sum(n) <> 0` did not guard a division by `sum(n)`](exec-12-select-list-is-computed-before-its-filter.md)
 - [Two `count(DISTINCT) OVER ()` in one query failed for memory](exec-two-distinct-windows-do-not-spill.md)
+- [Two `count(DISTINCT)` in one grouping failed for memory if the planner expected few values](exec-underestimated-distinct-counts.md)
 - [One lost worker failed a query that was within its limits, for good](faults-01-lost-attempts-count-against-limits.md)
 - [A result task that ran for over an hour always failed, with no fault](faults-06-collector-aborts-live-uploads.md)
 - [Two workers that could not read the tables failed queries for good, beside sound ones](faults-10-sick-workers-as-witnesses.md)
@@ -328,10 +329,14 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [Planning panicked on a lambda that gives a boolean key of an outer join](sql-10-lambda-on-join-key.md)
 - [A condition failed for a row that `EXISTS`, or a condition to its left, drops](sql-21-condition-fails-for-dropped-row.md)
 - [A grouped `sum` of decimals failed although its total fits](sql-22-sum-overflows-on-the-way.md)
+- [A condition on the key of an outer join failed for a value that only the other table has](sql-condition-meets-the-other-table.md)
+- [A condition on a key of floats or maps did not keep an aggregate from failing for a group that it drops](sql-condition-on-a-shown-key.md)
+- [A subquery's condition failed for a row that its correlation drops](sql-correlation-does-not-guard.md)
 - [`array_agg(DISTINCT)` and `max(DISTINCT)` refused times whose zone varies by row](sql-distinct-of-zoned-times.md)
 - [An aggregate over a window failed for a row that its `FILTER` drops](sql-filter-of-a-window.md)
 - [A guard with arithmetic in it, such as `n - 1 <> 0`, stopped guarding](sql-guard-with-arithmetic.md)
 - [The bound of a range that joins fails for a row that a comparison to its left drops](sql-guarded-bound-fails.md)
+- [A cast to `timestamp(9)` of a date after 2261 failed the query, though a join drops its row](sql-limit-fails-for-a-dropped-row.md)
 - [`t ANTI JOIN u` without `LEFT` or an alias was refused if `t` was named only outside its `ON`, or was not the first table](sql-semi-join-without-alias.md)
 - [`UNNEST` above a correlated subquery failed with "Non-unnested column must exist in output schema"](sql-unnest-over-renamed-column.md)
 - [A window over the elements of an `unnest` in the same `SELECT` was refused](sql-window-over-elements.md)

@@ -14,7 +14,7 @@ make their own. The statistics take integers as they are, and `regr_count` count
 
 A tester of this fix found that a random key was drawn again for the value, and that `HAVING f > 0` no longer guarded the aggregates. Both are mended, and the statistics are given keys again, without which they did not spill.
 
-**Cost.** Grouping by such a key computes one more aggregate, and a condition on the key other than a comparison of a float stays above the grouping, where it keeps no aggregate from failing. `DISTINCT` floats of an aggregate
+**Cost.** Grouping by such a key computes one more aggregate. Other conditions on it [needed more](sql-condition-on-a-shown-key.md). `DISTINCT` floats of an aggregate
 that may show one of them meet in one task for each group.
 
 **Test.** `tests/sql/signed_zeros.sql`, `tests/sql/chance.sql`, `tests/sql/aggregates.sql`

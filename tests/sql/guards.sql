@@ -143,3 +143,62 @@ SELECT n FROM a WHERE EXISTS (SELECT 1 FROM b WHERE n > k AND 2 / n < k + 2);
 --> extension integer | [[2]]
 WITH a(n) AS (VALUES 0, 1, 2), b(k) AS (VALUES 0, 1, 5) SELECT n, k FROM a LEFT JOIN b ON n > k AND 2 / n < k + 2;
 --> extension integer, integer | [[0, null], [1, null], [2, 0], [2, 1]]
+
+-- Any condition on a key keeps the other groups from being computed, also where the key has floats, maps or zones.
+SELECT f, sum(6 / k) FROM (VALUES (0e0, 0), (2e0, 2)) t(f, k) GROUP BY f HAVING abs(f) > 0;
+--> double, bigint | [[2.0, 3]]
+SELECT f, sum(6 / k) FROM (VALUES (REAL '0', 0), (REAL '2', 2)) t(f, k) GROUP BY f HAVING CAST(f AS varchar) <> '0E0';
+--> real, bigint | [[2.0, 3]]
+SELECT * FROM (SELECT f, g, sum(q) FROM (SELECT f, g, 6 / k q FROM UNNEST(ARRAY[(1e0, 1, 0), (2e0, 1, 2)]) t(f, g, k)) GROUP BY f, g) WHERE f - g > 0;
+--> double, integer, bigint | [[2.0, 1, 3]]
+SELECT m, sum(6 / k) FROM (VALUES (MAP(ARRAY['a'], ARRAY[1]), 0), (MAP(ARRAY['b'], ARRAY[1]), 2), (NULL, 0)) t(m, k) GROUP BY m HAVING contains(map_keys(m), 'b');
+--> map(varchar(1), integer), bigint | [[{"b": 1}, 3]]
+SELECT a, sum(6 / k) FROM (VALUES (ARRAY[0e0], 0), (ARRAY[2e0], 2)) t(a, k) GROUP BY a HAVING a[1] > 0;
+--> array(double), bigint | [[[2.0], 3]]
+SELECT ts, sum(6 / k) FROM (VALUES (TIMESTAMP '2024-01-01 00:00 UTC', 0), (TIMESTAMP '2024-01-02 00:00 +01:00', 2)) t(ts, k) GROUP BY ts HAVING day(ts) = 2;
+--> timestamp(0) with time zone, bigint | [["2024-01-02 00:00:00 +01:00", 3]]
+SELECT a FROM (VALUES (ARRAY[0e0], 0), (ARRAY[1e0, 2e0], 2)) t(a, k) GROUP BY a HAVING sum(k) > 0 AND a[2] > 0; --> extension array(double) | [[[1.0, 2.0]]]
+SELECT a FROM (VALUES (ARRAY[0e0], 1), (ARRAY[1e0, 2e0], 2)) t(a, k) GROUP BY a HAVING sum(k) > 0 AND a[2] > 0; --> fails INVALID_VALUE
+SELECT f, count(*) FROM (VALUES 0e0, -0e0, 1e0) t(f) GROUP BY f HAVING abs(f) < 1 OR min(f) > 1;
+--> double, bigint | [[0.0, 2]]
+SELECT a, count(*) FROM (VALUES ARRAY[1e0], NULL) t(a) GROUP BY ROLLUP (a) HAVING a IS NULL;
+--> array(double), bigint | [[null, 2], [null, 1]]
+-- It meets each row's own value.
+SELECT f, count(*) FROM (VALUES 0e0, -0e0) t(f) GROUP BY f HAVING 1 / f > 0; --> double, bigint | [[0.0, 1]]
+
+-- A condition on the key of a join does not fail for a key that only the other side has.
+SELECT s.n, i.n FROM (VALUES 2, 3) s(n) LEFT JOIN (VALUES 0, 2) i(n) ON s.n = i.n WHERE 12 / s.n > 1;
+--> integer, integer | [[2, 2], [3, null]]
+SELECT c.v FROM (VALUES '2', 'n/a') e(v) FULL JOIN (VALUES '1', '2') c(v) ON c.v = e.v WHERE CAST(c.v AS integer) > 1;
+--> varchar(1) | [["2"]]
+SELECT c.v FROM (VALUES '2', 'n/a') e(v) LEFT JOIN (VALUES '1', '2') c(v) ON c.v = e.v WHERE coalesce(CAST(c.v AS integer), 0) > 1;
+--> varchar(1) | [["2"]]
+SELECT c.v, e.n FROM (VALUES '1', '2') c(v) LEFT JOIN (VALUES ('2', 1), ('n/a', 1)) e(v, n) ON c.v = e.v AND CAST(c.v AS integer) > e.n;
+--> varchar(1), integer | [["1", null], ["2", 1]]
+SELECT c.v FROM (VALUES '1', '2') c(v) JOIN (VALUES ('2', 2), ('n/a', 1)) e(v, n) ON c.v = e.v WHERE CAST(c.v AS integer) = e.n;
+--> varchar(1) | [["2"]]
+SELECT s.n, i.t FROM (VALUES (2, 5)) s(n, t) ASOF JOIN (VALUES (0, 1), (2, 1)) i(n, t) MATCH_CONDITION (s.t >= i.t) ON s.n = i.n WHERE 12 / s.n > 1;
+--> extension integer, integer | [[2, 1]]
+SELECT s.n FROM (VALUES 0, 2) s(n) LEFT JOIN (VALUES 2) i(n) ON s.n = i.n WHERE 12 / s.n > 1; --> fails DIVISION_BY_ZERO
+
+-- Nor does a limit of ours fail a row that a join drops.
+SELECT count(*) FROM (VALUES ('a', DATE '2020-01-01'), ('b', DATE '9999-12-31')) d(k, day) JOIN (VALUES 'a') kept(k) ON lower(d.k) = kept.k
+WHERE TRY_CAST(day AS timestamp(9)) IS NOT NULL;
+--> bigint | [[1]]
+SELECT count(*) FROM (VALUES ('a', DATE '2020-01-01'), ('b', DATE '9999-12-31')) d(k, day) JOIN (VALUES 'b') kept(k) ON lower(d.k) = kept.k
+WHERE TRY_CAST(day AS timestamp(9)) IS NOT NULL; --> refused: outside the years
+
+-- A subquery's condition does not fail for a row that its correlation drops.
+WITH a(id) AS (VALUES 1, 2), v(k, s) AS (VALUES (1, '7'), (2, '3'), (3, 'red'))
+SELECT id FROM a WHERE EXISTS (SELECT 1 FROM v WHERE v.k = a.id AND CAST(v.s AS integer) > 5);
+--> integer | [[1]]
+WITH a(id) AS (VALUES 1, 2), v(k, s) AS (VALUES (1, '7'), (2, '3'), (3, 'red'))
+SELECT id FROM a WHERE NOT EXISTS (SELECT 1 FROM v WHERE v.k = a.id AND CAST(v.s AS integer) > 5); --> extension integer | [[2]]
+WITH a(id) AS (VALUES 1, 2), v(k, s) AS (VALUES (1, '7'), (2, '3'), (3, 'red'))
+SELECT id, '7' IN (SELECT s FROM v WHERE v.k = a.id AND CAST(v.s AS integer) > 5) FROM a; --> extension integer, boolean | [[1, true], [2, false]]
+WITH a(id) AS (VALUES 1, 2), v(k, s) AS (VALUES (1, '7'), (2, '3'), (3, 'red'))
+SELECT id, (SELECT count(*) FROM v WHERE v.k = a.id AND CAST(v.s AS integer) > 5) FROM a; --> extension integer, bigint | [[1, 1], [2, 0]]
+WITH a(id) AS (VALUES 1, 2), v(k, s) AS (VALUES (1, '7'), (2, '3'), (3, 'red'))
+SELECT id, s FROM a, LATERAL (SELECT s FROM v JOIN (VALUES 0) w(n) ON v.k = a.id AND CAST(v.s AS integer) > 5); --> extension integer, varchar(3) | [[1, "7"]]
+WITH a(id) AS (VALUES 1, 2), v(k, s) AS (VALUES (1, '7'), (2, '3'), (3, 'red'))
+SELECT id FROM a WHERE EXISTS (SELECT 1 FROM v WHERE v.k = a.id + 1 AND CAST(v.s AS integer) < 0); --> fails INVALID_VALUE

@@ -97,6 +97,9 @@ pub struct Prober {
     probe_matched: Vec<bool>,
     /// For each row of the batch, the next row of the table to pair it with.
     links: Vec<Link>,
+    /// If only matches count, and keys must be compared: for each row the first of its chain, or `END` if their keys
+    /// differ.
+    equal_heads: Vec<Link>,
     /// The rows before this one have no more pairs.
     row: usize,
 }
@@ -112,6 +115,7 @@ impl Prober {
             batch: None,
             probe_matched: vec![],
             links: vec![],
+            equal_heads: vec![],
             row: 0,
         }
     }
@@ -125,6 +129,15 @@ impl Prober {
         self.links = self.table.find(&keys, batch.num_rows())?;
         self.probe_matched = Alone::of_left(self.spec.join_type.swap()).flags(batch.num_rows());
         (self.row, self.batch) = (0, Some(batch));
+        if !self.spec.gives_pairs()
+            && self.spec.condition.is_none()
+            && !self.table.is_exact()
+            && !self.table.is_unique()
+        {
+            let (heads, rows) = self.confirm(first_pairs(&self.links))?;
+            self.equal_heads = vec![END; self.links.len()];
+            rows.values().iter().zip(heads.values()).for_each(|(row, head)| self.equal_heads[*row as usize] = head + 1);
+        }
         Ok(())
     }
 
@@ -178,7 +191,10 @@ impl Prober {
             if one_is_enough && self.probe_matched[self.row] {
                 link = END;
             }
-            if certain && !gives_pairs && link != END && self.table_matched[link as usize - 1] {
+            let is_match = link != END && (certain || self.equal_heads.get(self.row) == Some(&link));
+            if is_match && one_is_enough {
+                (self.probe_matched[self.row], link) = (true, END);
+            } else if is_match && !gives_pairs && self.table_matched[link as usize - 1] {
                 // An earlier row with this key has been through the whole chain.
                 link = END;
             }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray, new_null_array};
-use datafusion::common::{DataFusionError, Result};
+use datafusion::common::Result;
 use datafusion::logical_expr::Expr;
 use holdfast_protocol::ErrorCode;
 
@@ -18,7 +18,10 @@ use crate::{Context, Invocation, Kernel, Type, Typed, classify};
 pub(super) const TRY: Kernel = Kernel::new("try", run).called_on_null();
 pub(super) const TRUE_ON_FAILURE: Kernel = Kernel::new("$true_on_failure", |call| {
     let condition = call.lambda(0)?;
-    narrow(call.rows(), call.rows(), Arc::new(BooleanArray::from(vec![true])), |rows| condition.apply_to_rows(rows))
+    // The late check meets a limit of ours again, if the row is kept.
+    let passes = |code| is_caught(code) || code == ErrorCode::NotSupported;
+    let substitute = Arc::new(BooleanArray::from(vec![true]));
+    narrow(call.rows(), call.rows(), substitute, passes, |rows| condition.apply_to_rows(rows))
 })
 .called_on_null();
 
@@ -49,7 +52,9 @@ fn run(call: &Invocation) -> Result<ArrayRef> {
     let body = call.lambda(0)?;
     // To draw again after a failure would favour the draws that succeed.
     let most_rows = if body.is_volatile() { 1 } else { call.rows() };
-    narrow(call.rows(), most_rows, new_null_array(&call.returns().to_arrow(), 1), |rows| body.apply_to_rows(rows))
+    narrow(call.rows(), most_rows, new_null_array(&call.returns().to_arrow(), 1), is_caught, |rows| {
+        body.apply_to_rows(rows)
+    })
 }
 
 /// What `evaluate` gives for the rows up to `rows`, with NULL for each one on which it fails.
@@ -58,7 +63,7 @@ pub fn null_on_failure(
     ty: &Type,
     evaluate: impl Fn(Range<usize>) -> Result<ArrayRef>,
 ) -> Result<ArrayRef> {
-    if rows == 0 { evaluate(0..0) } else { narrow(rows, rows, new_null_array(&ty.to_arrow(), 1), evaluate) }
+    if rows == 0 { evaluate(0..0) } else { narrow(rows, rows, new_null_array(&ty.to_arrow(), 1), is_caught, evaluate) }
 }
 
 /// Gives the one row of `substitute` for each that fails.
@@ -69,6 +74,7 @@ fn narrow(
     rows: usize,
     most_rows: usize,
     substitute: ArrayRef,
+    is_replaced: fn(ErrorCode) -> bool,
     evaluate: impl Fn(Range<usize>) -> Result<ArrayRef>,
 ) -> Result<ArrayRef> {
     let (mut results, mut start, mut step) = (Results::default(), 0, most_rows);
@@ -79,7 +85,7 @@ fn narrow(
                 results.push(values)?;
                 (start, step) = (end, most_rows.min(step * 2));
             }
-            Err(error) if !is_caught(&error) => return Err(error),
+            Err(error) if !is_replaced(classify(&error).code) => return Err(error),
             Err(_) if end - start > 1 => step = (end - start).div_ceil(4),
             Err(_) => {
                 results.push(substitute.clone())?;
@@ -90,6 +96,6 @@ fn narrow(
     results.finish()
 }
 
-fn is_caught(error: &DataFusionError) -> bool {
-    matches!(classify(error).code, ErrorCode::DivisionByZero | ErrorCode::NumericOverflow | ErrorCode::InvalidValue)
+fn is_caught(code: ErrorCode) -> bool {
+    matches!(code, ErrorCode::DivisionByZero | ErrorCode::NumericOverflow | ErrorCode::InvalidValue)
 }

@@ -93,7 +93,7 @@ pub fn cannot_fail(call: &ScalarFunction) -> bool {
         "$cast" => binding.returns.is_float() && binding.args[0].is_numeric(),
         name => matches!(
             name,
-            "$key" | "$low_key" | "$nan_first" | "$nan_last" | "$minus_zero" | "$with_sign" | "$coalesce"
+            "$key" | "$low_key" | "$nan_first" | "$nan_last" | "$minus_zero" | "$with_sign" | "$sample" | "$coalesce"
         ),
     }
 }

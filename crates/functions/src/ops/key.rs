@@ -8,11 +8,12 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::kernels::numeric::neg;
 use arrow::compute::kernels::zip::zip;
+use arrow::compute::{is_null, nullif};
 use arrow::datatypes::{DataType, Float32Type, Float64Type};
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::expr::ScalarFunction;
-use datafusion::logical_expr::{BinaryExpr, Expr, Operator, lit, when};
+use datafusion::logical_expr::{BinaryExpr, Expr, Operator, lit};
 
 use super::constant::fold;
 use crate::aggregate::function;
@@ -37,9 +38,11 @@ const WITH_SIGN: Kernel = Kernel::new("$with_sign", |call| {
     Ok(zip(flags.as_boolean(), &neg(&keys)?, &keys)?)
 })
 .called_on_null();
+/// The second argument, which is one of a group's values. NULL where the group's key is.
+const SAMPLE: Kernel = Kernel::new("$sample", |call| Ok(nullif(&call.array(1)?, &is_null(&call.array(0)?)?)?));
 
 pub fn register(registry: &mut Registry) {
-    registry.kernels(&[KEY, LOW_KEY, NAN_FIRST, NAN_LAST, MINUS_ZERO, WITH_SIGN]);
+    registry.kernels(&[KEY, LOW_KEY, NAN_FIRST, NAN_LAST, MINUS_ZERO, WITH_SIGN, SAMPLE]);
 }
 
 /// For grouping, sorting, `DISTINCT` and `IS DISTINCT FROM`. All NaNs are one, and come after every number.
@@ -55,18 +58,25 @@ pub fn key(value: Typed) -> Expr {
 ///
 /// Only a zone depends on the order of the rows. Where a grouping set lacks the key, it is NULL.
 pub fn value_of_group(value: Typed, key: Expr, context: &Context) -> Result<Option<Typed>> {
-    let (ty, is_present) = (value.ty.clone(), key.clone().is_not_null());
+    let ty = value.ty.clone();
     let expr = if ty.is_float() {
         let is_minus_zero = MINUS_ZERO.call(vec![cast(value, &Type::Double, context)?], Type::Tinyint, context);
         let all_are = function("min").call(vec![is_minus_zero.expr]).eq(lit(1_i8));
         WITH_SIGN.call(vec![Typed::new(key, ty.clone()), Typed::new(all_are, Type::Boolean)], ty.clone(), context).expr
     } else if has_key(&ty) {
         let sample = if key_type(&ty) == ty { "greatest_bits" } else { "arbitrary" };
-        when(is_present, function(sample).call(vec![value.expr])).end()?
+        let sample = Typed::new(function(sample).call(vec![value.expr]), ty.clone());
+        SAMPLE.call(vec![Typed::new(key, key_type(&ty)), sample], ty.clone(), context).expr
     } else {
         return Ok(None);
     };
     Ok(Some(Typed { expr, ty }))
+}
+
+/// Whether the call gives the [value](value_of_group) of a group. Of a group of one row, each aggregate in it is its own
+/// argument.
+pub fn is_value_of_group(call: &ScalarFunction) -> bool {
+    [WITH_SIGN.name, SAMPLE.name].contains(&call.name())
 }
 
 /// The condition, with a group's key in place of its [value](value_of_group) wherever the sign of zero cannot matter. It then

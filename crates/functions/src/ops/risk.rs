@@ -5,6 +5,7 @@ use datafusion::logical_expr::Expr;
 use datafusion::logical_expr::expr::ScalarFunction;
 
 use super::cannot_fail;
+use super::total::has_nanoseconds;
 use crate::Type;
 use crate::kernel::BoundKernel;
 use crate::types::can_coerce;
@@ -45,6 +46,7 @@ fn refuses_some_values(call: &ScalarFunction) -> bool {
     let Some(binding) = BoundKernel::of(&call.func).map(BoundKernel::binding) else { return false };
     let is_constant = |position: &usize| call.args.get(*position).is_none_or(|it| it.as_literal().is_some());
     let is_total = match call.name() {
+        _ if may_meet_limit(call) => false,
         "$divide" | "$modulus" | "mod" => call.args[1].as_literal().is_some_and(|divisor| !is_zero(divisor)),
         "$cast" | "date" => {
             let (from, to) = (&binding.args[0], &binding.returns);
@@ -61,6 +63,20 @@ fn refuses_some_values(call: &ScalarFunction) -> bool {
         }
     };
     !is_total && !cannot_fail(call)
+}
+
+/// Whether it may meet a limit of ours, which `try` does not catch: a time that nanoseconds cannot hold.
+fn may_meet_limit(call: &ScalarFunction) -> bool {
+    let Some(binding) = BoundKernel::of(&call.func).map(BoundKernel::binding) else { return false };
+    let meets_it = |part: &Expr| Ok(matches!(part, Expr::ScalarFunction(call) if may_meet_limit(call)));
+    match call.name() {
+        "try" => binding.closures.iter().any(|it| it.body().and_then(|body| body.exists(meets_it)).unwrap_or(true)),
+        name => {
+            let is_new = OVERFLOWING.contains(&name) || !binding.args.iter().any(|ty| ty.contains(&has_nanoseconds));
+            let is_cast = matches!(name, "$cast" | "$try_cast");
+            binding.returns.contains(&has_nanoseconds) && (is_new || is_cast) && call.args.iter().any(varies)
+        }
+    }
 }
 
 fn varies(expr: &Expr) -> bool {

@@ -63,6 +63,6 @@ fn is_total_call(call: &ScalarFunction, is_tried: bool) -> bool {
     }
 }
 
-fn has_nanoseconds(ty: &Type) -> bool {
+pub(super) fn has_nanoseconds(ty: &Type) -> bool {
     matches!(ty, Type::Timestamp(precision) | Type::TimestampTz { precision, .. } if *precision > 6)
 }

@@ -11,11 +11,13 @@ mod eager_aggregation;
 mod empty_scans;
 mod infallible;
 mod joins;
+mod key_conditions;
 mod large_distinct;
 mod large_windows;
 mod nested_keys;
 mod patches;
 mod plain_choices;
+mod repeated_keys;
 mod risky_conditions;
 mod selectivity;
 mod single_distinct;
@@ -118,7 +120,7 @@ fn with_joins_by_cost(plan: LogicalPlan) -> Result<LogicalPlan> {
     if !contains(&plan, |node| matches!(node, LogicalPlan::Join(_)))? {
         return Ok(plan);
     }
-    prune_columns(by_cost(plan)?.plan)
+    prune_columns(repeated_keys::rewrite(by_cost(plan)?.plan)?)
 }
 
 pub fn prune_columns(plan: LogicalPlan) -> Result<LogicalPlan> {

@@ -40,7 +40,7 @@ impl Check {
         matches!(Self::of(expr), Some((Self::Late, _)))
     }
 
-    fn mark(self, condition: &Expr) -> Expr {
+    pub fn mark(self, condition: &Expr) -> Expr {
         ScalarUDF::from(self).call(vec![condition.clone()])
     }
 }
@@ -146,7 +146,49 @@ fn with_on(plan: LogicalPlan, change: &mut dyn FnMut(&mut Vec<Expr>)) -> Result<
     }
 }
 
-/// The same where some conditions move and others cannot: one on an aggregate's keys would meet the groups that one on
+/// Applies a rule to a join, or to filters above one, and makes an early check of each risky condition that the rule
+/// derives for a side. Such a copy meets other values than its original: those of the other side's key.
+pub fn with_copies_checked_early(
+    plan: LogicalPlan,
+    rule: impl FnOnce(LogicalPlan) -> Result<Transformed<LogicalPlan>>,
+) -> Result<Transformed<LogicalPlan>> {
+    let (mut join, mut conditions) = (&plan, Vec::new());
+    while let LogicalPlan::Filter(filter) = join {
+        conditions.extend(split_conjunction(&filter.predicate));
+        join = &filter.input;
+    }
+    if let LogicalPlan::Join(Join { filter: Some(on), .. }) = join {
+        conditions.extend(split_conjunction(on));
+    }
+    let mut written = Vec::from_iter(conditions.into_iter().filter(|it| needs_checks(it)).cloned());
+    if written.is_empty() {
+        return rule(plan);
+    }
+    for side in join.inputs() {
+        if let LogicalPlan::Filter(filter) = side {
+            written.extend(split_conjunction(&filter.predicate).into_iter().cloned());
+        }
+    }
+    rule(plan)?.map_data(|plan| mark_copies(plan, &written))
+}
+
+fn mark_copies(plan: LogicalPlan, written: &[Expr]) -> Result<LogicalPlan> {
+    let is_above_join = matches!(plan, LogicalPlan::Filter(_));
+    let mark = |input| match input {
+        _ if is_above_join => mark_copies(input, written),
+        LogicalPlan::Filter(Filter { predicate, input, .. }) => {
+            let checked = |it: &Expr| early_check(it).filter(|_| !written.contains(it)).unwrap_or_else(|| it.clone());
+            build::filter(
+                Arc::unwrap_or_clone(input),
+                conjunction(split_conjunction(&predicate).into_iter().map(checked)),
+            )
+        }
+        side => Ok(side),
+    };
+    plan.map_children(|input| mark(input).map(Transformed::yes)).data()
+}
+
+/// As [`check_twice`], where some conditions move and others cannot: one on an aggregate's keys would meet the groups that one on
 /// its results drops, and one within a scan the rows that a subquery, or a condition on `UNNEST`'s elements, drops.
 pub fn check_twice_around(
     conditions: &[&Expr],

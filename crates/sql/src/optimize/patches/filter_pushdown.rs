@@ -15,7 +15,10 @@ use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 use holdfast_functions::ops::on_keys_of_groups;
 
-use crate::optimize::risky_conditions::{Check, check_twice, check_twice_around, hiding_late_checks};
+use crate::optimize::key_conditions::push_to_rows;
+use crate::optimize::risky_conditions::{
+    Check, check_twice, check_twice_around, hiding_late_checks, with_copies_checked_early,
+};
 use crate::plan::build;
 
 #[derive(Debug, Default)]
@@ -45,6 +48,9 @@ impl OptimizerRule for PushDownFilterSafely {
             beneath = &filter.input;
         }
         let checked = match beneath {
+            LogicalPlan::Aggregate(aggregate) if let Some(pushed) = push_to_rows(&conditions, aggregate)? => {
+                Some(pushed)
+            }
             LogicalPlan::Join(join) => check_twice(&conditions, join)?,
             LogicalPlan::Aggregate(Aggregate { input, .. })
             | LogicalPlan::Window(Window { input, .. })
@@ -65,6 +71,7 @@ impl OptimizerRule for PushDownFilterSafely {
                 | LogicalPlan::Unnest(_)
         );
         let stays = |condition: &Expr| condition.is_volatile() || (changes_rows && Check::is_late(condition));
+        let push_into_sides = |plan| with_copies_checked_early(plan, |plan| self.0.rewrite(plan, config));
         match beneath {
             LogicalPlan::Aggregate(aggregate) if matches!(aggregate.group_expr[..], [] | [Expr::GroupingSet(_)]) => {
                 Ok(Transformed::no(plan))
@@ -77,8 +84,9 @@ impl OptimizerRule for PushDownFilterSafely {
                 Ok(if parted == plan { Transformed::no(plan) } else { Transformed::yes(parted) })
             }
             LogicalPlan::Join(join) if join.filter.iter().flat_map(split_conjunction).any(Check::is_late) => {
-                hiding_late_checks(plan, |plan| self.0.rewrite(plan, config))
+                hiding_late_checks(plan, push_into_sides)
             }
+            LogicalPlan::Join(_) | LogicalPlan::AsOfJoin(_) => push_into_sides(plan),
             _ => self.0.rewrite(plan, config),
         }
     }
