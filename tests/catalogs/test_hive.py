@@ -220,3 +220,29 @@ def test_a_table_that_is_renamed_as_it_is_planned_is_not_taken_for_an_empty_one(
     Path(file.removeprefix("file:")).parents[1].rename(tmp_path / "moved")
     response = lakehouse.cluster.client().request("PUT", "/v1/queries/moving", {"sql": "TABLE metastore.db.moving"})
     assert response.json()["error"]["code"] == "SNAPSHOT_GONE"
+
+
+@pytest.mark.parametrize("change", ["swapped", "moved_away", "given_a_partition"])
+def test_partitions_are_of_one_version_of_their_tables_folder(change, lakehouse, new_cluster, tmp_path):
+    """Three are listed for an estimate, and then the others. The change comes in between. At first those three are empty."""
+    folder, version = tmp_path / "table", lambda ids: {f"p={p}/file": {"id": ids} for p in range(6)}
+    external(lakehouse, f"{change}_next", "id bigint", tmp_path / "next", version([2, 2]))
+    external(lakehouse, change, "id bigint", folder, version([1]), "PARTITIONED BY (p int)")
+    lakehouse.spark(f"MSCK REPAIR TABLE db.{change}")
+    for p in 0, 2, 5:
+        (folder / f"p={p}/file").unlink()
+
+    def make_change() -> None:
+        if change == "given_a_partition":
+            return (folder / "p=6").mkdir()
+        folder.rename(tmp_path / "old")
+        change == "swapped" and (tmp_path / "next").rename(folder)
+
+    with Relay(lakehouse.metastore.url.removeprefix("thrift://")) as relay:
+        client = new_cluster(None, coordinator={"catalog": f"h=thrift://{relay.endpoint}"}).start(1, 1).client()
+        call = b"get_partitions_by_names"
+        relay.before[call] = lambda: relay.before.update({call: make_change})
+        answer = client.request("PUT", "/v1/queries/q", {"sql": f"SELECT count(*) FROM h.db.{change}"}).json()
+        outcome = answer["error"]["code"] if answer.get("error") else client.result("q").rows
+        assert not relay.before
+    assert outcome == ([(3,)] if change == "given_a_partition" else "SNAPSHOT_GONE")

@@ -47,19 +47,48 @@ fn walk(
     })
 }
 
+/// Which folder a name leads to: as a link, and when that is followed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FolderVersion {
+    inodes: [Option<(u64, u64)>; 2],
+    /// So that one which is moved away and back differs. A `chmod` or a new entry may change these too.
+    renamed_at: [Option<(i64, i64)>; 2],
+}
+
+impl FolderVersion {
+    pub async fn of_each(folders: Vec<Path>) -> Result<Vec<Self>> {
+        blocking(move || Ok(folders.iter().map(Self::of).collect())).await
+    }
+
+    fn of(folder: &Path) -> Self {
+        // A rename changes only the first of these times, and a new entry both.
+        let renamed_at = |it: &Metadata| {
+            let times = [(it.ctime(), it.ctime_nsec()), (it.mtime(), it.mtime_nsec())];
+            (it.is_symlink() || times[0] != times[1]).then_some(times[0])
+        };
+        let path = on_disk(folder);
+        let found = [path.symlink_metadata().ok(), path.metadata().ok()];
+        Self {
+            inodes: found.each_ref().map(|it| it.as_ref().map(|it| (it.dev(), it.ino()))),
+            renamed_at: found.each_ref().map(|it| it.as_ref().and_then(renamed_at)),
+        }
+    }
+
+    pub fn exists(&self) -> bool {
+        self.inodes[1].is_some()
+    }
+
+    pub fn is_same_folder(&self, other: &Self) -> bool {
+        self.inodes[1] == other.inodes[1]
+    }
+}
+
 /// Looks again if another folder has taken this one's name meanwhile, as when a table is published by a rename.
 fn of_one_version<T>(folder: &Path, mut look: impl FnMut(&Path) -> Result<T>) -> Result<T> {
     const LOOKS: usize = 8;
-    // A rename changes only the first of these times, and a new entry both. So one that is moved away and back differs.
-    let identity = |it: Metadata| {
-        let times = [(it.ctime(), it.ctime_nsec()), (it.mtime(), it.mtime_nsec())];
-        (it.dev(), it.ino(), (it.is_symlink() || times[0] != times[1]).then_some(times[0]))
-    };
-    let path = on_disk(folder);
-    let version = || [path.symlink_metadata(), path.metadata()].map(|found| found.ok().map(identity));
     for _ in 0..LOOKS {
-        let (before, found) = (version(), look(folder));
-        if version() == before {
+        let (before, found) = (FolderVersion::of(folder), look(folder));
+        if FolderVersion::of(folder) == before {
             return found;
         }
     }

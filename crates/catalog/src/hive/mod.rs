@@ -1,6 +1,7 @@
 //! Hive's tables: a metastore has their columns and partitions, and each partition is a folder of Parquet files.
 
 mod definition;
+mod parents;
 mod snapshot;
 mod types;
 

@@ -21,6 +21,7 @@ use holdfast_tables::storage::parse_address;
 use itertools::Itertools;
 use tokio::sync::{Mutex, OnceCell};
 
+use super::parents::Parents;
 use super::{CONCURRENT_READS, Column, Folder, Hive, HiveTable, Partition, types};
 use crate::folder::{self, FolderSnapshot, SinkLog};
 use crate::metastore::refuse_overlap;
@@ -46,7 +47,7 @@ pub struct HiveSnapshot {
     /// For each partition.
     constants: Vec<Vec<Constant>>,
     /// By partition. None is listed twice, so two scans of the table in one query see the same files.
-    listed: Mutex<HashMap<usize, Files>>,
+    listed: Mutex<(HashMap<usize, Files>, Parents)>,
     /// Of a partitioned table, once its own folder has been looked at.
     sink_log: OnceCell<Option<SinkLog>>,
     statistics: Statistics,
@@ -146,7 +147,7 @@ impl HiveSnapshot {
     }
 
     async fn files(&self, partitions: &[usize]) -> Result<Vec<DataFile>> {
-        let mut listed = self.listed.lock().await;
+        let (listed, parents) = &mut *self.listed.lock().await;
         let missing = partitions.iter().copied().filter(|position| !listed.contains_key(position)).collect_vec();
         let wanted = missing.iter().map(|position| &self.partitions[*position]).collect_vec();
         let folders: Vec<_> = match wanted.iter().all(|partition| partition.folder.is_some()) {
@@ -154,7 +155,23 @@ impl HiveSnapshot {
             false => self.table.partitions.folders(&wanted).await?,
         };
         let locations = folders.iter().flatten().map(|folder| folder.location.clone()).collect_vec();
-        let listings = missing.into_iter().zip(folders).map(|(position, folder)| self.list(position, folder));
+        let wanted = missing.into_iter().zip(folders).collect_vec();
+        let found = parents.of_one_version(&self.table.description, &locations, || self.list_each(&wanted)).await?;
+        if !found.is_empty() {
+            check_unmoved(&self.table, &locations).await?;
+            listed.extend(found);
+        }
+        let files = partitions.iter().flat_map(|position| listed[position].iter().map(move |file| (file, position)));
+        let data = |(file, position): (&PinnedFile, &usize)| DataFile {
+            pinned: file.clone(),
+            constants: self.constants[*position].clone(),
+            deletes: Vec::new(),
+        };
+        Ok(files.map(data).collect())
+    }
+
+    async fn list_each(&self, wanted: &[(usize, Option<Folder>)]) -> Result<Vec<(usize, Files)>> {
+        let listings = wanted.iter().cloned().map(|(position, folder)| self.list(position, folder));
         let mut listings = stream::iter(listings.collect_vec()).buffer_unordered(CONCURRENT_READS);
         let (mut count, mut found) = (0, Vec::new());
         while let Some((position, files)) = listings.try_next().await? {
@@ -167,17 +184,7 @@ impl HiveSnapshot {
             }
             found.push((position, files));
         }
-        if !found.is_empty() {
-            check_unmoved(&self.table, &locations).await?;
-            listed.extend(found);
-        }
-        let files = partitions.iter().flat_map(|position| listed[position].iter().map(move |file| (file, position)));
-        let data = |(file, position): (&PinnedFile, &usize)| DataFile {
-            pinned: file.clone(),
-            constants: self.constants[*position].clone(),
-            deletes: Vec::new(),
-        };
-        Ok(files.map(data).collect())
+        Ok(found)
     }
 
     async fn list(&self, position: usize, folder: Option<Folder>) -> Result<(usize, Files)> {
