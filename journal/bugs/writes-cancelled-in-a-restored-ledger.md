@@ -1,12 +1,16 @@
-# After a ledger and its store are restored together, a write that was committed since can be cancelled, though its rows stay
-Kind: outcome. State: open.
+# After a ledger and its store were restored together, a write that was committed since could be cancelled, though its rows stayed
+Kind: outcome. State: fixed.
 
 **Found by** the fixer of [its sibling](writes-restored-ledger-deletes-files.md).
 
-**Showed.** The backup has the write as running. If it is cancelled or fails before it looks at its table, its state says so. No row or file is lost.
+**Showed.** The backup has the write as running. If it was cancelled or failed before it looked at its table, its state said so. Through REST, one whose snapshot had expired
+and whose manifest had been merged was made a second time.
 
-**Cause.** A write that has not begun to commit is taken to have no effect, and nothing in the backup shows that it is one.
+**Cause.** A write that had not begun to commit was taken to have no effect, and nothing in the backup shows that it is one.
 
-**Fix.** To try: have a write that was taken over look for its receipt before it may end in any way.
+**Fix.** A coordinator asks the catalog before it takes over, cancels or fails a write that was live when it started. If the catalog has it, the write is `complete`.
+[A catalog that does not answer](writes-restored-while-its-catalog-is-down.md) cannot say so.
 
-**Test.** `tests/known_issues/test_restores.py::test_a_write_whose_rows_are_there_is_not_cancelled`
+**Cost.** One look at the catalog for such a write. If that hangs, its takeover or cancel is 5 s late.
+
+**Test.** `tests/faults/test_restored_writes.py::test_a_write_whose_rows_are_there_ends_in_no_other_way`, `::test_a_write_is_known_again_once_its_snapshot_has_expired`

@@ -13,8 +13,8 @@ Each attempt
 numbers its files from a random start. Siblings: a commit lists its files first, as the other history may have collected them. Through REST, a `CREATE` whose folder has
 metadata looks for its table, which it would have made twice in one folder, and an `INSERT` follows a table that has been renamed, and looks in the manifest list if snapshots have expired since it was planned.
 
-What is left: [some garbage stays](writes-garbage-beside-stray-metadata.md). A copy still writes files that nothing names. A write that is cancelled in the copy is [`cancelled`, whatever the table has](writes-cancelled-in-a-restored-ledger.md). And if both histories run at once, one may collect
-the other's files between that listing and the commit.
+What is left: [some garbage stays](writes-garbage-beside-stray-metadata.md). A copy still writes files that nothing names. A write [that is cancelled in the copy](writes-cancelled-in-a-restored-ledger.md), and [two histories
+that run at once](writes-two-live-histories.md), have entries of their own.
 
 **Cost.** A listing for each commit with files, and one more for a `CREATE TABLE` through REST. A write that leaves garbage costs a look at its table, and through REST a search
 if that has been renamed or dropped. So does a commit whose table has lost its name. Its garbage stays while the catalog is down. Intents have a new member, `sequence_number`, which earlier releases ignore.

@@ -9,17 +9,21 @@ from pathlib import Path
 import pytest
 
 from harness import Client, Cluster, QueryFailed, wait_until
-from harness.services.s3 import s3_env
+from harness.services.gateway import Answer, Gateway, Request
+from harness.services.s3 import BUCKET, s3_env
+from harness.workloads.lake import ALWAYS
 
 ROWS = "SELECT CAST(uuid() AS varchar) AS v FROM UNNEST(sequence(1, 3))"
 WRITES = {"insert": f"INSERT INTO t {ROWS}", "create": f"CREATE TABLE t AS {ROWS}"}
+REST_COMMIT = "^POST .*add-snapshot"
 
 
-class Scene:
-    """The write `w` is accepted, a backup is made, and the write is then completed."""
+class Backup:
+    """The write `w` is accepted, and a backup is made."""
 
-    def __init__(self, folder: Path, url: str, kind: str):
+    def __init__(self, folder: Path, url: str, kind: str, env: dict[str, str] | None = None):
         self.folder, self.url, self.schema = folder, url, f"s{uuid.uuid4().hex[:12]}"
+        self.env = env or s3_env("http://127.0.0.1:9")
         with self.cluster("real") as cluster:
             client = cluster.start(1, 1).client()
             self.query(client, f"CREATE SCHEMA {self.schema}")
@@ -27,17 +31,15 @@ class Scene:
                 self.query(client, "CREATE TABLE t AS SELECT 'first' AS v")
             cluster.workers[0].kill()
             client.submit(WRITES[kind], id="w", catalog="lake", schema=self.schema)
-        shutil.copytree(folder / "real", folder / "backup")
-        with self.cluster("real") as cluster:
-            client = cluster.start(1, 1).client()
-            assert client.wait_ended("w")["state"] == "complete"
-            self.rows = self.query(client, "TABLE t")
-            (path,) = {path for (path,) in self.query(client, 'SELECT file_path FROM "t$files" WHERE record_count = 3')}
-        self.files = Path(path.removeprefix("file:")).parent
+        self.back_up()
+
+    def back_up(self) -> None:
+        shutil.rmtree(self.folder / "backup", ignore_errors=True)
+        shutil.copytree(self.folder / "real", self.folder / "backup")
 
     def cluster(self, name: str, url: str | None = None) -> Cluster:
         settings = {"catalog": f"lake={url or self.url}", "sweep_seconds": 1}
-        return Cluster(self.folder / name, None, env=s3_env("http://127.0.0.1:9"), coordinator=settings)
+        return Cluster(self.folder / name, None, env=self.env, coordinator=settings)
 
     def query(self, client: Client, sql: str) -> list[tuple]:
         return sorted(client.query(sql, catalog="lake", schema=self.schema).rows)
@@ -56,6 +58,40 @@ class Scene:
             wait_until(lambda: not list(ledger.glob("verdict/w.*")), "the write to be collected")
 
 
+class Scene(Backup):
+    """The write is then completed."""
+
+    def __init__(self, folder: Path, url: str, kind: str):
+        super().__init__(folder, url, kind)
+        with self.cluster("real") as cluster:
+            client = cluster.start(1, 1).client()
+            assert client.wait_ended("w")["state"] == "complete"
+            self.rows = self.query(client, "TABLE t")
+            (path,) = {path for (path,) in self.query(client, 'SELECT file_path FROM "t$files" WHERE record_count = 3')}
+        self.files = Path(path.removeprefix("file:")).parent
+
+
+def freeze_at(cluster: Cluster, gateway: Gateway, pattern: str) -> list[Request]:
+    """Its coordinator is frozen as it sends such a request, which is not forwarded but put in the list."""
+    kept: list[Request] = []
+
+    def keep(request: Request) -> None:
+        cluster.coordinators[0].freeze()
+        kept.append(request)
+
+    gateway.on(pattern, keep)
+    return kept
+
+
+@contextlib.contextmanager
+def held_up(cluster: Cluster, workers: int, gateway: Gateway, pattern: str) -> Iterator[Request]:
+    """Starts the cluster, which runs the write until that request. Without workers it cancels it."""
+    kept = freeze_at(cluster.start(1, 0), gateway, pattern)
+    [cluster.add_worker() for _ in range(workers)] or cluster.client().cancel("w")
+    yield wait_until(lambda: kept, "the request")[0]
+    cluster.coordinators[0].thaw()
+
+
 @pytest.fixture(params=["warehouse", "rest"])
 def url(request, tmp_path) -> str:
     is_rest = request.param == "rest"
@@ -68,6 +104,55 @@ def test_a_write_that_runs_again_is_complete_and_changes_no_row(kind, url, tmp_p
     with scene.restored(workers=1) as client:
         assert client.wait_ended("w")["state"] == "complete"
     assert scene.run("TABLE t") == scene.rows
+
+
+@pytest.mark.parametrize("kind", WRITES)
+@pytest.mark.parametrize("ending", ["a cancel", "a limit"])
+def test_a_write_whose_rows_are_there_ends_in_no_other_way(kind, ending, url, tmp_path):
+    scene = Scene(tmp_path, url, kind)
+    with scene.cluster("backup") as cluster:
+        cluster.add_coordinator(**{"stall_seconds": 1} if ending == "a limit" else {})
+        client = cluster.client()
+        ending == "a limit" or client.cancel("w")
+        assert client.wait_ended("w")["state"] == "complete"
+        assert client.result("w").rows == [(3,)]
+    assert scene.run("TABLE t") == scene.rows
+
+
+@pytest.mark.parametrize("kind", WRITES)
+@pytest.mark.parametrize("copy", ["cancels in a warehouse", "cancels through REST", "is refused through REST"])
+def test_a_copy_keeps_the_files_that_the_original_is_committing(kind, copy, s3, iceberg_rest, tmp_path):
+    is_rest, is_refused = copy.endswith("REST"), "refused" in copy
+    with Gateway(iceberg_rest.url if is_rest else s3.endpoint) as gateway, Gateway(iceberg_rest.url) as read_only:
+        read_only.on("^(POST|DELETE) ", lambda _: Answer.of_catalog(403, "ForbiddenException"), ALWAYS)
+        url, env = (gateway.url, None) if is_rest else (f"warehouse:{s3.new_url()}", s3_env(gateway.url))
+        scene, commit = Backup(tmp_path, url, kind, env), REST_COMMIT if is_rest else "^PUT [^ ]*/_catalog/"
+        with scene.cluster("real") as real:
+            with held_up(real, 1, gateway, commit) as request:
+                with scene.restored(int(is_refused), read_only.url if is_refused else None) as client:
+                    is_refused or client.cancel("w")
+                    assert client.wait_ended("w")["state"] == ("failed" if is_refused else "cancelled")
+                assert request.forward().status == 200
+            assert real.client().wait_ended("w")["state"] == "complete"
+            assert len(scene.query(real.client(), "SELECT v FROM t WHERE v <> 'first'")) == 3
+
+
+@pytest.mark.parametrize("kind", WRITES)
+def test_the_original_commits_no_file_that_a_copy_is_deleting(kind, s3, tmp_path):
+    with Gateway(s3.endpoint) as gateway:
+        scene = Backup(tmp_path, f"warehouse:{(root := s3.new_url())}", kind, s3_env(gateway.url))
+        with scene.cluster("real") as real, scene.cluster("backup") as copy, contextlib.ExitStack() as deleting:
+            with held_up(real, 1, gateway, "^PUT [^ ]*/metadata/manifest-"):
+                deletion = deleting.enter_context(held_up(copy, 0, gateway, r"(?s)^(POST|DELETE) .*_\d+\.parquet"))
+            status = real.client().wait_ended("w")
+            assert (status.get("error") or {}).get("code") == "COMMIT_CONFLICT"
+            deletion.forward(), deleting.close()
+
+            def data_files() -> list[dict]:
+                found = s3.client.list_objects_v2(Bucket=BUCKET, Prefix=root.rsplit("/", 1)[1])["Contents"]
+                return [file for file in found if "/data/" in file["Key"] and not file["Key"].endswith("/")]
+
+            wait_until(lambda: len(data_files()) == int(kind == "insert"), "the files and the markers to go")
 
 
 @pytest.mark.parametrize("kind", WRITES)
@@ -89,19 +174,20 @@ def test_a_write_is_known_again_once_its_table_has_been_renamed(kind, url, tmp_p
         assert scene.query(client, "SHOW TABLES") == [("u",)]
 
 
-@pytest.mark.parametrize("ending", ["complete", "cancelled"])
-def test_a_write_is_known_again_once_its_snapshot_has_expired(ending, iceberg_rest, tmp_path):
+@pytest.mark.parametrize("is_merged", [False, True])
+@pytest.mark.parametrize("workers", [0, 1])
+def test_a_write_is_known_again_once_its_snapshot_has_expired(is_merged, workers, iceberg_rest, tmp_path):
     scene = Scene(tmp_path, iceberg_rest.url, "insert")
     table = iceberg_rest.pyiceberg().load_table((scene.schema, "t"))
-    merges = {"commit.manifest-merge.enabled": ending == "cancelled", "commit.manifest.min-count-to-merge": 1}
+    merges = {"commit.manifest-merge.enabled": is_merged, "commit.manifest.min-count-to-merge": 1}
     merges = {name: str(value).lower() for name, value in merges.items()}
     table.transaction().set_properties(merges).remove_properties("holdfast.latest-writes").commit_transaction()
     table.append(table.scan().to_arrow()[:1])
     table.maintenance.expire_snapshots().by_ids([it.snapshot_id for it in table.snapshots()[:-1]]).commit()
     rows = scene.run("TABLE t")
-    with scene.restored(workers=int(ending == "complete")) as client:
-        ending == "complete" or client.cancel("w")
-        assert client.wait_ended("w")["state"] == ending
+    with scene.restored(workers) as client:
+        workers or client.cancel("w")
+        assert client.wait_ended("w")["state"] == "complete"
     assert scene.run("TABLE t") == rows
 
 

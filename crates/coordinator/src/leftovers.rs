@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use futures::TryStreamExt;
-use holdfast_catalog::Intent;
+use holdfast_catalog::{Intent, Rivals};
 use holdfast_ledger::Found;
 use holdfast_protocol::{Change, ErrorCode, QueryError, QueryId, QueryLog, QueryState, keys};
 use object_store::path::Path;
@@ -131,7 +131,12 @@ impl Leftovers {
             }
         }
         if !intent.drops() {
-            let removed = catalog.collect(&intent, |attempt| log.has_given_up_files_of(attempt)).await?;
+            let rivals = match log.prepared {
+                _ if is_applied => None,
+                None => Some(Rivals::All),
+                Some(_) => log.prepared_by.map(Rivals::NotPreparedBy),
+            };
+            let removed = catalog.collect(&intent, rivals, |attempt| log.has_given_up_files_of(attempt)).await?;
             (0..removed).for_each(|_| service.metrics.object_collected());
             return Ok(Some(again_us));
         }

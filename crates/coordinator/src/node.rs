@@ -176,6 +176,7 @@ fn assemble(
         leftovers: Leftovers::new(store),
         metrics: Arc::new(Metrics::default()),
         in_doubt: Default::default(),
+        inherited: Default::default(),
         turned_away: Default::default(),
         confirmed: Default::default(),
         detect_now: Default::default(),

@@ -93,6 +93,9 @@ pub async fn settle(
 
 /// An orphan that does not fit is left to the peers, or until it does. After `patience` it fails.
 async fn take_over(service: &QueryService, log: Arc<QueryLog>, patience: Duration) -> Result<(), LedgerError> {
+    if let Some(entries) = service.completion_from_catalog(&log).await {
+        return Executor { service, log: Mutex::new(QueryLog::clone(&log)) }.append(entries).await.map(drop);
+    }
     let (query, user, size) = (&log.id, &log.acceptance.context.user, Size::of(&log, &[]));
     let refused = service.too_large.0.remove(query).filter(|refused| refused.epoch == log.epoch);
     if let Some(room) = service.live_memory.adopt(user, size) {
@@ -131,7 +134,10 @@ async fn fail(service: &QueryService, log: &QueryLog, error: QueryError) -> Resu
     let executor = Executor { service, log: Mutex::new(log.clone()) };
     let entries = match log.is_committing() {
         true => executor.settle_write(error).await,
-        false => Ok(vec![Entry::Ended(service.ending(log, Outcome::Failed(error)))]),
+        false => {
+            let completion = service.completion_from_catalog(log).await;
+            Ok(completion.unwrap_or_else(|| vec![Entry::Ended(service.ending(log, Outcome::Failed(error)))]))
+        }
     };
     match entries {
         Ok(entries) => executor.append(entries).await.map(drop),

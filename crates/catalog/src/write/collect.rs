@@ -2,13 +2,15 @@
 
 use std::time::SystemTime;
 
+use bytes::Bytes;
 use futures::{StreamExt, stream};
 use holdfast_protocol::{AttemptId, keys};
 use holdfast_store::Address;
 use holdfast_tables::error::{Result, from_store};
 use object_store::path::Path;
 
-use super::{Intent, Operation, TableWrite, Whereabouts, will_pass};
+use super::traces::is_marker;
+use super::{Base, Intent, Operation, Rivals, TableWrite, Whereabouts, will_pass};
 use crate::Catalog;
 
 fn writer_of(path: &Path) -> Option<AttemptId> {
@@ -16,27 +18,75 @@ fn writer_of(path: &Path) -> Option<AttemptId> {
 }
 
 impl Catalog {
-    /// For a write that has ended. It looks only in the write's own folder, and only at names that an attempt made.
+    /// For a write that has ended. It looks only in the write's own folder, and only at names that the engine made.
     /// The ledger says which are garbage, and the table must agree. Returns how many files it removed.
-    pub async fn collect(&self, intent: &Intent, is_garbage: impl Fn(AttemptId) -> bool) -> Result<usize> {
+    pub async fn collect(
+        &self,
+        intent: &Intent,
+        rivals: Option<Rivals>,
+        is_garbage: impl Fn(AttemptId) -> bool,
+    ) -> Result<usize> {
         let Operation::Write(write) = &intent.operation else { return Ok(0) };
         let folder = write.files(&self.readers.storage).address(&write.folder)?;
         let files = self.readers.storage.descendants(&folder).await?.into_iter().map(|file| file.location);
-        let garbage: Vec<_> = files.filter(|path| writer_of(path).is_some_and(&is_garbage)).collect();
-        let garbage = match self.unnamed(intent, write, garbage).await {
+        let (old_markers, mut garbage): (Vec<_>, Vec<_>) = files.partition(is_marker);
+        garbage.retain(|path| writer_of(path).is_some_and(&is_garbage));
+        let (count, mut marker) = (garbage.len(), None);
+        let unnamed = async {
+            if let Some(rivals) = rivals
+                && count > 0
+                && self.has_rival(intent, write, rivals, &mut marker).await?
+            {
+                tracing::warn!(folder = write.folder, "files are kept, as a copy of the ledger may be committing them");
+                return Ok(Vec::new());
+            }
+            self.unnamed(intent, write, garbage).await
+        };
+        let removed = match unnamed.await {
+            Ok(garbage) => Ok(self.delete(&folder, garbage).await?),
+            Err(error) => Err(error),
+        };
+        if let Some(marker) = marker {
+            write.files(&self.readers.storage).remove(&marker).await;
+        }
+        let removed = match removed {
             Err(error) if !will_pass(&error) => {
                 tracing::warn!(%error, folder = write.folder, "files are kept, as their table cannot be read");
                 return Ok(0);
             }
-            garbage => garbage?,
+            removed => removed?,
         };
-        let removed = self.delete(&folder, garbage).await?;
+        // Their collectors may be alive, but have nothing left to delete.
+        if removed == count {
+            self.delete(&folder, old_markers).await?;
+        }
         // Not every service lists them, and credentials that were vended for the table are not used for this.
         let uploads = holdfast_store::UnfinishedUploads::find(&write.folder, SystemTime::now());
         if let Err(error) = async { uploads.await?.remove(|path| writer_of(path).is_some()).await }.await {
             tracing::debug!(%error, folder = write.folder, "unfinished uploads were not collected");
         }
         Ok(removed)
+    }
+
+    /// Whether another history of the ledger may be about to commit the write. If not, none can while `marker` stands.
+    async fn has_rival(
+        &self,
+        intent: &Intent,
+        write: &TableWrite,
+        rivals: Rivals,
+        marker: &mut Option<String>,
+    ) -> Result<bool> {
+        let storage = &self.readers.storage;
+        let table = match (self.writable(&intent.catalog)?.whereabouts(intent, write, storage).await?, &write.base) {
+            (Whereabouts::Here(table), _) if !intent.is_in(&table) => table,
+            (Whereabouts::Nowhere, Base::New(staged)) => staged.clone(),
+            _ => return Ok(false),
+        };
+        // Storage that is full must be collected all the more, and takes no commit either.
+        if let Err(error) = write.files(storage).put(marker.insert(write.new_marker()), Bytes::new()).await {
+            tracing::debug!(%error, folder = write.folder, "files are collected without a marker");
+        }
+        write.has_list_of(rivals, storage, &table, intent.snapshot_id()).await
     }
 
     /// Those of the files that are known to be in no snapshot.

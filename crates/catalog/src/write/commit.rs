@@ -5,7 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use holdfast_plan::write::WrittenFile;
-use holdfast_protocol::{ErrorCode, Lock, QueryError, QueryId};
+use holdfast_protocol::{ErrorCode, Lock, NodeId, QueryError, QueryId};
 use holdfast_tables::error::Result;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
@@ -17,6 +17,8 @@ use crate::Catalog;
 pub struct Commit<'a> {
     pub query: &'a QueryId,
     pub intent: &'a Intent,
+    /// Its manifest lists are named for that node.
+    pub prepared_by: Option<NodeId>,
     /// An error counts only once it is known that no earlier try has succeeded.
     pub files: Result<Arc<[WrittenFile]>>,
     /// Whether an earlier try may have reached the catalog, or may yet.
@@ -153,14 +155,20 @@ impl Catalog {
         metastore.passes_probe().await
     }
 
+    /// Whether the catalog shows that the intent's rows have been committed, whatever the ledger says.
+    pub async fn has_made(&self, intent: &Intent) -> Result<bool> {
+        let Operation::Write(write) = &intent.operation else { return Ok(false) };
+        self.writable(&intent.catalog)?.has_made(intent, write, &self.readers.storage).await
+    }
+
     /// How many rows a commit that was applied has added, if its table still tells.
-    pub async fn rows_added(&self, commit: &Commit<'_>) -> Result<Option<u64>> {
-        let Intent { catalog, schema, name, operation, .. } = commit.intent;
+    pub async fn rows_added(&self, intent: &Intent) -> Result<Option<u64>> {
+        let Intent { catalog, schema, name, operation, .. } = intent;
         let Operation::Write(_) = operation else { return Ok(Some(0)) };
         let Some(Relation::Table(table)) = self.writable(catalog)?.relation(schema, name).await? else {
             return Ok(None);
         };
-        let snapshot = table.snapshot_by_id(commit.intent.snapshot_id());
+        let snapshot = table.snapshot_by_id(intent.snapshot_id());
         Ok(snapshot.and_then(|it| it.count("added-records")))
     }
 }

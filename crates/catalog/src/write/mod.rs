@@ -41,6 +41,7 @@ pub use self::intent::{Intent, Kind};
 pub use self::layout::{Layout, StoredColumn};
 pub use self::plan::{IfExists, Plan, Request};
 pub(crate) use self::table::TableCommitter;
+pub use self::traces::Rivals;
 pub(crate) use self::traces::Whereabouts;
 use crate::Catalog;
 use crate::iceberg::TableMetadata;
@@ -116,6 +117,9 @@ pub(crate) trait Writable: Send + Sync {
     async fn commit(&self, commit: &Commit<'_>, storage: &Storage) -> Result<Settled, Unsettled>;
 
     async fn whereabouts(&self, intent: &Intent, write: &TableWrite, storage: &Storage) -> Result<Whereabouts>;
+
+    /// Whether it shows that the write has been made. It changes nothing.
+    async fn has_made(&self, intent: &Intent, write: &TableWrite, storage: &Storage) -> Result<bool>;
 
     /// Removes what the commit of a statement that has ended may have left in the metastore itself.
     async fn tidy(&self, _intent: &Intent, _is_applied: bool, _note: &[u8]) -> Result<()> {

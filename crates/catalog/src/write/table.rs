@@ -12,12 +12,11 @@ use holdfast_tables::storage::Storage;
 use iceberg::spec::{FormatVersion, MAIN_BRANCH, ManifestFile, PartitionSpec, Transform};
 use itertools::Itertools;
 
+use super::traces::{TOKENS, stem_of_lists};
 use super::{Base, Commit, Files, TableWrite, manifest_list, manifests, replace, will_pass};
 use crate::iceberg::{ManifestList, Snapshot, TableMetadata, Update, count_entries};
 use crate::off_thread::off_thread;
 
-/// The tokens of the latest writes. A snapshot can be expired by anybody, at any moment, and this outlives it.
-const TOKENS: &str = "holdfast.latest-writes";
 const TOKENS_KEPT: usize = 64;
 const COUNTS_AT_ONCE: usize = 8;
 
@@ -30,20 +29,16 @@ pub(crate) struct TableCommitter<'a> {
     manifests: Option<((PartitionSpec, FormatVersion), Vec<ManifestFile>)>,
     /// The manifest list of each round.
     lists: Vec<String>,
+    has_files: bool,
 }
 
 impl<'a> TableCommitter<'a> {
     pub fn new(storage: &'a Storage, commit: &'a Commit<'a>, write: &'a TableWrite) -> Self {
-        Self { storage: write.files(storage), commit, write, manifests: None, lists: Vec::new() }
+        Self { storage: write.files(storage), commit, write, manifests: None, lists: Vec::new(), has_files: false }
     }
 
     pub fn snapshot_id(&self) -> i64 {
         self.commit.intent.snapshot_id()
-    }
-
-    pub fn is_in(&self, table: &TableMetadata) -> bool {
-        table.snapshot_by_id(self.snapshot_id()).is_some()
-            || table.property(TOKENS).is_some_and(|tokens| tokens.contains(self.commit.intent.short_token()))
     }
 
     /// Whether the table still reads a manifest that this write added, though it has forgotten the snapshot.
@@ -59,9 +54,6 @@ impl<'a> TableCommitter<'a> {
     pub async fn next(&mut self, current: &TableMetadata) -> Result<Vec<Update>> {
         let files = self.commit.files.clone()?;
         self.check_fit(current)?;
-        if self.manifests.is_none() && self.write.lacks_any(self.storage.storage, &files).await? {
-            return Err(self.commit.intent.conflict("lost some of its new files"));
-        }
         let mut updates = self.reshaping(current)?;
         let shaped =
             if updates.is_empty() { Cow::Borrowed(current) } else { Cow::Owned(current.updated(&updates, None)?) };
@@ -80,7 +72,7 @@ impl<'a> TableCommitter<'a> {
             parent_snapshot_id: parent.map(|parent| parent.snapshot_id),
             sequence_number: current.next_sequence_number(),
             timestamp_ms: 0,
-            manifest_list: manifests::path(&shaped, &format!("snap-{}", self.snapshot_id())),
+            manifest_list: manifests::path(&shaped, &stem_of_lists(self.snapshot_id(), self.commit.prepared_by)),
             summary: self.summary(&files, parent.map(Arc::as_ref), &listed),
             schema_id: Some(shaped.current_schema_id()),
             first_row_id: current.next_row_id(),
@@ -95,6 +87,7 @@ impl<'a> TableCommitter<'a> {
         // Time travel needs a table's times to rise, whatever the clocks of its other writers say.
         let earliest = if matches!(self.write.base, Base::New(_)) { 0 } else { current.last_updated_ms() + 1 };
         snapshot.timestamp_ms = self.storage.time_ms(&snapshot.manifest_list, began).await?.max(earliest);
+        self.check_files(&files).await?;
 
         let earlier = current.property(TOKENS).into_iter().flat_map(|tokens| tokens.split(','));
         let tokens = [self.commit.intent.short_token()].into_iter().chain(earlier).take(TOKENS_KEPT).join(",");
@@ -104,6 +97,23 @@ impl<'a> TableCommitter<'a> {
             Update::SetProperties { updates: [(TOKENS.to_owned(), tokens)].into() },
         ]);
         Ok(updates)
+    }
+
+    /// Once is enough: from its first list on, a collector leaves them alone.
+    async fn check_files(&mut self, files: &[WrittenFile]) -> Result<()> {
+        if self.has_files {
+            return Ok(());
+        }
+        let error = match self.write.lacks_any(self.storage.storage, files).await {
+            Ok(false) => {
+                self.has_files = true;
+                return Ok(());
+            }
+            Ok(true) => self.commit.intent.conflict("lost some of its new files"),
+            Err(error) => error,
+        };
+        self.withdraw().await;
+        Err(error)
     }
 
     /// All that its list says of each, and any counts that it lacks.
@@ -213,11 +223,11 @@ impl<'a> TableCommitter<'a> {
         }
     }
 
-    /// For when it is certain that the table will never have the write.
-    pub async fn withdraw(self) {
-        let manifests = self.manifests.iter().flat_map(|(_, manifests)| manifests).map(|it| &it.manifest_path);
-        for file in self.lists.iter().chain(manifests).collect_vec() {
-            self.storage.remove(file).await;
+    /// For when it is certain that the table will never have what this try has made.
+    pub async fn withdraw(&mut self) {
+        let manifests = self.manifests.take().into_iter().flat_map(|(_, all)| all).map(|it| it.manifest_path);
+        for file in self.lists.drain(..).chain(manifests).collect_vec() {
+            self.storage.remove(&file).await;
         }
     }
 }

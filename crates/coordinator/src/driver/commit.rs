@@ -195,8 +195,16 @@ impl Commits {
                 format!("this coordinator has no catalog {}", intent.catalog),
             )
         })?;
-        let commit =
-            Commit { query: &log.id, intent: &intent, files, in_doubt, is_overdue, note: log.note.clone(), fence };
+        let commit = Commit {
+            query: &log.id,
+            intent: &intent,
+            prepared_by: log.prepared_by,
+            files,
+            in_doubt,
+            is_overdue,
+            note: log.note.clone(),
+            fence,
+        };
         let Settled { verdict, is_certain } = catalog.commit(&commit).await?;
         tracing::info!(query = %log.id, target = %intent, ?verdict, "committed");
         let withdrawn = is_certain && verdict != Verdict::Applied;
@@ -204,7 +212,7 @@ impl Commits {
             (Verdict::Refused(error), _) => return Ok((Err(error), withdrawn)),
             (Verdict::Skipped, _) => Some(0),
             (Verdict::Applied, Ok(files)) => Some(files.iter().map(|file| file.rows).sum()),
-            (Verdict::Applied, Err(error)) => match catalog.rows_added(&commit).await {
+            (Verdict::Applied, Err(error)) => match catalog.rows_added(&intent).await {
                 Ok(Some(rows)) => Some(rows),
                 Err(error) if matches!(error.code, ErrorCode::CatalogUnavailable | ErrorCode::StoreUnavailable) => {
                     return Err(Unsettled::InDoubt(error));
@@ -215,6 +223,18 @@ impl Commits {
         };
         let count = self.count(log, rows.map(|rows| rows as i64)).await.map_err(Unsettled::InDoubt)?;
         Ok((Ok(count), withdrawn))
+    }
+
+    /// The page with the count, if the catalog has the write though its log has not even prepared it.
+    pub async fn find(&self, log: &QueryLog) -> Result<Option<Segment>, QueryError> {
+        let Some(change) = &log.acceptance.change else { return Ok(None) };
+        let Some(intent) = self.intent(&log.id, change).await? else { return Ok(None) };
+        let Some(catalog) = self.catalogs.get(&intent.catalog) else { return Ok(None) };
+        if !catalog.has_made(&intent).await? {
+            return Ok(None);
+        }
+        let rows = catalog.rows_added(&intent).await.ok().flatten();
+        self.count(log, rows.map(|rows| rows as i64)).await.map(Some)
     }
 
     /// The descriptions of the write's files, and the room that they take.

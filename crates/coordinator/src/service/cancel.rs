@@ -42,6 +42,7 @@ impl QueryService {
         mut reading: Reading,
         outcome: Outcome,
     ) -> Result<Reading, QueryError> {
+        let completion = self.completion_from_catalog(&reading.log).await;
         let (started, query) = (Instant::now(), &reading.log.id.clone());
         let stats = self.view(&reading.log).await.map(|view| view.stats);
         while reading.log.can_be_cancelled() {
@@ -49,13 +50,8 @@ impl QueryService {
                 return Err(QueryError::new(ErrorCode::LedgerUnavailable, "the query has not ended yet; ask again"));
             }
             let log = &reading.log;
-            let record = Record {
-                writer: self.id,
-                entries: vec![Entry::Ended(Ending {
-                    stats: stats.unwrap_or(log.stats),
-                    ..self.ending(log, outcome.clone())
-                })],
-            };
+            let ending = Ending { stats: stats.unwrap_or(log.stats), ..self.ending(log, outcome.clone()) };
+            let record = Record { writer: self.id, entries: completion.clone().unwrap_or(vec![Entry::Ended(ending)]) };
             if self.ledger.append(query, log.next_position, &record).await? == Appended::Written {
                 tracing::info!(%query, user = user.name, ?outcome, "ended for its owner");
                 self.logs.appended(query, log.next_position, &record);

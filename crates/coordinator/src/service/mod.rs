@@ -5,6 +5,7 @@ mod conceal;
 mod forestall;
 mod forward;
 mod in_doubt;
+mod inherited;
 mod list;
 mod page_reader;
 mod pages;
@@ -62,6 +63,7 @@ pub struct QueryService {
     pub too_large: crate::orphan::TooLarge,
     pub locks: QueryLocks,
     pub in_doubt: InDoubt,
+    pub inherited: inherited::Inherited,
     pub turned_away: TurnedAway,
     pub confirmed: Confirmed,
     pub driver: Driver,

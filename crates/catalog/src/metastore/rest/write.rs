@@ -15,12 +15,14 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::client::{Answer, Request};
 use super::commit::{Committer, locks, tidy};
-use super::place::{Place, Search, private_name};
+use super::place::{Place, Search, is_private, private_name};
 use super::vending::{Access, StorageCredential};
 use super::{Identifier, LoadedTable, Page, RestCatalog, is_plain};
 use crate::iceberg::TableMetadata;
 use crate::view::ViewMetadata;
-use crate::write::{Base, Commit, Intent, Kind, Relation, Settled, TableWrite, Unsettled, Whereabouts, Writable};
+use crate::write::{
+    Base, Commit, Intent, Kind, Relation, Settled, TableWrite, Unsettled, Whereabouts, Writable, will_pass,
+};
 
 #[derive(Deserialize)]
 struct Loaded<T> {
@@ -92,6 +94,23 @@ impl RestCatalog {
                 return Ok(names);
             }
         }
+    }
+
+    /// Whether the write's new table has got a name, for a ledger that has been restored to before it had.
+    pub(super) async fn was_created(
+        &self,
+        write: &TableWrite,
+        home: &Place,
+        storage: &Storage,
+        is_last_try: bool,
+    ) -> Result<bool> {
+        match write.remains(storage).await.map(|it| it.has_metadata) {
+            Ok(false) => return Ok(false),
+            Err(error) if !will_pass(&error) => return Ok(false),
+            found => found?,
+        };
+        Ok(self.load_if_meant(Kind::Table, home, &write.uuid).await?.is_some()
+            || matches!(self.search(&write.uuid, home, is_last_try).await?, Search::Found(at, _) if !is_private(&at.name)))
     }
 
     async fn send_staging(&self, namespace: &str, request: Value) -> Result<Staged> {
@@ -187,6 +206,14 @@ impl Writable for RestCatalog {
             _ if may_name_files => Whereabouts::Unknown,
             _ => Whereabouts::Nowhere,
         })
+    }
+
+    async fn has_made(&self, intent: &Intent, write: &TableWrite, storage: &Storage) -> Result<bool> {
+        if matches!(write.base, Base::New(_)) {
+            return self.was_created(write, &self.place(&intent.schema, &intent.name)?, storage, true).await;
+        }
+        let Whereabouts::Here(table) = self.whereabouts(intent, write, storage).await? else { return Ok(false) };
+        Ok(intent.is_in(&table) || !write.named_in(storage, &table, intent.snapshot_id()).await?.is_empty())
     }
 
     async fn tidy(&self, intent: &Intent, is_applied: bool, note: &[u8]) -> Result<()> {

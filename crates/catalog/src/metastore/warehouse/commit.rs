@@ -245,7 +245,7 @@ impl<'a> Committer<'a> {
             self.files().remove(&draft.metadata).await;
         }
         match self.table.take() {
-            Some(table) if winner.is_none() => table.withdraw().await,
+            Some(mut table) if winner.is_none() => table.withdraw().await,
             Some(table) if let Ok(committed) = self.table_at(winner).await => table.tidy_up(&committed).await,
             _ => {}
         }

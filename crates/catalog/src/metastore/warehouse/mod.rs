@@ -28,7 +28,8 @@ use super::{Definition, Metastore, refuse_overlap};
 use crate::aliases::{Alias, Location, Matters, Place};
 use crate::iceberg::{IcebergTable, TableMetadata, Update, read_metadata};
 use crate::write::{
-    Commit, Identity, Intent, Kind, Relation, SHORT_TOKEN_DIGITS, Settled, TableWrite, Unsettled, Whereabouts, Writable,
+    Commit, Identity, Intent, Kind, Relation, SHORT_TOKEN_DIGITS, Settled, TableWrite, Unsettled, Verdict, Whereabouts,
+    Writable,
 };
 use crate::{Positions, TableName, View};
 
@@ -227,6 +228,12 @@ impl Writable for Warehouse {
             Relation::Table(table) => Whereabouts::Here(table),
             _ => Whereabouts::Unknown,
         })
+    }
+
+    async fn has_made(&self, intent: &Intent, _: &TableWrite, _: &Storage) -> Result<bool> {
+        let state = self.log.state().await?;
+        let receipt = self.log.receipt(&intent.token, self.log.before(intent, &state).await? + 1..=state.position);
+        Ok(receipt.await?.is_some_and(|receipt| receipt.verdict() == Verdict::Applied))
     }
 
     async fn commit(&self, commit: &Commit<'_>, _: &Storage) -> Result<Settled, Unsettled> {

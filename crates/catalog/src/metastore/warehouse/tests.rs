@@ -58,6 +58,7 @@ async fn commit_until_settled(catalog: &Catalog, intent: &Intent, in_doubt: bool
     let query = "q".parse().unwrap();
     let commit = Commit {
         query: &query,
+        prepared_by: None,
         intent,
         files: Ok(Arc::new([])),
         in_doubt,
@@ -187,6 +188,7 @@ async fn another_warehouse_of_the_same_name_gives_no_verdict_on_a_commit_in_doub
     let (intent, query) = (run(&catalog, "a", Request::Insert).await, "q".parse().unwrap());
     let at = |is_overdue| Commit {
         query: &query,
+        prepared_by: None,
         intent: &intent,
         files: Ok(Arc::new([])),
         in_doubt: true,

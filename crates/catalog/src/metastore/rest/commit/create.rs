@@ -11,7 +11,7 @@ use holdfast_tables::error::{Result, internal};
 use serde_json::{Value, json};
 
 use super::super::client::Request;
-use super::super::place::{Found, Place, Search, fresh, is_private, private_name};
+use super::super::place::{Found, Place, fresh, private_name};
 use super::table::creation;
 use super::{Committer, TOKEN, kind_of};
 use crate::view::ViewMetadata;
@@ -55,8 +55,9 @@ impl<'a> Committer<'a> {
                 return Ok(Ok(holding));
             }
         }
+        // A second table would share its folder.
         if let New::Table(write) = new
-            && self.was_created(write, home).await?
+            && catalog.was_created(write, home, self.storage, self.commit.is_overdue).await?
         {
             return Ok(Err(Verdict::Applied));
         }
@@ -86,18 +87,6 @@ impl<'a> Committer<'a> {
                 return Ok(Err(Verdict::Refused(error)));
             }
         }
-    }
-
-    /// For a ledger that has been restored to before it was. A second table would share its folder.
-    async fn was_created(&self, write: &TableWrite, home: &Place) -> Result<bool> {
-        match write.remains(self.storage).await.map(|it| it.has_metadata) {
-            Ok(false) => return Ok(false),
-            Err(error) if !will_pass(&error) => return Ok(false),
-            found => found?,
-        };
-        let (catalog, uuid) = (self.catalog, &write.uuid);
-        Ok(catalog.load_if_meant(Kind::Table, home, uuid).await?.is_some()
-            || matches!(catalog.search(uuid, home, self.commit.is_overdue).await?, Search::Found(at, _) if !is_private(&at.name)))
     }
 
     async fn creation(&self, new: New<'a>, place: &Place) -> Result<Request> {

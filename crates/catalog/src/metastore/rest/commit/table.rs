@@ -33,7 +33,7 @@ impl<'a> Committer<'a> {
                 outcome => return Ok(self.without_table(matches!(outcome, Search::Gone))),
             };
             let metadata = found.parse::<TableMetadata>();
-            if found.has_ref(&tag) || metadata.as_ref().is_ok_and(|metadata| table.is_in(metadata)) {
+            if found.has_ref(&tag) || metadata.as_ref().is_ok_and(|metadata| intent.is_in(metadata)) {
                 if let Ok(metadata) = metadata {
                     table.tidy_up(&metadata).await;
                 }

@@ -1,0 +1,15 @@
+# A ledger that is copied in the middle of a commit, and runs beside its original, can delete that write's files
+Kind: loss. State: open.
+
+**Found by** the fixer of [its sibling](writes-two-live-histories.md).
+
+**Showed.** The copy has the write as prepared. The REST catalog refuses its rows to the copy alone, so that fails it. The original tries again, and the copy's collector
+comes between that try's look at its files and its arrival. The table is unreadable. If the catalog treats both alike, nothing is lost.
+
+**Cause.** To the copy, the original's manifest list looks like one that a dead owner of its own has left.
+
+**Fix.** Tried: the sibling's marker, which tells the histories apart only if they parted before the write was prepared. From then on both have the same files, token and first owner,
+and only the ledger fences an owner. Keeping the files beside any such list would keep the garbage of every refused commit that was taken over. A warehouse's receipt
+shuts out both histories, so there it takes a copy that gives up without one.
+
+**Test.** `tests/known_issues/test_restores.py::test_a_copy_of_a_prepared_write_keeps_the_files_that_the_original_is_committing`
