@@ -9,8 +9,9 @@ and whose manifest had been merged was made a second time.
 **Cause.** A write that had not begun to commit was taken to have no effect, and nothing in the backup shows that it is one.
 
 **Fix.** A coordinator asks the catalog before it takes over, cancels or fails a write that was live when it started. If the catalog has it, the write is `complete`.
-[A catalog that does not answer](writes-restored-while-its-catalog-is-down.md) cannot say so.
+A successor's commit looks in merged manifests too. [A catalog that does not answer](writes-restored-while-its-catalog-is-down.md) cannot say so.
 
 **Cost.** One look at the catalog for such a write. If that hangs, its takeover or cancel is 5 s late.
 
-**Test.** `tests/faults/test_restored_writes.py::test_a_write_whose_rows_are_there_ends_in_no_other_way`, `::test_a_write_is_known_again_once_its_snapshot_has_expired`
+**Test.** `tests/faults/test_restored_writes.py::test_a_write_whose_rows_are_there_ends_in_no_other_way`, `::test_a_write_is_known_again_once_its_snapshot_has_expired`,
+`::test_a_prepared_write_is_known_again_once_its_manifest_has_been_merged`

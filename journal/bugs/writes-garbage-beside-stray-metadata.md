@@ -6,7 +6,8 @@ Kind: promise. State: open.
 **Cause.** A purge removes only what its table names, and not what a failed request or a dead coordinator has left. Such a folder looks like that of a table which another
 catalog has, whose files [a copied ledger must not delete](writes-restored-ledger-deletes-files.md).
 
-**Fix.** In part: without a manifest the folder counts as nobody's. Not tried: reading each such metadata file, and keeping only what it names.
+**Fix.** In part: without a manifest the folder counts as nobody's. Keeping only what the strays name is not safe: a table in another catalog may have
+rewritten its manifests to another folder, and still name the files.
 
 **Found by** the recorded check.
 

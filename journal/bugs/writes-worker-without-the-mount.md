@@ -6,8 +6,8 @@ Kind: loss. State: fixed.
 **Cause.** A worker makes the folders that its files need, and nobody looked whether the files had arrived.
 
 **Fix.** [A commit lists its files first](writes-restored-ledger-deletes-files.md). And so that such a worker fails only its attempt, a write to a disk names a path that its coordinator
-has seen: a warehouse's `_catalog`, or else the table's `metadata`. A worker that lacks it writes nothing. A warehouse's first table, and a new one through REST, have no such
-folder, and there the write fails with `COMMIT_CONFLICT`. Taking any folder on the way to the files failed sound writes, as a tester found: the collector removes those that it empties.
+has seen: a warehouse's `_catalog`, or else the table's `metadata`. A worker that lacks it writes nothing. A warehouse's very first write has no such
+folder, and fails with `COMMIT_CONFLICT`. [A new table through REST](writes-new-table-without-the-mount.md) is given one. Taking any folder on the way to the files failed sound writes, as a tester found: the collector removes those that it empties.
 
 **Cost.** A write's plan has a new field, and a worker makes one `stat` for each file on a disk.
 

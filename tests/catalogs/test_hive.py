@@ -224,7 +224,7 @@ def test_a_table_that_is_renamed_as_it_is_planned_is_not_taken_for_an_empty_one(
 
 @pytest.mark.parametrize("change", ["swapped", "moved_away", "given_a_partition"])
 def test_partitions_are_of_one_version_of_their_tables_folder(change, lakehouse, new_cluster, tmp_path):
-    """Three are listed for an estimate, and then the others. The change comes in between. At first those three are empty."""
+    """Three empty ones are listed for an estimate, and then the others. The change comes in between."""
     folder, version = tmp_path / "table", lambda ids: {f"p={p}/file": {"id": ids} for p in range(6)}
     external(lakehouse, f"{change}_next", "id bigint", tmp_path / "next", version([2, 2]))
     external(lakehouse, change, "id bigint", folder, version([1]), "PARTITIONED BY (p int)")

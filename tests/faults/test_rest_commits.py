@@ -471,6 +471,31 @@ def test_an_append_goes_on_beside_a_commit_that_leaves_main_alone(change, lake):
     assert (lake.run("INSERT INTO t VALUES 2"), lake.contents()) == ("complete", {"t": [1, 2]})
 
 
+@pytest.mark.parametrize("sql", ["DROP VIEW IF EXISTS t", "ALTER VIEW IF EXISTS t RENAME TO u"])
+def test_a_view_that_is_denied_is_not_taken_for_one_that_is_gone(sql, lake):
+    lake.direct("CREATE VIEW t AS SELECT 1 AS n")
+    lake.gateway.on("^GET .*/views", lambda _: Answer.of_catalog(403, "ForbiddenException"), ALWAYS)
+    assert lake.run(sql) == "PERMISSION_DENIED"
+    assert lake.run("CREATE TABLE v AS SELECT 2 AS n") == lake.run("SHOW TABLES") == "complete"
+    assert lake.contents() == {"t": [1], "v": [2]}
+
+
+@pytest.mark.parametrize(("sql", "rows"), [("SHOW TABLES", [("t",)]), ("TABLE t", [(1,)])])
+def test_one_denial_hides_no_view(sql, rows, lake):
+    lake.direct("CREATE VIEW t AS SELECT 1 AS n")
+    lake.gateway.on("^GET .*/views", lambda _: Answer.of_catalog(403, "ForbiddenException"))
+    assert lake.client.result(lake.submit(sql)).rows == rows
+
+
+def test_a_new_table_that_is_cancelled_before_its_first_file_leaves_no_folder(new_cluster, iceberg_rest):
+    iceberg_rest.pyiceberg().create_namespace(schema := f"s{secrets.token_hex(6)}")
+    settings, folder = {"catalog": f"lake={iceberg_rest.url}", "sweep_seconds": 1}, iceberg_rest.warehouse / schema
+    client = new_cluster(None, coordinator=settings).start(1, 0).client()
+    client.submit(f"CREATE TABLE lake.{schema}.t AS SELECT 1 AS n", id="w")
+    client.cancel("w")
+    wait_until(lambda: not list(folder.glob("*")), "the table's folder to go")
+
+
 def test_no_commit_names_a_file_that_is_gone(lake):
     """As after its warehouse was restored, or a copy of its ledger has given it up."""
 

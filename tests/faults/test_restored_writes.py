@@ -10,6 +10,7 @@ import pytest
 
 from harness import Client, Cluster, QueryFailed, wait_until
 from harness.services.gateway import Answer, Gateway, Request
+from harness.services.iceberg_rest import IcebergRest
 from harness.services.s3 import BUCKET, s3_env
 from harness.workloads.lake import ALWAYS
 
@@ -174,16 +175,34 @@ def test_a_write_is_known_again_once_its_table_has_been_renamed(kind, url, tmp_p
         assert scene.query(client, "SHOW TABLES") == [("u",)]
 
 
-@pytest.mark.parametrize("is_merged", [False, True])
-@pytest.mark.parametrize("workers", [0, 1])
-def test_a_write_is_known_again_once_its_snapshot_has_expired(is_merged, workers, iceberg_rest, tmp_path):
-    scene = Scene(tmp_path, iceberg_rest.url, "insert")
-    table = iceberg_rest.pyiceberg().load_table((scene.schema, "t"))
+def expire_the_write(iceberg_rest: IcebergRest, schema: str, is_merged: bool) -> None:
+    table = iceberg_rest.pyiceberg().load_table((schema, "t"))
     merges = {"commit.manifest-merge.enabled": is_merged, "commit.manifest.min-count-to-merge": 1}
     merges = {name: str(value).lower() for name, value in merges.items()}
     table.transaction().set_properties(merges).remove_properties("holdfast.latest-writes").commit_transaction()
     table.append(table.scan().to_arrow()[:1])
     table.maintenance.expire_snapshots().by_ids([it.snapshot_id for it in table.snapshots()[:-1]]).commit()
+
+
+def test_a_prepared_write_is_known_again_once_its_manifest_has_been_merged(iceberg_rest, tmp_path):
+    with Gateway(iceberg_rest.url) as gateway:
+        scene = Backup(tmp_path, gateway.url, "insert")
+        with scene.cluster("real") as real:
+            with held_up(real, 1, gateway, REST_COMMIT):
+                scene.back_up()
+            assert real.client().wait_ended("w")["state"] == "complete"
+        expire_the_write(iceberg_rest, scene.schema, is_merged=True)
+        rows = scene.run("TABLE t")
+        with scene.restored(workers=0) as client:
+            assert client.wait_ended("w")["state"] == "complete"
+        assert scene.run("TABLE t") == rows
+
+
+@pytest.mark.parametrize("is_merged", [False, True])
+@pytest.mark.parametrize("workers", [0, 1])
+def test_a_write_is_known_again_once_its_snapshot_has_expired(is_merged, workers, iceberg_rest, tmp_path):
+    scene = Scene(tmp_path, iceberg_rest.url, "insert")
+    expire_the_write(iceberg_rest, scene.schema, is_merged)
     rows = scene.run("TABLE t")
     with scene.restored(workers) as client:
         workers or client.cancel("w")

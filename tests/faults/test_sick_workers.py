@@ -5,7 +5,7 @@ import os
 import shutil
 import signal
 import uuid
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
@@ -108,15 +108,15 @@ def test_a_worker_that_is_refused_from_its_start_is_listed_with_the_reason(new_c
     cluster.wait_ready()
 
 
-def add_worker_without(mount: Path, cluster: Cluster) -> Node:
+def add_without(mount: Path, cluster: Cluster, add: Callable[[], Node]) -> Node:
     script, binary = cluster.folder / "without-tables", cluster.binary
     script.write_text(
         f'#!/bin/sh\nexec unshare --mount sh -c \'mount -t tmpfs x {mount} && exec "$0" "$@"\' {binary} "$@"\n'
     )
     script.chmod(0o755)
     cluster.binary = script
-    worker, cluster.binary = cluster.add_worker(), binary
-    return worker
+    node, cluster.binary = add(), binary
+    return node
 
 
 @pytest.mark.parametrize("catalog", ["warehouse", "rest"])
@@ -129,24 +129,45 @@ def test_a_worker_that_lacks_a_tables_mount_leaves_the_write_to_another(catalog,
     client.query("CREATE TABLE t AS SELECT 1 AS n", **session)
     ((file,),) = client.query('SELECT file_path FROM "t$files"', **session).rows
     cluster.workers[0].kill()
-    blind = add_worker_without(Path(file.removeprefix("file:")).parents[4], cluster)
+    blind = add_without(Path(file.removeprefix("file:")).parents[4], cluster, cluster.add_worker)
     client.submit(sql, id="w", **session)
     client.wait_for("w", lambda it: it["state"] in ("complete", "failed") or "disk mounted?" in blind.process.tail())
     cluster.add_worker()
-    if (catalog, sql.split()[0]) == ("rest", "CREATE"):
-        # Nothing tells the worker, so the commit must.
-        assert client.wait_ended("w")["error"]["code"] == "COMMIT_CONFLICT"
-        assert client.query("SHOW TABLES", **session).rows == [("t",)]
-        return
     assert client.result("w").rows == [(1,)]
     blind.kill()
     assert client.query(f"SELECT max(n) FROM {sql.split()[2]}", **session).rows == [(2,)]
 
 
+@pytest.mark.parametrize(
+    ("sql", "ending", "rows"),
+    [
+        ("INSERT INTO t VALUES 2", "complete", [(1,), (2,)]),
+        ("CREATE OR REPLACE TABLE t (n int)", "complete", []),
+        ("CREATE TABLE u (n int)", "COMMIT_CONFLICT", [(1,)]),
+    ],
+)
+def test_a_coordinator_that_lacks_a_tables_mount_leaves_the_commit_to_another(
+    sql, ending, rows, new_cluster, iceberg_rest
+):
+    settings = {"catalog": f"lake={iceberg_rest.url}"}
+    cluster = new_cluster(None, env=s3_env("http://127.0.0.1:9"), coordinator=settings).start(1, 1)
+    client, session = Client(cluster.urls()), {"catalog": "lake", "schema": f"s{uuid.uuid4().hex[:12]}"}
+    client.query(f"CREATE SCHEMA {session['schema']}", **session)
+    client.query("CREATE TABLE t AS SELECT 1 AS n", **session)
+    blind = add_without(iceberg_rest.warehouse, cluster, cluster.add_coordinator)
+    cluster.wait_ready()
+
+    status = client.wait_ended(Client([blind.url]).submit(sql, **session)["id"])
+
+    assert (status["error"]["code"] if status.get("error") else status["state"]) == ending
+    assert client.query("SHOW TABLES", **session).rows == [("t",)]
+    assert sorted(client.query("TABLE t", **session).rows) == rows
+
+
 def test_a_worker_that_lacks_only_the_tables_is_found_out(new_cluster, tpch, tpch_oracle):
     """It has no mount for them. To it the snapshot seems gone."""
     cluster = new_cluster(tpch, coordinator=DISTRIBUTE, worker=COLD).start(workers=2)
-    blind = add_worker_without(tpch, cluster)
+    blind = add_without(tpch, cluster, cluster.add_worker)
     cluster.wait_ready()
 
     def is_set_aside() -> bool:

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use futures::TryStreamExt;
-use holdfast_catalog::{Intent, Rivals};
+use holdfast_catalog::{Catalogs, Intent, Rivals};
 use holdfast_ledger::Found;
 use holdfast_protocol::{Change, ErrorCode, QueryError, QueryId, QueryLog, QueryState, keys};
 use object_store::path::Path;
@@ -35,12 +35,16 @@ impl Leftovers {
         Self { store, due_us: Mutex::default() }
     }
 
-    pub async fn expect(&self, query: &QueryId, change: &Change) -> Result<(), QueryError> {
-        if Intent::decode(&change.intent)?.changes_anything() {
+    pub async fn expect(&self, catalogs: &Catalogs, query: &QueryId, change: &Change) -> Result<(), QueryError> {
+        let intent = Intent::decode(&change.intent)?;
+        if intent.changes_anything() {
             let note = keys::write(query, &change.token).into();
             self.store.put(&note, change.intent.clone().into()).await.map_err(unavailable)?;
         }
-        Ok(())
+        match catalogs.get(&intent.catalog) {
+            Some(catalog) if change.has_rows => catalog.make_landmark(&intent).await,
+            _ => Ok(()),
+        }
     }
 
     /// A note that is older than `stray_before`, by the store's clock, and that no query owns, will never have one.

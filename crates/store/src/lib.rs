@@ -85,7 +85,7 @@ pub fn open_volume(
 }
 
 /// A synced object is still lost to a power cut if the entry of a folder above it is not synced too.
-fn create_durably(folder: &std::path::Path) -> std::io::Result<()> {
+pub fn create_durably(folder: &std::path::Path) -> std::io::Result<()> {
     let missing = folder.ancestors().take_while(|ancestor| !ancestor.exists()).count();
     std::fs::create_dir_all(folder)?;
     folder.ancestors().skip(1).take(missing).try_for_each(|parent| std::fs::File::open(parent)?.sync_all())

@@ -60,6 +60,7 @@ impl Catalog {
         if removed == count {
             self.delete(&folder, old_markers).await?;
         }
+        self.remove_landmark(intent).await;
         // Not every service lists them, and credentials that were vended for the table are not used for this.
         let uploads = holdfast_store::UnfinishedUploads::find(&write.folder, SystemTime::now());
         if let Err(error) = async { uploads.await?.remove(|path| writer_of(path).is_some()).await }.await {

@@ -12,6 +12,7 @@ mod definition;
 mod evolution;
 mod files;
 mod intent;
+mod landmark;
 mod layout;
 mod manifest_list;
 mod manifests;
@@ -62,6 +63,11 @@ pub(crate) trait Writable: Send + Sync {
     async fn has_schema(&self, schema: &str) -> Result<bool>;
 
     async fn relation(&self, schema: &str, name: &str) -> Result<Option<Relation>>;
+
+    /// For a name that seems free. [`Self::relation`] passes over a view that we may not see, and this fails at one.
+    async fn hidden_view(&self, _schema: &str, _name: &str) -> Result<Option<Relation>> {
+        Ok(None)
+    }
 
     /// Refuses a name that it cannot have. That of a schema comes with an empty `name`.
     fn check_name(&self, _schema: &str, _name: &str) -> Result<()> {

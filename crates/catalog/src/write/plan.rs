@@ -1,7 +1,7 @@
 //! From what a statement asks for, and the catalog as it is now, to an intent.
 
 use holdfast_protocol::{ErrorCode, QueryError};
-use holdfast_store::{Address, Volume};
+use holdfast_store::Address;
 use holdfast_tables::error::{Result, unsupported};
 use holdfast_tables::storage::parse_address;
 
@@ -100,7 +100,7 @@ impl Catalog {
             refuse_overlap(&parse_address(&layout.spec.folder)?, store)?;
         }
         if let Some(layout) = &mut planner.plan.layout {
-            layout.spec.landmark = path_on_disk(metastore.landmark().or(planner.metadata_folder)).await;
+            layout.spec.landmark = self.landmark(&planner.plan.intent, planner.metadata_folder).await?;
         }
         Ok(planner.plan)
     }
@@ -130,10 +130,15 @@ impl Planner<'_> {
     async fn operation(&mut self, request: Request) -> Result<Operation> {
         let intent = self.plan.intent.clone();
         let forestalled = |error| if intent.is_lenient { Ok(Operation::Nothing) } else { Err(error) };
-        let found = match intent.name.as_str() {
+        let mut found = match intent.name.as_str() {
             "" => None,
             name => self.metastore.relation(&intent.schema, name).await?,
         };
+        if let (Request::Drop { kind: Kind::View, .. } | Request::Rename { kind: Kind::View, .. }, None) =
+            (&request, &found)
+        {
+            found = self.metastore.hidden_view(&intent.schema, &intent.name).await?;
+        }
         match (request, found) {
             (Request::CreateSchema { .. }, _) => match self.metastore.has_schema(&intent.schema).await? {
                 true => forestalled(intent.schema_exists()),
@@ -241,12 +246,6 @@ impl Planner<'_> {
         let metadata = ViewMetadata::new(view, schema, &self.plan.intent.token, old);
         Ok(Operation::PutView { view: Box::new(metadata), replaces: old.is_some() })
     }
-}
-
-/// If it is on a disk, and is there.
-async fn path_on_disk(place: Option<Address>) -> Option<String> {
-    let path = format!("/{}", place.filter(|place| place.volume == Volume::Disk)?.path);
-    tokio::fs::metadata(&path).await.ok().map(|_| path)
 }
 
 /// Other engines and servers make paths of names, and `$` leads to a table about a table.

@@ -231,7 +231,7 @@ impl QueryService {
         let listed = self.being_planned.list(query, Some(&request.user.name));
         let Planned { record, log, forecasts, room } = self.plan(request).await?;
         if let Some(change) = &log.acceptance.change {
-            self.leftovers.expect(query, change).await?;
+            self.leftovers.expect(&self.catalogs, query, change).await?;
         }
         listed.check()?;
         let user = &request.user.name;

@@ -177,15 +177,33 @@ impl Client {
         .await
     }
 
-    /// Like [`Self::get`]. A server need not have views, and each has its own way to say so.
+    /// Like [`Self::get`]. A server need not have views, and each has its own way to say so. Nor need we have
+    /// any right to them, so what is denied twice counts as absent. Once may be for a token that has since been renewed.
     pub async fn get_of_views<T: DeserializeOwned>(&self, segments: &[&str], query: Query<'_>) -> Result<Option<T>> {
+        match self.ask_of_views(segments, query).await? {
+            Err(_) => Ok(self.ask_of_views(segments, query).await?.unwrap_or(None)),
+            found => found,
+        }
+    }
+
+    /// Like [`Self::get_of_views`], but a denial is an error.
+    pub async fn get_view_surely<T: DeserializeOwned>(&self, segments: &[&str]) -> Result<Option<T>> {
+        self.ask_of_views(segments, &[]).await?
+    }
+
+    /// The inner error is the catalog's own denial.
+    async fn ask_of_views<T: DeserializeOwned>(
+        &self,
+        segments: &[&str],
+        query: Query<'_>,
+    ) -> Result<Result<Option<T>>> {
         let Routes { has_views, has_answered_for_views, .. } = self.breaker.run(self.routes()).await?;
         if has_views.get() == Some(&false) {
-            return Ok(None);
+            return Ok(Ok(None));
         }
         self.keep_trying(segments, query, |reply| {
             if reply.status == StatusCode::OK && reply.body.is_empty() && !has_answered_for_views.load(Relaxed) {
-                return Ok(None);
+                return Ok(Ok(None));
             }
             let error = reply.own_error();
             if reply.status.is_success() || error.as_ref().is_some_and(|it| it.kind.starts_with("NoSuchView")) {
@@ -193,8 +211,9 @@ impl Client {
                 has_answered_for_views.store(true, Relaxed);
             }
             match reply.status.as_u16() {
-                400 | 403..=406 | 501 if error.is_some() || has_views.get().is_none() => Ok(None),
-                _ => self.decode(reply),
+                403 if error.is_some() => Ok(self.decode(reply)),
+                400 | 403..=406 | 501 if error.is_some() || has_views.get().is_none() => Ok(Ok(None)),
+                _ => self.decode(reply).map(Ok),
             }
         })
         .await
@@ -204,8 +223,8 @@ impl Client {
         &self,
         segments: &[&str],
         query: Query<'_>,
-        decode: impl Fn(&Reply) -> Result<Option<T>>,
-    ) -> Result<Option<T>> {
+        decode: impl Fn(&Reply) -> Result<T>,
+    ) -> Result<T> {
         let tries = async {
             let mut pauses = BACKOFF.pauses().take(RETRIES);
             loop {

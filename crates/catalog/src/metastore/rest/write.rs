@@ -155,6 +155,12 @@ impl Writable for RestCatalog {
         self.relation_at(&place).await
     }
 
+    async fn hidden_view(&self, schema: &str, name: &str) -> Result<Option<Relation>> {
+        let Some(place) = self.place_of(schema, name) else { return Ok(None) };
+        let loaded = self.client.get_view_surely(&place.route(Kind::View)).await?;
+        Ok(loaded.map(|loaded: Loaded<ViewMetadata>| Relation::View(loaded.metadata.into())))
+    }
+
     fn check_name(&self, schema: &str, name: &str) -> Result<()> {
         self.place(schema, name).map(drop)
     }

@@ -13,7 +13,8 @@ use serde_json::{Value, json};
 use super::super::client::Request;
 use super::super::place::{Found, Place, fresh, private_name};
 use super::table::creation;
-use super::{Committer, TOKEN, kind_of};
+use super::{Committer, TOKEN, is_missing_from_disk, kind_of};
+use crate::iceberg::TableMetadata;
 use crate::view::ViewMetadata;
 use crate::write::{Base, Kind, TableCommitter, TableWrite, Verdict, will_pass};
 
@@ -118,7 +119,10 @@ impl<'a> Committer<'a> {
             };
             if given_up.is_none() {
                 let refusal = self.refusal().await?.map(Verdict::Refused);
-                given_up = self.obstacle(home).await?.or(refusal);
+                given_up = match self.obstacle(home).await?.or(refusal) {
+                    None if kind == Kind::Table => self.misplacement(&found).await?,
+                    obstacle => obstacle,
+                };
                 if given_up.is_some() {
                     self.step_on();
                 }
@@ -138,6 +142,15 @@ impl<'a> Committer<'a> {
                 }
             }
         }
+    }
+
+    /// Only now has the server written a file, by which to tell whether the table was made on the disk that it has.
+    async fn misplacement(&self, held: &Found) -> Result<Option<Verdict>> {
+        self.check_mount(held).await?;
+        let table = held.parse::<TableMetadata>().ok();
+        let Some(snapshot) = table.as_ref().and_then(|it| it.current_snapshot()) else { return Ok(None) };
+        let conflict = || Verdict::Refused(self.intent.conflict("had its manifests written to another disk"));
+        Ok(is_missing_from_disk(&snapshot.manifest_list).await.then(conflict))
     }
 
     /// A catalog of folders renames by copying and then clearing, and stops if the connection ends in between.

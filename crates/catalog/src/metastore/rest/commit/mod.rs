@@ -23,8 +23,9 @@ use std::time::Duration;
 
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_retry::{Backoff, Pauses};
+use holdfast_store::Volume;
 use holdfast_tables::error::{Result, internal};
-use holdfast_tables::storage::Storage;
+use holdfast_tables::storage::{Storage, parse_address};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -32,7 +33,7 @@ use self::create::New;
 use self::tidy::Tidier;
 use super::RestCatalog;
 use super::client::{Answer, Request};
-use super::place::{Place, Search};
+use super::place::{Found, Place, Search};
 use crate::write::{Base, Commit, Intent, Kind, Operation, Relation, Settled, Unsettled, Verdict, will_pass};
 
 /// Of one try. The scheduler asks again after them.
@@ -165,6 +166,15 @@ impl<'a> Committer<'a> {
         Ok(verdict.into())
     }
 
+    /// A coordinator that lacks a table's mount would write to its own disk, where nobody else looks. A peer may have it.
+    async fn check_mount(&self, table: &Found) -> Result<()> {
+        if is_missing_from_disk(table.metadata_file()).await {
+            let why = format!("this coordinator cannot see {}; is the disk mounted?", table.metadata_file());
+            return Err(self.catalog.client.unavailable(why));
+        }
+        Ok(())
+    }
+
     /// For a `CREATE` or a `DROP` that an earlier version has left in doubt. Its requests cannot be shut out.
     async fn find_trace(&self, home: &Place) -> Result<Settled> {
         let is_made = match &self.intent.operation {
@@ -285,6 +295,11 @@ impl<'a> Committer<'a> {
     fn was_accepted(&self) -> bool {
         matches!(self.answer, Some(Answer::Accepted(_)))
     }
+}
+
+async fn is_missing_from_disk(file: &str) -> bool {
+    let Some(file) = parse_address(file).ok().filter(|it| it.volume == Volume::Disk) else { return false };
+    matches!(tokio::fs::try_exists(format!("/{}", file.path)).await, Ok(false))
 }
 
 fn kind_of(operation: &Operation) -> Kind {

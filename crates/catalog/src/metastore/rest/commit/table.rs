@@ -40,11 +40,21 @@ impl<'a> Committer<'a> {
                 self.note.holding = Some(place);
                 return Ok(Verdict::Applied.into());
             }
+            if seen_file.is_empty() {
+                self.check_mount(&found).await?;
+            }
             let (metadata, has_changed) = (metadata?, seen_file != found.metadata_file());
             found.metadata_file().clone_into(&mut seen_file);
             if given_up.is_none() {
                 // Somebody may have removed the tag, or restored the ledger.
                 if (self.in_doubt || !write.heirs(&metadata).is_empty()) && table.is_listed_in(&metadata).await? {
+                    return Ok(Verdict::Applied.into());
+                }
+                // Or they may have merged its manifests too. A table that cannot be read so far back is taken to lack it.
+                if self.commit.in_doubt
+                    && self.requests == 0
+                    && write.named_in(self.storage, &metadata, table.snapshot_id()).await.is_ok_and(|it| !it.is_empty())
+                {
                     return Ok(Verdict::Applied.into());
                 }
                 // A commit to another branch, say, breaks no condition and yet makes the request invalid.
