@@ -9,7 +9,7 @@ Kind: loss. State: fixed.
 **Fix.** The ledger keeps the highest position that any coordinator has seen, by the catalog's name, before a verdict or a row comes of it. A coordinator
 that finds fewer records refuses the warehouse, until they are back or an operator gives them up with a file in it. So a restored warehouse is noticed too.
 Every look asks, and the file covers that one loss: a tester showed that an idle coordinator, and a later loss, got past a first fix.
-A warehouse that no coordinator of this ledger has seen a record of cannot be told from a new one.
+A warehouse that no coordinator of this ledger has seen a record of [cannot be told from a new one](writes-new-ledger-without-the-mount.md).
 
 **Cost.** Two reads of the ledger for each look at a warehouse, and a write for each record that a coordinator finds, under the new key `warehouse/`. To empty a warehouse, or to give its name to another, takes that file.
 

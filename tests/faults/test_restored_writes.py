@@ -261,6 +261,16 @@ def test_a_warehouse_that_is_absent_is_waited_for(ledger, tmp_path):
         assert scene.query(cluster.client(), "TABLE t") == scene.rows
 
 
+def test_a_new_ledger_learns_of_a_warehouse_before_any_statement(tmp_path):
+    scene = Scene(tmp_path, f"warehouse:{tmp_path}/warehouse", "insert")
+    with scene.cluster("new") as cluster:
+        cluster.start(1, 0)
+        wait_until(lambda: (tmp_path / "new/ledger/warehouse").exists(), "the ledger to have its position", 30)
+    with scene.cluster("new", f"warehouse:{tmp_path}/empty") as cluster:
+        answer = cluster.start(1, 0).client().request("PUT", "/v1/queries/q", {"sql": "CREATE SCHEMA lake.other"})
+        assert answer.json()["error"]["code"] == "CATALOG_UNAVAILABLE"
+
+
 def test_a_warehouse_that_has_lost_its_last_records_is_refused_until_they_are_given_up(tmp_path):
     scene = Scene(tmp_path, f"warehouse:{tmp_path}/warehouse", "insert")
     max((tmp_path / "warehouse" / "_catalog").iterdir()).unlink()

@@ -47,3 +47,16 @@ def test_a_copy_of_a_prepared_write_keeps_the_files_that_the_original_is_committ
             outcome = known_issues.outcome(real.client(), "TABLE t", catalog="lake", schema=scene.schema)
 
     assert isinstance(outcome, list)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-new-ledger-without-the-mount.md")
+def test_the_first_coordinator_of_a_ledger_confirms_no_write_to_a_warehouse_that_is_not_mounted(tmp_path):
+    with known_issues.scene():
+        scene = Scene(tmp_path, f"warehouse:{tmp_path}/warehouse", "insert")
+        (tmp_path / "warehouse").rename(tmp_path / "disk"), (tmp_path / "warehouse").mkdir()
+        with scene.cluster("new") as cluster:
+            client = cluster.start(1, 0).client()
+            answer = client.request("PUT", "/v1/queries/q", {"sql": "CREATE SCHEMA lake.other"}).json()
+            state = "refused" if answer.get("error") else client.wait_ended("q")["state"]
+
+    assert state != "complete"

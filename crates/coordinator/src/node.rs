@@ -32,7 +32,7 @@ use crate::planning::Planning;
 use crate::positions::WarehousePositions;
 use crate::service::{PageReader, QueryService};
 use crate::trino::{HeldQuota, HeldWrites};
-use crate::{Settings, fleet_log, http, ledger_watch, trends};
+use crate::{Settings, fleet_log, http, ledger_watch, positions, trends};
 
 /// Time for peers and workers to learn of the notice, and so to stop sending work here.
 const LINGER: Duration = Duration::from_millis(700);
@@ -110,6 +110,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     parts.spawn(heartbeats.run());
     parts.spawn(detector.run());
     parts.spawn(Collector::new(service.clone(), store).run());
+    parts.spawn(positions::note_all(service.catalogs.clone()));
     parts.spawn(service.audit.clone().run());
     parts.spawn(fleet_log::run(service.driver.clone()));
     parts.spawn(trends::sample(service.driver.clone(), service.metrics.clone()));

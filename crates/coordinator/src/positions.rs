@@ -3,9 +3,26 @@
 use std::fmt;
 
 use async_trait::async_trait;
-use holdfast_catalog::Positions;
+use futures::future::join_all;
+use holdfast_catalog::{Catalog, Catalogs, Positions};
 use holdfast_ledger::Ledger;
 use holdfast_protocol::QueryError;
+use holdfast_retry::Backoff;
+
+const BACKOFF: Backoff = Backoff::from_millis(1_000, 60_000);
+
+/// Once for each, without waiting for a statement. Until then a new ledger, or one of an earlier release, cannot tell a
+/// coordinator that lacks the mount that there should be records.
+pub async fn note_all(catalogs: Catalogs) {
+    let note = async |name: &str, catalog: &Catalog| {
+        let mut pauses = BACKOFF.pauses();
+        while let Err(error) = catalog.note_position().await {
+            tracing::debug!(%error, catalog = name, "a warehouse cannot be read yet");
+            tokio::time::sleep(pauses.draw()).await;
+        }
+    };
+    join_all(Vec::from_iter(catalogs.iter().map(|(name, catalog)| note(name, catalog)))).await;
+}
 
 pub struct WarehousePositions(pub Ledger);
 

@@ -160,6 +160,12 @@ impl Relation {
 }
 
 impl Catalog {
+    /// Tells its [`Positions`] how long its log is, if it has one.
+    pub async fn note_position(&self) -> Result<()> {
+        let Some(metastore) = self.metastore.writable() else { return Ok(()) };
+        metastore.position().await.map(drop)
+    }
+
     fn writable(&self, name: &str) -> Result<&dyn Writable> {
         let advice = "only a warehouse, such as local, and an Iceberg REST catalog can be written to";
         self.metastore.writable().ok_or_else(|| unsupported(format!("the catalog {name} is read-only: {advice}")))

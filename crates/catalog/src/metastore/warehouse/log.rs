@@ -206,7 +206,7 @@ impl Log {
         }
         let (code, remedy) = match found {
             0 => (ErrorCode::CatalogUnavailable, "mount the warehouse's disk, or correct its URL"),
-            _ => (ErrorCode::CorruptFile, RESTORE),
+            _ => (ErrorCode::CorruptFile, &*format!("unless another coordinator has the wrong folder, {RESTORE}")),
         };
         let seen = if found < expected { expected.to_string() } else { "others".to_owned() };
         let message = format!(
