@@ -208,7 +208,7 @@ def wait_for_many_refusals(client: Client, query: str, worker: Node) -> None:
 def test_no_file_is_blamed_while_the_only_sound_worker_is_being_replaced(new_cluster, tpch):
     cluster = new_cluster(tpch).start(workers=1)
     client, sound = cluster.client(), cluster.workers[0]
-    blind = add_worker_without(tpch, cluster)
+    blind = add_without(tpch, cluster, cluster.add_worker)
     cluster.wait_ready()
     sound.notice(60)
     cluster.wait_until_gone(sound)
@@ -224,7 +224,7 @@ def test_no_file_is_blamed_by_an_owner_that_is_cut_off_from_the_sound_workers(ne
     """It has never met the sound one, and knows of it only from its peer's heartbeat."""
     with Network(tmp_path) as network, new_cluster(tpch, network=network) as cluster:
         owner, peer = cluster.start(coordinators=2, workers=0).coordinators
-        blind = add_worker_without(tpch, cluster)
+        blind = add_without(tpch, cluster, cluster.add_worker)
         cluster.wait_ready()
         owner.freeze()
         sound = cluster.add_worker()
