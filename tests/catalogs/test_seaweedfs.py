@@ -211,6 +211,14 @@ def test_a_statement_ends_whose_view_has_become_a_table_half_way_through_a_renam
     assert (("v",) in lake.direct("SHOW TABLES")) == (ending != "complete")
 
 
+def test_a_view_whose_creation_stops_half_way_may_be_created_again(lake):
+    def create(request: Request) -> None:
+        lake.other.create_table((lake.schema, json.loads(request.body)["name"]), pa.schema([("n", pa.int32())]))
+
+    lake.gateway.on("^POST [^ ]*/views ", create)
+    assert [lake.run("CREATE VIEW v AS SELECT 1 n") for _ in range(2)] == ["CATALOG_UNAVAILABLE", "complete"]
+
+
 def test_a_view_that_is_half_renamed_is_not_read_as_an_empty_table(lake):
     """Until the server has marked the entry, it makes up a table without columns for it."""
 

@@ -63,7 +63,12 @@ impl<'a> Committer<'a> {
             return Ok(Err(Verdict::Applied));
         }
         while catalog.load_at(kind, &first).await?.is_none() {
-            let refusal = self.refusal().await?.map(Verdict::Refused);
+            let mut refusal = self.refusal().await?;
+            // SeaweedFS leaves a table where the connection ends while it makes a view.
+            if refusal.is_some() && kind == Kind::View && catalog.load_at(Kind::Table, &first).await?.is_some() {
+                refusal = Some(catalog.client.unavailable("it has stopped half way through making the view"));
+            }
+            let refusal = refusal.map(Verdict::Refused);
             self.mark_schema(&home.namespace).await?;
             if let Some(verdict) = self.obstacle(home).await?.or(refusal) {
                 return Ok(Err(verdict));
