@@ -170,16 +170,10 @@ impl Committer<'_> {
                 if catalog.load_if_meant(*kind, home, uuid).await?.is_none() {
                     break;
                 }
-                if self.has_asked() && catalog.load_if_meant(*kind, &to, uuid).await?.is_some() {
-                    return Ok(self
-                        .intent
-                        .unknown(&format!("the catalog has it under its old name and as {schema}.{name}")));
-                }
-                let may_be_half =
-                    self.has_asked() && (*kind, other) == (Kind::View, Kind::Table) && found.is_a_folder();
-                if may_be_half && catalog.twin_of(&found).await?.is_some() {
-                    let why = format!("the catalog has made a table {schema}.{name} of it, which should be dropped");
-                    return Ok(self.intent.unknown(&why));
+                if let Some(how) = self.stopped_half_way(*kind, &found, &to).await? {
+                    return Ok(
+                        intent.unknown(&format!("the catalog has it under its old name and as {schema}.{name}{how}"))
+                    );
                 }
                 return Ok(Verdict::Refused(intent.taken(other, schema, name)).into());
             }
@@ -231,6 +225,18 @@ impl Committer<'_> {
             },
             _ => missing.into(),
         })
+    }
+
+    /// Whether our request has left the relation under both names, and what else there is to say of that.
+    async fn stopped_half_way(&self, kind: Kind, found: &Found, to: &Place) -> Result<Option<&'static str>> {
+        if !self.has_asked() {
+            return Ok(None);
+        }
+        if self.catalog.load_if_meant(kind, to, &found.uuid).await?.is_some() {
+            return Ok(Some(""));
+        }
+        let is_a_table = kind == Kind::View && found.is_a_folder() && self.catalog.twin_of(found).await?.is_some();
+        Ok(is_a_table.then_some(", a table that should be dropped"))
     }
 
     /// Whether a later rename has found the relation where this one was to put it.
