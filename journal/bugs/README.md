@@ -37,6 +37,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A write to a warehouse that a gateway had refused failed, landed later, and left its table unreadable](writes-gateway-before-a-warehouse.md)
 - [An `INSERT` that a gateway had refused failed, landed later, and left its table unreadable](writes-gateways-refusal.md)
 - [Names that collide in a write moved values, or put one in two columns](writes-names-that-collide.md)
+- [Through REST, a second registration of a table was taken for it, so a committed `INSERT` failed and its files were deleted](writes-registered-copy.md)
 - [`CREATE OR REPLACE` with the same columns made arrays, maps and rows NULL for other writers, branches and rollbacks](writes-replace-renumbers-nested-columns.md)
 - [`CREATE OR REPLACE` could leave a warehouse's table that Trino could not read, or a shared one that it could not write](writes-replaced-beyond-other-engines.md)
 - [A ledger that was restored or copied with its store deleted and overwrote a table's committed files](writes-restored-ledger-deletes-files.md)
@@ -67,6 +68,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A write through Trino's protocol took effect after it was cancelled or had failed, if the store applied one PUT late](writes-late-put-undoes-a-withdrawal.md)
 - [The shell and Python reported a write as refused, and a frozen coordinator then made it](writes-refused-while-on-its-way.md)
 - [A `RENAME` that was made said `TABLE_NOT_FOUND`, and moved the next table of its new name](writes-rename-moves-a-successor.md)
+- [After a restore, a committed `INSERT` said that nothing was written if its renamed table answered 503](writes-restored-write-and-503.md)
 - [Through REST two racing `DROP SCHEMA`s were both `complete`](writes-two-drops-of-a-schema.md)
 - [After an edit of the users file, a user's own running `INSERT` was unknown to them, and took effect](writes-users-file-hides-own-write.md)
 

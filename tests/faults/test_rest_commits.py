@@ -388,6 +388,17 @@ def test_an_insert_whose_table_may_be_where_it_cannot_look_says_so(lake):
     assert lake.direct(f"SELECT count(*) FROM {lake.schema}_away.t") == [(2,)]
 
 
+@pytest.mark.parametrize("was_made", [True, False])
+def test_a_second_registration_of_a_table_is_not_taken_for_it(was_made, lake):
+    lake.direct(table(1), f"CREATE SCHEMA {lake.schema}_away")
+    lake.other.register_table((lake.schema, "copy"), lake.other.load_table((lake.schema, "t")).metadata_location)
+    interrupt = lake.lose_answer if was_made else lake.keep
+    interrupt(COMMIT, lambda: lake.direct(f"ALTER TABLE t RENAME TO {lake.schema}_away.t"))
+    assert lake.run("INSERT INTO t VALUES 2") == ("complete" if was_made else "COMMIT_UNKNOWN")
+    assert lake.direct(f"SELECT sum(n) FROM {lake.schema}_away.t") == [(3 if was_made else 1,)]
+    assert len(lake.other.load_table((lake.schema, "copy")).snapshots()) == 1
+
+
 def test_a_schema_that_another_engine_made_is_not_taken_for_ours(lake):
     lake.keep(CHANGE, lambda: lake.other.create_namespace(f"{lake.schema}_new"))
     assert lake.run(f"CREATE SCHEMA {lake.schema}_new") == "ALREADY_EXISTS"

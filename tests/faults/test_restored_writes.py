@@ -175,6 +175,28 @@ def test_a_write_is_known_again_once_its_table_has_been_renamed(kind, url, tmp_p
         assert scene.query(client, "SHOW TABLES") == [("u",)]
 
 
+def test_a_renamed_table_that_does_not_answer_is_waited_for(iceberg_rest, tmp_path):
+    with Gateway(iceberg_rest.url) as gateway:
+        scene = Scene(tmp_path, gateway.url, "insert")
+        scene.run("ALTER TABLE t RENAME TO u")
+        gateway.on(f"^GET .*/{scene.schema}/tables/u ", lambda _: Answer.of_catalog(503, "Unavailable"), ALWAYS)
+        with scene.cluster("backup") as cluster:
+            client, log = cluster.start(1, 1).client(), cluster.coordinators[0].process.tail
+            client.wait_for("w", lambda it: it["state"] == "failed" or "could not commit yet" in log())
+            gateway.clear()
+            assert client.wait_ended("w")["state"] == "complete"
+
+
+def test_the_collector_asks_no_second_registration_of_a_table(iceberg_rest, tmp_path):
+    scene, catalog = Scene(tmp_path, iceberg_rest.url, "insert"), iceberg_rest.pyiceberg()
+    earlier = catalog.load_table((scene.schema, "t")).metadata.metadata_log[0].metadata_file
+    catalog.register_table((scene.schema, "copy"), earlier)
+    scene.run(f"CREATE SCHEMA {scene.schema}_away"), scene.run(f"ALTER TABLE t RENAME TO {scene.schema}_away.t")
+    with scene.restored(workers=0) as client:
+        client.cancel("w")
+    assert scene.run(f"TABLE {scene.schema}_away.t") == scene.rows
+
+
 def expire_the_write(iceberg_rest: IcebergRest, schema: str, is_merged: bool) -> None:
     table = iceberg_rest.pyiceberg().load_table((schema, "t"))
     merges = {"commit.manifest-merge.enabled": is_merged, "commit.manifest.min-count-to-merge": 1}

@@ -23,6 +23,8 @@ pub struct Commit<'a> {
     pub files: Result<Arc<[WrittenFile]>>,
     /// Whether an earlier try may have reached the catalog, or may yet.
     pub in_doubt: bool,
+    /// If so its ledger may have been restored, and not know of every try.
+    pub was_taken_over: bool,
     /// It has been tried for so long that a catalog which keeps failing at it is taken to refuse it.
     pub is_overdue: bool,
     /// The latest that any try has given to [`Fence::note`]. Empty if there is none.

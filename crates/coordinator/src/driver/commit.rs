@@ -199,6 +199,7 @@ impl Commits {
             query: &log.id,
             intent: &intent,
             prepared_by: log.prepared_by,
+            was_taken_over: log.epoch > Epoch::FIRST,
             files,
             in_doubt,
             is_overdue,

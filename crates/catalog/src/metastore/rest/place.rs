@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 
 use super::client::Request;
 use super::{Identifier, LEVEL_SEPARATOR, RestCatalog};
-use crate::write::{Kind, will_pass};
+use crate::write::{Intent, Kind, will_pass};
 
 /// With a statement's token after it, it marks a name that only this statement uses. SQL cannot reach such a name.
 const PRIVATE: &str = "holdfast_private_";
@@ -43,8 +43,17 @@ pub struct Found {
 pub enum Search {
     Found(Place, Found),
     Gone,
-    /// It is in no part of the catalog that could be read.
+    /// It is in no part of the catalog that could be read, or cannot be told from a copy.
     Incomplete,
+}
+
+#[derive(Clone, Copy)]
+pub struct Sought<'a> {
+    pub uuid: &'a str,
+    /// Ends the search.
+    pub is_it: &'a (dyn Fn(&Found) -> bool + Sync),
+    /// A table that cannot be loaded just now is passed over.
+    pub is_last_try: bool,
 }
 
 #[derive(Deserialize)]
@@ -139,6 +148,10 @@ impl Found {
         self.refs.contains_key(name)
     }
 
+    pub fn has_receipt_of(&self, intent: &Intent) -> bool {
+        self.has_ref(&private_mark(&intent.token)) || self.parse().is_ok_and(|table| intent.is_in(&table))
+    }
+
     /// It differs after each commit.
     pub fn metadata_file(&self) -> &str {
         &self.metadata_file
@@ -208,51 +221,75 @@ impl RestCatalog {
     /// Looks for a table in the whole catalog, and first beside where it was. That is done twice, as one pass can miss a
     /// table that is being moved. What we may not read is passed over, and if `is_last_try`, any table that fails to load.
     pub(super) async fn search(&self, uuid: &str, was_at: &Place, is_last_try: bool) -> Result<Search> {
-        let mut outcome = self.search_in(uuid, &was_at.namespace, is_last_try).await?;
+        self.search_for(Sought { uuid, is_it: &|_| true, is_last_try }, was_at).await
+    }
+
+    /// Like [`Self::search`]. A table that is registered a second time keeps its UUID, so one of which nothing else shows
+    /// that it is the one that is meant counts only if it is alone.
+    pub(super) async fn search_for(&self, sought: Sought<'_>, was_at: &Place) -> Result<Search> {
+        let (mut outcome, mut others) = self.search_in(sought, &was_at.namespace).await?;
         for _ in 0..SEARCH_PASSES {
             if matches!(outcome, Search::Found(..)) {
-                break;
+                return Ok(outcome);
             }
             let namespaces = match self.namespaces(true).await {
-                Err(error) if error.code == ErrorCode::PermissionDenied => return Ok(Search::Incomplete),
+                Err(error) if error.code == ErrorCode::PermissionDenied => {
+                    outcome = Search::Incomplete;
+                    break;
+                }
                 namespaces => Vec::from_iter(namespaces?.iter().map(|levels| levels.join(LEVEL_SEPARATOR))),
             };
-            let searches = Vec::from_iter(namespaces.iter().map(|it| self.search_in(uuid, it, is_last_try)));
-            let mut searches = stream::iter(searches).buffer_unordered(NAMESPACES_AT_ONCE);
-            while let Some(next) = searches.try_next().await? {
+            let searches = Vec::from_iter(namespaces.iter().map(|it| self.search_in(sought, it)));
+            let (mut searches, mut of_pass) = (stream::iter(searches).buffer_unordered(NAMESPACES_AT_ONCE), Vec::new());
+            while let Some((next, more)) = searches.try_next().await? {
                 match next {
                     Search::Found(..) => return Ok(next),
                     Search::Incomplete => outcome = next,
                     Search::Gone => {}
                 }
+                of_pass.extend(more);
+            }
+            if of_pass.len() >= others.len() {
+                others = of_pass;
             }
         }
-        Ok(outcome)
+        Ok(match (others.pop(), others.is_empty()) {
+            (None, _) => outcome,
+            (Some((place, found)), true) => Search::Found(place, found),
+            (Some(_), false) => Search::Incomplete,
+        })
     }
 
-    /// If a table is gone by the time that it is loaded, the namespace is listed again.
-    async fn search_in(&self, uuid: &str, namespace: &str, is_last_try: bool) -> Result<Search> {
+    /// With the other tables that have the UUID. If one is gone by the time that it is loaded, the namespace is listed again.
+    async fn search_in(&self, sought: Sought<'_>, namespace: &str) -> Result<(Search, Vec<(Place, Found)>)> {
+        let (Sought { uuid, is_it, is_last_try }, mut others) = (sought, Vec::new());
         for _ in 0..MOST_LISTINGS {
             let places = match self.places_in(Kind::Table, namespace).await {
-                Err(error) if error.code == ErrorCode::PermissionDenied => return Ok(Search::Incomplete),
+                Err(error) if error.code == ErrorCode::PermissionDenied => return Ok((Search::Incomplete, others)),
                 places => places?,
             };
             let loads = places.into_iter().map(|place| async move { (self.load_at(Kind::Table, &place).await, place) });
             let mut loads = stream::iter(Vec::from_iter(loads)).buffer_unordered(LOADS_AT_ONCE);
             let (mut outcome, mut has_moved) = (Search::Gone, false);
+            others.clear();
             while let Some((loaded, place)) = loads.next().await {
                 match loaded {
-                    Ok(Some(found)) if found.uuid.eq_ignore_ascii_case(uuid) => return Ok(Search::Found(place, found)),
+                    Ok(Some(found)) if found.uuid.eq_ignore_ascii_case(uuid) => match is_it(&found) {
+                        true => return Ok((Search::Found(place, found), others)),
+                        false => others.push((place, found)),
+                    },
                     Ok(found) => has_moved |= found.is_none(),
                     Err(error) if will_pass(&error) && !is_last_try => return Err(error),
                     Err(_) => outcome = Search::Incomplete,
                 }
             }
             if !has_moved {
-                return Ok(outcome);
+                return Ok((outcome, others));
             }
         }
-        if is_last_try { Ok(Search::Incomplete) } else { Err(self.client.unavailable("its tables keep moving")) }
+        is_last_try
+            .then_some((Search::Incomplete, others))
+            .ok_or_else(|| self.client.unavailable("its tables keep moving"))
     }
 }
 

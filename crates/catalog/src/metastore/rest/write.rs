@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::client::{Answer, Request};
 use super::commit::{Committer, locks, tidy};
-use super::place::{Place, Search, is_private, private_name};
+use super::place::{Place, Search, Sought, is_private, private_name};
 use super::vending::{Access, StorageCredential};
 use super::{Identifier, LoadedTable, Page, RestCatalog, is_plain};
 use crate::iceberg::TableMetadata;
@@ -207,7 +207,8 @@ impl Writable for RestCatalog {
         if !may_name_files && matches!(write.base, Base::New(_)) {
             return Ok(Whereabouts::Nowhere);
         }
-        Ok(match self.search(&write.uuid, &home, true).await? {
+        let sought = Sought { uuid: &write.uuid, is_it: &|found| found.has_receipt_of(intent), is_last_try: true };
+        Ok(match self.search_for(sought, &home).await? {
             Search::Found(_, found) => Whereabouts::Here(found.parse()?),
             _ if may_name_files => Whereabouts::Unknown,
             _ => Whereabouts::Nowhere,

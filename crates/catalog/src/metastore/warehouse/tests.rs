@@ -59,6 +59,7 @@ async fn commit_until_settled(catalog: &Catalog, intent: &Intent, in_doubt: bool
     let commit = Commit {
         query: &query,
         prepared_by: None,
+        was_taken_over: false,
         intent,
         files: Ok(Arc::new([])),
         in_doubt,
@@ -189,6 +190,7 @@ async fn another_warehouse_of_the_same_name_gives_no_verdict_on_a_commit_in_doub
     let at = |is_overdue| Commit {
         query: &query,
         prepared_by: None,
+        was_taken_over: false,
         intent: &intent,
         files: Ok(Arc::new([])),
         in_doubt: true,

@@ -11,7 +11,7 @@ use iceberg::spec::MAIN_BRANCH;
 use serde_json::{Value, json};
 
 use super::super::client::{Answer, Request};
-use super::super::place::{Found, Place, Search, private_mark};
+use super::super::place::{Found, Place, Search, Sought, private_mark};
 use super::{Committer, LAST_ADDED};
 use crate::iceberg::TableMetadata;
 use crate::write::{Base, Commit, Intent, Kind, Settled, TableCommitter, TableWrite, Verdict, will_pass};
@@ -103,7 +103,14 @@ impl<'a> Committer<'a> {
         }
         match self.catalog.load_if_meant(Kind::Table, &place, &write.uuid).await? {
             Some(found) => Ok(Search::Found(place, found)),
-            None => self.catalog.search(&write.uuid, &place, self.commit.is_overdue || !self.has_asked()).await,
+            None if !self.has_asked() && !self.commit.was_taken_over => {
+                self.catalog.search(&write.uuid, &place, true).await
+            }
+            None => {
+                let is_it = &|found: &Found| found.has_receipt_of(self.intent);
+                let sought = Sought { uuid: &write.uuid, is_it, is_last_try: self.commit.is_overdue };
+                self.catalog.search_for(sought, &place).await
+            }
         }
     }
 
@@ -115,9 +122,9 @@ impl<'a> Committer<'a> {
             return Settled { verdict, is_certain: self.requests == 0 };
         }
         match &self.commit.files {
-            _ if !is_gone => {
-                self.intent.unknown("the table has lost its name, and not all of the catalog can be searched")
-            }
+            _ if !is_gone => self
+                .intent
+                .unknown("the table has lost its name, and not all of the catalog can be searched, or it has copies"),
             Err(error) if !will_pass(error) => self.intent.unknown("the table has been dropped"),
             _ => Verdict::Applied.into(),
         }
