@@ -3,7 +3,7 @@ Kind: promise. State: fixed.
 
 **Found by** the fixer of [the bug whose fix caused it](sql-group-shows-its-key.md).
 
-**Showed.** `SELECT sum(6 / k) ... GROUP BY f HAVING abs(f) > 0` gave `DIVISION_BY_ZERO`, and Trino answers. So did a key of times in several zones.
+**Showed.** `SELECT sum(6 / k) ... GROUP BY f HAVING abs(f) > 0` gave `DIVISION_BY_ZERO`, and Trino answers. So did a key of times in several zones, and any key that all grouping sets have.
 
 **Cause.** Such a group shows a value that an aggregate picks, so a condition on it looked like one on a result.
 

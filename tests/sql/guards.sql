@@ -202,3 +202,14 @@ WITH a(id) AS (VALUES 1, 2), v(k, s) AS (VALUES (1, '7'), (2, '3'), (3, 'red'))
 SELECT id, s FROM a, LATERAL (SELECT s FROM v JOIN (VALUES 0) w(n) ON v.k = a.id AND CAST(v.s AS integer) > 5); --> extension integer, varchar(3) | [[1, "7"]]
 WITH a(id) AS (VALUES 1, 2), v(k, s) AS (VALUES (1, '7'), (2, '3'), (3, 'red'))
 SELECT id FROM a WHERE EXISTS (SELECT 1 FROM v WHERE v.k = a.id + 1 AND CAST(v.s AS integer) < 0); --> fails INVALID_VALUE
+
+-- So does a condition on a key that all grouping sets have. One on another key sees its NULLs.
+SELECT k, f, sum(6 / k) FROM (VALUES (0e0, 0), (2e0, 2)) t(f, k) GROUP BY GROUPING SETS ((f, k), (k)) HAVING k > 0;
+--> integer, double, bigint | [[2, null, 3], [2, 2.0, 3]]
+SELECT k, f, sum(6 / k) FROM (VALUES (0e0, 0), (2e0, 2)) t(f, k) GROUP BY f, ROLLUP (k) HAVING abs(f) > 0 AND grouping(k) = 1;
+--> integer, double, bigint | [[null, 2.0, 3]]
+SELECT k, f, count(*) FROM (VALUES (0e0, 0), (2e0, 2)) t(f, k) GROUP BY k, ROLLUP (f) HAVING coalesce(abs(f), 9) > k;
+--> integer, double, bigint | [[0, null, 1], [2, null, 1]]
+SELECT k, f, count(*) FROM (VALUES (0e0, 0), (2e0, 2)) t(f, k) GROUP BY f, ROLLUP (k) HAVING k IS NULL;
+--> integer, double, bigint | [[null, 0.0, 1], [null, 2.0, 1]]
+SELECT k, count(*) FROM (VALUES (0e0, 0), (2e0, 2)) t(f, k) GROUP BY k, ROLLUP (f) HAVING sum(k) > 0 AND 6 / k > 1; --> extension integer, bigint | [[2, 1], [2, 1]]

@@ -1,24 +1,21 @@
 //! A condition on the keys of a grouping is applied to its rows, so no aggregate fails for a group that is dropped.
 //!
-//! DataFusion does that for a plain key. But one with floats, maps or zones shows a value that an aggregate picks. The
+//! DataFusion does that for a plain key, though not for one that all grouping sets have. And one with floats, maps or zones shows a value that an aggregate picks. The
 //! condition is then given each row's own value, as it is in Trino.
 
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, Result};
-use datafusion::logical_expr::utils::conjunction;
-use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan};
+use datafusion::logical_expr::utils::{conjunction, grouping_set_to_exprlist};
+use datafusion::logical_expr::{Aggregate, Expr, GroupingSet, LogicalPlan};
 use holdfast_functions::ops::is_value_of_group;
 
 use super::risky_conditions::{Check, early_check};
 use crate::plan::build;
 
-/// Gives the grouping and the `conditions` above it. `None` if none of them is on such a value, and on keys alone.
+/// Gives the grouping and the `conditions` above it. `None` if there is none to move that DataFusion would leave.
 pub fn push_to_rows(conditions: &[&Expr], aggregate: &Aggregate) -> Result<Option<LogicalPlan>> {
-    if matches!(aggregate.group_expr[..], [] | [Expr::GroupingSet(_)]) {
-        return Ok(None);
-    }
     let (mut above, mut beneath) = (Vec::new(), Vec::new());
     for &condition in conditions {
         match on_rows(condition, aggregate)? {
@@ -39,23 +36,38 @@ pub fn push_to_rows(conditions: &[&Expr], aggregate: &Aggregate) -> Result<Optio
 }
 
 fn on_rows(condition: &Expr, aggregate: &Aggregate) -> Result<Option<Expr>> {
-    let is_value = |part: &Expr| matches!(part, Expr::ScalarFunction(call) if is_value_of_group(call));
+    let (keys, first_result) = (grouping_set_to_exprlist(&aggregate.group_expr)?, aggregate.group_expr_len()?);
+    let sets = match &aggregate.group_expr[..] {
+        [Expr::GroupingSet(GroupingSet::GroupingSets(sets))] => &sets[..],
+        [Expr::GroupingSet(_)] => return Ok(None),
+        _ => &[],
+    };
     let position = |column: &Column| aggregate.schema.maybe_index_of_column(column);
-    let (mut has_value, mut has_result) = (false, false);
+    let is_key = |part: &Expr| {
+        let key = part.try_as_col().and_then(position).and_then(|at| keys.get(at));
+        key.is_some_and(|key| sets.iter().all(|set| set.contains(key)))
+    };
+    let (mut is_left_to_us, mut has_other) = (false, false);
     condition.apply(|part| {
-        has_value |= is_value(part);
-        has_result |=
-            part.try_as_col().is_some_and(|it| position(it).is_none_or(|at| at >= aggregate.group_expr.len()));
-        Ok(if is_value(part) { TreeNodeRecursion::Jump } else { TreeNodeRecursion::Continue })
+        match part {
+            Expr::ScalarFunction(call) if is_value_of_group(call) => {
+                (is_left_to_us, has_other) = (true, has_other || !is_key(&call.args[0]));
+                return Ok(TreeNodeRecursion::Jump);
+            }
+            Expr::Column(_) if is_key(part) => is_left_to_us |= !sets.is_empty(),
+            Expr::Column(_) => has_other = true,
+            _ => {}
+        }
+        Ok(TreeNodeRecursion::Continue)
     })?;
     let stays = Check::is_late(condition) || condition.is_volatile() || condition.contains_scalar_subquery();
-    if !has_value || has_result || stays {
+    if !is_left_to_us || has_other || stays {
         return Ok(None);
     }
-    let outputs: Vec<&Expr> = aggregate.group_expr.iter().chain(&aggregate.aggr_expr).collect();
     let of_one_row = |part: Expr| {
         let Some(at) = part.try_as_col().and_then(position) else { return Ok(Transformed::no(part)) };
-        Ok(Transformed::yes(match outputs[at].clone().unalias_nested().data {
+        let output = keys.get(at).copied().unwrap_or_else(|| &aggregate.aggr_expr[at - first_result]);
+        Ok(Transformed::yes(match output.clone().unalias_nested().data {
             Expr::AggregateFunction(mut call) => call.params.args.remove(0),
             key => key,
         }))
