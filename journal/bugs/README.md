@@ -262,6 +262,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A scan could hang if another failed or was cancelled while it loaded their shared equality deletes](tables-equality-deletes-deadlock.md)
 - [A statement at which its REST catalog failed every time never ended](writes-11-rest-keeps-failing.md)
 - [A committing write that its successor had no room for never ended](writes-commit-without-room-never-ends.md)
+- [A write to a warehouse that may only be read was committing for ever if one read of its log failed](writes-failed-look-after-a-denial.md)
 - [A write to a warehouse whose bucket may only be read was committing for ever](writes-read-only-warehouse.md)
 
 ## Other promises

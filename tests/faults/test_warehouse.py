@@ -7,7 +7,7 @@ from collections.abc import Iterator
 
 import pytest
 
-from harness import Client, QueryFailed
+from harness import Client, QueryFailed, wait_until
 from harness.services.gateway import Answer, Gateway, Request
 from harness.services.s3 import s3_env
 
@@ -87,6 +87,18 @@ def test_a_write_to_a_bucket_that_may_only_be_read_fails(denied, clients, bucket
             assert status["error"]["code"] == "PERMISSION_DENIED"
     bucket.clear()
     assert clients[0].query("TABLE local.default.t").rows == []
+
+
+def test_a_look_that_fails_after_a_denial_leaves_no_doubt(clients, bucket):
+    def deny_and_fail_the_next_look(_: Request) -> Answer:
+        bucket.on(r"^GET \S*/_catalog/", lambda _: error_of_s3(400, "RequestTimeTooSkewed"))
+        return error_of_s3(403, "AccessDenied")
+
+    bucket.on(r"^PUT \S*/_catalog/", lambda _: error_of_s3(403, "AccessDenied"), math.inf)
+    bucket.on(r"^PUT \S*/_catalog/", deny_and_fail_the_next_look)
+    query = clients[0].submit("CREATE SCHEMA local.s")["id"]
+    wait_until(lambda: clients[0].status(query)["state"] == "failed", "the write to fail", 60)
+    assert clients[0].status(query)["error"]["code"] == "PERMISSION_DENIED"
 
 
 def test_a_refusal_settles_nothing_while_an_earlier_request_may_arrive(clients, bucket):

@@ -77,7 +77,7 @@ impl TableWrite {
         Files { storage, grant: self.grant.as_ref() }
     }
 
-    /// Some catalogs' buckets take only the endings that a table's files have.
+    /// In case a catalog's bucket takes only the endings that a table's files have.
     pub(super) fn new_marker(&self) -> String {
         format!("{}/{MARKER}{:032x}.parquet", self.folder, rand::random::<u128>())
     }

@@ -45,7 +45,7 @@ impl<'a> Committer<'a> {
 
     pub async fn run(mut self) -> Result<Settled, Unsettled> {
         let (log, token) = (&self.warehouse.log, &self.intent.token);
-        let (mut searched, mut has_offered, mut pauses) = (0, false, BACKOFF.pauses());
+        let (mut searched, mut may_be_made, mut pauses) = (0, false, BACKOFF.pauses());
         // What became of the last offer, how many have failed, and whether any may still arrive.
         let (mut offered, mut failures, mut is_unaccounted) = (None, 0, false);
         if self.intent.position > 0 && self.intent.previous.is_none() {
@@ -53,7 +53,7 @@ impl<'a> Committer<'a> {
             log.tips.raise(self.intent.position, None).await?;
         }
         for round in 0..MOST_ROUNDS {
-            let unsettled = |error| if has_offered { Unsettled::InDoubt(error) } else { Unsettled::NotSent(error) };
+            let unsettled = |error| if may_be_made { Unsettled::InDoubt(error) } else { Unsettled::NotSent(error) };
             if round > 2 || matches!(offered, Some(Err(_))) {
                 tokio::time::sleep(pauses.draw()).await;
             }
@@ -84,9 +84,10 @@ impl<'a> Committer<'a> {
                 Err(error) if will_pass(&error) => return Err(unsettled(error)),
                 decision => decision,
             };
-            has_offered = true;
             let receipt = Receipt::new(token, self.commit.query.to_string(), decision);
             let outcome = offered.insert(log.offer(&state, receipt).await);
+            // A denial is the one answer that needs no look at the log.
+            may_be_made |= !matches!(outcome, Err(Unsettled::NotSent(it)) if it.code == ErrorCode::PermissionDenied);
             is_unaccounted |= matches!(outcome, Err(Unsettled::InDoubt(_)));
             failures += usize::from(outcome.is_err());
         }
