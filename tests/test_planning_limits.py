@@ -243,3 +243,18 @@ def test_nothing_is_made_with_a_long_name_over_very_many_fields(cluster, kind):
     assert create(255) == 201
 
     assert create(30_000) == 400
+
+
+def test_a_comment_makes_no_room_for_a_long_name_over_very_many_fields(cluster):
+    row = ", ".join(f"f{n} int" for n in range(500))
+    sql = f"""CREATE TABLE w.default.t ("{"n" * 30_000}" row({row}) COMMENT '{"x" * 1_000_000}')"""
+    assert Submission(cluster.urls()[0], sql).wait() == 400
+
+
+def test_joins_do_not_add_up_more_columns_than_can_be_planned(cluster):
+    def joined(times: int) -> str:
+        wide = f"SELECT {', '.join('*' * 125)} FROM (SELECT {', '.join('*' * 128)} FROM range(1))"
+        return f"WITH t AS ({wide}) SELECT 1 FROM " + ", ".join(f"t t{n}" for n in range(times))
+
+    answer = cluster.client().request("PUT", "/v1/queries/q", {"sql": joined(4)})
+    assert "a join of more than" in answer.json()["error"]["message"]

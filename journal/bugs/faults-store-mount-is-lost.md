@@ -7,8 +7,9 @@ Kind: loss. State: fixed.
 
 **Cause.** A put makes every missing folder, the store's own too, and a missing folder reads as empty. The marker was read only at the start.
 
-**Fix.** Each request to a store in a folder fails, as in an outage, unless the folder is the one that was opened or has the marker.
+**Fix.** Each request to a store in a folder fails, as in an outage, unless the folder has the marker, or is the one that had it last.
+The one that was opened counts only until then: a tester of the fix mounted the disk late.
 
 **Cost.** Two `stat`s for each request to such a store, other than a read that succeeds.
 
-**Test.** `crates/store/src/mounted.rs::a_store_neither_seems_empty_nor_takes_writes_until_its_disk_is_back`
+**Test.** `crates/store/src/mounted.rs::a_store_neither_seems_empty_nor_takes_writes_until_its_disk_is_back`, and the next there

@@ -7,7 +7,8 @@ Kind: crash. State: fixed.
 
 **Cause.** Iceberg's library keeps several copies of each field's full name, while the budgets went by the size of the text.
 
-**Fix.** A schema is neither made nor read if its full names are over 32 times as long as its text, and the cache weighs them.
+**Fix.** A schema is neither made nor read if its full names are over 32 times as long as its text, or take over 1 MiB and 512 bytes for each field: a comment got round the first
+alone. The cache weighs them, and commits to wide tables take turns.
 
-**Test.** `tests/test_planning_limits.py::test_nothing_is_made_with_a_long_name_over_very_many_fields`,
+**Test.** `tests/test_planning_limits.py::test_nothing_is_made_with_a_long_name_over_very_many_fields`, and the next there;
 `crates/catalog/src/iceberg/parse.rs::a_long_name_over_very_many_fields_is_refused`

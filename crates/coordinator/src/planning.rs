@@ -26,11 +26,20 @@ type CatalogSet = BTreeSet<String>;
 pub struct Planning {
     /// Only its pool of blocking threads is used.
     threads: Option<Runtime>,
-    /// For those that are being planned too.
-    queue: Arc<Places>,
+    /// For those that are being planned too. A statement that has had to wait for one catalog's bulkhead is in that
+    /// catalog's queue, and one that has for several in `Queue::Several`.
+    queues: InUse<Queue, Places>,
+    queue_length: usize,
     /// Of all bulkheads together.
     all_threads: Arc<Places>,
     bulkheads: Arc<Bulkheads>,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+enum Queue {
+    New,
+    Of(String),
+    Several,
 }
 
 struct Bulkheads {
@@ -161,7 +170,8 @@ impl Planning {
             .build()?;
         Ok(Self {
             threads: Some(pool),
-            queue: Arc::new(Places::new(threads + queue.max(PERMITS_OF_LONGEST), PERMITS_OF_LONGEST)),
+            queues: InUse::new(),
+            queue_length: threads + queue.max(PERMITS_OF_LONGEST),
             all_threads: Arc::new(Places::new(threads * bulkheads, 1)),
             bulkheads: Arc::new(Bulkheads {
                 threads_each: threads,
@@ -179,11 +189,9 @@ impl Planning {
         sql_bytes: usize,
         work: impl Fn(Arc<Seat>) -> F,
     ) -> Result<T, QueryError> {
-        let full = || QueryError::new(ErrorCode::Overloaded, "too many queries are waiting to be planned");
-        let permits = 1 + (sql_bytes / SQL_BYTES_PER_PERMIT) as u32;
-        let _queued = self.queue.clone().try_take(user, permits).ok_or_else(full)?;
         let mut catalogs = CatalogSet::new();
         loop {
+            let _queued = self.queue_up(&catalogs, user, sql_bytes)?;
             let place = self.bulkheads.enter(&catalogs, user).await;
             let thread = self.all_threads.clone().take(user).await;
             let (bulkheads, at) = (self.bulkheads.clone(), Mutex::new((catalogs, Some(place))));
@@ -205,6 +213,17 @@ impl Planning {
                 Err(more) => catalogs = more,
             }
         }
+    }
+
+    fn queue_up(&self, catalogs: &CatalogSet, user: &str, sql_bytes: usize) -> Result<Place, QueryError> {
+        let queue = match catalogs.first() {
+            None => Queue::New,
+            Some(only) if catalogs.len() == 1 => Queue::Of(only.clone()),
+            Some(_) => Queue::Several,
+        };
+        let places = self.queues.get(&queue, || Places::new(self.queue_length, PERMITS_OF_LONGEST));
+        let full = || QueryError::new(ErrorCode::Overloaded, "too many queries are waiting to be planned");
+        places.try_take(user, 1 + (sql_bytes / SQL_BYTES_PER_PERMIT) as u32).ok_or_else(full)
     }
 
     /// For a query that has been accepted, and so is never refused.
@@ -277,6 +296,33 @@ mod tests {
             answers.add_permits(1);
         };
         assert!(tokio::join!(stuck, others).0.iter().all(Result::is_ok));
+    }
+
+    #[tokio::test]
+    async fn statements_for_a_catalog_that_is_down_fill_no_queue_but_its_own() {
+        let (planning, answers) = (Arc::new(Planning::new(1, 4, 0).unwrap()), Arc::new(Semaphore::new(0)));
+        let reached = Arc::new(Semaphore::new(0));
+        for user in ["ann", "bob"].into_iter().cycle().take(2 * PERMITS_OF_LONGEST) {
+            let (planning, answers, told) = (planning.clone(), answers.clone(), reached.clone());
+            let stuck = tokio::spawn(async move {
+                let ask = |seat: Arc<Seat>| {
+                    let (answers, told) = (answers.clone(), told.clone());
+                    async move {
+                        told.add_permits(1);
+                        seat.reach("down").await;
+                        Ok(drop(answers.acquire().await))
+                    }
+                };
+                planning.run(user, 0, ask).await
+            });
+            tokio::select! {
+                _ = stuck => {}
+                permit = reached.acquire() => permit.unwrap().forget(),
+            }
+        }
+        let planned = planning.run("eve", 0, async |_| Ok(())).await;
+        answers.close();
+        assert_eq!(planned, Ok(()));
     }
 
     /// Whether a statement that names `catalogs` is planned while others join many with one that is down.

@@ -153,7 +153,7 @@ pub struct Settings {
     #[arg(long, value_name = "N", default_value_t = 16, value_parser = value_parser!(u16).range(1..))]
     pub planning_threads: u16,
 
-    /// Queries of each class that may wait to be planned. More are refused with 429.
+    /// Queries of each class that may wait to be planned, and as many for each catalog. More are refused with 429.
     #[arg(long, value_name = "N", default_value_t = 2048)]
     pub planning_queue: usize,
 

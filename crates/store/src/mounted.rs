@@ -15,6 +15,7 @@ use object_store::{
     CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
     PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
+use parking_lot::Mutex;
 
 #[derive(Debug)]
 pub struct Mounted<T> {
@@ -25,8 +26,8 @@ pub struct Mounted<T> {
 #[derive(Clone, Debug)]
 struct Root {
     path: Arc<PathBuf>,
-    /// Its device and inode when it was opened.
-    identity: (u64, u64),
+    /// Its device and inode when it was last seen with the marker, or else when it was opened.
+    identity: Arc<Mutex<(u64, u64)>>,
 }
 
 fn identity(path: &std::path::Path) -> io::Result<(u64, u64)> {
@@ -35,15 +36,27 @@ fn identity(path: &std::path::Path) -> io::Result<(u64, u64)> {
 
 impl<T> Mounted<T> {
     pub fn new(store: T, root: &std::path::Path) -> io::Result<Self> {
-        Ok(Self { store, root: Root { path: Arc::new(root.into()), identity: identity(root)? } })
+        let identity = Arc::new(Mutex::new(identity(root)?));
+        Ok(Self { store, root: Root { path: Arc::new(root.into()), identity } })
     }
 }
 
 impl Root {
-    /// A disk that is mounted again may be another device, but it has the store's marker.
+    /// A disk that is mounted late, or again, is another device. But it has the store's marker.
+    fn adopt(&self, found: (u64, u64)) -> bool {
+        let is_store = self.path.join(PAIRING).exists() && identity(&self.path).is_ok_and(|it| it == found);
+        if is_store {
+            *self.identity.lock() = found;
+        }
+        is_store
+    }
+
     async fn check(self) -> Result<()> {
         let look = move || {
-            if identity(&self.path).is_ok_and(|it| it == self.identity) || self.path.join(PAIRING).exists() {
+            let known = *self.identity.lock();
+            if let Ok(found) = identity(&self.path)
+                && (found == known || self.adopt(found))
+            {
                 return Ok(());
             }
             let message = format!("{} is no longer the store; is its disk mounted?", self.path.display());
@@ -84,6 +97,8 @@ impl<T: ObjectStore> ObjectStore for Mounted<T> {
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         match self.store.get_opts(path, options.clone()).await {
             Err(Error::NotFound { .. }) => self.root.around(self.store.get_opts(path, options)).await,
+            // A node reads that before it takes work.
+            found if path.as_ref() == PAIRING => self.root.clone().check().await.and(found),
             found => found,
         }
     }
@@ -125,4 +140,20 @@ async fn a_store_neither_seems_empty_nor_takes_writes_until_its_disk_is_back() {
     std::fs::rename(away.join("pages"), root.join("pages")).unwrap();
     assert_eq!(store.get(&key).await.unwrap().bytes().await.unwrap(), "page");
     store.put(&key, "other".into()).await.unwrap();
+}
+
+#[tokio::test]
+async fn the_folder_beneath_a_disk_that_was_mounted_late_is_never_the_store_again() {
+    use object_store::ObjectStoreExt;
+
+    let disks = tempfile::tempdir().unwrap();
+    let [root, bare, disk] = ["store", "bare", "disk"].map(|name| disks.path().join(name));
+    let store = crate::open(root.to_str().unwrap()).unwrap();
+    std::fs::create_dir_all(disk.join("cluster")).and_then(|()| std::fs::write(disk.join(PAIRING), "marker")).unwrap();
+    std::fs::rename(&root, &bare).and_then(|()| std::fs::rename(&disk, &root)).unwrap();
+    store.get(&PAIRING.into()).await.unwrap();
+
+    std::fs::rename(&root, &disk).and_then(|()| std::fs::rename(&bare, &root)).unwrap();
+
+    assert!(store.put(&"pages/0".into(), "page".into()).await.is_err());
 }

@@ -12,8 +12,9 @@ use serde_json::{Value, json};
 use super::metadata::FIRST_PARTITION_FIELD_ID;
 
 const UNKNOWN_TO_THE_LIBRARY: [&str; 3] = ["geometry", "geography", "unknown"];
-/// A field takes some 60 bytes of text, so full names may have about 2,000 on average.
 const MOST_GROWTH_OF_NAMES: usize = 32;
+const NAME_BYTES_PER_FIELD: usize = 512;
+const SPARE_NAME_BYTES: usize = 1 << 20;
 
 /// A type that the library does not know becomes `variant`, which it knows and which no query may read either. So the
 /// other columns can be read.
@@ -31,20 +32,24 @@ fn schema_from(json: Value) -> Parsed<Schema> {
 /// The library keeps several copies of each field's full name, such as `a.b.c`. So a long name with many fields below
 /// it would take memory out of all proportion to its text.
 pub fn check_full_names(schema: &Value) -> Parsed<()> {
-    let fits = bytes_of_full_names(schema, 0) <= MOST_GROWTH_OF_NAMES * schema.to_string().len();
+    let mut lengths = Vec::new();
+    measure_full_names(schema, 0, &mut lengths);
+    // The text can be padded with a comment, but the fields cannot.
+    let (by_text, by_fields) = (MOST_GROWTH_OF_NAMES * schema.to_string().len(), NAME_BYTES_PER_FIELD * lengths.len());
+    let fits = lengths.iter().sum::<usize>() <= by_text.min(SPARE_NAME_BYTES + by_fields);
     fits.then_some(()).ok_or("the name of a column is too long for so many fields within it".into())
 }
 
 /// Of the fields within a type whose own full name has `prefix_bytes`.
-fn bytes_of_full_names(ty: &Value, prefix_bytes: usize) -> usize {
+fn measure_full_names(ty: &Value, prefix_bytes: usize, lengths: &mut Vec<usize>) {
     let fields = ty["fields"].as_array().into_iter().flatten();
     let fields = fields.map(|field| (field["name"].as_str().unwrap_or_default(), &field["type"]));
     let parts = ["element", "key", "value"].into_iter().filter_map(|name| Some((name, ty.get(name)?)));
-    let with_those_within = |(name, ty): (&str, _)| {
+    for (name, ty) in fields.chain(parts) {
         let bytes = prefix_bytes + 1 + name.len();
-        bytes + bytes_of_full_names(ty, bytes)
-    };
-    fields.chain(parts).map(with_those_within).sum()
+        lengths.push(bytes);
+        measure_full_names(ty, bytes, lengths);
+    }
 }
 
 /// For `deserialize_with`.

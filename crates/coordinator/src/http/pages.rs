@@ -8,7 +8,8 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use holdfast_net::{ApiError, JsonBody, Paid, User};
-use holdfast_protocol::{ErrorCode, QueryError};
+use holdfast_protocol::{Column, ErrorCode, QueryError};
+use holdfast_shuffle::Page;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -38,11 +39,18 @@ pub async fn page(
     if headers.get_all(ACCEPT).iter().any(|accepted| accepted.to_str().is_ok_and(|accepted| accepted.contains(ARROW))) {
         return Ok((labels, Extension(Paid), [(CONTENT_TYPE, ARROW)], charge.cover(page.page.ipc)?).into_response());
     }
-    let is_small = page.page.rows * page.log.acceptance.columns.len() as u64 <= VALUES_ENCODED_IN_PLACE
-        && page.page.ipc.len() <= BYTES_ENCODED_IN_PLACE;
+    let is_small = is_small_as_json(&page.page, &page.log.acceptance.columns);
     let encode = move || charge.cover(bounded(|| to_json(&page))?);
     let body = if is_small { encode()? } else { in_background(&user.name, encode).await? };
     Ok((labels, Extension(Paid), [(CONTENT_TYPE, "application/json")], body).into_response())
+}
+
+/// A nested value may be far larger as JSON: NULLs take no bytes as Arrow, and each row repeats its fields' names.
+fn is_small_as_json(page: &Page, columns: &[Column]) -> bool {
+    let is_nested = |column: &Column| ["array(", "map(", "row("].iter().any(|it| column.sql_type.starts_with(it));
+    page.rows * columns.len() as u64 <= VALUES_ENCODED_IN_PLACE
+        && page.ipc.len() <= BYTES_ENCODED_IN_PLACE
+        && !columns.iter().any(is_nested)
 }
 
 fn to_json(page: &NumberedPage) -> Result<Vec<u8>, QueryError> {
@@ -73,4 +81,11 @@ pub async fn acknowledge(
     JsonBody(Acknowledgement { page }): JsonBody<Acknowledgement>,
 ) -> Result<Json<Value>, ApiError> {
     Ok(Json(json!({ "acknowledged": service.acknowledge(&user, &query, page).await? })))
+}
+
+#[test]
+fn no_nested_value_is_encoded_in_place() {
+    let page = Page::empty(&arrow::datatypes::Schema::empty()).unwrap();
+    let is_small = |ty: &str| is_small_as_json(&page, &[Column { name: "x".into(), sql_type: ty.into() }]);
+    assert!(is_small("decimal(15,2)") && !is_small("array(array(unknown))"));
 }

@@ -315,7 +315,7 @@ impl QueryService {
     ) -> Result<Planned, QueryError> {
         let tables = VisibleTables::new(self, &user).planned_at(seat);
         let planned = holdfast_planner::plan(&sql, &tables, &context, &self.settings.planner, fleet).await?;
-        if planned.columns.iter().map(|it| it.name.len() + it.sql_type.len()).sum::<usize>() > MAX_COLUMN_BYTES {
+        if serde_json::json!(planned.columns).to_string().len() > MAX_COLUMN_BYTES {
             let message =
                 format!("the names and types of the result's columns take over {} MiB", MAX_COLUMN_BYTES >> 20);
             return Err(QueryError::new(ErrorCode::QueryTooComplex, message));

@@ -10,6 +10,7 @@ use super::relation::name_fields;
 use super::scope::{Field, Names, Relation, Scope};
 use super::subquery::{Conjunct, Step, as_outer};
 use super::{Binder, Result, at, invalid};
+use crate::limits::MAX_JOINED_COLUMNS;
 use crate::plan::build;
 use crate::plan::{Apply, apply, outer_references};
 use crate::syntax::SqlError;
@@ -26,6 +27,9 @@ impl Binder<'_> {
         }
         let right = self.relation(&join.right, outer, &lateral.nested(Names::Columns(&left.fields)))?;
         let both = [left.fields.as_slice(), &right.fields].concat();
+        if both.len() > MAX_JOINED_COLUMNS {
+            return Err(SqlError::too_complex(format!("a join of more than {MAX_JOINED_COLUMNS} columns")));
+        }
         let scope = lateral.nested(Names::Columns(&both));
         let pairs = shared_columns(&join.condition, &left.fields, &right.fields)?;
         let mut conjuncts = match &join.condition {

@@ -11,6 +11,7 @@ pub use plan::{check_column_type, check_constants, check_plan, check_value_type}
 
 /// Of a `SELECT`, with all that its stars stand for. DataFusion compares each with each other, and cannot be interrupted.
 pub const MAX_EXPANDED_COLUMNS: usize = 16_384;
+pub const MAX_JOINED_COLUMNS: usize = 50_000;
 const MAX_OPERATORS: usize = 5_000;
 const MAX_INLINED_SIZE: usize = 150_000;
 /// Each copy counts, since each is encoded by itself, for the ledger and for workers.
