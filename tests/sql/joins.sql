@@ -240,3 +240,6 @@ WITH t(k) AS (VALUES 1, 2), u(k) AS (VALUES 2) SELECT k, current_date() FROM t A
 WITH t(k) AS (VALUES 1, 2), u(k) AS (VALUES 2) SELECT k, INTERVAL '1.5' DAY FROM t ANTI JOIN u USING (k); --> fails NOT_SUPPORTED: write LEFT or AS
 WITH t(k) AS (VALUES 1, 2), u(k) AS (VALUES 2) SELECT +k FROM t ANTI JOIN u USING (k); --> refused: write LEFT or AS
 WITH t(k) AS (VALUES 1, 2), u(k) AS (VALUES 2) SELECT +anti.k FROM t anti JOIN u ON anti.k = u.k; --> integer | [[2]]
+
+SELECT * FROM (VALUES (1e0, 5)) a(f, t) ASOF JOIN (VALUES (1e0, 1)) b(f, t) MATCH_CONDITION (a.t >= b.t) USING (f);
+--> fails NOT_SUPPORTED: as the key of an ASOF join

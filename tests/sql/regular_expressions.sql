@@ -70,3 +70,5 @@ SELECT regexp_like('ABCDEF', '((?i)abc)def'), regexp_like('ABCdef', '((?i)abc)de
   regexp_like('a' || chr(10) || 'b', '((?s)a).b'), regexp_extract('xABCdef', '((?i)abc)(def)', 1), regexp_like('A', '(?=(?i)a)a');
 --> boolean, boolean, boolean, boolean, varchar(7), boolean | [[false, true, false, false, "ABC", false]]
 SELECT regexp_like('Ab', '(?x)((?i)a #c)' || chr(10) || ') b'); --> extension boolean | [[true]]
+SELECT regexp_like('a', '(?:(?i)$)+'), regexp_replace('aB', '(?:(?i)^A)+b?', '-'), regexp_replace('ab', '(?:(?i))*b', '-');
+--> boolean, varchar(5), varchar(5) | [[true, "-B", "a-"]]

@@ -1,7 +1,7 @@
 //! Joins of every kind, with `ON`, `USING` or `NATURAL`.
 
 use datafusion::logical_expr::utils::conjunction;
-use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, LogicalPlanBuilder, lit};
+use datafusion::logical_expr::{Expr, ExprSchemable, JoinType, LogicalPlan, LogicalPlanBuilder, lit};
 use holdfast_functions::{Typed, cast, ops};
 use holdfast_protocol::ErrorCode;
 use itertools::Itertools;
@@ -163,6 +163,11 @@ impl Binder<'_> {
         let (comparison, steps) = self.in_clause("MATCH_CONDITION", |binder| binder.predicate(nearest, scope))?;
         if !steps.is_empty() || conjuncts.iter().any(|(_, steps)| !steps.is_empty()) {
             return Err(SqlError::not_supported(nearest.span, "a subquery in the condition of an ASOF join"));
+        }
+        let both = left.schema().join(right.schema())?;
+        let is_float = |key: &Expr| key.get_type(&both).is_ok_and(|it| it.is_floating());
+        if conjuncts.iter().any(|(it, _)| matches!(it, Expr::BinaryExpr(equality) if is_float(&equality.left))) {
+            return Err(SqlError::not_supported(nearest.span, "a real or a double as the key of an ASOF join"));
         }
         let keys = conjunction(conjuncts.into_iter().map(|(condition, _)| condition).filter(|it| *it != lit(true)));
         LogicalPlanBuilder::from(left)

@@ -149,7 +149,7 @@ impl<'a> Translator<'a> {
         const EMPTY: [&str; 12] = ["^", "$", r"\A", r"\b", r"\B", r"\G", r"\z", "(?=", "(?!", "(?<=", "(?<!", ")"];
         let mut atom = &self.out[start..];
         while let Some(flagged) = atom.strip_prefix("(?")
-            && let Some(inside) = flagged.trim_start_matches(['i', 'm', 's', 'x', '-']).strip_prefix(':')
+            && let Some(inside) = flagged.trim_start_matches(['i', 'm', 's', 'x', '-']).strip_prefix([':', ')'])
         {
             atom = inside;
         }
