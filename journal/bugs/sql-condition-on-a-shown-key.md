@@ -9,6 +9,8 @@ Kind: promise. State: fixed.
 
 **Fix.** The condition is applied to each row's own value, before the grouping (`optimize/key_conditions.rs`). As in Trino, one with a subquery is not.
 
+A tester of this fix found that the moved condition was taken for one on the keys of a grouping further down, and so met the rows of a sum. It now holds only the plain value.
+
 **Cost.** A condition that tells equal keys apart, as `1 / f > 0` does the two zeros, keeps only those rows of a group that pass it. Trino does the same.
 
 **Test.** `tests/sql/guards.sql`

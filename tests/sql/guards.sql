@@ -213,3 +213,20 @@ SELECT k, f, count(*) FROM (VALUES (0e0, 0), (2e0, 2)) t(f, k) GROUP BY k, ROLLU
 SELECT k, f, count(*) FROM (VALUES (0e0, 0), (2e0, 2)) t(f, k) GROUP BY f, ROLLUP (k) HAVING k IS NULL;
 --> integer, double, bigint | [[null, 0.0, 1], [null, 2.0, 1]]
 SELECT k, count(*) FROM (VALUES (0e0, 0), (2e0, 2)) t(f, k) GROUP BY k, ROLLUP (f) HAVING sum(k) > 0 AND 6 / k > 1; --> extension integer, bigint | [[2, 1], [2, 1]]
+
+-- A key that is the result of an inner grouping stays one.
+WITH t(k, x) AS (VALUES (1, 9e0), (1, -1e0), (2, 3e0), (2, 2e0), (3, 1e0))
+SELECT * FROM (SELECT DISTINCT k, sum(x) s FROM t GROUP BY k) WHERE s * 2 > 8;
+--> integer, double | [[2, 5.0], [1, 8.0]]
+WITH t(k, x) AS (VALUES (1, 9e0), (1, -1e0), (2, 3e0), (2, 2e0), (3, 1e0))
+SELECT * FROM (SELECT k, avg(k) s FROM t GROUP BY k UNION SELECT 0, 7e0) WHERE round(s) > 2;
+--> integer, double | [[0, 7.0], [3, 3.0]]
+WITH t(k, x) AS (VALUES (1, 9e0), (1, -1e0), (2, 3e0), (2, 2e0), (3, 1e0))
+SELECT s, count(*) FROM (SELECT min(x) s FROM t GROUP BY k) GROUP BY s HAVING s / 2 > 0;
+--> double, bigint | [[2.0, 1], [1.0, 1]]
+WITH t(k, x) AS (VALUES (1, 9e0), (1, -1e0), (2, 3e0), (2, 2e0), (3, 1e0))
+SELECT h, count(*) FROM (SELECT histogram(x) h FROM t GROUP BY k) GROUP BY h HAVING cardinality(h) = 1;
+--> map(double, bigint), bigint | [[{"1.0": 1}, 1]]
+WITH t(k, x) AS (VALUES (1, 9e0), (1, -1e0), (2, 3e0), (2, 2e0), (3, 1e0))
+SELECT x, count(*) FROM (SELECT x, sum(6 / (k - 3)) FROM t GROUP BY x, k) GROUP BY x HAVING abs(x) > 2;
+--> double, bigint | [[3.0, 1], [9.0, 1]]

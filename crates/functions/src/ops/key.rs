@@ -12,12 +12,11 @@ use arrow::compute::{is_null, nullif};
 use arrow::datatypes::{DataType, Float32Type, Float64Type};
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::logical_expr::expr::ScalarFunction;
+use datafusion::logical_expr::expr::{AggregateFunction, ScalarFunction};
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator, lit};
 
 use super::constant::fold;
 use crate::aggregate::function;
-use crate::cast::cast;
 use crate::{Context, Kernel, Registry, RowField, Type, Typed, Zone};
 
 const KEY: Kernel = Kernel::new("$key", |call| key_array(&call.array(0)?, call.arg_type(0)));
@@ -30,8 +29,10 @@ const LOW_KEY: Kernel = Kernel::new("$low_key", |call| match call.arg_type(0) {
 pub const NAN_FIRST: Kernel = Kernel::new("$nan_first", |call| Ok(floats(&call.array(0)?, -1., -0.)));
 pub const NAN_LAST: Kernel = Kernel::new("$nan_last", |call| Ok(floats(&call.array(0)?, 1., -0.)));
 /// 1 for -0.0, and 0 for any other number.
-const MINUS_ZERO: Kernel =
-    Kernel::new("$minus_zero", |call| call.map1(|number: f64| Ok(i8::from(number == 0. && number.is_sign_negative()))));
+const MINUS_ZERO: Kernel = Kernel::new("$minus_zero", |call| match call.arg_type(0) {
+    Type::Real => call.map1(|number: f32| Ok(i8::from(number == 0. && number.is_sign_negative()))),
+    _ => call.map1(|number: f64| Ok(i8::from(number == 0. && number.is_sign_negative()))),
+});
 /// A group's key, negated if the second argument says that all its rows have -0.0.
 const WITH_SIGN: Kernel = Kernel::new("$with_sign", |call| {
     let (keys, flags) = (call.array(0)?, call.array(1)?);
@@ -57,10 +58,10 @@ pub fn key(value: Typed) -> Expr {
 /// One of the values of a group, from its `key` and aggregates of its rows. `None` if the key is the value.
 ///
 /// Only a zone depends on the order of the rows. Where a grouping set lacks the key, it is NULL.
-pub fn value_of_group(value: Typed, key: Expr, context: &Context) -> Result<Option<Typed>> {
+pub fn value_of_group(value: Typed, key: Expr, context: &Context) -> Option<Typed> {
     let ty = value.ty.clone();
     let expr = if ty.is_float() {
-        let is_minus_zero = MINUS_ZERO.call(vec![cast(value, &Type::Double, context)?], Type::Tinyint, context);
+        let is_minus_zero = MINUS_ZERO.call(vec![value], Type::Tinyint, context);
         let all_are = function("min").call(vec![is_minus_zero.expr]).eq(lit(1_i8));
         WITH_SIGN.call(vec![Typed::new(key, ty.clone()), Typed::new(all_are, Type::Boolean)], ty.clone(), context).expr
     } else if has_key(&ty) {
@@ -68,15 +69,27 @@ pub fn value_of_group(value: Typed, key: Expr, context: &Context) -> Result<Opti
         let sample = Typed::new(function(sample).call(vec![value.expr]), ty.clone());
         SAMPLE.call(vec![Typed::new(key, key_type(&ty)), sample], ty.clone(), context).expr
     } else {
-        return Ok(None);
+        return None;
     };
-    Ok(Some(Typed { expr, ty }))
+    Some(Typed { expr, ty })
 }
 
-/// Whether the call gives the [value](value_of_group) of a group. Of a group of one row, each aggregate in it is its own
-/// argument.
-pub fn is_value_of_group(call: &ScalarFunction) -> bool {
-    [WITH_SIGN.name, SAMPLE.name].contains(&call.name())
+/// If the expression is the [value](value_of_group) of a group: its key, and the value of each row. `aggregate` gives
+/// the call behind a column.
+pub fn value_of_rows(shown: &Expr, aggregate: impl Fn(&Expr) -> Option<AggregateFunction>) -> Option<(&Expr, Expr)> {
+    let Expr::ScalarFunction(call) = shown else { return None };
+    let argument = |column, names: &[&str]| {
+        let mut call = aggregate(column).filter(|it| names.contains(&it.func.name()) && it.params.filter.is_none())?;
+        call.params.args.pop()
+    };
+    match &call.args[..] {
+        [key, sample] if call.name() == SAMPLE.name => Some((key, argument(sample, &["greatest_bits", "arbitrary"])?)),
+        [key, Expr::BinaryExpr(all_are)] if call.name() == WITH_SIGN.name => match argument(&all_are.left, &["min"])? {
+            Expr::ScalarFunction(mut sign) if sign.name() == MINUS_ZERO.name => Some((key, sign.args.pop()?)),
+            _ => None,
+        },
+        _ => None,
+    }
 }
 
 /// The condition, with a group's key in place of its [value](value_of_group) wherever the sign of zero cannot matter. It then

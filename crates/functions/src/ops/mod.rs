@@ -24,9 +24,7 @@ pub use compare::{Comparison, between, compare, implied_equality, in_list, is_di
 pub use conditional::{case, coalesce, if_then, nullif};
 pub use constant::{fold, is_trivial};
 pub use key::{NAN_FIRST, NAN_LAST};
-pub use key::{
-    has_key, is_key, is_value_of_group, key, key_array, key_type, on_keys_of_groups, sort_key, value_of_group,
-};
+pub use key::{has_key, is_key, key, key_array, key_type, on_keys_of_groups, sort_key, value_of_group, value_of_rows};
 pub use like::like;
 pub use logic::{and, is_null, not, or};
 pub use operands::{Purpose, comparands, read_text, unify};

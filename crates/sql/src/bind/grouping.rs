@@ -209,7 +209,7 @@ impl Binder<'_> {
             (Expr::Column(column), Written::Column(..)) => column.clone(),
             _ => self.ids.fresh("key"),
         };
-        let shown = ops::value_of_group(value, input.clone().into(), self.context)?;
+        let shown = ops::value_of_group(value, input.clone().into(), self.context);
         let shown = shown.map(|shown| self.block.aggregates.add(shown, "sample", &mut self.ids)).transpose()?;
         let shown = shown.map(|shown| shown.expr);
         let column = if shown.is_some() { self.ids.fresh("key") } else { input.clone() };

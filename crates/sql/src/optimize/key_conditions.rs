@@ -5,11 +5,11 @@
 
 use std::sync::Arc;
 
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, Result};
+use datafusion::common::Result;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::utils::{conjunction, grouping_set_to_exprlist};
 use datafusion::logical_expr::{Aggregate, Expr, GroupingSet, LogicalPlan};
-use holdfast_functions::ops::is_value_of_group;
+use holdfast_functions::ops::value_of_rows;
 
 use super::risky_conditions::{Check, early_check};
 use crate::plan::build;
@@ -42,35 +42,38 @@ fn on_rows(condition: &Expr, aggregate: &Aggregate) -> Result<Option<Expr>> {
         [Expr::GroupingSet(_)] => return Ok(None),
         _ => &[],
     };
-    let position = |column: &Column| aggregate.schema.maybe_index_of_column(column);
-    let is_key = |part: &Expr| {
-        let key = part.try_as_col().and_then(position).and_then(|at| keys.get(at));
-        key.is_some_and(|key| sets.iter().all(|set| set.contains(key)))
+    let position = |part: &Expr| aggregate.schema.maybe_index_of_column(part.try_as_col()?);
+    let common_key =
+        |part: &Expr| keys.get(position(part)?).copied().filter(|key| sets.iter().all(|set| set.contains(key)));
+    let call = |part: &Expr| match aggregate
+        .aggr_expr
+        .get(position(part)?.checked_sub(first_result)?)?
+        .clone()
+        .unalias_nested()
+        .data
+    {
+        Expr::AggregateFunction(call) => Some(call),
+        _ => None,
     };
     let (mut is_left_to_us, mut has_other) = (false, false);
-    condition.apply(|part| {
-        match part {
-            Expr::ScalarFunction(call) if is_value_of_group(call) => {
-                (is_left_to_us, has_other) = (true, has_other || !is_key(&call.args[0]));
-                return Ok(TreeNodeRecursion::Jump);
-            }
-            Expr::Column(_) if is_key(part) => is_left_to_us |= !sets.is_empty(),
-            Expr::Column(_) => has_other = true,
-            _ => {}
-        }
-        Ok(TreeNodeRecursion::Continue)
-    })?;
-    let stays = Check::is_late(condition) || condition.is_volatile() || condition.contains_scalar_subquery();
-    if !is_left_to_us || has_other || stays {
-        return Ok(None);
-    }
     let of_one_row = |part: Expr| {
-        let Some(at) = part.try_as_col().and_then(position) else { return Ok(Transformed::no(part)) };
-        let output = keys.get(at).copied().unwrap_or_else(|| &aggregate.aggr_expr[at - first_result]);
-        Ok(Transformed::yes(match output.clone().unalias_nested().data {
-            Expr::AggregateFunction(mut call) => call.params.args.remove(0),
-            key => key,
-        }))
+        let own = match value_of_rows(&part, call) {
+            Some((key, value)) if common_key(key).is_some() => {
+                is_left_to_us = true;
+                value
+            }
+            _ if let Some(key) = common_key(&part) => {
+                is_left_to_us |= !sets.is_empty();
+                key.clone().unalias_nested().data
+            }
+            _ => {
+                has_other |= matches!(part, Expr::Column(_));
+                return Ok(Transformed::no(part));
+            }
+        };
+        Ok(Transformed::new(own, true, TreeNodeRecursion::Jump))
     };
-    condition.clone().transform_up(of_one_row).data().map(Some)
+    let on_rows = condition.clone().transform_down(of_one_row)?.data;
+    let stays = Check::is_late(condition) || condition.is_volatile() || condition.contains_scalar_subquery();
+    Ok((is_left_to_us && !has_other && !stays).then_some(on_rows))
 }
