@@ -14,7 +14,7 @@ loss during a repair, a takeover during the second loss.
 We chose the second, and kept the one common event, a task finishing, incremental. The rule is one sentence: a task is
 *missing* if its output is wanted and not available, and a missing task wants what it reads. A first run, a backup for a
 silent worker, a rebuild five stages deep and the first moments after a takeover all come out of that sentence
-(`owner/query/lineage.rs`). So does "rebuild each output once, however many readers want it": readers never ask for a
+(`owner/query/graph/lineage.rs`). So does "rebuild each output once, however many readers want it": readers never ask for a
 rebuild, they only report facts.
 
 ## The same idea on the wire
