@@ -121,6 +121,42 @@ def write_calendars(tables: Path) -> None:
         name_schema(file, b"hive_schema")
 
 
+def write_spark_intervals(tables: Path) -> None:
+    """As Spark stores them: microseconds in 64 bits, and months in 32."""
+
+    def record(**types: object) -> dict:
+        return {"type": "struct", "fields": [{"name": name, "type": it} for name, it in types.items()]}
+
+    def marks(**types: object) -> dict:
+        return {"sql.parquet.row.metadata": json.dumps(record(**types))}
+
+    months = pa.array([14, -3, None], pa.int32())
+    columns = {
+        "n": [1, 2, 3],
+        "wait": [93_784_500_000, -1000, None],
+        "age": months,
+        "list": pa.ListArray.from_arrays([0, 1, 2, 3], months),
+        "map": pa.array([[(5, 2_000_000)]] * 3, pa.map_(pa.int64(), pa.int64())),
+        "record": [{"n": 1, "wait": 3_600_000_000}] * 3,
+        "fine": [1, 2, 3],
+        "steady": [2_000_000] * 3,
+    }
+    types = marks(
+        dropped="interval day",
+        n="long",
+        wait="interval day to second",
+        age="interval year to month",
+        list={"type": "array", "elementType": "interval month"},
+        map={"type": "map", "keyType": "long", "valueType": "interval second"},
+        record=record(n="long", wait="interval hour"),
+        fine="interval second",
+        steady="interval second",
+    )
+    write(tables / "spark_intervals/a.parquet", columns, types, write_page_index=True)
+    write(tables / "spark_retyped/a.parquet", {"v": [1000]}, marks(v="interval second"))
+    write(tables / "spark_retyped/b.parquet", {"v": [1000]}, marks(v="long"))
+
+
 def name_schema(file: Path, name: bytes) -> None:
     """PyArrow calls every schema `schema`. In the footer a text follows its length."""
     data = file.read_bytes()
@@ -260,7 +296,7 @@ def tables(tmp_path_factory) -> Path:
     tables = tmp_path_factory.mktemp("messy") / "tables"
     for write_some in (write_tables, write_listings, write_names_and_partitions, write_calendars, write_checksums):
         write_some(tables)
-    for write_some in (write_conversions, write_footers, write_marks_and_names):
+    for write_some in (write_conversions, write_footers, write_marks_and_names, write_spark_intervals):
         write_some(tables)
     return tables
 
@@ -294,6 +330,17 @@ def client(tables) -> Iterator[Client]:
         ("SELECT * FROM drift ORDER BY 1", [(1, 1.0, None), (2, 2.5, "x")]),
         ("SELECT count(*) FROM waits WHERE days = INTERVAL '2' DAY", [(20000,)]),
         ("SELECT DISTINCT to_milliseconds(nested.spans[2]) FROM waits", [(172_801_000,)]),
+        (
+            "SELECT CAST(wait AS varchar), CAST(age AS varchar) FROM spark_intervals ORDER BY n",
+            [("1 02:03:04.500", "1-2"), ("-0 00:00:00.001", "-0-3"), (None, None)],
+        ),
+        (
+            "SELECT month(list[1]), second(map[5]), hour(record.wait), record.n FROM spark_intervals WHERE n = 1",
+            [(2, 2, 1, 1)],
+        ),
+        ("SELECT n FROM spark_intervals WHERE wait = INTERVAL '1 02:03:04.5' DAY TO SECOND", [(1,)]),
+        ("SELECT n FROM spark_intervals WHERE wait > INTERVAL '-0.002' SECOND AND age < INTERVAL '1' YEAR", [(2,)]),
+        ("SELECT count(*) FROM spark_intervals WHERE steady = INTERVAL '2' SECOND", [(3,)]),
         ("SELECT day_of_year(day) FROM long_dates", [(2,)]),
         ("SELECT n FROM by_hive ORDER BY 1", [(1,), (2,)]),
         ("SELECT n FROM streamed ORDER BY 1", [(1,), (2,), (4,)]),
@@ -367,6 +414,8 @@ def test_what_is_read(client, sql, expected):
             for table in ("latencies", "nested_latencies", "ages", "infinite", "large_ids", "long_decimals")
         ],
         ("SELECT count(*) FROM latencies WHERE v > INTERVAL '0' SECOND", "NOT_SUPPORTED", "the column v of"),
+        ("SELECT fine FROM spark_intervals", "NOT_SUPPORTED", "the column fine of"),
+        ("SELECT v FROM spark_retyped", "NOT_SUPPORTED", "no type holds both"),
         ("SELECT midnight FROM hours", "NOT_SUPPORTED", "the column midnight of"),
         ("SELECT v FROM fine96", "NOT_SUPPORTED", "have nanoseconds"),
         *[(f"SELECT count(*) FROM {it}", "CORRUPT_FILE", "miscounts") for it in ("fewer_rows", "no_rows", "endless")],

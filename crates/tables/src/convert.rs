@@ -22,6 +22,10 @@ pub fn cast_exactly(array: &ArrayRef, target: &DataType) -> Result<ArrayRef, Arr
             let lengths = array.as_primitive::<IntervalDayTimeType>().unary::<_, DurationMillisecondType>(length);
             return cast_exactly(&(Arc::new(lengths) as _), target);
         }
+        // Only Spark stores a duration as a bare integer, of microseconds.
+        DataType::Int64 if matches!(target, DataType::Duration(_)) => {
+            return cast_exactly(&cast(array, &DataType::Duration(TimeUnit::Microsecond))?, target);
+        }
         DataType::Time32(unit) | DataType::Time64(unit) => check_times_of_day(array, *unit)?,
         DataType::Timestamp(unit @ (TimeUnit::Second | TimeUnit::Millisecond), _) => check_timestamps(array, *unit)?,
         _ => {}
@@ -49,6 +53,7 @@ fn never_rounds(from: &DataType, to: &DataType) -> bool {
     let is_bytes = |data_type: &DataType| data_type.is_string() || data_type.is_binary();
     match (from, to) {
         (Null, _) | (Float16, Float32) | (Float16 | Float32, Float64) => true,
+        (Int32, Interval(IntervalUnit::YearMonth)) => true,
         (Decimal64(_, from) | Decimal128(_, from), Decimal128(_, to)) => from <= to,
         (Timestamp(from, _), Timestamp(to, _)) => from <= to,
         _ if from.is_integer() => to.is_integer() || matches!(to, Decimal128(..)),

@@ -173,6 +173,11 @@ impl Footer {
         self.reader.metadata().file_metadata().created_by().unwrap_or_default()
     }
 
+    /// One of the values that its writer has added.
+    pub fn property(&self, key: &str) -> Option<&str> {
+        calendar::property(self.reader.metadata().file_metadata(), key)
+    }
+
     pub fn memory_bytes(&self) -> usize {
         self.reader.metadata().memory_size() + 4 * self.fields().size()
     }

@@ -5,6 +5,7 @@ mod hive;
 mod listing;
 mod pack;
 mod snapshot;
+mod spark;
 mod spelling;
 mod streaming_sink;
 

@@ -15,8 +15,8 @@ use holdfast_tables::prune::{Bounds, Pruner};
 use holdfast_tables::schema::{TableColumn, field_id, null, widen};
 use itertools::Itertools;
 
-use super::hive;
 use super::spelling::Spellings;
+use super::{hive, spark};
 use crate::snapshot::{Pruned, Snapshot};
 use crate::statistics;
 
@@ -47,8 +47,8 @@ impl FolderSnapshot {
             hive::partitions(footer.file.url.strip_prefix(prefix).unwrap_or_default(), footer.writer())
         };
         let mut partitions: Vec<Partitions> = footers.iter().map(relative).collect();
-        let schemas = footers.iter().dedup_by(|a, b| a.has_schema_of(b));
-        let schemas: Vec<_> = schemas.map(|footer| (&footer.file, footer.table_fields())).collect();
+        let schemas = footers.iter().dedup_by(|a, b| a.has_schema_of(b) && spark::schema(a) == spark::schema(b));
+        let schemas: Vec<_> = schemas.map(|footer| (&footer.file, spark::table_fields(footer))).collect();
         let mut spellings = Spellings::default();
         schemas.iter().for_each(|(_, fields)| spellings.add(fields));
         for (name, _) in partitions.iter_mut().flatten() {
