@@ -224,6 +224,15 @@ def test_writing_needs_its_own_right_and_is_no_way_round_reading(ann, bob):
     assert ann.query("TABLE local.default.forms").rows == [(1, None, None)]
 
 
+def test_a_definition_has_neither_the_comment_nor_the_partitioning_of_a_hidden_column(ann, bob):
+    table = "local.default.shared_phones"
+    columns = "n int COMMENT 'plain', s_phone varchar NOT NULL COMMENT 'secret'"
+    ann.query(f"CREATE TABLE {table} ({columns}) WITH (partitioning = ARRAY['bucket(s_phone, 2)', 'n'])")
+    for sql in (f"SHOW CREATE TABLE {table}", f"DESCRIBE {table}", "TABLE local.information_schema.columns"):
+        whole, shown = (str(client.query(sql).rows) for client in (ann, bob))
+        assert "secret" in whole and "plain" in shown and "secret" not in shown and "s_phone" not in shown, sql
+
+
 def test_a_view_reads_with_its_owners_rights_unless_it_says_otherwise(ann, bob, root):
     ann.query("CREATE VIEW local.default.shared_one AS SELECT s_suppkey, s_phone FROM supplier WHERE s_suppkey = 1")
     ann.query("CREATE VIEW local.default.shared_own SECURITY INVOKER AS SELECT s_suppkey FROM supplier")

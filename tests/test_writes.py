@@ -351,6 +351,44 @@ def test_a_table_is_not_replaced_by_one_that_other_engines_cannot_read(version, 
     assert place.run("SELECT a FROM t") == [(7,)]
 
 
+def test_show_create_table_gives_the_statement_that_makes_the_table(place):
+    statement = f"""CREATE TABLE {place.catalog}.{place.schema}.t (
+   id integer NOT NULL COMMENT 'it''s the key',
+   "two ""words"" (2)" varchar,
+   sent date COMMENT 'when'
+)
+COMMENT 'ann''s orders'
+WITH (
+   format = 'PARQUET',
+   format_version = 1,
+   partitioning = ARRAY['month(sent)','bucket(id, 4)','truncate("two ""words"" (2)", 2)','id']
+)"""
+    place.run(statement)
+    assert place.run("SHOW CREATE TABLE t") == [(statement,)]
+
+    comments = ["it's the key", None, "when"]
+    assert [row[3] for row in place.run("DESCRIBE t")] == [comment or "" for comment in comments]
+    assert place.run("DESCRIBE SELECT 1 AS id FROM t") == [("id", "integer", "", "")]
+    for listing in (
+        "comment FROM information_schema.columns WHERE table_schema",
+        "remarks FROM system.jdbc.columns WHERE table_schem",
+    ):
+        assert place.run(f"SELECT {listing} = '{place.schema}' ORDER BY ordinal_position") == [(it,) for it in comments]
+
+    # Version 1 keeps the fields that were dropped, as void ones.
+    place.run(f"{statement.replace('CREATE', 'CREATE OR REPLACE').partition('ARRAY')[0]} ARRAY['id'])")
+    assert place.run("SHOW CREATE TABLE t")[0][0].endswith("partitioning = ARRAY['id']\n)")
+
+
+def test_a_replacement_leaves_no_metrics_mode_for_a_column_that_is_gone(place):
+    prefix = "write.metadata.metrics.column."
+    names = [prefix + name for name in ("gone", "kept", "r.gone", "r.kept")]
+    properties = f"extra_properties = MAP(ARRAY{names}, ARRAY{['none'] * 4})"
+    place.run(f"CREATE TABLE t (gone int, kept int, r row(gone int, kept int)) WITH ({properties})")
+    place.run("CREATE OR REPLACE TABLE t (kept int, r row(kept int))")
+    assert sorted(name for name in place.iceberg("t").properties if name.startswith(prefix)) == names[1::2]
+
+
 def manifest_list(place: Place, table: str) -> Path:
     return Path(place.iceberg(table).current_snapshot().manifest_list.removeprefix("file://"))
 

@@ -1,5 +1,6 @@
 """A commit keeps all that it did not mean to change, so Spark and Trino go on using and maintaining the table."""
 
+import re
 import uuid
 
 import pyarrow as pa
@@ -187,6 +188,21 @@ def test_a_replacement_keeps_the_values_of_nested_and_widened_columns_in_branche
     values = "SELECT n, a[0], r.city, r.zip, m['k'].x FROM "
     assert lakehouse.spark(values + table) == [[1, 2, "Oslo", "z", 4]]
     assert lakehouse.spark(f"{values} {table}.branch_audit") == [[1, 2, "Oslo", None, 4]]
+
+
+def test_spark_sets_properties_after_a_column_with_a_metrics_mode_is_replaced_away(lakehouse, table):
+    lakehouse.spark(f"CREATE TABLE {table} (a int, b int) TBLPROPERTIES ('write.metadata.metrics.column.a' = 'none')")
+    lakehouse.holdfast(f"CREATE OR REPLACE TABLE {table} AS {ROWS.format('b')}")
+    lakehouse.spark(f"ALTER TABLE {table} SET TBLPROPERTIES ('team' = 'sales')")
+
+
+def test_a_table_is_described_as_trino_describes_it(lakehouse, table):
+    columns = """a int NOT NULL COMMENT 'key', "b c" varchar, d date, r row(x int)"""
+    fields = """ARRAY['day(d)', 'bucket(a, 4)', '"b c"', 'truncate("r.x", 2)']"""
+    lakehouse.trino(f"CREATE TABLE {table} ({columns}) COMMENT 'orders' WITH (partitioning = {fields})")
+    lakehouse.agree(lakehouse.trino, f"DESCRIBE {table}")
+    [[theirs]] = lakehouse.trino(f"SHOW CREATE TABLE {table}")
+    assert lakehouse.holdfast(f"SHOW CREATE TABLE {table}") == [[re.sub(r"   location = .*\n", "", theirs)]]
 
 
 def test_an_insert_names_no_column_that_has_a_twin(lakehouse, table):

@@ -24,8 +24,9 @@ mod write;
 pub use aliases::{Alias, Location, Matters};
 pub use catalog::Catalog;
 pub use catalogs::{CatalogUrl, Catalogs};
+pub use iceberg::{Declaration, DeclaredColumn};
 pub use name::{AsOf, MetadataTable, Selection, TableName};
-pub use table::comment_of;
+pub use table::{comment_of, declaration_of};
 pub use view::View;
 pub use write::{
     ColumnDefinition, Commit, Fence, IfExists, Intent, Kind, Layout, Plan, Positions, Property, Request, Rivals,

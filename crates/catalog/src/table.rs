@@ -22,7 +22,7 @@ use holdfast_tables::prune::Pruner;
 use holdfast_tables::schema::schema_of;
 
 use crate::snapshot::{Origin, Pruned, Snapshot};
-use crate::{View, statistics};
+use crate::{Declaration, View, statistics};
 
 pub struct Table {
     origin: Box<dyn Origin>,
@@ -54,6 +54,12 @@ pub fn comment_of(pinned: &dyn TableProvider) -> Option<&str> {
         Some(table) => table.snapshot.comment(),
         None => pinned.downcast_ref::<View>()?.comment.as_deref(),
     }
+}
+
+/// Of an Iceberg table that was pinned.
+pub fn declaration_of(pinned: &dyn TableProvider) -> Option<Declaration> {
+    let table = pinned.downcast_ref::<Table>()?.snapshot.as_iceberg()?.metadata();
+    Some(Declaration::of(&table.iceberg, &table.schema))
 }
 
 impl Debug for Table {

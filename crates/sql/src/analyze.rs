@@ -213,8 +213,7 @@ fn answer(
             if matches!(description, Description::View(_)) && table.is_some_and(|table| !table.denied.is_empty()) {
                 return Err(QueryError::new(ErrorCode::PermissionDenied, "you may not read all of the view's columns"));
             }
-            let view = table.and_then(|table| table.expansion.as_ref()).map(|it| &it.view);
-            let answer = statement::resolve(&description.query(&bound.columns, view)?, context)?;
+            let answer = statement::resolve(&description.query(&bound.columns, table)?, context)?;
             plan(&Request { mode: request.mode, ..answer }, tables, context, capacity)
         }
         None => optimized(bound, request.mode, capacity).map_err(render),

@@ -4,6 +4,7 @@
 //! nothing of Arrow passes through it, and data files are read just as those of a folder are.
 
 pub(crate) mod avro;
+mod declaration;
 mod deletes;
 mod history;
 mod imported;
@@ -30,6 +31,7 @@ use object_store::ListResult;
 use serde_json::value::RawValue;
 use xxhash_rust::xxh3::xxh3_128;
 
+pub use self::declaration::{Declaration, DeclaredColumn};
 pub(crate) use self::location::read_metadata;
 use self::location::{Locator, MetadataFiles};
 use self::manifest::Manifests;

@@ -44,6 +44,9 @@ pub enum Update {
     SetProperties {
         updates: HashMap<String, String>,
     },
+    RemoveProperties {
+        removals: Vec<String>,
+    },
     AddSnapshot {
         snapshot: Snapshot,
     },
@@ -105,6 +108,11 @@ impl Update {
             Self::SetLocation { location } => table["location"] = json!(location),
             Self::SetProperties { updates } => {
                 updates.iter().for_each(|(name, value)| table["properties"][name] = json!(value));
+            }
+            Self::RemoveProperties { removals } => {
+                if let Some(properties) = table["properties"].as_object_mut() {
+                    properties.retain(|name, _| !removals.contains(name));
+                }
             }
             Self::AddSnapshot { snapshot } => {
                 push(&mut table["snapshots"], json!(snapshot));

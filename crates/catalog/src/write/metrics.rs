@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use holdfast_plan::write::Metrics;
-use iceberg::spec::{NestedField, Type};
+use iceberg::spec::{NestedField, Schema, Type};
 
 use crate::iceberg::TableMetadata;
 
@@ -24,6 +24,15 @@ pub fn of(table: &TableMetadata) -> BTreeMap<i32, Metrics> {
         (id, own.or_else(|| parse(property("default")?)).unwrap_or(inferred))
     };
     columns.iter().flat_map(|column| leaves(column)).map(mode).collect()
+}
+
+/// The properties for columns that `schema` lacks. While a table has one, Iceberg's Java library changes no property.
+pub fn stale_properties(table: &TableMetadata, schema: &Schema) -> Vec<String> {
+    let is_stale = |name: &String| {
+        let column = name.strip_prefix(PREFIX).and_then(|rest| rest.strip_prefix("column."));
+        column.is_some_and(|column| schema.field_by_name(column).is_none())
+    };
+    table.properties().into_keys().filter(is_stale).collect()
 }
 
 fn leaves(field: &NestedField) -> Vec<i32> {

@@ -12,6 +12,7 @@ use iceberg::spec::{
 use itertools::Itertools;
 
 use super::definition::invalid;
+use super::metrics;
 use crate::iceberg::{FIRST_PARTITION_FIELD_ID, LAST_ADDED, TableMetadata, Update, parse};
 
 /// The ids of the fields of `partitioning` do not count.
@@ -52,6 +53,8 @@ pub fn updates(
         updates.extend(table.sort_order_by_id(sort_order_id).is_none().then_some(Update::AddSortOrder { sort_order }));
         updates.push(Update::SetDefaultSortOrder { sort_order_id });
     }
+    let removals = metrics::stale_properties(table, schema);
+    updates.extend((!removals.is_empty()).then_some(Update::RemoveProperties { removals }));
     updates.extend((!properties.is_empty()).then(|| Update::SetProperties { updates: properties.clone() }));
     Ok(updates)
 }

@@ -37,7 +37,7 @@ pub async fn rows(catalog: &str, table: &str, tables: &dyn Tables) -> Result<Opt
             .blank(&["column_default"])
             .text("is_nullable", |column| yes_or_no(column.is_nullable))
             .text("data_type", |column| column.ty.to_string())
-            .blank(&["comment"])
+            .optional_text("comment", |column| column.comment.as_deref())
             .finish(),
         "views" => Rows::of(&all_views(catalog, tables).await?)
             .text("table_catalog", |_| catalog)

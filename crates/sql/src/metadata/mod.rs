@@ -13,7 +13,7 @@ use datafusion::common::{DataFusionError, Result};
 pub use functions::function_reference;
 use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
-use holdfast_catalog::{Kind, SYSTEM_CATALOG, Selection, TableName, View, comment_of};
+use holdfast_catalog::{Kind, SYSTEM_CATALOG, Selection, TableName, View, comment_of, declaration_of};
 use holdfast_functions::Type;
 use holdfast_protocol::{ErrorCode, QueryError};
 use itertools::Itertools;
@@ -73,12 +73,11 @@ async fn table_comments(tables: &dyn Tables) -> Result<RecordBatch, QueryError> 
     let catalogs = tables.catalogs();
     let names = all_tables(&catalogs.iter().map(|it| it.name.as_str()).collect_vec(), tables).await?;
     let pinned = pin_all(names.into_iter().map(|(name, _)| name).collect(), tables).await?;
-    let comments = pinned.iter().map(|(_, provider)| comment_of(provider.as_ref())).collect::<StringViewArray>();
     Ok(Rows::of(&pinned)
         .text("catalog_name", |(name, _)| &name.catalog)
         .text("schema_name", |(name, _)| &name.schema)
         .text("table_name", |(name, _)| &name.table)
-        .with("comment", Arc::new(comments))
+        .optional_text("comment", |(_, provider)| comment_of(provider.as_ref()))
         .finish())
 }
 
@@ -214,18 +213,20 @@ struct TableColumn {
     name: String,
     ty: Type,
     is_nullable: bool,
+    comment: Option<String>,
 }
 
 async fn all_columns(catalogs: &[&str], tables: &dyn Tables) -> Result<Vec<TableColumn>, QueryError> {
     let names = all_tables(catalogs, tables).await?.into_iter().map(|(name, _)| name).collect();
     let mut columns = Vec::new();
     for (table, provider) in pin_all(names, tables).await? {
-        let stored = provider.schema();
+        let (stored, declaration) = (provider.schema(), declaration_of(provider.as_ref()));
         let is_shown = |name: &str| table.catalog == SYSTEM_CATALOG || tables.shows_column(&table, name);
         for (field, position) in stored.fields().iter().filter(|field| is_shown(field.name())).zip(1..) {
             let (table, name) = (table.clone(), field.name().to_lowercase());
             let ty = Type::from_arrow(field.data_type()).unwrap_or(Type::Unknown);
-            columns.push(TableColumn { table, position, name, ty, is_nullable: field.is_nullable() });
+            let comment = declaration.as_ref().and_then(|it| it.columns.get(&name)?.comment.clone());
+            columns.push(TableColumn { table, position, name, ty, is_nullable: field.is_nullable(), comment });
         }
     }
     Ok(columns)
@@ -244,6 +245,11 @@ impl<'a, T> Rows<'a, T> {
 
     fn text<S: AsRef<str>>(self, name: &'static str, value: impl Fn(&'a T) -> S) -> Self {
         let values = StringViewArray::from_iter_values(self.items.iter().map(value));
+        self.with(name, Arc::new(values))
+    }
+
+    fn optional_text(self, name: &'static str, value: impl Fn(&'a T) -> Option<&'a str>) -> Self {
+        let values = StringViewArray::from_iter(self.items.iter().map(value));
         self.with(name, Arc::new(values))
     }
 

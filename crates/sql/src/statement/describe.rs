@@ -1,17 +1,20 @@
 //! The statements that ask about a query's columns instead of its rows. Once the query is bound, each is answered by
 //! another query, of literals.
 
-use holdfast_catalog::View;
+use holdfast_catalog::{Declaration, DeclaredColumn, View, comment_of, declaration_of};
 use holdfast_functions::Type;
 use holdfast_protocol::{Column, ErrorCode, QueryError};
 use itertools::Itertools;
 
 use super::show::{matches, quote, quote_name};
+use crate::bind::PinnedTable;
 use crate::syntax::ast::LikePattern;
 
 pub enum Description {
-    /// `DESCRIBE` and `SHOW COLUMNS`.
+    /// `DESCRIBE` of a table, and `SHOW COLUMNS`.
     Columns(Option<LikePattern>),
+    /// `DESCRIBE` of a query.
+    Query,
     /// `SHOW CREATE TABLE`, of the table with this name.
     Definition(String),
     /// `SHOW CREATE VIEW`, likewise.
@@ -23,18 +26,29 @@ pub enum Description {
 }
 
 impl Description {
-    /// `view` is what the query reads, if that is just a view.
-    pub fn query(&self, columns: &[Column], view: Option<&View>) -> Result<String, QueryError> {
+    /// `table` is what the query reads, if that is just one table or view. `columns` has none that its user may not read.
+    pub(crate) fn query(&self, columns: &[Column], table: Option<&PinnedTable>) -> Result<String, QueryError> {
+        let view = table.and_then(|table| table.expansion.as_ref()).map(|it| &it.view);
+        let is_of_table = matches!(self, Self::Columns(_) | Self::Definition(_));
+        let provider = table.filter(|_| is_of_table).map(|table| table.provider.as_ref());
+        let declaration = provider.and_then(declaration_of);
         let row = |(position, column): (usize, &Column)| {
-            format!("({position}, {}, {}, {})", quote(&column.name), quote(&column.sql_type), fixed_size(column))
+            let comment = declared(declaration.as_ref(), column).and_then(|it| it.comment.as_deref());
+            let [name, ty, comment] = [&column.name, &column.sql_type, comment.unwrap_or_default()].map(quote);
+            format!("({position}, {name}, {ty}, {}, {comment})", fixed_size(column))
         };
-        let rows = format!("(VALUES {}) t(position, name, type, size)", columns.iter().enumerate().map(row).join(", "));
-        Ok(match self {
-            Self::Columns(like) => format!(
+        let rows = columns.iter().enumerate().map(row).join(", ");
+        let rows = format!("(VALUES {rows}) t(position, name, type, size, remark)");
+        let listing = |like: Option<&LikePattern>| {
+            format!(
                 r#"SELECT CAST(name AS varchar) "Column", CAST(type AS varchar) "Type", VARCHAR '' "Extra",
-                   VARCHAR '' "Comment" FROM {rows} WHERE {} ORDER BY position"#,
-                matches("name", like.as_ref())
-            ),
+                   CAST(remark AS varchar) "Comment" FROM {rows} WHERE {} ORDER BY position"#,
+                matches("name", like)
+            )
+        };
+        Ok(match self {
+            Self::Columns(like) => listing(like.as_ref()),
+            Self::Query => listing(None),
             Self::Output => format!(
                 r#"SELECT name "Column Name", '' "Catalog", '' "Schema", '' "Table", type "Type", size "Type Size",
                    false "Aliased" FROM {rows} ORDER BY position"#
@@ -42,19 +56,44 @@ impl Description {
             Self::Definition(table) if view.is_some() => return Err(other_kind(table, "view", "table")),
             Self::View(name) => {
                 let View { sql, owner, comment, .. } = view.ok_or_else(|| other_kind(name, "table", "view"))?;
-                let comment = comment.as_ref().map(|text| format!(" COMMENT {}", quote(text))).unwrap_or_default();
+                let comment = comment_clause(" ", comment.as_deref());
                 let security = if owner.is_some() { "DEFINER" } else { "INVOKER" };
                 let definition = format!("CREATE VIEW {name}{comment} SECURITY {security} AS\n{sql}");
                 format!(r#"SELECT {} "Create View""#, quote(&definition))
             }
             Self::Definition(table) => {
-                let lines = columns.iter().map(|column| format!("   {} {}", quote_name(&column.name), column.sql_type));
-                let definition = format!("CREATE TABLE {table} (\n{}\n)", lines.format(",\n"));
+                let definition = create_table(table, columns, provider.and_then(comment_of), declaration.as_ref());
                 format!(r#"SELECT {} "Create Table""#, quote(&definition))
             }
             Self::Validity => r#"SELECT true "Valid""#.to_owned(),
         })
     }
+}
+
+fn create_table(name: &str, columns: &[Column], comment: Option<&str>, declaration: Option<&Declaration>) -> String {
+    let line = |column: &Column| {
+        let declared = declared(declaration, column);
+        let constraint = if declared.is_some_and(|it| it.is_required) { " NOT NULL" } else { "" };
+        let comment = comment_clause(" ", declared.and_then(|it| it.comment.as_deref()));
+        format!("   {} {}{constraint}{comment}", quote_name(&column.name), column.sql_type)
+    };
+    let lines = columns.iter().map(line).join(",\n");
+    let plain = format!("CREATE TABLE {name} (\n{lines}\n){}", comment_clause("\n", comment));
+    let Some(Declaration { format, format_version, .. }) = declaration else { return plain };
+    let mut properties = vec![format!("format = {}", quote(format)), format!("format_version = {format_version}")];
+    // By way of the columns, so that a hidden one is not named.
+    let fields = columns.iter().filter_map(|column| declared(declaration, column)).flat_map(|it| &it.partition_fields);
+    let fields = fields.sorted().map(|(_, text)| quote(text)).join(",");
+    properties.extend((!fields.is_empty()).then(|| format!("partitioning = ARRAY[{fields}]")));
+    format!("{plain}\nWITH (\n   {}\n)", properties.join(",\n   "))
+}
+
+fn declared<'a>(declaration: Option<&'a Declaration>, column: &Column) -> Option<&'a DeclaredColumn> {
+    declaration?.columns.get(&column.name.to_lowercase())
+}
+
+fn comment_clause(separator: &str, comment: Option<&str>) -> String {
+    comment.map(|text| format!("{separator}COMMENT {}", quote(text))).unwrap_or_default()
 }
 
 fn other_kind(name: &str, is: &str, is_not: &str) -> QueryError {

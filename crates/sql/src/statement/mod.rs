@@ -64,7 +64,7 @@ fn request(statement: Statement, sql: &str, context: &Context) -> Result<Request
         Statement::Write(write, None) => {
             Ok(Request { write: Some(write), ..run(resolve(write::COUNT, context)?.query) })
         }
-        Statement::DescribeQuery(query) => describe(Statement::Query(query), Description::Columns(None)),
+        Statement::DescribeQuery(query) => describe(Statement::Query(query), Description::Query),
         Statement::DescribeResult(statement) => describe(*statement, Description::Output),
         Statement::Explain { kind, statement } => {
             let mode = match kind {
