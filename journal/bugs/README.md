@@ -73,6 +73,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [After an edit of the users file, a user's own running `INSERT` was unknown to them, and took effect](writes-users-file-hides-own-write.md)
 
 ## Wrong answers
+- **Open:** [The language of a Trino client is ignored: names of months and separators in numbers are always American](clients-language-is-ignored.md)
 - **Open:** [A Hive table in a bucket gives a part of its rows while another engine renames it, or swaps its folder](tables-hive-rename-in-a-bucket.md)
 - [`holdfast attach` after a Trino client had died skipped rows that nobody had seen](clients-attach-skips-rows-of-a-trino-reader.md)
 - [After a fork, the Python client gave one process the rows of another's query](clients-python-after-a-fork.md)
@@ -119,6 +120,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A page of JSON wrote a summer after 2099 with winter's offset](sql-json-offset-after-2099.md)
 - [A repeated group that can match nothing captured another text than in Trino](sql-regex-empty-rounds.md)
 - [A flag within a capturing group held for the rest of the pattern](sql-regex-flags-leave-their-group.md)
+- [`SHOW CREATE TABLE` gave a statement that makes another table, and `DESCRIBE` had no comments](sql-show-create-table-omits-the-definition.md)
 - [A stored view's `t ANTI JOIN u USING (k)` became an inner join](sql-stored-anti-join.md)
 - [`TRY_CAST` of odd text failed the query, or differed from Trino in what is NULL](sql-try-cast-of-odd-text.md)
 - [`TRY_CAST` of a time in the zone `Etc/Zulu` gave that time, where Trino gives NULL](sql-try-cast-takes-etc-zulu.md)
@@ -149,6 +151,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A condition on a time lost the rows of files in milliseconds that Spark's `add_files` had imported](tables-imported-bounds-in-another-unit.md)
 - [The partition folders `zip=00501` and `zip=501` were one value, and `k=1e-7` was text](tables-partition-values.md)
 - [Three kinds of Spark's tables in a Hive Metastore were misread](tables-spark-describes-it-otherwise.md)
+- [Spark's intervals in a folder of Parquet files were read as integers](tables-spark-intervals.md)
 - [A listing that was cut short without a token was taken for complete](tables-truncated-listing.md)
 - [Spark's `min` and `max` gave strings that were in no row](writes-20-cut-bounds.md)
 - [A `complete` `INSERT` gave NULL for its count](writes-26-count-of-rows-is-null.md)
@@ -272,6 +275,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - **Open:** [A window fails for a partition that a condition on its key drops, if that key is a float or a map](sql-condition-on-a-partition-of-floats.md)
 - **Open:** [Through REST the files of lost attempts stay if their table is gone, and has left a metadata file and a manifest](writes-garbage-beside-stray-metadata.md)
 - **Open:** [Through REST a `RENAME` that is in doubt ends with `COMMIT_UNKNOWN` if another engine renames or drops its table first](writes-overtaken-rename-is-unknown.md)
+- **Open:** [Trino cannot read a view of Holdfast's that has a `char(n)`, a time with over six digits, or an extension of the SQL](writes-views-that-trino-cannot-read.md)
 - [An expression failed on a part of a group that a join was about to drop](exec-02-filter-leaves-half-a-group.md)
 - [One lost worker failed a plain join with `NOT_REPEATABLE`](exec-03-filtered-scan-is-not-repeatable.md)
 - [Some windows, and `ASOF` joins, fail for memory where their neighbours spill](exec-07-operators-that-do-not-spill.md)
@@ -369,4 +373,5 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [With vended credentials a `CREATE TABLE AS` that lost its name stalled, and then got `COMMIT_CONFLICT`](writes-32-vended-create-loses-its-name.md)
 - [Through REST, one worker that lacked the mount failed a third of all `CREATE TABLE AS`](writes-new-table-without-the-mount.md)
 - [Through REST a `RENAME` in doubt ended with `COMMIT_UNKNOWN` if the cluster's own next statement moved or dropped its table](writes-own-statement-overtakes-a-rename.md)
+- [After `CREATE OR REPLACE TABLE`, Spark could not set a table's properties](writes-replace-leaves-a-metrics-mode.md)
 - [With SeaweedFS's catalog a `CREATE VIEW` that lost its connection failed with `ALREADY_EXISTS`, for its own private name](writes-seaweedfs-view-meets-its-own-half.md)

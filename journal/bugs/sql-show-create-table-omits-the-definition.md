@@ -8,7 +8,7 @@ Kind: wrong. State: fixed.
 **Cause.** Both were answered from the columns of `SELECT *` alone.
 
 **Fix.** For an Iceberg table they come from its metadata (`catalog/iceberg/declaration.rs`), and so do the columns' comments in `information_schema` and `system.jdbc`.
-The text is Trino's without the location. A hidden column's comment and partition fields are left out with it. [trino.md](../../docs/trino.md#the-session) lists what is still not shown.
+A hidden column's comment and partition fields are left out with it. [trino.md](../../docs/trino.md#the-session) lists what is still not shown.
 
 **Test.** `tests/test_writes.py::test_show_create_table_gives_the_statement_that_makes_the_table`,
 `tests/test_access.py::test_a_definition_has_neither_the_comment_nor_the_partitioning_of_a_hidden_column`,

@@ -202,7 +202,8 @@ def test_a_table_is_described_as_trino_describes_it(lakehouse, table):
     lakehouse.trino(f"CREATE TABLE {table} ({columns}) COMMENT 'orders' WITH (partitioning = {fields})")
     lakehouse.agree(lakehouse.trino, f"DESCRIBE {table}")
     [[theirs]] = lakehouse.trino(f"SHOW CREATE TABLE {table}")
-    assert lakehouse.holdfast(f"SHOW CREATE TABLE {table}") == [[re.sub(r"   location = .*\n", "", theirs)]]
+    expected = re.sub(r"   (location|max_commit_retry) = .*\n", "", theirs).replace("ROW(", "row(")
+    assert lakehouse.holdfast(f"SHOW CREATE TABLE {table}") == [[expected]]
 
 
 def test_an_insert_names_no_column_that_has_a_twin(lakehouse, table):

@@ -10,6 +10,8 @@ from harness import wait_until
 from harness.known_issues import scene
 from harness.services.gateway import Answer, Request
 from harness.tables.iceberg import rest_catalog
+from harness.trino.answers import Endpoint
+from harness.trino.server import small_trino
 from harness.workloads.lake import CHANGE, Lake, lake_cluster
 
 RENAME = "^POST .*/rename "
@@ -141,3 +143,15 @@ def test_seaweedfs_keeps_another_engines_tables_from_a_late_drop_of_an_earlier_s
                 other.rename_table((lake.schema, f"a{n}"), (lake.schema, f"b{n}"))
             late[0].forward()
         assert other.namespace_exists(lake.schema)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-views-that-trino-cannot-read.md")
+def test_trino_reads_every_view_that_holdfast_creates(lake, iceberg_rest, tmp_path):
+    rest = {"iceberg.catalog.type": "rest", "iceberg.rest-catalog.uri": iceberg_rest.url, "fs.hadoop.enabled": True}
+    values = ["'a'", "CAST('a' AS char(3))", "TIMESTAMP '2020-01-01 10:00:00.123456789'", "1::bigint"]
+    with scene(), small_trino(tmp_path / "trino", {"lake": {"connector.name": "iceberg", **rest}}) as url:
+        for n, value in enumerate(values):
+            assert lake.run(f"CREATE VIEW v{n} AS SELECT {value} AS x") == "complete"
+        control, *errors = (Endpoint(url, "lake", lake.schema).ask(f"TABLE v{n}").error for n in range(len(values)))
+        assert control is None
+    assert errors == [None] * 3
