@@ -12,7 +12,7 @@ from harness import Client, wait_until
 from harness.services.gateway import Answer, Request
 from harness.services.s3 import S3
 from harness.tables.iceberg import rest_catalog
-from harness.workloads.lake import CHANGE, Lake, lake_cluster
+from harness.workloads.lake import ALWAYS, CHANGE, Lake, lake_cluster
 
 pytestmark = pytest.mark.xdist_group("seaweedfs")
 
@@ -228,9 +228,9 @@ def test_a_view_that_is_half_renamed_is_not_read_as_an_empty_table(lake):
         return Answer(200, json.dumps(loaded).encode())
 
     lake.other.create_table((lake.schema, "w"), pa.schema([("n", pa.int32())]))
-    lake.gateway.on("^GET .*/tables/w", without_columns)
-    answer = lake.client.request("PUT", "/v1/queries/half", {"sql": f"SELECT count(*) FROM lake.{lake.schema}.w"})
-    assert (answer.status, answer.json()["error"]["code"]) == (503, "CATALOG_UNAVAILABLE")
+    lake.gateway.on(f"^GET .*/{lake.schema}/tables/w", without_columns, ALWAYS)
+    assert lake.run("SELECT count(*) FROM w") == "TABLE_NOT_FOUND"
+    assert lake.run(f"SELECT * FROM information_schema.columns WHERE table_schema = '{lake.schema}'") == "complete"
 
 
 def test_a_copy_that_a_late_request_makes_is_not_dropped_with_the_originals_files(lake):

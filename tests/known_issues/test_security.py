@@ -64,3 +64,20 @@ def test_a_table_that_is_denied_by_a_link_within_it_is_not_listed(
         assert bob.request("PUT", "/v1/queries/q", {"sql": "TABLE sample"}).status == 403
 
     assert bob.query("SHOW TABLES").rows == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/security-session-limits-beneath-a-view.md")
+def test_a_sessions_limit_on_scans_holds_for_a_query_on_a_view(cluster_with_users, security, write_table, tmp_path):
+    def ending(client) -> str:
+        query = client.submit("SELECT sum(id) FROM w.default.v", limits={"query_max_scan_physical_bytes": "1B"})
+        return client.wait_ended(query["id"])["state"]
+
+    with scene():
+        write_table("pay", "SELECT range id FROM range(100000)")
+        (access := tmp_path / "access.toml").write_text("rule = [{ table = 'pay', allow = [] }, { allow = ['read'] }]")
+        cluster = cluster_with_users(coordinator={"access": access, "catalog": f"w=warehouse:{tmp_path}/warehouse"})
+        root, bob = (cluster.client(token=security.tokens[name]) for name in ("root", "bob"))
+        root.query("CREATE VIEW w.default.v AS SELECT id FROM pay WHERE id % 2 = 0")
+        assert ending(root) == "failed"
+
+    assert ending(bob) == "failed"

@@ -139,8 +139,8 @@ impl RestCatalog {
         let Some(loaded) = loaded else { return Ok(None) };
         // That server says that an entry is a view only after it has given it its new name.
         if self.client.seaweed_bucket().await?.is_some() && loaded.lacks_columns() {
-            let why = format!("{schema}.{name} is a view that is half renamed; if that lasts, drop it as a table");
-            return Err(self.client.unavailable(why));
+            let why = format!("'{schema}.{name}' has no columns, like a view that has not got that name yet");
+            return Err(QueryError::new(ErrorCode::TableNotFound, why));
         }
         Ok(Some(self.receive(schema, name, loaded)))
     }
