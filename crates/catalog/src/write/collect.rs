@@ -29,13 +29,13 @@ impl Catalog {
         let Operation::Write(write) = &intent.operation else { return Ok(0) };
         let folder = write.files(&self.readers.storage).address(&write.folder)?;
         let files = self.readers.storage.descendants(&folder).await?.into_iter().map(|file| file.location);
-        let (old_markers, mut garbage): (Vec<_>, Vec<_>) = files.partition(is_marker);
+        let (mut markers, mut garbage): (Vec<_>, Vec<_>) = files.partition(is_marker);
         garbage.retain(|path| writer_of(path).is_some_and(&is_garbage));
-        let (count, mut marker) = (garbage.len(), None);
+        let count = garbage.len();
         let unnamed = async {
             if let Some(rivals) = rivals
                 && count > 0
-                && self.has_rival(intent, write, rivals, &mut marker).await?
+                && self.has_rival(intent, write, rivals, &garbage, &mut markers).await?
             {
                 tracing::warn!(folder = write.folder, "files are kept, as a copy of the ledger may be committing them");
                 return Ok(Vec::new());
@@ -43,22 +43,15 @@ impl Catalog {
             self.unnamed(intent, write, garbage).await
         };
         let removed = match unnamed.await {
-            Ok(garbage) => Ok(self.delete(&folder, garbage).await?),
-            Err(error) => Err(error),
-        };
-        if let Some(marker) = marker {
-            write.files(&self.readers.storage).remove(&marker).await;
-        }
-        let removed = match removed {
             Err(error) if !will_pass(&error) => {
                 tracing::warn!(%error, folder = write.folder, "files are kept, as their table cannot be read");
                 return Ok(0);
             }
-            removed => removed?,
+            garbage => self.delete(&folder, garbage?).await?,
         };
-        // Their collectors may be alive, but have nothing left to delete.
+        // Until then another collector may be relying on one.
         if removed == count {
-            self.delete(&folder, old_markers).await?;
+            self.delete(&folder, markers).await?;
         }
         self.remove_landmark(intent).await;
         // Not every service lists them, and credentials that were vended for the table are not used for this.
@@ -69,13 +62,14 @@ impl Catalog {
         Ok(removed)
     }
 
-    /// Whether another history of the ledger may be about to commit the write. If not, none can while `marker` stands.
+    /// Whether another history of the ledger may be about to commit the write. If not, none can while the marker stands.
     async fn has_rival(
         &self,
         intent: &Intent,
         write: &TableWrite,
         rivals: Rivals,
-        marker: &mut Option<String>,
+        garbage: &[Path],
+        markers: &mut Vec<Path>,
     ) -> Result<bool> {
         let storage = &self.readers.storage;
         let table = match (self.writable(&intent.catalog)?.whereabouts(intent, write, storage).await?, &write.base) {
@@ -83,9 +77,14 @@ impl Catalog {
             (Whereabouts::Nowhere, Base::New(staged)) => staged.clone(),
             _ => return Ok(false),
         };
-        // Storage that is full must be collected all the more, and takes no commit either.
-        if let Err(error) = write.files(storage).put(marker.insert(write.new_marker()), Bytes::new()).await {
-            tracing::debug!(%error, folder = write.folder, "files are collected without a marker");
+        let marker = write.marker_for(garbage);
+        let path = write.files(storage).address(&marker)?.path;
+        if !markers.contains(&path) {
+            markers.push(path);
+            // Storage that is full must be collected all the more, and takes no commit either.
+            if let Err(error) = write.files(storage).put(&marker, Bytes::new()).await {
+                tracing::debug!(%error, folder = write.folder, "files are collected without a marker");
+            }
         }
         write.has_list_of(rivals, storage, &table, intent.snapshot_id()).await
     }

@@ -14,7 +14,9 @@ use holdfast_protocol::{ErrorCode, NodeId};
 use holdfast_store::Volume;
 use holdfast_tables::error::{Result, decoding};
 use holdfast_tables::storage::Storage;
+use itertools::Itertools;
 use object_store::path::Path;
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Base, Files, Intent, TableWrite};
 use crate::iceberg::{ManifestList, Snapshot, TableMetadata, for_each_path};
@@ -77,9 +79,10 @@ impl TableWrite {
         Files { storage, grant: self.grant.as_ref() }
     }
 
-    /// In case a catalog's bucket takes only the endings that a table's files have.
-    pub(super) fn new_marker(&self) -> String {
-        format!("{}/{MARKER}{:032x}.parquet", self.folder, rand::random::<u128>())
+    /// Collectors share one if they are about to delete the same files. Its ending is in case a bucket takes only a table's.
+    pub(super) fn marker_for(&self, files: &[Path]) -> String {
+        let digest = xxh3_128(files.iter().sorted().join(" ").as_bytes());
+        format!("{}/{MARKER}{digest:032x}.parquet", self.folder)
     }
 
     /// Whether one of the files is gone, or is about to go. A folder that may not be listed is taken on trust.
