@@ -10,6 +10,7 @@ use tokio::runtime::Handle;
 
 use super::job::{Job, State};
 use super::pace::Pace;
+use super::price::Price;
 use super::starve::{self, Starvation};
 use super::threads::{self, Thread};
 
@@ -30,6 +31,7 @@ pub(super) struct Cores {
 
 struct Table {
     ready: FairQueue<Arc<Job>>,
+    price: Price,
     steps: Vec<Step>,
     /// The last is the warmest.
     spare: Vec<Arc<Thread>>,
@@ -47,6 +49,7 @@ struct Step {
     /// Readings of the thread's CPU clock.
     cpu_at_start: Duration,
     cpu_counted: Duration,
+    paid: Duration,
     holds_core: bool,
     /// Its attempt has been stopped, and it has yet to end. It has no claim on a core.
     starvation: Option<Starvation>,
@@ -57,16 +60,20 @@ impl Step {
         now.saturating_duration_since(self.started) >= LONG_STEP
     }
 
-    /// A core is paid for by the clock, since nobody else can have it while its step is asleep. What a nice thread gets
-    /// without one was left over, and is free.
-    fn charge(&mut self, ready: &mut FairQueue<Arc<Job>>, pace: &Pace, now: Instant, cpu: Duration) {
+    /// A core is paid for by the clock, since nobody else can have it while its step is asleep. CPU time without one costs
+    /// what it has lately cost with one, but never more than a core would have. What a nice thread gets was left over, and is free.
+    fn charge(&mut self, ready: &mut FairQueue<Arc<Job>>, price: &mut Price, pace: &Pace, now: Instant, cpu: Duration) {
         let held = now.saturating_duration_since(std::mem::replace(&mut self.charged_until, now));
         let used = cpu.saturating_sub(self.cpu_counted);
         if self.holds_core {
-            ready.charge(self.turn, held.as_micros() as u64);
+            price.note(held, used);
             pace.note(held, used);
-        } else if !self.thread.is_nice() {
-            ready.charge(self.turn, used.as_micros() as u64);
+        }
+        if self.holds_core || !self.thread.is_nice() {
+            let unpaid = now.saturating_duration_since(self.started).saturating_sub(self.paid);
+            let cost = if self.holds_core { held } else { price.of(used).min(unpaid) };
+            ready.charge(self.turn, cost.as_micros() as u64);
+            self.paid += cost;
         }
         self.job.ticket.add_cpu(used.as_micros() as u64);
         self.cpu_counted = self.cpu_counted.max(cpu);
@@ -86,7 +93,13 @@ impl Cores {
     pub fn start(count: usize, shares: Shares) -> io::Result<Arc<Self>> {
         starve::prepare()?;
         let ready = FairQueue::new(shares, CORE_CREDIT_US * count as u64);
-        let table = Mutex::new(Table { ready, steps: Vec::new(), spare: Vec::new(), unsupervised: false });
+        let table = Mutex::new(Table {
+            ready,
+            price: Price::default(),
+            steps: Vec::new(),
+            spare: Vec::new(),
+            unsupervised: false,
+        });
         let cores = Arc::new(Self {
             count,
             runtime: threads::runtime(count)?,
@@ -156,6 +169,7 @@ impl Cores {
             charged_until: now,
             cpu_at_start: cpu,
             cpu_counted: cpu,
+            paid: Duration::ZERO,
             holds_core: true,
             starvation: None,
         });
@@ -178,7 +192,8 @@ impl Cores {
         let (cpu, now) = (thread.note_cpu_time(), Instant::now());
         let mut table = self.table.lock();
         let at = table.steps.iter().position(|step| Arc::ptr_eq(&step.thread, thread)).expect("it was in a step");
-        table.steps.swap_remove(at).charge(&mut table.ready, &self.pace, now, cpu);
+        let Table { ready, price, steps, .. } = &mut *table;
+        steps.swap_remove(at).charge(ready, price, &self.pace, now, cpu);
         table.deal_cores(self.count);
         match job.state() {
             _ if outcome.is_ready() => job.enter(State::Over, now),
@@ -204,9 +219,9 @@ impl Cores {
         let mut table = self.table.lock();
         loop {
             let now = Instant::now();
-            let Table { ready, steps, .. } = &mut *table;
+            let Table { ready, price, steps, .. } = &mut *table;
             for step in steps.iter_mut().filter(|step| step.is_long(now)) {
-                step.charge(ready, &self.pace, now, step.thread.cpu_time());
+                step.charge(ready, price, &self.pace, now, step.thread.cpu_time());
                 step.priority = step.job.ticket.priority();
                 step.turn = step.turn.in_lane(step.priority.lane);
                 if step.job.state() == State::Over {

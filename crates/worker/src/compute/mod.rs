@@ -10,6 +10,7 @@
 mod cores;
 mod job;
 mod pace;
+mod price;
 mod starve;
 mod threads;
 
@@ -73,6 +74,10 @@ mod tests {
         Ticket::new(Priority { lane, accepted_us, ..Priority::default() }, standing)
     }
 
+    fn cpu_time() -> Duration {
+        nix::time::ClockId::CLOCK_THREAD_CPUTIME_ID.now().unwrap().into()
+    }
+
     #[tokio::test]
     async fn a_step_that_never_yields_proves_long_and_loses_its_core() {
         let (compute, over) = (Compute::start(1, Shares::default()).unwrap(), Arc::new(AtomicBool::new(false)));
@@ -113,6 +118,35 @@ mod tests {
         timeout(PATIENCE, is_done).await.unwrap().unwrap();
         drop(waiting);
         timeout(PATIENCE, is_freed).await.unwrap().unwrap_err();
+    }
+
+    /// As on a busy machine, a thread sleeps after each slice of its work. The short lane's steps so last long enough to lose their core.
+    #[tokio::test]
+    async fn a_lane_keeps_its_share_when_steps_take_far_longer_than_their_cpu_time() {
+        let compute = Compute::start(1, "dashboard=10,adhoc=10,long=80".parse().unwrap()).unwrap();
+        let slices = Arc::new([0, 0, 0].map(AtomicUsize::new));
+        let spawn = |lane: Lane, slices_per_step: usize| {
+            let slices = slices.clone();
+            let work = async move {
+                loop {
+                    for _ in 0..slices_per_step {
+                        let until = cpu_time() + Duration::from_micros(150);
+                        while cpu_time() < until {}
+                        std::thread::sleep(Duration::from_millis(1));
+                        slices[lane as usize].fetch_add(1, SeqCst);
+                    }
+                    tokio::task::yield_now().await;
+                }
+            };
+            let standing = Standing { lane, long_after_us: u64::MAX, ..Standing::default() };
+            compute.spawn(Ticket::new(Priority { lane, ..Priority::default() }, standing), work.boxed())
+        };
+        let _running = [spawn(Lane::Long, 2), spawn(Lane::Dashboard, 100)];
+        while slices[Lane::Long as usize].load(SeqCst) < 3000 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        let others = slices[Lane::Dashboard as usize].load(SeqCst);
+        assert!(others < 1500, "{others} slices beside 3000, where 750 are due");
     }
 
     #[tokio::test]
