@@ -1,6 +1,7 @@
 //! What a task's failures mean for its next attempt.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use holdfast_protocol::{ErrorCode, Failure, NodeId, QueryError};
 use holdfast_retry::Backoff;
@@ -26,10 +27,14 @@ const MAX_CRASHES: u8 = 3;
 const MAX_SPILL_LEVEL: u8 = 3;
 /// A failed task waits about three seconds at most: long enough to spare a service in trouble.
 const FAILED_BACKOFF: Backoff = Backoff::from_millis(50, 3200);
+/// But while probes show no trouble, it looks for a sound worker with short pauses,
+const SEARCH_PAUSE: Duration = Duration::from_millis(100);
+/// for so many tries for each worker. In a large fleet they are drawn at random.
+const SEARCH_TRIES_PER_WORKER: usize = 4;
 /// A task that was handed back waits 0.4 s at most, which only keeps it from bouncing between full workers.
 const RETURNED_BACKOFF: Backoff = Backoff::from_millis(50, 400);
 /// A notice or a full queue is no fault of the task, so it is handed back this often before it waits at all.
-const FREE_RETURNS: u8 = 2;
+const FREE_RETURNS: u32 = 2;
 
 /// A failure that may have been the worker's fault, and that no probe has explained.
 #[derive(Clone, Copy, Debug)]
@@ -47,7 +52,7 @@ pub struct Mishap {
 pub struct Retries {
     crashes: u8,
     spill_level: u8,
-    setbacks: u8,
+    setbacks: u32,
     not_before: Time,
     failed_on: Option<NodeId>,
     /// The workers that it has failed on in this round. It goes back to none of them while there is another.
@@ -79,7 +84,16 @@ impl Retries {
 
     /// In an outage there are none, since no probe passes.
     pub(in crate::owner::query) fn is_gathering_witnesses(&self, shared: &Shared) -> bool {
-        self.rounds < ROUNDS_TO_CONFIRM && self.mishaps.iter().any(|it| shared.triage.has_cleared(it.worker, it.at))
+        self.rounds < ROUNDS_TO_CONFIRM && self.has_unexplained_mishap(shared)
+    }
+
+    fn is_searching(&self, shared: &Shared) -> bool {
+        self.setbacks as usize <= SEARCH_TRIES_PER_WORKER * shared.fleet.placement.workers()
+            && self.has_unexplained_mishap(shared)
+    }
+
+    fn has_unexplained_mishap(&self, shared: &Shared) -> bool {
+        self.mishaps.iter().any(|it| shared.triage.has_cleared(it.worker, it.at))
     }
 
     /// The workers that have refused it for a file.
@@ -120,10 +134,11 @@ impl Retries {
         }
         self.not_before = match failure {
             Failure::Returned if self.setbacks <= FREE_RETURNS => self.not_before,
-            Failure::Returned => now + RETURNED_BACKOFF.ceiling(u32::from(self.setbacks - 1)),
+            Failure::Returned => now + RETURNED_BACKOFF.ceiling(self.setbacks - 1),
             // The store has answered, and a bad file should not take minutes to fail its query.
             Failure::Unreadable(_) => now + FAILED_BACKOFF.ceiling(self.rounds.into()),
-            _ => now + FAILED_BACKOFF.ceiling(u32::from(self.setbacks - 1)),
+            Failure::Transient(_) if self.is_searching(shared) => now + SEARCH_PAUSE,
+            _ => now + FAILED_BACKOFF.ceiling(self.setbacks - 1),
         };
         match failure {
             Failure::Returned | Failure::Transient(_) | Failure::KilledWorker(_) => {}
