@@ -87,3 +87,5 @@ its only source would be the run that it is then said to predict, and it would d
 In crowded seed 73300307 a user's oldest query had nothing for 20.6 s, and `starvation` allows 20. The queue had kept its rule. Each worker got 4.3 MB/s
 of the store, and the query had just had 9 MB there, nearly alone. Its lane then had a fifth, of which two other users were owed as much
 first. It was served as soon as they had had that. Neither the rule nor the checker's limit was changed.
+A trace of the pieces confirms it: each of the three users had five, and the lane had one every 1.85 s. The model lets a newcomer go first for 32 MiB,
+where a real worker allows 8 MiB, and with that figure the seed passes. But the rule bounds a wait in bytes, and not in seconds.

@@ -302,8 +302,10 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A query that its owner still runs fails because a peer has no room for it](faults-query-of-a-leaving-owner-fails-for-lack-of-room.md)
 - [A worker that was refused the tables while it was alone was not set aside when others came](faults-refused-while-alone.md)
 - [A coordinator whose clock was ahead failed writes to a folder ledger, and a killed one left a file there for ten minutes](faults-scratch-files-age-by-the-wall-clock.md)
+- [On a busy machine, a lane with short steps got less than its share of the cores](faults-shares-on-a-busy-machine.md)
 - [A worker whose tables hung was never examined if its queries ended within 2 s](faults-short-hangs-go-unexamined.md)
 - [A worker that could not read the tables was set aside late, and several such were not at all](faults-sick-tables-not-set-aside.md)
+- [A write took up to a minute to find the one worker that had its warehouse's mount](faults-slow-search-for-a-sound-worker.md)
 - [A slow worker that had been set aside was given tasks again while it was still slow](faults-slow-worker-taken-back.md)
 - [Two coordinators that started at once on two copies of the store were both let in](faults-two-starts-on-two-copies.md)
 - [A condition failed on a dropped row in a join without keys, in an outer join's `ON`, or by an overflow](known-04-guarded-condition-fails.md)
