@@ -46,3 +46,8 @@ def test_no_task_gets_all_the_values(sql, engines):
     stages = {stage["id"]: stage for stage in client.profile(result.id).stages}
     for stage in stages.values():
         assert stage["tasks"] > 1 or sum(stages[read]["bytes"] for read in stage["inputs"]) < 1 << 20, stage
+
+
+def test_a_wide_pivot_of_few_rows_stays_one_grouping(engines):
+    counts = ", ".join(f"count(DISTINCT CASE WHEN n % 400 = {day} THEN n END)" for day in range(400))
+    assert engines[0].query(f"SELECT {counts} FROM UNNEST(sequence(1, 1200)) t(n)").rows == [(3,) * 400]

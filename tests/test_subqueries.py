@@ -122,3 +122,15 @@ def test_a_limit_of_ours_fails_no_row_that_a_join_drops(cast, rows, new_cluster,
     client = new_cluster(tables).start(1, 1).client()
 
     assert client.query(f"SELECT count(*) FROM {rows} {cast} IS NOT NULL").rows == [(1,)]
+
+
+@pytest.mark.parametrize("correlation", ["b.n > a.n - 5", "b.n % 2 = a.n % 2"])
+def test_a_risky_condition_does_not_cost_a_subquery_its_key(correlation, new_cluster, tables, write_table):
+    """Without the key of IN, there are 10¹¹ pairs."""
+    write_table("t", "SELECT range AS n FROM range(500000)")
+    client = new_cluster(tables).start(1, 1).client()
+    sql = f"SELECT count(*) FROM t a WHERE a.n IN (SELECT b.n FROM t b WHERE {correlation} AND b.n * 2 > 10)"
+
+    query = client.submit(sql)["id"]
+    client.wait_ended(query)
+    assert client.result(query).rows == [(499_994,)]

@@ -274,6 +274,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - **Open:** [`SHOW TABLES` lists a table that is denied only by a link within it](security-listed-though-denied-by-a-link.md)
 - **Open:** [A session's own limits on scans and CPU do not hold for a query on another user's view](security-session-limits-beneath-a-view.md)
 - **Open:** [A window fails for a partition that a condition on its key drops, if that key is a float or a map](sql-condition-on-a-partition-of-floats.md)
+- **Open:** [A subquery's condition fails for a row that its correlation drops](sql-correlation-does-not-guard.md)
 - **Open:** [Through REST the files of lost attempts stay if their table is gone, and has left a metadata file and a manifest](writes-garbage-beside-stray-metadata.md)
 - **Open:** [Through REST a `RENAME` that is in doubt ends with `COMMIT_UNKNOWN` if another engine renames or drops its table first](writes-overtaken-rename-is-unknown.md)
 - **Open:** [Trino cannot read a view of Holdfast's that has a `char(n)`, a time with over six digits, or an extension of the SQL](writes-views-that-trino-cannot-read.md)
@@ -353,7 +354,6 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [An `ASOF` join on a key of doubles failed with a message about DataFusion's operator](sql-asof-on-a-float.md)
 - [A condition on the key of an outer join failed for a value that only the other table has](sql-condition-meets-the-other-table.md)
 - [A condition on a key of floats or maps did not keep an aggregate from failing for a group that it drops](sql-condition-on-a-shown-key.md)
-- [A subquery's condition failed for a row that its correlation drops](sql-correlation-does-not-guard.md)
 - [`array_agg(DISTINCT)` and `max(DISTINCT)` refused times whose zone varies by row](sql-distinct-of-zoned-times.md)
 - [An aggregate over a window failed for a row that its `FILTER` drops](sql-filter-of-a-window.md)
 - [A guard with arithmetic in it, such as `n - 1 <> 0`, stopped guarding](sql-guard-with-arithmetic.md)

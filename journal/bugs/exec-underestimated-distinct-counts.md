@@ -10,6 +10,9 @@ Kind: promise. State: fixed.
 **Fix.** An estimate also says how many values there would be if every guess about filters, joins and `UNNEST` were wrong. A grouping of up to a thousand
 groups is split if that is a million. One of more groups spills by its keys, as before, so each group's values must fit.
 
-**Cost.** More such groupings read their input once for each distinct value, though a filter may leave them few rows.
+A tester of this fix found that a pivot of 400 such counts over a few rows was refused. So with more than eight, the estimate is trusted as before.
 
-**Test.** `tests/test_memory.py::test_distinct_counts_spill_though_their_rows_were_underestimated`, `tests/sql/aggregates.sql`
+**Cost.** More such groupings take two groupings and a join for each distinct value, though a filter may leave them few rows.
+
+**Test.** `tests/test_memory.py::test_distinct_counts_spill_though_their_rows_were_underestimated`, `tests/sql/aggregates.sql`,
+`tests/test_large_distinct.py::test_a_wide_pivot_of_few_rows_stays_one_grouping`

@@ -1,15 +1,15 @@
-# A subquery's condition failed for a row that its correlation drops
-Kind: promise. State: fixed.
+# A subquery's condition fails for a row that its correlation drops
+Kind: promise. State: open.
 
 **Found by** a tester of answers.
 
-**Showed.** `EXISTS (SELECT 1 FROM vals v WHERE v.attribute = a.id AND CAST(v.value AS integer) > 5)` failed on a text of an attribute that no `a` has.
-So did `IN`, a scalar subquery and `LATERAL`.
+**Showed.** `EXISTS (SELECT 1 FROM vals v WHERE v.attribute = a.id AND CAST(v.value AS integer) > 5)` fails on a text of an attribute that no `a` has.
+So do `IN`, a scalar subquery and `LATERAL`. `TRY_CAST`, or a join, avoids it.
 
-**Cause.** The correlated conditions were lifted into a join, and the others stayed beneath it.
+**Cause.** The correlated conditions are lifted into a join (`plan/subquery/pull_up.rs`), and the others stay beneath it.
 
-**Fix.** Such a subquery is joined to the outer values first, as [one whose select list may fail](sql-16-guarded-expression-fails.md) is.
+**Fix.** We joined such a subquery to the outer values first, as [one whose select list may fail](sql-16-guarded-expression-fails.md) is, and undid that.
+That join lacks the key of `IN` and does not stop at a match, so with an inequality it tried every pair
+(`tests/test_subqueries.py::test_a_risky_condition_does_not_cost_a_subquery_its_key`). To try: do so only where outer columns are equated, and else lift the condition too.
 
-**Cost.** It reads the outer rows twice. `TRY_CAST` avoids that.
-
-**Test.** `tests/sql/guards.sql`
+**Test.** `tests/known_issues/test_sql.py::test_a_correlation_guards_the_condition_to_its_right`

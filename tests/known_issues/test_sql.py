@@ -31,3 +31,14 @@ def test_a_clients_language_is_heeded_or_refused(new_cluster, tables):
         assert month("en-US") == "March"
 
     assert month("de-DE") in ("März", "NOT_SUPPORTED")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/sql-correlation-does-not-guard.md")
+def test_a_correlation_guards_the_condition_to_its_right(new_cluster, tables):
+    rows = "WITH a(id) AS (VALUES 1, 2), v(k, s) AS (VALUES (1, '7'), (2, '3'), (3, 'red'))"
+    condition = "v.k = a.id AND CAST(v.s AS integer) > 5"
+    with scene():
+        client = new_cluster(tables).start(1, 1).client()
+        assert outcome(client, f"{rows} SELECT id FROM a JOIN v ON {condition}") == [(1,)]
+
+    assert outcome(client, f"{rows} SELECT id FROM a WHERE EXISTS (SELECT 1 FROM v WHERE {condition})") == [(1,)]

@@ -188,22 +188,7 @@ WHERE TRY_CAST(day AS timestamp(9)) IS NOT NULL;
 SELECT count(*) FROM (VALUES ('a', DATE '2020-01-01'), ('b', DATE '9999-12-31')) d(k, day) JOIN (VALUES 'b') kept(k) ON lower(d.k) = kept.k
 WHERE TRY_CAST(day AS timestamp(9)) IS NOT NULL; --> refused: outside the years
 
--- A subquery's condition does not fail for a row that its correlation drops.
-WITH a(id) AS (VALUES 1, 2), v(k, s) AS (VALUES (1, '7'), (2, '3'), (3, 'red'))
-SELECT id FROM a WHERE EXISTS (SELECT 1 FROM v WHERE v.k = a.id AND CAST(v.s AS integer) > 5);
---> integer | [[1]]
-WITH a(id) AS (VALUES 1, 2), v(k, s) AS (VALUES (1, '7'), (2, '3'), (3, 'red'))
-SELECT id FROM a WHERE NOT EXISTS (SELECT 1 FROM v WHERE v.k = a.id AND CAST(v.s AS integer) > 5); --> extension integer | [[2]]
-WITH a(id) AS (VALUES 1, 2), v(k, s) AS (VALUES (1, '7'), (2, '3'), (3, 'red'))
-SELECT id, '7' IN (SELECT s FROM v WHERE v.k = a.id AND CAST(v.s AS integer) > 5) FROM a; --> extension integer, boolean | [[1, true], [2, false]]
-WITH a(id) AS (VALUES 1, 2), v(k, s) AS (VALUES (1, '7'), (2, '3'), (3, 'red'))
-SELECT id, (SELECT count(*) FROM v WHERE v.k = a.id AND CAST(v.s AS integer) > 5) FROM a; --> extension integer, bigint | [[1, 1], [2, 0]]
-WITH a(id) AS (VALUES 1, 2), v(k, s) AS (VALUES (1, '7'), (2, '3'), (3, 'red'))
-SELECT id, s FROM a, LATERAL (SELECT s FROM v JOIN (VALUES 0) w(n) ON v.k = a.id AND CAST(v.s AS integer) > 5); --> extension integer, varchar(3) | [[1, "7"]]
-WITH a(id) AS (VALUES 1, 2), v(k, s) AS (VALUES (1, '7'), (2, '3'), (3, 'red'))
-SELECT id FROM a WHERE EXISTS (SELECT 1 FROM v WHERE v.k = a.id + 1 AND CAST(v.s AS integer) < 0); --> fails INVALID_VALUE
-
--- So does a condition on a key that all grouping sets have. One on another key sees its NULLs.
+-- A condition on a key that all grouping sets have guards the aggregates. One on another key sees its NULLs.
 SELECT k, f, sum(6 / k) FROM (VALUES (0e0, 0), (2e0, 2)) t(f, k) GROUP BY GROUPING SETS ((f, k), (k)) HAVING k > 0;
 --> integer, double, bigint | [[2, null, 3], [2, 2.0, 3]]
 SELECT k, f, sum(6 / k) FROM (VALUES (0e0, 0), (2e0, 2)) t(f, k) GROUP BY f, ROLLUP (k) HAVING abs(f) > 0 AND grouping(k) = 1;

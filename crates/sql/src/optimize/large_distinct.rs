@@ -24,6 +24,8 @@ const VALUES_PER_GROUP: f64 = 100.;
 const TOO_MANY_VALUES: f64 = 1e6;
 /// Among more, a grouping spills by its keys.
 const FEW_GROUPS: f64 = 1000.;
+/// Each costs two groupings and a join, which is too much to spend on a doubt for a wide pivot.
+const MAX_DOUBTED_AGGREGATES: usize = 8;
 
 pub fn group_by_each_value(plan: LogicalPlan, materializer: &mut Materializer) -> Result<LogicalPlan> {
     let split = plan.transform_up_with_subqueries(|node| match &node {
@@ -71,10 +73,13 @@ fn large_values(aggregate: &Aggregate) -> Option<Vec<Expr>> {
     }
     let (rows, groups) =
         (Estimate::of(&aggregate.input), Estimate::of(&LogicalPlan::Aggregate(aggregate.clone())).rows);
+    let is_doubted = groups <= FEW_GROUPS && values.len() <= MAX_DOUBTED_AGGREGATES;
     let is_large = |value: &Expr| {
         let Values { distinct, most, .. } = rows.values(value, input);
-        (distinct.min(rows.rows / groups) >= VALUES_PER_GROUP && (distinct * groups).min(rows.rows) >= MANY_VALUES)
-            || (groups <= FEW_GROUPS && most.min(rows.most_rows) >= TOO_MANY_VALUES)
+        (is_plain(value)
+            && distinct.min(rows.rows / groups) >= VALUES_PER_GROUP
+            && (distinct * groups).min(rows.rows) >= MANY_VALUES)
+            || (is_doubted && most.min(rows.most_rows) >= TOO_MANY_VALUES)
     };
     Some(values.into_iter().filter(|value| is_flat(value) && is_large(value)).collect_vec()).filter(|it| !it.is_empty())
 }
@@ -84,7 +89,9 @@ fn join_of_groupings(aggregate: &Aggregate, values: &[Expr], with: &mut Material
     let keys = aggregate.group_expr.iter().map(|key| define("key", key)).collect_vec();
     let values = values.iter().map(|value| (define("value", value).0, value.clone())).collect_vec();
     let rows = build::extend(aggregate.input.as_ref().clone(), [&keys[..], &values].concat())?;
-    let (rows, keys) = (with.for_rereading(rows)?, keys.into_iter().map(|(name, _)| name).collect_vec());
+    // A few rows are cheaper to keep than to find again.
+    let rows = if Estimate::of(&rows).rows < MANY_VALUES { with.materialize(rows)? } else { with.for_rereading(rows)? };
+    let keys = keys.into_iter().map(|(name, _)| name).collect_vec();
 
     let mut key_names = aggregate.schema.columns();
     let mut calls = aggregate.aggr_expr.iter().zip(key_names.split_off(keys.len())).collect_vec();

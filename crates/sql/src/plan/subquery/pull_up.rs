@@ -6,7 +6,7 @@ use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, Result};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{
-    Aggregate, BinaryExpr, Expr, Filter, Join, JoinType, LogicalPlan, Operator, Projection, binary_expr,
+    Aggregate, BinaryExpr, Expr, Join, JoinType, LogicalPlan, Operator, Projection, binary_expr,
 };
 use holdfast_functions::ops::is_risky;
 use itertools::Itertools;
@@ -25,14 +25,8 @@ pub struct Pulled {
 /// lifted, it would be computed for all rows.
 pub fn would_meet_other_rows(subquery: &LogicalPlan, correlation: &Correlation) -> Result<bool> {
     let is_exposed = |node: &LogicalPlan| {
-        let may_fail = match node {
-            LogicalPlan::Projection(_) | LogicalPlan::Aggregate(_) => node.expressions().iter().any(is_risky),
-            LogicalPlan::Filter(Filter { predicate, .. }) | LogicalPlan::Join(Join { filter: Some(predicate), .. }) => {
-                split_conjunction(predicate).into_iter().any(|it| is_risky(it) && !correlation.is_in(it))
-            }
-            _ => false,
-        };
-        Ok(may_fail && correlation.is_in_plan(node)?)
+        let computes = matches!(node, LogicalPlan::Projection(_) | LogicalPlan::Aggregate(_));
+        Ok(computes && node.expressions().iter().any(is_risky) && correlation.is_in_plan(node)?)
     };
     subquery.exists(is_exposed)
 }
