@@ -7,6 +7,6 @@ Kind: wrong. State: fixed.
 
 **Cause.** The engine ends flags only with a group that captures nothing.
 
-**Fix.** The content of any other group that sets a flag is put into such a one. Trino also reads `a(?i)x|b` as `a(?i:x|b)`, against Java's rules, and that is not copied.
+**Fix.** The content of any other group that sets a flag is put into such a one. Trino also reads `a(?i)x|b` as `a(?i:x|b)`, against Java's rules, and that is not copied; docs/sql.md lists it.
 
 **Test.** `tests/sql/regular_expressions.sql`

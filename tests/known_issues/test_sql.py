@@ -3,7 +3,8 @@
 import pytest
 import trino
 
-from harness.known_issues import outcome, scene
+from harness.clients.client import ENDED
+from harness.known_issues import happens, outcome, scene
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/sql-condition-on-a-partition-of-floats.md")
@@ -42,3 +43,34 @@ def test_a_correlation_guards_the_condition_to_its_right(new_cluster, tables):
         assert outcome(client, f"{rows} SELECT id FROM a JOIN v ON {condition}") == [(1,)]
 
     assert outcome(client, f"{rows} SELECT id FROM a WHERE EXISTS (SELECT 1 FROM v WHERE {condition})") == [(1,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/exec-semi-join-of-unexpected-repeats.md")
+def test_a_key_that_repeats_unexpectedly_is_not_paired_with_all_its_equals(new_cluster, tables):
+    """There are 10¹² pairs."""
+    rows = "(SELECT CAST(n % 2 AS double) AS f FROM generate_series(1, 1500000) t(n))"
+    with scene():
+        client = new_cluster(tables).start(1, 1).client()
+        assert outcome(client, f"SELECT count(*) FROM {rows} JOIN (SELECT DISTINCT f FROM {rows}) USING (f)") == [
+            (1_500_000,)
+        ]
+
+    query = client.submit(f"SELECT count(*) FROM {rows} WHERE f IN (SELECT f FROM {rows})")["id"]
+    assert happens(lambda: client.status(query)["state"] in ENDED, seconds=15)
+    assert client.result(query).rows == [(1_500_000,)]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/exec-many-underestimated-distinct-counts.md"
+)
+def test_nine_distinct_counts_spill_though_their_rows_were_underestimated(new_cluster, tables, write_table):
+    def counts(count: int) -> list[tuple] | str:
+        columns = ", ".join(f"count(DISTINCT CAST(i * 4000 + x + {n} AS varchar))" for n in range(count))
+        return outcome(client, f"SELECT {columns} FROM t, UNNEST(sequence(0, 3999)) u(x)")
+
+    with scene():
+        write_table("t", "SELECT range AS i FROM range(1000)")
+        client = new_cluster(tables, worker={"memory": "256MiB", "cores": 2}).start(1, 1).client()
+        assert counts(1) == [(4_000_000,)]
+
+    assert counts(9) == [(4_000_000,) * 9]
