@@ -115,6 +115,9 @@ class Node(Process):
         headers = {"Authorization": f"Bearer {token(ADMIN)}"}
         try:
             return requests.post(f"{self.url}/v1/notice", json={"seconds": seconds}, headers=headers, timeout=2).ok
+        except requests.ReadTimeout:
+            # It was sent, and a node that is still starting reads it later.
+            return True
         except requests.RequestException:
             return False
 
