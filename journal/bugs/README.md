@@ -45,6 +45,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [With SeaweedFS's catalog a coordinator that died during a `CREATE` could leave a table without its files](writes-seaweedfs-rename-cut-in-half.md)
 - [With SeaweedFS's catalog two statements at once could lose a table or its files](writes-seaweedfs-statements-race.md)
 - [Two histories of a warehouse's log were joined in silence if a checkpoint lay beyond the seam](writes-two-histories-across-a-checkpoint.md)
+- [Through REST, of two histories that created one table, the second purged files of the first](writes-two-histories-create-one-table.md)
 - [A copy of a ledger that ran beside its original deleted the files that the original was committing](writes-two-live-histories.md)
 - [A write to a warehouse on a disk could be reported complete before its record would survive a power cut](writes-unsynced-record.md)
 - [A worker that lacked a table's mount wrote to its own disk, and the `INSERT` was `complete`](writes-worker-without-the-mount.md)

@@ -3,7 +3,7 @@ Kind: outcome. State: open.
 
 **Found by** the fixer of [its sibling](writes-cancelled-in-a-restored-ledger.md).
 
-**Showed.** The backup has the write as running, and it is cancelled or fails before its catalog answers again. Its state says so, and its rows stay. No row or file is lost.
+**Showed.** The backup has the write as running, and its catalog does not answer when it is taken over or cancelled. It is cancelled or fails before its commit. Its state says so, and its rows stay. No row or file is lost.
 A copy that cancels a write before its original has committed it is wrong in the same way.
 
 **Cause.** Only the catalog knows of the commit.

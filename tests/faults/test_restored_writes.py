@@ -138,6 +138,40 @@ def test_a_copy_keeps_the_files_that_the_original_is_committing(kind, copy, s3, 
             assert len(scene.query(real.client(), "SELECT v FROM t WHERE v <> 'first'")) == 3
 
 
+@pytest.mark.parametrize("may_rename", [True, False])
+def test_the_second_history_to_create_a_table_leaves_it_its_files(may_rename, iceberg_rest, tmp_path):
+    """Both have made it under a private name, and from the same files."""
+    with Gateway(iceberg_rest.url) as gateway, Gateway(iceberg_rest.url) as second:
+        scene = Backup(tmp_path, gateway.url, "create")
+
+        def let_the_original_finish(request: Request) -> Answer:
+            real.coordinators[0].thaw()
+            real.client().wait_ended("w")
+            return request.forward()
+
+        with scene.cluster("real") as real, held_up(real, 1, gateway, REST_COMMIT):
+            scene.back_up()
+            second.on(REST_COMMIT, let_the_original_finish)
+            if not may_rename:
+                second.on("^POST .*/rename ", lambda _: Answer.of_catalog(403, "ForbiddenException"), ALWAYS)
+            with scene.restored(0, second.url) as client:
+                state = client.wait_ended("w")["state"]
+        assert len(scene.run("TABLE t")) == 3
+        assert state == "complete" or not may_rename
+
+
+def test_after_a_restart_a_cancel_does_not_wait_for_the_catalog_while_the_write_runs(iceberg_rest, tmp_path):
+    with Gateway(iceberg_rest.url) as gateway:
+        scene = Backup(tmp_path, gateway.url, "insert")
+        with scene.cluster("real") as cluster:
+            client = cluster.start(1, 0).client()
+            client.wait_for("w", lambda it: it["stats"]["takeovers"])
+            # By the time that the catalog answers, the write is prepared.
+            prepare = lambda: client.wait_for("w", lambda it: it.get("committing") or it["state"] == "cancelled")  # noqa: E731
+            gateway.on(".", lambda it: (cluster.workers or cluster.add_worker(), prepare(), it.forward())[2])
+            assert client.cancel("w")["state"] == "cancelled"
+
+
 @pytest.mark.parametrize("kind", WRITES)
 def test_the_original_commits_no_file_that_a_copy_is_deleting(kind, s3, tmp_path):
     with Gateway(s3.endpoint) as gateway:

@@ -42,9 +42,9 @@ impl QueryService {
         mut reading: Reading,
         outcome: Outcome,
     ) -> Result<Reading, QueryError> {
-        let completion = self.completion_from_catalog(&reading.log).await;
-        let (started, query) = (Instant::now(), &reading.log.id.clone());
         let stats = self.view(&reading.log).await.map(|view| view.stats);
+        let completion = if stats.is_none() { self.completion_while_orphaned(&reading.log).await } else { None };
+        let (started, query) = (Instant::now(), &reading.log.id.clone());
         while reading.log.can_be_cancelled() {
             if started.elapsed() > GIVE_UP_AFTER {
                 return Err(QueryError::new(ErrorCode::LedgerUnavailable, "the query has not ended yet; ask again"));

@@ -7,13 +7,14 @@ use std::collections::HashSet;
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use holdfast_ledger::LiveQuery;
+use holdfast_ledger::{Found, LiveQuery};
 use holdfast_protocol::{Entry, Outcome, QueryId, QueryLog};
 
 use super::QueryService;
 
 /// A cancel must win, and limits must hold, while a catalog is down.
 const LONGEST_LOOK: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub struct Inherited(OnceLock<HashSet<QueryId>>);
@@ -30,6 +31,23 @@ impl Inherited {
 }
 
 impl QueryService {
+    /// For a cancel. Whoever takes the write over has asked already, and would go on to prepare it meanwhile.
+    pub(super) async fn completion_while_orphaned(&self, log: &QueryLog) -> Option<Vec<Entry>> {
+        let has_grown = |found| matches!(found, Found::Query(it) if it.log.next_position > log.next_position);
+        let moves_on = async {
+            loop {
+                tokio::time::sleep(POLL_INTERVAL).await;
+                if self.logs.read_at_least_outline(&log.id).await.is_ok_and(has_grown) {
+                    return None;
+                }
+            }
+        };
+        tokio::select! {
+            completion = self.completion_from_catalog(log) => completion,
+            none = moves_on => none,
+        }
+    }
+
     /// The entries that complete a write, if another history of its log has committed it.
     pub async fn completion_from_catalog(&self, log: &QueryLog) -> Option<Vec<Entry>> {
         if !log.can_be_cancelled() || !self.inherited.may_contain(&log.id) {

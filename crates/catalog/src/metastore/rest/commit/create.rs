@@ -16,7 +16,7 @@ use super::table::creation;
 use super::{Committer, TOKEN, is_missing_from_disk, kind_of};
 use crate::iceberg::TableMetadata;
 use crate::view::ViewMetadata;
-use crate::write::{Base, Kind, TableCommitter, TableWrite, Verdict, will_pass};
+use crate::write::{Base, Kind, Operation, TableCommitter, TableWrite, Verdict, will_pass};
 
 #[derive(Clone, Copy)]
 pub enum New<'a> {
@@ -192,6 +192,14 @@ impl<'a> Committer<'a> {
         if properties.is_none_or(|it| is_bare(&it) && !self.note.has_bare_schema) {
             return Ok(Some(Verdict::Refused(intent.missing_schema(&intent.schema))));
         }
-        Ok(self.catalog.kind_at(home).await?.map(|kind| intent.forestalled(intent.exists(kind))))
+        let Some(kind) = self.catalog.kind_at(home).await? else { return Ok(None) };
+        // Another history of the ledger may have come first, with some of the same files.
+        if let Operation::Write(write) = &intent.operation
+            && kind == Kind::Table
+            && self.catalog.load_if_meant(kind, home, &write.uuid).await?.is_some()
+        {
+            return Ok(Some(Verdict::Applied));
+        }
+        Ok(Some(intent.forestalled(intent.exists(kind))))
     }
 }

@@ -118,7 +118,7 @@ impl Tidier<'_> {
             }
             _ => {
                 for place in self.strays(&home, has_strays).await? {
-                    self.remove_copy(&place).await?;
+                    self.remove_copy(&place, &home).await?;
                 }
             }
         }
@@ -159,16 +159,30 @@ impl Tidier<'_> {
     }
 
     /// A copy of a table that was created has the same files, which a catalog of folders would delete with it.
-    async fn remove_copy(&self, place: &Place) -> Result<()> {
+    async fn remove_copy(&self, place: &Place, home: &Place) -> Result<()> {
         let (kind, is_applied) = (kind_of(&self.intent.operation), self.settled.verdict == Verdict::Applied);
         match self.catalog.load_at(kind, place).await? {
             Some(found) if found.is_a_folder() && (is_applied || self.catalog.twin_of(&found).await?.is_some()) => {
                 tracing::warn!(place.name, "a copy stays hidden, as it cannot be dropped without its original");
                 Ok(())
             }
-            Some(_) if !is_applied && self.ask(place.delete(kind, true)).await.is_ok() => Ok(()),
+            Some(found)
+                if !is_applied
+                    && !self.is_at(home, &found).await?
+                    && self.ask(place.delete(kind, true)).await.is_ok() =>
+            {
+                Ok(())
+            }
             Some(_) => self.ask(place.delete(kind, false)).await,
             None => Ok(()),
+        }
+    }
+
+    /// Whether another history of the ledger has created the same table.
+    async fn is_at(&self, home: &Place, copy: &Found) -> Result<bool> {
+        match self.catalog.load_if_meant(Kind::Table, home, &copy.uuid).await {
+            Err(error) if error.code == ErrorCode::PermissionDenied => Ok(false),
+            found => Ok(found?.is_some()),
         }
     }
 
