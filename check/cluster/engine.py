@@ -97,14 +97,19 @@ class Node(Process):
     def suffer(self, fault: Fault) -> bool:
         if fault.action not in ("notice", "sigterm"):
             return super().suffer(fault)
-        deadline = now() + fault.seconds
+        deadline, minds_a_crash = now() + fault.seconds, self._harsh
         if fault.action == "sigterm":
             self.signal(signal.SIGTERM)
-        elif not self._notify(max(1, round(fault.seconds))):
-            return False
+        else:
+            try:
+                if not self._notify(max(1, round(fault.seconds))):
+                    return False
+            except requests.ReadTimeout:
+                # It was sent, and a node that is still starting reads it later.
+                minds_a_crash = True
         sleep_until(deadline)
         # It has crashed as it drained, unless the signal came before it could listen. Its machine will note that.
-        if self._harsh and self.exit_code() not in (None, 0, -signal.SIGTERM):
+        if minds_a_crash and self.exit_code() not in (None, 0, -signal.SIGTERM):
             return True
         self.kill()
         time.sleep(0.5)
@@ -116,8 +121,7 @@ class Node(Process):
         try:
             return requests.post(f"{self.url}/v1/notice", json={"seconds": seconds}, headers=headers, timeout=2).ok
         except requests.ReadTimeout:
-            # It was sent, and a node that is still starting reads it later.
-            return True
+            raise
         except requests.RequestException:
             return False
 

@@ -8,8 +8,8 @@ to a query that the other accepted. One that alone might not write a warehouse f
 
 **Cause.** A denial was doubted only if the store refused the node its marker too. Only a peer can tell a forbidden table from a refused node.
 
-**Fix.** Up to four peers are asked. A submission gets 503 if one that has the same access rules can plan it. A commit is handed on if one can write
-the warehouse's probe, so [none is left in doubt](promises-denied-write-left-in-doubt.md) where nobody may write.
+**Fix.** Up to four peers are asked. A submission gets 503 if one that has the same access rules can plan it. A commit is handed on if one may write
+the warehouse's last record again, so [none is left in doubt](promises-denied-write-left-in-doubt.md) where nobody may write.
 
 **Cost.** A statement that is denied is planned by those peers too, and waits 2 s at most for them. A peer that takes longer counts as denied.
 

@@ -12,4 +12,5 @@ views that stay denied.
 
 **Cost.** One more request for each that is denied, and for a `DROP VIEW` or `ALTER VIEW` that finds nothing.
 
-**Test.** `tests/faults/test_rest_commits.py::test_a_view_that_is_denied_is_not_taken_for_one_that_is_gone`, `::test_one_denial_hides_no_view`
+**Test.** `tests/faults/test_rest_commits.py::test_a_view_that_is_denied_is_not_taken_for_one_that_is_gone`, `::test_one_denial_hides_no_view`;
+for a gateway's bare 403, which a tester of the fix tried, `tests/catalogs/test_seaweedfs.py::test_a_gateways_denial_is_not_taken_for_the_absence_of_a_view`

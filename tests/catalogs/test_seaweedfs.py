@@ -211,6 +211,22 @@ def test_a_statement_ends_whose_view_has_become_a_table_half_way_through_a_renam
     assert (("v",) in lake.direct("SHOW TABLES")) == (ending != "complete")
 
 
+def test_a_gateways_denial_is_not_taken_for_the_absence_of_a_view(lake):
+    """This server does not say whether it has views, and a new coordinator has seen none."""
+    lake.direct("CREATE VIEW v AS SELECT 1 n")
+    lake.gateway.on(f"^GET [^ ]*/{lake.schema}/views/v", lambda _: Answer(403), ALWAYS)
+    fresh = lake.cluster.add_coordinator()
+    lake.cluster.wait_ready()
+
+    answer = Client([fresh.url]).request(
+        "PUT", "/v1/queries/gone", {"sql": f"DROP VIEW IF EXISTS lake.{lake.schema}.v"}
+    )
+
+    fresh.kill()
+    lake.cluster.wait_until_gone(fresh)
+    assert answer.status == 403
+
+
 def test_a_view_whose_creation_stops_half_way_may_be_created_again(lake):
     def create(request: Request) -> None:
         lake.other.create_table((lake.schema, json.loads(request.body)["name"]), pa.schema([("n", pa.int32())]))

@@ -100,7 +100,8 @@ def test_one_denial_of_a_warehouses_file_fails_no_write(new_cluster, s3, folder)
 
 
 @pytest.mark.parametrize("statement", ["DROP TABLE w.default.t", "CREATE VIEW w.default.v AS SELECT 1 AS a"])
-def test_a_warehouse_that_may_only_be_read_fails_a_write_without_a_change_of_owner(new_cluster, s3, statement):
+@pytest.mark.parametrize("part", ["", "/_catalog/"])
+def test_a_warehouse_that_may_only_be_read_fails_a_write_without_a_change_of_owner(new_cluster, s3, statement, part):
     """Which could leave it in doubt, until somebody may write."""
     with Gateway(s3.endpoint) as gateway:
         root = s3.new_url()
@@ -108,7 +109,7 @@ def test_a_warehouse_that_may_only_be_read_fails_a_write_without_a_change_of_own
         client = Client([cluster.start(2, 1).coordinators[0].url])
         client.query("CREATE TABLE w.default.t AS SELECT 1 AS a")
         denial = Answer(403, b"<Error><Code>AccessDenied</Code></Error>")
-        gateway.on(f"^PUT /{root.removeprefix('s3://')}", lambda _: denial, ALWAYS)
+        gateway.on(f"^PUT /{root.removeprefix('s3://')}{part}", lambda _: denial, ALWAYS)
 
         status = client.wait_ended(client.submit(statement)["id"])
 

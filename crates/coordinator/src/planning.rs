@@ -310,7 +310,8 @@ mod tests {
                     async move {
                         told.add_permits(1);
                         seat.reach("down").await;
-                        Ok(drop(answers.acquire().await))
+                        drop(answers.acquire().await);
+                        Ok(())
                     }
                 };
                 planning.run(user, 0, ask).await

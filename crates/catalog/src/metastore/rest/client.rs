@@ -211,8 +211,8 @@ impl Client {
                 has_answered_for_views.store(true, Relaxed);
             }
             match reply.status.as_u16() {
-                403 if error.is_some() => Ok(self.decode(reply)),
-                400 | 403..=406 | 501 if error.is_some() || has_views.get().is_none() => Ok(Ok(None)),
+                403 if error.is_some() || has_views.get().is_none() => Ok(self.decode(reply)),
+                400 | 404..=406 | 501 if error.is_some() || has_views.get().is_none() => Ok(Ok(None)),
                 _ => self.decode(reply).map(Ok),
             }
         })

@@ -354,8 +354,21 @@ impl Log {
         create(&self.for_offers, &address, bytes).await.map(drop)
     }
 
+    /// Offers the last record again, which changes nothing, but needs the same right as a new one.
+    pub async fn try_writing(&self) -> Result<()> {
+        let position = self.state().await?.position;
+        self.probe().await?;
+        if position > 0 {
+            let address = self.address(position);
+            let read = async { self.storage.store(&address).await?.get(&address.path).await.map_err(internal) };
+            let bytes = read.await?.bytes().await.map_err(internal)?;
+            create(&self.for_offers, &address, bytes.into()).await.map_err(Unsettled::into_error)?;
+        }
+        Ok(())
+    }
+
     /// Some services that speak S3 ignore the condition, and would let two writers have one position.
-    pub async fn probe(&self) -> Result<()> {
+    async fn probe(&self) -> Result<()> {
         let address = parse_address(&format!("{}.probe", self.folder))?;
         let is_created = async || create(&self.storage, &address, b"probe".into()).await.map_err(Unsettled::into_error);
         if is_created().await? && is_created().await? {

@@ -174,7 +174,7 @@ impl Metastore for Warehouse {
 #[async_trait]
 impl Writable for Warehouse {
     async fn passes_probe(&self) -> bool {
-        self.log.state().await.is_ok() && self.log.probe().await.is_ok()
+        self.log.try_writing().await.is_ok()
     }
 
     async fn has_schema(&self, schema: &str) -> Result<bool> {
