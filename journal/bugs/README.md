@@ -5,9 +5,12 @@ One that names no finder came up among the first fixes, from the outside checks'
 a test that is [expected to fail](../../tests/known_issues/README.md). `make docs` writes this page from their first lines.
 
 ## Lost or damaged data
+- **Open:** [The Python client can fail over to a copy of its cluster, and write there](clients-python-fails-over-to-a-copy.md)
+- **Open:** [A manifest list that is cut between two blocks loses rows in silence if its snapshot has no totals](tables-cut-list-without-totals.md)
 - **Open:** [SeaweedFS's catalog can lose a table when another engine's request, or a late one, races a statement](writes-15-seaweedfs-renames-race.md)
 - **Open:** [A ledger that is copied in the middle of a commit, and runs beside its original, can delete that write's files](writes-copy-of-a-committing-write.md)
 - **Open:** [If a ledger's first coordinator lacks a warehouse's mount, it begins a new warehouse on its own disk](writes-new-ledger-without-the-mount.md)
+- **Open:** [If a warehouse's lost records are put back among later ones, a ledger that has seen neither can miss a write](writes-two-histories-and-a-new-ledger.md)
 - [The Python client failed over to another cluster, read its rows and wrote to its tables](clients-python-fails-over-to-another-cluster.md)
 - [`up`, a worker and the embedded ledger deleted files that they had not made](faults-17-nodes-delete-strangers-files.md)
 - [The collector deleted a stranger's `statements/acme/20240131` from the store's bucket](faults-collector-deletes-statements.md)
@@ -75,7 +78,9 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 
 ## Wrong answers
 - **Open:** [The language of a Trino client is ignored: names of months and separators in numbers are always American](clients-language-is-ignored.md)
+- **Open:** [An Iceberg table's `data/` folder, if it is named as a table of its own, gives deleted rows](tables-data-folder-as-a-table.md)
 - **Open:** [A Hive table in a bucket gives a part of its rows while another engine renames it, or swaps its folder](tables-hive-rename-in-a-bucket.md)
+- **Open:** [A condition on a time loses the rows of an imported file whose nanoseconds all lie within 107 days of 1970](tables-imported-nanoseconds-of-1970.md)
 - [`holdfast attach` after a Trino client had died skipped rows that nobody had seen](clients-attach-skips-rows-of-a-trino-reader.md)
 - [After a fork, the Python client gave one process the rows of another's query](clients-python-after-a-fork.md)
 - [`--detach` ran a script's statements side by side, and `--format json` gave a column another's value](clients-shell-scripts-and-keys.md)
@@ -278,6 +283,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - **Open:** [A session's own limits on scans and CPU do not hold for a query on another user's view](security-session-limits-beneath-a-view.md)
 - **Open:** [A window fails for a partition that a condition on its key drops, if that key is a float or a map](sql-condition-on-a-partition-of-floats.md)
 - **Open:** [A subquery's condition fails for a row that its correlation drops](sql-correlation-does-not-guard.md)
+- **Open:** [An Iceberg table whose totals Spark has left too high fails with `CORRUPT_FILE` after PyIceberg adds to it](tables-whole-list-taken-for-cut.md)
 - **Open:** [Through REST the files of lost attempts stay if their table is gone, and has left a metadata file and a manifest](writes-garbage-beside-stray-metadata.md)
 - **Open:** [Through REST a `RENAME` that is in doubt ends with `COMMIT_UNKNOWN` if another engine renames or drops its table first](writes-overtaken-rename-is-unknown.md)
 - **Open:** [Trino cannot read a view of Holdfast's that has a `char(n)`, a time with over six digits, or an extension of the SQL](writes-views-that-trino-cannot-read.md)
@@ -371,6 +377,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [Seven kinds of folder that DuckDB reads were refused](tables-22-readable-folders.md)
 - [After a `chmod` or a backup by hard links, queries of an Iceberg table on a disk failed with `SNAPSHOT_GONE`](tables-chmod-fails-later-queries.md)
 - [A table of version 3 failed with `CORRUPT_FILE` once DuckDB had deleted twice from one file](tables-duckdb-counts-replaced-vectors.md)
+- [A table of version 3 from which DuckDB had deleted twice failed with `CORRUPT_FILE` once it had some 70 manifests](tables-duckdbs-long-lists.md)
 - [A missing table was an outage, with Apache's REST server over a Hadoop catalog](tables-empty-answer-for-views.md)
 - [In a bucket, a folder named like `2024.parquet` or `source=a.csv` kept its table from being read](tables-folder-marker-taken-for-a-file.md)
 - [A table whose current manifest list was lost could not be read as of an earlier snapshot](tables-time-travel-needs-the-current-list.md)

@@ -1,8 +1,12 @@
-"""What a restored or copied ledger does to writes that it has not seen end."""
+"""What a restored, copied or new ledger does to writes that it has not seen end, and to clients."""
+
+import contextlib
+import shutil
 
 import pytest
 
-from harness import known_issues, wait_until
+import holdfast
+from harness import Client, Cluster, known_issues, wait_until
 from harness.services.gateway import Answer, Gateway
 from harness.workloads.lake import ALWAYS
 from tests.faults.test_restored_writes import REST_COMMIT, Backup, Scene, freeze_at, held_up
@@ -60,3 +64,48 @@ def test_the_first_coordinator_of_a_ledger_confirms_no_write_to_a_warehouse_that
             state = "refused" if answer.get("error") else client.wait_ended("q")["state"]
 
     assert state != "complete"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-two-histories-and-a-new-ledger.md")
+def test_a_new_ledger_does_not_join_two_histories_of_a_warehouse(tmp_path):
+    """The records that come back reach a checkpoint, to which a coordinator leaps."""
+    with known_issues.scene():
+        scene, records = Scene(tmp_path, f"warehouse:{tmp_path}/warehouse", "insert"), tmp_path / "warehouse/_catalog"
+        with scene.cluster("real") as cluster:
+            client = cluster.start(1, 1).client()
+            for n in range(62):
+                scene.query(client, f"CREATE SCHEMA s{n}")
+        found = {path: path.read_bytes() for path in sorted(records.iterdir())[3:]}
+        [path.unlink() for path in found]
+        scene.run("INSERT INTO t VALUES 'later'")
+        assert ("later",) in scene.run("TABLE t")
+        [path.write_bytes(content) for path, content in found.items() if not path.exists()]
+        with scene.cluster("new") as cluster:
+            outcome = known_issues.outcome(cluster.start(1, 1).client(), "TABLE t", catalog="lake", schema=scene.schema)
+
+    assert outcome == "CORRUPT_FILE" or ("later",) in outcome
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/clients-python-fails-over-to-a-copy.md")
+def test_the_python_client_does_not_fail_over_to_a_copy_of_its_cluster(tmp_path):
+    def cluster(name: str) -> Cluster:
+        return Cluster(tmp_path / name, None, coordinator={"catalog": f"lake=warehouse:{tmp_path}/{name}_warehouse"})
+
+    with known_issues.scene():
+        with cluster("real") as real:
+            real.start(1, 0)
+        shutil.copytree(tmp_path / "real", tmp_path / "copy")
+        with cluster("real") as real, cluster("copy") as copy:
+            given, learnt = real.start(2, 1).coordinators
+            wait_until(lambda: learnt.id in Client([given.url]).request("GET", "/v1/coordinators").body.decode())
+            connection = holdfast.connect(given.url, retry_seconds=1)
+            connection.sql("SELECT 1").to_arrow()
+            learnt.kill()
+            copy.add_coordinator(port=int(learnt.url.rpartition(":")[2]))
+            copy.add_worker()
+            given.kill()
+            with contextlib.suppress(holdfast.OperationalError):
+                connection.sql("CREATE SCHEMA lake.astray").to_arrow()
+            schemas = copy.client().query("SHOW SCHEMAS FROM lake").rows
+
+    assert ("astray",) not in schemas

@@ -1,13 +1,20 @@
-"""What a metastore does not show of its tables."""
+"""What a metastore, or a table's own metadata, does not show of the table."""
+
+import datetime as dt
+import json
+from collections.abc import Callable
+from pathlib import Path
 
 import boto3
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from pyiceberg.table import Table
 
 from harness.known_issues import outcome, scene
 from harness.services import emulators
 from harness.services.s3 import BUCKET
+from harness.tables.iceberg import NAMESPACE, commit_files, folder_catalog
 from tests.catalogs.test_clouds import PARQUET
 
 
@@ -35,3 +42,80 @@ def test_a_table_that_is_half_way_through_a_rename_in_a_bucket_gives_all_rows_or
         found = outcome(client, "SELECT count(*) FROM glue.db.t")
 
     assert found != [(2,)]
+
+
+def path_of(url: str) -> Path:
+    return Path(url.removeprefix("file://"))
+
+
+def change_summary(table: Table, change: Callable[[dict], dict]) -> None:
+    """Of its latest snapshot."""
+    metadata = json.loads(path_of(table.metadata_location).read_text())
+    metadata["snapshots"][-1]["summary"] = change(metadata["snapshots"][-1]["summary"])
+    path_of(table.metadata_location).write_text(json.dumps(metadata))
+    table.refresh()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/tables-whole-list-taken-for-cut.md")
+def test_a_table_whose_total_java_has_left_too_high_is_read_after_pyiceberg_has_added_to_it(new_cluster, tmp_path):
+    with scene():
+        catalog, tables = folder_catalog(tmp_path)
+        table = catalog.create_table(f"{NAMESPACE}.t", pa.schema({"n": pa.int64()}))
+        table.append(pa.table({"n": [1]}))
+        change_summary(table, lambda summary: summary | {"total-data-files": "2"})
+        # One more property in the header, by which Java's lists are known.
+        file = path_of(table.current_snapshot().manifest_list)
+        file.write_bytes(file.read_bytes().replace(b"Obj\x01", b"Obj\x01\x02\x1ciceberg.schema\x00", 1))
+        client = new_cluster(tables).start(1, 1).client()
+        assert outcome(client, "SELECT sum(n) FROM t") == [(1,)]
+        table.append(pa.table({"n": [2]}))
+        assert table.scan().to_arrow().num_rows == 2
+
+    assert outcome(client, "SELECT sum(n) FROM t") == [(3,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/tables-cut-list-without-totals.md")
+def test_a_manifest_list_that_was_cut_short_is_refused_though_its_snapshot_has_no_totals(new_cluster, tmp_path):
+    with scene():
+        catalog, tables = folder_catalog(tmp_path)
+        for name in ("counted", "uncounted"):
+            table = catalog.create_table(f"{NAMESPACE}.{name}", pa.schema({"n": pa.int64()}))
+            table.append(pa.table({"n": [1]}))
+            whole = (file := path_of(table.current_snapshot().manifest_list)).read_bytes()
+            file.write_bytes(whole[: whole.index(whole[-16:]) + 16])
+        change_summary(table, lambda summary: {"operation": summary["operation"]})
+        client = new_cluster(tables).start(1, 1).client()
+        assert outcome(client, "TABLE counted") == "CORRUPT_FILE"
+
+    assert outcome(client, "TABLE uncounted") == "CORRUPT_FILE"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/tables-data-folder-as-a-table.md")
+def test_the_data_folder_of_an_iceberg_table_gives_no_deleted_rows(new_cluster, tmp_path):
+    with scene():
+        catalog, tables = folder_catalog(tmp_path)
+        table = catalog.create_table(f"{NAMESPACE}.t", pa.schema({"n": pa.int64()}))
+        table.append(pa.table({"n": [0, 1, 2]}))
+        table.delete("n = 1")
+        assert outcome(new_cluster(tables).start(1, 1).client(), "SELECT n FROM t ORDER BY n") == [(0,), (2,)]
+        found = outcome(new_cluster(tables / "t").start(1, 1).client(), "SELECT n FROM data ORDER BY n")
+
+    assert found in ([(0,), (2,)], "NOT_SUPPORTED")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/tables-imported-nanoseconds-of-1970.md")
+def test_an_imported_file_of_nanoseconds_in_early_1970_is_not_pruned_by_its_unscaled_bounds(new_cluster, tmp_path):
+    """As Spark's `add_files` records them."""
+    with scene():
+        catalog, tables = folder_catalog(tmp_path)
+        table = catalog.create_table(f"{NAMESPACE}.t", pa.schema({"at": pa.timestamp("us")}))
+        mapping = {"schema.name-mapping.default": table.schema().name_mapping.model_dump_json()}
+        table.transaction().set_properties(mapping).commit_transaction()
+        times = pa.array([at := dt.datetime(1970, 2, 1)], pa.timestamp("ns"))
+        pq.write_table(pa.table({"at": times}), file := pa.BufferOutputStream())
+        bounds = {1: times[0].value.to_bytes(8, "little")}
+        commit_files(table, [file.getvalue().to_pybytes()], lower_bounds=bounds, upper_bounds=bounds)
+        client = new_cluster(tables).start(1, 1).client()
+        assert outcome(client, "TABLE t") == [(at,)]
+
+    assert outcome(client, "SELECT * FROM t WHERE at < TIMESTAMP '1971-01-01'") == [(at,)]

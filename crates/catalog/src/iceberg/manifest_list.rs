@@ -184,15 +184,18 @@ fn is_surely_whole(list: &Container, snapshot: &Snapshot) -> Parsed<bool> {
     const JAVAS_BLOCK_BYTES: usize = 64_000;
     /// Half of the smallest block of Avro's library for C.
     const BELOW_DUCKDBS_BLOCK_BYTES: usize = 8_000;
-    let full_bytes = if list.properties.contains_key("iceberg.schema") {
-        JAVAS_BLOCK_BYTES
-    } else if snapshot.first_row_id.is_some() && list.properties.keys().all(|key| key.starts_with("avro.")) {
-        BELOW_DUCKDBS_BLOCK_BYTES
-    } else {
-        return Ok(false);
-    };
+    /// DuckDB 1.5 writes a list as one block, and other Avro files as a block for each chunk of so many rows.
+    const DUCKDBS_CHUNK_RECORDS: usize = 2048;
     let Some(part) = list.parts.last() else { return Ok(false) };
-    Ok(list.codec.expand(part)?.last().is_some_and(|block| block.bytes.len() < full_bytes))
+    let Some(last) = list.codec.expand(part)?.pop() else { return Ok(false) };
+    if list.properties.contains_key("iceberg.schema") {
+        return Ok(last.bytes.len() < JAVAS_BLOCK_BYTES);
+    }
+    let is_bare = snapshot.first_row_id.is_some() && list.properties.keys().all(|key| key.starts_with("avro."));
+    let is_spelt_as_by_duckdb = (list.properties.get("avro.schema"))
+        .is_some_and(|schema| String::from_utf8_lossy(schema).contains(r#""type":{"type":"string"}"#));
+    let ends_in_no_chunk = is_spelt_as_by_duckdb && last.records != DUCKDBS_CHUNK_RECORDS;
+    Ok(is_bare && (last.bytes.len() < BELOW_DUCKDBS_BLOCK_BYTES || ends_in_no_chunk))
 }
 
 fn want_fields(manifest: &mut Shape) {

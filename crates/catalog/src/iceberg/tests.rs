@@ -173,6 +173,26 @@ fn totals_that_are_too_high_are_passed_over_only_if_java_or_duckdb_has_ended_the
     }
 }
 
+#[test]
+fn a_long_list_of_duckdbs_is_whole_unless_it_ends_in_a_full_chunk() {
+    let numbers = [501, 502, 503, 504, 505].map(|id| required(id, &format!("f{id}"), "long"));
+    let schema = record("r", [required(500, "path", json!({"type": "string"}))].into_iter().chain(numbers));
+    let (duckdb, other) = (None, Some("snapshot-id"));
+    for (mark, manifests, is_whole) in
+        [(duckdb, 2047, true), (duckdb, 2048, false), (duckdb, 2049, true), (duckdb, 0, false), (other, 2047, false)]
+    {
+        let mut writer = Writer::new(&schema, Vec::from_iter(mark.map(|key| (key, String::new()))));
+        for _ in 0..manifests {
+            let out = writer.record();
+            out.bytes("/m");
+            [100, 0, 1, 1, 0].into_iter().for_each(|number| out.long(number));
+        }
+        let mut of_version_3 = snapshot(json!({"total-data-files": "3000"}));
+        of_version_3.first_row_id = Some(0);
+        assert_eq!(ManifestList::parse(&writer.finish(), &of_version_3, "it").is_ok(), is_whole, "{manifests}");
+    }
+}
+
 #[tokio::test]
 async fn what_expands_beyond_reason_is_refused() {
     // What deflate makes of a mebibyte can be repeated.
