@@ -7,7 +7,7 @@ Kind: promise. State: fixed.
 
 **Cause.** A new table had [no folder for a worker to look for](writes-worker-without-the-mount.md).
 
-**Fix.** The coordinator makes the write's own folder before it accepts the write. The collector removes it if it stays empty.
+**Fix.** The coordinator makes the write's own folder before it accepts the write. The collector removes it if it stays empty. A coordinator that finds the write at its start makes it again, for a ledger that was restored.
 
 **Cost.** A few folders are made and synced before the acceptance. They stay, empty, if that then fails. If the coordinator is the one without the mount, sound workers write nothing, and the
 statement fails with `STORE_UNAVAILABLE`.

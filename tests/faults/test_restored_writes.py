@@ -207,6 +207,16 @@ def test_a_write_is_known_again_once_its_table_has_been_renamed(kind, url, tmp_p
     with scene.restored(workers=1) as client:
         assert client.wait_ended("w")["state"] == "complete"
         assert scene.query(client, "SHOW TABLES") == [("u",)]
+        assert client.result("w").rows == [(3,)]
+
+
+def test_a_create_that_was_cancelled_since_the_backup_runs_again(iceberg_rest, tmp_path):
+    scene = Backup(tmp_path, iceberg_rest.url, "create")
+    with scene.cluster("real") as cluster:
+        cluster.start(1, 0).client().cancel("w")
+        wait_until(lambda: not list((iceberg_rest.warehouse / scene.schema).glob("*")), "its folder to go")
+    with scene.restored(workers=1) as client:
+        assert client.wait_ended("w")["state"] == "complete"
 
 
 def test_a_renamed_table_that_does_not_answer_is_waited_for(iceberg_rest, tmp_path):
@@ -238,6 +248,20 @@ def expire_the_write(iceberg_rest: IcebergRest, schema: str, is_merged: bool) ->
     table.transaction().set_properties(merges).remove_properties("holdfast.latest-writes").commit_transaction()
     table.append(table.scan().to_arrow()[:1])
     table.maintenance.expire_snapshots().by_ids([it.snapshot_id for it in table.snapshots()[:-1]]).commit()
+
+
+def test_a_merged_write_is_known_again_though_the_catalog_is_down_at_its_takeover(iceberg_rest, tmp_path):
+    with Gateway(iceberg_rest.url) as gateway:
+        scene = Scene(tmp_path, gateway.url, "insert")
+        expire_the_write(iceberg_rest, scene.schema, is_merged=True)
+        rows = scene.run("TABLE t")
+        gateway.on(".", lambda _: Answer(503), ALWAYS)
+        with scene.cluster("backup") as cluster:
+            client = cluster.start(1, 1).client()
+            client.wait_for("w", lambda it: it.get("committing"))
+            gateway.clear()
+            assert client.wait_ended("w")["state"] == "complete"
+        assert scene.run("TABLE t") == rows
 
 
 def test_a_prepared_write_is_known_again_once_its_manifest_has_been_merged(iceberg_rest, tmp_path):

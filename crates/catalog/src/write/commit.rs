@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Intent, Operation, Relation};
+use super::{Intent, Operation, Relation, Whereabouts};
 use crate::Catalog;
 
 pub struct Commit<'a> {
@@ -166,11 +166,15 @@ impl Catalog {
     /// How many rows a commit that was applied has added, if its table still tells.
     pub async fn rows_added(&self, intent: &Intent) -> Result<Option<u64>> {
         let Intent { catalog, schema, name, operation, .. } = intent;
-        let Operation::Write(_) = operation else { return Ok(Some(0)) };
-        let Some(Relation::Table(table)) = self.writable(catalog)?.relation(schema, name).await? else {
-            return Ok(None);
+        let Operation::Write(write) = operation else { return Ok(Some(0)) };
+        let metastore = self.writable(catalog)?;
+        let table = match metastore.relation(schema, name).await? {
+            Some(Relation::Table(table)) if intent.is_in(&table) => table,
+            _ => match metastore.whereabouts(intent, write, &self.readers.storage).await {
+                Ok(Whereabouts::Here(table)) => table,
+                _ => return Ok(None),
+            },
         };
-        let snapshot = table.snapshot_by_id(intent.snapshot_id());
-        Ok(snapshot.and_then(|it| it.count("added-records")))
+        Ok(table.snapshot_by_id(intent.snapshot_id()).and_then(|it| it.count("added-records")))
     }
 }

@@ -243,7 +243,8 @@ impl Commits {
         let Some(intent) = self.intent(&log.id, change).await? else { return Ok(None) };
         let Some(catalog) = self.catalogs.get(&intent.catalog) else { return Ok(None) };
         if !catalog.has_made(&intent).await? {
-            return Ok(None);
+            // It is to run on, and another history's collector may have removed its folder.
+            return catalog.make_landmark(&intent).await.map(|()| None);
         }
         let rows = catalog.rows_added(&intent).await.ok().flatten();
         self.count(log, rows.map(|rows| rows as i64)).await.map(Some)

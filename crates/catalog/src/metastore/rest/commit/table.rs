@@ -47,13 +47,8 @@ impl<'a> Committer<'a> {
             found.metadata_file().clone_into(&mut seen_file);
             if given_up.is_none() {
                 // Somebody may have removed the tag, or restored the ledger.
-                if (self.in_doubt || !write.heirs(&metadata).is_empty()) && table.is_listed_in(&metadata).await? {
-                    return Ok(Verdict::Applied.into());
-                }
-                // Or they may have merged its manifests too. A table that cannot be read so far back is taken to lack it.
-                if self.commit.in_doubt
-                    && self.requests == 0
-                    && write.named_in(self.storage, &metadata, table.snapshot_id()).await.is_ok_and(|it| !it.is_empty())
+                if ((self.in_doubt || !write.heirs(&metadata).is_empty()) && table.is_listed_in(&metadata).await?)
+                    || self.is_merged_into(write, &metadata).await?
                 {
                     return Ok(Verdict::Applied.into());
                 }
@@ -91,6 +86,17 @@ impl<'a> Committer<'a> {
             }
             self.insist().await?;
             self.move_main(write, &place, &metadata).await?;
+        }
+    }
+
+    /// Whether an earlier try's files are in manifests that others have made. What cannot be read for long counts as not.
+    async fn is_merged_into(&self, write: &TableWrite, table: &TableMetadata) -> Result<bool> {
+        if self.requests > 0 || !(self.commit.in_doubt || self.commit.was_taken_over) {
+            return Ok(false);
+        }
+        match write.named_in(self.storage, table, self.intent.snapshot_id()).await {
+            Err(error) if will_pass(&error) && !self.commit.is_overdue => Err(error),
+            named => Ok(named.is_ok_and(|it| !it.is_empty())),
         }
     }
 
