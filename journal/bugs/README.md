@@ -8,7 +8,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - **Open:** [The Python client can fail over to a copy of its cluster, and write there](clients-python-fails-over-to-a-copy.md)
 - **Open:** [A manifest list that is cut between two blocks loses rows in silence if its snapshot has no totals](tables-cut-list-without-totals.md)
 - **Open:** [SeaweedFS's catalog can lose a table when another engine's request, or a late one, races a statement](writes-15-seaweedfs-renames-race.md)
-- **Open:** [A ledger that is copied in the middle of a commit, and runs beside its original, can delete that write's files](writes-copy-of-a-committing-write.md)
+- **Open:** [A copy of a ledger that runs beside its original can still delete the files of a write that both are committing](writes-copy-of-a-committing-write.md)
 - **Open:** [If a ledger's first coordinator lacks a warehouse's mount, it begins a new warehouse on its own disk](writes-new-ledger-without-the-mount.md)
 - **Open:** [If a warehouse's lost records are put back among later ones, a ledger that has seen neither can miss a write](writes-two-histories-and-a-new-ledger.md)
 - [The Python client failed over to another cluster, read its rows and wrote to its tables](clients-python-fails-over-to-another-cluster.md)
@@ -54,8 +54,10 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A worker that lacked a table's mount wrote to its own disk, and the `INSERT` was `complete`](writes-worker-without-the-mount.md)
 
 ## A write that is not what its client was told
-- **Open:** [Through REST a `RENAME` that is long delayed moves the next table of its name, and one that another engine undoes may be made twice](writes-07-late-rename.md)
-- **Open:** [Through REST a `CREATE OR REPLACE VIEW`, `CREATE SCHEMA` or `DROP SCHEMA` that is long delayed undoes a later statement](writes-33-late-views-and-schemas.md)
+- **Open:** [Through REST a `RENAME` or `DROP` that is long delayed moves the next table of its name, and a `RENAME` that another engine undoes may be made twice](writes-07-late-rename.md)
+- **Open:** [Through REST a `CREATE OR REPLACE VIEW`, `CREATE SCHEMA` or `DROP SCHEMA` that is long delayed undoes a later statement, and a `DROP SCHEMA` that is raced or repeated may get the wrong state](writes-33-late-views-and-schemas.md)
+- **Open:** [A write ends with `COMMIT_UNKNOWN`, or with a guess, if its catalog cannot be made to tell what became of it](writes-outcome-cannot-be-told.md)
+- **Open:** [Through REST an `INSERT` is made twice if another engine erases every trace of it before Holdfast has looked again](writes-receipt-is-erased.md)
 - **Open:** [After a ledger and its store are restored together, a write that was committed since can be cancelled while its catalog is down](writes-restored-while-its-catalog-is-down.md)
 - [A folder ledger that was restored from a backup by hard links was not refused, and a write was made twice](faults-backup-by-hard-links.md)
 - [The shell and Python said to run a write again that went on to commit, and gave no id](promises-07-clients-invite-a-second-write.md)
@@ -231,6 +233,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 
 ## A query or a node is stuck
 - **Open:** [`IN` or `EXISTS` tries every pair of equal keys if the planner expects few repeats, and the query is one task or the key a float](exec-semi-join-of-unexpected-repeats.md)
+- **Open:** [A write with a request that is unaccounted for waits without end while its catalog takes no change](writes-wait-without-end.md)
 - [Forty `LEFT JOIN`s on one id were never planned](exec-04-many-left-joins-plan-for-ever.md)
 - [Thirty-two window totals over a million rows were never planned](exec-05-many-windows-plan-for-ever.md)
 - [A range join whose held side did not fit tried every pair of rows](exec-band-join-becomes-a-nested-loop.md)
@@ -284,7 +287,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - **Open:** [A window fails for a partition that a condition on its key drops, if that key is a float or a map](sql-condition-on-a-partition-of-floats.md)
 - **Open:** [A subquery's condition fails for a row that its correlation drops](sql-correlation-does-not-guard.md)
 - **Open:** [An Iceberg table whose totals Spark has left too high fails with `CORRUPT_FILE` after PyIceberg adds to it](tables-whole-list-taken-for-cut.md)
-- **Open:** [Through REST the files of lost attempts stay if their table is gone, and has left a metadata file and a manifest](writes-garbage-beside-stray-metadata.md)
+- **Open:** [The files of lost attempts stay if their table cannot be read, or through REST is gone and has left a metadata file and a manifest](writes-garbage-beside-stray-metadata.md)
 - **Open:** [Through REST a `RENAME` that is in doubt ends with `COMMIT_UNKNOWN` if another engine renames or drops its table first](writes-overtaken-rename-is-unknown.md)
 - **Open:** [Trino cannot read a view of Holdfast's that has a `char(n)`, a time with over six digits, or an extension of the SQL](writes-views-that-trino-cannot-read.md)
 - [An expression failed on a part of a group that a join was about to drop](exec-02-filter-leaves-half-a-group.md)

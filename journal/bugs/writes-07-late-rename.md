@@ -1,4 +1,4 @@
-# Through REST a `RENAME` that is long delayed moves the next table of its name, and one that another engine undoes may be made twice
+# Through REST a `RENAME` or `DROP` that is long delayed moves the next table of its name, and a `RENAME` that another engine undoes may be made twice
 Kind: outcome. State: open.
 
 **Found by** an outside check of `6e38e5b`.
@@ -16,7 +16,10 @@ table moves that back. And it first signs its table with a property, so that of 
 a later rename of Holdfast's shows that it was made. Another engine's leaves no such trace. A test that holds up a
 statement's first request now catches the signature, and so passes with this bug still there.
 
+A `DROP` purges no stranger, but its rename has no condition on the source either. One that meets another table moves that for a moment, and puts it back as `NAME_` and eight digits if the name has been taken
+again. Without the right to create a namespace its destination cannot be taken away, so a late one hides the next table of its name until a sweep.
+
 **Cost.** One more commit for a `RENAME`, and the property `holdfast.renamed-by`.
 
-**Test.** `tests/known_issues/test_writes.py::test_a_late_rename_leaves_the_next_table_of_its_name_alone`, and the next there;
+**Test.** `tests/known_issues/test_writes.py::test_a_late_rename_leaves_the_next_table_of_its_name_alone`, and the next two there;
 `tests/faults/test_rest_commits.py::test_of_two_statements_that_ask_for_one_rename_only_one_is_complete`

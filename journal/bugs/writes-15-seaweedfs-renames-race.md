@@ -12,7 +12,7 @@ take it, and neither another engine, nor another cluster, nor a request that is 
 either request, and whatever a client looks at may change before its request arrives. Nor can the loss be seen afterwards, as both are told of
 success, and it looks just like a drop and a create. After a rename the loser's files stay, and it can be registered again.
 
-A late `DROP SCHEMA` can still destroy the tables of a new schema of that name, if only other engines have used that. To guard it before it exists
+A late `DROP SCHEMA` can still destroy the tables of a new schema of that name, if only other engines have used that. Where Holdfast may create no namespace or no view it can leave no warning or guard, so its own tables are at stake too. To guard it before it exists
 was tried: the server answers 403 to a file in a schema's folder, and 404 to a view in a schema that is missing.
 
 Any drop there deletes the table's folder. So the hidden copy that a late `CREATE` makes, or one whose connection ends in mid-rename, is never removed, and keeps its schema from being dropped. A `RENAME`

@@ -1,4 +1,4 @@
-# Through REST a `CREATE OR REPLACE VIEW`, `CREATE SCHEMA` or `DROP SCHEMA` that is long delayed undoes a later statement
+# Through REST a `CREATE OR REPLACE VIEW`, `CREATE SCHEMA` or `DROP SCHEMA` that is long delayed undoes a later statement, and a `DROP SCHEMA` that is raced or repeated may get the wrong state
 Kind: outcome. State: open.
 
 **Found by** an outside check of `6e38e5b`.
@@ -7,7 +7,7 @@ Kind: outcome. State: open.
 [the server drops a schema that is not empty](writes-15-seaweedfs-renames-race.md).
 
 **Cause.** A view's only condition is its UUID. A namespace has no condition, no rename, and nothing in which a drop could leave a receipt, so a
-drop that races another engine's cannot be told from one that a gateway repeated, and both may be `complete`.
+drop that races another engine's cannot be told from one that a gateway repeated, and both may be `complete`. For the same reason a drop that a gateway repeats may say `SCHEMA_NOT_FOUND` though it was made, if it has a rival or may create no namespace.
 
 **Fix.** None is whole. A lost request cannot be told from a slow one, so a statement could only wait for ever. Giving a view a new UUID takes a drop and a
 create, between which it is missing. A version could be added first and chosen by its id afterwards, but a late choice fails only once that version has
@@ -16,4 +16,4 @@ expired, so each replacement would have to erase the view's history, and other e
 after their creation, and keeps other engines from ever dropping them, so it is done only where rows are at stake. `CREATE SCHEMA` no longer takes another engine's schema for its own, and where the catalog keeps refusing one of these
 with a request unaccounted for, it ends with `COMMIT_UNKNOWN`.
 
-**Test.** `tests/known_issues/test_writes.py::test_a_late_replacement_of_a_view_undoes_no_newer_one`, and the next two there
+**Test.** `tests/known_issues/test_writes.py::test_a_late_replacement_of_a_view_undoes_no_newer_one`, and the next three there

@@ -1,10 +1,13 @@
-# A ledger that is copied in the middle of a commit, and runs beside its original, can delete that write's files
+# A copy of a ledger that runs beside its original can still delete the files of a write that both are committing
 Kind: loss. State: open.
 
 **Found by** the fixer of [its sibling](writes-two-live-histories.md).
 
 **Showed.** The copy has the write as prepared. The REST catalog refuses its rows to the copy alone, so that fails it. The original tries again, and the copy's collector
-comes between that try's look at its files and its arrival. The table is unreadable. If the catalog treats both alike, nothing is lost.
+comes between that try's look at its files and its arrival. The table is unreadable.
+
+By reading, there are two more ways, for a write that was only running at the backup. Storage may refuse the copy its marker, and yet take the original's commit. And through REST both histories of a `CREATE TABLE` have the
+same private names. If the copy is refused before the table has its name, or after it has lost that, it may purge the original's, or the files that they share. A table that is not purged would keep its garbage for good.
 
 **Cause.** To the copy, the original's manifest list looks like one that a dead owner of its own has left.
 

@@ -1,7 +1,7 @@
-# Through REST the files of lost attempts stay if their table is gone, and has left a metadata file and a manifest
+# The files of lost attempts stay if their table cannot be read, or through REST is gone and has left a metadata file and a manifest
 Kind: promise. State: open.
 
-**Showed.** Under lost and repeated requests and takeovers, 37 folders of `CREATE TABLE AS` kept their garbage, against promise 5. No row is at stake.
+**Showed.** Under lost and repeated requests and takeovers, 37 folders of `CREATE TABLE AS` kept their garbage, against promise 5. No row is at stake. They also stay while their catalog is down, and for good if their table cannot be read: only the table can say that it does not name them.
 
 **Cause.** A purge removes only what its table names, and not what a failed request or a dead coordinator has left. Such a folder looks like that of a table which another
 catalog has, whose files [a copied ledger must not delete](writes-restored-ledger-deletes-files.md).
@@ -11,4 +11,4 @@ rewritten its manifests to another folder, and still name the files.
 
 **Found by** the recorded check.
 
-**Test.** `tests/known_issues/test_writes.py::test_a_purged_tables_lost_files_go_though_strays_are_beside_them`
+**Test.** `tests/known_issues/test_writes.py::test_a_purged_tables_lost_files_go_though_strays_are_beside_them`, and the next there

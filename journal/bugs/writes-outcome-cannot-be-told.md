@@ -1,0 +1,15 @@
+# A write ends with `COMMIT_UNKNOWN`, or with a guess, if its catalog cannot be made to tell what became of it
+Kind: outcome. State: open.
+
+**Found by** a review of the documents.
+
+**Showed.** It ends with `COMMIT_UNKNOWN` behind a gateway that turns every change away with a bare 401 or 403, [through REST](writes-gateways-refusal.md) or [before a warehouse](writes-gateway-before-a-warehouse.md);
+if [no coordinator has its warehouse](writes-another-warehouse-of-one-name.md); and if its answer is lost and its table has moved out of sight, or [is registered twice](writes-registered-copy.md).
+An `INSERT` whose answer is lost and whose table is then dropped is `complete`, even if its commit never arrived. No file is deleted that a table may have.
+
+**Cause.** A request is unaccounted for, and either no request can shut it out or no table is left to look at.
+
+**Fix.** Tried: taking such a refusal or absence for a failure, which lost data, as those entries show. What Holdfast sees is the same whether the request landed, will land or is lost.
+So it can only guess, wait for ever, or say so.
+
+**Test.** `tests/known_issues/test_writes.py::test_a_write_that_a_gateway_turns_away_has_a_certain_outcome`, and the next there

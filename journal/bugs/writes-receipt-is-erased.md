@@ -1,0 +1,15 @@
+# Through REST an `INSERT` is made twice if another engine erases every trace of it before Holdfast has looked again
+Kind: outcome. State: open.
+
+**Found by** a review of the documents.
+
+**Showed.** Its answer is lost, or its ledger is restored with its store. Meanwhile somebody removes its tag and the property `holdfast.latest-writes`, rewrites its files, and expires its snapshot.
+After a restore the tag is gone already, 64 later writes empty the property, and a `CREATE TABLE` whose table was dropped is made again. And a gateway that replays several answered requests of a `DROP` can
+drop a new table.
+
+**Cause.** The protocol keeps no record of requests, so a receipt can only be a part of the table, which its other writers may change.
+
+**Fix.** Tried: [a tag, a property, the manifest list](writes-04-verdicts-by-guess.md) and [merged manifests](writes-cancelled-in-a-restored-ledger.md). With all of them gone the table is one that the commit never reached, and there it
+must be sent again. Nor can a replay be told from a second `DROP`.
+
+**Test.** `tests/known_issues/test_writes.py::test_an_insert_of_which_every_trace_is_erased_is_not_made_again`
