@@ -449,3 +449,17 @@ def test_a_scan_of_a_few_large_files_is_planned_by_their_row_groups(lake):
     )
     assert sorted(result.rows) == [(300_000,), (300_002,)]
     assert lake.client.status(result.id)["stats"]["tasks"] <= 2
+
+
+def test_the_data_folder_of_a_table_is_no_table_of_its_own(new_cluster, tmp_path):
+    catalog, tables = folder_catalog(tmp_path)
+    table = catalog.create_table(f"{NAMESPACE}.t", pa.schema({"n": pa.int64()}))
+    table.append(pa.table({"n": [0, 1, 2]}))
+    table.delete("n = 1")
+    client = new_cluster(tables / "t").start(1, 1).client()
+
+    with pytest.raises(QueryFailed, match="a part of the Iceberg table"):
+        client.query("TABLE data")
+
+    shutil.rmtree(tables / "t/metadata")
+    assert client.query("SELECT count(*) FROM data").rows == [(5,)]

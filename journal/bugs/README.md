@@ -80,7 +80,6 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 
 ## Wrong answers
 - **Open:** [The language of a Trino client is ignored: names of months and separators in numbers are always American](clients-language-is-ignored.md)
-- **Open:** [An Iceberg table's `data/` folder, if it is named as a table of its own, gives deleted rows](tables-data-folder-as-a-table.md)
 - **Open:** [A Hive table in a bucket gives a part of its rows while another engine renames it, or swaps its folder](tables-hive-rename-in-a-bucket.md)
 - **Open:** [A condition on a time loses the rows of an imported file whose nanoseconds all lie within 107 days of 1970](tables-imported-nanoseconds-of-1970.md)
 - [`holdfast attach` after a Trino client had died skipped rows that nobody had seen](clients-attach-skips-rows-of-a-trino-reader.md)
@@ -147,6 +146,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [Partitioned Delta Lake and Hudi tables in a metastore were read as plain Parquet, and a location that was a file had no rows](tables-14-crawled-tables.md)
 - [Rows vanished from filters and joins where a file's minimum was above its maximum](tables-15-impossible-bounds.md)
 - [Nested Iceberg fields were NULL if a file's embedded Arrow schema lacked their ids](tables-16-field-ids.md)
+- [An Iceberg table's `data/` folder, named as a table of its own, gave deleted rows](tables-data-folder-as-a-table.md)
 - [A DuckLake table's folder gave deleted rows, and rows of NULLs](tables-ducklake-read-as-parquet.md)
 - [Timestamps beyond 2⁶¹ milliseconds all read as one time](tables-far-off-milliseconds.md)
 - [A partition's folder cut the time in its file, and two texts became one timestamp](tables-folder-names-change-times.md)

@@ -1,13 +1,15 @@
-# An Iceberg table's `data/` folder, if it is named as a table of its own, gives deleted rows
-Kind: wrong. State: open.
+# An Iceberg table's `data/` folder, named as a table of its own, gave deleted rows
+Kind: wrong. State: fixed.
 
-**Found by** a review of the fixed entries.
+**Found by** a reviewer of the documents.
 
 **Showed.** With `--tables` at an Iceberg table's own folder, its rows 0 and 2 read as 0, 0, 1, 2, 2 from the table `data`.
 
-**Cause.** It is a folder of Parquet files, and all are read. Nothing in it says which still count. [The check for such files](tables-iceberg-data-read-as-parquet.md) knows them only by a `data/` within the table.
+**Cause.** It is a folder of Parquet files, and nothing in it says which still count.
 
-**Fix.** None from the folder alone: it equals one of files that were copied out on purpose, so a refusal by its name and field ids would hit sound tables. Not tried: a look for `metadata/`
-beside it. That lies outside the table, where a catalog's credentials may not reach, and metadata may be kept elsewhere.
+**Fix.** A folder named `data` is refused if Iceberg's `metadata/` lies beside it. Where that may not be listed, or is kept elsewhere, the folder equals one of files that were copied out
+on purpose, and is read as what it was declared to be.
 
-**Test.** `tests/known_issues/test_tables.py::test_the_data_folder_of_an_iceberg_table_gives_no_deleted_rows`
+**Cost.** One more listing for a table of that name.
+
+**Test.** `tests/test_iceberg.py::test_the_data_folder_of_a_table_is_no_table_of_its_own`

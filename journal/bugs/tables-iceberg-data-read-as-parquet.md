@@ -7,6 +7,6 @@ Kind: wrong. State: fixed.
 
 **Cause.** A folder without `metadata/` was taken for a plain one.
 
-**Fix.** One is refused if all its files lie in `data/` and have field ids. A table that somebody points at that `data/` itself [cannot be told](tables-data-folder-as-a-table.md) from files that were copied out on purpose.
+**Fix.** One is refused if all its files lie in `data/` and have field ids. So is [that `data/` itself](tables-data-folder-as-a-table.md), beside its metadata.
 
 **Test.** `tests/test_messy_files.py::test_an_iceberg_tables_data_without_its_metadata_is_refused`

@@ -90,19 +90,6 @@ def test_a_manifest_list_that_was_cut_short_is_refused_though_its_snapshot_has_n
     assert outcome(client, "TABLE uncounted") == "CORRUPT_FILE"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/tables-data-folder-as-a-table.md")
-def test_the_data_folder_of_an_iceberg_table_gives_no_deleted_rows(new_cluster, tmp_path):
-    with scene():
-        catalog, tables = folder_catalog(tmp_path)
-        table = catalog.create_table(f"{NAMESPACE}.t", pa.schema({"n": pa.int64()}))
-        table.append(pa.table({"n": [0, 1, 2]}))
-        table.delete("n = 1")
-        assert outcome(new_cluster(tables).start(1, 1).client(), "SELECT n FROM t ORDER BY n") == [(0,), (2,)]
-        found = outcome(new_cluster(tables / "t").start(1, 1).client(), "SELECT n FROM data ORDER BY n")
-
-    assert found in ([(0,), (2,)], "NOT_SUPPORTED")
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/tables-imported-nanoseconds-of-1970.md")
 def test_an_imported_file_of_nanoseconds_in_early_1970_is_not_pruned_by_its_unscaled_bounds(new_cluster, tmp_path):
     """As Spark's `add_files` records them."""

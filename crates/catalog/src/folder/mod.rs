@@ -16,7 +16,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_store::{Address, Volume};
-use holdfast_tables::error::Result;
+use holdfast_tables::error::{Result, unsupported};
 use holdfast_tables::file::PinnedFile;
 use holdfast_tables::footer::Footer;
 use holdfast_tables::footer_reader::{EncodedFooter, FooterReader};
@@ -179,6 +179,7 @@ pub async fn data_files(
     children: ListResult,
     is_recursive: bool,
 ) -> Result<Vec<PinnedFile>> {
+    refuse_data_of_iceberg(storage, location).await?;
     // The log comes first, so that a listing of the folders within has all that it commits.
     let log = inspect(storage, location, &children).await?;
     let is_flat = children.common_prefixes.is_empty() || (!is_recursive && log.is_none());
@@ -195,6 +196,22 @@ pub async fn data_files(
         files.retain(|file| !is_in_subfolder(file, location));
     }
     databricks::committed(storage, &marks, files).await
+}
+
+/// Only the metadata beside such a folder says which of its files count.
+async fn refuse_data_of_iceberg(storage: &Storage, location: &Address) -> Result<()> {
+    let Some(parent) = location.path.parent().filter(|_| location.path.filename() == Some("data")) else {
+        return Ok(());
+    };
+    let beside = match storage.children(&location.at(parent.clone().join("metadata"))).await {
+        Err(error) if error.code == ErrorCode::PermissionDenied => return Ok(()),
+        beside => beside?,
+    };
+    if beside.objects.iter().any(|file| file.location.as_ref().ends_with(".metadata.json")) {
+        let table = location.at(parent);
+        return Err(unsupported(format!("{location} is not a table but a part of the Iceberg table {table}")));
+    }
+    Ok(())
 }
 
 pub fn is_in_subfolder(file: &PinnedFile, folder: &Address) -> bool {
