@@ -280,6 +280,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 
 ## Other promises
 - **Open:** [More than eight `count(DISTINCT)` in one grouping fail for memory if the planner expects few values](exec-many-underestimated-distinct-counts.md)
+- **Open:** [A worker whose tables hang is not examined if its queries end within 2 s](faults-short-hangs-go-unexamined.md)
 - **Open:** [Scans of small row groups are not shared, though the store is the limit](faults-small-row-groups-not-shared.md)
 - **Open:** [A flood of joins with a catalog that hangs holds up the joins of other catalogs](promises-stuck-joins-hold-up-other-joins.md)
 - **Open:** [`SHOW TABLES` lists a table that is denied only by a link within it](security-listed-though-denied-by-a-link.md)
@@ -316,7 +317,6 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A worker that was refused the tables while it was alone was not set aside when others came](faults-refused-while-alone.md)
 - [A coordinator whose clock was ahead failed writes to a folder ledger, and a killed one left a file there for ten minutes](faults-scratch-files-age-by-the-wall-clock.md)
 - [On a busy machine, a lane with short steps got less than its share of the cores](faults-shares-on-a-busy-machine.md)
-- [A worker whose tables hung was never examined if its queries ended within 2 s](faults-short-hangs-go-unexamined.md)
 - [A worker that could not read the tables was set aside late, and several such were not at all](faults-sick-tables-not-set-aside.md)
 - [A write took up to a minute to find the one worker that had its warehouse's mount](faults-slow-search-for-a-sound-worker.md)
 - [A slow worker that had been set aside was given tasks again while it was still slow](faults-slow-worker-taken-back.md)
@@ -348,6 +348,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [An output that is saved after its query has ended can stay in the store for minutes](promises-late-outputs-stay.md)
 - [While one orphan had no room, what its lost owner had run stopped all of the account's queries](promises-lost-owners-count-blocks-orphans.md)
 - [A complete write whose record the store had lost answered 410 at once](promises-lost-record-of-a-write-is-410.md)
+- [An offered write went to the same cut-off coordinators twice before it came back to the sound one](promises-offers-pass-over-a-peer.md)
 - [With pages of one row and long names, a result wrote gigabytes past its limits](promises-pages-of-one-batch.md)
 - [A write failed for good if the store refused its owner alone, or only once](promises-refused-owner-fails-rest-write.md)
 - [An ended query had no audit line for as long as its owner alone was without the store](promises-storeless-owner-keeps-ended-queries.md)

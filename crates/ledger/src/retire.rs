@@ -185,6 +185,7 @@ pub fn shrink(log: &QueryLog) -> QueryLog {
         crashes: Vec::new(),
         used: BTreeMap::new(),
         crashed_owners: 0,
+        reprieve: None,
         segments,
         ending: log.ending.clone(),
         ..*log

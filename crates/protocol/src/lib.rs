@@ -28,7 +28,7 @@ pub use limits::{Concurrency, Limits};
 pub use lock::Lock;
 pub use log::{
     Acceptance, Access, Change, Choice, Clearance, Ending, Entry, Origin, Outcome, PageAddress, PageLookup, QueryLog,
-    Record, Release, Segment, Usage,
+    Record, Release, Reprieve, Segment, Usage,
 };
 pub use message::{
     Envelope, Failure, Hold, Holder, Holding, Launch, Load, Miss, MissReason, OutputLocation, Risk, Saving,

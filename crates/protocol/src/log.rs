@@ -41,8 +41,11 @@ pub enum Entry {
     Released(Vec<Release>),
     /// This attempt has crashed a worker.
     Crashed(AttemptId),
-    /// The last words of the record's writer, whose scheduler has panicked while it dealt with this query.
+    /// The last words of the record's writer, which has crashed while it dealt with this query.
     CrashedOwner,
+    Reprieved(Reprieve),
+    /// The task that was reprieved has succeeded.
+    Acquitted,
     /// Each replaces any earlier one of its stage.
     Used(Vec<Usage>),
     Published(Vec<Segment>),
@@ -167,6 +170,15 @@ pub struct Usage {
     pub fetched_bytes: u64,
 }
 
+/// Every known worker has refused a file, and the owner waits for others before it fails the query.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reprieve {
+    /// The last to be refused.
+    pub attempt: AttemptId,
+    /// Of the query, when the wait began.
+    pub age_ms: u64,
+}
+
 /// The pages of one task of the result stage. They take the next free page numbers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Segment {
@@ -221,6 +233,7 @@ pub struct QueryLog {
     pub crashes: Vec<AttemptId>,
     pub used: BTreeMap<StageId, Usage>,
     pub crashed_owners: u32,
+    pub reprieve: Option<Reprieve>,
     /// Each with the number of its first page.
     pub segments: Vec<(u64, Segment)>,
     /// See [`Entry::Prepared`], [`Entry::Noted`] and [`Entry::Withdrawn`].
@@ -273,6 +286,7 @@ impl QueryLog {
             crashes: Vec::new(),
             used: BTreeMap::new(),
             crashed_owners: 0,
+            reprieve: None,
             segments: Vec::new(),
             prepared: None,
             note: Bytes::new(),
@@ -318,6 +332,8 @@ impl QueryLog {
             }
             Entry::Crashed(attempt) => self.crashes.push(*attempt),
             Entry::Used(usages) => self.used.extend(usages.iter().map(|usage| (usage.stage, *usage))),
+            Entry::Reprieved(reprieve) => self.reprieve = Some(*reprieve),
+            Entry::Acquitted => self.reprieve = None,
             Entry::CrashedOwner => self.crashed_owners += 1,
             Entry::Published(segments) => {
                 for segment in segments {

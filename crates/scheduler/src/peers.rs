@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use holdfast_protocol::{Heartbeat, NodeId, QueryId};
 
+use crate::owner::Round;
 use crate::{Time, hash};
 
 /// On a slow ledger, a peer is given up once this node has been heard this often since the peer last was.
@@ -20,7 +21,7 @@ const HANDOVER_ROUNDS: u32 = 4;
 const LONGEST_HANDOVER: Duration = Duration::from_secs(10);
 
 /// The queries that their owners, though alive, ask others to take: by query and owner, who has tried already.
-pub type Offered = BTreeMap<(QueryId, NodeId), Vec<NodeId>>;
+pub type Offered = BTreeMap<(QueryId, NodeId), Round>;
 
 /// The latest heartbeats of the coordinators that have queries to answer for.
 #[derive(Debug)]
@@ -146,13 +147,13 @@ impl Peers {
         self.peers.values_mut().for_each(|peer| peer.rounds_without_queries += 1);
         for (query, owner) in live {
             self.peers.entry(owner).and_modify(|peer| peer.rounds_without_queries = 0);
-            let tried_by = match owner != self.me && self.keeps_its_queries(owner) {
-                true if let Some(tried_by) = offered.get(&(query.clone(), owner)) => tried_by.as_slice(),
+            let round = match owner != self.me && self.keeps_its_queries(owner) {
+                true if let Some(round) = offered.get(&(query.clone(), owner)) => round,
                 true => continue,
-                false => &[],
+                false => &Round::default(),
             };
             let since = known.get(&query).filter(|(was, _)| *was == owner).map_or(now, |(_, since)| *since);
-            if self.turn(&query, owner, tried_by).is_some_and(|turn| now - since >= Duration::from_secs(turn)) {
+            if self.turn(&query, owner, round).is_some_and(|turn| now - since >= Duration::from_secs(turn)) {
                 mine.push(query.clone());
             }
             self.orphaned_since.insert(query, (owner, since));
@@ -160,13 +161,15 @@ impl Peers {
         mine
     }
 
-    fn turn(&self, query: &QueryId, owner: NodeId, tried_by: &[NodeId]) -> Option<u64> {
+    fn turn(&self, query: &QueryId, owner: NodeId, round: &Round) -> Option<u64> {
         if owner == self.me {
             // Our own acceptance may have reached the ledger a moment before the news of it reaches us.
             return Some(1);
         }
-        let mut untried = self.successors(query).into_iter().filter(|heartbeat| !tried_by.contains(&heartbeat.id));
-        untried.position(|heartbeat| heartbeat.id == self.me).map(|rank| rank as u64)
+        let mut untried = self.successors(query);
+        untried.retain(|heartbeat| !round.tried_by.contains(&heartbeat.id));
+        untried.sort_by_key(|heartbeat| round.tried_earlier.iter().position(|&it| it == heartbeat.id));
+        untried.iter().position(|heartbeat| heartbeat.id == self.me).map(|rank| rank as u64)
     }
 
     fn keeps_its_queries(&self, owner: NodeId) -> bool {
@@ -257,6 +260,19 @@ mod tests {
             !peers.company().leaving_orphans.is_empty()
         });
         assert_eq!(Vec::from_iter(counted), Vec::from_iter(2..12));
+    }
+
+    #[test]
+    fn an_offer_goes_first_to_the_peer_that_has_waited_longest() {
+        let ids @ [me, owner, other] = [1, 2, 3].map(|number| NodeId::new(Role::Coordinator, number));
+        let is_first_after = |tried_earlier: Vec<NodeId>| {
+            let (mut peers, now) = (Peers::new(me, Duration::from_secs(2)), Time::default());
+            peers.handle_heartbeats(now, ids.map(|id| Heartbeat { stable: id == me, ..heartbeat(id, 0, 1) }).into());
+            let (mut round, query) = (Round::default(), "q".parse::<QueryId>().unwrap());
+            (round.tried_by, round.tried_earlier) = (vec![owner], tried_earlier);
+            !peers.orphans(now, [(query.clone(), owner)], &[((query, owner), round)].into()).is_empty()
+        };
+        assert_eq!([vec![], vec![other, me], vec![me, other]].map(is_first_after), [false, false, true]);
     }
 
     #[test]

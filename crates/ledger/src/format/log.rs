@@ -39,7 +39,7 @@ impl Field<Record> for live::Record {
 
 #[derive(Clone, PartialEq, Message)]
 struct Entry {
-    #[prost(oneof = "Kind", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 20, 25, 31")]
+    #[prost(oneof = "Kind", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 20, 25, 31, 32, 33")]
     kind: Option<Kind>,
 }
 
@@ -76,6 +76,10 @@ enum Kind {
     CrashedOwner(()),
     #[prost(message, tag = "31")]
     Used(Usages),
+    #[prost(message, tag = "32")]
+    Reprieved(Reprieve),
+    #[prost(message, tag = "33")]
+    Acquitted(()),
 }
 
 impl Field<Kind> for live::Entry {
@@ -93,6 +97,8 @@ impl Field<Kind> for live::Entry {
             Self::Noted(note) => Kind::Noted(note.clone()),
             Self::Withdrawn => Kind::Withdrawn(()),
             Self::Used(usages) => Kind::Used(Usages { usages: usages.store() }),
+            Self::Reprieved(reprieve) => Kind::Reprieved(reprieve.store()),
+            Self::Acquitted => Kind::Acquitted(()),
             Self::CrashedOwner => Kind::CrashedOwner(()),
             Self::Progress(stats) => Kind::Progress(stats.store()),
             Self::Ended(ending) => Kind::Ended(ending.store()),
@@ -113,6 +119,8 @@ impl Field<Kind> for live::Entry {
             Kind::Noted(note) => Self::Noted(note),
             Kind::Withdrawn(()) => Self::Withdrawn,
             Kind::Used(Usages { usages }) => Self::Used(Field::load(usages)?),
+            Kind::Reprieved(reprieve) => Self::Reprieved(Field::load(reprieve)?),
+            Kind::Acquitted(()) => Self::Acquitted,
             Kind::CrashedOwner(()) => Self::CrashedOwner,
             Kind::Progress(stats) => Self::Progress(Field::load(stats)?),
             Kind::Ended(ending) => Self::Ended(Field::load(ending)?),
@@ -229,6 +237,11 @@ struct Usages {
     #[prost(message, repeated, tag = "1")]
     usages: Vec<Usage>,
 }
+
+message!(Reprieve for live::Reprieve {
+    attempt: AttemptId = (message, required, tag = "1"),
+    age_ms: u64 = (uint64, tag = "2"),
+});
 
 message!(Usage for live::Usage {
     stage: u32 = (uint32, tag = "1"),
@@ -365,6 +378,7 @@ impl Field<RetiredLog> for live::QueryLog {
             crashes: Vec::new(),
             used: BTreeMap::new(),
             crashed_owners: 0,
+            reprieve: None,
             segments: numbered.collect(),
             prepared: Field::load(stored.prepared.map(|prepared| prepared.segments))?,
             withdrawn: stored.withdrawn,

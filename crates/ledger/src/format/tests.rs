@@ -158,6 +158,8 @@ fn records_read_as_they_were_written() {
         "used",
         record(Entry::Used(vec![Usage { stage: StageId(1), cpu_us: 2, scanned_bytes: 3, fetched_bytes: 4 }])),
     );
+    check("reprieved", record(Entry::Reprieved(Reprieve { attempt: attempt(), age_ms: 7 })));
+    check("acquitted", record(Entry::Acquitted));
     check("crashed_owner", record(Entry::CrashedOwner));
     check("complete", ended(Outcome::Complete));
     check("failed", failed(ErrorCode::SnapshotGone));

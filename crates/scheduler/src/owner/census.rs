@@ -23,7 +23,7 @@ const LEFT_PARTS: usize = 8;
 /// A heartbeat must stay small.
 const WORKERS_NAMED: usize = 16;
 
-/// What a coordinator tells its peers of the workers that it could ask.
+/// What a coordinator tells its peers of its workers, silent ones included.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Census {
     workers: usize,
@@ -34,7 +34,7 @@ pub(super) struct Census {
 
 impl Shared {
     pub(super) fn census(&self) -> Census {
-        let workers = || self.fleet.members().filter(|&it| self.fleet.can_examine(it));
+        let workers = || self.fleet.members().filter(|&it| self.fleet.is_staying(it));
         let named = workers().take(WORKERS_NAMED).collect();
         Census { workers: workers().count(), named, misses_workers: self.misses_workers() }
     }
@@ -45,7 +45,7 @@ impl Shared {
         up_for >= DISCOVERY && (self.now - self.last_arrival >= ARRIVAL_GAP || up_for >= LONGEST_DISCOVERY)
     }
 
-    /// Whether a peer hears from a worker that this coordinator has never met, or has given up.
+    /// Whether a peer has a worker that this coordinator has never met, or has given up.
     pub(super) fn peers_reach_others(&self) -> bool {
         let known = self.fleet.members().filter(|&it| !self.fleet.is_gone(it)).count();
         let mut censuses = self.pressure.peers.iter().map(|peer| &peer.census);

@@ -64,7 +64,7 @@ impl Scheduler {
     }
 
     pub fn offered(&self) -> Offered {
-        self.shared.pressure.offers().map(|it| ((it.query.clone(), it.owner), it.round.tried_by.clone())).collect()
+        self.shared.pressure.offers().map(|it| ((it.query.clone(), it.owner), it.round.clone())).collect()
     }
 
     pub fn handle_peers(&mut self, now: Time, Company { alive, leaving_orphans }: &Company) {

@@ -46,6 +46,7 @@ use self::losses::Losses;
 pub use self::owned::InHand;
 use self::owned::Owned;
 use self::pressure::Pressure;
+pub use self::query::Round;
 use self::query::{Query, Standing};
 use self::relay::Relay;
 pub use self::settings::Settings;

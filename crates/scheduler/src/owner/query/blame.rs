@@ -1,32 +1,46 @@
 //! When a file that every known worker has refused fails its query. Such an error may be final, so any doubt that these are all
-//! the workers puts it off. The task goes on round the fleet meanwhile, and a doubt that lasts ends as a stall, which is retryable.
+//! the workers puts it off. The task goes on round the fleet meanwhile, and a doubt that lasts ends in a retryable error.
+//! The log says since when, so that a new owner does not begin to wait afresh.
 
-use holdfast_protocol::TaskId;
+use std::time::Duration;
 
-use super::Query;
-use crate::Time;
+use holdfast_protocol::{AttemptId, Entry, ErrorCode, QueryError, Reprieve, TaskId};
+
+use super::{Phase, Query};
 use crate::owner::Shared;
 
-/// The first task whose verdict was put off, and when.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Reprieve {
-    pub task: TaskId,
-    since: Time,
-}
-
 impl Query {
-    /// Returns whether it does.
-    pub(super) fn put_off_verdict(&mut self, shared: &Shared, task: TaskId) -> bool {
-        // A fleet may keep changing for ever, so this alone is reason enough only for a while.
-        let is_patient = self.reprieve.is_none_or(|it| shared.now - it.since < shared.patience_with_replacements());
+    /// Returns the error to fail with, unless the verdict is put off.
+    pub(super) fn judge_file(&mut self, shared: &Shared, attempt: AttemptId, error: QueryError) -> Option<QueryError> {
+        let (TaskId { stage, index }, age_ms) = (attempt.task, self.recorder.age_ms(shared.now));
+        let waited = Duration::from_millis(self.reprieve.map_or(0, |it| age_ms.saturating_sub(it.age_ms)));
+        // A cluster may keep changing for ever, so that is reason enough only for a while.
+        let is_changing = shared.expects_replacements() || self.adoption.may_lack_inventories(shared);
         let is_in_doubt = !shared.is_discovered()
             || shared.peers_reach_others()
-            || self.adoption.may_lack_inventories(shared)
-            || (is_patient && shared.expects_replacements());
-        if is_in_doubt {
-            self.reprieve.get_or_insert(Reprieve { task, since: shared.now });
-            self.graph[task.stage].end_canvass(task.index);
+            || self.graph[stage].retries(index).lacks_credible_witnesses(shared)
+            || (is_changing && waited < shared.patience_with_replacements());
+        if !is_in_doubt {
+            return Some(error);
+        } else if waited >= shared.settings.stall_timeout {
+            return Some(unconfirmed(&error));
         }
-        is_in_doubt
+        if self.reprieve.is_none() && self.phase != Phase::Ending {
+            self.writer.push(Entry::Reprieved(*self.reprieve.insert(Reprieve { attempt, age_ms })));
+        }
+        self.graph[stage].end_canvass(index);
+        None
     }
+
+    pub(super) fn acquit(&mut self, task: TaskId) {
+        if self.reprieve.take_if(|it| it.attempt.task == task).is_some() && self.phase != Phase::Ending {
+            self.writer.push(Entry::Acquitted);
+        }
+    }
+}
+
+/// Until sound workers agree, nothing is known against the query.
+pub(super) fn unconfirmed(error: &QueryError) -> QueryError {
+    let code = if error.code.retryable() { error.code } else { ErrorCode::StoreUnavailable };
+    QueryError { code, ..error.clone() }
 }

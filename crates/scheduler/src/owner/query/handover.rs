@@ -23,9 +23,11 @@ const UNTAKEN_FACTOR: u32 = 20;
 
 /// How far a query has got on its way round the coordinators.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(in crate::owner) struct Round {
+pub struct Round {
     number: u32,
     pub tried_by: Vec<NodeId>,
+    /// In the round before, in order. Whoever has waited longest is the next.
+    pub tried_earlier: Vec<NodeId>,
 }
 
 impl Round {
@@ -57,7 +59,7 @@ impl Query {
         let stuck_for = now - self.stuck_since(now, patience)?;
         let mut round = self.round.clone();
         if round.is_over(shared, stuck_for) {
-            round = Round { number: round.number + 1, tried_by: Vec::new() };
+            round = Round { number: round.number + 1, tried_by: Vec::new(), tried_earlier: round.tried_by };
         }
         round.tried_by.push(shared.me);
         let tries = self.commit.as_ref().map(|commit| (commit.tries(now), self.writer.next_position()));

@@ -82,12 +82,11 @@ use std::sync::Arc;
 
 use holdfast_protocol::{
     Acceptance, AttemptEnd, Durability, Ending, Entry, Epoch, Forecast, Hold, Lane, NodeId, Outcome, PlanStep,
-    QueryContext, QueryError, QueryId, QueryLog, StageId, Wait,
+    QueryContext, QueryError, QueryId, QueryLog, Reprieve, StageId, Wait,
 };
 use holdfast_sharing::Priority;
 
 use self::attempts::{Attempts, Running};
-use self::blame::Reprieve;
 use self::breadth::Breadths;
 use self::checkpoints::Checkpoints;
 use self::commit::Commit;
@@ -96,7 +95,7 @@ pub(super) use self::flow::READER_GONE_AFTER;
 use self::graph::Graph;
 pub(super) use self::graph::Mishap;
 pub(super) use self::handover::Offer;
-use self::handover::Round;
+pub use self::handover::Round;
 use self::homes::Homes;
 use self::latency::{Activity, Latency};
 pub(super) use self::loss::Churn;
@@ -199,7 +198,7 @@ impl Query {
             adoption: Adoption::default(),
             orders: Orders::new(log.id.clone(), epoch),
             stall: Stall::new(shared.now),
-            reprieve: None,
+            reprieve: log.reprieve,
             poison: PoisonBackoff::new(&log.crashes),
             workload: Workload::new(&log.acceptance),
             zone: None,

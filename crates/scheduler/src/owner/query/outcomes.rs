@@ -7,6 +7,7 @@ use holdfast_protocol::{
 };
 
 use super::attempts::Running;
+use super::blame::unconfirmed;
 use super::stall::patience_with_store;
 use super::{Phase, Query};
 use crate::owner::Shared;
@@ -23,7 +24,7 @@ impl Query {
     /// For an attempt whose task needs none any more.
     pub(super) fn dismiss(&mut self, shared: &mut Shared, id: AttemptId, end: AttemptEnd) -> Option<Running> {
         let attempt = self.attempts.dismiss(&mut shared.fleet, id)?;
-        self.note_end(shared, id, &attempt, end);
+        self.recorder.attempt_ended(shared.now, id, &attempt, end);
         Some(attempt)
     }
 
@@ -32,16 +33,8 @@ impl Query {
         if let Some(attempt) = self.attempts.write_off(&mut shared.fleet, id) {
             let reported = Duration::from_micros(attempt.metrics.queued_us + attempt.metrics.run_us);
             self.latency.note_lost((shared.now - attempt.started).saturating_sub(reported));
-            self.note_end(shared, id, &attempt, end);
+            self.recorder.attempt_ended(shared.now, id, &attempt, end);
         }
-    }
-
-    fn note_end(&mut self, shared: &mut Shared, id: AttemptId, attempt: &Running, end: AttemptEnd) {
-        // Or a worker on which every task hangs could lose each too soon to be examined.
-        if attempt.hung_since.is_some() && end != AttemptEnd::Won {
-            self.doubt_files(shared, attempt.worker, id.task);
-        }
-        self.recorder.attempt_ended(shared.now, id, attempt, end);
     }
 
     pub(super) fn cancel(&mut self, shared: &mut Shared, id: AttemptId, end: AttemptEnd) {
@@ -134,7 +127,7 @@ impl Query {
         shared.counters.count(Event::AttemptWon);
         self.stall.note_progress(shared.now);
         let id = output.id;
-        self.reprieve.take_if(|it| it.task == id.task);
+        self.acquit(id.task);
         let stage = &mut self.graph[id.task.stage];
         if stage.task(id.task.index).has_finished() {
             self.recorder.wasted(Duration::from_micros(output.metrics.run_us));
@@ -203,9 +196,11 @@ impl Query {
             self.shelve_if_paused(id);
         }
         self.write_off(shared, id, if returned { AttemptEnd::Returned } else { AttemptEnd::Failed });
-        if let Err(error) = self.graph[id.task.stage].note_failure(shared, id.task.index, worker, &failure)
-            && !(matches!(failure, Failure::Unreadable(_)) && self.put_off_verdict(shared, id.task))
-        {
+        let mut verdict = self.graph[id.task.stage].note_failure(shared, id.task.index, worker, &failure).err();
+        if let Failure::Unreadable(_) = failure {
+            verdict = verdict.and_then(|error| self.judge_file(shared, id, error));
+        }
+        if let Some(error) = verdict {
             self.fail(shared, error);
         } else if let Failure::Transient(error) | Failure::Unreadable(error) = &failure {
             shared.triage.note_concern(worker, Concern::Own);
@@ -217,9 +212,7 @@ impl Query {
             if matches!(failure, Failure::Unreadable(_)) && retries.is_gathering_witnesses(shared) {
                 self.stall.note_progress(shared.now);
             }
-            // Until sound workers agree, nothing is known against the query.
-            let code = if error.code.retryable() { error.code } else { ErrorCode::StoreUnavailable };
-            self.stall.note_trouble(QueryError { code, ..error.clone() });
+            self.stall.note_trouble(unconfirmed(error));
         }
     }
 

@@ -160,6 +160,10 @@ impl Query {
 
     /// As if the worker had returned it, so that the task goes to another.
     fn take_back(&mut self, shared: &mut Shared, id: AttemptId, worker: NodeId) {
+        // Or a worker on which every task hangs could lose each too soon to be examined.
+        if self.attempts.get(id).is_some_and(|attempt| attempt.hung_since.is_some()) {
+            self.doubt_files(shared, worker, id.task);
+        }
         self.attempts.mark_stolen(id);
         self.write_off(shared, id, AttemptEnd::Returned);
         let noted = self.graph[id.task.stage].note_failure(shared, id.task.index, worker, &Failure::Returned);

@@ -57,6 +57,8 @@ pub struct Chart {
     /// When the last examination began in which it could use its disk and the store, and the last ended in which not.
     pub cleared: Option<Time>,
     pub failed_probe: Option<Time>,
+    /// When a file that it was refused last proved usable to another.
+    pub contradicted: Option<Time>,
     /// How often in a row a task has failed here and then succeeded elsewhere, and when last.
     failures: (u32, Time),
     stays: u32,

@@ -74,25 +74,12 @@ pub(super) struct Triage {
     shared: BTreeMap<Symptom, (Sickness, Time)>,
     /// Those that the queries have yet to be told of.
     newly_set_aside: Vec<NodeId>,
-    /// When a file that one worker was refused last proved readable to another.
-    disagreed: Option<Time>,
 }
 
 impl Triage {
     pub fn new() -> Self {
-        let (charts, round, rounds, next_round, last_on_panel, shared, newly_set_aside, disagreed) = Default::default();
-        let usual_speed_percent = 100;
-        Self {
-            charts,
-            round,
-            rounds,
-            next_round,
-            last_on_panel,
-            usual_speed_percent,
-            shared,
-            newly_set_aside,
-            disagreed,
-        }
+        let (charts, round, rounds, next_round, last_on_panel, shared, newly_set_aside) = Default::default();
+        Self { charts, round, rounds, next_round, last_on_panel, usual_speed_percent: 100, shared, newly_set_aside }
     }
 
     pub fn note_concern(&mut self, worker: NodeId, concern: Concern) {
@@ -108,7 +95,7 @@ impl Triage {
     pub fn note_lone_failure(&mut self, now: Time, fleet: &mut Fleet, mishap: Mishap) {
         let Mishap { worker, at, code, is_refusal, .. } = mishap;
         if is_refusal {
-            self.disagreed = Some(now);
+            self.charts.entry(worker).or_default().contradicted = Some(now);
         }
         if self.is_singled_out(now, fleet, worker, at, 1) {
             let message = format!("tasks keep failing on it with {}, and then succeed elsewhere", code.name());
@@ -174,7 +161,11 @@ impl Triage {
 
     /// Whether workers have lately differed in which files they may use.
     pub fn workers_disagree(&self, now: Time) -> bool {
-        self.disagreed.is_some_and(|at| now - at < DISAGREEMENT_MEMORY)
+        self.charts.keys().any(|&worker| self.was_contradicted(now, worker))
+    }
+
+    pub fn was_contradicted(&self, now: Time, worker: NodeId) -> bool {
+        self.charts.get(&worker).and_then(|chart| chart.contradicted).is_some_and(|at| now - at < DISAGREEMENT_MEMORY)
     }
 
     pub fn shared_faults(&self) -> Vec<Sickness> {
@@ -305,9 +296,7 @@ impl Triage {
         let (findings, panel, usual_speed_percent) = (&round.findings, &round.panel, self.usual_speed_percent);
         let Verdict { own, shared, cuts, failed_samples, needed } =
             Evidence { findings, panel, set_aside, usual_speed_percent }.verdict();
-        if !failed_samples.is_empty() {
-            self.disagreed = Some(now);
-        }
+        failed_samples.keys().for_each(|&worker| self.charts.entry(worker).or_default().contradicted = Some(now));
         self.shared.retain(|symptom, _| !matches!(symptom, Symptom::Disk | Symptom::Store));
         for sickness in shared {
             counters.count(Event::SharedFaultFound);
