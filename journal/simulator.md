@@ -89,3 +89,7 @@ of the store, and the query had just had 9 MB there, nearly alone. Its lane then
 first. It was served as soon as they had had that. Neither the rule nor the checker's limit was changed.
 A trace of the pieces confirms it: each of the three users had five, and the lane had one every 1.85 s. The model lets a newcomer go first for 32 MiB,
 where a real worker allows 8 MiB, and with that figure the seed passes. But the rule bounds a wait in bytes, and not in seconds.
+
+The seed still fails, and has neither an open entry nor an expected failure. A test of the seed would not be stable: it passes the limit by 0.6 s, and any
+change to the scheduler may give it another history. A script with a slower store or more users would be stable, but it would show only that a fair turn can take
+over 20 s. No document promises less, and no change to the order of turns could make that test pass.

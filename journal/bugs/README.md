@@ -280,9 +280,13 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 
 ## Other promises
 - **Open:** [More than eight `count(DISTINCT)` in one grouping fail for memory if the planner expects few values](exec-many-underestimated-distinct-counts.md)
+- **Open:** [A task can crash more than three times if its query changes owners](faults-crash-that-nobody-hears-of.md)
 - **Open:** [A worker whose tables hang is not examined if its queries end within 2 s](faults-short-hangs-go-unexamined.md)
 - **Open:** [Scans of small row groups are not shared, though the store is the limit](faults-small-row-groups-not-shared.md)
+- **Open:** [An accepted query fails if its owner is lost and no other coordinator has room for it](promises-orphan-without-room-is-shed.md)
 - **Open:** [A flood of joins with a catalog that hangs holds up the joins of other catalogs](promises-stuck-joins-hold-up-other-joins.md)
+- **Open:** [A takeover forgets what a stage has used if it has only just finished, and its outputs are gone too](promises-takeover-misses-recent-usage.md)
+- **Open:** [A running query that nobody has taken over stops counting against `queries_at_once` after 10 s](promises-unclaimed-query-is-not-counted.md)
 - **Open:** [`SHOW TABLES` lists a table that is denied only by a link within it](security-listed-though-denied-by-a-link.md)
 - **Open:** [A session's own limits on scans and CPU do not hold for a query on another user's view](security-session-limits-beneath-a-view.md)
 - **Open:** [A window fails for a partition that a condition on its key drops, if that key is a float or a map](sql-condition-on-a-partition-of-floats.md)
@@ -290,6 +294,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - **Open:** [An Iceberg table whose totals Spark has left too high fails with `CORRUPT_FILE` after PyIceberg adds to it](tables-whole-list-taken-for-cut.md)
 - **Open:** [The files of lost attempts stay if their table cannot be read, or through REST is gone and has left a metadata file and a manifest](writes-garbage-beside-stray-metadata.md)
 - **Open:** [Through REST a `RENAME` that is in doubt ends with `COMMIT_UNKNOWN` if another engine renames or drops its table first](writes-overtaken-rename-is-unknown.md)
+- **Open:** [After an outage, a write can wait minutes on coordinators that are still cut off, beside a sound one](writes-slow-round-after-an-outage.md)
 - **Open:** [Trino cannot read a view of Holdfast's that has a `char(n)`, a time with over six digits, or an extension of the SQL](writes-views-that-trino-cannot-read.md)
 - [An expression failed on a part of a group that a join was about to drop](exec-02-filter-leaves-half-a-group.md)
 - [One lost worker failed a plain join with `NOT_REPEATABLE`](exec-03-filtered-scan-is-not-repeatable.md)

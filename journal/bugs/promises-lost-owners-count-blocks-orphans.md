@@ -10,6 +10,6 @@ after `--stall-seconds` of 40 four accepted queries failed with `OUT_OF_MEMORY`.
 
 **Fix.** It holds for 10 s at most after the coordinator has been given up.
 
-**Cost.** A running query that nobody has claimed by then is not counted until it is, so the limit can be passed by those.
+**Cost.** A running query that nobody has claimed by then is not counted until it is, so [the limit can be passed](promises-unclaimed-query-is-not-counted.md) by those.
 
 **Test.** `crates/scheduler/src/peers.rs::what_a_lost_owner_ran_counts_only_for_a_while_if_one_of_its_queries_is_never_claimed`

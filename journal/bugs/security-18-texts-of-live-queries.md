@@ -15,7 +15,7 @@ the peers, or until it does, and after `--stall-seconds` fails with `OUT_OF_MEMO
 
 Three siblings: the later steps of large plans take turns, large records are read 128 MiB at a time, and requests that wait with a large log share one copy.
 
-**Cost.** A new setting, 2 GiB by default. Coordinators that are all full cannot carry each other's queries, and some of those then fail.
+**Cost.** A new setting, 2 GiB by default. Coordinators that are all full cannot carry each other's queries, and [some of those then fail](promises-orphan-without-room-is-shed.md).
 
 **Test.** `tests/test_coordinator_memory.py::test_the_texts_of_live_queries_fit_a_coordinator`,
 `::test_a_user_whose_share_is_full_keeps_nobody_else_out_and_gets_it_back`, `::test_orphans_are_claimed_as_room_becomes_free`,

@@ -13,3 +13,33 @@ fn a_worker_is_set_aside_though_its_hanging_queries_end_soon() {
         panic!("{error}");
     }
 }
+
+/// `journal/bugs/writes-slow-round-after-an-outage.md`
+#[test]
+#[should_panic(expected = "NoStarvation")]
+fn a_write_soon_comes_to_the_only_coordinator_that_has_the_catalog_back() {
+    play(include_str!("../known_issues/one-coordinator-recovers.txt"));
+}
+
+/// `journal/bugs/promises-takeover-misses-recent-usage.md`
+#[test]
+#[should_panic(expected = "'expect reported_scan_mib = 2'")]
+fn a_stage_that_finished_just_before_its_owner_and_its_workers_went_is_counted() {
+    play(include_str!("../known_issues/usage-just-before-a-takeover.txt"));
+}
+
+/// `journal/bugs/faults-crash-that-nobody-hears-of.md`
+#[test]
+#[should_panic(expected = "'expect workers_killed = 3'")]
+fn a_crash_counts_while_there_is_neither_a_coordinator_nor_a_store() {
+    play(include_str!("../known_issues/crash-without-coordinator-or-store.txt"));
+}
+
+/// A change to the scheduler may spare one seed by luck.
+fn play(text: &str) {
+    for seed in 0..5 {
+        if let Err(error) = script::play(text, seed, Default::default()) {
+            panic!("seed {seed}, {error}");
+        }
+    }
+}
