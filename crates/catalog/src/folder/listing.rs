@@ -77,7 +77,7 @@ pub fn sort_out(location: &Address, objects: Vec<ObjectMeta>) -> Result<Listing>
         let (stem, extension) = name.rsplit_once('.').unwrap_or((&name, ""));
         // Rust's writers add `#1` to a name until the file is whole, and others may number their files so.
         let follows_parquet = stem.ends_with(".parquet") || extension.starts_with("parquet#");
-        if object.e_tag.is_none() && object.size == 0 || markers.contains(object.location.as_ref()) {
+        if object.size == 0 && (object.e_tag.is_none() || markers.contains(object.location.as_ref())) {
             // A folder.
         } else if FOREIGN_EXTENSIONS.contains(&extension) {
             return Err(unsupported(format!("{url} is not a Parquet file, and no other format is supported")));
@@ -160,7 +160,8 @@ fn the_marker_of_a_folder_is_no_file_whatever_its_name_ends_in() {
         ObjectMeta { location, last_modified, size, e_tag: Some("1".into()), version: None }
     };
     let objects = [("a.parquet", 0), ("a.parquet/k=x.csv", 0), ("a.parquet/k=x.csv/0.parquet", 9), ("cut.parquet", 0)];
-    let listing = sort_out(&Address::parse("s3://bucket/t").unwrap(), objects.map(object).into()).unwrap();
+    let objects = objects.into_iter().chain([("a.parquet", 7)]).map(object).collect();
+    let listing = sort_out(&Address::parse("s3://bucket/t").unwrap(), objects).unwrap();
     let names = Vec::from_iter(listing.files.iter().map(|it| it.url.trim_start_matches("s3://bucket/t/")));
-    assert_eq!(names, ["a.parquet/k=x.csv/0.parquet", "cut.parquet"]);
+    assert_eq!(names, ["a.parquet", "a.parquet/k=x.csv/0.parquet", "cut.parquet"]);
 }
