@@ -700,3 +700,32 @@ def test_the_owner_may_die_after_any_request_and_others_go_on_meanwhile(kind, mo
 
     for nth in range(3 if after else 4):
         play(nth)
+
+
+def test_a_search_for_a_table_ends_though_others_keep_moving(lake):
+    """Whenever a bystander is loaded, a table that has been listed and not loaded yet is renamed."""
+
+    def move(request: Request) -> Answer:
+        lake.other.rename_table((lake.schema, f"z{len(moves)}"), (lake.schema, f"z{len(moves) + 1}"))
+        moves.append(request)
+        has_moved.set()
+        return request.forward()
+
+    def load_late(request: Request) -> Answer:
+        has_moved.wait(2)
+        has_moved.clear()
+        return request.forward()
+
+    def drop() -> None:
+        lake.other.drop_table((lake.schema, "t"))
+        lake.gateway.on(f"^GET [^ ]*/{lake.schema}/tables/bystander", move, ALWAYS)
+        lake.gateway.on(f"^GET [^ ]*/{lake.schema}/tables/z", load_late, ALWAYS)
+
+    moves, has_moved = [], threading.Event()
+    lake.direct(*(f"CREATE TABLE {name} (n int)" for name in ("t", "bystander", "z0")))
+    lake.lose_answer("add-snapshot", drop)
+
+    query = lake.submit("INSERT INTO t VALUES 1")
+
+    wait_until(lambda: len(moves) > 8 or lake.client.status(query)["state"] in ("complete", "failed"), "its end")
+    assert lake.client.status(query)["state"] == "complete"

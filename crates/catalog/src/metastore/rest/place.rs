@@ -1,6 +1,6 @@
 //! Tables and views by their exact place in a catalog, which may be a private one, and what the catalog has there.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_protocol::ErrorCode;
@@ -260,14 +260,17 @@ impl RestCatalog {
         })
     }
 
-    /// With the other tables that have the UUID. If one is gone by the time that it is loaded, the namespace is listed again.
+    /// With the other tables that have the UUID. If one is gone by the time that it is loaded, the namespace is listed again,
+    /// and only what is new to it is loaded: a pass over all of a busy one would always lose another.
     async fn search_in(&self, sought: Sought<'_>, namespace: &str) -> Result<(Search, Vec<(Place, Found)>)> {
         let (Sought { uuid, is_it, is_last_try }, mut others) = (sought, Vec::new());
+        let mut strangers = HashSet::new();
         for _ in 0..MOST_LISTINGS {
-            let places = match self.places_in(Kind::Table, namespace).await {
+            let mut places = match self.places_in(Kind::Table, namespace).await {
                 Err(error) if error.code == ErrorCode::PermissionDenied => return Ok((Search::Incomplete, others)),
                 places => places?,
             };
+            places.retain(|place| !strangers.contains(&place.name));
             let loads = places.into_iter().map(|place| async move { (self.load_at(Kind::Table, &place).await, place) });
             let mut loads = stream::iter(Vec::from_iter(loads)).buffer_unordered(LOADS_AT_ONCE);
             let (mut outcome, mut has_moved) = (Search::Gone, false);
@@ -278,7 +281,8 @@ impl RestCatalog {
                         true => return Ok((Search::Found(place, found), others)),
                         false => others.push((place, found)),
                     },
-                    Ok(found) => has_moved |= found.is_none(),
+                    Ok(Some(_)) => drop(strangers.insert(place.name)),
+                    Ok(None) => has_moved = true,
                     Err(error) if will_pass(&error) && !is_last_try => return Err(error),
                     Err(_) => outcome = Search::Incomplete,
                 }
