@@ -93,3 +93,8 @@ where a real worker allows 8 MiB, and with that figure the seed passes. But the 
 The seed still fails, and has neither an open entry nor an expected failure. A test of the seed would not be stable: it passes the limit by 0.6 s, and any
 change to the scheduler may give it another history. A script with a slower store or more users would be stable, but it would show only that a fair turn can take
 over 20 s. No document promises less, and no change to the order of turns could make that test pass.
+
+## Thirty-six oldest queries
+In seed 1075500093 of `--mix crowded --zones`, a coordinator woke from a pause and, since handling takes no time in the model, accepted 36 queries of one user
+in the same microsecond, which the engine then served as equally old. `starvation` broke the tie by number and watched `q9` get nothing for 20 s,
+while its worker, which breaks it by name, finished five others of exactly that age.

@@ -35,6 +35,13 @@ fn a_crash_counts_while_there_is_neither_a_coordinator_nor_a_store() {
     play(include_str!("../known_issues/crash-without-coordinator-or-store.txt"));
 }
 
+/// `journal/bugs/faults-wait-for-a-core-counts-as-a-stall.md`
+#[test]
+#[should_panic(expected = "its workers kept going away")]
+fn a_query_that_waits_for_a_core_outlives_two_losses() {
+    play(include_str!("../known_issues/two-losses-while-waiting-for-a-core.txt"));
+}
+
 /// A change to the scheduler may spare one seed by luck.
 fn play(text: &str) {
     for seed in 0..5 {

@@ -1,0 +1,14 @@
+# A worker that was declared dead keeps useless outputs for a while if its first new link breaks at once
+Kind: promise. State: open.
+
+**Found by** the simulator, in seed 1080007538.
+
+**Showed.** A worker came back from a pause of 22 s on a lossy network. Half a minute later it still held an output that its owner had written off, and the task ran again elsewhere.
+That breaks `rebuilds`. The query had been restarted, so the task had to run again in any case: the harm is the space.
+
+**Cause.** Only the first `Welcome` after a burial says `expelled`, and it was lost. `Fleet::greet` takes the next `Hello` for a resumed session, and the owner
+does not ask about a query that it believes is not there. The worker treats what it holds as an orphan's, until the query ends or `orphan_timeout` has passed.
+
+**Fix.** None was tried. `expelled` should be repeated until the worker has answered a session that began with it. What was launched in between must then be made again.
+
+**Test.** `crates/scheduler/tests/known_issues.rs::a_worker_is_told_again_that_it_is_expelled_if_it_may_not_have_heard`
