@@ -12,7 +12,8 @@ groups is split if that is a million. One of more groups spills by its keys, as 
 
 A tester of this fix found that a pivot of 400 such counts over a few rows was refused. So with more than eight, the estimate is [trusted as before](exec-many-underestimated-distinct-counts.md).
 
-**Cost.** More such groupings take two groupings and a join for each distinct value, though a filter may leave them few rows.
+**Cost.** More such groupings take two groupings and a join for each distinct value, though a filter may leave them few rows. Where it leaves more than was expected,
+their input is stored first: a tester found that 3 to 4 times slower.
 
 **Test.** `tests/test_memory.py::test_distinct_counts_spill_though_their_rows_were_underestimated`, `tests/sql/aggregates.sql`,
 `tests/test_large_distinct.py::test_a_wide_pivot_of_few_rows_stays_one_grouping`
