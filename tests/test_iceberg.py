@@ -462,4 +462,6 @@ def test_the_data_folder_of_a_table_is_no_table_of_its_own(new_cluster, tmp_path
         client.query("TABLE data")
 
     shutil.rmtree(tables / "t/metadata")
+    (tables / "t/metadata").mkdir()
+    (tables / "t/metadata/columns.metadata.json").touch()
     assert client.query("SELECT count(*) FROM data").rows == [(5,)]

@@ -13,13 +13,13 @@ these very files, and took one back as its last worker.
 
 - A peer's heartbeat names a worker that the owner has never met or has given up, or counts more workers. It names up to 16, silent ones included.
 - The owner has just started.
-- A worker is too sick to answer, and every witness has been wrong about a file within ten minutes.
+- The error is a denial, a worker is too sick to answer, and every witness has been wrong about a file within ten minutes.
 - An eighth of the workers have left in the last 30 s, or any has while workers differed in which files they may use. A peer's word for that
   counts too, and so does a takeover after which a worker has yet to answer. A cluster may never settle, so these reasons hold for 30 s
   only, or a third of `--stall-seconds` if that is less.
 
 The log says when the wait began. In the first form of this fix each new owner waited afresh, so that under churn a query on a damaged file never
-ended. A worker that is set aside without its disk, the store or its peers is now given 10 s to get them back.
+ended. Giving a worker that is set aside 10 s to get well did the same, as a tester found, and was undone.
 
 **Cost.** In those cases a file that is really forbidden, damaged or gone fails its query later. If a worker stays cut off from the owner alone,
 the error comes after `--stall-seconds`, and is retryable. A heartbeat has up to about 150 bytes more, and the log two new kinds of
@@ -30,5 +30,6 @@ from for 40 s still counts as gone.
 `::test_no_file_is_blamed_while_the_only_sound_worker_is_being_replaced`, `crates/simulator/scenarios/sound-workers-out-of-sight.txt`,
 `crates/simulator/scenarios/sound-workers-being-replaced.txt`, `crates/simulator/scenarios/last-sound-worker-being-replaced.txt`,
 `crates/simulator/scenarios/new-owner-meets-the-sick-first.txt`, `crates/simulator/scenarios/new-owner-and-a-silent-worker.txt`,
-`crates/simulator/scenarios/bad-file-under-takeovers.txt`, `crates/simulator/scenarios/only-writer-stays-sick.txt`,
+`crates/simulator/scenarios/bad-file-under-takeovers.txt`, `crates/simulator/scenarios/bad-file-beside-a-worker-without-the-store.txt`,
+`crates/simulator/scenarios/only-writer-stays-sick.txt`,
 `crates/simulator/scenarios/only-writer-loses-the-store.txt`

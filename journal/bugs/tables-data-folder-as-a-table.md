@@ -7,7 +7,7 @@ Kind: wrong. State: fixed.
 
 **Cause.** It is a folder of Parquet files, and nothing in it says which still count.
 
-**Fix.** A folder named `data` is refused if Iceberg's `metadata/` lies beside it. Where that may not be listed, or is kept elsewhere, the folder equals one of files that were copied out
+**Fix.** A folder named `data` is refused if Iceberg's `metadata/` lies beside it, with numbered files: a tester had a sound table refused for others. Where that may not be listed, or is kept elsewhere, the folder equals one of files that were copied out
 on purpose, and is read as what it was declared to be.
 
 **Cost.** One more listing for a table of that name.

@@ -204,10 +204,16 @@ async fn refuse_data_of_iceberg(storage: &Storage, location: &Address) -> Result
         return Ok(());
     };
     let beside = match storage.children(&location.at(parent.clone().join("metadata"))).await {
-        Err(error) if error.code == ErrorCode::PermissionDenied => return Ok(()),
-        beside => beside?,
+        Ok(beside) => beside,
+        Err(error) if error.code == ErrorCode::StoreUnavailable && location.volume != Volume::Disk => {
+            return Err(error);
+        }
+        // It may be any folder, with anything in it.
+        Err(_) => return Ok(()),
     };
-    if beside.objects.iter().any(|file| file.location.as_ref().ends_with(".metadata.json")) {
+    let is_numbered = |name: &str| name.trim_start_matches('v').starts_with(|it: char| it.is_ascii_digit());
+    let mut names = beside.objects.iter().filter_map(|file| file.location.filename());
+    if names.any(|name| name.ends_with(".metadata.json") && is_numbered(name)) {
         let table = location.at(parent);
         return Err(unsupported(format!("{location} is not a table but a part of the Iceberg table {table}")));
     }

@@ -16,9 +16,10 @@ impl Query {
         let waited = Duration::from_millis(self.reprieve.map_or(0, |it| age_ms.saturating_sub(it.age_ms)));
         // A cluster may keep changing for ever, so that is reason enough only for a while.
         let is_changing = shared.expects_replacements() || self.adoption.may_lack_inventories(shared);
+        let is_denial = error.code == ErrorCode::PermissionDenied;
         let is_in_doubt = !shared.is_discovered()
             || shared.peers_reach_others()
-            || self.graph[stage].retries(index).lacks_credible_witnesses(shared)
+            || (is_denial && self.graph[stage].retries(index).lacks_credible_witnesses(shared))
             || (is_changing && waited < shared.patience_with_replacements());
         if !is_in_doubt {
             return Some(error);

@@ -11,7 +11,6 @@ use holdfast_protocol::{NodeId, QueryError};
 use super::StageState;
 use crate::Time;
 use crate::owner::Shared;
-use crate::owner::query::stall::patience_with_store;
 
 #[derive(Debug)]
 pub(super) struct Canvass {
@@ -35,13 +34,8 @@ impl StageState {
         let Shared { fleet, triage, now, .. } = shared;
         self.canvass.take_if(|it| it.index != index && !self.need.is_missing(it.index));
         if let Some(Canvass { error, began, undecided, .. }) = self.canvass.as_mut().filter(|it| it.index == index) {
-            // It may have lost the store only for a moment.
-            let is_late = *now - *began >= patience_with_store(shared);
             let is_ruled_out = |it| {
-                is_late
-                    && fleet.sickness(it).is_some()
-                    && !triage.is_worth_asking(fleet, it)
-                    && triage.has_examined(it, *began)
+                fleet.sickness(it).is_some() && !triage.is_worth_asking(fleet, it) && triage.has_examined(it, *began)
             };
             undecided.retain(|&it| it != worker && fleet.is_staying(it) && !is_ruled_out(it));
             return undecided.is_empty().then(|| error.clone());
