@@ -240,6 +240,20 @@ No row was wrong or lost. Of 311 time limits in the first two runs none struck e
 **The judge's own.** It gave a write 30 s in a siege of 45, while an owner whose requests hang [gives a commit a minute](bugs/promises-21-cut-off-owner-keeps-commit.md), and no promise
 asks for less. To excuse such writes would have left the handover unchecked, so those two sieges now last 90 s, and a write has 75.
 
+## The runs of 0.2
+Each was on one machine, under other load. No row was wrong, and no write lost or doubled.
+
+| commit | form | seed | seconds of churn | queries | faults | verdict |
+|---|---|---:|---:|---:|---:|---|
+| `093fa24` | plain; harsh | 93101; 93102 | | | | **Failed**: two bugs, and time bounds at a load of 200 to 460 |
+| `a0753e4` | plain | 93103 | 300 | | | Passed |
+| `a0753e4` | plain | 7301 | 3,600 | 35,057 | 2,510 | **Failed**, by a mistake of its own |
+| `a0753e4` | harsh | 10601 | 600 | 6,745 | 533 | **Failed**: files blamed by [a part of the fleet](bugs/faults-file-blamed-by-part-of-the-fleet.md), [a denial of one coordinator](bugs/promises-bucket-refuses-one-coordinator.md), [overtaken renames](bugs/writes-own-statement-overtakes-a-rename.md) |
+| `debd1b2` | harsh | 10601 | 600 | | | **Failed**: the first form of that first fix never ended under churn, and [searches were slow](bugs/writes-search-in-a-busy-catalog.md) |
+
+**Its own mistake.** It gave a notice to a coordinator that was still starting, got no answer in 2 s, and took that for no notice. The node read it later, drained and exited,
+which counted as a crash. Now such a notice is enforced like any other. A first reviewer found that this hid a crash in between; that was mended, and a second found it as strict.
+
 ## What it does not reach
 Eight workers are not a fleet: storms and cascades at scale are left to the simulator and to docs/scale.md. No query
 that completes has more than some seconds of work, or spills more than megabytes. The SQL is 43 shapes, so wrong answers of the

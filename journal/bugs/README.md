@@ -281,10 +281,12 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 ## Other promises
 - **Open:** [More than eight `count(DISTINCT)` in one grouping fail for memory if the planner expects few values](exec-many-underestimated-distinct-counts.md)
 - **Open:** [A task can crash more than three times if its query changes owners](faults-crash-that-nobody-hears-of.md)
+- **Open:** [A query fails with `PERMISSION_DENIED` if the only workers that may use its table are sick in another way](faults-denial-while-the-only-writer-is-sick.md)
 - **Open:** [A worker that was declared dead keeps useless outputs for a while if its first new link breaks at once](faults-expulsion-is-told-only-once.md)
 - **Open:** [A worker whose tables hang is not examined if its queries end within 2 s](faults-short-hangs-go-unexamined.md)
 - **Open:** [Scans of small row groups are not shared, though the store is the limit](faults-small-row-groups-not-shared.md)
 - **Open:** [A query that waits five minutes for a core fails with `NO_PROGRESS` if it loses a worker before and after](faults-wait-for-a-core-counts-as-a-stall.md)
+- **Open:** [A write that a Trino client cancels just as it starts can have two lines in the audit log](promises-cancelled-write-has-two-lines.md)
 - **Open:** [An accepted query fails if its owner is lost and no other coordinator has room for it](promises-orphan-without-room-is-shed.md)
 - **Open:** [A flood of joins with a catalog that hangs holds up the joins of other catalogs](promises-stuck-joins-hold-up-other-joins.md)
 - **Open:** [A takeover forgets what a stage has used if it has only just finished, and its outputs are gone too](promises-takeover-misses-recent-usage.md)

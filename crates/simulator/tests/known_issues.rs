@@ -42,6 +42,13 @@ fn a_query_that_waits_for_a_core_outlives_two_losses() {
     play(include_str!("../known_issues/two-losses-while-waiting-for-a-core.txt"));
 }
 
+/// `journal/bugs/faults-denial-while-the-only-writer-is-sick.md`
+#[test]
+#[should_panic(expected = "PERMISSION_DENIED")]
+fn a_write_waits_for_the_only_worker_that_may_make_it() {
+    play(include_str!("../known_issues/only-writer-is-sick-from-the-start.txt"));
+}
+
 /// A change to the scheduler may spare one seed by luck.
 fn play(text: &str) {
     for seed in 0..5 {
