@@ -250,6 +250,7 @@ Each was on one machine, under other load. No row was wrong, and no write lost o
 | `a0753e4` | plain | 7301 | 3,600 | 35,057 | 2,510 | **Failed**, by a mistake of its own |
 | `a0753e4` | harsh | 10601 | 600 | 6,745 | 533 | **Failed**: files blamed by [a part of the fleet](bugs/faults-file-blamed-by-part-of-the-fleet.md), [a denial of one coordinator](bugs/promises-bucket-refuses-one-coordinator.md), [overtaken renames](bugs/writes-own-statement-overtakes-a-rename.md) |
 | `debd1b2` | harsh | 10601 | 600 | | | **Failed**: the first form of that first fix never ended under churn, and [searches were slow](bugs/writes-search-in-a-busy-catalog.md) |
+| `96443f8` | harsh | 10601 | 600 | 8,401 | 536 | **Failed**: two renames that were taken over after a rival had won [ended with `COMMIT_UNKNOWN`](bugs/writes-overtaken-rename-is-unknown.md) |
 
 **Its own mistake.** It gave a notice to a coordinator that was still starting, got no answer in 2 s, and took that for no notice. The node read it later, drained and exited,
 which counted as a crash. Now such a notice is enforced like any other. A first reviewer found that this hid a crash in between; that was mended, and a second found it as strict.

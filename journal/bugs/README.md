@@ -283,6 +283,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - **Open:** [A task can crash more than three times if its query changes owners](faults-crash-that-nobody-hears-of.md)
 - **Open:** [A query fails with `PERMISSION_DENIED` if the only workers that may use its table are sick in another way](faults-denial-while-the-only-writer-is-sick.md)
 - **Open:** [A worker that was declared dead keeps useless outputs for a while if its first new link breaks at once](faults-expulsion-is-told-only-once.md)
+- **Open:** [Very rarely, a task is run again though its output is saved or still held](faults-rare-needless-reruns.md)
 - **Open:** [A worker whose tables hang is not examined if its queries end within 2 s](faults-short-hangs-go-unexamined.md)
 - **Open:** [Scans of small row groups are not shared, though the store is the limit](faults-small-row-groups-not-shared.md)
 - **Open:** [A query that waits five minutes for a core fails with `NO_PROGRESS` if it loses a worker before and after](faults-wait-for-a-core-counts-as-a-stall.md)

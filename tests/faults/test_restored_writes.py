@@ -345,7 +345,9 @@ def test_a_new_ledger_learns_of_a_warehouse_before_any_statement(tmp_path):
     scene = Scene(tmp_path, f"warehouse:{tmp_path}/warehouse", "insert")
     with scene.cluster("new") as cluster:
         cluster.start(1, 0)
-        wait_until(lambda: (tmp_path / "new/ledger/warehouse").exists(), "the ledger to have its position", 30)
+        # Its folder is made first, and the position is the length of a file in that.
+        marks = tmp_path / "new/ledger/warehouse"
+        wait_until(lambda: any(it.is_file() and it.stat().st_size for it in marks.rglob("*")), "its position", 30)
     with scene.cluster("new", f"warehouse:{tmp_path}/empty") as cluster:
         answer = cluster.start(1, 0).client().request("PUT", "/v1/queries/q", {"sql": "CREATE SCHEMA lake.other"})
         assert answer.json()["error"]["code"] == "CATALOG_UNAVAILABLE"

@@ -1,6 +1,7 @@
 //! Open bugs, each with an entry in `journal/bugs/`. Their scripts expect the right outcome, so these tests are expected
 //! to fail. Once one is fixed, its script goes to `scenarios`.
 
+use holdfast_simulator::fuzz::{self, Options};
 use holdfast_simulator::script;
 
 /// `journal/bugs/faults-short-hangs-go-unexamined.md`
@@ -47,6 +48,13 @@ fn a_query_that_waits_for_a_core_outlives_two_losses() {
 #[should_panic(expected = "PERMISSION_DENIED")]
 fn a_write_waits_for_the_only_worker_that_may_make_it() {
     play(include_str!("../known_issues/only-writer-is-sick-from-the-start.txt"));
+}
+
+/// `journal/bugs/faults-rare-needless-reruns.md`
+#[test]
+#[should_panic(expected = "was in the store")]
+fn no_successor_runs_a_task_again_whose_output_is_saved() {
+    assert_eq!(fuzz::run_seeds(1_083_604_399..1_083_604_400, Options::default()).violations, []);
 }
 
 /// A change to the scheduler may spare one seed by luck.
