@@ -108,6 +108,12 @@ def hosts_and_services(folder: Path, tables: Path, sabotage: str | None) -> Iter
             yield cluster.start(coordinators=2, workers=3), etcd, proxy
 
 
+def has_a_row_twice(client: Client, query: str) -> bool:
+    pages = (client.page(query, number) for number in range(client.status(query)["pages"]))
+    rows = [tuple(row.values()) for page in pages for row in page.table.to_pylist()]
+    return len(set(rows)) < len(rows)
+
+
 @pytest.fixture
 def zombie_owner(tmp_path, tpch, history, tpch_oracle: Oracle) -> Callable:
     """The owner is cut off from the ledger with pages ready to publish, and gets through after a successor has."""
@@ -129,6 +135,9 @@ def zombie_owner(tmp_path, tpch, history, tpch_oracle: Oracle) -> Callable:
 
             cluster.network.heal()
             wait_until(lambda: zombie.events("append_conflict" if sabotage else "query_lost"), "it to reach the ledger")
+            if sabotage:
+                # Or the successor could end the query first, and nothing after that is read.
+                wait_until(lambda: has_a_row_twice(client, query), "the zombie's pages")
             proxy.release()
             tpch_oracle.check(EXPORT, client.result(query))
             assert through_zombie.page(query, 0) == first
