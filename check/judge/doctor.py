@@ -311,11 +311,22 @@ def _edit_last_snapshot(column: int, edit: Callable[[int], int]) -> Callable[[Ta
 
 
 def _names_were_read(table: Table) -> bool:
-    return table.name.endswith("moved") and bool(_reads(table))
+    return table.name.endswith("moved") and bool(_plain_read(table))
+
+
+def _plain_read(table: Table) -> Story | None:
+    return next((read for read in _reads(table) if read.sent("submit") and not read.was_refused_in_doubt), None)
 
 
 def _read_before_it_is_made(table: Table) -> None:
-    table.stories.insert(0, _reads(table)[0])
+    table.stories.insert(0, _plain_read(table))
+
+
+def _read_late_but_before_it_is_made(table: Table) -> None:
+    read = _plain_read(table)
+    read.requests[:0] = [read.sent("submit")[0] | {"code": code} for code in (503, 400)]
+    _send_at(read, 0)
+    table.stories.insert(0, read)
 
 
 def _forged_tables() -> Iterator[tuple[str, str, Callable, Callable]]:
@@ -338,6 +349,7 @@ def _forged_tables() -> Iterator[tuple[str, str, Callable, Callable]]:
     ):
         yield checker, name, _was_written_and_read, spoil
     yield "names_change_once", "a table that should not be there", _names_were_read, _read_before_it_is_made
+    yield "names_change_once", "a late read of a later table", _names_were_read, _read_late_but_before_it_is_made
 
 
 def _loser(table: Table) -> Story | None:

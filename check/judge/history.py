@@ -5,6 +5,7 @@ from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from check import extremes, journal, queries, statements
+from check.clients.client import NO_ANSWER
 from check.cluster.schedule import SIEGE
 from check.plan import ADMIN
 from check.record import EVENTS_FILE, Pages
@@ -51,6 +52,12 @@ class Story:
         started = [request for request in self.answered("trino start") if not self._refused(request["body"])]
         started += [request for request in self.answered("trino next") if "columns" in request["body"]]
         return min((request["t1"] for request in self.statuses + self.answered("page") + started), default=NEVER)
+
+    @property
+    def was_refused_in_doubt(self) -> bool:
+        """A submission got a 400, after one that had got a 503 or no answer."""
+        codes = [request["code"] for request in self.sent("submit")]
+        return 400 in codes and any(code in (NO_ANSWER, 503) for code in codes[: codes.index(400)])
 
     def _refused(self, start: dict) -> bool:
         """Trino's protocol gives an id even to SQL that cannot be planned, and to a write that has not started yet."""

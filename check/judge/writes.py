@@ -75,12 +75,18 @@ class Contents:
                 yield f"{story.id} read {sorted(rows)}, which is not the table after any of {allowed}"
 
     def names_change_once(self, table: Table) -> Iterator[str]:
-        """One client ran these in turn, so each statement's effect and each answer follow from those before it."""
+        """One client ran these in turn, so each statement's effect and each answer follow from those before it.
+
+        It does not wait for a read that was refused. An earlier request for that may yet be accepted, and then reads
+        what its name has by then.
+        """
         names: dict[str, tuple] = {}
+        # Each read, its rows, and all that its name may have had when it was accepted.
+        reads: list[tuple[Story, rules.Rows, list]] = []
         for story in table.stories:
             values, verb = story.about["values"], story.template.verb
             if "name" not in values or "race" in values:
-                return
+                break
             name = values["name"]
             if story.error == ("TABLE_NOT_FOUND" if name in names else "ALREADY_EXISTS") or (
                 verb and story.error in story.template.errors
@@ -89,12 +95,19 @@ class Contents:
             elif story.outcome != "complete":
                 continue
             elif not verb:
-                if (rows := self._result(story)) is not None and rows != [names.get(name)]:
-                    yield f"{story.id} read {rows} from {name}, and not {names.get(name)}"
-            elif verb.startswith("make"):
-                names[name] = self._written(story, "copied")
-            elif (moved := names.pop(name, None)) and verb == "rename":
-                names[values["other"]] = moved
+                if (rows := self._result(story)) is not None:
+                    reads.append((story, rows, [names.get(name)]))
+            else:
+                if verb.startswith("make"):
+                    names[name] = self._written(story, "copied")
+                elif (moved := names.pop(name, None)) and verb == "rename":
+                    names[values["other"]] = moved
+                for read, _, allowed in reads:
+                    if read.was_refused_in_doubt and story.submitted_at < read.accepted_at:
+                        allowed.append(names.get(read.about["values"]["name"]))
+        for read, rows, allowed in reads:
+            if rows not in [[row] for row in allowed]:
+                yield f"{read.id} read {rows} from {read.about['values']['name']}, and not one of {allowed}"
 
     def races_have_an_order(self, table: Table) -> Iterator[str]:
         """Run one by one in some order, the statements would end as they did, and leave what was then read."""
