@@ -113,14 +113,25 @@ def test_a_frozen_owner_wakes_and_changes_no_page(wakes, cluster, client, proxy,
     tpch_oracle.check(JOIN, through_zombie.query(JOIN))
 
 
-def test_coordinators_are_replaced_one_after_another_under_load(cluster, client, tpch_oracle):
+def test_coordinators_are_replaced_one_after_another_under_load(cluster, client, proxy, history, tpch_oracle):
     queries = list(tpc.queries("tpch").values()) * 3
+    proxy.hold("/lineitem/11.parquet")
+    first = client.submit(queries[0], page_rows=20)["id"]
     with ThreadPoolExecutor(6) as pool:
-        results = [pool.submit(client.query, sql, page_rows=20, acknowledge=True) for sql in queries]
+        results = [pool.submit(client.result, first, acknowledge=True)]
+        results += [pool.submit(client.query, sql, page_rows=20, acknowledge=True) for sql in queries[1:]]
+        # The faults below strike whoever is oldest, who may own nothing just then. This one is sure to hit a query.
+        try:
+            status = client.wait_for(first, lambda status: status["stats"]["tasks_finished"])
+            cluster.node(status["owner"]).kill()
+            cluster.add_coordinator()
+            successor(cluster, history, status)
+        finally:
+            proxy.release()
         for turn, fault in enumerate(["kill", "notice", "vanish"] * 2):
             results[turn * 9].result()
             FAULTS[fault](cluster.coordinators[0])
             cluster.add_coordinator()
     for sql, result in zip(queries, results, strict=True):
         tpch_oracle.check(sql, result.result())
-    assert any(client.status(result.result().id)["stats"]["takeovers"] for result in results)
+    assert client.status(first)["stats"]["takeovers"]
