@@ -59,10 +59,12 @@ class Endpoint:
     catalog: str | None = None
     schema: str | None = None
     zone: str = "UTC"
+    language: str | None = None
 
     def ask(self, sql: str, timeout: float = 300) -> Answer:
         http = _http()
         session = {"User": "ann", "Catalog": self.catalog, "Schema": self.schema, "Time-Zone": self.zone}
+        session["Language"] = self.language
         headers = {f"X-Trino-{name}": value for name, value in session.items() if value}
         headers["X-Trino-Client-Capabilities"] = "PARAMETRIC_DATETIME"
         answer, deadline = Answer(), time.monotonic() + timeout

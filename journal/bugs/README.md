@@ -79,10 +79,10 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [After an edit of the users file, a user's own running `INSERT` was unknown to them, and took effect](writes-users-file-hides-own-write.md)
 
 ## Wrong answers
-- **Open:** [The language of a Trino client is ignored: names of months and separators in numbers are always American](clients-language-is-ignored.md)
 - **Open:** [A Hive table in a bucket gives a part of its rows while another engine renames it, or swaps its folder](tables-hive-rename-in-a-bucket.md)
 - **Open:** [A condition on a time loses the rows of an imported file whose nanoseconds all lie within 107 days of 1970](tables-imported-nanoseconds-of-1970.md)
 - [`holdfast attach` after a Trino client had died skipped rows that nobody had seen](clients-attach-skips-rows-of-a-trino-reader.md)
+- [The language of a Trino client was ignored: names of months and separators in numbers were always American](clients-language-is-ignored.md)
 - [After a fork, the Python client gave one process the rows of another's query](clients-python-after-a-fork.md)
 - [`--detach` ran a script's statements side by side, and `--format json` gave a column another's value](clients-shell-scripts-and-keys.md)
 - [`to_pandas` dropped a row's field, gave numbers for timestamps, and failed for arrays of text](clients-to-pandas-changes-nested-values.md)

@@ -75,3 +75,66 @@ def test_what_a_dashboard_sends_gets_trinos_answer(tool, zone, engines):
         if judge(case.sql, ours, theirs, trino.ask) not in allowed:
             wrong.append(f"{case.sql}\n  ours:  {ours}\n  Trino: {theirs}")
     assert not wrong, "\n".join(wrong)
+
+
+AT = "TIMESTAMP '2020-09-01 13:02:03 America/New_York'"
+# Calls, by what they take from the locale.
+LOCALIZED = {
+    "nothing": [
+        f"date_format({AT}, '%Y-%m-%d %T %x-%v %%M'), format_datetime({AT}, 'xxxx-ww-e ''May'' MM ' || 'ZZ ZZZ')",
+        "date_parse('2020-09-01', '%Y-%m-%d'), parse_datetime('2020-36-2', 'xxxx-ww-e'), date_parse('', NULL)",
+        f"format('%s %s %X %B', 1234.5e0, {AT}, 255, true), format_number(1234567), CAST(1234.5e0 AS varchar)",
+    ],
+    "digits": ["format('%05d', -12)", "format('%.0f', 1234.5)", f"format('%tF %<tT %<tz', {AT})"],
+    "capitals": ["format('%S', 'i')"],
+    "separators": ["format('%,d', 123456789)", "format('%,.2f', 123456789.5)", "format('%.2e', -1.5e-9)"],
+    "names": [f"date_format({AT}, '%a %W %M')", f"format_datetime({AT}, 'E MMMM')", f"format('%tB %<TA', {AT})"],
+    "all": [
+        *(f"date_format({AT}, '%{letter}')" for letter in "bpr"),
+        *(f"format_datetime({AT}, '{letters}')" for letters in ("MMM", "G", "zzzz")),
+        *(f"format('%t{letter}', {AT})" for letter in "bpc"),
+        "try(date_parse('Sep', '%M'))",
+        "try(parse_datetime('Sep', 'MMM'))",
+        f"transform(ARRAY['%b'], it -> date_format({AT}, it))",
+    ],
+}
+
+
+@pytest.mark.parametrize(
+    ("language", "shared"),
+    [
+        ("en-US", "digits capitals separators names all"),
+        ("en-GB", "digits capitals separators names"),
+        ("en-ZA", "digits capitals names"),
+        ("zh-Hans-CN", "digits capitals separators"),
+        ("de-DE", "digits capitals"),
+        ("tr-TR", "digits"),
+        ("ar-EG", "capitals"),
+        ("en-US-u-nu-thai", ""),
+    ],
+)
+def test_a_clients_language_gets_trinos_answer_or_a_refusal(language, shared, engines):
+    holdfast, trino = (replace(engine, language=language) for engine in engines)
+    for convention, calls in LOCALIZED.items():
+        for sql in (f"SELECT {call}" for call in calls):
+            if convention == "nothing" or convention in shared.split():
+                assert holdfast.rows(sql) == trino.rows(sql), sql
+            else:
+                answer = holdfast.ask(sql)
+                assert answer.error == "NOT_SUPPORTED" and "X-Trino-Language" in answer.message, f"{sql}\n{answer}"
+
+
+def test_a_language_is_refused_only_where_a_call_is_computed(new_cluster, tables, tmp_path):
+    cluster = new_cluster(tables, coordinator={"catalog": f"local=warehouse:{tmp_path}/warehouse"}).start(1, 1)
+    american = Endpoint(cluster.urls()[0], "local", "s")
+    german, month = replace(american, language="de-DE"), "SELECT date_format(DATE '2020-03-01', '%M') AS m"
+    for sql in ("CREATE SCHEMA s", f"CREATE VIEW v AS {month}", f"CREATE TABLE t AS {month} WITH NO DATA"):
+        german.rows(sql)
+    assert german.rows("DESCRIBE v") == american.rows("DESCRIBE v")
+    prepared = "EXECUTE IMMEDIATE 'SELECT date_format(DATE ''2020-03-01'', ?)' USING '{}'"
+    assert german.rows(prepared.format("%m")) == [["03"]]
+    for sql in (month, "TABLE v", prepared.format("%M"), f"INSERT INTO t {month}"):
+        assert german.ask(sql).error == "NOT_SUPPORTED", sql
+    assert german.rows("TABLE t") == []
+    for language in (None, "en", "en_US", "und", "en-US-POSIX"):
+        assert replace(american, language=language).rows("TABLE v") == [["March"]]

@@ -1,7 +1,6 @@
 """Answers that are not those that docs/sql.md promises."""
 
 import pytest
-import trino
 
 from harness.clients.client import ENDED
 from harness.known_issues import happens, outcome, scene
@@ -16,22 +15,6 @@ def test_a_window_fails_for_no_partition_that_is_dropped(new_cluster, tables):
         assert outcome(client, sql.format("k", rows)) == [(3,)]
 
     assert outcome(client, sql.format("f", rows)) == [(3,)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/clients-language-is-ignored.md")
-def test_a_clients_language_is_heeded_or_refused(new_cluster, tables):
-    def month(language: str) -> str:
-        connection = trino.dbapi.connect(url, user="ann", http_headers={"X-Trino-Language": language})
-        try:
-            return connection.cursor().execute("SELECT date_format(DATE '2020-03-01', '%M')").fetchall()[0][0]
-        except trino.exceptions.TrinoUserError as error:
-            return error.error_name
-
-    with scene():
-        url = new_cluster(tables).start(1, 1).urls()[0]
-        assert month("en-US") == "March"
-
-    assert month("de-DE") in ("März", "NOT_SUPPORTED")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/sql-correlation-does-not-guard.md")

@@ -4,7 +4,7 @@ use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Expr, lit};
 
 use crate::error::invalid_query;
-use crate::{Type, Zone};
+use crate::{Locale, Type, Zone};
 
 /// Arrow's types cannot tell `varchar(3)` from `json`, so the SQL type travels beside the expression, whose Arrow
 /// type is always `ty.to_arrow()`.
@@ -46,6 +46,8 @@ impl Typed {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Context {
     pub zone: Zone,
+    /// It decides only whether a call is refused, so no worker learns it.
+    pub locale: Locale,
     /// The value of `now()`, in microseconds since 1970.
     pub now_us: i64,
     pub user: String,

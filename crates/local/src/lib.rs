@@ -61,7 +61,7 @@ impl Runner {
     }
 
     pub async fn run(&self, sql: &str, tables: &dyn Tables) -> Result<Answer, QueryError> {
-        let planned = plan(sql, tables, &self.context, &self.settings, self.fleet).await?;
+        let planned = plan(sql, tables, &self.context, Default::default(), &self.settings, self.fleet).await?;
         let shared = Arc::new(SharedBuilds::new(Arc::clone(&self.runtime.memory_pool)));
         let (scans, runtime) = (Arc::clone(&self.scans), Arc::clone(&self.runtime));
         let env = TaskEnv { scans, runtime, spill_folder: std::env::temp_dir(), shared };

@@ -15,6 +15,7 @@ use std::num::NonZero;
 
 use bytes::Bytes;
 use datafusion::arrow::datatypes::SchemaRef;
+use holdfast_functions::Locale;
 use holdfast_plan::body::text_schema;
 use holdfast_plan::graph::Graph;
 use holdfast_plan::write::count_schema;
@@ -53,11 +54,12 @@ pub async fn plan(
     sql: &str,
     tables: &dyn Tables,
     context: &QueryContext,
+    locale: Locale,
     settings: &PlannerSettings,
     fleet: Fleet,
 ) -> Result<Planned, QueryError> {
     let capacity = Capacity { slots: NonZero::new(fleet.slots), task_bytes: settings.partition_bytes };
-    let analyzed = holdfast_sql::analyze(sql, tables, context, capacity).await?;
+    let analyzed = holdfast_sql::analyze(sql, tables, context, locale, capacity).await?;
     let (graph, schema) =
         lower::lower(&analyzed).await.map_err(|error| analyzed.access.conceal(holdfast_functions::classify(&error)))?;
     let sizing = Sizing::new(settings, fleet).for_tables_of(&graph);

@@ -3,7 +3,7 @@
 use datafusion::logical_expr::LogicalPlan;
 use holdfast_catalog::Request::CreateView;
 use holdfast_catalog::{Plan, TableName};
-use holdfast_functions::{Context, Zone};
+use holdfast_functions::{Context, Locale, Zone};
 use holdfast_plan::write::WriteSpec;
 use holdfast_protocol::{Access, Change, Column, ErrorCode, QueryContext, QueryError};
 use itertools::Itertools;
@@ -39,14 +39,19 @@ pub async fn analyze(
     sql: &str,
     tables: &dyn Tables,
     query: &QueryContext,
+    locale: Locale,
     capacity: Capacity,
 ) -> Result<Analyzed, QueryError> {
-    let (context, memory) = (context_of(query)?, Memory::new());
+    let (mut context, memory) = (context_of(query)?, Memory::new());
     let (request, names) = memory.run(|| {
         let request = statement::resolve(sql, &context)?;
         let names = mentions(&request.query, &context).map_err(|error| error.render(&request.sql))?;
         Ok((request, names))
     })?;
+    // To define or describe a view computes nothing.
+    if request.description.is_none() && request.write.as_ref().is_none_or(|write| write.runs_its_query()) {
+        context.locale = locale;
+    }
     if let Some([catalog, schema]) = &request.schema {
         metadata::check_schema(catalog, schema, tables).await?;
     }
@@ -182,6 +187,7 @@ fn context_of(query: &QueryContext) -> Result<Context, QueryError> {
         is_tried: false,
         is_strict: false,
         zone: Zone::parse(&query.time_zone).ok_or_else(unknown)?,
+        locale: Locale::default(),
         now_us: query.accepted_at_us,
         user: query.user.clone(),
         catalog: query.catalog.to_lowercase(),

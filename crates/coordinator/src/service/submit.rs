@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::OptionFuture;
-use holdfast_functions::{CATALOG, SCHEMA, Zone};
+use holdfast_functions::{CATALOG, Locale, SCHEMA, Zone};
 use holdfast_ledger::{Appended, Found, abridge};
 use holdfast_net::clock::wall_us;
 use holdfast_net::{Sender, User};
@@ -35,6 +35,8 @@ pub struct Submission {
     pub catalog: Option<String>,
     pub schema: Option<String>,
     pub time_zone: Option<String>,
+    /// That of a client of Trino's. It matters only to planning, so the ledger does not keep it.
+    pub language: Option<String>,
     /// By the names of the session properties.
     #[serde(default)]
     pub limits: BTreeMap<String, String>,
@@ -309,12 +311,13 @@ impl QueryService {
     async fn plan_at(
         &self,
         seat: &Seat,
-        Request { user, origin, query, submission: Submission { sql, .. } }: Request,
+        Request { user, origin, query, submission: Submission { sql, language, .. } }: Request,
         context: Arc<QueryContext>,
         fleet: Fleet,
     ) -> Result<Planned, QueryError> {
         let tables = VisibleTables::new(self, &user).planned_at(seat);
-        let planned = holdfast_planner::plan(&sql, &tables, &context, &self.settings.planner, fleet).await?;
+        let locale = Locale(language.unwrap_or_default());
+        let planned = holdfast_planner::plan(&sql, &tables, &context, locale, &self.settings.planner, fleet).await?;
         if serde_json::json!(planned.columns).to_string().len() > MAX_COLUMN_BYTES {
             let message =
                 format!("the names and types of the result's columns take over {} MiB", MAX_COLUMN_BYTES >> 20);

@@ -61,8 +61,8 @@ impl Session {
     /// Properties that are Trino's and not ours are ignored, since tools set them unasked.
     pub fn submission(&self, sql: String) -> Result<Submission, QueryError> {
         let [catalog, schema] = ["x-trino-catalog", "x-trino-schema"].map(|name| self.header(name));
-        let time_zone = self.header("x-trino-time-zone");
-        let mut submission = Submission { sql, catalog, schema, time_zone, ..Submission::default() };
+        let [time_zone, language] = ["x-trino-time-zone", "x-trino-language"].map(|name| self.header(name));
+        let mut submission = Submission { sql, catalog, schema, time_zone, language, ..Submission::default() };
         for (name, value) in self.pairs("x-trino-session") {
             apply(&name, &value, &mut submission)?;
         }

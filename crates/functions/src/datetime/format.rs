@@ -17,9 +17,17 @@ use crate::{Context, Invocation, Registry, Type, Typed, Zone};
 pub fn register(registry: &mut Registry) {
     for ty in TIMESTAMPS {
         (registry.scalar("date_format", "Writes a timestamp by a MySQL format, such as '%Y-%m-%d'."))
-            .kernel(&format!("{ty}, varchar -> varchar"), |call| write(call, Pattern::mysql));
+            .kernel(&format!("{ty}, varchar -> varchar"), |call| write(call, Pattern::mysql))
+            .returns(|args, context| {
+                context.locale.check("date_format", &args[1], |it| Ok(Pattern::mysql(it)?.conventions()))?;
+                Ok(Type::VARCHAR)
+            });
         (registry.scalar("format_datetime", "Writes a timestamp by a Joda format, such as 'yyyy-MM-dd'."))
-            .kernel(&format!("{ty}, varchar -> varchar"), format_datetime);
+            .kernel(&format!("{ty}, varchar -> varchar"), format_datetime)
+            .returns(|args, context| {
+                context.locale.check("format_datetime", &args[1], |it| Ok(Pattern::joda(it, 0)?.conventions()))?;
+                Ok(Type::VARCHAR)
+            });
         (registry.scalar("to_iso8601", "Writes a date or timestamp as ISO 8601 has it."))
             .kernel(&format!("{ty} -> varchar(n)"), to_iso8601)
             .returns(iso_type);
@@ -29,10 +37,19 @@ pub fn register(registry: &mut Registry) {
     (registry.scalar("to_iso8601", ""))
         .kernel("date -> varchar(16)", |call| call.write1(|out, days: i32| render::date(out, days.into())));
     (registry.scalar("date_parse", "Reads a timestamp by a MySQL format."))
-        .kernel("varchar, varchar -> timestamp(3)", date_parse);
+        .kernel("varchar, varchar -> timestamp(3)", date_parse)
+        .returns(|args, context| {
+            context.locale.check("date_parse", &args[1], |it| Ok(Pattern::mysql(it)?.conventions_of_reading()))?;
+            Ok(Type::Timestamp(3))
+        });
     (registry.scalar("parse_datetime", "Reads a timestamp by a Joda format, in the session's zone unless it has one."))
         .kernel("varchar, varchar -> timestamp(3) with time zone", |call| read(call, call.zone(), joda(call)))
         .returns(|args, context| {
+            context.locale.check(
+                "parse_datetime",
+                &args[1],
+                |it| Ok(Pattern::joda(it, 0)?.conventions_of_reading()),
+            )?;
             let format = args[1].as_literal().and_then(|format| format.try_as_str().flatten());
             let has_no_zone = format.is_some_and(|format| !format.contains(['z', 'Z']));
             Ok(Type::TimestampTz { precision: 3, zone: has_no_zone.then_some(context.zone) })

@@ -151,7 +151,7 @@ impl World {
 
     async fn single_node(&self, sql: &str) -> Vec<String> {
         let one_task = Capacity { slots: None, task_bytes: u64::MAX };
-        let analyzed = holdfast_sql::analyze(sql, &self.catalog, &single().context, one_task).await;
+        let analyzed = holdfast_sql::analyze(sql, &self.catalog, &single().context, Default::default(), one_task).await;
         let analyzed = analyzed.unwrap_or_else(|error| panic!("{sql}: {error}"));
         let config = holdfast_functions::session().config().clone().with_target_partitions(1);
         let config = config.set_bool("datafusion.optimizer.enable_dynamic_filter_pushdown", false);

@@ -5,6 +5,7 @@ mod read;
 mod write;
 
 use super::field::Field;
+use crate::locale::Convention;
 
 pub struct Pattern(Vec<Item>);
 
@@ -76,6 +77,23 @@ fn shortened(name: &str) -> &str {
 }
 
 impl Pattern {
+    /// What writing by it takes from the locale. Its digits are the same in all.
+    pub(crate) fn conventions(&self) -> Vec<Convention> {
+        let convention = |item: &Item| match item {
+            Item::Name { field: Field::DayOfWeek, .. } | Item::Name { field: Field::Month, short: false } => {
+                Some(Convention::CommonNames)
+            }
+            Item::Name { .. } | Item::ZoneName { .. } => Some(Convention::All),
+            _ => None,
+        };
+        self.0.iter().filter_map(convention).collect()
+    }
+
+    /// A name is read in its short form too, whichever the pattern has.
+    pub(crate) fn conventions_of_reading(&self) -> Vec<Convention> {
+        vec![Convention::All; self.conventions().len()]
+    }
+
     pub fn has_zone(&self) -> bool {
         self.0.iter().any(|item| matches!(item, Item::Offset { .. } | Item::ZoneId | Item::ZoneName { .. }))
     }

@@ -22,7 +22,8 @@ pub fn register(registry: &mut Registry) {
     (registry.scalar("format", "Writes values by a format of Java's, such as '%s: %,.2f'."))
         .kernel("varchar, any... -> varchar", format)
         .called_on_null()
-        .returns(|args, _| {
+        .returns(|args, context| {
+            context.locale.check("format", &args[0], specifier::conventions)?;
             match args.iter().find(|arg| arg.ty == Type::Varbinary || !can_cast(&arg.ty, &Type::VARCHAR)) {
                 Some(arg) => Err(not_supported(format!("format of {}", arg.ty))),
                 None => Ok(Type::VARCHAR),

@@ -4,6 +4,7 @@ use datafusion::common::Result;
 
 use super::super::compose::append;
 use crate::error::{invalid_value, not_supported, quoted};
+use crate::locale::Convention;
 
 /// Of a width or a precision. A constant call is folded into the plan.
 const MAX_WIDTH: usize = 10_000;
@@ -68,6 +69,15 @@ pub fn parse(format: &str) -> Result<Vec<Piece>> {
     Ok(pieces)
 }
 
+/// What the format takes from the locale.
+pub fn conventions(format: &str) -> Result<Vec<Convention>> {
+    let convention = |piece: &Piece| match piece {
+        Piece::Text(_) => None,
+        Piece::Value(specifier, _) => specifier.convention(),
+    };
+    Ok(parse(format)?.iter().filter_map(convention).collect())
+}
+
 impl Specifier {
     /// Also gives the argument that it names.
     fn read(rest: &mut &str) -> Option<(Self, Option<usize>)> {
@@ -111,6 +121,19 @@ impl Specifier {
             && (self.width > 0 || !(self.has('-') || self.has('0')))
             && !(self.has('-') && self.has('0'))
             && !(self.has('+') && self.has(' '))
+    }
+
+    fn convention(&self) -> Option<Convention> {
+        Some(match self.conversion {
+            's' if self.is_upper => Convention::Capitals,
+            'd' if !self.has(',') => Convention::Digits,
+            'f' if self.precision == Some(0) && !self.has(',') && !self.has('#') => Convention::Digits,
+            'd' | 'e' | 'f' | 'g' => Convention::Separators,
+            't' if "BAa".contains(self.suffix) => Convention::CommonNames,
+            't' if "bhprZc".contains(self.suffix) => Convention::All,
+            't' => Convention::Digits,
+            _ => return None,
+        })
     }
 
     pub fn has(&self, flag: char) -> bool {
