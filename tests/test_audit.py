@@ -2,6 +2,7 @@
 
 import datetime as dt
 import json
+import math
 import os
 import socket
 import time
@@ -12,6 +13,8 @@ import trino
 
 from harness import Client, QueryFailed, wait_until
 from harness.cluster.security import Security
+from harness.services.gateway import Answer, Gateway
+from harness.services.s3 import s3_env
 
 
 def audit_log(admin: Client) -> list[dict]:
@@ -130,6 +133,20 @@ def test_a_line_names_the_tables_whatever_is_cut_from_its_text(new_cluster, tpch
     client.query(f"/* {'x' * 70_000} */ CREATE TABLE local.default.copy AS TABLE local.default.v", id="padded")
     [line] = wait_until(lambda: [it for it in audit_log(client) if it["id"] == "padded"], "the line", interval=0.2)
     assert (line["target"], line["tables"]) == ("local.default.copy", ["holdfast.default.nation", "local.default.v"])
+
+
+def test_a_line_is_not_cut_because_the_store_could_not_be_read(new_cluster, tpch, s3):
+    sql, looks = f"SELECT count(*) FROM nation /* {os.urandom(20_000).hex()} */", []
+    with Gateway(s3.endpoint) as gateway:
+        options = {"store": s3.new_url(), "env": s3_env(gateway.url), "coordinator": {"sweep_seconds": 1}}
+        client = new_cluster(tpch, **options).start(1, 0).client()
+        client.submit(sql, id="q")
+        gateway.on("^GET [^?]*/cluster/pairing", lambda _: Answer(403), math.inf)
+        gateway.on("^GET [^?]*/records/", lambda request: looks.append(request) or Answer(403), math.inf)
+        client.cancel("q")
+        wait_until(lambda: len(looks) > 3 or audit_log(client), "some tries to write the line", interval=0.2)
+        gateway.clear()
+        assert {line["sql"] for line in wait_until(lambda: audit_log(client), "the line", interval=0.2)} == {sql}
 
 
 def test_a_refused_execute_has_its_statement_in_its_line(new_cluster, tpch):

@@ -2,9 +2,12 @@
 
 import datetime as dt
 import hashlib
+import itertools
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pyarrow as pa
+import pytest
 
 from bench import huge_table
 from harness import Cluster, wait_until
@@ -201,3 +204,31 @@ def test_a_burst_of_one_users_dashboards_and_long_lists_are_not_refused(
 
         assert list(pool.map(lambda sent: client.result(sent.id).rows, burst)) == [[(100 + n,)] for n in range(1200)]
     assert [client.result(sent.id).rows for sent in listed] == [[(50,)]] * 2
+
+
+def make_a_huge_metadata_file(table: Path) -> None:
+    (table / "metadata").mkdir(parents=True)
+    with (table / "metadata" / "v1.metadata.json").open("w") as sparse:
+        sparse.truncate(2 << 30)
+
+
+def make_a_maze_of_links(table: Path) -> None:
+    """Each of 20 folders has two links to the next."""
+    folders = [table, *(table.with_name(f".{n}") for n in range(20))]
+    for folder, following in itertools.pairwise(folders):
+        folder.mkdir()
+        for name in "ab":
+            (folder / (name * 100)).symlink_to(following)
+    folders[-1].mkdir()
+    for n in range(200):
+        (folders[-1] / f"{n}.parquet").write_bytes(b"PAR1")
+
+
+@pytest.mark.parametrize("make", [make_a_huge_metadata_file, make_a_maze_of_links])
+def test_what_is_read_from_a_disk_counts_against_its_plan(make, new_cluster, tables, small_machines):
+    cluster = new_cluster(tables, coordinator={"planning_memory": "128MiB"}).start(1, 0)
+    machines = small_machines(cluster)
+    make(tables / "t")
+    sent = Submission(cluster.urls()[0], "TABLE t")
+    assert (sent.wait(), sent.code) == (400, "QUERY_TOO_COMPLEX")
+    assert not machines.outgrown()

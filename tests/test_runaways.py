@@ -35,6 +35,7 @@ ENDLESS = {
     "function": """
         SELECT sum(levenshtein_distance(rpad(l_comment, 999, 'a'), rpad(l_comment, 999, 'b'))) FROM lineitem""",
     "one long value": "SELECT max(strpos(rpad(n_name, 9000000, 'a'), rpad('a', 999999, 'a') || 'b', 2)) FROM nation",
+    "one trim": "SELECT max(ltrim(rpad('', 9000000, 'a') || n_name, rpad('', 9000000, 'b') || 'a')) FROM nation",
     "regular expression": r"""
         SELECT count(*) FROM lineitem WHERE regexp_like(rpad(l_comment, 90, 'a'), '(a+)(a*)\1\d')""",
     "one search that never ends": f"""

@@ -84,6 +84,24 @@ def test_a_node_is_replaced_after_the_logs_were_removed(tmp_path, tpch):
         assert up.client().query(COUNT).rows == [(25,)]
 
 
+def test_no_second_cluster_is_begun_while_the_ledgers_disk_is_away(tmp_path, tpch):
+    mount, disk = tmp_path / "mount", tmp_path / "disk"
+    places = {"ledger": f"file://{mount}/ledger", "store": f"file://{mount}/store"}
+    with Up(tmp_path, tpch, workers=1, replace_after=0, **places) as up:
+        query, nodes = up.client().query(COUNT).id, up.nodes()
+        os.kill(up.process.pid, signal.SIGSTOP)
+        for node in nodes:
+            os.kill(node["pid"], signal.SIGKILL)
+        wait_until(lambda: not any(is_running(node["pid"]) for node in nodes), "the nodes to end")
+        mount.rename(disk)
+        os.kill(up.process.pid, signal.SIGCONT)
+        wait_until(lambda: mount.exists() or "is its disk mounted?" in up.process.tail(), "a try to replace them")
+        assert not mount.exists()
+
+        disk.rename(mount)
+        assert up.client().result(query).rows == [(25,)]
+
+
 def test_workers_find_the_coordinators_after_all_were_replaced(tmp_path, tpch):
     with Up(tmp_path, tpch, coordinators=2, workers=2, replace_after=0.5) as up:
         workers = up.nodes("worker")

@@ -233,6 +233,28 @@ def test_an_etcd_that_is_restored_under_its_coordinators_never_denies_a_query(ne
         assert stops_for_a_rewound_ledger(owner) and stops_for_a_rewound_ledger(other)
 
 
+@pytest.mark.parametrize("kind", ["folder", "etcd"])
+def test_a_coordinator_of_a_lost_ledger_does_no_harm_to_a_new_one_at_its_address(kind, new_cluster, tables, tmp_path):
+    with Etcd(tmp_path, members=1) as etcd:
+        [member], folder = etcd.members, tmp_path / "shared"
+        ledger = etcd.url if kind == "etcd" else f"file://{folder}"
+        old = new_cluster(tables, ledger=ledger).start(1, 1)
+        for _ in range(50):
+            old.client().query("SELECT 1")
+        [straggler] = old.coordinators
+        straggler.freeze()
+        member.kill()
+        shutil.rmtree(member.data_dir if kind == "etcd" else folder)
+        etcd.__enter__()
+        new = new_cluster(tables, ledger=ledger).start(1, 1)
+        query = new.client().query("SELECT 42").id
+
+        straggler.thaw()
+        assert straggler.process.wait(60) != 0
+        assert Client([new.add_coordinator().url]).result(query).rows == [(42,)]
+        assert len(new.coordinators) == 2
+
+
 def test_a_ledger_that_lacks_only_the_last_write_is_refused(new_cluster, tables, tmp_path, s3):
     with Trap(s3.endpoint) as trap:
         settings = {"catalog": f"w=warehouse:{s3.new_url()}"}

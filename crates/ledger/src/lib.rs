@@ -65,6 +65,7 @@ pub use heartbeats::Census;
 pub use log::{Appended, Found, INLINE_RECORD_BYTES, LiveQuery, Reading, Share};
 use object_store::ObjectStore;
 pub use outline::{abridge, abridge_to};
+pub use pairing::pairing_file;
 pub use retire::{Digest, ENDED_QUERY_BYTES, shrink};
 pub use stored::{RECORDS, names_a_record};
 pub use sweeps::Sweeps;

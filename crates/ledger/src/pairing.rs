@@ -4,6 +4,8 @@
 //! each other's pages. The first coordinator gives the ledger a random id, writes a marker with that id to the store,
 //! and then copies the marker to the ledger. Each step may be repeated or raced. Every node checks the pair at start.
 
+use std::path::{Path, PathBuf};
+
 use bytes::Bytes;
 use futures::TryStreamExt;
 use holdfast_protocol::keys::{FOOTERS, OUTPUTS, PAGES, PAIRING, WRITES};
@@ -25,7 +27,7 @@ impl Ledger {
     pub async fn pair(&self, store_address: &str) -> Result<Witness, LedgerError> {
         let paired = async {
             let pairing = self.prove_pairing(store_address).await?;
-            let witness = Witness::start(self.clone()).await?;
+            let witness = Witness::start(self.clone(), pairing.clone()).await?;
             self.gate.pairing.get_or_init(|| pairing);
             Ok(witness)
         };
@@ -109,4 +111,9 @@ impl Ledger {
 
 fn text(found: Vec<Pair>) -> Option<String> {
     found.first().map(|pair| String::from_utf8_lossy(&pair.value).into())
+}
+
+/// Where a ledger in a folder has its copy of the marker, which no other ledger shares.
+pub fn pairing_file(url: &str) -> Option<PathBuf> {
+    url.strip_prefix("file://").map(|folder| Path::new(folder).join(keys::PAIRING))
 }

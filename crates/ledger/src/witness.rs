@@ -25,9 +25,13 @@ const SAVE_TIME_EVERY_SECONDS: u64 = 5;
 const LOOK_AT_STORE_EVERY: Duration = Duration::from_secs(10);
 /// A coordinator starts though the store or the ledger takes no writes, and stamps the store once they do.
 const LONGEST_WAIT_FOR_STAMP: Duration = Duration::from_secs(2);
+/// What earlier builds wrote to condemn a ledger.
+const UNNAMED_VERDICT: &str = "yes";
 
 pub struct Witness {
     ledger: Ledger,
+    /// That of the ledger which it has seen. Another may come to have the same address.
+    pairing: String,
     seen: Marks,
     /// Tells the store of a number. Nothing waits for it, so a store in trouble only leaves an older number there.
     telling: Option<JoinHandle<Result<(), LedgerError>>>,
@@ -43,10 +47,11 @@ struct Marks {
 }
 
 impl Witness {
-    pub(crate) async fn start(ledger: Ledger) -> Result<Self, LedgerError> {
+    pub(crate) async fn start(ledger: Ledger, pairing: String) -> Result<Self, LedgerError> {
         ledger.check_sequence().await?;
         let asked = Instant::now();
-        let mut witness = Self { ledger, seen: Marks::default(), telling: None, told_at: asked, untold: false };
+        let mut witness =
+            Self { ledger, pairing, seen: Marks::default(), telling: None, told_at: asked, untold: false };
         witness.seen = witness.condemn_if_rewound(witness.read_marks().await).await?;
         witness.ledger.check_stamp().await?;
         witness.tell_store();
@@ -70,9 +75,12 @@ impl Witness {
 
     /// In time the old ledger would reach the numbers that gave it away, and pass for sound. That is no reason to
     /// condemn it for [`LedgerError::BehindStore`]: a node that is refused raises no number.
+    ///
+    /// The verdict names its ledger, since a new one at the same address looks just like one that has gone back.
     async fn condemn_if_rewound<T>(&self, outcome: Result<T, LedgerError>) -> Result<T, LedgerError> {
         if matches!(outcome, Err(LedgerError::Rewound)) {
-            let _ = self.ledger.gate.back_end.write(vec![Write::Put(keys::REWOUND.into(), "yes".into())]).await;
+            let verdict = Write::Put(keys::REWOUND.into(), self.pairing.clone().into());
+            let _ = self.ledger.gate.back_end.write(vec![verdict]).await;
         }
         outcome
     }
@@ -126,11 +134,20 @@ impl Witness {
     }
 
     async fn read_marks(&self) -> Result<Marks, LedgerError> {
-        let reads = [Read::Mark(keys::SEQUENCE.into()), Read::Mark(keys::TIME.into()), Read::Get(keys::REWOUND.into())];
-        let [mut sequence, mut seconds, rewound] = self.ledger.gate.back_end.read_each(reads).await?;
+        let reads = [
+            Read::Mark(keys::SEQUENCE.into()),
+            Read::Mark(keys::TIME.into()),
+            Read::Get(keys::REWOUND.into()),
+            Read::Get(keys::PAIRING.into()),
+        ];
+        let [mut sequence, mut seconds, verdict, pairing] = self.ledger.gate.back_end.read_each(reads).await?;
+        if pairing.iter().any(|pair| pair.value != self.pairing) {
+            return Err(LedgerError::OtherLedger);
+        }
+        let is_condemned = verdict.iter().any(|pair| pair.value == self.pairing || pair.value == UNNAMED_VERDICT);
         let marks =
             Marks { sequence: sequence.pop().map_or(Ok(0), mark)?, seconds: seconds.pop().map_or(Ok(0), mark)? };
-        if marks.sequence < self.seen.sequence || marks.seconds < self.seen.seconds || !rewound.is_empty() {
+        if marks.sequence < self.seen.sequence || marks.seconds < self.seen.seconds || is_condemned {
             return Err(LedgerError::Rewound);
         }
         Ok(marks)

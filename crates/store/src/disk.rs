@@ -9,6 +9,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
+use holdfast_interrupt::Charge;
 use object_store::path::Path;
 use object_store::{Error, GetOptions, GetResult, GetResultPayload, ListResult, ObjectMeta, Result};
 
@@ -203,8 +204,14 @@ fn failure(path: &Path, error: io::Error) -> Error {
     }
 }
 
-async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
-    tokio::task::spawn_blocking(work).await?
+/// While a query is planned, the work counts against its memory, and stops with it.
+pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    let charge = Charge::here();
+    tokio::task::spawn_blocking(move || charge.run(work)).await?.unwrap_or_else(|_| {
+        // Others who wait for the same work must not get an error that is one plan's.
+        holdfast_interrupt::check();
+        Err(Error::Generic { store: "disk", source: "planning was stopped".into() })
+    })
 }
 
 #[test]

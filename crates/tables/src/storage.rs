@@ -165,9 +165,9 @@ impl Storage {
             self.stream_body(address, response, |bytes| all.extend_from_slice(bytes)).await?;
             return Ok(all.into());
         };
-        let address = address.clone();
-        let read = move || read_unchanged(&address, &file, &response.meta, response.range, is_pinned);
-        tokio::task::spawn_blocking(read).await.map_err(internal)?
+        let own = address.clone();
+        let read = move || Ok(read_unchanged(&own, &file, &response.meta, response.range, is_pinned));
+        disk::blocking(read).await.map_err(|error| from_store(address, error))?
     }
 
     /// A body that stalls is dropped, and the rest of the same version asked for again. The patience doubles each time,

@@ -1,6 +1,6 @@
 //! From the ledger's queues of ended queries and of refusals to the audit log.
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_ledger::{Found, Ledger, LedgerError, Unaudited};
 
 use super::Files;
@@ -15,9 +15,9 @@ pub async fn transfer_ended_queries(ledger: &Ledger, files: &Files, prices: &Pri
     loop {
         let queries = ledger.unaudited(QUERIES_IN_AN_OBJECT).await?;
         let lines = stream::iter(queries.clone())
-            .map(async |query| Line::of_query(&unabridged(ledger, query).await, prices))
+            .map(async |query| unabridged(ledger, query).await.map(|query| Line::of_query(&query, prices)))
             .buffered(READS_AT_ONCE);
-        files.write(&lines.collect::<Vec<_>>().await).await?;
+        files.write(&lines.try_collect::<Vec<_>>().await?).await?;
         ledger.mark_audited(&queries).await?;
         if queries.len() < QUERIES_IN_AN_OBJECT {
             return Ok(());
@@ -40,14 +40,21 @@ pub async fn transfer_refusals(ledger: &Ledger, files: &Files) -> Result<(), Led
     }
 }
 
-async fn unabridged(ledger: &Ledger, mut query: Unaudited) -> Unaudited {
-    if query.is_abridged()
-        && let Ok(Found::Query(reading)) = ledger.read(&query.digest.id, None).await
+/// An outage is waited out. A record that is lost must not hold up the lines behind it.
+async fn unabridged(ledger: &Ledger, mut query: Unaudited) -> Result<Unaudited, LedgerError> {
+    if !query.is_abridged() {
+        return Ok(query);
+    }
+    let found = match ledger.read(&query.digest.id, None).await {
+        Err(LedgerError::Unreadable(_) | LedgerError::Damaged(_)) => return Ok(query),
+        found => found?,
+    };
+    if let Found::Query(reading) = found
         && reading.log.acceptance.context.accepted_at_us == query.digest.accepted_at_us
         && !reading.log.has_gap
     {
         query.digest.sql.clone_from(&reading.log.acceptance.sql);
         query.tables.clone_from(&reading.log.acceptance.access.tables);
     }
-    query
+    Ok(query)
 }

@@ -87,7 +87,13 @@ fn trim<const START: bool, const END: bool>(call: &Invocation) -> Result<ArrayRe
     let bare = |text| by(text, false, is_padded, |symbol| symbol == ' ');
     match call.arg_count() {
         1 => call.map1(|text| Ok(by(bare(text), START, END, is_space))),
-        _ => call.map2(|text, unwanted: &str| Ok(bare(by(bare(text), START, END, |symbol| unwanted.contains(symbol))))),
+        _ => call.map2(|text, unwanted: &str| {
+            let is_unwanted = |symbol| {
+                holdfast_interrupt::check();
+                unwanted.contains(symbol)
+            };
+            Ok(bare(by(bare(text), START, END, is_unwanted)))
+        }),
     }
 }
 

@@ -4,6 +4,7 @@
 
 mod folder;
 mod forward;
+mod ledger_guard;
 mod ready;
 mod scaling;
 mod supervisor;
@@ -15,6 +16,7 @@ use std::num::NonZero;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::str::FromStr;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
@@ -28,6 +30,7 @@ use tokio::sync::{mpsc, watch};
 use self::folder::Folder;
 pub use self::folder::Node;
 pub use self::forward::{NodeArguments, with_node_settings};
+use self::ledger_guard::LedgerGuard;
 use self::scaling::{Quota, Scaler};
 use self::supervisor::{Event, Supervisor};
 
@@ -201,12 +204,14 @@ fn supervisors(
     ];
     let workers = std::iter::repeat_n((Role::Worker, worker), settings.most_workers());
 
+    let guard = Arc::new(LedgerGuard::new(&ledger));
     let supervisor = |(number, (role, own)): (usize, (Role, Vec<String>))| Supervisor {
         number,
         role,
         arguments: own.into_iter().map(Into::into).chain(arguments.for_role(role).iter().cloned()).collect(),
         cluster_secret: arguments.cluster_secret().cloned(),
         replace_after: settings.replace_after.0,
+        ledger: guard.clone(),
     };
     Ok(coordinators.chain(workers).enumerate().map(supervisor).collect())
 }

@@ -4,6 +4,7 @@ use std::ffi::OsString;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
@@ -16,6 +17,7 @@ use tokio::process::{Child, Command};
 use tokio::sync::{mpsc, watch};
 
 use super::folder::{Folder, Node};
+use super::ledger_guard::LedgerGuard;
 use super::scaling::Quota;
 
 /// Keeps a node that cannot start from being started in a tight loop.
@@ -27,6 +29,7 @@ pub struct Supervisor {
     pub arguments: Vec<OsString>,
     pub cluster_secret: Option<Secret>,
     pub replace_after: Option<Duration>,
+    pub ledger: Arc<LedgerGuard>,
 }
 
 pub enum Event {
@@ -94,6 +97,7 @@ impl Supervisor {
         process: &mut Option<Child>,
         report: &impl AsyncFn(Event),
     ) -> anyhow::Result<ExitStatus> {
+        self.ledger.check().context("cannot start a node")?;
         let log = folder.logs().join(format!("starting-{}.log", self.number));
         let process = process.insert(self.spawn(data_dir, &log).context("cannot start a node")?);
         let (pid, stdout) = process.id().zip(process.stdout.take()).expect("the process is new, and its output piped");
@@ -103,6 +107,8 @@ impl Supervisor {
             return Err(anyhow!("a {} did not start ({status}):\n{}", self.subcommand(), last_words(&log)));
         };
         let Announcement { id, url } = serde_json::from_str(&line)?;
+        // The first coordinator has made the ledger by now.
+        let _ = self.ledger.check();
         fs::rename(&log, folder.logs().join(format!("{id}.log")))?;
         report(Event::Started(Node { id: id.clone(), role: self.role, pid, url })).await;
         Ok(quota.running(id, pid, process.wait()).await?)
