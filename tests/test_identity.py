@@ -149,6 +149,29 @@ def test_a_service_reads_no_result_that_took_its_users_own_token(provider, beari
     assert [query["id"] for query in listed] == [f"for-{name}"] and status(user, f"/v1/queries/for-{name}") == 200
 
 
+def test_a_token_without_a_group_reads_no_result_that_took_it(new_cluster, tpch, tmp_path):
+    groups = {"cat": ["finance", "chess"], "dan": ["finance", "chess"], "rita": ["ops"]}
+    with OidcProvider(tmp_path, groups) as provider:
+        oidc = f"[oidc]\nissuer = '{provider.issuer}'\naudience = '{AUDIENCE}'\nadmin_group = 'ops'\n"
+        (tmp_path / "users.toml").write_text(oidc)
+        (tmp_path / "access.toml").write_text('rule = [{ groups = ["fin*"], allow = ["read"] }]')
+        settings = {"users": tmp_path / "users.toml", "access": tmp_path / "access.toml"}
+        cluster = new_cluster(tpch, coordinator=settings, env={"HOLDFAST_CLUSTER_SECRET": "x" * 32})
+        cluster.start(1, 1, token=provider.token("rita"))
+        for name in "cat", "dan":
+            cluster.client(token=provider.token(name)).query("TABLE nation", id=name)
+
+        provider.stop()
+        groups.update(cat=["chess"], dan=["finance"])
+        provider.start()
+        cat, dan = (cluster.client(token=provider.token(name)) for name in ("cat", "dan"))
+        wait_until(lambda: status(cat) == 200, "the provider's new key", interval=0.5)
+
+        assert (status(cat, "/v1/queries/cat/pages/0"), status(dan, "/v1/queries/dan/pages/0")) == (404, 200)
+        listed = [[it["id"] for it in user.request("GET", "/v1/queries").json()["queries"]] for user in (cat, dan)]
+        assert listed == [[], ["dan"]]
+
+
 def test_a_lesser_token_of_the_same_name_reads_nothing_but_hears_of_a_write(provider, new_cluster, tmp_path):
     def users(admin_group: str) -> None:
         oidc = f"[oidc]\nissuer = '{provider.issuer}'\naudience = '{AUDIENCE}'\nadmin_group = '{admin_group}'\n"

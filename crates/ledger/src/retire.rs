@@ -54,6 +54,8 @@ pub struct Digest {
     #[serde(skip)]
     pub credential: Option<u64>,
     #[serde(skip)]
+    pub groups: Vec<u64>,
+    #[serde(skip)]
     pub has_barrier: bool,
 }
 
@@ -74,6 +76,7 @@ impl Digest {
             stats: log.stats,
             clearance: access.clearance,
             credential: access.credential,
+            groups: access.groups.clone(),
             has_barrier: access.has_barrier,
         }
     }

@@ -82,6 +82,8 @@ pub struct Access {
     pub clearance: Clearance,
     /// The fingerprint of what vouched for its user.
     pub credential: Option<u64>,
+    /// The fingerprints of those groups of its user's token that the access rules named.
+    pub groups: Vec<u64>,
     /// Whether it reads a view of what its user may not read. Its figures and its errors may tell of that.
     pub has_barrier: bool,
     /// Whether one of its tables has columns that its user may not see. The name of a file may hold their values.

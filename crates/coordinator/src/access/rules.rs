@@ -103,6 +103,10 @@ impl Rules {
         BuildHasherDefault::<DefaultHasher>::default().hash_one(self)
     }
 
+    pub fn name_group(&self, group: &str) -> bool {
+        self.rule.iter().flat_map(|rule| rule.groups.iter().flatten()).any(|pattern| matches_pattern(pattern, group))
+    }
+
     /// An admin sees everybody's results, so no rule could keep anything from one.
     pub fn of(&self, user: &User) -> Rights {
         if user.admin {

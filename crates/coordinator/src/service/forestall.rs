@@ -104,11 +104,7 @@ impl QueryService {
             context: context.into(),
             engine_version: ENGINE_VERSION,
             origin: Some(request.origin.clone()),
-            access: Access {
-                clearance: request.user.clearance(),
-                credential: request.user.credential,
-                ..Access::default()
-            },
+            access: self.granted_to(&request.user, Access::default()),
             columns,
             schema,
             plan,

@@ -64,7 +64,7 @@ impl QueryService {
 
         let listed: HashSet<QueryId> = digests.iter().map(|digest| digest.id.clone()).collect();
         digests.extend(history.into_iter().filter(|digest| !listed.contains(&digest.id)));
-        digests.retain(|digest| user.may_read(&digest.user, digest.clearance, digest.credential));
+        digests.retain(|digest| user.may_read(&digest.user, digest.clearance, &digest.groups, digest.credential));
         for digest in digests.iter_mut().filter(|digest| digest.has_barrier && !user.admin) {
             digest.stats = conceal::stats(digest.stats);
         }

@@ -20,7 +20,7 @@ use std::sync::atomic::AtomicBool;
 use holdfast_catalog::Catalogs;
 use holdfast_ledger::{Found, Ledger, Reading};
 use holdfast_net::{Directory, User};
-use holdfast_protocol::{ErrorCode, NodeId, QueryError, QueryId, QueryLog};
+use holdfast_protocol::{Access, ErrorCode, NodeId, QueryError, QueryId, QueryLog};
 pub use in_doubt::InDoubt;
 pub use page_reader::PageReader;
 pub use pages::{NumberedPage, PageReply};
@@ -105,6 +105,13 @@ impl QueryService {
         }
     }
 
+    /// Adds what a later request must show, to be let at the query.
+    fn granted_to(&self, user: &User, access: Access) -> Access {
+        let rules = self.access.borrow().clone();
+        let groups = user.group_fingerprints(|group| rules.name_group(group));
+        Access { clearance: user.clearance(), credential: user.credential, groups, ..access }
+    }
+
     fn cached(&self, user: &User, query: &QueryId) -> Option<Arc<QueryLog>> {
         self.logs.cached(query).filter(|log| may_read(user, log))
     }
@@ -134,7 +141,7 @@ fn out_of_reach(query: &QueryId) -> QueryError {
 
 fn may_read(user: &User, log: &QueryLog) -> bool {
     let access = &log.acceptance.access;
-    user.may_read(&log.acceptance.context.user, access.clearance, access.credential)
+    user.may_read(&log.acceptance.context.user, access.clearance, &access.groups, access.credential)
 }
 
 pub fn not_found(query: &str) -> QueryError {

@@ -11,8 +11,8 @@ use holdfast_net::clock::wall_us;
 use holdfast_net::{Sender, User};
 use holdfast_planner::Fleet;
 use holdfast_protocol::{
-    Acceptance, Access, Class, ENGINE_VERSION, Entry, ErrorCode, Forecast, Limits, Origin, QueryContext, QueryError,
-    QueryId, QueryLog, Record,
+    Acceptance, Class, ENGINE_VERSION, Entry, ErrorCode, Forecast, Limits, Origin, QueryContext, QueryError, QueryId,
+    QueryLog, Record,
 };
 use holdfast_scheduler::owner::{Refusal, Shape};
 use holdfast_shuffle::Page;
@@ -335,7 +335,7 @@ impl QueryService {
             schema: Page::empty(&planned.schema).map_err(no_schema)?.ipc,
             plan: planned.plan,
             origin: Some(origin),
-            access: Access { clearance: user.clearance(), credential: user.credential, ..planned.access },
+            access: self.granted_to(&user, planned.access),
         };
         let next = planned.first.map_or(Entry::Prepared(Vec::new()), |step| Entry::Planned(step.into()));
         let record = Record { writer: self.id, entries: vec![Entry::Accepted(acceptance.into()), next] };

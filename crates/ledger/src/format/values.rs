@@ -95,6 +95,7 @@ message!(Digest for retire::Digest {
     clearance: u32 = (uint32, tag = "30"),
     has_barrier: bool = (bool, tag = "31"),
     credential: Option<u64> = (fixed64, optional, tag = "32"),
+    groups: Vec<u64> = (fixed64, repeated, tag = "33"),
 });
 
 impl Format for audit::Unaudited {
