@@ -6,6 +6,7 @@ import shutil
 import uuid
 from decimal import Decimal
 from pathlib import Path
+from types import SimpleNamespace
 from unittest import mock
 
 import numpy as np
@@ -322,6 +323,20 @@ def test_position_deletes_apply_across_row_groups(lake):
     assert lake.ids(table) == live
     assert lake.ids(table, "id >= 30") == [id for id in live if id >= 30]
     assert lake.rows(table, "SELECT count(*), min(id) FROM {}") == [(93, 1)]
+
+
+def test_a_delete_that_is_filed_under_a_later_spec_applies_to_the_file_that_it_names(lake):
+    """As DuckDB 1.5.5 writes it."""
+    table = lake.create(numbered([0], part=[7]).schema)
+    table.append(numbered([1, 2], part=[7, 7]))
+    with table.update_spec() as spec:
+        spec.add_identity("part")
+    table.append(numbered([3], part=[5]))
+    old, new = data_files(table)
+    misfiled = SimpleNamespace(file_path=old.file_path, spec_id=new.spec_id, partition=new.partition)
+    bounds = {2147483646: old.file_path.encode()}
+    delete_positions(table, misfiled, [0], lower_bounds=bounds, upper_bounds=bounds)
+    assert (lake.ids(table), lake.ids(table, "part = 7")) == ([2, 3], [2])
 
 
 def test_equality_deletes_apply_to_older_rows_in_their_scope(lake):

@@ -14,12 +14,16 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [The Python client failed over to another cluster, read its rows and wrote to its tables](clients-python-fails-over-to-another-cluster.md)
 - [`up`, a worker and the embedded ledger deleted files that they had not made](faults-17-nodes-delete-strangers-files.md)
 - [The collector deleted a stranger's `statements/acme/20240131` from the store's bucket](faults-collector-deletes-statements.md)
+- [A copy of a running cluster handed its first statements to the original](faults-copy-forwards-to-its-original.md)
 - [A ledger and a store in one folder were accepted, and overwrote each other](faults-ledger-and-store-in-one-folder.md)
 - [A node that lost the mount of its store wrote audit lines and pages to its own disk](faults-store-mount-is-lost.md)
+- [A coordinator of a lost ledger ended the new cluster at the same address for good](faults-straggler-condemns-a-new-ledger.md)
+- [`up` began a second cluster while its disk was not mounted](faults-up-begins-a-second-cluster.md)
 - [One coordinator that was given the store of a copy of the cluster ended the real cluster for good](faults-wrong-store-condemns-the-ledger.md)
 - [A ledger that had lost its last second was accepted, and an `INSERT` was made twice](known-11-rewound-ledger-unnoticed.md)
 - [`up --dir "my data"` kept its ledger and store in `my%20data`](promises-08-up-dir-with-a-space.md)
 - [A coordinator that woke expired fresh results, and failed fresh queries for their time limit](promises-19-woken-coordinator-moves-clock.md)
+- [An outage of the store cut the texts of audit lines for good](promises-outage-cuts-audit-lines.md)
 - [A burst of `USE` made the audit log drop final refusals](security-06-audit-drops-refusals.md)
 - [While the store took no writes, a final refusal was lost from the audit log with its coordinator](security-refusal-lost-with-its-coordinator.md)
 - [`CREATE OR REPLACE` with another partitioning left a table that Trino misread and Spark could not open](writes-01-replace-with-other-partitioning.md)
@@ -147,6 +151,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [Rows vanished from filters and joins where a file's minimum was above its maximum](tables-15-impossible-bounds.md)
 - [Nested Iceberg fields were NULL if a file's embedded Arrow schema lacked their ids](tables-16-field-ids.md)
 - [An Iceberg table's `data/` folder, named as a table of its own, gave deleted rows](tables-data-folder-as-a-table.md)
+- [Rows that DuckDB had deleted came back if the table's partitioning had changed since they were written](tables-duckdbs-deletes-after-a-new-spec.md)
 - [A DuckLake table's folder gave deleted rows, and rows of NULLs](tables-ducklake-read-as-parquet.md)
 - [Timestamps beyond 2⁶¹ milliseconds all read as one time](tables-far-off-milliseconds.md)
 - [A partition's folder cut the time in its file, and two texts became one timestamp](tables-folder-names-change-times.md)
@@ -197,6 +202,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A view ran as an admin who shared its owner's name, and a token could leave its groups untold](security-rights-of-a-name.md)
 - [Users, rules and limits that `tar` unpacked with their folder never took effect](security-rules-unpacked-by-tar.md)
 - [A symbolic link or a second catalog gave a denied table another name](security-second-names.md)
+- [A token with fewer groups read the results that took more](security-token-with-fewer-groups.md)
 - [Whether a view failed told a hidden row's values, by `try` of arithmetic on nanoseconds](security-try-of-nanosecond-arithmetic.md)
 - [Without a cluster secret, anybody got the credentials that a catalog vends](security-vended-credentials-for-strangers.md)
 - [Whether a view failed still told a hidden row's values, by functions that were believed not to fail](security-view-fails-by-an-unlisted-function.md)
@@ -217,6 +223,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [Unfinished bodies, statements under one id and unread pages each filled a coordinator's memory](security-15-requests-pile-up.md)
 - [A few hundred live queries with long comments end their owner, and then its successors](security-18-texts-of-live-queries.md)
 - [A short query that names many large views ends a coordinator](security-23-each-view-has-a-budget.md)
+- [A huge metadata file on a disk, or a maze of links, ended each coordinator that looked at its table](security-disk-is-read-outside-any-budget.md)
 - [`CREATE TABLE`s of 45 KB ended their owner and each successor](security-long-name-over-many-fields.md)
 - [A query that made its owner abort, or overflow a stack, ended every coordinator that took it over](security-query-aborts-its-owners.md)
 - [A query that makes the scheduler panic ends every coordinator that takes it over](security-query-crashes-its-owners.md)
@@ -271,6 +278,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A manifest list of 300 KB kept a coordinator's core for many minutes](security-avro-values-of-no-size.md)
 - [One user's requests for a Trino query's last document stopped a coordinator for everybody](security-last-document-is-unbounded.md)
 - [330 bytes of `SELECT *, *` kept a planning thread for many minutes](security-stars-double-columns.md)
+- [`trim` of a long text by many characters could not be stopped](security-trim-cannot-be-stopped.md)
 - [A table with 1,400 data files and 1,400 equality delete files broke its worker's link again and again](tables-00-many-delete-files.md)
 - [A scan could hang if another failed or was cancelled while it loaded their shared equality deletes](tables-equality-deletes-deadlock.md)
 - [A statement at which its REST catalog failed every time never ended](writes-11-rest-keeps-failing.md)

@@ -311,6 +311,19 @@ def test_the_store_of_a_busier_copy_of_the_cluster_is_refused_and_does_no_harm(
     assert all(node.alive for node in running)
 
 
+def test_a_copy_of_a_running_cluster_hands_no_statement_to_the_original(new_cluster, tables, tmp_path):
+    cluster = new_cluster(tables).start(1, 1)
+    [original] = cluster.coordinators
+    original.freeze()
+    places = {name: shutil.copytree(cluster.folder / name, tmp_path / "copy" / name) for name in ("ledger", "store")}
+    original.thaw()
+    clone = new_cluster(tables, **{name: f"file://{path}" for name, path in places.items()})
+    door = clone.add_coordinator(stable=True)
+
+    assert Client([door.url]).submit("SELECT 1", id="q")["owner"] == door.id
+    assert cluster.client().request("GET", "/v1/queries/q").status == 404
+
+
 def test_a_worker_on_the_store_of_a_busier_copy_of_the_cluster_is_not_let_in(new_cluster, tables, tmp_path):
     cluster = new_cluster(tables).start(1, 0)
     astray = cluster.add_worker(store=busier_copy(cluster, new_cluster, tables, tmp_path).store)

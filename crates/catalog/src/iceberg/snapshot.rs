@@ -180,11 +180,15 @@ impl Snapshot for IcebergSnapshot {
 
     async fn splits(&self, read: &[usize], pruner: &Pruner) -> Result<Pruned> {
         let table = &self.table;
-        // A delete file reaches no further than its partition, so manifests of deletes are ruled out like the others.
         let keep = pruner.keep(&table.rows, |column| table.bounds[read[column]].clone());
-        let kept = (0..table.listed.len()).filter(|position| keep[*position]);
-        let (of_data, of_deletes) =
-            kept.partition(|position| table.listed[*position].content == ManifestContentType::Data);
+        let (mut of_data, mut of_deletes): (Vec<_>, Vec<_>) =
+            (0..table.listed.len()).partition(|position| table.listed[*position].content == ManifestContentType::Data);
+        of_data.retain(|position| keep[*position]);
+        // A delete file reaches no further than its partition. But DuckDB files it under the table's latest spec,
+        // whichever its data file has.
+        let spec_of = |position: &usize| table.listed[*position].partition_spec_id;
+        let specs = HashSet::<_>::from_iter(of_data.iter().map(spec_of));
+        of_deletes.retain(|position| keep[*position] || specs.iter().any(|spec| *spec != spec_of(position)));
         let parsers = Semaphore::new(CONCURRENT_PARSERS);
 
         let mut deletes = DeleteFiles::default();

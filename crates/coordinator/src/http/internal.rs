@@ -23,7 +23,7 @@ pub fn router() -> Router<Service> {
     Router::new()
         .route(
             &path(calls::SUBMIT),
-            call(async |service: Service, request: Request| service.submit_for_peer(request).await),
+            call(async |service: Service, (request, peer)| service.submit_for_peer(request, peer).await),
         )
         .route(&path(calls::VIEW), call(async |service: Service, query: QueryId| service.view_here(&query).await))
         .route(&path(calls::PROFILE), call(async |service: Service, query: QueryId| service.profile_here(&query).await))

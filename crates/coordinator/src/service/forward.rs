@@ -43,8 +43,9 @@ impl QueryService {
         let Some(peer) = self.choose_peer() else { return Forwarded::No };
         let mut call = Box::pin(async move {
             let _unanswered = self.membership.forwards.begin(peer);
+            let question = (request, self.id);
             tokio::select! {
-                answer = self.membership.call(peer, calls::SUBMIT, request) => answer.map(Forwarded::from_answer),
+                answer = self.membership.call(peer, calls::SUBMIT, &question) => answer.map(Forwarded::from_answer),
                 () = self.membership.falls_silent(peer) => None,
             }
         });
@@ -75,7 +76,16 @@ impl QueryService {
         peers.iter().map(|peer| peer.id).min_by_key(|peer| self.membership.forwards.count(peer))
     }
 
-    pub async fn submit_for_peer(self: &Arc<Self>, request: Request) -> Result<Submitted, QueryError> {
+    /// A copy of the ledger has this node's last heartbeat too, so a coordinator of that copy takes it for a peer.
+    async fn shares_ledger_with(&self, node: NodeId) -> bool {
+        self.membership.members().iter().any(|member| member.id == node)
+            || self.ledger.last_heartbeats().await.is_ok_and(|all| all.iter().any(|heartbeat| heartbeat.id == node))
+    }
+
+    pub async fn submit_for_peer(self: &Arc<Self>, request: Request, peer: NodeId) -> Result<Submitted, QueryError> {
+        if !self.shares_ledger_with(peer).await {
+            return Err(QueryError::new(Overloaded, format!("this coordinator does not know {peer}")));
+        }
         if self.driver.inspect(|scheduler, _| scheduler.active_workers()).await == 0 {
             return Err(self.overloaded(&request, "this coordinator reaches no worker"));
         }

@@ -39,6 +39,8 @@ const CONTENT_OFFSET: i32 = 144;
 const CONTENT_SIZE: i32 = 145;
 /// The field of a position delete file that names data files.
 pub const DELETED_PATH: i32 = 2_147_483_546;
+/// DuckDB has the bounds of that field under this id, which is that of the column `_file`.
+const DUCKDBS_DELETED_PATH: i32 = 2_147_483_646;
 
 const FILE_FIELDS: [(i32, &str); 11] = [
     (FILE_PATH, "file_path"),
@@ -173,11 +175,11 @@ impl Decoder {
                 }
             })?,
             LOWER_BOUNDS => pairs(cursor, shape, Cursor::bytes, |column, bound| match column {
-                DELETED_PATH => fields.least_deleted_path = Some(bound),
+                DELETED_PATH | DUCKDBS_DELETED_PATH => fields.least_deleted_path = Some(bound),
                 _ => bounds.column(column).into_iter().for_each(|recorded| recorded.lower = Some(bound)),
             })?,
             UPPER_BOUNDS => pairs(cursor, shape, Cursor::bytes, |column, bound| match column {
-                DELETED_PATH => fields.greatest_deleted_path = Some(bound),
+                DELETED_PATH | DUCKDBS_DELETED_PATH => fields.greatest_deleted_path = Some(bound),
                 _ => bounds.column(column).into_iter().for_each(|recorded| recorded.upper = Some(bound)),
             })?,
             _ => cursor.skip(shape)?,
