@@ -7,7 +7,7 @@ without a later `INSERT`'s rows.
 **Cause.** A coordinator leaps to the last checkpoint, and compared records only from there on.
 
 **Fix.** Such records begin where the log had ended, and [the ledger knows that place](writes-absent-warehouse.md). Whoever finds more looks there too. A log that goes on
-without records gets a new position in the ledger for that. A ledger that has seen neither history [cannot tell where to look](writes-two-histories-and-a-new-ledger.md). Sibling, which a tester
+without records gets a new position in the ledger for that. A ledger that has seen neither history [has to look everywhere](writes-two-histories-and-a-new-ledger.md). Sibling, which a tester
 showed: a longer history that is put wholly in the other's place passed. The ledger now has a late record's token too.
 
 **Cost.** At most two reads of the log, when it is longer than the ledger knew.

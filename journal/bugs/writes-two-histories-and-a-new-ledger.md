@@ -1,14 +1,18 @@
-# If a warehouse's lost records are put back among later ones, a ledger that has seen neither can miss a write
-Kind: loss. State: open.
+# If a warehouse's lost records were put back among later ones, a ledger that had seen neither missed a write
+Kind: loss. State: fixed.
 
 **Found by** a review of the fixed entries.
 
-**Showed.** The last records are lost, and an `INSERT` is made without them. They are put back without overwriting, and reach beyond a checkpoint. A cluster with a new ledger
-then answers without that `INSERT`'s rows, and with no error.
+**Showed.** The last records were lost, and an `INSERT` was made without them. They were put back without overwriting, and reached beyond a checkpoint. A cluster with a new ledger
+then answered without that `INSERT`'s rows, and with no error. So did one whose ledger was restored to before the histories parted.
 
-**Cause.** A coordinator leaps to the last checkpoint, and does not read the records before it.
+**Cause.** A coordinator leaps to the last checkpoint. Of the records before it, it looked only at [the one after the ledger's position](writes-two-histories-across-a-checkpoint.md).
 
-**Fix.** Tried: [the ledger says where to look](writes-two-histories-across-a-checkpoint.md), which needs one that has seen the log. Not tried: a ledger's first look could read every record,
-which is a request for each write that the warehouse has ever had, before its first statement.
+**Fix.** It reads every record between the ledger's position and the checkpoint, and holds each against the one before it. The position rises after each 1,024, so the work
+outlasts a cancel or a restart. What is left: [a mix among records that the ledger has seen](writes-two-histories-and-two-ledgers.md).
 
-**Test.** `tests/known_issues/test_restores.py::test_a_new_ledger_does_not_join_two_histories_of_a_warehouse`
+**Cost.** A ledger that is new to a warehouse, or that gives up records, makes a request for each write that the warehouse has had, 16 at a time. Statements on that catalog wait for it:
+at 20 ms a request, two minutes for 100,000 writes. An old record that is missing or damaged is then refused too, though a checkpoint follows it.
+
+**Test.** `tests/faults/test_restored_writes.py::test_a_ledger_that_has_seen_neither_history_of_a_warehouse_does_not_join_them`,
+`crates/catalog/src/metastore/warehouse/tests.rs::each_record_that_the_ledger_has_not_seen_is_checked_once`

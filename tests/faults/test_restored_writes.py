@@ -383,6 +383,26 @@ def test_records_that_were_given_up_and_come_back_are_not_joined_to_their_succes
         scene.query(cluster.start(1, 1).client(), "TABLE t")
 
 
+@pytest.mark.parametrize("ledger", ["new", "backup"])
+def test_a_ledger_that_has_seen_neither_history_of_a_warehouse_does_not_join_them(ledger, tmp_path):
+    """The backup has seen the first two records, and the histories part after the third."""
+    scene, records = Scene(tmp_path, f"warehouse:{tmp_path}/warehouse", "insert"), tmp_path / "warehouse" / "_catalog"
+    with scene.cluster("real") as cluster:
+        client = cluster.start(1, 1).client()
+        for n in range(62):
+            scene.query(client, f"CREATE SCHEMA s{n}")
+    found = {path: path.read_bytes() for path in sorted(records.iterdir())[3:]}
+    [path.unlink() for path in found]
+    scene.run("INSERT INTO t VALUES 'later'")
+    [path.write_bytes(content) for path, content in found.items() if not path.exists()]
+    with scene.cluster(ledger) as cluster:
+        client = cluster.start(1, 1).client()
+        with pytest.raises(QueryFailed, match=r"CORRUPT_FILE.*5\.json.*two histories"):
+            scene.query(client, "TABLE t")
+        [path.write_bytes(content) for path, content in found.items()]
+        assert scene.query(client, "TABLE t") == scene.rows
+
+
 def test_a_coordinator_that_has_not_seen_the_lost_records_misses_them_too(tmp_path):
     scene = Scene(tmp_path, f"warehouse:{tmp_path}/warehouse", "insert")
     with scene.cluster("real") as cluster:

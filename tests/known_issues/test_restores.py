@@ -66,8 +66,8 @@ def test_the_first_coordinator_of_a_ledger_confirms_no_write_to_a_warehouse_that
     assert state != "complete"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-two-histories-and-a-new-ledger.md")
-def test_a_new_ledger_does_not_join_two_histories_of_a_warehouse(tmp_path):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-two-histories-and-two-ledgers.md")
+def test_a_ledger_that_has_seen_one_history_of_a_warehouse_does_not_miss_the_write_of_another(tmp_path):
     """The records that come back reach a checkpoint, to which a coordinator leaps."""
     with known_issues.scene():
         scene, records = Scene(tmp_path, f"warehouse:{tmp_path}/warehouse", "insert"), tmp_path / "warehouse/_catalog"
@@ -80,7 +80,7 @@ def test_a_new_ledger_does_not_join_two_histories_of_a_warehouse(tmp_path):
         scene.run("INSERT INTO t VALUES 'later'")
         assert ("later",) in scene.run("TABLE t")
         [path.write_bytes(content) for path, content in found.items() if not path.exists()]
-        with scene.cluster("new") as cluster:
+        with scene.cluster("real") as cluster:
             outcome = known_issues.outcome(cluster.start(1, 1).client(), "TABLE t", catalog="lake", schema=scene.schema)
 
     assert outcome == "CORRUPT_FILE" or ("later",) in outcome

@@ -31,6 +31,8 @@ use crate::write::{Identity, Intent, Unsettled, Verdict};
 const CHECKPOINT_EVERY: u64 = 64;
 const RECEIPTS_CACHED: u64 = 100_000;
 const READS_AT_ONCE: usize = 16;
+/// After so many the ledger is told, so that a long check goes on where it was stopped.
+const CHECKED_AT_A_TIME: u64 = 1024;
 const RESTORE: &str = "restore the folder _catalog from a backup";
 
 pub type Schemas = BTreeMap<String, BTreeMap<String, Pointer>>;
@@ -87,6 +89,8 @@ pub struct State {
     /// Both of that record.
     pub token: Option<String>,
     e_tag: Option<String>,
+    /// The checkpoint that it has leapt to, until the records before that are known to be of one history.
+    leapt_to: u64,
 }
 
 #[derive(Debug)]
@@ -98,6 +102,8 @@ pub struct Log {
     probed: OnceCell<()>,
     latest: Mutex<Arc<State>>,
     receipts: Cache<u64, Arc<Receipt>>,
+    /// Held while records that the ledger has not seen are checked.
+    checking: tokio::sync::Mutex<()>,
     pub tips: Tips,
 }
 
@@ -146,8 +152,9 @@ impl Log {
             for_offers: Storage::new(Duration::ZERO),
             folder,
             probed: OnceCell::new(),
-            latest: Mutex::new(Arc::new(State { position: 0, schemas, token: None, e_tag: None })),
+            latest: Mutex::new(Arc::new(State { position: 0, schemas, token: None, e_tag: None, leapt_to: 0 })),
             receipts: Cache::new(RECEIPTS_CACHED),
+            checking: tokio::sync::Mutex::default(),
             tips: Tips::default(),
         }
     }
@@ -167,11 +174,18 @@ impl Log {
                 return Err(self.gap(state.position + 1).await?);
             }
         }
-        if state.position < tip.position || !self.has_sample(&tip, &state).await? {
+        let seen = if state.position < tip.position || !self.has_sample(&tip, &state).await? {
             self.branch_off(&tip, state.position).await?;
+            0
         } else {
-            self.check_seam(tip.position, &state).await?;
             self.tips.follow(tip.branch);
+            tip.position
+        };
+        if seen < state.leapt_to {
+            self.check_unseen(state.leapt_to).await?;
+        }
+        if state.leapt_to > 0 {
+            Arc::make_mut(&mut state).leapt_to = 0;
         }
         if state.position > known.position {
             self.make_durable().await?;
@@ -237,14 +251,28 @@ impl Log {
         Ok(())
     }
 
-    /// Records that were lost and are put back begin where the log ended, and a leap may have passed over that.
-    async fn check_seam(&self, tip: u64, state: &State) -> Result<()> {
-        if (1..state.position).contains(&tip)
-            && let Some(next) = self.read(tip + 1).await?
-        {
-            self.check_follows(&next, tip, Some(&self.receipt_at(tip).await?.token))?;
+    /// Records that were lost and are put back may begin at any that the ledger has not seen, and a leap passes over that.
+    async fn check_unseen(&self, last: u64) -> Result<()> {
+        let (_turn, mut checked) = (self.checking.lock().await, 0);
+        loop {
+            let seen = self.tips.position().await?.max(checked);
+            if seen >= last {
+                return Ok(());
+            }
+            checked = last.min(seen + CHECKED_AT_A_TIME);
+            let read = |position| async move { (position, self.read(position).await) };
+            let (mut records, mut token) =
+                (stream::iter(seen.max(1)..=checked).map(read).buffered(READS_AT_ONCE), None);
+            while let Some((position, record)) = records.next().await {
+                let Some(record) = record? else { return Err(self.gap(position).await?) };
+                if position > seen {
+                    self.check_follows(&record, position - 1, token.as_ref())?;
+                }
+                token = Some(record.receipt.token);
+            }
+            self.make_durable().await?;
+            self.tips.raise(checked, token.as_deref()).await?;
         }
-        Ok(())
     }
 
     /// To a later checkpoint, by steps that double.
@@ -255,7 +283,8 @@ impl Log {
             let Some(Record { checkpoint: Some(schemas), receipt, e_tag, .. }) = self.read(position).await? else {
                 return Ok(state);
             };
-            (state, step) = (Arc::new(State { position, schemas, token: Some(receipt.token), e_tag }), step * 2);
+            state = Arc::new(State { position, schemas, token: Some(receipt.token), e_tag, leapt_to: position });
+            step *= 2;
         }
     }
 

@@ -1,6 +1,7 @@
 //! Several coordinators, each with its own view of one warehouse.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -10,8 +11,8 @@ use holdfast_tables::error::Result;
 use tempfile::TempDir;
 
 use crate::{
-    Catalog, CatalogUrl, Catalogs, ColumnDefinition, Commit, Fence, IfExists, Intent, Kind, Request, TableDefinition,
-    TableName, Verdict,
+    Catalog, CatalogUrl, Catalogs, ColumnDefinition, Commit, Fence, IfExists, Intent, Kind, Positions, Request,
+    TableDefinition, TableName, Verdict,
 };
 
 /// A warehouse needs none.
@@ -232,6 +233,54 @@ async fn a_log_that_is_rewound_is_refused_by_who_knew_more_even_once_it_has_grow
     assert!(refusal(&catalog).await.contains("two histories"));
     std::fs::write(record(&folder, 2), saved).unwrap();
     assert!(refusal(&coordinator(&folder)).await.contains("two histories"));
+}
+
+/// A ledger for one catalog.
+#[derive(Debug, Default)]
+struct Highest(AtomicU64);
+
+#[async_trait]
+impl Positions for Highest {
+    async fn highest(&self, catalog: &str) -> Result<(u64, Option<(u64, String)>)> {
+        Ok((if catalog == "local" { self.0.load(Relaxed) } else { 0 }, None))
+    }
+
+    async fn raise(&self, _: &str, position: u64, _: Option<&str>) -> Result<()> {
+        self.0.fetch_max(position, Relaxed);
+        Ok(())
+    }
+}
+
+#[tokio::test]
+async fn each_record_that_the_ledger_has_not_seen_is_checked_once() {
+    let folder = TempDir::new().unwrap();
+    std::fs::create_dir(folder.path().join("_catalog")).unwrap();
+    let write = |position: u64, previous: u64| {
+        let json = serde_json::json!({
+            "token": position.to_string(), "query": "q", "edits": [],
+            "previous": (previous > 0).then(|| previous.to_string()),
+            "checkpoint": position.is_multiple_of(64).then(|| serde_json::json!({"default": {}})),
+        });
+        std::fs::write(record(&folder, position), json.to_string()).unwrap();
+    };
+    (1..=2100).for_each(|position| write(position, position - 1));
+    let ledger = Arc::new(Highest::default());
+    let start = || {
+        let catalog = coordinator(&folder);
+        catalog.metastore.writable().unwrap().remember_in("local", ledger.clone());
+        catalog
+    };
+    for (seam, seen) in [(2, 0), (1024, 0), (1025, 1024), (1500, 1024)] {
+        write(seam, 9999);
+        assert!(start().schemas().await.unwrap_err().message.contains("two histories"));
+        std::fs::remove_file(record(&folder, seam)).unwrap();
+        assert!(start().schemas().await.unwrap_err().message.contains("it is missing"));
+        assert_eq!(ledger.0.load(Relaxed), seen);
+        write(seam, seam - 1);
+    }
+    start().schemas().await.unwrap();
+    std::fs::write(record(&folder, 1500), "not read again").unwrap();
+    start().schemas().await.unwrap();
 }
 
 #[tokio::test]

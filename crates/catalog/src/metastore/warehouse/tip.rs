@@ -52,6 +52,13 @@ impl Tips {
         *self.branch.lock() = branch;
     }
 
+    /// Of the branch that is followed.
+    pub async fn position(&self) -> Result<u64> {
+        let Some((catalog, positions)) = self.ledger.get() else { return Ok(0) };
+        let name = format!("{catalog}{}", self.branch.lock());
+        Ok(positions.highest(&name).await?.0)
+    }
+
     pub async fn raise(&self, position: u64, token: Option<&str>) -> Result<()> {
         let Some((catalog, positions)) = self.ledger.get() else { return Ok(()) };
         let name = format!("{catalog}{}", self.branch.lock());
