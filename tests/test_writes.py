@@ -4,6 +4,7 @@ What is written is read back by Holdfast, and by PyIceberg with the pruning that
 """
 
 import datetime
+import json
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -400,6 +401,45 @@ def test_rows_are_not_added_to_a_manifest_list_that_was_cut_short(place):
     assert refusal(place, "INSERT INTO t VALUES 2").code == refusal(place, "TABLE t").code == "CORRUPT_FILE"
     file.write_bytes(whole)
     assert place.run("TABLE t") == [(1,)]
+
+
+def keep_of_summaries(place: Place, table: str, *names: str) -> None:
+    file = Path(place.iceberg(table).metadata_location.removeprefix("file://"))
+    metadata = json.loads(file.read_text())
+    for snapshot in metadata["snapshots"]:
+        snapshot["summary"] = {name: snapshot["summary"][name] for name in names}
+    file.write_text(json.dumps(metadata))
+
+
+@pytest.mark.parametrize("place", ["local"], indirect=True)
+@pytest.mark.parametrize(("kept", "names"), [(1, ["operation"]), (2, ["operation", "added-data-files"])])
+def test_the_list_of_an_append_without_totals_is_held_against_its_parents(place, kept, names):
+    place.run("CREATE TABLE t AS SELECT 1 AS n")
+    place.run("INSERT INTO t VALUES 2")
+    place.run("INSERT INTO t VALUES 3")
+    keep_of_summaries(place, "t", *names)
+    table, whole = place.iceberg("t"), (file := manifest_list(place, "t")).read_bytes()
+    snapshot, manifests = table.current_snapshot(), list(read_manifest_list(table.io.new_input(str(file))))
+    file.unlink()
+    output = table.io.new_output(snapshot.manifest_list)
+    with write_manifest_list(2, output, snapshot.snapshot_id, None, snapshot.sequence_number, "null") as it:
+        it.add_manifests(manifests[:kept])
+    assert refusal(place, "INSERT INTO t VALUES 4").code == refusal(place, "TABLE t").code == "CORRUPT_FILE"
+    file.write_bytes(whole)
+    place.run("INSERT INTO t VALUES 4")
+    assert place.run("SELECT sum(n) FROM t") == [(10,)]
+
+
+@pytest.mark.parametrize("place", ["local"], indirect=True)
+@pytest.mark.parametrize("damage", [Path.unlink, lambda file: file.write_text("no Avro")], ids=["lost", "damaged"])
+def test_an_append_without_totals_does_not_need_its_parents_list(place, damage):
+    place.run("CREATE TABLE t AS SELECT 1 AS n")
+    parents = manifest_list(place, "t")
+    place.run("INSERT INTO t VALUES 2")
+    keep_of_summaries(place, "t", "operation", "added-data-files")
+    damage(parents)
+    assert place.run("SELECT sum(n) FROM t") == [(3,)]
+    place.run("INSERT INTO t VALUES 3")
 
 
 @pytest.mark.parametrize("place", ["local"], indirect=True)

@@ -76,6 +76,7 @@ def test_a_table_whose_total_java_has_left_too_high_is_read_after_pyiceberg_has_
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/tables-cut-list-without-totals.md")
 def test_a_manifest_list_that_was_cut_short_is_refused_though_its_snapshot_has_no_totals(new_cluster, tmp_path):
+    """It has no parent either, and does not say what it has added."""
     with scene():
         catalog, tables = folder_catalog(tmp_path)
         for name in ("counted", "uncounted"):

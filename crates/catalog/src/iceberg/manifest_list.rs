@@ -1,11 +1,15 @@
 //! Reads the list of a snapshot's manifests, for a scan and for the commit that carries it on.
 
 use bytes::Bytes;
+use holdfast_protocol::ErrorCode::{CorruptFile, NotSupported, PermissionDenied, SnapshotGone};
+use holdfast_store::Address;
 use holdfast_tables::error::{Parsed, Result, decoding};
+use holdfast_tables::storage::Storage;
 use iceberg::spec::{FieldSummary, ManifestContentType, ManifestFile};
 
 use super::avro::{Container, Cursor, Shape};
-use super::metadata::Snapshot;
+use super::metadata::{Snapshot, TableMetadata};
+use crate::off_thread::off_thread;
 
 // The ids that Iceberg's specification gives to the fields.
 const PATH: i32 = 500;
@@ -57,6 +61,12 @@ const SUMMARY_FIELDS: [(i32, &str); 4] = [
     (UPPER_BOUND, "upper_bound"),
 ];
 
+/// In a snapshot's summary: a total of live files, and how many of those it has added and removed.
+const CHANGES: [(&str, &str, &str); 2] = [
+    ("total-data-files", "added-data-files", "deleted-data-files"),
+    ("total-delete-files", "added-delete-files", "removed-delete-files"),
+];
+
 /// Of the decoded list. That is about a million manifests.
 const MOST_BYTES: usize = 256 << 20;
 
@@ -69,6 +79,44 @@ pub struct ManifestList {
 }
 
 impl ManifestList {
+    /// Totals are optional. But an append has its parent's files, so those that it lacks are worked out, as far as known.
+    pub async fn read(
+        storage: &Storage,
+        table: &TableMetadata,
+        snapshot: &Snapshot,
+        locate: impl Fn(&str) -> Result<Address>,
+    ) -> Result<Self> {
+        let read = async |snapshot: Snapshot| {
+            let address = locate(&snapshot.manifest_list)?;
+            let file = storage.read(&address).await?;
+            off_thread(move || Self::parse(&file, &snapshot, &address.to_string())).await
+        };
+        let mut snapshot = snapshot.clone();
+        let lacking = Vec::from_iter(CHANGES.into_iter().filter(|(total, ..)| snapshot.count(total).is_none()));
+        if !lacking.is_empty() && snapshot.summary.get("operation").is_some_and(|it| it == "append") {
+            let before = match snapshot.parent_snapshot_id.and_then(|id| table.snapshot_by_id(id)) {
+                Some(parent) => match read(Snapshot::clone(parent)).await {
+                    Ok(list) => Vec::from_iter(Self::totals(&list.manifests)),
+                    // The table is valid without it.
+                    Err(error)
+                        if matches!(error.code, SnapshotGone | CorruptFile | PermissionDenied | NotSupported) =>
+                    {
+                        Vec::new()
+                    }
+                    Err(error) => return Err(error),
+                },
+                None => Vec::new(),
+            };
+            for (total, added, removed) in lacking {
+                let before = before.iter().find(|(name, _)| *name == total).map_or(0, |(_, count)| *count);
+                let [added, removed] = [added, removed].map(|name| snapshot.count(name).unwrap_or(0));
+                let least = before.saturating_add(added).saturating_sub(removed);
+                snapshot.summary.insert(total.to_owned(), least.to_string());
+            }
+        }
+        read(snapshot).await
+    }
+
     pub fn parse(file: &Bytes, snapshot: &Snapshot, url: &str) -> Result<Self> {
         decoding(url, || Self::decode(file, snapshot))
     }

@@ -99,18 +99,12 @@ impl IcebergSnapshot {
                 return Err(unsupported(format!("{} is encrypted, which is not supported", state.iceberg.location())));
             }
             Some(snapshot) => {
-                let address = locator.address(&snapshot.manifest_list)?;
-                Some((readers.storage.read(&address).await?, snapshot.clone(), address.to_string()))
+                ManifestList::read(&readers.storage, &state.iceberg, snapshot, |path| locator.address(path)).await?
             }
-            None => None,
+            None => ManifestList::default(),
         };
         let file = key.metadata_file.clone();
-        let parse = move || {
-            let list = list.map(|(bytes, snapshot, url)| ManifestList::parse(&bytes, &snapshot, &url)).transpose()?;
-            let listed = list.unwrap_or_default().manifests;
-            Metadata::new(file, state, locator, listed).map(Arc::new)
-        };
-        let table = off_thread(parse).await?;
+        let table = off_thread(move || Metadata::new(file, state, locator, list.manifests).map(Arc::new)).await?;
         let statistics = statistics::estimate(readers, &table).await;
         Ok(Self { key, table, manifests: readers.manifests.clone(), footers: readers.footers.clone(), statistics })
     }

@@ -44,7 +44,7 @@ impl<'a> TableCommitter<'a> {
     /// Whether the table still reads a manifest that this write added, though it has forgotten the snapshot.
     pub async fn is_listed_in(&self, table: &TableMetadata) -> Result<bool> {
         let Some(current) = table.current_snapshot() else { return Ok(false) };
-        match self.manifests_of(current).await {
+        match self.manifests_of(table, current).await {
             Err(error) if will_pass(&error) => Err(error),
             listed => Ok(listed.is_ok_and(|all| all.iter().any(|it| it.added_snapshot_id == self.snapshot_id()))),
         }
@@ -59,7 +59,7 @@ impl<'a> TableCommitter<'a> {
             if updates.is_empty() { Cow::Borrowed(current) } else { Cow::Owned(current.updated(&updates, None)?) };
         let parent = current.current_snapshot().filter(|_| matches!(self.write.base, Base::Append));
         let kept = match parent {
-            Some(parent) => self.manifests_of(parent).await?,
+            Some(parent) => self.manifests_of(current, parent).await?,
             None => Vec::new(),
         };
         let sequence_number = current.next_sequence_number().unwrap_or(0);
@@ -117,13 +117,12 @@ impl<'a> TableCommitter<'a> {
     }
 
     /// All that its list says of each, and any counts that it lacks.
-    async fn manifests_of(&self, parent: &Arc<Snapshot>) -> Result<Vec<ManifestFile>> {
-        let (storage, url, snapshot) = (self.storage, &parent.manifest_list, parent.clone());
+    async fn manifests_of(&self, table: &TableMetadata, parent: &Snapshot) -> Result<Vec<ManifestFile>> {
+        let (storage, url) = (self.storage, &parent.manifest_list);
         if parent.key_id.is_some() {
             return Err(unsupported("writing to an encrypted table is not supported"));
         }
-        let bytes = storage.read(url).await?;
-        let list = off_thread(move || ManifestList::parse(&bytes, &snapshot, &snapshot.manifest_list)).await?;
+        let list = ManifestList::read(storage.storage, table, parent, |file| storage.address(file)).await?;
         if list.has_unknown_values {
             return Err(unsupported(format!("{url} has fields that are not Iceberg's, which adding rows would erase")));
         }

@@ -152,9 +152,8 @@ impl TableWrite {
         let token = self.folder.rsplit('/').next().unwrap_or_default();
         let (storage, mut seen, mut names) = (self.files(storage), HashSet::new(), HashSet::new());
         for snapshot in snapshots {
-            let (bytes, is_own) = (storage.read(&snapshot.manifest_list).await?, snapshot.snapshot_id == own);
-            let snapshot = snapshot.clone();
-            let list = off_thread(move || ManifestList::parse(&bytes, &snapshot, &snapshot.manifest_list)).await?;
+            let is_own = snapshot.snapshot_id == own;
+            let list = ManifestList::read(storage.storage, table, snapshot, |file| storage.address(file)).await?;
             for listed in list.manifests {
                 let may_be_merged = !is_own && listed.existing_files_count != Some(0);
                 if !(listed.added_snapshot_id == own || may_be_merged) || !seen.insert(listed.manifest_path.clone()) {
