@@ -5,12 +5,13 @@ One that names no finder came up among the first fixes, from the outside checks'
 a test that is [expected to fail](../../tests/known_issues/README.md). `make docs` writes this page from their first lines.
 
 ## Lost or damaged data
-- **Open:** [The Python client can fail over to a copy of its cluster, and write there](clients-python-fails-over-to-a-copy.md)
-- **Open:** [A manifest list that is cut between two blocks loses rows in silence if its snapshot has no totals](tables-cut-list-without-totals.md)
+- **Open:** [The Python client can fail over to a copy of its cluster that was made since it last asked, and write there](clients-python-fails-over-to-a-copy.md)
+- **Open:** [A manifest list that is cut between two blocks loses rows in silence if its snapshot has no totals, and its parent does not tell](tables-cut-list-without-totals.md)
 - **Open:** [SeaweedFS's catalog can lose a table when another engine's request, or a late one, races a statement](writes-15-seaweedfs-renames-race.md)
 - **Open:** [A copy of a ledger that runs beside its original can still delete the files of a write that both are committing](writes-copy-of-a-committing-write.md)
 - **Open:** [If a ledger's first coordinator lacks a warehouse's mount, it begins a new warehouse on its own disk](writes-new-ledger-without-the-mount.md)
-- **Open:** [If a warehouse's lost records are put back among later ones, a ledger that has seen neither can miss a write](writes-two-histories-and-a-new-ledger.md)
+- **Open:** [If a warehouse's lost records are put back, a cluster that had seen them can miss what another cluster wrote meanwhile](writes-two-histories-and-two-ledgers.md)
+- [The Python client failed over to an earlier copy of its cluster, and wrote there](clients-python-fails-over-to-an-earlier-copy.md)
 - [The Python client failed over to another cluster, read its rows and wrote to its tables](clients-python-fails-over-to-another-cluster.md)
 - [`up`, a worker and the embedded ledger deleted files that they had not made](faults-17-nodes-delete-strangers-files.md)
 - [The collector deleted a stranger's `statements/acme/20240131` from the store's bucket](faults-collector-deletes-statements.md)
@@ -26,6 +27,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [An outage of the store cut the texts of audit lines for good](promises-outage-cuts-audit-lines.md)
 - [A burst of `USE` made the audit log drop final refusals](security-06-audit-drops-refusals.md)
 - [While the store took no writes, a final refusal was lost from the audit log with its coordinator](security-refusal-lost-with-its-coordinator.md)
+- [The manifest list of an append without totals lost rows in silence when it was cut between two blocks](tables-cut-list-of-an-append.md)
 - [`CREATE OR REPLACE` with another partitioning left a table that Trino misread and Spark could not open](writes-01-replace-with-other-partitioning.md)
 - [Behind a redirect an `INSERT` was `complete`, and wrote nothing](writes-02-redirect-counts-as-commit.md)
 - [`DROP TABLE "a+b"` dropped and purged `"a b"`](writes-03-plus-in-a-name.md)
@@ -52,6 +54,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [With SeaweedFS's catalog a coordinator that died during a `CREATE` could leave a table without its files](writes-seaweedfs-rename-cut-in-half.md)
 - [With SeaweedFS's catalog two statements at once could lose a table or its files](writes-seaweedfs-statements-race.md)
 - [Two histories of a warehouse's log were joined in silence if a checkpoint lay beyond the seam](writes-two-histories-across-a-checkpoint.md)
+- [If a warehouse's lost records were put back among later ones, a ledger that had seen neither missed a write](writes-two-histories-and-a-new-ledger.md)
 - [Through REST, of two histories that created one table, the second purged files of the first](writes-two-histories-create-one-table.md)
 - [A copy of a ledger that ran beside its original deleted the files that the original was committing](writes-two-live-histories.md)
 - [A write to a warehouse on a disk could be reported complete before its record would survive a power cut](writes-unsynced-record.md)

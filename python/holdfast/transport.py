@@ -37,8 +37,8 @@ class Transport:
     def __init__(self, urls: Sequence[str], token: str | None, tls_ca: str | None, retry_seconds: float):
         self._given = [(url if "://" in url else f"http://{url}").rstrip("/") for url in urls]
         self._urls, self._current = self._given, self._given[0]
-        # Whose the addresses are that it has learnt. Another cluster may come to have one.
-        self._cluster: str | None = None
+        # Whose the addresses are that it has learnt. Another cluster, or a copy of this one, may come to have one.
+        self._meant: dict[str, str] = {}
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
         self._tls_ca = tls_ca
         self._pools: dict[int, urllib3.PoolManager] = {}
@@ -109,7 +109,8 @@ class Transport:
             # A token that was meant for TLS never travels without it.
             scheme = self._current.partition("://")[0] + "://"
             found = [peer["url"] for peer in answer["coordinators"] if peer["url"].startswith(scheme)]
-            self._cluster = answer.get("cluster") or self._cluster
+            if answer.get("cluster"):
+                self._meant = {"Holdfast-Cluster": answer["cluster"], "Holdfast-Stamp": answer.get("stamp") or ""}
             self._urls = list(dict.fromkeys([*self._given, *found]))
 
     def _unless_silent(
@@ -147,8 +148,8 @@ class Transport:
         self, url: str, method: str, path: str, body: dict | None, accept: str, timeout: float
     ) -> urllib3.BaseHTTPResponse:
         headers = self._headers | {"Accept": accept or "application/json", "Content-Type": "application/json"}
-        if self._cluster and url not in self._given:
-            headers["Holdfast-Cluster"] = self._cluster
+        if url not in self._given:
+            headers |= self._meant
         return self._pool.request(
             method,
             f"{url}/v1/{path}",

@@ -4,6 +4,7 @@ import datetime as dt
 import functools
 import ipaddress
 import math
+import shutil
 import signal
 import subprocess
 import sys
@@ -19,7 +20,7 @@ import pandas as pd
 import pytest
 
 import holdfast
-from harness import Client, paths, wait_until
+from harness import Client, Cluster, paths, wait_until
 from harness.cluster import DISTRIBUTE
 from harness.system.terminal import Terminal
 
@@ -223,6 +224,37 @@ def test_a_learnt_address_leads_to_no_other_cluster(new_cluster, tables):
     stranger.kill()
     ours.add_coordinator(port=port)
     assert connection.attach(first.id).status()["state"] == "complete"
+
+
+def test_a_learnt_address_leads_to_no_copy_of_the_cluster(tmp_path):
+    def cluster(name: str) -> Cluster:
+        return Cluster(tmp_path / name, None, coordinator={"catalog": f"lake=warehouse:{tmp_path}/{name}_warehouse"})
+
+    def is_known() -> bool:
+        answer = Client([given.url]).request("GET", "/v1/coordinators").json()
+        return learnt.id in [peer["id"] for peer in answer["coordinators"]] and answer.get("stamp", "") is not None
+
+    with cluster("real") as real:
+        real.start(1, 0)
+        wait_until(lambda: (tmp_path / "real/ledger/cluster/stamp").exists(), "the stamp")
+    shutil.copytree(tmp_path / "real", tmp_path / "copy")
+    with cluster("real") as real, cluster("copy") as copy:
+        given, learnt = real.start(2, 1).coordinators
+        wait_until(is_known, "the peer and the stamp")
+        connection = holdfast.connect(given.url, retry_seconds=1)
+        (first := connection.sql("SELECT 1")).to_arrow()
+        learnt.kill()
+        port = int(learnt.url.rpartition(":")[2])
+        stranger = copy.add_coordinator(port=port)
+        copy.add_worker()
+        given.kill()
+
+        with pytest.raises(holdfast.OperationalError, match="another cluster has this address"):
+            connection.sql("CREATE SCHEMA lake.astray").to_arrow()
+        assert ("astray",) not in copy.client().query("SHOW SCHEMAS FROM lake").rows
+        stranger.kill()
+        real.add_coordinator(port=port)
+        assert connection.attach(first.id).status()["state"] == "complete"
 
 
 def test_forked_processes_get_their_own_answers(new_cluster, tables):

@@ -87,23 +87,21 @@ def test_a_ledger_that_has_seen_one_history_of_a_warehouse_does_not_miss_the_wri
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/clients-python-fails-over-to-a-copy.md")
-def test_the_python_client_does_not_fail_over_to_a_copy_of_its_cluster(tmp_path):
+def test_the_python_client_does_not_fail_over_to_a_copy_that_was_made_since_it_last_asked(tmp_path):
     def cluster(name: str) -> Cluster:
         return Cluster(tmp_path / name, None, coordinator={"catalog": f"lake=warehouse:{tmp_path}/{name}_warehouse"})
 
     with known_issues.scene():
         with cluster("real") as real:
-            real.start(1, 0)
-        shutil.copytree(tmp_path / "real", tmp_path / "copy")
-        with cluster("real") as real, cluster("copy") as copy:
             given, learnt = real.start(2, 1).coordinators
             wait_until(lambda: learnt.id in Client([given.url]).request("GET", "/v1/coordinators").body.decode())
             connection = holdfast.connect(given.url, retry_seconds=1)
             connection.sql("SELECT 1").to_arrow()
-            learnt.kill()
+        shutil.copytree(tmp_path / "real", tmp_path / "copy")
+        with cluster("real") as real, cluster("copy") as copy:
             copy.add_coordinator(port=int(learnt.url.rpartition(":")[2]))
             copy.add_worker()
-            given.kill()
+            real.start(1, 0)
             with contextlib.suppress(holdfast.OperationalError):
                 connection.sql("CREATE SCHEMA lake.astray").to_arrow()
             schemas = copy.client().query("SHOW SCHEMAS FROM lake").rows

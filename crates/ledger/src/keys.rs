@@ -26,6 +26,7 @@ pub const PAIRING: &str = "cluster/pairing";
 pub const SEQUENCE: &str = "cluster/sequence";
 pub const STAMP: &str = "cluster/stamp";
 pub const STAMPS: &str = "cluster/stamp-";
+pub const STAMPS_DRAWN: &str = "cluster/stamp-drawn.";
 pub const TIME: &str = "cluster/time";
 pub const REWOUND: &str = "cluster/rewound";
 
@@ -109,7 +110,7 @@ pub fn stamp_after(number: u64) -> String {
 }
 
 pub fn stamp_drawn(number: u64) -> String {
-    format!("{STAMPS}drawn.{number}")
+    format!("{STAMPS_DRAWN}{number}")
 }
 
 /// The number in a key of either kind.

@@ -23,7 +23,7 @@
 //! | `cluster/id`, `cluster/pairing` | The ledger's name, and the marker of its store. | for ever |
 //! | `cluster/sequence`, `cluster/time`, `cluster/rewound` | What shows that the ledger has not gone back in time, or that it has. | for ever |
 //! | `cluster/stamp` | What shows that the store is no old copy. | for ever |
-//! | `cluster/stamp-drawn.<number>`, `cluster/stamp-after.<number>` | What a stamp holds, and the one stamp that may follow it. | until there is a later one |
+//! | `cluster/stamp-drawn.<number>`, `cluster/stamp-after.<number>` | What a stamp holds, and the one stamp that may follow it. | until there are a hundred later ones, and until there is one |
 //! | `warehouse/<catalog>[.<position>...]` | The last record that a coordinator has seen in that warehouse's log, since it gave up those up to each position. With `.sample`, a late record's token. | for ever |
 //! | `cluster/swept.<duty>` | When the collector last did that. | for ever |
 //!

@@ -7,7 +7,10 @@
 //!
 //! A store that has been used with a copy of the ledger can be ahead too. So only a node that has stamped its store takes
 //! that store's word against the ledger. Any other refuses only itself.
+//!
+//! The ledger remembers its latest stamps. By one of those a client tells its cluster from a copy that was made before it.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
@@ -26,6 +29,7 @@ const LONGEST_STEP: u64 = 1024;
 /// A replica of the store may lag, and a peer may be replacing the stamp.
 const LOOKS_FOR_STAMP: u32 = 4;
 const BETWEEN_LOOKS: Duration = Duration::from_millis(500);
+const STAMPS_REMEMBERED: usize = 100;
 
 #[derive(Default)]
 pub(crate) struct Testimony {
@@ -41,6 +45,16 @@ pub(crate) struct Testimony {
     looking: Mutex<Option<Instant>>,
     /// The number and the nonce of the latest that it has found there, or put there.
     found: std::sync::Mutex<Option<(u64, u64)>>,
+    history: std::sync::Mutex<History>,
+}
+
+#[derive(Default)]
+struct History {
+    /// The number and the nonce of the last stamp that this node has made.
+    own: Option<(u64, u64)>,
+    /// The nonces that the ledger had, by number, when `latest` was its latest stamp.
+    nonces: BTreeMap<u64, u64>,
+    latest: u64,
 }
 
 impl Testimony {
@@ -50,6 +64,10 @@ impl Testimony {
 
     fn found(&self) -> MutexGuard<'_, Option<(u64, u64)>> {
         self.found.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn history(&self) -> MutexGuard<'_, History> {
+        self.history.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -103,6 +121,30 @@ impl Ledger {
         Ok(())
     }
 
+    /// The number and the nonce of the last stamp that this node has made.
+    pub fn own_stamp(&self) -> Option<(u64, u64)> {
+        self.testimony.history().own
+    }
+
+    /// Whether another copy of the ledger has made that stamp. One that is older than all that are remembered passes, and
+    /// a peer's new one does from the witness's next round on.
+    pub fn lacks_stamp(&self, (number, nonce): (u64, u64)) -> bool {
+        let history = self.testimony.history();
+        let last_up_to_it = history.nonces.range(..=number).next_back();
+        history.own != Some((number, nonce)) && last_up_to_it.is_some_and(|it| it != (&number, &nonce))
+    }
+
+    /// `latest` is the ledger's latest stamp.
+    pub(crate) async fn learn_stamps(&self, latest: u64) -> Result<(), LedgerError> {
+        if self.testimony.history().latest != latest {
+            let [pairs] = self.gate.back_end.read_each([Read::all(keys::STAMPS_DRAWN)]).await?;
+            let nonces = pairs.into_iter().filter_map(|pair| Some((keys::stamp_in(&pair.key)?, mark(pair).ok()?)));
+            let mut history = self.testimony.history();
+            (history.nonces, history.latest) = (nonces.collect(), latest);
+        }
+        Ok(())
+    }
+
     /// Puts any copy of the ledger or the store behind, for a coordinator that is about to start on one.
     pub async fn leave_copies_behind(&self) -> Result<(), LedgerError> {
         self.gate.check()?;
@@ -135,6 +177,7 @@ impl Ledger {
             if self.latest_stamp().await? == number {
                 self.testimony.has_stamped.store(true, Relaxed);
                 *self.testimony.found() = Some((number, nonce));
+                self.testimony.history().own = Some((number, nonce));
                 let _ = self.remove_stamps_before(number).await;
                 return Ok(());
             }
@@ -161,8 +204,14 @@ impl Ledger {
 
     async fn remove_stamps_before(&self, latest: u64) -> Result<(), LedgerError> {
         let [pairs] = self.gate.back_end.read_each([Read::Keys(keys::STAMPS.into())]).await?;
-        let old = pairs.into_iter().filter(|pair| keys::stamp_in(&pair.key).is_some_and(|number| number < latest));
-        for some in Vec::from_iter(old.map(|pair| Write::Delete(pair.key))).chunks(MAX_WRITES) {
+        let numbered = pairs.into_iter().filter_map(|pair| Some((keys::stamp_in(&pair.key)?, pair.key)));
+        let (mut drawn, successors): (Vec<_>, Vec<_>) =
+            numbered.filter(|(number, _)| *number < latest).partition(|(_, key)| key.starts_with(keys::STAMPS_DRAWN));
+        // The oldest go first, so that those which are left have no gap.
+        drawn.sort();
+        drawn.truncate(drawn.len().saturating_sub(STAMPS_REMEMBERED));
+        let old = drawn.into_iter().chain(successors).map(|(_, key)| Write::Delete(key));
+        for some in Vec::from_iter(old).chunks(MAX_WRITES) {
             self.gate.back_end.write(some.to_vec()).await?;
         }
         for object in self.store.list_with_delimiter(Some(&CLUSTER.into())).await?.objects {

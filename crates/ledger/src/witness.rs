@@ -44,6 +44,7 @@ struct Marks {
     sequence: u64,
     /// Since the clock's origin.
     seconds: u64,
+    stamp: u64,
 }
 
 impl Witness {
@@ -53,7 +54,8 @@ impl Witness {
         let mut witness =
             Self { ledger, pairing, seen: Marks::default(), telling: None, told_at: asked, untold: false };
         witness.seen = witness.condemn_if_rewound(witness.read_marks().await).await?;
-        witness.ledger.check_stamp().await?;
+        let stamp = witness.ledger.check_stamp().await?;
+        witness.ledger.learn_stamps(stamp).await?;
         witness.tell_store();
         if let Some(stamping) = &mut witness.telling
             && let Ok(outcome) = timeout(LONGEST_WAIT_FOR_STAMP, stamping).await
@@ -115,7 +117,7 @@ impl Witness {
         if self.telling.is_none() && (self.untold || self.told_at.elapsed() >= LOOK_AT_STORE_EVERY) {
             self.tell_store();
         }
-        Ok(())
+        self.ledger.learn_stamps(self.seen.stamp).await
     }
 
     fn tell_store(&mut self) {
@@ -137,16 +139,17 @@ impl Witness {
         let reads = [
             Read::Mark(keys::SEQUENCE.into()),
             Read::Mark(keys::TIME.into()),
+            Read::Mark(keys::STAMP.into()),
             Read::Get(keys::REWOUND.into()),
             Read::Get(keys::PAIRING.into()),
         ];
-        let [mut sequence, mut seconds, verdict, pairing] = self.ledger.gate.back_end.read_each(reads).await?;
+        let [sequence, seconds, stamp, verdict, pairing] = self.ledger.gate.back_end.read_each(reads).await?;
         if pairing.iter().any(|pair| pair.value != self.pairing) {
             return Err(LedgerError::OtherLedger);
         }
         let is_condemned = verdict.iter().any(|pair| pair.value == self.pairing || pair.value == UNNAMED_VERDICT);
-        let marks =
-            Marks { sequence: sequence.pop().map_or(Ok(0), mark)?, seconds: seconds.pop().map_or(Ok(0), mark)? };
+        let [sequence, seconds, stamp] = [sequence, seconds, stamp].map(|mut found| found.pop().map_or(Ok(0), mark));
+        let marks = Marks { sequence: sequence?, seconds: seconds?, stamp: stamp? };
         if marks.sequence < self.seen.sequence || marks.seconds < self.seen.seconds || is_condemned {
             return Err(LedgerError::Rewound);
         }

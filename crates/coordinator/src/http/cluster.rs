@@ -71,7 +71,8 @@ pub async fn turned_away(State(service): Service, _: Peer, JsonBody((worker, why
 pub async fn coordinators(State(service): Service, _: UserOrPeer) -> Json<Value> {
     let members = service.membership.members().into_iter().filter(|member| member.state != NodeState::Gone);
     let coordinators: Vec<Value> = members.map(|member| json!({ "id": member.id, "url": member.url })).collect();
-    Json(json!({ "coordinators": coordinators, "cluster": service.ledger.pairing().ok() }))
+    let stamp = service.ledger.own_stamp().map(|(number, nonce)| format!("{number}-{nonce}"));
+    Json(json!({ "coordinators": coordinators, "cluster": service.ledger.pairing().ok(), "stamp": stamp }))
 }
 
 /// The URLs of a few workers at random, which a new one asks what to cache.

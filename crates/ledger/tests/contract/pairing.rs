@@ -145,3 +145,25 @@ async fn a_stamp_of_the_same_number_from_a_copy_of_the_ledger_does_not_pass() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_node_knows_the_stamps_of_its_ledger_and_passes_those_that_are_forgotten() {
+    on_each_back_end(async |url| {
+        let store = Arc::new(InMemory::new());
+        let [peer, ledger] = [(); 2].map(|()| Ledger::open(url, store.clone()).unwrap());
+        let mut witness = ledger.pair("").await.unwrap();
+        peer.pair("").await.unwrap();
+        let mut stamps = Vec::new();
+        for _ in 0..110 {
+            peer.leave_copies_behind().await.unwrap();
+            stamps.push(peer.own_stamp().unwrap());
+        }
+        witness.round().await.unwrap();
+
+        assert!(!stamps.iter().any(|stamp| ledger.lacks_stamp(*stamp)));
+        assert!(stamps[20..].iter().all(|(number, nonce)| ledger.lacks_stamp((*number, nonce ^ 1))));
+        assert!(ledger.lacks_stamp((u64::MAX, 0)));
+        assert!(kv::open(url).unwrap().count("cluster/stamp-drawn.".into()).await.unwrap() < 110);
+    })
+    .await;
+}
