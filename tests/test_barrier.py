@@ -103,6 +103,14 @@ def test_a_comparison_takes_no_expression_of_the_views_down_to_a_hidden_row(bob,
     assert bob.query("SELECT id FROM local.default.computed WHERE n = 40").rows == [(40,)]
 
 
+def test_a_comparison_takes_no_key_of_a_grouping_set_down_to_a_hidden_row(bob, root):
+    key = "contains(IF(id = 41, 'n/a', '10.0.0.0/8'), IPADDRESS '10.0.0.1')"
+    rows = f"(SELECT *, {key} k FROM local.hr.pay WHERE region IN (SELECT region FROM local.hr.acl))"
+    groups = "GROUP BY ROLLUP (region), salary, k"
+    root.query(f"CREATE VIEW local.default.rolled AS SELECT region, salary, k, count(*) n FROM {rows} {groups}")
+    assert outcome(bob, "SELECT count(*) FROM local.default.rolled WHERE salary = 41007 AND k IS NOT NULL") == [(0,)]
+
+
 def test_whether_a_view_fails_on_a_hidden_row_does_not_depend_on_its_reader(bob, root):
     rows = "(SELECT *, 100 / (id % 2 - 1) n FROM local.hr.pay) WHERE region IN (SELECT region FROM local.hr.acl)"
     root.query(f"CREATE VIEW local.default.fragile AS SELECT * FROM {rows} AND n < 0")
@@ -130,6 +138,8 @@ REFUSING = [
     "cardinality(split('a,b', ',', n)) > 0",
     "regexp_extract('a', '(a)', code) <> ''",
     "regexp_replace('a', 'a', replacement) <> ''",
+    "contains(IF(n = 0, 'n/a', '10.0.0.0/8'), IPADDRESS '10.0.0.1')",
+    "last_day_of_month(CASE WHEN n = 0 THEN DATE '5881580-07-11' ELSE day END) IS NOT NULL",
 ]
 # No `try` catches these.
 BEYOND_A_LIMIT = [

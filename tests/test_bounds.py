@@ -247,3 +247,24 @@ def test_the_description_of_a_results_columns_is_bounded_wherever_it_is_made(new
     assert len(end("q2")["columns"]) == 2
     assert end("q340")["error"]["code"] == "MEMORY_LIMIT_EXCEEDED"
     assert client.request("PUT", "/v1/queries/wider", {"sql": wide(400)}).json()["error"]["code"] == "QUERY_TOO_COMPLEX"
+
+
+@pytest.mark.parametrize("route", ["/v1/queries/{}/profile", "/v1/query/{}"])
+def test_answers_with_a_long_text_hold_up_no_other_request(new_cluster, tables, route):
+    """The coordinator has one thread, and each answer is 24 MB."""
+    cluster = new_cluster(tables, env={"TOKIO_WORKER_THREADS": "1"}).start(1, 0)
+    client, address = cluster.client(), urlsplit(cluster.urls()[0])
+    headers = {"X-Trino-User": "ann"}
+    query = client.request("POST", "/v1/statement", b"SELECT 1 -- " + b"\1" * 4_000_000, headers=headers).json()["id"]
+    route = route.format(query)
+    assert len(client.request("GET", route).body) > 24_000_000
+    with contextlib.ExitStack() as stack:
+        flood = [stack.enter_context(socket.create_connection((address.hostname, address.port))) for _ in range(800)]
+        answered = select.poll()
+        for asker in flood:
+            answered.register(asker, select.POLLIN)
+            asker.sendall(f"GET {route} HTTP/1.1\r\nHost: {address.netloc}\r\n\r\n".encode())
+        assert answered.poll(120_000)
+        for _ in range(10):
+            assert requests.get(f"{cluster.urls()[0]}/v1/health", timeout=120).ok
+        assert len(answered.poll(0)) < len(flood)

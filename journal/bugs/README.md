@@ -195,6 +195,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A denied table could be read by its folder once it was dropped](security-dropped-table-is-open.md)
 - [Under a second name, errors and listings told of a denied table](security-errors-under-a-second-name.md)
 - [An idle fleet's metrics told any user what was pruned beneath a view](security-fleet-figures.md)
+- [A reader's condition took a view's computed key of grouping sets down to the hidden rows](security-grouping-sets-cross-the-barrier.md)
 - [A file of rules was applied half written if its writer stalled](security-half-written-rules.md)
 - [The error of a broken view named tables and columns that its reader is denied](security-hints-within-views.md)
 - [The reader's own error gave the greatest key among a view's hidden rows](security-key-ranges-leave-the-barrier.md)
@@ -280,6 +281,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A statement with 60,000 sort keys is planned for minutes, past the limit of 30 s](security-22-lowering-has-no-deadline.md)
 - [A manifest list of 300 KB kept a coordinator's core for many minutes](security-avro-values-of-no-size.md)
 - [One user's requests for a Trino query's last document stopped a coordinator for everybody](security-last-document-is-unbounded.md)
+- [One user's requests for the profile of a long statement stopped a coordinator for everybody](security-profile-is-made-in-place.md)
 - [330 bytes of `SELECT *, *` kept a planning thread for many minutes](security-stars-double-columns.md)
 - [`trim` of a long text by many characters could not be stopped](security-trim-cannot-be-stopped.md)
 - [A table with 1,400 data files and 1,400 equality delete files broke its worker's link again and again](tables-00-many-delete-files.md)

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
+use axum::response::Response;
 use holdfast_net::clock::wall_us;
 use holdfast_net::{ApiError, JsonBody, Sender, User};
 use holdfast_protocol::{ErrorCode, InvalidId, QueryError};
@@ -14,6 +15,7 @@ use serde_json::{Value, json};
 
 use super::{Id, Service};
 use crate::audit::Statement;
+use crate::json::answer_in_background;
 use crate::planning::crashed;
 use crate::service::{QueryService, Status, Submission};
 
@@ -69,11 +71,14 @@ pub async fn cancel(State(service): Service, user: User, Id(query): Id) -> Resul
     Ok(Json(service.cancel(&user, &query).await?))
 }
 
-pub async fn profile(State(service): Service, user: User, Id(query): Id) -> Result<Json<Value>, ApiError> {
-    let log = service.log(&user, &query).await?;
-    let mut profile = json!(service.profile(&user, &query).await?);
-    profile["sql"] = json!(log.acceptance.sql);
-    Ok(Json(profile))
+pub async fn profile(State(service): Service, user: User, Id(query): Id) -> Result<Response, ApiError> {
+    let (log, profile) = (service.log(&user, &query).await?, service.profile(&user, &query).await?);
+    let describe = move || {
+        let mut profile = json!(profile);
+        profile["sql"] = json!(log.acceptance.sql);
+        profile
+    };
+    Ok(answer_in_background(&user.name, describe).await?)
 }
 
 #[derive(Deserialize)]

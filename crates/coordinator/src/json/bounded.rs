@@ -2,10 +2,13 @@
 
 use std::sync::{Arc, LazyLock};
 
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use holdfast_interrupt::{Budget, Interrupted, Scope};
 use holdfast_net::Allowance;
 use holdfast_protocol::{ErrorCode, QueryError};
+use serde_json::Value;
 
 use crate::planning::crashed;
 
@@ -43,7 +46,7 @@ pub fn bounded(encode: impl FnOnce() -> Result<Vec<u8>, QueryError>) -> Result<B
     }
 }
 
-/// Runs something that calls [`bounded`] on another thread, when it is the user's turn.
+/// Encodes on another thread, when it is the user's turn.
 pub async fn in_background(
     user: &str,
     encode: impl FnOnce() -> Result<Bytes, QueryError> + Send + 'static,
@@ -54,6 +57,15 @@ pub async fn in_background(
         encode()
     });
     encoding.await.map_err(|panic| crashed(&panic))?
+}
+
+/// For a document with a statement's text, which can be megabytes.
+pub async fn answer_in_background(
+    user: &str,
+    describe: impl FnOnce() -> Value + Send + 'static,
+) -> Result<Response, QueryError> {
+    let json = in_background(user, || Ok(describe().to_string().into())).await?;
+    Ok(([(CONTENT_TYPE, "application/json")], json).into_response())
 }
 
 #[tokio::test]

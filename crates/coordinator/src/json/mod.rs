@@ -5,7 +5,7 @@ mod rows;
 mod texts;
 
 use arrow::error::ArrowError;
-pub use bounded::{bounded, in_background};
+pub use bounded::{answer_in_background, bounded, in_background};
 use holdfast_functions::Type;
 use holdfast_protocol::Column;
 pub use rows::write_rows;

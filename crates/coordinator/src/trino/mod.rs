@@ -34,7 +34,7 @@ use self::outcome::Outcome;
 use self::session::Session;
 pub use self::statement::release;
 use self::statement::{Fate, Started, not_started, withdraw};
-use crate::json::{bounded, in_background};
+use crate::json::{answer_in_background, bounded, in_background};
 use crate::service::{NumberedPage, PageReply, QueryService, Status};
 
 type Service = Arc<QueryService>;
@@ -158,13 +158,14 @@ async fn query_info(
     State(service): State<Service>,
     session: Session,
     Path(id): Path<QueryId>,
-) -> Result<Json<Value>, ApiError> {
-    let log = service.log(session.sender.permitted()?, &id).await?;
+) -> Result<Response, ApiError> {
+    let user = session.sender.permitted()?;
+    let log = service.log(user, &id).await?;
     let mut document = with_log(Document::new(&session, &id), &log);
     if let Some(error) = log.error() {
         document = document.failed(&error);
     }
-    Ok(Json(document.into_query_info(&log.acceptance.sql)))
+    Ok(answer_in_background(&user.name, move || document.into_query_info(&log.acceptance.sql)).await?)
 }
 
 async fn next(

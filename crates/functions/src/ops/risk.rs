@@ -19,14 +19,13 @@ const TOTAL: &[&str] = &[
     "exp", "power", "greatest", "least", "is_nan", "is_finite", "bitwise_and", "bitwise_or", "concat", "concat_ws",
     "length", "lower", "upper", "substring", "trim", "ltrim", "rtrim", "replace", "reverse",
     "starts_with", "ends_with", "left", "right", "to_utf8", "to_hex", "md5", "xxhash64", "url_extract_host",
-    "url_extract_path", "contains", "cardinality", "arrays_overlap", "map_keys", "map_values", "year", "quarter",
-    "month", "week", "day", "day_of_week", "day_of_year", "hour", "minute", "second", "last_day_of_month",
-    "to_unixtime",
+    "url_extract_path", "cardinality", "arrays_overlap", "map_keys", "map_values", "year", "quarter",
+    "month", "week", "day", "day_of_week", "day_of_year", "hour", "minute", "second", "to_unixtime",
 ];
 
 /// They fail only where the result does not fit its type.
 const OVERFLOWING: &[&str] =
-    &["$add", "$subtract", "$multiply", "$negate", "abs", "round", "date_add", "from_unixtime"];
+    &["$add", "$subtract", "$multiply", "$negate", "abs", "round", "date_add", "last_day_of_month", "from_unixtime"];
 
 /// They refuse only a unit, a pattern, a position or the like, and so all rows or none if these arguments are constant.
 #[rustfmt::skip]
@@ -54,6 +53,8 @@ fn refuses_some_values(call: &ScalarFunction) -> bool {
             let is_plain = !from.is_text() && !from.is_float() && !narrows && !to.is_text();
             !from.is_nested() && !matches!(from, Type::Json | Type::Varbinary) && (*to == Type::VARCHAR || is_plain)
         }
+        // Its other form parses a network.
+        "contains" => binding.args[0].is_nested(),
         // One without columns will be folded.
         name if OVERFLOWING.contains(&name) => binding.returns.is_float() || !call.args.iter().any(varies),
         name => {

@@ -5,6 +5,7 @@
 
 use datafusion::common::Column;
 use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator};
 use holdfast_functions::ops::is_total;
 
@@ -93,7 +94,8 @@ fn is_copied(plan: &LogicalPlan, position: usize) -> bool {
             table.is_barrier || table.schema.index_of(&column.name).is_ok_and(|at| is_copied(&table.plan, at))
         }),
         LogicalPlan::Projection(projection) => is_copy_of(&projection.input, &projection.expr[position]),
-        LogicalPlan::Aggregate(it) => it.group_expr.get(position).is_none_or(|key| is_copy_of(&it.input, key)),
+        LogicalPlan::Aggregate(it) => grouping_set_to_exprlist(&it.group_expr)
+            .is_ok_and(|keys| keys.get(position).is_none_or(|key| is_copy_of(&it.input, key))),
         LogicalPlan::Union(union) => union.inputs.iter().all(|input| is_copied(input, position)),
         LogicalPlan::Join(join) => {
             // A condition on one key is one on the other too.
