@@ -274,14 +274,63 @@ def test_a_file_without_field_ids_needs_the_name_mapping(lake, tmp_path):
 def test_an_imported_file_is_found_though_its_bounds_are_in_its_own_unit(lake, unit):
     """As Spark's `add_files` records them."""
     times = pa.array([dt.datetime(2024, 6, 1)], pa.timestamp(unit))
-    pq.write_table(numbered([1], at=times), file := pa.BufferOutputStream())
-    table = lake.create(numbered([1], at=times.cast(pa.timestamp("us"))).schema)
-    mapping = {"schema.name-mapping.default": table.schema().name_mapping.model_dump_json()}
-    table.transaction().set_properties(mapping).commit_transaction()
+    schema = numbered([1], at=times.cast(pa.timestamp("us"))).schema
     bounds = {2: times[0].value.to_bytes(8, "little")}
-    commit_files(table, [file.getvalue().to_pybytes()], lower_bounds=bounds, upper_bounds=bounds)
+    table = imported(lake, schema, numbered([1], at=times), lower_bounds=bounds, upper_bounds=bounds)
 
     assert lake.ids(table, "at BETWEEN TIMESTAMP '2024-03-01' AND TIMESTAMP '2024-09-01'") == [1]
+
+
+def imported(lake: Lake, schema: pa.Schema, rows: pa.Table, **entry) -> Table:
+    """A table with a name mapping, and a file without ids."""
+    table = lake.create(schema)
+    mapping = {"schema.name-mapping.default": table.schema().name_mapping.model_dump_json()}
+    table.transaction().set_properties(mapping).commit_transaction()
+    pq.write_table(rows, file := pa.BufferOutputStream())
+    commit_files(table, [file.getvalue().to_pybytes()], **entry)
+    return table
+
+
+@pytest.mark.parametrize("zone", [None, "UTC"])
+def test_an_imported_file_of_nanoseconds_in_early_1970_is_not_pruned_by_its_unscaled_bounds(lake, zone):
+    """They are 2054 as microseconds, which the other column really is in."""
+    early = pa.array([dt.datetime(1970, 2, 1)], pa.timestamp("ns", zone))
+    late = pa.array([early[0].value], pa.timestamp("us", zone))
+    bounds = dict.fromkeys([2, 3], early[0].value.to_bytes(8, "little"))
+    schema, rows = numbered([1], early=late, late=late).schema, numbered([1], early=early, late=late)
+    table = imported(lake, schema, rows, lower_bounds=bounds, upper_bounds=bounds)
+
+    assert lake.ids(table, "early = TIMESTAMP '1970-02-01'") == [1]
+    assert lake.ids(table, "early < TIMESTAMP '1971-01-01' AND late > TIMESTAMP '2050-01-01'") == [1]
+    table.append(numbered([2], early=(now := pa.array([dt.datetime(2024, 6, 1)], late.type)), late=now))
+    assert lake.files_scanned(table, "late BETWEEN TIMESTAMP '2024-01-01' AND TIMESTAMP '2025-01-01'") == 1
+
+
+def test_an_imported_file_is_found_though_its_bounds_are_in_its_own_scale(lake):
+    wide, narrow = (numbered([1], amount=pa.array([Decimal(11)], pa.decimal128(8 + scale, scale))) for scale in (4, 2))
+    bounds = {2: (1100).to_bytes(2, "big")}
+    table = imported(lake, wide.schema, narrow, lower_bounds=bounds, upper_bounds=bounds)
+    assert lake.ids(table, "amount > 10") == [1]
+
+
+@pytest.mark.parametrize("within", [False, True])
+@pytest.mark.parametrize(
+    ("mapped", "stored", "expected"),
+    [
+        (["username"], {"userName": 1}, [1]),
+        (["name"], {"Name": 1, "name": 2}, [2]),
+        (["name", "Name"], {"Name": 1}, [None, 1]),
+    ],
+)
+def test_a_mapped_name_is_found_in_other_capitals_unless_they_tell_two_apart(lake, within, mapped, stored, expected):
+    """Trino's `migrate` maps the names of Hive's metastore, which are in lower case."""
+
+    def rows(fields: dict) -> pa.Table:
+        return pa.Table.from_pylist([{"record": fields} if within else fields])
+
+    table = imported(lake, rows(dict.fromkeys(mapped, 0)).schema, rows(stored))
+    [row] = lake.rows(table, "SELECT record.* FROM {}" if within else "TABLE {}")
+    assert list(row) == expected
 
 
 @pytest.mark.parametrize("within", ["", "record."])

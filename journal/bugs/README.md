@@ -87,7 +87,6 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 
 ## Wrong answers
 - **Open:** [A Hive table in a bucket gives a part of its rows while another engine renames it, or swaps its folder](tables-hive-rename-in-a-bucket.md)
-- **Open:** [A condition on a time loses the rows of an imported file whose nanoseconds all lie within 107 days of 1970](tables-imported-nanoseconds-of-1970.md)
 - [`holdfast attach` after a Trino client had died skipped rows that nobody had seen](clients-attach-skips-rows-of-a-trino-reader.md)
 - [The language of a Trino client was ignored: names of months and separators in numbers were always American](clients-language-is-ignored.md)
 - [After a fork, the Python client gave one process the rows of another's query](clients-python-after-a-fork.md)
@@ -164,7 +163,10 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A Hive table that was swapped by `RENAME` as a query was planned gave no rows, or a part of them](tables-hive-table-renamed-while-planned.md)
 - [Hive's timestamps were off by its writer's time zone](tables-hive-time-zone.md)
 - [An Iceberg table whose metadata lies elsewhere was read as plain Parquet, with its deleted rows](tables-iceberg-data-read-as-parquet.md)
+- [A condition on a decimal lost the rows of a migrated file with another scale](tables-imported-bounds-in-another-scale.md)
 - [A condition on a time lost the rows of files in milliseconds that Spark's `add_files` had imported](tables-imported-bounds-in-another-unit.md)
+- [A condition on a time lost the rows of an imported file whose nanoseconds all lie within 107 days of 1970](tables-imported-nanoseconds-of-1970.md)
+- [After Trino's `migrate` or `add_files`, a column whose name in the files has a capital was NULL](tables-migrated-names-with-capitals.md)
 - [The partition folders `zip=00501` and `zip=501` were one value, and `k=1e-7` was text](tables-partition-values.md)
 - [Three kinds of Spark's tables in a Hive Metastore were misread](tables-spark-describes-it-otherwise.md)
 - [Spark's intervals in a folder of Parquet files were read as integers](tables-spark-intervals.md)

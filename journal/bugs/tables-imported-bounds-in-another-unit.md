@@ -8,6 +8,6 @@ Kind: wrong. State: fixed.
 **Cause.** The importer copies a file's statistics unscaled, so the manifest says January 1970. Nanoseconds go the other way.
 
 **Fix.** In a table with a name mapping, a file's bounds of a timestamp are not used if they lie within eight years of 1970, or beyond 2262. Its footer still prunes.
-Only [nanoseconds that all lie within 107 days of 1970](tables-imported-nanoseconds-of-1970.md) look like ordinary microseconds.
+[Nanoseconds that all lie within 107 days of 1970](tables-imported-nanoseconds-of-1970.md) and [decimals](tables-imported-bounds-in-another-scale.md) were mended later.
 
 **Test.** `tests/test_iceberg.py::test_an_imported_file_is_found_though_its_bounds_are_in_its_own_unit`

@@ -1,6 +1,5 @@
 """What a metastore, or a table's own metadata, does not show of the table."""
 
-import datetime as dt
 import json
 from collections.abc import Callable
 from pathlib import Path
@@ -14,7 +13,7 @@ from pyiceberg.table import Table
 from harness.known_issues import outcome, scene
 from harness.services import emulators
 from harness.services.s3 import BUCKET
-from harness.tables.iceberg import NAMESPACE, commit_files, folder_catalog
+from harness.tables.iceberg import NAMESPACE, folder_catalog
 from tests.catalogs.test_clouds import PARQUET
 
 
@@ -89,21 +88,3 @@ def test_a_manifest_list_that_was_cut_short_is_refused_though_its_snapshot_has_n
         assert outcome(client, "TABLE counted") == "CORRUPT_FILE"
 
     assert outcome(client, "TABLE uncounted") == "CORRUPT_FILE"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/tables-imported-nanoseconds-of-1970.md")
-def test_an_imported_file_of_nanoseconds_in_early_1970_is_not_pruned_by_its_unscaled_bounds(new_cluster, tmp_path):
-    """As Spark's `add_files` records them."""
-    with scene():
-        catalog, tables = folder_catalog(tmp_path)
-        table = catalog.create_table(f"{NAMESPACE}.t", pa.schema({"at": pa.timestamp("us")}))
-        mapping = {"schema.name-mapping.default": table.schema().name_mapping.model_dump_json()}
-        table.transaction().set_properties(mapping).commit_transaction()
-        times = pa.array([at := dt.datetime(1970, 2, 1)], pa.timestamp("ns"))
-        pq.write_table(pa.table({"at": times}), file := pa.BufferOutputStream())
-        bounds = {1: times[0].value.to_bytes(8, "little")}
-        commit_files(table, [file.getvalue().to_pybytes()], lower_bounds=bounds, upper_bounds=bounds)
-        client = new_cluster(tables).start(1, 1).client()
-        assert outcome(client, "TABLE t") == [(at,)]
-
-    assert outcome(client, "SELECT * FROM t WHERE at < TIMESTAMP '1971-01-01'") == [(at,)]

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, Fields, Schema, SchemaRef};
 use datafusion::scalar::ScalarValue;
+use itertools::Itertools;
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +15,7 @@ pub struct Identity {
     pub id: Option<i32>,
     /// What it is called in files without ids. `None` if such files cannot be read at all.
     pub names: Option<Vec<String>>,
-    /// Whether those names, which are then in lower case, match in any capitals, as in Hive.
+    /// Whether those names match in any capitals, as in Hive. With an id, they do so only if none matches exactly.
     pub any_case: bool,
     /// One for each field of a struct, the item of a list, or the entries of a map.
     pub children: Vec<Identity>,
@@ -27,20 +28,27 @@ impl Identity {
     }
 
     pub fn find(&self, fields: &Fields) -> Option<usize> {
-        fields.iter().position(|field| self.fits(field))
+        self.fitting(fields).next()
     }
 
     /// Why `find` would have to guess, if it would. A column that was renamed to the name of a dropped one goes by both
     /// names, and a file without ids may have both.
     pub fn ambiguity(&self, fields: &Fields) -> Option<String> {
-        let mut fitting = fields.iter().filter(|field| self.fits(field)).map(|field| field.name());
+        let mut fitting = self.fitting(fields).map(|position| fields[position].name());
         Some(format!("its fields {} and {} both stand for one field of the table", fitting.next()?, fitting.next()?))
     }
 
-    fn fits(&self, field: &Field) -> bool {
+    fn fitting(&self, fields: &Fields) -> impl Iterator<Item = usize> {
+        let any_case = self.any_case && (self.id.is_none() || !fields.iter().any(|field| self.fits(field, false)));
+        fields.iter().positions(move |field| self.fits(field, any_case))
+    }
+
+    fn fits(&self, field: &Field, any_case: bool) -> bool {
         match self.id.and_then(|id| Some((id, field_id(field)?))) {
             Some((wanted, found)) => wanted == found,
-            None if self.any_case => self.names.iter().flatten().any(|name| *name == field.name().to_lowercase()),
+            None if any_case => {
+                self.names.iter().flatten().any(|name| name.to_lowercase() == field.name().to_lowercase())
+            }
             None => self.names.iter().flatten().any(|name| name == field.name()),
         }
     }

@@ -301,7 +301,8 @@ impl Scan {
     fn bounds(&self, manifest: &Manifest, position: usize) -> Bounds {
         let bounds = manifest.bounds(self.column(position));
         let has_imported = self.table.iceberg.property(types::NAME_MAPPING_PROPERTY).is_some();
-        if has_imported { imported::credible(bounds) } else { bounds }
+        let keep = |other: &Bounds| self.pruner.keep_by_column(&manifest.rows, position, other);
+        if has_imported { imported::credible(bounds, keep) } else { bounds }
     }
 
     fn column(&self, position: usize) -> &TableColumn {

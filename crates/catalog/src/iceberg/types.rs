@@ -1,5 +1,6 @@
 //! Iceberg's schemas and values as ours.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, TimeUnit};
@@ -7,32 +8,46 @@ use datafusion::scalar::ScalarValue;
 use holdfast_tables::error::{Result, decoding};
 use holdfast_tables::schema::{Identity, TableColumn, map_of, null};
 use iceberg::spec::{Literal, MappedField, NameMapping, NestedField, PrimitiveLiteral, PrimitiveType, Type};
+use itertools::Itertools;
 
 use super::TableMetadata;
 
 pub const NAME_MAPPING_PROPERTY: &str = "schema.name-mapping.default";
 
 /// The names of fields in files that were written without ids, if the table has any such.
-pub struct Names(Option<Vec<Arc<MappedField>>>);
+#[derive(Default)]
+pub struct Names {
+    fields: Option<Vec<Arc<MappedField>>>,
+    /// The fields that only capitals tell from one beside them. Trino, whose `migrate` maps names in lower case, reads
+    /// all others in any capitals.
+    exact: HashSet<i32>,
+}
 
 impl Names {
     pub fn of(metadata: &TableMetadata) -> Result<Self> {
-        let Some(json) = metadata.property(NAME_MAPPING_PROPERTY) else { return Ok(Self(None)) };
+        let Some(json) = metadata.property(NAME_MAPPING_PROPERTY) else { return Ok(Self::default()) };
         let mapping: NameMapping =
             decoding(format!("the name mapping of {}", metadata.location()), || serde_json::from_str(json))?;
         let mut fields: Vec<_> = mapping.fields().iter().cloned().map(Arc::new).collect();
-        let mut visited = 0;
+        let (mut visited, mut exact) = (0, HashSet::from_iter(differing_in_capitals(&fields)));
         while let Some(field) = fields.get(visited).cloned() {
             fields.extend(field.fields().iter().cloned());
+            exact.extend(differing_in_capitals(field.fields()));
             visited += 1;
         }
-        Ok(Self(Some(fields)))
+        Ok(Self { fields: Some(fields), exact })
     }
 
     fn of_field(&self, id: i32) -> Option<Vec<String>> {
-        let mapped = self.0.as_ref()?.iter().filter(|field| field.field_id() == Some(id));
+        let mapped = self.fields.as_ref()?.iter().filter(|field| field.field_id() == Some(id));
         Some(mapped.flat_map(|field| field.names().to_vec()).collect())
     }
+}
+
+fn differing_in_capitals(siblings: &[Arc<MappedField>]) -> Vec<i32> {
+    let names = siblings.iter().flat_map(|field| field.names().iter().map(|name| (name, field.field_id())));
+    let alike = names.into_group_map_by(|(name, _)| name.to_lowercase()).into_values();
+    alike.filter(|names| !names.iter().map(|(_, id)| id).all_equal()).flatten().filter_map(|(_, id)| id).collect()
 }
 
 /// What a column has that keeps it from being read.
@@ -82,7 +97,8 @@ fn convert(field: &NestedField, names: &Names, refusal: &mut Refusal) -> (DataTy
             (DataType::BinaryView, Vec::new())
         }
     };
-    (data_type, Identity { id: Some(field.id), names: names.of_field(field.id), any_case: false, children })
+    let any_case = !names.exact.contains(&field.id);
+    (data_type, Identity { id: Some(field.id), names: names.of_field(field.id), any_case, children })
 }
 
 pub fn data_type(primitive: &PrimitiveType) -> DataType {
