@@ -186,6 +186,11 @@ def test_no_listing_plan_or_hint_names_what_is_hidden(bob, root, sql, secret):
     assert secret not in all_that_is_said(bob)
 
 
+def test_a_natural_join_does_not_name_the_hidden_column_that_it_would_compare(bob):
+    error = refusal(bob, "SELECT 1 FROM customer a NATURAL JOIN customer b")
+    assert error.code == "PERMISSION_DENIED" and "c_name" not in error.message
+
+
 def codes(client: Client, statements: list[str]) -> list[str | None]:
     return [error and error.code for error in (refusal(client, sql) for sql in statements)]
 

@@ -232,3 +232,28 @@ def test_what_is_read_from_a_disk_counts_against_its_plan(make, new_cluster, tab
     sent = Submission(cluster.urls()[0], "TABLE t")
     assert (sent.wait(), sent.code) == (400, "QUERY_TOO_COMPLEX")
     assert not machines.outgrown()
+
+
+def test_the_notes_of_many_wide_tables_are_swept_a_few_at_a_time(new_cluster, tmp_path, small_machines):
+    settings = {"catalog": f"w=warehouse:{tmp_path}/warehouse", "sweep_seconds": 3600}
+    cluster = new_cluster(None, coordinator=settings).start(1, 0)
+    column = f"c{'x' * 450} row({','.join(f'f{n} int' for n in range(15_000))})"
+    for n in range(32):
+        cluster.client().query(f"CREATE TABLE w.default.t{n} ({column})")
+    cluster.coordinators[0].kill()
+    (swept := cluster.folder / "ledger" / "cluster" / "swept.leftovers").unlink(missing_ok=True)
+
+    machines = small_machines(cluster)
+    cluster.add_coordinator(sweep_seconds=1)
+    wait_until(lambda: machines.outgrown() or swept.exists(), "a sweep")
+    assert not machines.outgrown()
+
+
+def test_chains_of_conditions_in_brackets_add_up(new_cluster, tables):
+    def condition(chains: int) -> str:
+        return " OR ".join(f"({' OR '.join(f'value > {i * 300 + k}' for k in range(300))})" for i in range(chains))
+
+    client = new_cluster(tables).start(1, 1).client()
+    assert outcome(client, f"SELECT count(*) FROM range(9) WHERE {condition(3)}") == [(8,)]
+    refusal = client.request("PUT", "/v1/queries/q", {"sql": f"SELECT 1 FROM range(9) WHERE {condition(28)}"})
+    assert "a condition of more than 8192 terms" in refusal.body.decode()

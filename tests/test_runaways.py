@@ -17,6 +17,11 @@ DEPTH = 130
 COUNT = "SELECT count(*) FROM nation WHERE n_name > 'B'"
 THOUSANDS = "sequence(1, 9000 + n_nationkey)"
 
+
+def subscripts(index: int, count: int) -> str:
+    return ",".join([str(index)] * count)
+
+
 ENDLESS = {
     "join that fans out": """
         SELECT sum(a.l_tax * b.l_tax) FROM lineitem a JOIN lineitem b ON a.l_linestatus = b.l_linestatus""",
@@ -36,6 +41,12 @@ ENDLESS = {
         SELECT sum(levenshtein_distance(rpad(l_comment, 999, 'a'), rpad(l_comment, 999, 'b'))) FROM lineitem""",
     "one long value": "SELECT max(strpos(rpad(n_name, 9000000, 'a'), rpad('a', 999999, 'a') || 'b', 2)) FROM nation",
     "one trim": "SELECT max(ltrim(rpad('', 9000000, 'a') || n_name, rpad('', 9000000, 'b') || 'a')) FROM nation",
+    "descendants in JSON": f"""
+        SELECT json_exists('[[[' || rpad('', 2000000 + 2 * n_nationkey, '1,') || '1]]]',
+            'lax $[{subscripts(0, 500)}][{subscripts(0, 2000)}]..a') FROM nation LIMIT 1""",
+    "pairs in JSON": f"""
+        SELECT json_exists('["' || rpad('', 9000000 + n_nationkey, 'a') || '1","' || rpad('', 9000000, 'a') || '2"]',
+            'strict $?(@[{subscripts(0, 7000)}] == @[{subscripts(1, 7000)}])') FROM nation LIMIT 1""",
     "regular expression": r"""
         SELECT count(*) FROM lineitem WHERE regexp_like(rpad(l_comment, 90, 'a'), '(a+)(a*)\1\d')""",
     "one search that never ends": f"""

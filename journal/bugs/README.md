@@ -203,6 +203,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [The reader's own error gave the greatest key among a view's hidden rows](security-key-ranges-leave-the-barrier.md)
 - [A link into a denied table was not seen if it led on from there](security-link-into-a-table-of-links.md)
 - [Errors and a plan named hidden columns, their values and denied tables](security-names-of-hidden-things.md)
+- [A `NATURAL JOIN` named a hidden column in its error](security-natural-join-names-a-hidden-column.md)
 - [During an upgrade, an old coordinator showed a barrier's errors](security-old-coordinator-shows-errors.md)
 - [A statement whose body was too large or malformed had no line in the audit log](security-refused-body-without-audit-line.md)
 - [A view ran as an admin who shared its owner's name, and a token could leave its groups untold](security-rights-of-a-name.md)
@@ -235,6 +236,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A query that makes the scheduler panic ends every coordinator that takes it over](security-query-crashes-its-owners.md)
 - [1 KB of `EXPLAIN` by Trino's protocol ended a coordinator](security-session-parse-has-no-budget.md)
 - [Unread statuses and profiles, and tiny pages with a large JSON form, filled a coordinator's memory](security-unread-answers.md)
+- [The notes of 28 wide tables ended every coordinator at its first sweep](security-wide-notes-end-every-coordinator.md)
 - [`round(text, 2)` ended the coordinator](sql-02-round-of-text.md)
 - [A Parquet file of 4 kB with a deep schema ended any node that read its footer](tables-02-deep-parquet-schema.md)
 - [A row group of 2 GB, or 60 million equality deletes, took each worker to three times its `--memory`](tables-03-valid-table-outgrows-workers.md)
@@ -246,6 +248,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 
 ## A query or a node is stuck
 - **Open:** [`IN` or `EXISTS` tries every pair of equal keys if the planner expects few repeats, and the query is one task or the key a float](exec-semi-join-of-unexpected-repeats.md)
+- **Open:** [A hostile statement can keep a worker's memory, or a planning thread, for long after it was cancelled](security-loops-of-libraries.md)
 - **Open:** [A write with a request that is unaccounted for waits without end while its catalog takes no change](writes-wait-without-end.md)
 - [Forty `LEFT JOIN`s on one id were never planned](exec-04-many-left-joins-plan-for-ever.md)
 - [Thirty-two window totals over a million rows were never planned](exec-05-many-windows-plan-for-ever.md)
@@ -283,6 +286,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A statement with 60,000 sort keys is planned for minutes, past the limit of 30 s](security-22-lowering-has-no-deadline.md)
 - [A manifest list of 300 KB kept a coordinator's core for many minutes](security-avro-values-of-no-size.md)
 - [One user's requests for a Trino query's last document stopped a coordinator for everybody](security-last-document-is-unbounded.md)
+- [JSON paths, a cast from JSON, and the planning of 36,000 `OR`s could not be stopped](security-more-loops-cannot-be-stopped.md)
 - [One user's requests for the profile of a long statement stopped a coordinator for everybody](security-profile-is-made-in-place.md)
 - [330 bytes of `SELECT *, *` kept a planning thread for many minutes](security-stars-double-columns.md)
 - [`trim` of a long text by many characters could not be stopped](security-trim-cannot-be-stopped.md)
@@ -311,6 +315,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - **Open:** [A session's own limits on scans and CPU do not hold for a query on another user's view](security-session-limits-beneath-a-view.md)
 - **Open:** [A window fails for a partition that a condition on its key drops, if that key is a float or a map](sql-condition-on-a-partition-of-floats.md)
 - **Open:** [A subquery's condition fails for a row that its correlation drops](sql-correlation-does-not-guard.md)
+- **Open:** [A valid file with an array of maps in Parquet's old two-level layout fails with `CORRUPT_FILE`](tables-legacy-array-of-maps.md)
 - **Open:** [An Iceberg table whose totals Spark has left too high fails with `CORRUPT_FILE` after PyIceberg adds to it](tables-whole-list-taken-for-cut.md)
 - **Open:** [The files of lost attempts stay if their table cannot be read, or through REST is gone and has left a metadata file and a manifest](writes-garbage-beside-stray-metadata.md)
 - **Open:** [Through REST a `RENAME` that is in doubt ends with `COMMIT_UNKNOWN` if another engine renames or drops its table first](writes-overtaken-rename-is-unknown.md)

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import boto3
+import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -13,6 +14,7 @@ from pyiceberg.table import Table
 from harness.known_issues import outcome, scene
 from harness.services import emulators
 from harness.services.s3 import BUCKET
+from harness.tables.footers import BINARY, I32, File
 from harness.tables.iceberg import NAMESPACE, folder_catalog
 from tests.catalogs.test_clouds import PARQUET
 
@@ -88,3 +90,18 @@ def test_a_manifest_list_that_was_cut_short_is_refused_though_its_snapshot_has_n
         assert outcome(client, "TABLE counted") == "CORRUPT_FILE"
 
     assert outcome(client, "TABLE uncounted") == "CORRUPT_FILE"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/tables-legacy-array-of-maps.md")
+def test_an_array_of_maps_in_two_levels_is_read(new_cluster, tables):
+    with scene():
+        maps = pa.list_(pa.field("element", pa.map_(pa.int32(), pa.int32()), nullable=False))
+        file = File({"id": [1], "g": pa.array([[[(1, 2)]]], maps)}, store_schema=False)
+        repetition, name, repeated = 3, 4, 2
+        assert file.schema.pop(3)[name][1] == b"list"
+        file.schema[3] |= {repetition: [I32, repeated], name: [BINARY, b"array"]}
+        (tables / "t").mkdir()
+        (tables / "t" / "0.parquet").write_bytes(bytes(file))
+        assert duckdb.sql(f"SELECT id FROM '{tables}/t/0.parquet'").fetchall() == [(1,)]
+        client = new_cluster(tables).start(1, 1).client()
+    assert outcome(client, "SELECT id, g[1][1] FROM t") == [(1, 2)]

@@ -19,6 +19,7 @@ use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 
 use crate::collector::sweep_each;
+use crate::schema_room::SchemaRoom;
 use crate::service::QueryService;
 
 /// A dropped table's files stay this long, for the queries that are reading them.
@@ -28,11 +29,13 @@ pub struct Leftovers {
     store: Arc<dyn ObjectStore>,
     /// When each note is next worth a look, on the ledger's clock.
     due_us: Mutex<HashMap<Path, i64>>,
+    /// Not that of the commits, which must not wait for a sweep.
+    schema_room: SchemaRoom,
 }
 
 impl Leftovers {
     pub fn new(store: Arc<dyn ObjectStore>) -> Self {
-        Self { store, due_us: Mutex::default() }
+        Self { store, due_us: Mutex::default(), schema_room: SchemaRoom::default() }
     }
 
     pub async fn expect(&self, catalogs: &Catalogs, query: &QueryId, change: &Change) -> Result<(), QueryError> {
@@ -119,6 +122,7 @@ impl Leftovers {
         log: &QueryLog,
     ) -> Result<Option<i64>, QueryError> {
         let Some(ended_at_us) = log.ended_at_us() else { return Ok(None) };
+        let _room = self.schema_room.take(note.size as usize).await;
         let bytes = async { self.store.get(&note.location).await?.bytes().await }.await.map_err(unavailable)?;
         let (intent, now_us) = (Intent::decode(&bytes)?, service.ledger.clock().earliest_us());
         let missing = || format!("this coordinator has no catalog {}", intent.catalog);

@@ -38,6 +38,7 @@ mod orphan;
 mod planning;
 mod positions;
 mod query_locks;
+mod schema_room;
 mod service;
 mod settings;
 mod trends;

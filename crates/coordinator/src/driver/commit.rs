@@ -21,13 +21,11 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::{Effects, Event, crash};
 use crate::membership::calls;
+use crate::schema_room::SchemaRoom;
 
 const READS_AT_ONCE: usize = 32;
 /// The scheduler prepares no write of more than half of this.
 const MEBIBYTES_AT_ONCE: usize = 256;
-const SCHEMA_MEBIBYTES_AT_ONCE: usize = 512;
-/// What a commit's copies of a schema may take for each byte of its intent.
-const GROWTH_OF_SCHEMA: usize = 128;
 /// Between two reads of the ledger that wait for a note or a lock.
 const BACKOFF: Backoff = Backoff::from_millis(2, 200);
 const LONGEST_WAIT_FOR_NOTE: Duration = Duration::from_secs(30);
@@ -42,8 +40,7 @@ pub struct Commits {
     pub store: Arc<dyn ObjectStore>,
     /// For descriptions of files, in whole MiB. So a write of up to a thousand files or so never waits.
     room: Arc<Semaphore>,
-    /// Likewise for their tables' schemas. A table of up to a hundred columns or so takes none.
-    schema_room: Arc<Semaphore>,
+    schema_room: SchemaRoom,
 }
 
 pub struct Try<'a> {
@@ -78,7 +75,7 @@ impl Turn<'_> {
     async fn try_once(&self, in_doubt: bool, is_overdue: bool) -> Result<CommitOutcome, Unsettled> {
         let (commits, log) = (&self.effects.commits, self.log().await?);
         let change = log.acceptance.change.as_ref().ok_or_else(|| internal("a query that only reads is prepared"))?;
-        let _room = commits.room_for_schemas(change).await?;
+        let _room = commits.schema_room.take(change.intent.len()).await;
         // An owner can do without a record that the store has lost, but this reading of its log cannot.
         let intent = commits.intent(&log.id, change).await?.ok_or_else(crate::service::record_lost)?;
         let read = commits.files(&log).await;
@@ -177,12 +174,7 @@ impl Effects {
 
 impl Commits {
     pub fn new(catalogs: Catalogs, store: Arc<dyn ObjectStore>) -> Self {
-        Self {
-            catalogs,
-            store,
-            room: Arc::new(Semaphore::new(MEBIBYTES_AT_ONCE)),
-            schema_room: Arc::new(Semaphore::new(SCHEMA_MEBIBYTES_AT_ONCE)),
-        }
+        Self { catalogs, store, room: Arc::new(Semaphore::new(MEBIBYTES_AT_ONCE)), schema_room: SchemaRoom::default() }
     }
 
     /// From the log, or else from the store, where the collector has it. `None` if both are lost.
@@ -248,11 +240,6 @@ impl Commits {
         }
         let rows = catalog.rows_added(&intent).await.ok().flatten();
         self.count(log, rows.map(|rows| rows as i64)).await.map(Some)
-    }
-
-    async fn room_for_schemas(&self, change: &Change) -> Result<SemaphorePermit<'_>, QueryError> {
-        let mebibytes = ((change.intent.len() * GROWTH_OF_SCHEMA) >> 20).min(SCHEMA_MEBIBYTES_AT_ONCE / 2);
-        self.schema_room.acquire_many(mebibytes as u32).await.map_err(internal)
     }
 
     /// The descriptions of the write's files, and the room that they take.

@@ -231,6 +231,7 @@ fn read_fields<'a>(reader: &mut Reader<'a>, token: Token<'a>, fields: &[RowField
                 if name.chars().any(char::is_uppercase) {
                     name = Cow::Owned(name.to_lowercase());
                 }
+                holdfast_interrupt::check();
                 let at = fields.iter().position(|field| field.name.as_deref() == Some(&name));
                 if at.and_then(|at| found[at].replace(text)).is_some() {
                     return Err(Malformed);

@@ -31,7 +31,7 @@ impl Binder<'_> {
             return Err(SqlError::too_complex(format!("a join of more than {MAX_JOINED_COLUMNS} columns")));
         }
         let scope = lateral.nested(Names::Columns(&both));
-        let pairs = shared_columns(&join.condition, &left.fields, &right.fields)?;
+        let pairs = shared_columns(&join.condition, &left.fields, &right.fields, join.right.span)?;
         let mut conjuncts = match &join.condition {
             JoinCondition::On(condition) => self.conjuncts(condition, "ON", &scope)?,
             _ => Vec::new(),
@@ -204,14 +204,19 @@ impl Binder<'_> {
 /// A name of `USING`, and its field on each side.
 type Pair = (Ident, Field, Field);
 
-fn shared_columns(condition: &JoinCondition, left: &[Field], right: &[Field]) -> Result<Vec<Pair>> {
+fn shared_columns(condition: &JoinCondition, left: &[Field], right: &[Field], span: Span) -> Result<Vec<Pair>> {
     let named =
         |side: &[Field], name: &Ident| side.iter().filter(|it| !it.hidden && it.is_named(name)).cloned().collect_vec();
     let names = match condition {
         JoinCondition::Using(names) => names.clone(),
         JoinCondition::Natural => {
             let names = left.iter().filter(|field| !field.hidden).filter_map(|field| field.name.clone());
-            names.filter(|name| !named(right, name).is_empty()).unique().collect()
+            let names = names.filter(|name| !named(right, name).is_empty()).unique().collect_vec();
+            if names.iter().flat_map(|name| [named(left, name), named(right, name)]).flatten().any(|it| it.denied) {
+                let refusal = "NATURAL JOIN would compare a column that you may not read";
+                return Err(SqlError::new(ErrorCode::PermissionDenied, span, refusal));
+            }
+            names
         }
         JoinCondition::None | JoinCondition::On(_) => return Ok(Vec::new()),
     };

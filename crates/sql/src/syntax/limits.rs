@@ -15,6 +15,8 @@ pub const MAX_NESTING: usize = 100;
 pub const MAX_TYPE_DEPTH: usize = 16;
 /// Chains such as `a OR b OR c` are as deep as they are long, once they are planned.
 pub const MAX_EXPRESSION_DEPTH: usize = 500;
+/// Chains in brackets are merged, and DataFusion compares each term with each other in loops that nothing can interrupt.
+const MAX_TERMS: usize = 8_192;
 /// SELECTs and tables, with each CTE counted as often as it is used.
 pub const MAX_RELATIONS: usize = 1_000;
 /// Planning takes time that doubles with each subquery in an expression of another.
@@ -68,6 +70,13 @@ fn at_most(count: usize, limit: usize, what: &str) -> Result<()> {
 /// DataFusion compares each key with each other, in loops that nothing can interrupt.
 fn at_most_keys(count: usize) -> Result<()> {
     at_most(count, MAX_COLUMNS, "more than {} keys to sort, group or partition by")
+}
+
+fn terms(expr: &Expr) -> usize {
+    match &expr.kind {
+        ExprKind::And(operands) | ExprKind::Or(operands) => operands.iter().map(terms).sum(),
+        _ => 1,
+    }
 }
 
 impl<'a> Measure<'a> {
@@ -127,6 +136,7 @@ impl<'a> Measure<'a> {
         if depth.operators > MAX_EXPRESSION_DEPTH {
             return Err(expression_too_deep());
         }
+        at_most(terms(expr), MAX_TERMS, "a condition of more than {} terms")?;
         depth.subqueries += usize::from(expr.subquery().is_some());
         at_most(depth.subqueries, MAX_SUBQUERY_DEPTH, "subqueries more than {} deep")?;
         at_most(depth.conditions, MAX_CONDITION_DEPTH, "CASE in conditions more than {} deep")?;

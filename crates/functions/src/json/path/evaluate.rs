@@ -104,6 +104,7 @@ impl<'a> Evaluator<'a, '_> {
             matches!(step, Step::Descendants(_) | Step::Elements(_) | Step::AllElements | Step::Type | Step::Size);
         let mut found = Vec::new();
         for item in if keeps_arrays { items } else { self.unwrap_arrays(items)? } {
+            holdfast_interrupt::check();
             let before = found.len();
             self.step_from(item, step, focus, &mut found)?;
             self.count(found.len() - before)?;

@@ -45,7 +45,11 @@ impl<'a> Evaluator<'a, '_> {
     fn compare(&self, left: &[Value<'a>], comparison: Comparison, right: &[Value<'a>]) -> Option<bool> {
         self.count(left.len().saturating_mul(right.len()) / 16).ok()?;
         let is_null = |item: &Value| matches!(item, Value::Null);
-        let pairs = || left.iter().flat_map(|left| right.iter().map(move |right| (left, right)));
+        let pairs = || {
+            left.iter()
+                .flat_map(|left| right.iter().map(move |right| (left, right)))
+                .inspect(|_| holdfast_interrupt::check())
+        };
         let of_values = || pairs().filter(|(left, right)| !is_null(left) && !is_null(right));
         if of_values().any(|(left, right)| left.is_container() || right.is_container()) {
             return None;
