@@ -112,6 +112,32 @@ def test_a_repeated_key_is_not_paired_with_all_its_equals(sizes, key, new_cluste
         assert client.result(query).rows == [(count,)]
 
 
+@pytest.mark.parametrize(
+    ("rows", "count"),
+    [
+        ("t a WHERE n IN (SELECT b.n - 1 FROM t b WHERE b.n > a.n)", 399_999),
+        ("t a WHERE n NOT IN (SELECT b.n - 1 FROM t b WHERE b.n > a.n)", 1),
+        ("t a WHERE n IN (SELECT b.n - 2 FROM t b WHERE b.n % 2 = a.n % 2)", 399_998),
+        ("t a JOIN t b ON b.n = (SELECT max(c.n + 1) FROM t c WHERE c.n = a.n)", 399_999),
+        ("t a, t b, LATERAL (SELECT c.n * 2 AS x FROM t c WHERE c.n = b.n) WHERE a.n = b.n AND x > 0", 399_999),
+        (
+            """(WITH p AS (SELECT a.n AS i, b.n AS j FROM t a, t b)
+                SELECT *, (SELECT sum(n * 2) FROM t WHERE n = i) AS x FROM p) WHERE i = j AND x > 0""",
+            399_999,
+        ),
+    ],
+    ids=["in", "not-in", "computed-correlation", "on", "lateral", "with"],
+)
+def test_a_risky_item_does_not_cost_a_join_its_key(rows, count, new_cluster, tables, write_table):
+    """There are 10¹¹ pairs."""
+    write_table("t", "SELECT range AS n FROM range(400000)")
+    client = new_cluster(tables).start(1, 1).client()
+
+    query = client.submit(f"SELECT count(*) FROM {rows}")["id"]
+    client.wait_ended(query)
+    assert client.result(query).rows == [(count,)]
+
+
 @pytest.mark.parametrize("cast", ["TRY_CAST(day AS timestamp(9))", "try(CAST(CAST(day AS timestamp) AS timestamp(9)))"])
 @pytest.mark.parametrize(
     "rows", ["days JOIN kept ON lower(days.k) = kept.k WHERE", "days WHERE lower(k) IN (SELECT k FROM kept) AND"]

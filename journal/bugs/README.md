@@ -290,6 +290,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [One user's requests for the profile of a long statement stopped a coordinator for everybody](security-profile-is-made-in-place.md)
 - [330 bytes of `SELECT *, *` kept a planning thread for many minutes](security-stars-double-columns.md)
 - [`trim` of a long text by many characters could not be stopped](security-trim-cannot-be-stopped.md)
+- [A cast or arithmetic in a correlated subquery's select list made a join try every pair, or fail for a dropped outer row](sql-risky-item-costs-a-key.md)
 - [A table with 1,400 data files and 1,400 equality delete files broke its worker's link again and again](tables-00-many-delete-files.md)
 - [A scan could hang if another failed or was cancelled while it loaded their shared equality deletes](tables-equality-deletes-deadlock.md)
 - [A statement at which its REST catalog failed every time never ended](writes-11-rest-keeps-failing.md)
@@ -314,6 +315,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - **Open:** [`SHOW TABLES` lists a table that is denied only by a link within it](security-listed-though-denied-by-a-link.md)
 - **Open:** [A session's own limits on scans and CPU do not hold for a query on another user's view](security-session-limits-beneath-a-view.md)
 - **Open:** [A window fails for a partition that a condition on its key drops, if that key is a float or a map](sql-condition-on-a-partition-of-floats.md)
+- **Open:** [A subquery's select list can fail for a row that its correlation drops, unless that is a plain equality](sql-correlation-does-not-guard-every-item.md)
 - **Open:** [A subquery's condition fails for a row that its correlation drops](sql-correlation-does-not-guard.md)
 - **Open:** [A valid file with an array of maps in Parquet's old two-level layout fails with `CORRUPT_FILE`](tables-legacy-array-of-maps.md)
 - **Open:** [An Iceberg table whose totals Spark has left too high fails with `CORRUPT_FILE` after PyIceberg adds to it](tables-whole-list-taken-for-cut.md)

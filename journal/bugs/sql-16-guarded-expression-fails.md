@@ -11,7 +11,8 @@ DataFusion copied the `ON` condition to the other side's key. The subquery was g
 
 **Fix.** The later arguments become a lambda, which the kernel applies to the rows that need it. For the `ON` see
 [known-04](known-04-guarded-condition-fails.md). A correlated subquery whose select list or aggregates may fail is joined to the outer
-values first, except where those depend on the latest rows of a recursion, which can be read only once.
+values first, except where those depend on the latest rows of a recursion, which can be read only once. That [did harm](sql-risky-item-costs-a-key.md), and is now done
+only in plain cases. [The others](sql-correlation-does-not-guard-every-item.md) are open.
 
 **Cost.** Such a subquery reads the outer rows twice.
 

@@ -29,6 +29,18 @@ def test_a_correlation_guards_the_condition_to_its_right(new_cluster, tables):
     assert outcome(client, f"{rows} SELECT id FROM a WHERE EXISTS (SELECT 1 FROM v WHERE {condition})") == [(1,)]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/sql-correlation-does-not-guard-every-item.md"
+)
+def test_any_correlation_guards_the_select_list(new_cluster, tables):
+    sql = "SELECT (SELECT max(10 / k) FROM (VALUES 0, 1, 2) b(k) WHERE k = {}) FROM (VALUES 1, 2) a(id) ORDER BY id"
+    with scene():
+        client = new_cluster(tables).start(1, 1).client()
+        assert outcome(client, sql.format("id")) == [(10,), (5,)]
+
+    assert outcome(client, sql.format("3 - id")) == [(5,), (10,)]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/exec-semi-join-of-unexpected-repeats.md")
 def test_a_key_that_repeats_unexpectedly_is_not_paired_with_all_its_equals(new_cluster, tables):
     """There are 10¹² pairs."""

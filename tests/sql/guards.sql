@@ -92,6 +92,22 @@ WITH a(k) AS (VALUES 0, 1, 2), b(k) AS (VALUES 0, 1, 2) SELECT k, (SELECT max(10
 --> integer, integer | [[1, 10], [2, 5]]
 WITH a(k) AS (VALUES 0, 1, 2), b(k) AS (VALUES 0, 1, 2) SELECT k, (SELECT 10 / b.k FROM b WHERE b.k = a.k) FROM a WHERE k > 0;
 --> extension integer, integer | [[1, 10], [2, 5]]
+WITH a(k) AS (VALUES 0, 1, 2), b(k) AS (VALUES BIGINT '0', 1, 2) SELECT k FROM a WHERE k > 0 AND k IN (SELECT 4 / b.k FROM b WHERE b.k = a.k);
+--> extension integer | [[2]]
+WITH a(k) AS (VALUES 0, 1, 2), b(k) AS (VALUES 0, 1, 2)
+SELECT (SELECT 10 / b.k FROM b WHERE b.k = a.k), (SELECT max(20 / b.k) FROM b WHERE b.k = a.k) FROM a WHERE k > 1;
+--> extension integer, integer | [[5, 10]]
+
+-- Nor does it fail for an outer row that is dropped later.
+WITH o(kind, v) AS (VALUES ('num', '1'), ('text', 'x')), t(id, price) AS (VALUES (1, 5), (2, 6))
+SELECT z FROM (SELECT kind, (SELECT sum(price * 2) FROM t WHERE id = CAST(v AS integer)) z FROM o) WHERE kind = 'num';
+--> bigint | [[10]]
+WITH o(kind, v) AS (VALUES ('num', '1'), ('text', 'x')), t(id, price) AS (VALUES (1, 5), (2, 6))
+SELECT z FROM o, LATERAL (SELECT price + 1 z FROM t WHERE id = CAST(v AS integer)) WHERE kind = 'num';
+--> integer | [[6]]
+WITH o(kind, v) AS (VALUES ('num', '1'), ('text', 'x')), t(id, price) AS (VALUES (1, 5), (2, 6))
+SELECT z FROM (SELECT kind, CAST(v AS integer) k FROM o), LATERAL (SELECT price + 1 z FROM t WHERE id = k) WHERE kind = 'num';
+--> integer | [[6]]
 
 -- A condition to the left guards, whatever it holds.
 WITH t(id, v) AS (VALUES (1, '7'), (2, 'x'), (3, '3')), numbers(id) AS (VALUES 1, 3)

@@ -1,7 +1,7 @@
 //! The general method. The *domain* is the set of distinct values of the outer columns. It is pushed down through
 //! the subquery until it meets something uncorrelated, and each operator on the way works for each value apart.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use datafusion::common::{Column, NullEquality, Result, ScalarValue, internal_datafusion_err, internal_err};
@@ -12,6 +12,7 @@ use datafusion::logical_expr::{
     SortExpr, Unnest, Window, binary_expr, lit, when,
 };
 use holdfast_functions::error::not_supported;
+use holdfast_functions::ops::is_risky;
 use holdfast_functions::session;
 use itertools::Itertools;
 
@@ -57,26 +58,47 @@ fn with_domain(
 /// Gives the plan, and a second mention of the part of it that has the values of `columns`. That lies beneath the
 /// joins of earlier subqueries, which keep every row: each would otherwise double the plan.
 fn share_source(plan: LogicalPlan, columns: &[Column], ids: &mut ColumnIds) -> Result<(LogicalPlan, LogicalPlan)> {
-    let keeps_rows = match &plan {
-        LogicalPlan::Projection(projection) if SharedTable::of(&projection.input).is_some() => {
-            if projection.expr.iter().all(|expr| expr.clone().unalias().try_as_col().is_some()) {
-                return Ok((plan.clone(), plan));
-            }
-            false
-        }
-        LogicalPlan::Projection(projection) => {
-            columns.iter().all(|column| projection.expr.iter().any(|expr| expr.try_as_col() == Some(column)))
-        }
-        LogicalPlan::Join(join) => join.join_type == JoinType::Left,
-        other => MarkJoin::of(other).is_some(),
-    };
-    if !keeps_rows || !columns.iter().all(|column| plan.inputs()[0].schema().has_column(column)) {
+    if let LogicalPlan::Projection(projection) = &plan
+        && SharedTable::of(&projection.input).is_some()
+        && projection.expr.iter().all(|expr| expr.clone().unalias().try_as_col().is_some())
+    {
+        return Ok((plan.clone(), plan));
+    }
+    if !has_source_beneath(&plan, columns) {
         let names = plan.schema().columns();
         let source = mention_as(&share(plan, ids)?, names)?;
         return Ok((source.clone(), source));
     }
     let (first, source) = share_source(plan.inputs()[0].clone(), columns, ids)?;
     Ok((build::with_first_input(plan, first)?, source))
+}
+
+fn has_source_beneath(plan: &LogicalPlan, columns: &[Column]) -> bool {
+    let keeps_rows = match plan {
+        LogicalPlan::Projection(projection) => {
+            SharedTable::of(&projection.input).is_none()
+                && columns.iter().all(|column| projection.expr.iter().any(|expr| expr.try_as_col() == Some(column)))
+        }
+        LogicalPlan::Join(join) => join.join_type == JoinType::Left,
+        other => MarkJoin::of(other).is_some(),
+    };
+    keeps_rows && columns.iter().all(|column| plan.inputs()[0].schema().has_column(column))
+}
+
+/// Whether the domain's source needs no later condition: nothing in it may fail, and it has no join, which may wait for its key.
+pub fn has_plain_source(mut plan: &LogicalPlan, columns: &[Column]) -> bool {
+    while has_source_beneath(plan, columns) {
+        plan = plan.inputs()[0];
+    }
+    let (mut pending, mut seen) = (vec![plan], HashSet::new());
+    while let Some(node) = pending.pop() {
+        if node.expressions().iter().any(is_risky) || matches!(node, LogicalPlan::Join(_)) {
+            return false;
+        }
+        pending.extend(node.inputs());
+        pending.extend(SharedTable::of(node).filter(|table| seen.insert(table.id)).map(|table| &table.plan));
+    }
+    true
 }
 
 /// A NULL is a value of the domain like any other.

@@ -123,7 +123,7 @@ fn only_column(plan: &LogicalPlan) -> Result<Column> {
 
 fn decorrelate(left: LogicalPlan, right: LogicalPlan, reads: Reads, ids: &mut ColumnIds) -> Result<Decorrelated> {
     let correlation = Correlation::between(&left, &right)?;
-    if reads == Reads::Many && pull_up::would_meet_other_rows(&right, &correlation)? {
+    if prefers_domain(&left, &right, &correlation, reads)? {
         return domain::decorrelate(left, &right, &correlation, ids);
     }
     match pull_up::pull_up(&right, &correlation, ids)? {
@@ -133,6 +133,15 @@ fn decorrelate(left: LogicalPlan, right: LogicalPlan, reads: Reads, ids: &mut Co
         }
         None => domain::decorrelate(left, &right, &correlation, ids),
     }
+}
+
+/// The domain keeps a subquery from failing for rows that no outer row asks for. But it meets no later condition, not even
+/// the key of `IN`. So it is preferred only where it can neither multiply rows nor fail.
+fn prefers_domain(left: &LogicalPlan, right: &LogicalPlan, correlation: &Correlation, reads: Reads) -> Result<bool> {
+    Ok(reads == Reads::Many
+        && pull_up::would_meet_other_rows(right, correlation)?
+        && pull_up::only_equates_columns(right, correlation)?
+        && domain::has_plain_source(left, &correlation.columns))
 }
 
 /// Without the operators at its top that give a row if and only if they get one.

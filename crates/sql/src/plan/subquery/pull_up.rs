@@ -8,7 +8,7 @@ use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{
     Aggregate, BinaryExpr, Expr, Join, JoinType, LogicalPlan, Operator, Projection, binary_expr,
 };
-use holdfast_functions::ops::is_risky;
+use holdfast_functions::ops::{is_risky, is_trivial};
 use itertools::Itertools;
 
 use super::MarkJoin;
@@ -29,6 +29,15 @@ pub fn would_meet_other_rows(subquery: &LogicalPlan, correlation: &Correlation) 
         Ok(computes && node.expressions().iter().any(is_risky) && correlation.is_in_plan(node)?)
     };
     subquery.exists(is_exposed)
+}
+
+/// Whether the subquery does nothing with the outer columns but equate them, as they are, with something of its own.
+pub fn only_equates_columns(subquery: &LogicalPlan, correlation: &Correlation) -> Result<bool> {
+    let is_plain = |conjunct: &Expr| {
+        !correlation.is_in(conjunct)
+            || as_equality(conjunct.clone(), correlation).is_some_and(|(_, _, outer)| is_trivial(&outer))
+    };
+    Ok(!subquery.exists(|node| Ok(!node.expressions().iter().flat_map(split_conjunction).all(is_plain)))?)
 }
 
 pub fn pull_up(plan: &LogicalPlan, correlation: &Correlation, ids: &mut ColumnIds) -> Result<Option<Pulled>> {

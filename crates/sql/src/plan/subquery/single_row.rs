@@ -15,7 +15,7 @@ use datafusion::physical_expr::create_physical_expr;
 use holdfast_functions::{is_repeatable_aggregate, only_row, session};
 
 use super::outer::Correlation;
-use super::{Decorrelated, Reads, domain, only_column, pull_up};
+use super::{Decorrelated, Reads, domain, only_column, prefers_domain, pull_up};
 use crate::plan::{ColumnIds, build};
 
 pub fn has_one_row(plan: &LogicalPlan) -> bool {
@@ -59,7 +59,7 @@ pub fn join(left: LogicalPlan, right: &LogicalPlan, reads: Reads, ids: &mut Colu
             build::project(join(left, &projection.input, reads, ids)?, kept, computed)
         }
         LogicalPlan::Aggregate(aggregate) => {
-            let pulled = match reads == Reads::Many && pull_up::would_meet_other_rows(right, &correlation)? {
+            let pulled = match prefers_domain(&left, right, &correlation, reads)? {
                 true => None,
                 false => pull_up::through_aggregate(aggregate, &correlation, ids)?,
             };
