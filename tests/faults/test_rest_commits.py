@@ -729,3 +729,107 @@ def test_a_search_for_a_table_ends_though_others_keep_moving(lake):
 
     wait_until(lambda: len(moves) > 8 or lake.client.status(query)["state"] in ("complete", "failed"), "its end")
     assert lake.client.status(query)["state"] == "complete"
+
+
+@pytest.mark.parametrize("is_seen_twice", [False, True])
+def test_a_search_is_not_misled_by_two_tables_that_swap_their_names(is_seen_twice, lake):
+    """In three passes they swap between the two loads, so that one of them is seen under both names."""
+
+    def swap() -> None:
+        for old, new in [("t", "tmp"), ("u", "t"), ("tmp", "u")]:
+            lake.other.rename_table((lake.schema, old), (lake.schema, new))
+        names.reverse()
+
+    def begin() -> None:
+        swap()
+        lake.gateway.on(f"^GET [^ ]*/{lake.schema}/tables[ ?]", listing, 3)
+        lake.gateway.on(f"^GET [^ ]*/{lake.schema}/tables/[tu] ", load, ALWAYS)
+
+    def listing(request: Request) -> Answer:
+        first, second = names if is_seen_twice else reversed(names)
+        has_swapped = threading.Event()
+        due.update({first: (has_swapped, True), second: (has_swapped, False)})
+        return request.forward()
+
+    def load(request: Request) -> Answer:
+        has_swapped, is_first = due.pop(request.path[-1], (None, False))
+        if is_first:
+            answer = request.forward()
+            swap()
+            has_swapped.set()
+            return answer
+        if has_swapped:
+            has_swapped.wait(60)
+        return request.forward()
+
+    # The first is that of the table that the statement means.
+    names, due = ["t", "u"], {}
+    lake.direct(table(1), table(2, "u"))
+    lake.keep(COMMIT, begin)
+
+    ending = lake.run("INSERT INTO t VALUES 3")
+
+    rows = sorted(n for rows in lake.contents().values() for n in rows)
+    assert (ending, rows) in [("complete", [1, 2, 3]), ("COMMIT_CONFLICT", [1, 2])]
+
+
+def kill_owner_at(lake: Lake, sql: str, pattern: str, arrives: bool) -> str:
+    is_accepted, owner = threading.Event(), lake.cluster.coordinators[-1]
+    struck = (lake.lose_answer if arrives else lake.keep)(pattern, lambda: is_accepted.wait() and owner.kill())
+    query = lake.submit(sql)
+    is_accepted.set()
+    wait_until(lambda: struck, "the owner to die")
+    return query
+
+
+def replace_owner(lake: Lake, url: str, direct: str, **settings: object) -> None:
+    first = next(node for node in lake.cluster.nodes if node.role == "coordinator")
+    lake.cluster.add_coordinator(port=urlsplit(first.url).port, catalog=[f"lake={url}", f"direct={direct}"], **settings)
+
+
+@pytest.fixture(scope="module")
+def another_server(tmp_path_factory):
+    with IcebergRest(tmp_path_factory.mktemp("another-server")) as server:
+        yield server
+
+
+LAST_REQUESTS = {"insert": COMMIT, "create table": PUBLISH, "create view": PUBLISH, "drop table": TAKE}
+
+
+@pytest.mark.parametrize(
+    ("kind", "other"), [*((kind, "server") for kind in LAST_REQUESTS), ("insert", "namespace"), ("insert", "warehouse")]
+)
+def test_another_catalog_of_the_same_name_gives_no_verdict(kind, other, mortal, iceberg_rest, another_server, tmp_path):
+    lake, (before, sql, *_) = mortal, STATEMENTS[kind]
+    urls = {
+        "server": another_server.url,
+        "namespace": f"{iceberg_rest.url}?namespace={lake.schema}",
+        "warehouse": f"warehouse:{tmp_path}/warehouse",
+    }
+    lake.direct("SELECT 1", *before)
+    query = kill_owner_at(lake, sql, LAST_REQUESTS[kind], arrives=kind == "drop table" or other != "server")
+    replace_owner(lake, urls[other], iceberg_rest.url, stall_seconds=2)
+    assert lake.ending(query) == "COMMIT_UNKNOWN"
+
+
+def test_a_write_waits_for_a_coordinator_that_has_its_catalog(mortal, iceberg_rest, another_server):
+    lake = mortal
+    lake.direct(table(1))
+    query = kill_owner_at(lake, "INSERT INTO t VALUES 2", COMMIT, arrives=False)
+    with Gateway(another_server.url) as other:
+        replace_owner(lake, other.url, iceberg_rest.url, stall_seconds=3600)
+        looks = lambda: sum(it.path.endswith("/tables/t") for it in list(other.seen))  # noqa: E731
+        wait_until(lambda: looks() > 2 or lake.client.status(query)["state"] == "complete", "further tries")
+        lake.cluster.coordinators[-1].kill()
+    replace_owner(lake, lake.gateway.url, iceberg_rest.url)
+    assert (lake.ending(query), lake.contents()) == ("complete", {"t": [1, 2]})
+
+
+@pytest.mark.parametrize("arrives", [False, True])
+@pytest.mark.parametrize("kind", [*LAST_REQUESTS, "rename"])
+def test_a_write_is_finished_by_another_way_to_its_catalog(kind, arrives, mortal, iceberg_rest):
+    lake, (before, sql, after, _) = mortal, STATEMENTS[kind]
+    lake.direct("SELECT 1", *before)
+    query = kill_owner_at(lake, sql, LAST_REQUESTS.get(kind, RENAME), arrives)
+    replace_owner(lake, iceberg_rest.url, iceberg_rest.url)
+    assert (lake.ending(query), lake.contents()) == ("complete", after)

@@ -1,10 +1,11 @@
 //! Tables and views by their exact place in a catalog, which may be a private one, and what the catalog has there.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_protocol::ErrorCode;
 use holdfast_tables::error::{Result, decoding};
+use itertools::Itertools;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -17,9 +18,15 @@ use crate::write::{Intent, Kind, will_pass};
 /// With a statement's token after it, it marks a name that only this statement uses. SQL cannot reach such a name.
 const PRIVATE: &str = "holdfast_private_";
 const TOKEN_DIGITS: usize = 32;
+/// Version 1 may have none.
+const NO_UUID: &str = "00000000-0000-0000-0000-000000000000";
 const NAMESPACES_AT_ONCE: usize = 4;
 const LOADS_AT_ONCE: usize = 8;
 const SEARCH_PASSES: usize = 2;
+/// With those that prove nothing.
+const MOST_PASSES: usize = 4;
+/// At each of two names, before they are taken for two registrations of one table.
+const LOOKS_AT_TWINS: usize = 3;
 const MOST_LISTINGS: usize = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -45,6 +52,15 @@ pub enum Search {
     Gone,
     /// It is in no part of the catalog that could be read, or cannot be told from a copy.
     Incomplete,
+}
+
+/// What a pass has seen.
+#[derive(Default)]
+struct Seen {
+    /// The tables that have the UUID, of which nothing else shows that they are the one that is meant.
+    others: Vec<(Place, Found)>,
+    /// The UUID that each of the other names had when it was loaded.
+    strangers: Vec<(String, Place)>,
 }
 
 #[derive(Clone, Copy)]
@@ -127,8 +143,7 @@ impl Found {
     fn new(Loaded { metadata_location: metadata_file, metadata }: Loaded) -> Result<Self> {
         let Head { uuid, location, properties, refs } =
             decoding(&metadata_file, || serde_json::from_str(metadata.get()))?;
-        // Version 1 may have none.
-        let uuid = uuid.map_or_else(|| "00000000-0000-0000-0000-000000000000".to_owned(), |it| it.to_lowercase());
+        let uuid = uuid.map_or_else(|| NO_UUID.to_owned(), |it| it.to_lowercase());
         Ok(Self {
             uuid,
             location,
@@ -227,10 +242,15 @@ impl RestCatalog {
     /// Like [`Self::search`]. A table that is registered a second time keeps its UUID, so one of which nothing else shows
     /// that it is the one that is meant counts only if it is alone.
     pub(super) async fn search_for(&self, sought: Sought<'_>, was_at: &Place) -> Result<Search> {
-        let (mut outcome, mut others) = self.search_in(sought, &was_at.namespace).await?;
-        for _ in 0..SEARCH_PASSES {
-            if matches!(outcome, Search::Found(..)) {
-                return Ok(outcome);
+        let (mut outcome, first) = self.search_in(sought, &was_at.namespace).await?;
+        if matches!(outcome, Search::Found(..)) {
+            return Ok(outcome);
+        }
+        let mut others = if self.has_seen_a_swap(&first).await { Vec::new() } else { first.others };
+        let (mut passes, mut in_vain) = (0, 0);
+        while passes < SEARCH_PASSES {
+            if passes + in_vain == MOST_PASSES {
+                return self.give_up_search(sought);
             }
             let namespaces = match self.namespaces(true).await {
                 Err(error) if error.code == ErrorCode::PermissionDenied => {
@@ -240,17 +260,24 @@ impl RestCatalog {
                 namespaces => Vec::from_iter(namespaces?.iter().map(|levels| levels.join(LEVEL_SEPARATOR))),
             };
             let searches = Vec::from_iter(namespaces.iter().map(|it| self.search_in(sought, it)));
-            let (mut searches, mut of_pass) = (stream::iter(searches).buffer_unordered(NAMESPACES_AT_ONCE), Vec::new());
+            let (mut searches, mut seen) =
+                (stream::iter(searches).buffer_unordered(NAMESPACES_AT_ONCE), Seen::default());
             while let Some((next, more)) = searches.try_next().await? {
                 match next {
                     Search::Found(..) => return Ok(next),
                     Search::Incomplete => outcome = next,
                     Search::Gone => {}
                 }
-                of_pass.extend(more);
+                seen.others.extend(more.others);
+                seen.strangers.extend(more.strangers);
             }
-            if of_pass.len() >= others.len() {
-                others = of_pass;
+            if self.has_seen_a_swap(&seen).await {
+                in_vain += 1;
+                continue;
+            }
+            passes += 1;
+            if seen.others.len() >= others.len() {
+                others = seen.others;
             }
         }
         Ok(match (others.pop(), others.is_empty()) {
@@ -260,40 +287,61 @@ impl RestCatalog {
         })
     }
 
-    /// With the other tables that have the UUID. If one is gone by the time that it is loaded, the namespace is listed again,
-    /// and only what is new to it is loaded: a pass over all of a busy one would always lose another.
-    async fn search_in(&self, sought: Sought<'_>, namespace: &str) -> Result<(Search, Vec<(Place, Found)>)> {
-        let (Sought { uuid, is_it, is_last_try }, mut others) = (sought, Vec::new());
-        let mut strangers = HashSet::new();
+    /// Tables that exchange names during a pass can hide one, but then another is seen twice. So is a table that is
+    /// registered twice, which stays under both names.
+    async fn has_seen_a_swap(&self, seen: &Seen) -> bool {
+        let strangers = seen.strangers.iter().map(|(uuid, place)| (uuid, place));
+        let public = strangers.filter(|(_, place)| !is_private(&place.namespace) && !is_private(&place.name));
+        let by_uuid = public.chain(seen.others.iter().map(|(place, found)| (&found.uuid, place))).into_group_map();
+        for (uuid, places) in &by_uuid {
+            let looks = if places.len() > 1 && *uuid != NO_UUID { LOOKS_AT_TWINS * places.len() } else { 0 };
+            for place in places.iter().cycle().take(looks) {
+                if !matches!(self.load_if_meant(Kind::Table, place, uuid).await, Ok(Some(_))) {
+                    return true;
+                }
+            }
+        }
+        false
+    }
+
+    fn give_up_search(&self, sought: Sought<'_>) -> Result<Search> {
+        sought
+            .is_last_try
+            .then_some(Search::Incomplete)
+            .ok_or_else(|| self.client.unavailable("its tables keep moving"))
+    }
+
+    /// If a table is gone by the time that it is loaded, the namespace is listed again, and only what is new to it is
+    /// loaded: a pass over all of a busy one would always lose another.
+    async fn search_in(&self, sought: Sought<'_>, namespace: &str) -> Result<(Search, Seen)> {
+        let (Sought { uuid, is_it, is_last_try }, mut seen) = (sought, Seen::default());
         for _ in 0..MOST_LISTINGS {
             let mut places = match self.places_in(Kind::Table, namespace).await {
-                Err(error) if error.code == ErrorCode::PermissionDenied => return Ok((Search::Incomplete, others)),
-                places => places?,
+                Err(error) if error.code == ErrorCode::PermissionDenied => return Ok((Search::Incomplete, seen)),
+                places => BTreeSet::from_iter(places?),
             };
-            places.retain(|place| !strangers.contains(&place.name));
+            seen.strangers.retain(|(_, place)| places.remove(place));
             let loads = places.into_iter().map(|place| async move { (self.load_at(Kind::Table, &place).await, place) });
             let mut loads = stream::iter(Vec::from_iter(loads)).buffer_unordered(LOADS_AT_ONCE);
             let (mut outcome, mut has_moved) = (Search::Gone, false);
-            others.clear();
+            seen.others.clear();
             while let Some((loaded, place)) = loads.next().await {
                 match loaded {
                     Ok(Some(found)) if found.uuid.eq_ignore_ascii_case(uuid) => match is_it(&found) {
-                        true => return Ok((Search::Found(place, found), others)),
-                        false => others.push((place, found)),
+                        true => return Ok((Search::Found(place, found), seen)),
+                        false => seen.others.push((place, found)),
                     },
-                    Ok(Some(_)) => drop(strangers.insert(place.name)),
+                    Ok(Some(found)) => seen.strangers.push((found.uuid, place)),
                     Ok(None) => has_moved = true,
                     Err(error) if will_pass(&error) && !is_last_try => return Err(error),
                     Err(_) => outcome = Search::Incomplete,
                 }
             }
             if !has_moved {
-                return Ok((outcome, others));
+                return Ok((outcome, seen));
             }
         }
-        is_last_try
-            .then_some((Search::Incomplete, others))
-            .ok_or_else(|| self.client.unavailable("its tables keep moving"))
+        Ok((self.give_up_search(sought)?, seen))
     }
 }
 

@@ -194,6 +194,10 @@ impl Writable for RestCatalog {
         locks::needed(self, intent).await
     }
 
+    fn root(&self) -> Option<String> {
+        Some(self.digests())
+    }
+
     async fn commit(&self, commit: &Commit<'_>, storage: &Storage) -> Result<Settled, Unsettled> {
         Committer::new(self, storage, commit).map_err(Unsettled::InDoubt)?.run().await
     }

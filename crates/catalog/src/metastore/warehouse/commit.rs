@@ -65,7 +65,7 @@ impl<'a> Committer<'a> {
                 self.tidy_up(&receipt.edits).await;
                 return Ok(receipt.verdict().into());
             }
-            if let Some(root) = self.other_root()? {
+            if let Some(root) = self.other_root() {
                 return self.leave_to(root);
             }
             match offered.take() {
@@ -103,16 +103,15 @@ impl<'a> Committer<'a> {
         is_first
     }
 
-    fn other_root(&self) -> Result<Option<&'a str>> {
-        let Some(root) = self.intent.root.as_deref() else { return Ok(None) };
-        let is_ours = parse_address(root)?.below(&self.warehouse.root).is_some_and(|way| way.as_ref().is_empty());
-        Ok((!is_ours).then_some(root))
+    /// That of a REST catalog is no address.
+    fn other_root(&self) -> Option<&'a str> {
+        let way = |root| parse_address(root).ok()?.below(&self.warehouse.root);
+        self.intent.root.as_deref().filter(|root| way(root).is_none_or(|way| !way.as_ref().is_empty()))
     }
 
     /// Only the warehouse that the statement means can say what became of an earlier try. A peer may have that one.
     fn leave_to(&self, root: &str) -> Result<Settled, Unsettled> {
-        let why =
-            format!("it is in the warehouse {root}, but this coordinator has {} by that name", self.warehouse.root);
+        let why = format!("it is in the catalog {root}, but this coordinator has {} by that name", self.warehouse.root);
         let error = |code| QueryError::new(code, format!("cannot change '{}': {why}", self.intent));
         match (self.commit.in_doubt, self.commit.is_overdue) {
             (false, _) => Ok(Verdict::Refused(error(ErrorCode::NotSupported)).into()),

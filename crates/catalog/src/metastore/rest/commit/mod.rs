@@ -13,6 +13,7 @@
 
 mod create;
 mod drop;
+mod elsewhere;
 mod guard;
 pub mod locks;
 mod table;
@@ -30,6 +31,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use self::create::New;
+use self::elsewhere::another_url;
 use self::tidy::Tidier;
 use super::RestCatalog;
 use super::client::{Answer, Request};
@@ -52,6 +54,9 @@ const LAST_ADDED: i32 = -1;
 struct Note {
     /// The private name from which a new relation is renamed, or to which one that is dropped is.
     holding: Option<Place>,
+    /// By a coordinator with another URL than the intent's. Earlier releases do not write it.
+    #[serde(default)]
+    is_held_elsewhere: bool,
     /// The schema of a new relation has no properties, and could be given none.
     has_bare_schema: bool,
     /// A rename has signed its relation, so any other signature there is a later one.
@@ -114,11 +119,11 @@ impl<'a> Committer<'a> {
     }
 
     async fn settle(&mut self) -> Result<Settled, Unsettled> {
-        let home = match self.catalog.place(&self.intent.schema, &self.intent.name) {
-            Ok(home) => home,
+        let outcome = match self.catalog.home_of(self.intent) {
+            Ok(home) => self.carry_out(&home).await,
+            Err(_) if self.in_doubt || self.note.holding.is_some() => self.leave_to_a_peer(),
             Err(error) => return Ok(Verdict::Refused(error).into()),
         };
-        let outcome = self.carry_out(&home).await;
         let error = match self.commit.weigh(outcome).await {
             Ok(settled) => return Ok(settled),
             Err(error) => error,
@@ -134,7 +139,18 @@ impl<'a> Committer<'a> {
         }
     }
 
+    /// One of them may have the URL with which the statement was begun.
+    fn leave_to_a_peer(&self) -> Result<Settled> {
+        match self.in_doubt && self.commit.is_overdue {
+            true => Ok(self.intent.unknown(&another_url(self.intent))),
+            false => Err(self.catalog.client.unavailable(another_url(self.intent))),
+        }
+    }
+
     async fn carry_out(&mut self, home: &Place) -> Result<Settled> {
+        if self.may_be_elsewhere(home).await? {
+            return self.leave_to_a_peer();
+        }
         let (intent, namespace) = (self.intent, &home.namespace);
         if !matches!(intent.operation, Operation::CreateSchema | Operation::DropSchema) {
             self.guard(namespace).await?;
@@ -221,6 +237,7 @@ impl<'a> Committer<'a> {
     /// From here on every later try looks at this place.
     async fn hold(&mut self, place: Place) -> Result<()> {
         (self.note.holding, self.is_unchecked) = (Some(place), true);
+        self.note.is_held_elsewhere |= self.has_another_url();
         self.record().await
     }
 

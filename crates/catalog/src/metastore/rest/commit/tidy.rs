@@ -93,7 +93,7 @@ impl Tidier<'_> {
     }
 
     async fn run_once(&self, holding: Option<&Place>, has_strays: bool) -> Result<()> {
-        let home = self.catalog.place(&self.intent.schema, &self.intent.name)?;
+        let home = self.catalog.home_of(self.intent)?;
         match &self.intent.operation {
             Operation::Drop(relation) => {
                 if let Some(holding) = holding {

@@ -114,7 +114,7 @@ impl Committer<'_> {
         Ok(())
     }
 
-    async fn is_alone(&self, notice: &str) -> Result<bool> {
+    pub(super) async fn is_alone(&self, notice: &str) -> Result<bool> {
         match self.catalog.properties_of(notice).await {
             Err(error) if error.code == ErrorCode::PermissionDenied => Ok(false),
             found => Ok(found?.is_some_and(|it| it[TOKEN] == *self.intent.token && it[RIVAL].is_null())),
