@@ -220,7 +220,9 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A rule on a second name stopped reads but no writes](security-write-ignores-second-names.md)
 
 ## A node ends
+- **Open:** [Small writes to tables with large metadata end their owner, and each successor](security-commits-have-no-budget.md)
 - **Open:** [A query that has its owners killed for memory ends every coordinator that takes it over](security-query-has-its-owners-killed.md)
+- **Open:** [One user's requests for pages of many queries with long texts end a coordinator](security-waiting-requests-hold-logs.md)
 - [One query can take a worker a fifth past `--memory`](exec-06-worker-passes-its-memory.md)
 - [Three range joins and a `GROUP BY` ended the worker, and their `EXPLAIN` the coordinator](exec-09-guessed-size-makes-millions-of-partitions.md)
 - [Results that nobody read took a worker far beyond its memory](faults-08-paused-results-outgrow-a-worker.md)

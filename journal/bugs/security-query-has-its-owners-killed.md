@@ -1,8 +1,8 @@
 # A query that has its owners killed for memory ends every coordinator that takes it over
 Kind: crash. State: open.
 
-**Showed.** With a silent exit built in for one query, it ends all five coordinators in turn. We know of no real query that does this:
-an owner's [plans](known-09-wide-scans-add-up.md), [texts](security-18-texts-of-live-queries.md) and [commits](writes-25-commit-kills-every-coordinator.md) have budgets.
+**Showed.** With a silent exit built in for one query, it ends all five coordinators in turn. [A write's commit](security-commits-have-no-budget.md) really does this.
+An owner's [plans](known-09-wide-scans-add-up.md) and [texts](security-18-texts-of-live-queries.md) have budgets, and so do [the descriptions of a write's files](writes-25-commit-kills-every-coordinator.md).
 
 **Found by** the fixer of [the same for a panic](security-query-crashes-its-owners.md). [An abort](security-query-aborts-its-owners.md) is counted by now.
 
@@ -16,6 +16,6 @@ an owner's [plans](known-09-wide-scans-add-up.md), [texts](security-18-texts-of-
 - An owner could name a query when its memory runs short. But the one in hand then need not be the one that holds the memory, and a
   coordinator that is merely too small would fail sound queries for good.
 
-Cancel the query: any coordinator that has not claimed it can.
+Cancel the query: any coordinator that has not claimed it can, unless it is a write that is committing.
 
 **Test.** `tests/known_issues/test_faults.py::test_a_query_that_has_its_owners_killed_does_not_end_them_all`

@@ -1,12 +1,17 @@
 """Statements by which one user ends a coordinator, or keeps others' queries from running."""
 
+import contextlib
 import json
+import os
+import socket
+from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import urlsplit
 
 import pytest
 import requests
 
 from harness import wait_until
-from harness.known_issues import scene
+from harness.known_issues import Submission, scene
 
 GIB = 1 << 30
 
@@ -107,3 +112,64 @@ def test_a_write_that_trinos_client_cancels_as_it_starts_has_one_line(new_cluste
             wait_until(lambda: any("elapsed_ms" in line for line in lines()), "the query's line")
 
     assert len({line["at"] for line in lines()}) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/security-commits-have-no-budget.md")
+def test_a_commit_reads_no_more_than_its_coordinator_has_room_for(new_cluster, tmp_path, small_machines):
+    """By one huge manifest list, which unlike many wide tables needs no commits to overlap. The file is sparse."""
+    with scene():
+        settings = {"catalog": f"w=warehouse:{tmp_path}/w", "planning_memory": "256MiB"}
+        cluster = new_cluster(None, coordinator=settings).start(1, 1)
+        client, machines = cluster.client(), small_machines(cluster)
+        client.query("CREATE TABLE w.default.t AS SELECT 1 x")
+        [listing] = tmp_path.glob("w/default/t-*/metadata/snap-*.avro")
+        os.truncate(listing, 4 * GIB)
+        assert Submission(cluster.urls()[0], "TABLE w.default.t").wait() == 400
+        assert not machines.outgrown()
+
+    def has_ended() -> bool:
+        with contextlib.suppress(Exception):
+            return cluster.client(patience=1).status(insert.id)["error"] is not None
+        return False
+
+    if (insert := Submission(cluster.urls()[0], "INSERT INTO w.default.t VALUES 2")).wait() != 400:
+        wait_until(lambda: machines.outgrown() or has_ended(), "the write or its owner to end")
+    assert not machines.outgrown()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/security-waiting-requests-hold-logs.md")
+def test_requests_that_wait_for_room_do_not_fill_the_memory_with_their_logs(new_cluster, tables, small_machines):
+    """The logs take 1.6 GB together, and the unread pages 240 MB."""
+    with scene():
+        cluster = new_cluster(tables, coordinator={"log_cache_bytes": "16MiB"}).start(1, 1)
+        url, machines = urlsplit(cluster.urls()[0]), small_machines(cluster)
+
+        def run(page_bytes: int, comment_bytes: int) -> str:
+            client = cluster.client()
+            sql = f"SELECT rpad('', {page_bytes} + value, 'x') FROM range(1) -- {'x' * comment_bytes}"
+            query = client.submit(sql)["id"]
+            assert client.wait_ended(query)["state"] == "complete"
+            return query
+
+        with ThreadPoolExecutor(4) as threads:
+            queries = list(threads.map(lambda _: run(20_000, 4_000_000), range(400)))
+        large = run(60_000_000, 0)
+        assert not machines.outgrown()
+
+    with contextlib.ExitStack() as stack:
+
+        def ask(query: str) -> socket.socket:
+            connection = stack.enter_context(socket.create_connection((url.hostname, url.port), timeout=60))
+            head = f"GET /v1/queries/{query}/pages/0 HTTP/1.1\r\nHost: {url.netloc}\r\n"
+            connection.sendall(f"{head}Accept: application/vnd.apache.arrow.stream\r\n\r\n".encode())
+            return connection
+
+        with scene():
+            # Four of these fill the user's allowance. Further ones wait for 10 s, and so do all behind them.
+            assert [ask(large).recv(12) for _ in range(4)] == [b"HTTP/1.1 200"] * 4
+            assert not machines.outgrown()
+        with contextlib.suppress(ConnectionError):
+            asked = [(ask(large), ask(query))[1] for query in queries]
+            for connection in asked:
+                connection.recv(1)
+    assert not machines.outgrown()
