@@ -11,6 +11,7 @@ from urllib.parse import urlsplit
 
 import pyarrow as pa
 import pytest
+import requests
 
 from harness import wait_until
 from harness.known_issues import happens, outcome
@@ -460,6 +461,21 @@ def test_a_name_means_to_a_write_what_it_means_to_a_query(lake):
         assert lake.run(sql) == "ALREADY_EXISTS"
     lake.direct(f"DROP TABLE IF EXISTS {schema}.orders", f"DROP TABLE {schema}.t", f"DROP SCHEMA IF EXISTS {schema}")
     assert not lake.other.namespace_exists(schema.upper())
+
+
+def test_capitals_do_not_count_for_a_view(lake, iceberg_rest):
+    schema = f"{lake.schema}_sales"
+    lake.other.create_namespace(schema.upper())
+    lake.direct(f"CREATE VIEW {schema}.v AS SELECT 1 AS n")
+    assert (lake.direct(f"TABLE {schema}.v"), lake.direct(f"SHOW TABLES FROM {schema}")) == ([(1,)], [("v",)])
+    names = {"source": "v", "destination": "Orders"}
+    renaming = {end: {"namespace": [schema.upper()], "name": name} for end, name in names.items()}
+    requests.post(f"{iceberg_rest.url}/v1/views/rename", json=renaming, timeout=60).raise_for_status()
+    assert lake.run(table(3, f"{schema}.orders")) == "ALREADY_EXISTS"
+    assert lake.direct(f"CREATE OR REPLACE VIEW {schema}.orders AS SELECT 2 AS n", f"TABLE {schema}.orders") == [(2,)]
+    assert lake.other.list_views(schema.upper()) == [(schema.upper(), "Orders")]
+    lake.direct(f"DROP VIEW IF EXISTS {schema}.orders")
+    assert lake.other.list_views(schema.upper()) == []
 
 
 @pytest.mark.parametrize("change", ["branch", "upgrade"])

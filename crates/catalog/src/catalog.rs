@@ -19,7 +19,7 @@ use crate::iceberg::{Iceberg, Wanted, metadata_tables};
 use crate::metastore::{Definition, Metastore, refuse_overlap};
 use crate::snapshot::{Origin, Snapshot};
 use crate::table::Table;
-use crate::write::Turns;
+use crate::write::{Kind, Turns};
 use crate::{Location, MetadataTable, Selection};
 
 const FOOTER_CACHE_BYTES: u64 = 256 << 20;
@@ -86,11 +86,18 @@ impl Catalog {
 
     /// In order.
     pub async fn view_names(&self, schema: &str) -> Result<Vec<String>> {
-        Ok(self.metastore.view_names(schema).await?.into_iter().sorted().collect())
+        let mut names = self.metastore.view_names(schema).await?;
+        if names.is_empty() && self.metastore.writable().is_some() {
+            let (spelled, _) = self.list(schema).await?;
+            if spelled != schema {
+                names = self.metastore.view_names(&spelled).await?;
+            }
+        }
+        Ok(names.into_iter().sorted().collect())
     }
 
-    /// The table as it is now: every file and commit that was there before this call is in it. If no schema or table
-    /// has exactly this name, but just one differs from it only in case, that one is meant. No other schema is tried.
+    /// The table as it is now: every file and commit that was there before this call is in it. If no schema, table or
+    /// view has exactly this name, but just one differs from it only in case, that one is meant. No other schema is tried.
     pub async fn pin(&self, schema: &str, name: &str, selection: &Selection) -> Result<Option<Arc<dyn TableProvider>>> {
         self.pin_and_locate(schema, name, selection, &mut None).await
     }
@@ -111,11 +118,20 @@ impl Catalog {
         let current = loop {
             let mut found = self.snapshot(schema, name, false, wanted, location).await;
             if let Ok(None) = found {
-                if let Some(view) = self.metastore.load_view(schema, name).await? {
+                let mut view = self.metastore.load_view(schema, name).await?;
+                if view.is_none() {
+                    match self.alike(schema, name).await {
+                        Ok(Some((Kind::Table, schema, name))) => {
+                            found = self.snapshot(&schema, &name, true, wanted, location).await;
+                        }
+                        Ok(Some((Kind::View, schema, name))) => view = self.metastore.load_view(&schema, &name).await?,
+                        nothing => found = nothing.map(|_| None),
+                    }
+                }
+                if let Some(view) = view {
                     let refusal = || unsupported(format!("{name} is a view, and so has no snapshots"));
                     return (*selection == Selection::Current).then(|| Some(Arc::new(view) as _)).ok_or_else(refusal);
                 }
-                found = self.find_alike(schema, name, wanted, location).await;
             }
             match (found, pauses.next()) {
                 (Err(error), Some(pause)) if matches!(error.code, ErrorCode::SnapshotGone | ErrorCode::CorruptFile) => {
@@ -147,24 +163,25 @@ impl Catalog {
     }
 
     async fn find(&self, schema: &str, name: &str) -> Result<Option<Arc<dyn Snapshot>>> {
-        match self.snapshot(schema, name, false, Wanted::Current, &mut None).await? {
-            None => self.find_alike(schema, name, Wanted::Current, &mut None).await,
-            found => Ok(found),
+        if let Some(found) = self.snapshot(schema, name, false, Wanted::Current, &mut None).await? {
+            return Ok(Some(found));
         }
+        let Some((Kind::Table, schema, name)) = self.alike(schema, name).await? else { return Ok(None) };
+        self.snapshot(&schema, &name, true, Wanted::Current, &mut None).await
     }
 
-    async fn find_alike(
-        &self,
-        schema: &str,
-        name: &str,
-        wanted: Wanted,
-        location: &mut Option<Location>,
-    ) -> Result<Option<Arc<dyn Snapshot>>> {
-        let (schema, names) = self.list(schema).await?;
-        match meant(name, &names) {
-            Some(name) => self.snapshot(&schema, name, true, wanted, location).await,
-            None => Ok(None),
-        }
+    /// The table or view that is meant, with the metastore's own spelling of its schema and its name.
+    async fn alike(&self, schema: &str, name: &str) -> Result<Option<(Kind, String, String)>> {
+        let (schema, tables) = self.list(schema).await?;
+        Ok(self.meant_in(&schema, name, &tables).await?.map(|(kind, name)| (kind, schema, name)))
+    }
+
+    /// Among these tables and the schema's views.
+    pub(crate) async fn meant_in(&self, schema: &str, name: &str, tables: &[String]) -> Result<Option<(Kind, String)>> {
+        let views = self.metastore.view_names(schema).await?;
+        let names = Vec::from_iter(tables.iter().cloned().chain(views).unique());
+        let kind = |name: &str| if tables.iter().any(|table| table == name) { Kind::Table } else { Kind::View };
+        Ok(meant(name, &names).map(|name| (kind(name), name.to_owned())))
     }
 
     /// The schema's own spelling of its name, and its tables in order.

@@ -114,8 +114,11 @@ impl Catalog {
             true => schema.to_owned(),
             false => meant(schema, &self.metastore.schemas().await?).unwrap_or(schema).to_owned(),
         };
-        let names = if name.is_empty() { Vec::new() } else { self.metastore.table_names(&schema).await? };
-        Ok((schema, meant(name, &names).unwrap_or(name).to_owned()))
+        if name.is_empty() {
+            return Ok((schema, String::new()));
+        }
+        let found = self.meant_in(&schema, name, &self.metastore.table_names(&schema).await?).await?;
+        Ok((schema, found.map_or_else(|| name.to_owned(), |(_, name)| name)))
     }
 }
 
