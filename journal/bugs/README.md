@@ -81,11 +81,13 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [Ctrl-C with `--detach` left a write to take effect unnamed, and between two statements it was ignored](writes-ctrl-c-is-lost.md)
 - [Through REST a 403 for a view was taken for its absence, so `DROP VIEW IF EXISTS` was complete and dropped nothing](writes-denied-view-counts-as-gone.md)
 - [A write through Trino's protocol took effect after it was cancelled or had failed, if the store applied one PUT late](writes-late-put-undoes-a-withdrawal.md)
+- [Through REST `DROP TABLE IF EXISTS "a%20b"` was `complete`, and left another engine's table of that name](writes-odd-name-passes-for-absent.md)
 - [The shell and Python reported a write as refused, and a frozen coordinator then made it](writes-refused-while-on-its-way.md)
 - [A `RENAME` that was made said `TABLE_NOT_FOUND`, and moved the next table of its new name](writes-rename-moves-a-successor.md)
 - [After a restore, a committed `INSERT` said that nothing was written if its renamed table answered 503](writes-restored-write-and-503.md)
 - [Through REST two racing `DROP SCHEMA`s were both `complete`](writes-two-drops-of-a-schema.md)
 - [After an edit of the users file, a user's own running `INSERT` was unknown to them, and took effect](writes-users-file-hides-own-write.md)
+- [Through REST no query found a view whose namespace or name had a capital](writes-views-and-capitals.md)
 
 ## Wrong answers
 - **Open:** [A Hive table in a bucket gives a part of its rows while another engine renames it, or swaps its folder](tables-hive-rename-in-a-bucket.md)

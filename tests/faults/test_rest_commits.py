@@ -478,6 +478,21 @@ def test_capitals_do_not_count_for_a_view(lake, iceberg_rest):
     assert lake.other.list_views(schema.upper()) == []
 
 
+def test_a_name_that_cannot_be_sent_does_not_pass_for_absent(lake, iceberg_rest):
+    def rename(old: str, new: str) -> None:
+        ends = {"source": old, "destination": new}
+        renaming = {end: {"namespace": [lake.schema], "name": name} for end, name in ends.items()}
+        requests.post(f"{iceberg_rest.url}/v1/tables/rename", json=renaming, timeout=60).raise_for_status()
+
+    statements = ['DROP TABLE IF EXISTS "a%20b"', 'ALTER TABLE IF EXISTS "a%20b" RENAME TO u']
+    assert [lake.run(sql) for sql in statements] == ["complete"] * 2
+    lake.direct(table(1))
+    rename("t", "a%20b")
+    endings = [lake.run(sql) for sql in statements]
+    rename("a%20b", "t")
+    assert endings == ["NOT_SUPPORTED"] * 2
+
+
 @pytest.mark.parametrize("change", ["branch", "upgrade"])
 def test_an_append_goes_on_beside_a_commit_that_leaves_main_alone(change, lake):
     rows = pa.table({"n": pa.array([1], pa.int32())})

@@ -81,6 +81,9 @@ impl Catalog {
         if let Request::Rename { to_schema, to_name, .. } = &mut request {
             (*to_schema, *to_name) = self.spelled(metastore, to_schema, to_name).await?;
         }
+        if matches!(request, Request::Drop { .. } | Request::Rename { .. } | Request::DropSchema { .. }) {
+            self.check_reach(metastore, &schema, &table).await?;
+        }
         let (position, previous) = metastore.position().await?;
         let intent = Intent {
             token: Intent::new_token(),
@@ -103,6 +106,19 @@ impl Catalog {
             layout.spec.landmark = self.landmark(&planner.plan.intent, planner.metadata_folder).await?;
         }
         Ok(planner.plan)
+    }
+
+    /// Another engine may have given a name that we cannot ask for. It must not pass for one that is absent.
+    async fn check_reach(&self, metastore: &dyn Writable, schema: &str, name: &str) -> Result<()> {
+        let is_listed = match (metastore.check_name(schema, ""), metastore.check_name(schema, name)) {
+            (Err(_), _) => self.metastore.schemas().await?.iter().any(|listed| listed == schema),
+            (_, Err(_)) => self.meant_in(schema, name, &self.metastore.table_names(schema).await?).await?.is_some(),
+            _ => false,
+        };
+        match is_listed {
+            true => Err(unsupported("the catalog has that name, but it cannot be sent safely; use another engine")),
+            false => Ok(()),
+        }
     }
 
     /// The metastore's own spelling of a name. It means what it does to [`Catalog::pin`], whatever its capitals there.
