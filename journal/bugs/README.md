@@ -59,6 +59,8 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [If a warehouse's lost records were put back among later ones, a ledger that had seen neither missed a write](writes-two-histories-and-a-new-ledger.md)
 - [Through REST, of two histories that created one table, the second purged files of the first](writes-two-histories-create-one-table.md)
 - [A copy of a ledger that ran beside its original deleted the files that the original was committing](writes-two-live-histories.md)
+- [Through REST a commit whose state was unknown counted as refused if its status was 400, and left its table unreadable](writes-unknown-state-as-a-refusal.md)
+- [Through REST a table whose metadata the server could not read was taken for absent, and a new one was deleted](writes-unreadable-is-taken-for-absent.md)
 - [A write to a warehouse on a disk could be reported complete before its record would survive a power cut](writes-unsynced-record.md)
 - [A worker that lacked a table's mount wrote to its own disk, and the `INSERT` was `complete`](writes-worker-without-the-mount.md)
 

@@ -198,6 +198,36 @@ def test_a_request_that_a_gateway_has_refused_may_yet_arrive(status, lake):
     assert lake.contents() == {"t": [1]}
 
 
+def test_a_commit_whose_state_is_unknown_to_the_catalog_is_no_refusal_whatever_its_status(lake):
+    late = []
+    lake.direct(table(1))
+    lake.gateway.on(COMMIT, lambda it: late.append(it) or Answer.of_catalog(400, "CommitStateUnknownException"), 2)
+    assert lake.run("INSERT INTO t VALUES 2") == "complete"
+    late[0].forward()
+    assert lake.contents() == {"t": [1, 2]}
+
+
+def unreadable(request: Request) -> Answer:
+    """As a server answers that cannot reach the metadata files."""
+    answer = request.forward()
+    return Answer.of_catalog(404, "FileIOUnknownHostException") if answer.status == 200 else answer
+
+
+def test_a_new_table_that_the_catalog_cannot_read_is_not_taken_for_published(lake):
+    def then_a_blip(request: Request) -> Answer:
+        lake.gateway.on(f"^GET .*{lake.schema}/tables/", unreadable, 2)
+        return request.forward()
+
+    lake.gateway.on(f"^GET .*{lake.schema}/tables/t_holdfast_private_[0-9a-f]{{32}}_", then_a_blip)
+    assert (lake.run(table(1)), lake.contents()) == ("complete", {"t": [1]})
+
+
+def test_a_table_that_the_catalog_cannot_read_is_not_taken_for_dropped(lake):
+    lake.direct(table(1))
+    lake.gateway.on(f"^GET .*{lake.schema}/tables/t ", unreadable, 2)
+    assert (lake.run("DROP TABLE IF EXISTS t"), lake.contents()) == ("complete", {})
+
+
 def test_a_gateway_that_lets_no_change_through_holds_up_no_statement(lake):
     lake.direct(table(1))
     lake.gateway.on(f"{CHANGE}(?!/v1/namespaces )", lambda _: Answer(403, b"no", PAGE), ALWAYS)

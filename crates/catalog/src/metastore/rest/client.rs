@@ -25,6 +25,7 @@ use tokio::sync::OnceCell;
 use url::Url;
 
 use super::auth::Authenticator;
+use super::{Identifier, Page};
 use crate::metastore::breaker::Breaker;
 
 pub const TIMEOUT: Duration = Duration::from_secs(10);
@@ -228,14 +229,45 @@ impl Client {
         let tries = async {
             let mut pauses = BACKOFF.pauses().take(RETRIES);
             loop {
-                let reply = self.call(Method::GET, segments, query, None).await;
-                match (reply.and_then(|reply| decode(&reply)), pauses.next()) {
+                let one_try = async {
+                    let reply = self.call(Method::GET, segments, query, None).await?;
+                    let answer = decode(&reply)?;
+                    self.check_absence(segments, &reply).await.map(|()| answer)
+                };
+                match (one_try.await, pauses.next()) {
                     (Err(_), Some(pause)) => tokio::time::sleep(pause).await,
                     (answer, _) => return answer,
                 }
             }
         };
         self.breaker.run(tries).await
+    }
+
+    /// Some servers answer 404 or 400 for a relation whose metadata file they cannot read. It is still in their listing.
+    async fn check_absence(&self, segments: &[&str], reply: &Reply) -> Result<()> {
+        let (["namespaces", _, "tables" | "views", name], 400 | 404) = (segments, reply.status.as_u16()) else {
+            return Ok(());
+        };
+        let Some(error) = reply.own_error().filter(|error| !error.kind.contains("NoSuch")) else { return Ok(()) };
+        let mut token = None::<String>;
+        loop {
+            let query = Vec::from_iter(token.as_deref().map(|token| ("pageToken", token)));
+            let listing = self.call(Method::GET, &segments[..3], &query, None).await?;
+            // It has no such listing, or none for us.
+            if matches!(listing.status.as_u16(), 400 | 403..=406 | 501)
+                || listing.body.is_empty() && listing.status.is_success()
+            {
+                return Ok(());
+            }
+            let Some(page) = self.decode::<Page<Identifier>>(&listing)? else { return Ok(()) };
+            if page.items.iter().flatten().any(|listed| listed.name == *name) {
+                return Err(self.unavailable(format!("it lists {name}, but answered {} when asked for it", error.kind)));
+            }
+            token = page.next_page_token.filter(|token| !token.is_empty());
+            if token.is_none() {
+                return Ok(());
+            }
+        }
     }
 
     /// One try. After an error, the request may have been carried out, or may yet be.
@@ -248,6 +280,10 @@ impl Client {
         let with = |code| QueryError::new(code, message.clone());
         Ok(match (status.as_u16(), error.as_ref().map(|it| it.kind.as_str())) {
             (200..300, _) => Answer::Accepted(reply.body),
+            // The protocol has a 500 for it, but not every server.
+            (400..500, Some(kind)) if kind.contains("StateUnknown") => {
+                Answer::Broke(with(ErrorCode::CatalogUnavailable))
+            }
             (401 | TOKEN_EXPIRED | 429, Some(_)) => Answer::Busy(with(ErrorCode::CatalogUnavailable)),
             (403, Some(_)) => Answer::Refused(with(ErrorCode::PermissionDenied)),
             (403, None) => Answer::Barred(with(ErrorCode::PermissionDenied)),
