@@ -128,3 +128,15 @@ def finished_stages(client: Client, query: str) -> int:
 )
 def test_a_window_over_few_rows_at_a_time_is_left_alone(sql, engines):
     assert "$range_of" not in str(engines[0].query(f"EXPLAIN {sql}").rows)
+
+
+@pytest.mark.parametrize("call", ["count(DISTINCT n) OVER (PARTITION BY n / {})", "count(DISTINCT n / {}) OVER ()"])
+def test_many_distinct_calls_do_not_use_up_a_tasks_turn(call, new_cluster, tmp_path):
+    (tmp_path / "tables").mkdir()
+    client = new_cluster(tmp_path / "tables").start(1, 1).client()
+    calls = ", ".join(call.format(size) for size in range(1, 13))
+
+    query = client.submit(f"SELECT n, {calls} FROM UNNEST(sequence(0, 11)) t(n) ORDER BY n LIMIT 1")["id"]
+    client.wait_ended(query)
+    counts = range(1, 13) if "PARTITION" in call else [11 // size + 1 for size in range(1, 13)]
+    assert client.result(query).rows == [(0, *counts)]

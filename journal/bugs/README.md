@@ -261,6 +261,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [Forty `LEFT JOIN`s on one id were never planned](exec-04-many-left-joins-plan-for-ever.md)
 - [Thirty-two window totals over a million rows were never planned](exec-05-many-windows-plan-for-ever.md)
 - [A range join whose held side did not fit tried every pair of rows](exec-band-join-becomes-a-nested-loop.md)
+- [Four `count(DISTINCT) OVER` in one query spun for ever, even over ten rows](exec-distinct-windows-spin.md)
 - [`status IN (SELECT status FROM events)` tried every pair of equal rows, and so did not end](exec-semi-join-tries-every-pair.md)
 - [One request for a later page stopped a large result for good](faults-02-later-page-hangs-a-result.md)
 - [A paused result never went on if its reader's coordinator could not call the owner](faults-03-reader-cut-off-from-the-owner.md)

@@ -5,17 +5,20 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
-use datafusion::physical_plan::streaming::{PartitionStream, StreamingTableExec};
+use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 use futures::{StreamExt, TryStreamExt, stream};
-use holdfast_plan::template::Exec;
+use holdfast_plan::template::{Exec, Expr};
 use parking_lot::Mutex;
 
 use super::Batches;
+use super::batches::plain_properties;
 use super::broadcast::Charged;
 use super::spill::Spilled;
+use super::stand_in::counted;
 
 /// Calls `open` at the first poll of each execution. A join executes both its inputs at once, and the second should
 /// not start to fetch until it is wanted.
@@ -23,8 +26,7 @@ pub fn from_fn(
     schema: SchemaRef,
     open: impl Fn(Arc<TaskContext>) -> Result<Batches> + Send + Sync + 'static,
 ) -> Result<Exec> {
-    let opener = Arc::new(Opener { schema: Arc::clone(&schema), open: Arc::new(open) });
-    Ok(Arc::new(StreamingTableExec::try_new(schema, vec![opener], None, [], false, None)?))
+    Ok(Arc::new(ReadExec { properties: plain_properties(schema), open: Arc::new(open) }))
 }
 
 /// It can be executed only once.
@@ -45,25 +47,49 @@ pub fn from_rows(rows: Arc<Charged<RecordBatch>>) -> Result<Exec> {
     from_fn(rows.value.schema(), move |_| Ok(stream::iter([Ok(rows.value.clone())]).boxed()))
 }
 
-struct Opener {
-    schema: SchemaRef,
+/// DataFusion's leaf for a stream takes its part of the task's turn before it asks the stream. Ours may stand over a whole
+/// plan, so it counts afterwards, as [`yielding`](super::stand_in::yielding) does.
+struct ReadExec {
+    properties: Arc<PlanProperties>,
     open: Arc<dyn Fn(Arc<TaskContext>) -> Result<Batches> + Send + Sync>,
 }
 
-impl fmt::Debug for Opener {
+impl fmt::Debug for ReadExec {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("Opener").field("schema", &self.schema).finish_non_exhaustive()
+        f.debug_struct("ReadExec").finish_non_exhaustive()
     }
 }
 
-impl PartitionStream for Opener {
-    fn schema(&self) -> &SchemaRef {
-        &self.schema
+impl DisplayAs for ReadExec {
+    fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(self.name())
+    }
+}
+
+impl ExecutionPlan for ReadExec {
+    fn name(&self) -> &str {
+        "ReadExec"
     }
 
-    fn execute(&self, context: Arc<TaskContext>) -> SendableRecordBatchStream {
+    fn properties(&self) -> &Arc<PlanProperties> {
+        &self.properties
+    }
+
+    fn children(&self) -> Vec<&Exec> {
+        Vec::new()
+    }
+
+    fn apply_expressions(&self, _: &mut dyn FnMut(&Expr) -> Result<TreeNodeRecursion>) -> Result<TreeNodeRecursion> {
+        Ok(TreeNodeRecursion::Continue)
+    }
+
+    fn with_new_children(self: Arc<Self>, _: Vec<Exec>) -> Result<Exec> {
+        Ok(self)
+    }
+
+    fn execute(&self, _: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
         let open = Arc::clone(&self.open);
         let batches = stream::once(async move { open(context) }).try_flatten();
-        Box::pin(RecordBatchStreamAdapter::new(Arc::clone(&self.schema), batches))
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches.then(counted))))
     }
 }

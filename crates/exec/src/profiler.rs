@@ -124,7 +124,6 @@ fn name_of(operator: &Exec) -> Option<String> {
         _ if is_partial => "PartialAggregate",
         "Concat" if operator.children().len() == 1 => return None,
         "Concat" => "Union",
-        "StreamingTable" => "Read",
         "Probe" => "JoinProbe",
         "SortExec(TopK)" => "TopN",
         "WindowAgg" | "BoundedWindowAgg" => "Window",

@@ -44,11 +44,12 @@ pub fn over(input: Exec, run: impl Fn(&Exec, Arc<TaskContext>) -> Result<Batches
 /// Counts each of the input's batches against the task's turn. DataFusion's own operator for that takes its part before it
 /// asks its input, so a few of them above each other would use up every turn, and never reach a leaf.
 pub fn yielding(input: Exec) -> Exec {
-    let count = async |batch| {
-        tokio::task::coop::consume_budget().await;
-        batch
-    };
-    around(input, move |input, context| Ok(input.execute(0, context)?.then(count).boxed()))
+    around(input, |input, context| Ok(input.execute(0, context)?.then(counted).boxed()))
+}
+
+pub async fn counted<T>(batch: T) -> T {
+    tokio::task::coop::consume_budget().await;
+    batch
 }
 
 /// Like [`over`], for a step that passes the input's rows on as they are, so that all that is known of them still holds.
