@@ -9,6 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness import Cluster, Oracle, wait_until
+from harness.system.process import free_port
 
 FILES, FILE_ROWS, KEYS = 24, 40_000, 10_000
 SIZES = {"split_bytes": "1MiB", "single_task_bytes": "256KiB"}
@@ -41,7 +42,20 @@ def url(tables, s3) -> str:
 
 @pytest.fixture
 def cluster(new_cluster, url, services, proxy) -> Cluster:
-    return new_cluster(url, **services, worker_env=proxy.env, coordinator=SIZES, worker=COLD).start(coordinators=2)
+    """Every worker must be asked to read ahead, and one that lags or is warming up is not.
+
+    An idle worker's first heartbeat can take 600 ms, and by default 500 ms make it a laggard. One that starts before
+    the coordinators finds no peers, and skips its warm-up.
+    """
+    patient = SIZES | {"suspect_after_ms": 12_000}
+    cluster = new_cluster(url, **services, worker_env=proxy.env, coordinator=patient, worker=COLD)
+    ports = [free_port(), free_port()]
+    for _ in range(3):
+        cluster.add_worker(join=",".join(f"http://127.0.0.1:{port}" for port in ports))
+    for port in ports:
+        cluster.add_coordinator(port=port)
+    cluster.wait_ready()
+    return cluster
 
 
 def total(cluster: Cluster, metric: str) -> float:
