@@ -104,8 +104,7 @@ def test_the_shape_survives(name, lost, new_cluster, tpch_on_s3, services, proxy
     proxy.hold(shape.held)
     query = client.submit(shape.sql)["id"]
     wait_until(lambda: proxy.count("held"), "the store to hold a request")
-    before = client.profile(query)
-    held = max(attempt.stage for attempt in before.where(end="running"))
+    before, held = wait_until(lambda: held_stage(client.profile(query), shape), "the stage that needs it to run")
 
     if "owner" in lost:
         replace_owner(cluster, client, query)
@@ -122,6 +121,13 @@ def test_the_shape_survives(name, lost, new_cluster, tpch_on_s3, services, proxy
         made_again = {attempt.task for attempt in after.where(end="won") if cluster.node(attempt.worker).alive}
         assert interrupted in made_again, "the task that the store held was not run again"
         assert not finished or finished & made_again, "no lost output was rebuilt"
+
+
+def held_stage(profile: Profile, shape: Shape) -> tuple[Profile, int] | None:
+    """Workers read ahead, so the file may be asked for before its stage is defined."""
+    stages = scans_of_lineitem(profile.stages) if shape.held == LAST_FILE else profile.stages
+    latest = max((attempt.stage for attempt in profile.where(end="running")), default=None)
+    return (profile, latest) if latest in (stage["id"] for stage in stages) else None
 
 
 def replace_owner(cluster: Cluster, client: Client, query: str) -> None:

@@ -87,7 +87,8 @@ def test_speculative_attempts_do_not_wait_for_death_to_be_declared(
     proxy.hold(LAST_FILE)
     query = client.submit(JOIN)["id"]
     wait_until(lambda: proxy.count("held"), "the scan to stall")
-    frozen = cluster.node(client.profile(query).where(end="won")[0].worker)
+    # Workers read ahead, so the file may be asked for before any task has finished.
+    frozen = cluster.node(wait_until(lambda: client.profile(query).where(end="won"), "an output")[0].worker)
     frozen.freeze()
     proxy.release()
 
