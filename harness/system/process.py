@@ -88,12 +88,13 @@ class Process:
         return self._child.poll() is None
 
     def wait_for(self, probe: Callable[[], T], what: str, timeout: float = 120) -> T:
-        """Like `wait_until`, but fails at once, with the log, if the process exits first."""
+        """Like `wait_until`, but fails at once, with the log, if the process exits first. It may exit just after."""
 
         def checked() -> T:
-            if not self.alive:
+            was_alive, value = self.alive, probe()
+            if not (value or was_alive):
                 raise RuntimeError(f"exited with {self._child.returncode} before {what}:\n{self.tail()}")
-            return probe()
+            return value
 
         return wait_until(checked, f"{what} (see {self.log})", timeout)
 
