@@ -48,10 +48,14 @@ def test_scans_of_small_row_groups_are_shared_when_the_store_is_the_limit(new_cl
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/security-query-has-its-owners-killed.md")
 def test_a_query_that_has_its_owners_killed_does_not_end_them_all(new_cluster, tables):
-    """In this build a coordinator ends without a word when it runs a query of that name."""
+    """In this build a coordinator ends without a word when it runs a query of that name.
+
+    The query is endless, or a task that one owner had launched could complete it under the next.
+    """
+    sql = "SELECT count(*) FROM generate_series(1, 1000000000000) WHERE value % 7 = 9"
     with scene():
         cluster = new_cluster(tables, binary=paths.SABOTAGE_BINARY).start(5, 1)
-        query = Submission(cluster.urls()[0], "SELECT 1", id="kill-running-owner")
+        query = Submission(cluster.urls()[0], sql, id="kill-running-owner")
         query.wait()
 
     def has_ended() -> bool:
