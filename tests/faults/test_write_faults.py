@@ -20,7 +20,8 @@ from harness.services.s3 import s3_env
 from harness.services.trap import Trap
 from harness.workloads.writes import Place
 
-COMMITS = {"local": r"^PUT .*/_catalog/", "lake": r"^(POST .*/(tables/.+|views|namespaces)|DELETE .*)$"}
+# No commit begins with a DELETE. The collector sends those for earlier statements, and must not spring a trap.
+COMMITS = {"local": r"^PUT .*/_catalog/", "lake": r"^POST .*/(tables/.+|views|namespaces)$"}
 ORDERS = "SELECT o_orderkey AS k, o_comment AS v FROM holdfast.default.orders"
 NATIONS = "SELECT n_nationkey AS k FROM holdfast.default.nation"
 
