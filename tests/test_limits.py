@@ -70,13 +70,15 @@ def test_the_file_limits_a_user_and_queues_a_group_across_coordinators(cluster, 
 
     anns = [ann.submit(ENDLESS)["id"] for _ in range(2)]
 
+    def bobs_coordinator_is_idle() -> bool:
+        metrics = root.request("GET", "/metrics", url=cluster.urls()[1]).body.decode().splitlines()
+        return all(f'holdfast_queries{{state="{state}"}} 0' in metrics for state in ("queued", "running"))
+
     def is_held_back() -> dict | None:
+        # Or this one would wait for his last, and not for Ann's. A place is given up just after the end is shown.
+        wait_until(bobs_coordinator_is_idle, "his last query to give up its place")
         status = bob.submit(COUNT)
-        if status["waiting_for"] == "admission":
-            return status
-        # Or his next would wait for this one, and not for Ann's.
-        bob.wait_ended(status["id"])
-        return None
+        return status if status["waiting_for"] == "admission" else None
 
     # Bob's coordinator learns of them from a heartbeat. Until it has, his queries pass.
     waiting = wait_until(is_held_back, "the limit")
