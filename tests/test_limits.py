@@ -7,6 +7,7 @@ import trino
 
 from harness import Client, Cluster, QueryFailed, tpc, wait_until
 from harness.cluster.security import Security
+from harness.system.files import file_sizes
 
 MIB = 1 << 20
 COUNT = "SELECT count(*) FROM nation WHERE n_name > 'B'"
@@ -38,7 +39,7 @@ def error_of(client: Client, sql: str, **limits: str) -> tuple[str, bool]:
 
 
 def stored_bytes(cluster: Cluster) -> int:
-    return sum(file.stat().st_size for file in (cluster.folder / "store" / "pages").rglob("*") if file.is_file())
+    return sum(file_sizes(cluster.folder / "store" / "pages").values())
 
 
 def test_each_limit_has_its_own_error_that_is_not_retryable(cluster):

@@ -11,6 +11,7 @@ import pytest
 from harness import Cluster, QueryFailed, Up, paths, tpc, wait_until
 from harness.cluster import DISTRIBUTE
 from harness.cluster.security import Security
+from harness.system.files import matches
 from harness.system.wire import Connections, NoAnswer
 
 FOR_USERS = [
@@ -157,7 +158,7 @@ def test_no_secret_reaches_a_log_a_status_or_a_command_line(tmp_path, tpch, tpch
         ):
             seen.append(client.request("GET", path).body)
         seen += [Path(f"/proc/{node['pid']}/cmdline").read_bytes() for node in up.nodes()]
-        seen += [file.read_bytes() for file in tmp_path.rglob("*") if file.suffix in (".log", ".json")]
+        seen += [file.read_bytes() for file in matches(tmp_path, "**") if file.suffix in (".log", ".json")]
 
     key = security.settings["tls_key"].read_text().splitlines()[1]
     assert [text for text in (secret, key, *security.tokens.values()) if text.encode() in b"".join(seen)] == []

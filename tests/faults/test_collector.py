@@ -4,6 +4,7 @@ import secrets
 from pathlib import Path
 
 from harness import Client, Cluster, wait_until
+from harness.system.files import matches
 
 PAGED = "SELECT o_comment FROM orders WHERE o_orderkey < 20000"
 BRISK = {"sweep_seconds": 1, "retention_seconds": 2}
@@ -70,7 +71,7 @@ def test_files_that_lost_go_though_their_query_expired_before_any_sweep_got_ther
     cluster.add_coordinator(**BRISK, **warehouse)
     wait_until(lambda: not loser.exists(), "the file to go", timeout=60)
     left = [cluster.folder / "ledger" / "verdict", cluster.folder / "store" / "writes" / query]
-    wait_until(lambda: not any(path for folder in left for path in folder.glob("*")), "its verdict and note to go")
+    wait_until(lambda: not any(matches(folder, "*") for folder in left), "its verdict and note to go")
     assert winner.exists()
 
 

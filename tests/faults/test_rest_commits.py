@@ -17,6 +17,7 @@ from harness import wait_until
 from harness.known_issues import happens, outcome
 from harness.services.gateway import Answer, Gateway, Request
 from harness.services.iceberg_rest import IcebergRest
+from harness.system.files import matches
 from harness.system.relay import Relay
 from harness.workloads.lake import ALWAYS, CHANGE, Lake, lake_cluster
 
@@ -565,7 +566,7 @@ def test_a_new_table_that_is_cancelled_before_its_first_file_leaves_no_folder(ne
     client = new_cluster(None, coordinator=settings).start(1, 0).client()
     client.submit(f"CREATE TABLE lake.{schema}.t AS SELECT 1 AS n", id="w")
     client.cancel("w")
-    wait_until(lambda: not list(folder.glob("*")), "the table's folder to go")
+    wait_until(lambda: not matches(folder, "*"), "the table's folder to go")
 
 
 def test_no_commit_names_a_file_that_is_gone(lake):

@@ -12,6 +12,7 @@ from harness import Client, Cluster, QueryFailed, wait_until
 from harness.services.gateway import Answer, Gateway, Request
 from harness.services.iceberg_rest import IcebergRest
 from harness.services.s3 import BUCKET, s3_env
+from harness.system.files import file_sizes, matches
 from harness.workloads.lake import ALWAYS
 
 ROWS = "SELECT CAST(uuid() AS varchar) AS v FROM UNNEST(sequence(1, 3))"
@@ -214,7 +215,7 @@ def test_a_create_that_was_cancelled_since_the_backup_runs_again(iceberg_rest, t
     scene = Backup(tmp_path, iceberg_rest.url, "create")
     with scene.cluster("real") as cluster:
         cluster.start(1, 0).client().cancel("w")
-        wait_until(lambda: not list((iceberg_rest.warehouse / scene.schema).glob("*")), "its folder to go")
+        wait_until(lambda: not matches(iceberg_rest.warehouse / scene.schema, "*"), "its folder to go")
     with scene.restored(workers=1) as client:
         assert client.wait_ended("w")["state"] == "complete"
 
@@ -347,7 +348,7 @@ def test_a_new_ledger_learns_of_a_warehouse_before_any_statement(tmp_path):
         cluster.start(1, 0)
         # Its folder is made first, and the position is the length of a file in that.
         marks = tmp_path / "new/ledger/warehouse"
-        wait_until(lambda: any(it.is_file() and it.stat().st_size for it in marks.rglob("*")), "its position", 30)
+        wait_until(lambda: any(file_sizes(marks).values()), "its position", 30)
     with scene.cluster("new", f"warehouse:{tmp_path}/empty") as cluster:
         answer = cluster.start(1, 0).client().request("PUT", "/v1/queries/q", {"sql": "CREATE SCHEMA lake.other"})
         assert answer.json()["error"]["code"] == "CATALOG_UNAVAILABLE"

@@ -15,6 +15,7 @@ from harness.cluster import DISTRIBUTE, Node
 from harness.cluster.illness import ILLNESSES, Patient, fragile_disk
 from harness.services.s3 import S3, s3_env
 from harness.services.store_proxy import StoreProxy
+from harness.system.files import matches
 from harness.system.network import Network
 
 # As when the tables are far larger than the caches.
@@ -311,7 +312,7 @@ def test_crashes_that_no_owner_has_heard_of_count_too(new_cluster, tpch):
     cluster.add_coordinator(sweep_seconds=1)
 
     assert cluster.client().wait_ended("q")["error"]["code"] == "QUERY_CRASHES_WORKERS"
-    wait_until(lambda: not list(outputs.glob("*")), "the records to be collected")
+    wait_until(lambda: not matches(outputs, "*"), "the records to be collected")
 
 
 @pytest.mark.parametrize(("query", "told"), [("overflow", "overflowed its stack"), ("panic-twice", "panicked")])
