@@ -63,6 +63,18 @@ that. Instead each kind of fault is repeated until it has caused a takeover, wit
 The same review repeated other tests to measure their margins. One failed a fifth of its runs on a busy machine, and that
 was [the engine's fault](memory.md#what-went-wrong).
 
+## Finding races before CI does
+Repeating the suite found little: each race showed in one run of hundreds. Three disturbances found most of them.
+
+| disturbance | what it found |
+|---|---|
+| The test pauses for up to 1.2 s before each fault and after each wait | A trap that the collector sprang, a worker that crashed before the harness saw it ready, and a query that completed between two owners' deaths |
+| Waits poll without a pause | A query that waited for its user's previous one, which had ended but still had its place |
+| Nodes stall for up to 40 ms around system calls, through `LD_PRELOAD` | A worker that read nothing ahead, because it counted as a laggard |
+
+The last is the engine's doing. An idle worker wakes every 300 ms and sends a heartbeat only if 300 ms have passed, so a
+gap can reach 600 ms, and 500 ms make it a laggard for 2 s. That costs speed alone, and is left as it is.
+
 ## Wrong guesses
 - I expected the first run of the 99 TPC-DS queries and of the lineage tests to fail in many places. All 167 passed.
 - To show that no reader of a 2,000-task stage starts over, I counted lost attempts in the query's profile. A large
