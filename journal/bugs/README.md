@@ -48,6 +48,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [An `INSERT` that a gateway had refused failed, landed later, and left its table unreadable](writes-gateways-refusal.md)
 - [Names that collide in a write moved values, or put one in two columns](writes-names-that-collide.md)
 - [Through REST, a second registration of a table was taken for it, so a committed `INSERT` failed and its files were deleted](writes-registered-copy.md)
+- [A warehouse whose disk was unmounted for a moment lost writes, made some twice, and left tables unreadable](writes-remounted-warehouse.md)
 - [`CREATE OR REPLACE` with the same columns made arrays, maps and rows NULL for other writers, branches and rollbacks](writes-replace-renumbers-nested-columns.md)
 - [`CREATE OR REPLACE` could leave a warehouse's table that Trino could not read, or a shared one that it could not write](writes-replaced-beyond-other-engines.md)
 - [A ledger that was restored or copied with its store deleted and overwrote a table's committed files](writes-restored-ledger-deletes-files.md)

@@ -57,11 +57,12 @@ impl<'a> Committer<'a> {
             if round > 2 || matches!(offered, Some(Err(_))) {
                 tokio::time::sleep(pauses.draw()).await;
             }
-            let state = log.state().await.map_err(unsettled)?;
+            let (state, hold) = log.held_state().await.map_err(unsettled)?;
             if round == 0 {
                 searched = log.before(self.intent, &state).await.map_err(unsettled)?;
             }
-            if let Some(receipt) = log.receipt(token, searched + 1..=state.position).await.map_err(unsettled)? {
+            let receipt = log.receipt(token, searched + 1..=state.position).await;
+            if let Some(receipt) = log.check_hold(&hold).await.and(receipt).map_err(unsettled)? {
                 self.tidy_up(&receipt.edits).await;
                 return Ok(receipt.verdict().into());
             }
@@ -79,7 +80,9 @@ impl<'a> Committer<'a> {
                 _ => {}
             }
             searched = searched.max(state.position);
-            let decision = match self.decide(&state).await {
+            let decision = self.decide(&state).await;
+            log.check_hold(&hold).await.map_err(unsettled)?;
+            let decision = match decision {
                 Err(error) if self.doubts(&error).await => continue,
                 Err(error) if will_pass(&error) => return Err(unsettled(error)),
                 decision => decision,

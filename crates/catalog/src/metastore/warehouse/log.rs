@@ -23,6 +23,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 
+use super::hold::Hold;
 use super::tip::{Tip, Tips};
 use crate::DEFAULT_SCHEMA;
 use crate::write::{Identity, Intent, Unsettled, Verdict};
@@ -161,7 +162,41 @@ impl Log {
 
     /// Has every record that was written before this call. If there is none that is new, it takes two requests, and two of the ledger.
     pub async fn state(&self) -> Result<Arc<State>> {
+        Ok(self.held_state().await?.0)
+    }
+
+    /// The same, for a caller that goes on to use the warehouse.
+    pub async fn held_state(&self) -> Result<(Arc<State>, Hold)> {
         let known = self.latest.lock().clone();
+        let mut hold = Hold::take(self.address(1)).await?;
+        if hold.lacks_record() && known.position == 0 {
+            // The first record may be written at any moment.
+            let state = self.look(known.clone(), &hold).await;
+            let later = Hold::take(self.address(1)).await?;
+            if later.lacks_record() {
+                return Ok((state?, hold));
+            }
+            hold = later;
+        }
+        if hold.lacks_record() {
+            return Err(hold.lost());
+        }
+        let state = self.look(known, &hold).await;
+        if let Err(error) = &state {
+            self.check_hold(&hold).await?;
+            if error.code == ErrorCode::CorruptFile {
+                self.receipts.invalidate_all();
+            }
+        }
+        Ok((state?, hold))
+    }
+
+    /// If it fails, the receipts that were read may be another folder's.
+    pub async fn check_hold(&self, hold: &Hold) -> Result<()> {
+        hold.check().await.inspect_err(|_| self.receipts.invalidate_all())
+    }
+
+    async fn look(&self, known: Arc<State>, hold: &Hold) -> Result<Arc<State>> {
         let tip = self.tips.latest().await?;
         let mut state = self.read_on(known.clone()).await?;
         let listed = self.list_from(state.position).await?;
@@ -174,6 +209,10 @@ impl Log {
                 return Err(self.gap(state.position + 1).await?);
             }
         }
+        if state.position > 0 && hold.lacks_record() {
+            return Err(hold.lost());
+        }
+        self.check_hold(hold).await?;
         let seen = if state.position < tip.position || !self.has_sample(&tip, &state).await? {
             self.branch_off(&tip, state.position).await?;
             0
@@ -385,12 +424,14 @@ impl Log {
 
     /// Offers the last record again, which changes nothing, but needs the same right as a new one.
     pub async fn try_writing(&self) -> Result<()> {
-        let position = self.state().await?.position;
+        let (state, hold) = self.held_state().await?;
+        let position = state.position;
         self.probe().await?;
         if position > 0 {
             let address = self.address(position);
             let read = async { self.storage.store(&address).await?.get(&address.path).await.map_err(internal) };
             let bytes = read.await?.bytes().await.map_err(internal)?;
+            hold.check().await?;
             create(&self.for_offers, &address, bytes.into()).await.map_err(Unsettled::into_error)?;
         }
         Ok(())

@@ -10,6 +10,7 @@
 //! A table stays in the folder in which it was created, whatever it is called later.
 
 mod commit;
+mod hold;
 mod log;
 #[cfg(test)]
 mod tests;
@@ -231,9 +232,11 @@ impl Writable for Warehouse {
     }
 
     async fn has_made(&self, intent: &Intent, _: &TableWrite, _: &Storage) -> Result<bool> {
-        let state = self.log.state().await?;
-        let receipt = self.log.receipt(&intent.token, self.log.before(intent, &state).await? + 1..=state.position);
-        Ok(receipt.await?.is_some_and(|receipt| receipt.verdict() == Verdict::Applied))
+        let (state, hold) = self.log.held_state().await?;
+        let positions = self.log.before(intent, &state).await? + 1..=state.position;
+        let receipt = self.log.receipt(&intent.token, positions).await;
+        self.log.check_hold(&hold).await?;
+        Ok(receipt?.is_some_and(|receipt| receipt.verdict() == Verdict::Applied))
     }
 
     async fn commit(&self, commit: &Commit<'_>, _: &Storage) -> Result<Settled, Unsettled> {

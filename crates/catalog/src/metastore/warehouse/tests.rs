@@ -283,6 +283,65 @@ async fn each_record_that_the_ledger_has_not_seen_is_checked_once() {
     start().schemas().await.unwrap();
 }
 
+/// Exchanges a warehouse and the folder beneath its mount.
+fn remount(root: &std::path::Path) {
+    let (other, aside) = (root.with_extension("other"), root.with_extension("aside"));
+    for (from, to) in [(root, &*aside), (&other, root), (&aside, &other)] {
+        std::fs::rename(from, to).unwrap();
+    }
+}
+
+/// A ledger during whose first write the warehouse is unmounted, which is between a commit's look and its offer.
+#[derive(Debug)]
+struct Unmounting(std::path::PathBuf, std::sync::Once);
+
+#[async_trait]
+impl Positions for Unmounting {
+    async fn highest(&self, _: &str) -> Result<(u64, Option<(u64, String)>)> {
+        Ok((0, None))
+    }
+
+    async fn raise(&self, _: &str, _: u64, _: Option<&str>) -> Result<()> {
+        self.1.call_once(|| remount(&self.0));
+        Ok(())
+    }
+}
+
+#[tokio::test]
+async fn nothing_beneath_a_warehouses_mount_counts_as_written() {
+    let disks = TempDir::new().unwrap();
+    let folder = TempDir::new_in(&disks).unwrap();
+    std::fs::create_dir(folder.path().with_extension("other")).unwrap();
+    let (writer, unlucky) = (coordinator(&folder), coordinator(&folder));
+    run(&writer, "a", create("a", IfExists::Fail)).await;
+    let (intent, query) = (plan(&writer, "b", create("a", IfExists::Fail)).await, "q".parse().unwrap());
+    let ledger = Unmounting(folder.path().into(), std::sync::Once::new());
+    unlucky.metastore.writable().unwrap().remember_in("local", Arc::new(ledger));
+    let first_try = Commit {
+        query: &query,
+        prepared_by: None,
+        was_taken_over: false,
+        intent: &intent,
+        files: Ok(Arc::new([])),
+        in_doubt: false,
+        is_overdue: false,
+        note: Bytes::new(),
+        fence: &NoFence,
+    };
+    assert!(unlucky.commit(&first_try).await.is_err());
+
+    // As if its offer had been under way.
+    let stray = serde_json::json!({"token": intent.token, "query": "q", "edits": []});
+    std::fs::create_dir_all(folder.path().join("_catalog")).unwrap();
+    std::fs::write(record(&folder, 2), stray.to_string()).unwrap();
+    assert_eq!(writer.schemas().await.unwrap_err().code, ErrorCode::CatalogUnavailable);
+
+    remount(folder.path());
+    run(&unlucky, "c", create("a", IfExists::Fail)).await;
+    assert_eq!(commit(&writer, &intent).await, Verdict::Applied);
+    assert_eq!(coordinator(&folder).table_names("default").await.unwrap(), ["a", "b", "c"]);
+}
+
 #[tokio::test]
 async fn records_that_do_not_name_the_one_before_them_are_read() {
     let (folder, _) = with_tables(&["a", "b"]).await;
