@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import resource
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -18,6 +19,12 @@ from harness.services.store_proxy import StoreProxy
 from harness.trino.server import small_trino
 from harness.workloads.load import Load, mixed_queries
 from harness.workloads.stalled import StalledScan
+
+
+def pytest_configure() -> None:
+    """Some tests open 800 connections, and a process keeps a socket for each port that its earlier tests have used."""
+    soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft, min(hard, 8192)), hard))
 
 
 @pytest.fixture(scope="session")
