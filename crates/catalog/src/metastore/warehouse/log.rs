@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_protocol::{ErrorCode, QueryError};
@@ -103,8 +103,8 @@ pub struct Log {
     probed: OnceCell<()>,
     latest: Mutex<Arc<State>>,
     receipts: Cache<u64, Arc<Receipt>>,
-    /// Held while records that the ledger has not seen are checked.
-    checking: tokio::sync::Mutex<()>,
+    /// Held while records that the ledger has not seen are checked. It says when the last check that failed began, and why.
+    checking: tokio::sync::Mutex<Option<(Instant, QueryError)>>,
     pub tips: Tips,
 }
 
@@ -221,7 +221,7 @@ impl Log {
             tip.position
         };
         if seen < state.leapt_to {
-            self.check_unseen(state.leapt_to).await?;
+            self.check_in_turn(state.leapt_to).await?;
         }
         if state.leapt_to > 0 {
             Arc::make_mut(&mut state).leapt_to = 0;
@@ -290,9 +290,20 @@ impl Log {
         Ok(())
     }
 
+    /// One failure serves all who were waiting when its check began.
+    async fn check_in_turn(&self, last: u64) -> Result<()> {
+        let asked = Instant::now();
+        let mut failure = self.checking.lock().await;
+        if let Some((_, error)) = failure.as_ref().filter(|(began, _)| *began > asked) {
+            return Err(error.clone());
+        }
+        let began = Instant::now();
+        self.check_unseen(last).await.inspect_err(|error| *failure = Some((began, error.clone())))
+    }
+
     /// Records that were lost and are put back may begin at any that the ledger has not seen, and a leap passes over that.
     async fn check_unseen(&self, last: u64) -> Result<()> {
-        let (_turn, mut checked) = (self.checking.lock().await, 0);
+        let mut checked = 0;
         loop {
             let seen = self.tips.position().await?.max(checked);
             if seen >= last {
@@ -486,4 +497,18 @@ fn unavailable(error: QueryError) -> QueryError {
         ErrorCode::PermissionDenied => error,
         _ => QueryError { code: ErrorCode::CatalogUnavailable, ..error },
     }
+}
+
+#[tokio::test]
+async fn those_who_wait_for_a_check_share_its_failure() {
+    let folder = tempfile::tempdir().unwrap();
+    let log = Log::new(Storage::new(Duration::ZERO), parse_address(folder.path().to_str().unwrap()).unwrap());
+    let turn = log.checking.lock().await;
+    let (mut first, mut second) = (Box::pin(log.check_in_turn(1)), Box::pin(log.check_in_turn(1)));
+    assert!(futures::poll!(&mut first).is_pending() && futures::poll!(&mut second).is_pending());
+    drop(turn);
+    let error = first.await.unwrap_err();
+    std::fs::write(format!("/{}", log.address(1).path), r#"{"token": "t", "query": "q", "edits": []}"#).unwrap();
+    assert_eq!(second.await, Err(error));
+    assert_eq!(log.check_in_turn(1).await, Ok(()));
 }
