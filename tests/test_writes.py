@@ -431,15 +431,20 @@ def test_the_list_of_an_append_without_totals_is_held_against_its_parents(place,
 
 
 @pytest.mark.parametrize("place", ["local"], indirect=True)
-@pytest.mark.parametrize("damage", [Path.unlink, lambda file: file.write_text("no Avro")], ids=["lost", "damaged"])
+@pytest.mark.parametrize("damage", ["lost", "no Avro", "a loop of links"])
 def test_an_append_without_totals_does_not_need_its_parents_list(place, damage):
     place.run("CREATE TABLE t AS SELECT 1 AS n")
     parents = manifest_list(place, "t")
     place.run("INSERT INTO t VALUES 2")
     keep_of_summaries(place, "t", "operation", "added-data-files")
-    damage(parents)
+    parents.unlink()
+    if damage == "no Avro":
+        parents.write_text(damage)
+    elif damage == "a loop of links":
+        parents.symlink_to(parents)
     assert place.run("SELECT sum(n) FROM t") == [(3,)]
     place.run("INSERT INTO t VALUES 3")
+    parents.unlink(missing_ok=True)
 
 
 @pytest.mark.parametrize("place", ["local"], indirect=True)

@@ -7,7 +7,7 @@ Kind: loss. State: open.
 
 **Cause.** Avro has no mark at its end, Iceberg records no length or checksum of a list, and [the totals](writes-21-insert-buries-a-damaged-list.md) are optional.
 
-**Fix.** Tried: [an append is held against its parent](tables-cut-list-of-an-append.md), which finds the cut while that is there. No more is possible where the parent has expired or there was none, where the
+**Fix.** Tried: [an append is held against its parent](tables-cut-list-of-an-append.md), which finds the cut while that is there. No more is possible where the parent's list has expired or cannot be read, where there was none, where the
 snapshot may have removed files, or where it does not say how many it added and no more than those are cut off. The table is then, byte for byte, a valid smaller one: in the test, one
 with an empty append, as `CREATE TABLE` makes. To refuse all snapshots without totals would refuse valid tables.
 

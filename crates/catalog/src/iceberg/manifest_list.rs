@@ -1,7 +1,7 @@
 //! Reads the list of a snapshot's manifests, for a scan and for the commit that carries it on.
 
 use bytes::Bytes;
-use holdfast_protocol::ErrorCode::{CorruptFile, NotSupported, PermissionDenied, SnapshotGone};
+use holdfast_protocol::ErrorCode::{CorruptFile, NotSupported, PermissionDenied, SnapshotGone, StoreUnavailable};
 use holdfast_store::Address;
 use holdfast_tables::error::{Parsed, Result, decoding};
 use holdfast_tables::storage::Storage;
@@ -99,7 +99,10 @@ impl ManifestList {
                     Ok(list) => Vec::from_iter(Self::totals(&list.manifests)),
                     // The table is valid without it.
                     Err(error)
-                        if matches!(error.code, SnapshotGone | CorruptFile | PermissionDenied | NotSupported) =>
+                        if matches!(
+                            error.code,
+                            SnapshotGone | CorruptFile | PermissionDenied | NotSupported | StoreUnavailable
+                        ) =>
                     {
                         Vec::new()
                     }
