@@ -249,9 +249,12 @@ def test_the_notes_of_many_wide_tables_are_swept_a_few_at_a_time(new_cluster, tm
     assert not machines.outgrown()
 
 
-def test_chains_of_conditions_in_brackets_add_up(new_cluster, tables):
+@pytest.mark.parametrize("chain", ["({})", "NOT NOT ({})"])
+def test_chains_of_conditions_in_brackets_add_up(new_cluster, tables, chain):
     def condition(chains: int) -> str:
-        return " OR ".join(f"({' OR '.join(f'value > {i * 300 + k}' for k in range(300))})" for i in range(chains))
+        return " OR ".join(
+            chain.format(" OR ".join(f"value > {i * 300 + k}" for k in range(300))) for i in range(chains)
+        )
 
     client = new_cluster(tables).start(1, 1).client()
     assert outcome(client, f"SELECT count(*) FROM range(9) WHERE {condition(3)}") == [(8,)]

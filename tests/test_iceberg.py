@@ -1,6 +1,7 @@
 """Iceberg tables that pyiceberg wrote, read through a real cluster."""
 
 import datetime as dt
+import json
 import re
 import shutil
 import uuid
@@ -14,7 +15,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from pyiceberg import transforms, types
-from pyiceberg.manifest import FileFormat, PartitionFieldSummary
+from pyiceberg.manifest import FileFormat, ManifestWriter, PartitionFieldSummary
 from pyiceberg.table import Table
 
 from harness import Cluster, QueryFailed
@@ -386,6 +387,24 @@ def test_a_delete_that_is_filed_under_a_later_spec_applies_to_the_file_that_it_n
     bounds = {2147483646: old.file_path.encode()}
     delete_positions(table, misfiled, [0], lower_bounds=bounds, upper_bounds=bounds)
     assert (lake.ids(table), lake.ids(table, "part = 7")) == ([2, 3], [2])
+
+
+@pytest.mark.parametrize("names_its_file", [True, False])
+def test_a_delete_without_the_partition_of_its_manifests_spec_is_read_if_it_names_its_file(lake, names_its_file):
+    table = lake.create(numbered([0], part=[7]).schema)
+    table.append(numbered([1, 2], part=[7, 7]))
+    with table.update_spec() as spec:
+        spec.add_identity("part")
+    [old], said = data_files(table), ManifestWriter._meta.fget
+    latest = {"partition-spec": json.dumps([field.model_dump() for field in table.spec().fields])}
+    bounds = {2147483646: old.file_path.encode()} if names_its_file else {}
+    with mock.patch.object(ManifestWriter, "_meta", property(lambda writer: said(writer) | latest)):
+        delete_positions(table, old, [0], lower_bounds=bounds, upper_bounds=bounds)
+    if names_its_file:
+        assert lake.ids(table) == [2]
+    else:
+        with pytest.raises(QueryFailed, match="lack the partition"):
+            lake.ids(table)
 
 
 def test_equality_deletes_apply_to_older_rows_in_their_scope(lake):

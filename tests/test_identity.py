@@ -150,19 +150,21 @@ def test_a_service_reads_no_result_that_took_its_users_own_token(provider, beari
 
 
 def test_a_token_without_a_group_reads_no_result_that_took_it(new_cluster, tpch, tmp_path):
-    groups = {"cat": ["finance", "chess"], "dan": ["finance", "chess"], "rita": ["ops"]}
+    groups = {"cat": ["finance", "chess"], "dan": ["finance", "chess"], "eve": ["finance"], "rita": ["ops"]}
     with OidcProvider(tmp_path, groups) as provider:
         oidc = f"[oidc]\nissuer = '{provider.issuer}'\naudience = '{AUDIENCE}'\nadmin_group = 'ops'\n"
         (tmp_path / "users.toml").write_text(oidc)
-        (tmp_path / "access.toml").write_text('rule = [{ groups = ["fin*"], allow = ["read"] }]')
+        (tmp_path / "access.toml").write_text(
+            'rule = [{ groups = ["guests"], allow = [] }, { groups = ["fin*", "audit"], allow = ["read"] }]'
+        )
         settings = {"users": tmp_path / "users.toml", "access": tmp_path / "access.toml"}
         cluster = new_cluster(tpch, coordinator=settings, env={"HOLDFAST_CLUSTER_SECRET": "x" * 32})
         cluster.start(1, 1, token=provider.token("rita"))
-        for name in "cat", "dan":
+        for name in "cat", "dan", "eve":
             cluster.client(token=provider.token(name)).query("TABLE nation", id=name)
 
         provider.stop()
-        groups.update(cat=["chess"], dan=["finance"])
+        groups.update(cat=["chess"], dan=["finance", "audit"], eve=["finance", "guests"])
         provider.start()
         cat, dan = (cluster.client(token=provider.token(name)) for name in ("cat", "dan"))
         wait_until(lambda: status(cat) == 200, "the provider's new key", interval=0.5)
@@ -170,6 +172,7 @@ def test_a_token_without_a_group_reads_no_result_that_took_it(new_cluster, tpch,
         assert (status(cat, "/v1/queries/cat/pages/0"), status(dan, "/v1/queries/dan/pages/0")) == (404, 200)
         listed = [[it["id"] for it in user.request("GET", "/v1/queries").json()["queries"]] for user in (cat, dan)]
         assert listed == [[], ["dan"]]
+        assert status(cluster.client(token=provider.token("eve")), "/v1/queries/eve/pages/0") == 404
 
 
 def test_a_lesser_token_of_the_same_name_reads_nothing_but_hears_of_a_write(provider, new_cluster, tmp_path):

@@ -102,7 +102,7 @@ def assert_stops(cluster: Cluster) -> None:
     assert cluster.client().query(COUNT).rows == [(23,)]
 
 
-def assert_threads_stand_still(cluster: Cluster) -> None:
+def threads_stand_still(cluster: Cluster) -> bool:
     """A step that is only starved wakes twice a second."""
 
     def nanoseconds_run() -> dict[str, str]:
@@ -111,9 +111,7 @@ def assert_threads_stand_still(cluster: Cluster) -> None:
             computing = (thread for thread in threads if (thread / "comm").read_text() == "compute\n")
             return {thread.name: (thread / "schedstat").read_text().split()[0] for thread in computing}
 
-    wait_until(
-        lambda: (before := nanoseconds_run()) and not time.sleep(1) and nanoseconds_run() == before, "stillness", 20
-    )
+    return bool(before := nanoseconds_run()) and not time.sleep(1) and nanoseconds_run() == before
 
 
 @pytest.mark.parametrize("sql", ENDLESS.values(), ids=ENDLESS.keys())
@@ -122,7 +120,7 @@ def test_a_cancel_frees_the_cores(sql, cluster):
 
     assert cluster.client().cancel(query)["state"] == "cancelled"
     assert_stops(cluster)
-    assert_threads_stand_still(cluster)
+    wait_until(lambda: threads_stand_still(cluster), "stillness", 20)
 
 
 def test_cancelled_searches_give_their_memory_back(cluster):

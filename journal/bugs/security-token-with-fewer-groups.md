@@ -8,7 +8,8 @@ Kind: hole. State: fixed.
 **Cause.** [The clearance](security-04-service-acts-as-oidc-admin.md) told only whether a token had groups, and not which.
 
 **Fix.** An acceptance records a fingerprint of each group of its token that the rules name. Another token must have them all.
+Two testers showed that a group can take rights away too, so it may have no further group that a rule restricts.
 
-**Cost.** New fields in the ledger, which older versions skip. A user who leaves such a group loses her running queries when her token is renewed.
+**Cost.** New fields in the ledger, which older versions skip. A user who leaves or joins such a group loses her running queries when her token is renewed.
 
 **Test.** `tests/test_identity.py::test_a_token_without_a_group_reads_no_result_that_took_it`

@@ -8,7 +8,7 @@ got its name, and was collected. A `DROP TABLE IF EXISTS` was `complete` and dro
 
 **Cause.** Any 404 or 400 in the catalog's words counted as absence, and absence is a receipt.
 
-**Fix.** Unless the error's type says `NoSuch`, the relation is absent only if the schema's listing lacks it too (`rest/client.rs`). Otherwise the catalog is unavailable.
+**Fix.** Unless the error's type is the protocol's own for that, the relation is absent only if the schema's listing lacks it too (`rest/client.rs`). Otherwise the catalog is unavailable.
 Where we may not list, the error is believed as before.
 
 **Cost.** A listing for each miss, on a server that has other words for it.

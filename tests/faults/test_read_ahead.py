@@ -42,13 +42,11 @@ def url(tables, s3) -> str:
 
 @pytest.fixture
 def cluster(new_cluster, url, services, proxy) -> Cluster:
-    """Every worker must be asked to read ahead, and one that lags or is warming up is not.
+    """Every worker must be asked to read ahead, and one that is warming up is not.
 
-    An idle worker's first heartbeat can take 600 ms, and by default 500 ms make it a laggard. One that starts before
-    the coordinators finds no peers, and skips its warm-up.
+    One that starts before the coordinators finds no peers, and skips its warm-up.
     """
-    patient = SIZES | {"suspect_after_ms": 12_000}
-    cluster = new_cluster(url, **services, worker_env=proxy.env, coordinator=patient, worker=COLD)
+    cluster = new_cluster(url, **services, worker_env=proxy.env, coordinator=SIZES, worker=COLD)
     ports = [free_port(), free_port()]
     for _ in range(3):
         cluster.add_worker(join=",".join(f"http://127.0.0.1:{port}" for port in ports))

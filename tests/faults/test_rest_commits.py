@@ -208,10 +208,10 @@ def test_a_commit_whose_state_is_unknown_to_the_catalog_is_no_refusal_whatever_i
     assert lake.contents() == {"t": [1, 2]}
 
 
-def unreadable(request: Request) -> Answer:
+def unreadable(request: Request, status: int = 404, kind: str = "FileIOUnknownHostException") -> Answer:
     """As a server answers that cannot reach the metadata files."""
     answer = request.forward()
-    return Answer.of_catalog(404, "FileIOUnknownHostException") if answer.status == 200 else answer
+    return Answer.of_catalog(status, kind) if answer.status == 200 else answer
 
 
 def test_a_new_table_that_the_catalog_cannot_read_is_not_taken_for_published(lake):
@@ -223,9 +223,10 @@ def test_a_new_table_that_the_catalog_cannot_read_is_not_taken_for_published(lak
     assert (lake.run(table(1)), lake.contents()) == ("complete", {"t": [1]})
 
 
-def test_a_table_that_the_catalog_cannot_read_is_not_taken_for_dropped(lake):
+@pytest.mark.parametrize("error", [(404, "NotFoundException"), (400, "NoSuchKeyException")])
+def test_a_table_that_the_catalog_cannot_read_is_not_taken_for_dropped(error, lake):
     lake.direct(table(1))
-    lake.gateway.on(f"^GET .*{lake.schema}/tables/t ", unreadable, 2)
+    lake.gateway.on(f"^GET .*{lake.schema}/tables/t ", lambda request: unreadable(request, *error), 2)
     assert (lake.run("DROP TABLE IF EXISTS t"), lake.contents()) == ("complete", {})
 
 

@@ -4,7 +4,7 @@ import pytest
 
 from harness.clients.client import ENDED
 from harness.known_issues import happens, outcome, scene
-from tests.test_runaways import assert_threads_stand_still, start_burning
+from tests.test_runaways import start_burning, threads_stand_still
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/sql-condition-on-a-partition-of-floats.md")
@@ -72,10 +72,11 @@ def test_nine_distinct_counts_spill_though_their_rows_were_underestimated(new_cl
     assert counts(9) == [(4_000_000,) * 9]
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="journal/bugs/security-loops-of-libraries.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/security-loops-of-libraries.md")
 def test_a_cancel_stops_a_like_on_one_huge_text_that_a_join_repeats(new_cluster, tables):
     sql = """SELECT count(*) FROM (SELECT rpad('', 100000000 + value, 'a') s FROM range(1)), range(100000000) r(n)
         WHERE IF(n < 0, 'x', s) LIKE '%a_b%'"""
-    cluster = new_cluster(tables, worker={"cores": 1, "memory": "2GiB"}).start(1, 1)
-    cluster.client().cancel(start_burning(cluster, sql))
-    assert_threads_stand_still(cluster)
+    with scene():
+        cluster = new_cluster(tables, worker={"cores": 1, "memory": "2GiB"}).start(1, 1)
+        cluster.client().cancel(start_burning(cluster, sql))
+    assert happens(lambda: threads_stand_still(cluster), 20)

@@ -52,6 +52,12 @@ pub struct Rule {
     read_only_columns: Vec<Name>,
 }
 
+impl Rule {
+    fn names_group(&self, group: &str) -> bool {
+        self.groups.iter().flatten().any(|pattern| matches_pattern(pattern, group))
+    }
+}
+
 /// A pattern for the names of SQL, in which case does not count.
 #[derive(Clone, Debug, Hash, Deserialize)]
 #[serde(from = "String")]
@@ -104,7 +110,15 @@ impl Rules {
     }
 
     pub fn name_group(&self, group: &str) -> bool {
-        self.rule.iter().flat_map(|rule| rule.groups.iter().flatten()).any(|pattern| matches_pattern(pattern, group))
+        self.rule.iter().any(|rule| rule.names_group(group))
+    }
+
+    /// Whether a member may be able to read less than somebody who is none.
+    pub fn restrict_group(&self, group: &str) -> bool {
+        let reads_all = |rule: &Rule| {
+            rule.allow.contains(&Right::Read) && rule.only_columns.is_none() && rule.hidden_columns.is_empty()
+        };
+        self.rule.iter().any(|rule| rule.names_group(group) && !reads_all(rule))
     }
 
     /// An admin sees everybody's results, so no rule could keep anything from one.

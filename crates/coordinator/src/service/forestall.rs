@@ -35,7 +35,7 @@ impl QueryService {
     }
 
     async fn refuse_write(&self, request: &Request, refusal: QueryError) -> Result<Submitted, QueryError> {
-        if self.announced(&request.query).await?.iter().any(|other| request.is_repeat_of(other)) {
+        if self.announced(&request.query).await?.iter().any(|other| request.is_repeat_of(self, other)) {
             match refusal.code {
                 ErrorCode::Overloaded => return Err(unsettled()),
                 code if code.retryable() => return Err(refusal),

@@ -11,7 +11,7 @@ use holdfast_protocol::{NodeId, QueryError, QueryId, Role, Sickness};
 use holdfast_scheduler::owner::{NodeState, WorkerView};
 use serde::Serialize;
 
-use super::{QueryService, conceal, may_read};
+use super::{QueryService, conceal};
 
 const READS_AT_ONCE: usize = 32;
 
@@ -64,7 +64,7 @@ impl QueryService {
 
         let listed: HashSet<QueryId> = digests.iter().map(|digest| digest.id.clone()).collect();
         digests.extend(history.into_iter().filter(|digest| !listed.contains(&digest.id)));
-        digests.retain(|digest| user.may_read(&digest.user, digest.clearance, &digest.groups, digest.credential));
+        digests.retain(|it| user.may_see(&it.user) && self.shows(user, it.clearance, &it.groups, it.credential));
         for digest in digests.iter_mut().filter(|digest| digest.has_barrier && !user.admin) {
             digest.stats = conceal::stats(digest.stats);
         }
@@ -74,11 +74,11 @@ impl QueryService {
     }
 
     async fn live_digest(&self, user: &User, query: QueryId) -> Option<Digest> {
-        if self.logs.cached(&query).is_some_and(|log| !may_read(user, &log)) {
+        if self.logs.cached(&query).is_some_and(|log| !self.may_read(user, &log)) {
             return None;
         }
         let Ok(Found::Query(reading)) = self.logs.read(&query).await else { return None };
-        let digest = Some(Digest::of(&reading.log)).filter(|_| may_read(user, &reading.log))?;
+        let digest = Some(Digest::of(&reading.log)).filter(|_| self.may_read(user, &reading.log))?;
         Some(match self.view(&reading.log).await {
             Some(live) => Digest { state: live.state, stats: live.stats, ..digest },
             None => digest,

@@ -20,7 +20,7 @@ use std::sync::atomic::AtomicBool;
 use holdfast_catalog::Catalogs;
 use holdfast_ledger::{Found, Ledger, Reading};
 use holdfast_net::{Directory, User};
-use holdfast_protocol::{Access, ErrorCode, NodeId, QueryError, QueryId, QueryLog};
+use holdfast_protocol::{Access, Clearance, ErrorCode, NodeId, QueryError, QueryId, QueryLog};
 pub use in_doubt::InDoubt;
 pub use page_reader::PageReader;
 pub use pages::{NumberedPage, PageReply};
@@ -87,12 +87,12 @@ pub struct QueryService {
 impl QueryService {
     /// The query as the ledger has it now.
     pub async fn read(&self, user: &User, query: &QueryId) -> Result<Reading, QueryError> {
-        visible(user, query, self.logs.read(query).await?)
+        self.visible(user, query, self.logs.read(query).await?)
     }
 
     /// Like `read`, for a status or a cancel, which an outline will do for.
     async fn read_at_least_outline(&self, user: &User, query: &QueryId) -> Result<Reading, QueryError> {
-        visible(user, query, self.logs.read_at_least_outline(query).await?)
+        self.visible(user, query, self.logs.read_at_least_outline(query).await?)
     }
 
     /// The log as it is now, and as far as the user may see it. That of an ended query cannot change before it expires, so the cache can answer for it.
@@ -113,16 +113,36 @@ impl QueryService {
     }
 
     fn cached(&self, user: &User, query: &QueryId) -> Option<Arc<QueryLog>> {
-        self.logs.cached(query).filter(|log| may_read(user, log))
+        self.logs.cached(query).filter(|log| self.may_read(user, log))
     }
-}
 
-fn visible(user: &User, query: &QueryId, found: Found) -> Result<Reading, QueryError> {
-    match found {
-        Found::Query(reading) if may_read(user, &reading.log) => Ok(reading),
-        Found::Query(reading) if is_own_write(user, &reading.log) => Err(out_of_reach(query)),
-        Found::Expired { user: submitter } if user.may_see(&submitter) => Err(expired(query)),
-        _ => Err(not_found(query.as_str())),
+    fn visible(&self, user: &User, query: &QueryId, found: Found) -> Result<Reading, QueryError> {
+        match found {
+            Found::Query(reading) if self.may_read(user, &reading.log) => Ok(reading),
+            Found::Query(reading) if is_own_write(user, &reading.log) => Err(out_of_reach(query)),
+            Found::Expired { user: submitter } if user.may_see(&submitter) => Err(expired(query)),
+            _ => Err(not_found(query.as_str())),
+        }
+    }
+
+    /// Whether a query exists, as far as this user is concerned.
+    fn may_read(&self, user: &User, log: &QueryLog) -> bool {
+        let access = &log.acceptance.access;
+        user.may_see(&log.acceptance.context.user)
+            && self.shows(user, access.clearance, &access.groups, access.credential)
+    }
+
+    /// Whether the user has as many rights as a query was accepted with, or else the same credential, whatever rights that has now.
+    fn shows(&self, user: &User, clearance: Clearance, groups: &[u64], credential: Option<u64>) -> bool {
+        let has_groups = || {
+            let rules = self.access.borrow().clone();
+            let (own, restricting) =
+                (user.group_fingerprints(|_| true), user.group_fingerprints(|it| rules.restrict_group(it)));
+            groups.iter().all(|group| own.contains(group)) && restricting.iter().all(|group| groups.contains(group))
+        };
+        user.admin
+            || credential.is_some() && credential == user.credential
+            || user.clearance() >= clearance && (clearance != Clearance::Groups || has_groups())
     }
 }
 
@@ -137,11 +157,6 @@ fn out_of_reach(query: &QueryId) -> QueryError {
         ErrorCode::PermissionDenied,
         format!("the write {query} was accepted with more rights than this token has; {advice}"),
     )
-}
-
-fn may_read(user: &User, log: &QueryLog) -> bool {
-    let access = &log.acceptance.access;
-    user.may_read(&log.acceptance.context.user, access.clearance, &access.groups, access.credential)
 }
 
 pub fn not_found(query: &str) -> QueryError {

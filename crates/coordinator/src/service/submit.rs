@@ -20,7 +20,7 @@ use holdfast_sql::statement::session::may_write;
 use serde::{Deserialize, Serialize};
 
 use super::forward::Forwarded;
-use super::{QueryService, Status, expired, is_own_write, may_read, out_of_reach};
+use super::{QueryService, Status, expired, is_own_write, out_of_reach};
 use crate::access::VisibleTables;
 use crate::driver::fleet;
 use crate::live_memory::{Room, Size};
@@ -95,11 +95,11 @@ struct Planned {
 }
 
 impl Request {
-    pub(super) fn is_repeat_of(&self, log: &QueryLog) -> bool {
+    pub(super) fn is_repeat_of(&self, service: &QueryService, log: &QueryLog) -> bool {
         let (accepted, sql) = (&log.acceptance, &self.submission.sql);
         let QueryContext { user, catalog, schema, time_zone, .. } = &*accepted.context;
         *user == self.user.name
-            && may_read(&self.user, log)
+            && service.may_read(&self.user, log)
             && self.submission.session().is_ok_and(|session| session.each_ref() == [catalog, schema, time_zone])
             && (accepted.sql == *sql || accepted.sql == abridge(sql))
     }
@@ -204,10 +204,12 @@ impl QueryService {
         match self.logs.read(query).await? {
             Found::Nothing => Err(refusal),
             Found::Expired { user: submitter } if submitter == user.name => Err(expired(query)),
-            Found::Query(reading) if request.is_repeat_of(&reading.log) => {
+            Found::Query(reading) if request.is_repeat_of(self, &reading.log) => {
                 Ok(Submitted { created: false, status: self.status_of(user, reading).await })
             }
-            Found::Query(it) if is_own_write(user, &it.log) && !may_read(user, &it.log) => Err(out_of_reach(query)),
+            Found::Query(it) if is_own_write(user, &it.log) && !self.may_read(user, &it.log) => {
+                Err(out_of_reach(query))
+            }
             _ => Err(QueryError::new(ErrorCode::IdConflict, format!("the id {query} belongs to another query"))),
         }
     }

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use holdfast_protocol::{QueryId, QueryState};
+use tokio::signal::unix::{SignalKind, signal};
 
 use self::cluster::Cluster;
 use self::shipments::{Answer, QUERY};
@@ -27,7 +28,8 @@ pub struct Settings {}
 
 pub async fn run(_: Settings) -> anyhow::Result<ExitCode> {
     let dir = tempfile::Builder::new().prefix("holdfast-demo-").tempdir()?;
-    let mut interrupt = tokio::signal::unix::signal(tokio::signal::unix::SignalKind::interrupt())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
     println!("Making six million shipments, and working out the answer without the engine ...");
     let expected = shipments::make(&dir.path().join("tables/shipments"))?;
     println!("Starting 2 coordinators and 5 workers ...");
@@ -35,6 +37,7 @@ pub async fn run(_: Settings) -> anyhow::Result<ExitCode> {
     let outcome = tokio::select! {
         outcome = perform(&mut cluster, &expected) => outcome.map(|()| ExitCode::SUCCESS),
         _ = interrupt.recv() => Ok(130.into()),
+        _ = terminate.recv() => Ok(143.into()),
     };
     cluster.stop().await?;
     outcome

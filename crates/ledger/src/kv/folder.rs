@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use holdfast_store::Held;
 
 use super::{Create, Created, Kv, Pair, Read, Write, numbered};
 use crate::LedgerError;
@@ -70,7 +71,15 @@ impl Folder {
         work: impl FnOnce(&Self) -> io::Result<T> + Send + 'static,
     ) -> Result<T, LedgerError> {
         let folder = self.clone();
-        Ok(tokio::task::spawn_blocking(move || work(&folder)).await.map_err(io::Error::other)??)
+        // What lies beneath the mount must not pass for a ledger that has lost everything.
+        let on_its_disk = move || {
+            let scratch = folder.root.join(SCRATCH);
+            let gone = || io::Error::other(format!("{} is gone; is its disk mounted?", scratch.display()));
+            let held = Held::open(&scratch)?.ok_or_else(gone)?;
+            let done = work(&folder);
+            if Held::open(&scratch)? == Some(held) { done } else { Err(gone()) }
+        };
+        Ok(tokio::task::spawn_blocking(on_its_disk).await.map_err(io::Error::other)??)
     }
 
     fn read_one(&self, read: Read) -> io::Result<Vec<Pair>> {

@@ -147,17 +147,6 @@ impl User {
         self.admin || self.name == submitter
     }
 
-    /// Whether a query exists, as far as this user is concerned. Neither a name alone nor fewer groups open what took
-    /// more, but the credential that it was sent with does, whatever rights that has now.
-    pub fn may_read(&self, submitter: &str, clearance: Clearance, groups: &[u64], credential: Option<u64>) -> bool {
-        let has_groups = || {
-            let own = self.group_fingerprints(|_| true);
-            groups.iter().all(|group| own.contains(group))
-        };
-        let has_as_much = || self.admin || self.clearance() >= clearance && (groups.is_empty() || has_groups());
-        self.may_see(submitter) && (credential.is_some() && credential == self.credential || has_as_much())
-    }
-
     pub fn group_fingerprints(&self, counts: impl Fn(&str) -> bool) -> Vec<u64> {
         let groups = self.groups.iter().flatten().filter(|group| counts(group));
         groups.map(|group| Digest::of(group.as_bytes()).fingerprint()).collect()

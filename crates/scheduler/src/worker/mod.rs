@@ -54,6 +54,7 @@ pub struct Worker {
     drain: Option<Drain>,
     warming: bool,
     warned: bool,
+    ticked: Time,
     swept: Time,
     actions: Vec<Action>,
     counters: Counters,
@@ -77,6 +78,7 @@ impl Worker {
             drain: None,
             warming: false,
             warned: false,
+            ticked: now,
             swept: now,
             actions: Vec::new(),
             counters: Counters::default(),
@@ -119,6 +121,7 @@ impl Worker {
         self.evict();
         self.limit_parked();
         self.send_heartbeats();
+        self.ticked = self.now;
         if now - self.swept >= SWEEP_EVERY {
             self.swept = now;
             self.close_silent_links();
@@ -126,9 +129,11 @@ impl Worker {
         }
     }
 
-    /// While it has no task, no output and no notice: how long it can do without a tick.
+    /// While it has no task, no output and no notice: how long after the last tick it needs the next.
     pub fn rest(&self) -> Option<Duration> {
-        (self.drain.is_none() && self.queries.values().all(LocalQuery::is_empty)).then_some(self.settings.heartbeat)
+        let is_idle = self.drain.is_none() && self.queries.values().all(LocalQuery::is_empty);
+        let waited = || self.oldest_beat().map_or(Duration::ZERO, |beat| self.ticked - beat);
+        is_idle.then(|| self.settings.heartbeat.saturating_sub(waited()))
     }
 
     pub fn poll(&mut self, now: Time) -> Vec<Action> {

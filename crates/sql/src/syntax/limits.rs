@@ -75,6 +75,7 @@ fn at_most_keys(count: usize) -> Result<()> {
 fn terms(expr: &Expr) -> usize {
     match &expr.kind {
         ExprKind::And(operands) | ExprKind::Or(operands) => operands.iter().map(terms).sum(),
+        ExprKind::Not(inner) => terms(inner),
         _ => 1,
     }
 }

@@ -62,14 +62,19 @@ const STATISTICS: [(i32, &str, i32); 3] =
 /// The live entries of some blocks, and their bounds by field id.
 pub type Decoded = (Vec<Entry>, HashMap<i32, Bounds>);
 
+/// By field id.
+type PartitionTypes = Vec<(i32, PrimitiveType)>;
+
 /// For the blocks of one manifest.
 pub struct Decoder {
     codec: Codec,
     shape: Shape,
     schema: SchemaRef,
-    partition: Vec<(i32, PrimitiveType)>,
+    partition: PartitionTypes,
     /// The positions of the partition's fields whose columns `schema` lacks.
     orphans: Vec<usize>,
+    /// A field of the spec that the entries do not have.
+    lacking: Option<String>,
     /// For entries that leave these out.
     inherited_sequence: i64,
     inherited_snapshot: i64,
@@ -111,11 +116,11 @@ impl Decoder {
         let spec = parse::spec(Some(listed.partition_spec_id), &serde_json::from_slice::<Vec<_>>(fields)?)?;
         let schema = parse::schema(str::from_utf8(properties.get("schema").ok_or("it has no schema")?)?)?;
         let schemas = Vec::from_iter([&schema].into_iter().chain(schemas.iter().rev()));
-        let partition = want_partition(want_fields(&mut shape)?, spec.fields(), &schemas)?;
+        let (partition, lacking) = want_partition(want_fields(&mut shape)?, spec.fields(), &schemas)?;
         let orphans = spec.fields().iter().positions(|field| is_orphan(field, &schema)).collect();
         // A manifest of version 1 inherits too. The list has 0 for one that was committed to a table of that version.
         let (inherited_sequence, inherited_snapshot) = (listed.sequence_number, listed.added_snapshot_id);
-        Ok((Self { codec, shape, schema, partition, orphans, inherited_sequence, inherited_snapshot }, parts))
+        Ok((Self { codec, shape, schema, partition, orphans, lacking, inherited_sequence, inherited_snapshot }, parts))
     }
 
     pub fn decode(&self, part: &[Block]) -> Parsed<Decoded> {
@@ -129,6 +134,11 @@ impl Decoder {
                     .record(&self.shape, |cursor, id, shape| self.read(cursor, id, shape, &mut fields, &mut bounds))?;
                 let status = ManifestStatus::try_from(fields.status.ok_or("an entry has no status")?)?;
                 let entry = self.entry(fields)?;
+                // A value that is not there must not pass for a null. DuckDB's deletes may have another spec's.
+                let names_its_file = entry.content == DataContentType::PositionDeletes && entry.target.is_some();
+                if let Some(field) = self.lacking.as_ref().filter(|_| !names_its_file) {
+                    return Err(format!("its entries lack the partition {field}").into());
+                }
                 if status == ManifestStatus::Deleted {
                     bounds.discard_entry();
                 } else {
@@ -282,13 +292,13 @@ fn want_fields(entry: &mut Shape) -> Parsed<&mut Shape> {
     Ok(file.want(PARTITION, "partition").ok_or("its entries have no partition")?)
 }
 
-/// A value that is not there must not pass for a null, by which its file would be ruled out.
+/// Also returns the name of a field that is not there.
 fn want_partition(
     shape: &mut Shape,
     spec: &[PartitionField],
     schemas: &[&SchemaRef],
-) -> Parsed<Vec<(i32, PrimitiveType)>> {
-    let mut wanted = Vec::new();
+) -> Parsed<(PartitionTypes, Option<String>)> {
+    let (mut wanted, mut lacking) = (Vec::new(), None);
     for field in spec {
         // A manifest that was merged after the column was dropped has a schema without it, and so may the table.
         let column = schemas.iter().find_map(|schema| schema.field_by_id(field.source_id));
@@ -297,13 +307,13 @@ fn want_partition(
             wanted.push((field.field_id, PrimitiveType::Int));
             continue;
         };
-        shape
-            .want(field.field_id, &field.name)
-            .ok_or_else(|| format!("its entries lack the partition {}", field.name))?;
+        if shape.want(field.field_id, &field.name).is_none() {
+            lacking = Some(field.name.clone());
+        }
         let stored = field.transform.result_type(&column.field_type)?;
         wanted.push((field.field_id, stored.as_primitive_type().ok_or("a partition is nested")?.clone()));
     }
-    Ok(wanted)
+    Ok((wanted, lacking))
 }
 
 fn partition_value(cursor: &mut Cursor, shape: &Shape, kind: &PrimitiveType) -> Parsed<Option<PrimitiveLiteral>> {

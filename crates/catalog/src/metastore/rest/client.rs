@@ -37,6 +37,9 @@ const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'
 /// Iceberg's status for a token that has expired.
 const TOKEN_EXPIRED: u16 = 419;
 
+/// The protocol's types of error for a relation that is not there. `NoSuchKey` and `NoSuchBucket` are a store's.
+const ABSENT: [&str; 4] = ["NoSuchTable", "NoSuchIcebergTable", "NoSuchView", "NoSuchNamespace"];
+
 pub type Query<'a> = &'a [(&'a str, &'a str)];
 
 /// One that changes the catalog.
@@ -248,7 +251,8 @@ impl Client {
         let (["namespaces", _, "tables" | "views", name], 400 | 404) = (segments, reply.status.as_u16()) else {
             return Ok(());
         };
-        let Some(error) = reply.own_error().filter(|error| !error.kind.contains("NoSuch")) else { return Ok(()) };
+        let is_plain = |error: &OwnError| ABSENT.iter().any(|kind| error.kind.starts_with(kind));
+        let Some(error) = reply.own_error().filter(|error| !is_plain(error)) else { return Ok(()) };
         let mut token = None::<String>;
         loop {
             let query = Vec::from_iter(token.as_deref().map(|token| ("pageToken", token)));
