@@ -17,6 +17,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [The collector deleted a stranger's `statements/acme/20240131` from the store's bucket](faults-collector-deletes-statements.md)
 - [A copy of a running cluster handed its first statements to the original](faults-copy-forwards-to-its-original.md)
 - [A ledger and a store in one folder were accepted, and overwrote each other](faults-ledger-and-store-in-one-folder.md)
+- [A ledger in a folder whose disk was away for 0.2 s was marked as rewound, for good](faults-remount-condemns-the-ledger.md)
 - [A node that lost the mount of its store wrote audit lines and pages to its own disk](faults-store-mount-is-lost.md)
 - [A coordinator of a lost ledger ended the new cluster at the same address for good](faults-straggler-condemns-a-new-ledger.md)
 - [`up` began a second cluster while its disk was not mounted](faults-up-begins-a-second-cluster.md)
@@ -258,6 +259,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 ## A query or a node is stuck
 - **Open:** [`IN` or `EXISTS` tries every pair of equal keys if the planner expects few repeats, and the query is one task or the key a float](exec-semi-join-of-unexpected-repeats.md)
 - **Open:** [A hostile statement can keep a worker's memory, or a planning thread, for long after it was cancelled](security-loops-of-libraries.md)
+- **Open:** [A stranger with some 8,000 silent connections keeps everybody else from connecting](security-strangers-fill-the-backlog.md)
 - **Open:** [A write with a request that is unaccounted for waits without end while its catalog takes no change](writes-wait-without-end.md)
 - [Forty `LEFT JOIN`s on one id were never planned](exec-04-many-left-joins-plan-for-ever.md)
 - [Thirty-two window totals over a million rows were never planned](exec-05-many-windows-plan-for-ever.md)
@@ -310,6 +312,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 
 ## Other promises
 - **Open:** [More than eight `count(DISTINCT)` in one grouping fail for memory if the planner expects few values](exec-many-underestimated-distinct-counts.md)
+- **Open:** [A query on a file that is gone, damaged or forbidden can take minutes to fail while its owners keep being lost](faults-bad-file-fails-late-under-takeovers.md)
 - **Open:** [A task can crash more than three times if its query changes owners](faults-crash-that-nobody-hears-of.md)
 - **Open:** [A query fails with `PERMISSION_DENIED` if the only workers that may use its table are sick in another way](faults-denial-while-the-only-writer-is-sick.md)
 - **Open:** [A worker that was declared dead keeps useless outputs for a while if its first new link breaks at once](faults-expulsion-is-told-only-once.md)
@@ -333,6 +336,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - **Open:** [Through REST a `RENAME` that is in doubt ends with `COMMIT_UNKNOWN` if another engine renames or drops its table first](writes-overtaken-rename-is-unknown.md)
 - **Open:** [After an outage, a write can wait minutes on coordinators that are still cut off, beside a sound one](writes-slow-round-after-an-outage.md)
 - **Open:** [Trino cannot read a view of Holdfast's that has a `char(n)`, a time with over six digits, or an extension of the SQL](writes-views-that-trino-cannot-read.md)
+- [`holdfast demo` left its cluster running after SIGTERM](clients-demo-outlives-sigterm.md)
 - [An expression failed on a part of a group that a join was about to drop](exec-02-filter-leaves-half-a-group.md)
 - [One lost worker failed a plain join with `NOT_REPEATABLE`](exec-03-filtered-scan-is-not-repeatable.md)
 - [Some windows, and `ASOF` joins, fail for memory where their neighbours spill](exec-07-operators-that-do-not-spill.md)
@@ -354,6 +358,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A file was blamed for good without asking the workers that were set aside](faults-file-blamed-past-a-resting-worker.md)
 - [A worker whose disk was full kept a bad file from being blamed](faults-full-disk-blocks-a-verdict.md)
 - [A `.DS_Store` in the ledger's folder stopped the audit log for good](faults-hidden-file-stops-the-audit-log.md)
+- [An idle worker's heartbeat could come so late that it counted as a laggard](faults-idle-worker-beats-late.md)
 - [A query whose file was overwritten failed with a sick worker's `PERMISSION_DENIED`](faults-last-witness-names-the-error.md)
 - [A query that its owner still runs fails because a peer has no room for it](faults-query-of-a-leaving-owner-fails-for-lack-of-room.md)
 - [A worker that was refused the tables while it was alone was not set aside when others came](faults-refused-while-alone.md)

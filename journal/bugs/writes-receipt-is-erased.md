@@ -5,7 +5,8 @@ Kind: outcome. State: open.
 
 **Showed.** Its answer is lost, or its ledger is restored with its store. Meanwhile somebody removes its tag and the property `holdfast.latest-writes`, rewrites its files, and expires its snapshot.
 After a restore the tag is gone already, 64 later writes empty the property, and a `CREATE TABLE` whose table was dropped is made again. And a gateway that replays several answered requests of a `DROP` can
-drop a new table.
+drop a new table. A tester of restores saw the like of a `DROP` or `RENAME` that was complete: in the restored ledger it fails with `TABLE_NOT_FOUND`, and a `RENAME` that
+had been undone is made again. In a warehouse only a count is lost, if its table was dropped since.
 
 **Cause.** The protocol keeps no record of requests, so a receipt can only be a part of the table, which its other writers may change.
 

@@ -50,6 +50,13 @@ fn a_write_waits_for_the_only_worker_that_may_make_it() {
     play(include_str!("../known_issues/only-writer-is-sick-from-the-start.txt"));
 }
 
+/// `journal/bugs/faults-bad-file-fails-late-under-takeovers.md`
+#[test]
+#[should_panic(expected = "'expect PERMISSION_DENIED = 1': it is 0")]
+fn a_bad_file_fails_its_query_though_no_owner_lasts() {
+    play(include_str!("../known_issues/bad-file-under-quick-takeovers.txt"));
+}
+
 /// `journal/bugs/faults-rare-needless-reruns.md`
 #[test]
 #[should_panic(expected = "was in the store")]
