@@ -125,12 +125,22 @@ def test_a_repeated_key_is_not_paired_with_all_its_equals(sizes, key, new_cluste
                 SELECT *, (SELECT sum(n * 2) FROM t WHERE n = i) AS x FROM p) WHERE i = j AND x > 0""",
             399_999,
         ),
+        (
+            """t a WHERE n IN (SELECT n FROM t b WHERE b.n >= a.n
+                AND b.n >= (SELECT avg(c.n - 1) FROM t c WHERE c.n = b.n))""",
+            400_000,
+        ),
+        (
+            """t a WHERE EXISTS (SELECT 1
+                FROM (SELECT n - 1 AS p FROM t WHERE odd = a.odd) JOIN t d ON d.n = p + 1 WHERE d.n = a.n)""",
+            400_000,
+        ),
     ],
-    ids=["in", "not-in", "computed-correlation", "on", "lateral", "with"],
+    ids=["in", "not-in", "computed-correlation", "on", "lateral", "with", "nested", "two-places"],
 )
 def test_a_risky_item_does_not_cost_a_join_its_key(rows, count, new_cluster, tables, write_table):
     """There are 10¹¹ pairs."""
-    write_table("t", "SELECT range AS n FROM range(400000)")
+    write_table("t", "SELECT range AS n, range % 2 AS odd FROM range(400000)")
     client = new_cluster(tables).start(1, 1).client()
 
     query = client.submit(f"SELECT count(*) FROM {rows}")["id"]

@@ -141,6 +141,8 @@ fn prefers_domain(left: &LogicalPlan, right: &LogicalPlan, correlation: &Correla
     Ok(reads == Reads::Many
         && pull_up::would_meet_other_rows(right, correlation)?
         && pull_up::only_equates_columns(right, correlation)?
+        // Shared rows would hide their own correlation from the query around them, which could then not lift it.
+        && outer_references(left)?.is_empty()
         && domain::has_plain_source(left, &correlation.columns))
 }
 
