@@ -1,5 +1,8 @@
 """A query that was accepted outlives every node, and so do its pages and its acknowledgements."""
 
+import os
+import signal
+
 import pyarrow as pa
 import pytest
 
@@ -19,13 +22,17 @@ def test_every_node_is_killed_just_after_acceptance(options, history, tpch_oracl
     queries = [tpc.queries("tpch")[name] for name in ("q03", "q09", "q18", "q21")]
     with Up(**options) as up:
         client = up.client(history=history)
-        ids = [client.submit(sql)["id"] for sql in queries]
+        ids = [client.submit(sql)["id"] for sql in queries[:-1]]
+        # So the last cannot end before the kill, however late that comes.
+        for worker in up.nodes("worker"):
+            os.kill(worker["pid"], signal.SIGSTOP)
+        ids.append(client.submit(queries[-1])["id"])
         up.kill_all()
     with Up(**options) as up:
         client = up.client(history=history)
         for sql, query in zip(queries, ids, strict=True):
             tpch_oracle.check(sql, client.result(query))
-        assert any(client.status(query)["stats"]["takeovers"] for query in ids), "every query ended before the kill"
+        assert client.status(ids[-1])["stats"]["takeovers"]
 
 
 def test_a_reader_resumes_after_its_last_acknowledged_page(options, history, tpch_oracle):
