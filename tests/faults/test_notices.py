@@ -16,7 +16,6 @@ def wait_until_draining(scan: StalledScan) -> None:
 @pytest.mark.parametrize("source", ["http", "sigterm"])
 def test_a_drained_worker_costs_none_of_its_finished_tasks(source, stalled_scan, tpch_oracle):
     scan = stalled_scan("drain", notice_seconds=600)
-    scan.add_workers()
     assert not scan.saved()
 
     if source == "http":
@@ -29,6 +28,9 @@ def test_a_drained_worker_costs_none_of_its_finished_tasks(source, stalled_scan,
     scan.holder.notice(0)
 
     assert scan.holder.process.wait() == 0
+    # Others come only now. Had they taken over all its outputs, its leaving would be no mark of this query's.
+    scan.cluster.wait_until_gone(scan.holder)
+    scan.add_workers()
     assert not scan.finish(tpch_oracle) & scan.won
     assert scan.client.profile(scan.query).marked("drained") == [scan.holder.id]
     assert not any(scan.holder.data_dir.iterdir())
