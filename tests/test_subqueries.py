@@ -135,8 +135,13 @@ def test_a_repeated_key_is_not_paired_with_all_its_equals(sizes, key, new_cluste
                 FROM (SELECT n - 1 AS p FROM t WHERE odd = a.odd) JOIN t d ON d.n = p + 1 WHERE d.n = a.n)""",
             400_000,
         ),
+        (
+            """t a WHERE n > (SELECT avg(c.n - 1) FROM t c RIGHT JOIN t d ON d.n = c.n
+                WHERE c.n + 1 = a.n AND (d.n + 1) % 2 = a.odd)""",
+            399_999,
+        ),
     ],
-    ids=["in", "not-in", "computed-correlation", "on", "lateral", "with", "nested", "two-places"],
+    ids=["in", "not-in", "computed-correlation", "on", "lateral", "with", "nested", "two-places", "two-tables"],
 )
 def test_a_risky_item_does_not_cost_a_join_its_key(rows, count, new_cluster, tables, write_table):
     """There are 10¹¹ pairs."""

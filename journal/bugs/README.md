@@ -328,7 +328,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - **Open:** [`SHOW TABLES` lists a table that is denied only by a link within it](security-listed-though-denied-by-a-link.md)
 - **Open:** [A session's own limits on scans and CPU do not hold for a query on another user's view](security-session-limits-beneath-a-view.md)
 - **Open:** [A window fails for a partition that a condition on its key drops, if that key is a float or a map](sql-condition-on-a-partition-of-floats.md)
-- **Open:** [A subquery's select list can fail for a row that its correlation drops, unless that is a plain equality](sql-correlation-does-not-guard-every-item.md)
+- **Open:** [A subquery's select list can fail for a row that its correlation drops, unless that is a plain equality with one column](sql-correlation-does-not-guard-every-item.md)
 - **Open:** [A subquery's condition fails for a row that its correlation drops](sql-correlation-does-not-guard.md)
 - **Open:** [A valid file with an array of maps in Parquet's old two-level layout fails with `CORRUPT_FILE`](tables-legacy-array-of-maps.md)
 - **Open:** [An Iceberg table whose totals Spark has left too high fails with `CORRUPT_FILE` after PyIceberg adds to it](tables-whole-list-taken-for-cut.md)

@@ -8,7 +8,7 @@ in an `ON`, or after a comma. One with `t.id = CAST(o.v AS bigint)` failed for a
 
 **Cause.** It was joined to the distinct outer values first. Those are taken from the outer rows as they are bound, and no later condition or key reaches them.
 
-**Fix.** That way is preferred only if the subquery merely equates outer columns, all in one place, and their source has no join, no correlation of its own and nothing that may fail. All else is planned as before sql-16.
+**Fix.** That way is preferred only if the subquery merely equates one outer column, whose source has no join, no correlation of its own and nothing that may fail. All else is planned as before sql-16.
 
 **Cost.** There the select list [can fail again](sql-correlation-does-not-guard-every-item.md) for a row that no outer row asks for.
 

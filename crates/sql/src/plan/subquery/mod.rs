@@ -139,6 +139,8 @@ fn decorrelate(left: LogicalPlan, right: LogicalPlan, reads: Reads, ids: &mut Co
 /// the key of `IN`. So it is preferred only where it can neither multiply rows nor fail.
 fn prefers_domain(left: &LogicalPlan, right: &LogicalPlan, correlation: &Correlation, reads: Reads) -> Result<bool> {
     Ok(reads == Reads::Many
+        // A domain of two columns may be joined to a table by one of them alone.
+        && correlation.columns.len() == 1
         && pull_up::would_meet_other_rows(right, correlation)?
         && pull_up::only_equates_columns(right, correlation)?
         // Shared rows would hide their own correlation from the query around them, which could then not lift it.

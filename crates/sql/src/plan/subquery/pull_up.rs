@@ -31,19 +31,13 @@ pub fn would_meet_other_rows(subquery: &LogicalPlan, correlation: &Correlation) 
     subquery.exists(is_exposed)
 }
 
-/// Whether the subquery does nothing with the outer columns but equate them, as they are and all in one place, with
-/// something of its own.
+/// Whether the subquery does nothing with the outer columns but equate them, as they are, with something of its own.
 pub fn only_equates_columns(subquery: &LogicalPlan, correlation: &Correlation) -> Result<bool> {
-    let is_plain =
-        |conjunct: &Expr| as_equality(conjunct.clone(), correlation).is_some_and(|(_, _, outer)| is_trivial(&outer));
-    let mut places = 0;
-    let does_more = subquery.exists(|node| {
-        let exprs = node.expressions();
-        let correlated = exprs.iter().flat_map(split_conjunction).filter(|it| correlation.is_in(it)).collect_vec();
-        places += usize::from(!correlated.is_empty());
-        Ok(places > 1 || !correlated.into_iter().all(is_plain))
-    })?;
-    Ok(!does_more)
+    let is_plain = |conjunct: &Expr| {
+        !correlation.is_in(conjunct)
+            || as_equality(conjunct.clone(), correlation).is_some_and(|(_, _, outer)| is_trivial(&outer))
+    };
+    Ok(!subquery.exists(|node| Ok(!node.expressions().iter().flat_map(split_conjunction).all(is_plain)))?)
 }
 
 pub fn pull_up(plan: &LogicalPlan, correlation: &Correlation, ids: &mut ColumnIds) -> Result<Option<Pulled>> {
