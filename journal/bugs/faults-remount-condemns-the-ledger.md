@@ -7,8 +7,8 @@ Kind: loss. State: fixed.
 
 **Cause.** The empty folder beneath the mount read as a ledger with lower numbers. The mark was written once the disk was back.
 
-**Fix.** Each request holds the ledger's folder `scratch` open, and fails as unavailable if that is missing, or is on another mount afterwards (`store/held.rs`).
+**Fix.** Each request holds the ledger's `cluster/pairing` open, and fails as unavailable if that has gone, or is on another mount afterwards (`store/held.rs`).
 
-**Cost.** Each request to such a ledger opens a folder twice.
+**Cost.** Each request to such a ledger opens one more file twice.
 
 **Test.** `tests/faults/test_remounts.py::test_each_write_is_made_as_its_state_says`

@@ -53,7 +53,8 @@ def test_each_write_is_made_as_its_state_says(name, inside, new_cluster, tmp_pat
         return outcomes
 
     mount = f"mount --bind {tmp_path}/disk {tmp_path}/{name}"
-    shell(f"mkdir {tmp_path}/disk {tmp_path}/{name} && {mount}")
+    # As a coordinator leaves it that has once started before the mount.
+    shell(f"mkdir -p {tmp_path}/disk {tmp_path}/{name}/scratch && {mount}")
     options = {
         "ledger": f"file://{tmp_path}/ledger",
         "coordinator": {"catalog": f"w=warehouse:{tmp_path}/warehouse"},

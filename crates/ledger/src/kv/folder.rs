@@ -12,6 +12,7 @@ use std::io::{self, ErrorKind, Read as _, Write as _};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
@@ -20,6 +21,7 @@ use holdfast_store::Held;
 
 use super::{Create, Created, Kv, Pair, Read, Write, numbered};
 use crate::LedgerError;
+use crate::keys::PAIRING;
 
 const SCRATCH: &str = "scratch";
 /// Tells a scratch file from whatever else is in that folder.
@@ -31,6 +33,8 @@ const LONGEST_WAIT_FOR_COPY: Duration = Duration::from_secs(2);
 #[derive(Clone)]
 pub struct Folder {
     root: Arc<Path>,
+    /// Whether the pairing has been seen there. It is never removed.
+    is_paired: Arc<AtomicBool>,
 }
 
 #[async_trait]
@@ -63,7 +67,7 @@ impl Folder {
         for folder in root.ancestors().filter_map(|path| File::open(path).ok()).take(4) {
             folder.sync_all()?;
         }
-        Ok(Self { root: root.into() })
+        Ok(Self { root: root.into(), is_paired: Arc::default() })
     }
 
     async fn blocking<T: Send + 'static>(
@@ -73,11 +77,15 @@ impl Folder {
         let folder = self.clone();
         // What lies beneath the mount must not pass for a ledger that has lost everything.
         let on_its_disk = move || {
-            let scratch = folder.root.join(SCRATCH);
-            let gone = || io::Error::other(format!("{} is gone; is its disk mounted?", scratch.display()));
-            let held = Held::open(&scratch)?.ok_or_else(gone)?;
+            let pairing = folder.root.join(PAIRING);
+            let gone = || io::Error::other(format!("{} is gone; is its disk mounted?", pairing.display()));
+            let was_paired = folder.is_paired.load(Relaxed);
+            let Some(held) = Held::open(&pairing)? else {
+                return if was_paired { Err(gone()) } else { work(&folder) };
+            };
+            folder.is_paired.store(true, Relaxed);
             let done = work(&folder);
-            if Held::open(&scratch)? == Some(held) { done } else { Err(gone()) }
+            if Held::open(&pairing)? == Some(held) { done } else { Err(gone()) }
         };
         Ok(tokio::task::spawn_blocking(on_its_disk).await.map_err(io::Error::other)??)
     }

@@ -73,8 +73,11 @@ fn at_most_keys(count: usize) -> Result<()> {
 }
 
 fn terms(expr: &Expr) -> usize {
+    let is_listed = |it: &Expr| matches!(it.kind, ExprKind::Compare(CompareOp::Eq, ..));
     match &expr.kind {
-        ExprKind::And(operands) | ExprKind::Or(operands) => operands.iter().map(terms).sum(),
+        ExprKind::And(operands) => operands.iter().map(terms).sum(),
+        // Tools write long lists so, and those become an `IN`.
+        ExprKind::Or(operands) => operands.iter().filter(|it| !is_listed(it)).map(terms).sum(),
         ExprKind::Not(inner) => terms(inner),
         _ => 1,
     }
