@@ -875,6 +875,38 @@ def test_another_catalog_of_the_same_name_gives_no_verdict(kind, other, mortal, 
     assert lake.ending(query) == "COMMIT_UNKNOWN"
 
 
+def test_a_table_that_is_registered_in_another_catalog_too_keeps_its_files(mortal, iceberg_rest, another_server):
+    lake, other = mortal, another_server.pyiceberg()
+    lake.direct(table(1))
+    other.create_namespace(lake.schema)
+    other.register_table((lake.schema, "old"), lake.other.load_table((lake.schema, "t")).metadata_location)
+    query = kill_owner_at(lake, "INSERT INTO t VALUES 2", COMMIT, arrives=True)
+    replace_owner(lake, another_server.url, iceberg_rest.url, stall_seconds=2)
+    assert lake.ending(query) == "COMMIT_UNKNOWN"
+
+
+def test_a_holding_in_another_catalog_is_not_taken_for_empty(mortal, iceberg_rest, another_server):
+    lake = mortal
+    another_server.pyiceberg().create_namespace(lake.schema)
+    query = kill_owner_at(lake, table(1), "^POST .*assert-create", arrives=True)
+    with Gateway(another_server.url) as other:
+        other.on(PUBLISH, lambda _: None, ALWAYS)
+        replace_owner(lake, other.url, iceberg_rest.url)
+        wait_until(lambda: any(re.search(PUBLISH, str(it)) for it in list(other.seen)), "the last request")
+        lake.cluster.coordinators[-1].kill()
+    replace_owner(lake, lake.gateway.url, iceberg_rest.url, stall_seconds=2)
+    assert lake.ending(query) == "COMMIT_UNKNOWN"
+
+
+def test_a_table_that_moves_below_the_levels_that_are_searched_is_not_taken_for_dropped(tmp_path):
+    with IcebergRest(tmp_path / "server") as server, lake_cluster(tmp_path / "cluster", server.url) as own:
+        lake, levels = Lake(*own, server.pyiceberg()), tuple("abcdefghi")
+        [lake.other.create_namespace(levels[:depth]) for depth in range(1, 10)]
+        lake.direct(table(1))
+        lake.keep(COMMIT, lambda: lake.other.rename_table((lake.schema, "t"), (*levels, "t")))
+        assert lake.run("INSERT INTO t VALUES 2") == "COMMIT_UNKNOWN"
+
+
 def test_a_write_waits_for_a_coordinator_that_has_its_catalog(mortal, iceberg_rest, another_server):
     lake = mortal
     lake.direct(table(1))

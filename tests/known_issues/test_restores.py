@@ -32,18 +32,19 @@ def test_a_copy_of_a_prepared_write_keeps_the_files_that_the_original_is_committ
     def refuse_rows(request):
         return request.forward() if b'"fence"' in request.body else Answer.of_catalog(403, "ForbiddenException")
 
-    with known_issues.scene(), Gateway(iceberg_rest.url) as gateway, Gateway(iceberg_rest.url) as picky:
-        picky.on(REST_COMMIT, refuse_rows, ALWAYS)
+    with known_issues.scene(), Gateway(iceberg_rest.url) as gateway:
         scene = Backup(tmp_path, gateway.url, "insert")
         with scene.cluster("real") as real:
             with held_up(real, 1, gateway, REST_COMMIT):
                 scene.back_up()
-                with scene.cluster("backup", picky.url) as copy:
+                gateway.on(REST_COMMIT, refuse_rows, ALWAYS)
+                with scene.cluster("backup") as copy:
                     copy.add_coordinator(sweep_seconds=3600)
                     assert copy.client().wait_ended("w")["state"] == "failed"
+                gateway.clear()
                 kept = freeze_at(real, gateway, REST_COMMIT)
             wait_until(lambda: kept, "the next try")
-            with scene.restored(0, picky.url):
+            with scene.restored(0):
                 pass
             assert kept[0].forward().status == 200
             real.coordinators[0].thaw()

@@ -12,7 +12,7 @@ use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use super::client::Request;
-use super::{Identifier, LEVEL_SEPARATOR, RestCatalog};
+use super::{Identifier, LEVEL_SEPARATOR, MOST_LEVELS, RestCatalog};
 use crate::write::{Intent, Kind, will_pass};
 
 /// With a statement's token after it, it marks a name that only this statement uses. SQL cannot reach such a name.
@@ -257,8 +257,12 @@ impl RestCatalog {
                     outcome = Search::Incomplete;
                     break;
                 }
-                namespaces => Vec::from_iter(namespaces?.iter().map(|levels| levels.join(LEVEL_SEPARATOR))),
+                namespaces => namespaces?,
             };
+            if namespaces.iter().any(|levels| levels.len() >= MOST_LEVELS) {
+                outcome = Search::Incomplete;
+            }
+            let namespaces = Vec::from_iter(namespaces.iter().map(|levels| levels.join(LEVEL_SEPARATOR)));
             let searches = Vec::from_iter(namespaces.iter().map(|it| self.search_in(sought, it)));
             let (mut searches, mut seen) =
                 (stream::iter(searches).buffer_unordered(NAMESPACES_AT_ONCE), Seen::default());

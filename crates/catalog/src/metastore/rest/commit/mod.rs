@@ -170,10 +170,12 @@ impl<'a> Committer<'a> {
             }
             Operation::Rename { relation, to_schema, to_name } => {
                 self.guard(&self.catalog.place(to_schema, to_name)?.namespace).await?;
-                return self.rename(relation, home, to_schema, to_name).await;
+                return self.rename(relation, home, to_schema, to_name).await.map(|it| self.doubt_refusal(it));
             }
             Operation::PutView { view, replaces: true } => return self.replace_view(view, home).await,
-            Operation::Write(write) if !matches!(write.base, Base::New(_)) => return self.write(write, home).await,
+            Operation::Write(write) if !matches!(write.base, Base::New(_)) => {
+                return self.write(write, home).await.map(|it| self.doubt_refusal(it));
+            }
             _ if !intent.uses_private_names => return self.find_trace(home).await,
             Operation::Write(write) => self.create(New::Table(write), home).await?,
             Operation::PutView { view, .. } => self.create(New::View(view), home).await?,
