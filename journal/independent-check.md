@@ -249,11 +249,16 @@ Each was on one machine, under other load. No row was wrong, and no write lost o
 | `a0753e4` | plain | 93103 | 300 | | | Passed |
 | `a0753e4` | plain | 7301 | 3,600 | 35,057 | 2,510 | **Failed**, by a mistake of its own |
 | `a0753e4` | harsh | 10601 | 600 | 6,745 | 533 | **Failed**: files blamed by [a part of the fleet](bugs/faults-file-blamed-by-part-of-the-fleet.md), [a denial of one coordinator](bugs/promises-bucket-refuses-one-coordinator.md), [overtaken renames](bugs/writes-own-statement-overtakes-a-rename.md) |
+| `01305f7` | plain | 7301 | 3,600 | | | **Failed**, by a second mistake of its own |
 | `debd1b2` | harsh | 10601 | 600 | | | **Failed**: the first form of that first fix never ended under churn, and [searches were slow](bugs/writes-search-in-a-busy-catalog.md) |
 | `96443f8` | harsh | 10601 | 600 | 8,401 | 536 | **Failed**: two renames that were taken over after a rival had won [ended with `COMMIT_UNKNOWN`](bugs/writes-overtaken-rename-is-unknown.md) |
+| `d0b8610` | plain | 7301 | 3,600 | 36,624 | 2,515 | **Failed**: one query on an overwritten file [took 256 s to fail](bugs/faults-bad-file-fails-late-under-takeovers.md) |
 
-**Its own mistake.** It gave a notice to a coordinator that was still starting, got no answer in 2 s, and took that for no notice. The node read it later, drained and exited,
+**Its own mistakes.** It gave a notice to a coordinator that was still starting, got no answer in 2 s, and took that for no notice. The node read it later, drained and exited,
 which counted as a crash. Now such a notice is enforced like any other. A first reviewer found that this hid a crash in between; that was mended, and a second found it as strict.
+
+And a read got no answer, a 503 and then `TABLE_NOT_FOUND`, so its client went on to rename a table to that name. The first request was accepted 12 s later and read that table, as
+[guarantees.md](../docs/guarantees.md) allows for a read. Only such a read may now see a later state, up to its acceptance. A new forgery shows that bound, and a reviewer found the rest as strict.
 
 ## What it does not reach
 Eight workers are not a fleet: storms and cascades at scale are left to the simulator and to docs/scale.md. No query
