@@ -275,3 +275,9 @@ def test_a_create_that_has_lost_its_name_still_gets_vended_credentials(words, en
             owner.kill()
             cluster.add_coordinator(port=urlsplit(owner.url).port), cluster.add_worker()
             assert (lake.ending(query), lake.contents()) == (ending, {"t": []})
+
+
+def test_a_name_that_the_server_does_not_take_is_refused_at_once(lake):
+    lake.direct("CREATE TABLE t AS SELECT 1 AS n")
+    for sql in ['CREATE TABLE "a b" (n int)', 'CREATE VIEW "a b" AS SELECT 1 AS n', 'ALTER TABLE t RENAME TO "a b"']:
+        assert lake.run(sql) == "NOT_SUPPORTED"

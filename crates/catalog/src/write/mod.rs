@@ -74,6 +74,11 @@ pub(crate) trait Writable: Send + Sync {
         Ok(())
     }
 
+    /// Refuses a name for a table or a view that its server does not take.
+    async fn try_name(&self, _schema: &str, _name: &str) -> Result<()> {
+        Ok(())
+    }
+
     fn check_replaceable(&self, _view: &ViewMetadata, _name: &str) -> Result<()> {
         Ok(())
     }

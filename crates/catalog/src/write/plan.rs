@@ -217,7 +217,12 @@ impl Planner<'_> {
     async fn check_place(&self, schema: &str, name: &str) -> Result<()> {
         check_new_name(name)?;
         self.metastore.check_name(schema, name)?;
-        self.metastore.has_schema(schema).await?.then_some(()).ok_or_else(|| self.plan.intent.missing_schema(schema))
+        self.metastore
+            .has_schema(schema)
+            .await?
+            .then_some(())
+            .ok_or_else(|| self.plan.intent.missing_schema(schema))?;
+        self.metastore.try_name(schema, name).await
     }
 
     async fn create_table(&mut self, definition: &TableDefinition) -> Result<Operation> {

@@ -170,6 +170,11 @@ impl Client {
         .await
     }
 
+    pub async fn finds_malformed(&self, segments: &[&str]) -> Result<bool> {
+        let is_malformed = |reply: &Reply| Ok(reply.status == StatusCode::BAD_REQUEST && reply.own_error().is_some());
+        self.keep_trying(segments, &[], is_malformed).await
+    }
+
     /// For a name that the catalog is known to take. A bare "not found" is about a route, or a metadata file.
     pub async fn get_surely<T: DeserializeOwned>(&self, segments: &[&str]) -> Result<Option<T>> {
         self.keep_trying(segments, &[], |reply| match reply.own_error() {

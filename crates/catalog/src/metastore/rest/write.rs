@@ -165,6 +165,17 @@ impl Writable for RestCatalog {
         self.place(schema, name).map(drop)
     }
 
+    /// SeaweedFS takes only a few characters. A commit would take its answer to any other for an outage.
+    async fn try_name(&self, schema: &str, name: &str) -> Result<()> {
+        let place = self.place(schema, name)?;
+        if self.client.seaweed_bucket().await?.is_some()
+            && self.client.finds_malformed(&place.route(Kind::Table)).await?
+        {
+            return Err(unsupported(format!("this catalog can have no table or view '{name}'")));
+        }
+        Ok(())
+    }
+
     fn check_replaceable(&self, view: &ViewMetadata, name: &str) -> Result<()> {
         view.check_no_dialect_is_lost(name)
     }
