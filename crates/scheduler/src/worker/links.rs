@@ -99,11 +99,11 @@ impl Worker {
         }
     }
 
-    /// A heartbeat goes early to a coordinator that would otherwise take an idle worker for a busy one.
     pub(super) fn oldest_beat(&self) -> Option<Time> {
         self.links.values().map(|link| link.last_beat).min()
     }
 
+    /// A heartbeat goes early to a coordinator that would otherwise take an idle worker for a busy one.
     pub(super) fn send_heartbeats(&mut self) {
         let (mut owned, mut all) = (BTreeMap::<NodeId, [u32; 3]>::new(), [0; 3]);
         for local in self.queries.values() {
