@@ -13,9 +13,12 @@ def wait_until_draining(scan: StalledScan) -> None:
     wait_until(lambda: scan.client.nodes()[scan.holder.id]["state"] == "draining", "the coordinator to hear")
 
 
+@pytest.mark.parametrize("has_peers", [True, False])
 @pytest.mark.parametrize("source", ["http", "sigterm"])
-def test_a_drained_worker_costs_none_of_its_finished_tasks(source, stalled_scan, tpch_oracle):
+def test_a_drained_worker_costs_none_of_its_finished_tasks(source, has_peers, stalled_scan, tpch_oracle):
     scan = stalled_scan("drain", notice_seconds=600)
+    if has_peers:
+        scan.add_workers()
     assert not scan.saved()
 
     if source == "http":
@@ -28,11 +31,13 @@ def test_a_drained_worker_costs_none_of_its_finished_tasks(source, stalled_scan,
     scan.holder.notice(0)
 
     assert scan.holder.process.wait() == 0
-    # Others come only now. Had they taken over all its outputs, its leaving would be no mark of this query's.
-    scan.cluster.wait_until_gone(scan.holder)
-    scan.add_workers()
+    if not has_peers:
+        scan.cluster.wait_until_gone(scan.holder)
+        scan.add_workers()
     assert not scan.finish(tpch_oracle) & scan.won
-    assert scan.client.profile(scan.query).marked("drained") == [scan.holder.id]
+    # If peers have taken over all its outputs, its leaving is no mark of this query's.
+    drained = scan.client.profile(scan.query).marked("drained")
+    assert drained == [scan.holder.id] or (has_peers and not drained)
     assert not any(scan.holder.data_dir.iterdir())
 
 

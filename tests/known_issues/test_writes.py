@@ -1,6 +1,7 @@
 """What Iceberg's REST protocol, or one of its servers, leaves no way to prevent."""
 
 import dataclasses
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
@@ -9,10 +10,12 @@ import pytest
 from harness import wait_until
 from harness.known_issues import happens, scene
 from harness.services.gateway import Answer, Request
+from harness.services.iceberg_rest import IcebergRest
 from harness.tables.iceberg import rest_catalog
 from harness.trino.answers import Endpoint
 from harness.trino.server import small_trino
 from harness.workloads.lake import ALWAYS, CHANGE, Lake, lake_cluster
+from tests.faults.test_rest_commits import kill_owner_at, replace_owner, table
 
 COMMIT, RENAME = "^POST .*add-snapshot", "^POST .*/rename "
 UNTOLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-outcome-cannot-be-told.md")
@@ -261,3 +264,39 @@ def test_trino_reads_every_view_that_holdfast_creates(lake, iceberg_rest, tmp_pa
         control, *errors = (Endpoint(url, "lake", lake.schema).ask(f"TABLE v{n}").error for n in range(len(values)))
         assert control is None
     assert errors == [None] * 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-same-table-in-another-catalog.md")
+def test_a_commit_that_is_taken_over_is_not_made_in_another_catalog_that_has_the_same_table(iceberg_rest, tmp_path):
+    with scene(), IcebergRest(tmp_path / "other") as server, lake_cluster(tmp_path / "own", iceberg_rest.url) as own:
+        lake, other = Lake(*own, iceberg_rest.pyiceberg()), server.pyiceberg()
+        lake.direct(table(1))
+        other.create_namespace(lake.schema)
+        other.register_table((lake.schema, "t"), lake.other.load_table((lake.schema, "t")).metadata_location)
+        query = kill_owner_at(lake, "INSERT INTO t VALUES 2", COMMIT, arrives=False)
+        replace_owner(lake, server.url, iceberg_rest.url, stall_seconds=2)
+        ending, contents = lake.ending(query), lake.contents()
+    assert ending != "complete" or contents == {"t": [1, 2]}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-table-dodges-every-look.md")
+def test_an_insert_whose_table_is_swapped_away_before_every_look_is_not_complete_without_its_rows(tmp_path):
+    def dodge(request: Request) -> Answer:
+        with turn:
+            if request.path[-1] == names[0]:
+                for old, new in [("t", "tmp"), ("u", "t"), ("tmp", "u")]:
+                    lake.other.rename_table((lake.schema, old), (lake.schema, new))
+                names.reverse()
+            return request.forward()
+
+    # The first is that of the table that the statement means.
+    names, turn = ["t", "u"], threading.Lock()
+    with scene(), IcebergRest(tmp_path / "server") as server, lake_cluster(tmp_path / "own", server.url) as own:
+        lake = Lake(*own, server.pyiceberg())
+        lake.direct(table(1), table(2, "u"))
+        lake.keep(COMMIT, lambda: lake.gateway.on(f"^GET [^ ]*/{lake.schema}/tables/[tu] ", dodge, ALWAYS))
+        ending = lake.run("INSERT INTO t VALUES 3")
+        lake.gateway.clear()
+        with turn:
+            rows = sorted(n for rows in lake.contents().values() for n in rows)
+    assert ending != "complete" or rows == [1, 2, 3]
