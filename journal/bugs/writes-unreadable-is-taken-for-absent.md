@@ -11,6 +11,6 @@ got its name, and was collected. A `DROP TABLE IF EXISTS` was `complete` and dro
 **Fix.** Unless the error's type is the protocol's own for that, the relation is absent only if the schema's listing lacks it too (`rest/client.rs`). Otherwise the catalog is unavailable.
 Where we may not list, the error is believed as before.
 
-**Cost.** A listing for each miss, on a server that has other words for it.
+**Cost.** A listing for each miss, on a server that has other words for it. While the server cannot read one table, listings of its schema's columns fail.
 
 **Test.** `tests/faults/test_rest_commits.py::test_a_new_table_that_the_catalog_cannot_read_is_not_taken_for_published`, and the next there

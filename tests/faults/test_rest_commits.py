@@ -510,6 +510,15 @@ def test_capitals_do_not_count_for_a_view(lake, iceberg_rest):
     assert lake.other.list_views(schema.upper()) == []
 
 
+def test_a_table_is_meant_before_a_view_whose_name_differs_only_in_capitals(lake, iceberg_rest):
+    lake.direct(table(1), "CREATE VIEW v AS SELECT 2 AS n")
+    for kind, old, new in ("tables", "t", "Both"), ("views", "v", "BOTH"):
+        ends = {"source": old, "destination": new}
+        renaming = {end: {"namespace": [lake.schema], "name": name} for end, name in ends.items()}
+        requests.post(f"{iceberg_rest.url}/v1/{kind}/rename", json=renaming, timeout=60).raise_for_status()
+    assert (lake.run('DROP TABLE IF EXISTS "both"'), lake.other.list_tables(lake.schema)) == ("complete", [])
+
+
 def test_a_name_that_cannot_be_sent_does_not_pass_for_absent(lake, iceberg_rest):
     def rename(old: str, new: str) -> None:
         ends = {"source": old, "destination": new}

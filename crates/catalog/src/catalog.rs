@@ -176,12 +176,12 @@ impl Catalog {
         Ok(self.meant_in(&schema, name, &tables).await?.map(|(kind, name)| (kind, schema, name)))
     }
 
-    /// Among these tables and the schema's views.
+    /// Among these tables and the schema's views. If a table and a view fit equally, it is the table.
     pub(crate) async fn meant_in(&self, schema: &str, name: &str, tables: &[String]) -> Result<Option<(Kind, String)>> {
         let views = self.metastore.view_names(schema).await?;
         let names = Vec::from_iter(tables.iter().cloned().chain(views).unique());
         let kind = |name: &str| if tables.iter().any(|table| table == name) { Kind::Table } else { Kind::View };
-        Ok(meant(name, &names).map(|name| (kind(name), name.to_owned())))
+        Ok(meant(name, &names).or_else(|| meant(name, tables)).map(|name| (kind(name), name.to_owned())))
     }
 
     /// The schema's own spelling of its name, and its tables in order.
