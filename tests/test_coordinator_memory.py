@@ -259,5 +259,6 @@ def test_chains_of_conditions_in_brackets_add_up(new_cluster, tables, chain):
     client = new_cluster(tables).start(1, 1).client()
     assert outcome(client, f"SELECT count(*) FROM range(9) WHERE {condition(3)}") == [(8,)]
     assert outcome(client, f"SELECT count(*) FROM range(9) WHERE {condition(28).replace('>', '=')}") == [(9,)]
-    refusal = client.request("PUT", "/v1/queries/q", {"sql": f"SELECT 1 FROM range(9) WHERE {condition(28)}"})
-    assert "a condition of more than 8192 terms" in refusal.body.decode()
+    for slow in condition(28), f"other = 1 OR {condition(28).replace('>', '=')}":
+        refusal = client.request("PUT", "/v1/queries/q", {"sql": f"SELECT 1 FROM range(9) WHERE {slow}"})
+        assert "a condition of more than 8192 terms" in refusal.body.decode()

@@ -391,6 +391,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [Audit lines, expiry and the removal of files waited behind the deletion of every expired page](promises-28-audit-waits-behind-the-sweep.md)
 - [With `AWS_SKIP_SIGNATURE`, the collector asked the cloud's metadata service for credentials](promises-29-unsigned-store-asks-for-credentials.md)
 - [A statement failed for good if a catalog's bucket refused only the coordinator that it reached](promises-bucket-refuses-one-coordinator.md)
+- [A page that was collected while it was read got `OUTPUT_LOST`, and not its query's own error](promises-collected-page-is-called-lost.md)
 - [Statements for a catalog that hung filled the queue for planning, and others' `SELECT 1` got 429](promises-down-catalog-fills-the-queue.md)
 - [On a slow ledger a cut-off owner kept its write from the peer that it had offered it to](promises-handover-on-slow-ledger.md)
 - [A write by Trino's protocol failed at its catalog's first error if one request for its link was hung up](promises-hang-up-fails-held-write.md)

@@ -7,7 +7,7 @@ Kind: hang. State: fixed.
 
 **Cause.** Three loops of ours neither allocated nor checked for a cancel. The limit on chains counted each pair of brackets alone.
 
-**Fix.** The loops check. A condition has at most 8,192 terms, beneath `NOT` too. The equalities of an `OR` do not count: a tester showed that 10,000 take 0.2 s. [Loops of libraries](security-loops-of-libraries.md) are left.
+**Fix.** The loops check. A condition has at most 8,192 terms, beneath `NOT` too. An `OR`'s equalities of one column do not count: a tester showed that 10,000 take 0.2 s. [Loops of libraries](security-loops-of-libraries.md) are left.
 
 **Cost.** Larger conditions are refused.
 

@@ -1,13 +1,16 @@
 """The store is slow, throttles, goes down or loses a replica. That costs time, or gives an error that says to retry."""
 
+import math
 import secrets
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness import Client, Cluster, wait_until
 from harness.cluster import DISTRIBUTE
-from harness.services.s3 import S3
+from harness.services.gateway import Answer, Gateway, Request
+from harness.services.s3 import S3, s3_env
 
 EXPORT = "SELECT o_orderkey, o_comment FROM orders"
 # So that every output and every page passes through the store.
@@ -86,3 +89,25 @@ def test_ended_queries_that_wait_for_a_full_store_hold_up_no_takeover(new_cluste
     query = Client([owner.url]).submit("SELECT count(*) FROM nation WHERE n_name > 'B'")["id"]
     owner.kill()
     wait_until(lambda: client.status(query)["owner"] != owner.id, "a takeover", timeout=30)
+
+
+def test_a_page_that_is_collected_while_it_is_read_gives_its_querys_own_error(new_cluster, tpch, s3):
+    def too_late(_: Request) -> Answer:
+        is_asked_for.set()
+        has_ended.wait(120)
+        return Answer(404, b"<Error><Code>NoSuchKey</Code></Error>")
+
+    is_asked_for, has_ended = threading.Event(), threading.Event()
+    with Gateway(s3.endpoint) as gateway, ThreadPoolExecutor(1) as pool:
+        gateway.on("^GET [^?]*/pages/q/", too_late, math.inf)
+        client = (
+            new_cluster(tpch, store=s3.new_url(), env=s3_env(gateway.url), coordinator=DISTRIBUTE).start(1, 1).client()
+        )
+        # It pauses for its reader long before its end.
+        client.submit("TABLE lineitem", id="q", limits={"result_max_unread_size": "1kB"})
+        client.wait_for("q", lambda status: status["pages"] and status["waiting_for"] == "reader")
+        reading = pool.submit(client.request, "GET", "/v1/queries/q/pages/0")
+        assert is_asked_for.wait(120)
+        client.cancel("q")
+        has_ended.set()
+        assert reading.result().json()["error"]["code"] == "CANCELLED"

@@ -55,7 +55,11 @@ impl QueryService {
                     (self.read_page(user, &log, number).await?, address.last)
                 }
                 PageLookup::Ready(_) | PageLookup::OnlyEmptyPage if log.has_gap => return Err(record_lost()),
-                PageLookup::Ready(address) => (self.read_page(user, &log, number).await?, address.last),
+                PageLookup::Ready(address) => match self.read_page(user, &log, number).await {
+                    // The pages of a query that has failed meanwhile are collected at once.
+                    Err(_) if self.has_failed_otherwise(user, query, number) => continue,
+                    page => (page?, address.last),
+                },
                 PageLookup::OnlyEmptyPage => {
                     let page = Page { ipc: log.acceptance.schema.clone(), rows: 0 };
                     ((page, self.pages.charge(user, &log, number).await?), true)
@@ -75,6 +79,12 @@ impl QueryService {
             self.tell_owner_of_reader(&log, number).await;
             return Ok(PageReply::Ready(NumberedPage { number, last, page, log }, charge));
         }
+    }
+
+    fn has_failed_otherwise(&self, user: &User, query: &QueryId, page: u64) -> bool {
+        self.cached(user, query).is_some_and(|log| {
+            log.page(page) == PageLookup::Never && log.error().is_some_and(|it| it.code != ErrorCode::OutputLost)
+        })
     }
 
     /// A result that has paused goes on as it is read. An owner that cannot be called hears of it by this node's heartbeat.

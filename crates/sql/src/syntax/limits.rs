@@ -72,14 +72,28 @@ fn at_most_keys(count: usize) -> Result<()> {
     at_most(count, MAX_COLUMNS, "more than {} keys to sort, group or partition by")
 }
 
-fn terms(expr: &Expr) -> usize {
-    let is_listed = |it: &Expr| matches!(it.kind, ExprKind::Compare(CompareOp::Eq, ..));
+/// Tools write a long list as an `OR` of equalities, which becomes an `IN`. So those of one column, `listed`, are free.
+fn terms<'a>(expr: &'a Expr, listed: &mut Option<&'a Name>) -> usize {
     match &expr.kind {
-        ExprKind::And(operands) => operands.iter().map(terms).sum(),
-        // Tools write long lists so, and those become an `IN`.
-        ExprKind::Or(operands) => operands.iter().filter(|it| !is_listed(it)).map(terms).sum(),
-        ExprKind::Not(inner) => terms(inner),
+        ExprKind::And(operands) => operands.iter().map(|it| terms(it, listed)).sum(),
+        ExprKind::Or(operands) => {
+            let count = |it: &'a Expr| match equated_column(it) {
+                Some(name) => usize::from(*listed.get_or_insert(name) != name),
+                None => terms(it, listed),
+            };
+            operands.iter().map(count).sum()
+        }
+        ExprKind::Not(inner) => terms(inner, listed),
         _ => 1,
+    }
+}
+
+fn equated_column(expr: &Expr) -> Option<&Name> {
+    let ExprKind::Compare(CompareOp::Eq, left, right) = &expr.kind else { return None };
+    match (&left.kind, &right.kind) {
+        (ExprKind::Name(_), ExprKind::Name(_)) => None,
+        (ExprKind::Name(name), _) | (_, ExprKind::Name(name)) => Some(name),
+        _ => None,
     }
 }
 
@@ -140,7 +154,7 @@ impl<'a> Measure<'a> {
         if depth.operators > MAX_EXPRESSION_DEPTH {
             return Err(expression_too_deep());
         }
-        at_most(terms(expr), MAX_TERMS, "a condition of more than {} terms")?;
+        at_most(terms(expr, &mut None), MAX_TERMS, "a condition of more than {} terms")?;
         depth.subqueries += usize::from(expr.subquery().is_some());
         at_most(depth.subqueries, MAX_SUBQUERY_DEPTH, "subqueries more than {} deep")?;
         at_most(depth.conditions, MAX_CONDITION_DEPTH, "CASE in conditions more than {} deep")?;
