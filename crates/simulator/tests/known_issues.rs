@@ -64,6 +64,14 @@ fn no_successor_runs_a_task_again_whose_output_is_saved() {
     assert_eq!(fuzz::run_seeds(1_083_604_399..1_083_604_400, Options::default()).violations, []);
 }
 
+/// `journal/bugs/faults-cut-off-owner-keeps-a-waiting-query.md`
+#[test]
+#[should_panic(expected = "has had nothing for 60s")]
+fn a_query_does_not_wait_on_an_owner_that_has_lost_the_store() {
+    let options = Options { writes: true, cut_off: true, ..Options::default() };
+    assert_eq!(fuzz::run_seeds(1_117_800_971..1_117_800_972, options).violations, []);
+}
+
 /// A change to the scheduler may spare one seed by luck.
 fn play(text: &str) {
     for seed in 0..5 {
