@@ -254,6 +254,7 @@ Each was on one machine, under other load. No row was wrong, and no write lost o
 | `96443f8` | harsh | 10601 | 600 | 8,401 | 536 | **Failed**: two renames that were taken over after a rival had won [ended with `COMMIT_UNKNOWN`](bugs/writes-overtaken-rename-is-unknown.md) |
 | `d0b8610` | plain | 7301 | 3,600 | 36,624 | 2,515 | **Failed**: one query on an overwritten file [took 256 s to fail](bugs/faults-bad-file-fails-late-under-takeovers.md) |
 | `c3ea485` | harsh | 10601 | 600 | 8,101 | 532 | **Failed**: one more such rename, and [a collected page that was called lost](bugs/promises-collected-page-is-called-lost.md) |
+| `9d9a53d` | plain | 31517 | 3,600 | 37,713 | 2,466 | Passed |
 
 **Its own mistakes.** It gave a notice to a coordinator that was still starting, got no answer in 2 s, and took that for no notice. The node read it later, drained and exited,
 which counted as a crash. Now such a notice is enforced like any other. A first reviewer found that this hid a crash in between; that was mended, and a second found it as strict.
