@@ -2,20 +2,26 @@ CARGO ?= cargo
 VENV := .cache/venv/bin
 # Each Python test runs a cluster of several processes.
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+PYTEST := $(VENV)/pytest --numprocesses $(TEST_JOBS) --dist loadgroup --durations 10
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo)
 CARGO_DENY := .cache/cargo-deny-0.22.3/bin/cargo-deny
 SABOTAGE := --release --workspace --features holdfast/sabotage,holdfast-simulator/sabotage
 SWEEPS := ten_thousand_seeds the_promises_hold_when manifest::tests::damage joins_of_every_type windows::frames_of
 
-.PHONY: build check demo docs engine-version wheel install prepare lint test programs sabotage test-rust test-python test-check
+.PHONY: build check quick demo docs engine-version wheel install prepare lint test programs sabotage test-rust test-python test-check
 
 build:
 	$(CARGO) build --release
 
-# The quick loop. It leaves the long sweeps to `make test`.
+# A contributor's loop. It leaves the long sweeps to `make test`.
 check:
 	$(CARGO) fmt --all --check
 	CARGO=$(CARGO) scripts/rust-tests -- $(addprefix --skip ,$(SWEEPS))
+
+# What runs before a merge: the lints, that loop, and the end-to-end tests of tests/quick.txt on the dev build.
+quick: lint check
+	$(CARGO) build --workspace --bin holdfast
+	HARNESS_BINARY=target/debug/holdfast $(PYTEST) $(shell grep '^tests/' tests/quick.txt)
 
 demo: build
 	target/release/holdfast demo
@@ -53,6 +59,7 @@ lint: install $(CARGO_DENY)
 	$(CARGO_DENY) check licenses sources
 	$(VENV)/ruff format --check
 	$(VENV)/ruff check
+	scripts/mypy
 
 # Unoptimized, it builds much sooner and is still quick.
 .cache/cargo-deny-%/bin/cargo-deny:
@@ -76,7 +83,7 @@ test-rust: install
 
 test-python: install sabotage
 	$(CARGO) build --release
-	$(VENV)/pytest --numprocesses $(TEST_JOBS) --dist loadgroup --durations 10
+	$(PYTEST)
 
 # The short form of the independent check. It makes network namespaces and loop devices.
 test-check: install
