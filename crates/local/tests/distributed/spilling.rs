@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use datafusion::common::{Result, resources_err};
-use datafusion::execution::memory_pool::{MemoryPool, MemoryReservation};
+use datafusion::execution::memory_pool::{GreedyMemoryPool, MemoryPool, MemoryReservation};
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use holdfast_local::Runner;
 
@@ -167,6 +167,24 @@ async fn a_window_sums_up_a_partition_and_the_peers_in_it() {
         let sql = format!("select i, {functions} from {MANY} window w as ({partition} order by i / 17000)");
         check(&world, single(), ("window", 1), &sql).await;
     }
+}
+
+/// Other operators and tasks may hold nearly all of a worker's memory by the time that a window reads its pages back.
+/// This pool stands for the little that they leave, which is less than one page.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_window_goes_on_without_the_pages_that_it_has_no_memory_to_cache() {
+    let world = World::new().await;
+    let runtime = RuntimeEnvBuilder::new().with_memory_pool(Arc::new(GreedyMemoryPool::new(100_000)));
+    let runner = Runner { runtime: runtime.build_arc().unwrap(), ..single() };
+    let sql = format!(
+        "select i, sum(amount) over (w range between unbounded preceding and 9 following exclude group),
+            count(k) over (w groups between g following and unbounded following),
+            count(*) over (w range 20000 preceding),
+            max(s || ' is too long to be inlined') over (w range between current row and unbounded following),
+            lag(s, 20000) over w
+        from {MANY} window w as (order by i)"
+    );
+    world.check_with([("nearly no memory", runner)], &sql).await;
 }
 
 /// A top-N and an outer nested loop each give other rows when they are executed a second time.

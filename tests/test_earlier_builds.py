@@ -1,0 +1,90 @@
+"""This build opens what earlier builds have stored: their tables, views, ended queries and writes in flight.
+
+The archives in earlier_builds/ stand for users' data. If this test fails, mend the build: never make an archive again
+with a later binary. `python -m harness.earlier_builds` adds those of a new release.
+"""
+
+import contextlib
+import shutil
+from collections import Counter
+
+import pytest
+
+from harness import Client, QueryFailed, paths, wait_until
+from harness.earlier_builds import ARCHIVES, FOLDER, exclusive_folder, json_pages, json_rows, start, unpack
+from harness.services.etcd import Etcd
+
+# All cases need the same folder, so more processes would only wait for its lock.
+pytestmark = pytest.mark.xdist_group("earlier-builds")
+
+RELEASES = ["30fea0d4"]
+SETTINGS = {"retention_seconds": 50 * 365 * 86_400, "version_wait_seconds": 1, "sweep_seconds": 1}
+
+
+def ending(status: dict) -> dict:
+    return {name: status[name] for name in ("id", "state", "owner", "pages", "acknowledged", "error")}
+
+
+def check_ended_queries(client: Client, answers: dict) -> None:
+    """Each has its status and pages, and a request that is sent again starts nothing."""
+    for query in answers["ended"]:
+        id = query["request"]["id"]
+        assert ending(client.status(id)) == ending(query["status"])
+        assert ending(client.submit(**query["request"])) == ending(query["status"])
+        if query["pages"]:
+            assert json_pages(client, id) == query["pages"], id
+            assert [page.table.num_rows for page in client.pages(id)] == [len(it["rows"]) for it in query["pages"]]
+    listed = {it["id"] for it in client.request("GET", "/v1/queries?limit=1000").json()["queries"]}
+    assert listed >= {query["request"]["id"] for query in answers["ended"]}
+
+    with pytest.raises(QueryFailed) as refusal:
+        client.submit(**answers["expired"])
+    assert refusal.value.http_status == client.request("GET", "/v1/queries/expired").status == 410
+
+
+def check_writes_in_flight(client: Client, answers: dict) -> None:
+    """Each ends, and its row is in the table once if it is complete, and otherwise not at all."""
+    version = client.nodes()[client.request("GET", "/v1/health").json()["id"]]["engine_version"]
+    # Another engine version cannot carry a write on. It can only find that the warehouse has applied it.
+    complete = ["applied", "prepared", "running"] if version == answers["engine_version"] else ["applied"]
+    for request in answers["in_flight"]:
+        status = client.wait_ended(client.submit(**request)["id"])
+        if request["id"] in complete:
+            assert client.result(request["id"]).rows == [(1,)]
+        else:
+            assert status["state"] == "failed", status
+            assert (status["error"]["code"], status["error"]["retryable"]) == ("VERSION_GONE", True)
+    assert json_rows(client, "SELECT query FROM in_flight ORDER BY 1") == [[id] for id in complete]
+
+
+def contents(client: Client, table: str) -> Counter:
+    return Counter(map(repr, json_rows(client, f"SELECT * FROM {table}")))
+
+
+@pytest.mark.parametrize("ledger", ["folder", "etcd"])
+@pytest.mark.parametrize("release", RELEASES)
+def test_what_an_earlier_build_has_stored_opens_whole(release, ledger, tmp_path):
+    with exclusive_folder(), contextlib.ExitStack() as stack:
+        stack.callback(shutil.copytree, FOLDER, tmp_path / "dir")  # Keeps the nodes' logs.
+        etcd = stack.enter_context(Etcd(tmp_path, members=1)) if ledger == "etcd" else None
+        answers = unpack(ARCHIVES / f"{release}-{ledger}.tar.xz", etcd)
+
+        with start(paths.BINARY, etcd, coordinators=2, **SETTINGS) as up:
+            client = up.client()
+            check_ended_queries(client, answers)
+            check_writes_in_flight(client, answers)
+            for sql, rows in answers["rows"].items():
+                assert json_rows(client, sql) == rows, sql
+            before = {table: contents(client, table) for table in answers["tables"]}
+            for table, rows in before.items():
+                assert json_rows(client, f"INSERT INTO {table} SELECT * FROM {table}") == [[rows.total()]]
+            (stray := FOLDER / "store/pages/read-0/s9-t9-e1-a9").write_text("a page that no log names")
+            wait_until(lambda: not stray.exists(), "the collector to sweep the old pages")
+
+        # The second start reads whatever the first has migrated, and misses whatever it has wrongly collected.
+        with start(paths.BINARY, etcd, coordinators=1, **SETTINGS) as up:
+            client = up.client()
+            check_ended_queries(client, answers)
+            check_writes_in_flight(client, answers)
+            for table, rows in before.items():
+                assert contents(client, table) == rows + rows, table
