@@ -9,4 +9,4 @@ Kind: hang. State: fixed.
 
 **Fix.** A block may have four such steps for each of its bytes.
 
-**Test.** `crates/catalog/src/iceberg/avro/cursor.rs::a_byte_cannot_stand_for_very_many_values`
+**Test.** `crates/iceberg/src/avro/cursor.rs::a_byte_cannot_stand_for_very_many_values`

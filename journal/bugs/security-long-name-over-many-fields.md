@@ -11,4 +11,4 @@ Kind: crash. State: fixed.
 alone. The cache weighs them, and commits to wide tables take turns.
 
 **Test.** `tests/test_planning_limits.py::test_nothing_is_made_with_a_long_name_over_very_many_fields`, and the next there;
-`crates/catalog/src/iceberg/parse.rs::a_long_name_over_very_many_fields_is_refused`
+`crates/iceberg/src/parse.rs::a_long_name_over_very_many_fields_is_refused`

@@ -11,5 +11,5 @@ Kind: wrong. State: fixed.
 asked, gave the rows that Spark gives. That is what the writer meant, and the list has 0 wherever the specification's case applies. Sibling: the columns of equality deletes took their types from
 the latest schema, and now from that of the snapshot that is read.
 
-**Test.** `crates/catalog/src/iceberg/manifest/tests/mod.rs::random_manifests_are_read_as_the_library_reads_them`, whose oracle now
+**Test.** `crates/iceberg/src/manifest/tests/mod.rs::random_manifests_are_read_as_the_library_reads_them`, whose oracle now
 inherits too

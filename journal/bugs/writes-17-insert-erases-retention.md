@@ -7,7 +7,7 @@ Kind: loss. State: fixed.
 
 **Cause.** The `iceberg` crate drops `refs` when it parses version 1, and the commit was built from what it kept.
 
-**Fix.** `catalog/iceberg/metadata.rs` keeps the file's text beside what it understands. `main` is sent back with all its members,
+**Fix.** `crates/iceberg/src/metadata.rs` keeps the file's text beside what it understands. `main` is sent back with all its members,
 known or not, and a warehouse's commit edits the text, so nothing else can be lost in that way.
 
 **Test.** `tests/catalogs/test_shared_tables.py::test_version_1_keeps_its_tags_and_its_retention`,

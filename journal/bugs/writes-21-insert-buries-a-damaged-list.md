@@ -8,7 +8,7 @@ without end, ended the coordinator.
 
 **Cause.** Scans refused only an empty list, commits none, and both left the decoding to a library.
 
-**Fix.** One reader serves both (`catalog/iceberg/manifest_list.rs`). It holds the list against the snapshot's `total-data-files`, and
+**Fix.** One reader serves both (`crates/iceberg/src/manifest_list.rs`). It holds the list against the snapshot's `total-data-files`, and
 against `total-delete-files`, since a cut there brings deleted rows back. A snapshot without totals may leave [nothing to tell by](tables-cut-list-without-totals.md). A list, a
 part of a manifest and a gzipped metadata file may each expand to 256 MiB, and a commit reads its own list back before it offers it.
 

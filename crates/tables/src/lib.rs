@@ -13,6 +13,7 @@ pub mod footer_reader;
 mod hedge;
 mod leaves;
 pub mod memory;
+pub mod off_thread;
 mod pace;
 pub mod page_index;
 pub mod prune;

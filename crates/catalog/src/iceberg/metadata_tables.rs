@@ -9,15 +9,15 @@ use arrow::array::{
 use arrow::datatypes::{DataType, Field, Int32Type, Int64Type};
 use datafusion::scalar::ScalarValue;
 use futures::TryStreamExt;
+use holdfast_iceberg::{Entry, Metadata, types};
 use holdfast_tables::error::{Result, internal, unsupported};
 use holdfast_tables::schema::null;
 use iceberg::spec::{PartitionField, PartitionSpec, Transform};
 use itertools::Itertools;
 use tokio::sync::Semaphore;
 
-use super::manifest::Entry;
-use super::snapshot::{CONCURRENT_PARSERS, IcebergSnapshot, Metadata};
-use super::{Snapshot, TableMetadata, history, types};
+use super::snapshot::{CONCURRENT_PARSERS, IcebergSnapshot};
+use super::{Snapshot, TableMetadata, history};
 use crate::MetadataTable;
 
 /// The rows become a part of the query's plan.

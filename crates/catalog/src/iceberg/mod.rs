@@ -1,30 +1,25 @@
 //! Apache Iceberg tables. A snapshot is one metadata file, and all that it leads to is immutable.
 //!
-//! The `iceberg` crate gives the types of schemas, partition specs and values. It is built on another version of Arrow, so
-//! nothing of Arrow passes through it, and data files are read just as those of a folder are.
+//! This module finds, pins and caches snapshots. The crate `holdfast_iceberg` reads the format's files.
 
-pub(crate) mod avro;
 mod declaration;
-mod deletes;
 mod history;
-mod imported;
 mod location;
-mod manifest;
-mod manifest_list;
-mod metadata;
 pub mod metadata_tables;
-pub(crate) mod parse;
-mod partitions;
 mod row_groups;
 mod snapshot;
 mod statistics;
 #[cfg(test)]
 mod tests;
-mod types;
-mod update;
 
 use std::sync::Arc;
 
+pub(crate) use holdfast_iceberg::types::data_type;
+pub(crate) use holdfast_iceberg::{
+    FIRST_PARTITION_FIELD_ID, LAST_ADDED, ManifestList, Snapshot, TableMetadata, Update, avro, count_entries,
+    for_each_path, parse,
+};
+use holdfast_iceberg::{Locator, Manifests};
 use holdfast_store::Address;
 use moka::future::Cache;
 use object_store::ListResult;
@@ -32,15 +27,9 @@ use serde_json::value::RawValue;
 use xxhash_rust::xxh3::xxh3_128;
 
 pub use self::declaration::{Declaration, DeclaredColumn};
+use self::location::MetadataFiles;
 pub(crate) use self::location::read_metadata;
-use self::location::{Locator, MetadataFiles};
-use self::manifest::Manifests;
-pub(crate) use self::manifest::{count_entries, for_each_path};
-pub(crate) use self::manifest_list::ManifestList;
-pub(crate) use self::metadata::{FIRST_PARTITION_FIELD_ID, Snapshot, TableMetadata};
 pub use self::snapshot::IcebergSnapshot;
-pub(crate) use self::types::data_type;
-pub(crate) use self::update::{LAST_ADDED, Update};
 use crate::AsOf;
 use crate::off_thread::off_thread;
 use holdfast_tables::error::{Result, decoding};

@@ -3,28 +3,19 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use arrow::array::UInt64Array;
 use async_trait::async_trait;
 use datafusion::common::Statistics;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use holdfast_plan::split::{Extent, Split};
+use holdfast_iceberg::{DeleteFiles, Locator, Manifest, Manifests, Metadata, Scan};
 use holdfast_tables::clustering::Clustering;
 use holdfast_tables::error::{Result, corrupt, unsupported};
-use holdfast_tables::file::{Constant, DataFile};
 use holdfast_tables::footer::Footers;
-use holdfast_tables::prune::{Bounds, Pruner};
-use holdfast_tables::schema::{TableColumn, null};
-use iceberg::spec::{DataContentType, ManifestContentType, ManifestFile, PartitionSpec, SchemaRef, Transform};
-use itertools::Itertools;
+use holdfast_tables::prune::Pruner;
+use holdfast_tables::schema::TableColumn;
+use iceberg::spec::{ManifestContentType, SchemaRef};
 use tokio::sync::Semaphore;
 
-use super::deletes::{DeleteFiles, DeleteIndex};
-use super::location::Locator;
-use super::manifest::{Entry, Manifest, Manifests, Partition};
-use super::types::{self, Names, Refusal};
-use super::{
-    Iceberg, Key, ManifestList, TableMetadata, Wanted, imported, metadata, partitions, row_groups, statistics,
-};
+use super::{Iceberg, Key, ManifestList, TableMetadata, Wanted, row_groups, statistics};
 use crate::off_thread::off_thread;
 use crate::snapshot::{Pruned, Snapshot};
 
@@ -41,7 +32,7 @@ const MOST_FILES_IN_A_SCAN: usize = 500_000;
 struct State {
     iceberg: Arc<TableMetadata>,
     /// `None` for a table that has never had any rows.
-    snapshot: Option<Arc<metadata::Snapshot>>,
+    snapshot: Option<Arc<holdfast_iceberg::Snapshot>>,
     schema: SchemaRef,
 }
 
@@ -58,23 +49,6 @@ impl State {
         let schema = schema.ok_or_else(|| corrupt(&key.metadata_file, "it lacks the schema of that snapshot"))?.clone();
         Ok(Self { snapshot: snapshot.cloned(), schema, iceberg })
     }
-}
-
-/// What is known without reading a manifest.
-#[derive(Debug)]
-pub struct Metadata {
-    /// The URL of the file that `iceberg` is from.
-    pub file: String,
-    pub iceberg: Arc<TableMetadata>,
-    pub schema: SchemaRef,
-    pub locator: Locator,
-    pub columns: Vec<TableColumn>,
-    refusals: Vec<Refusal>,
-    pub listed: Vec<ManifestFile>,
-    /// For each manifest.
-    pub rows: UInt64Array,
-    /// For each column, over the manifests, from their partitions.
-    pub bounds: Vec<Bounds>,
 }
 
 #[derive(Debug)]
@@ -104,7 +78,9 @@ impl IcebergSnapshot {
             None => ManifestList::default(),
         };
         let file = key.metadata_file.clone();
-        let table = off_thread(move || Metadata::new(file, state, locator, list.manifests).map(Arc::new)).await?;
+        let table =
+            off_thread(move || Metadata::new(file, state.iceberg, state.schema, locator, list.manifests).map(Arc::new))
+                .await?;
         let statistics = statistics::estimate(readers, &table).await;
         Ok(Self { key, table, manifests: readers.manifests.clone(), footers: readers.footers.clone(), statistics })
     }
@@ -198,7 +174,11 @@ impl Snapshot for IcebergSnapshot {
         let mut manifests = self.read(of_data, &parsers);
         while let Some((position, manifest)) = manifests.try_next().await? {
             let scan = scan.clone();
-            pruned = off_thread(move || scan.extend(pruned, &scan.table.listed[position], &manifest)).await?;
+            pruned = off_thread(move || {
+                pruned.splits.extend(scan.splits(&scan.table.listed[position], &manifest, &mut pruned.clusterings)?);
+                Ok(pruned)
+            })
+            .await?;
             if pruned.splits.len() > MOST_FILES_IN_A_SCAN {
                 let (location, remedy) = (table.iceberg.location(), "filter on its partition columns");
                 return Err(unsupported(format!(
@@ -209,132 +189,4 @@ impl Snapshot for IcebergSnapshot {
         let columns = read.iter().map(|column| table.columns[*column].clone()).collect();
         Ok(row_groups::narrow(pruned, columns, pruner, &self.footers).await)
     }
-}
-
-impl Metadata {
-    fn new(
-        file: String,
-        State { iceberg, schema, .. }: State,
-        locator: Locator,
-        listed: Vec<ManifestFile>,
-    ) -> Result<Self> {
-        let (names, fields) = (Names::of(&iceberg)?, schema.as_struct().fields().to_vec());
-        let (columns, refusals) = fields.iter().map(|field| types::column(field, &names)).unzip();
-        let rows =
-            listed.iter().map(|manifest| Some(manifest.added_rows_count? + manifest.existing_rows_count?)).collect();
-        let mut table = Self { file, iceberg, schema, locator, columns, refusals, listed, rows, bounds: Vec::new() };
-        for (column, field) in table.columns.iter().zip(fields) {
-            let range = |manifest: &ManifestFile| {
-                let summaries = manifest.partitions.as_deref().unwrap_or_default();
-                Ok(partitions::range_of_manifest(table.spec(manifest)?, summaries, column, &field.field_type))
-            };
-            let ranges = table.listed.iter().map(range).collect::<Result<_>>()?;
-            table.bounds.push(Bounds::from_scalars(column.field.data_type(), ranges));
-        }
-        Ok(table)
-    }
-
-    pub fn spec(&self, manifest: &ManifestFile) -> Result<&PartitionSpec> {
-        let spec = self.iceberg.partition_spec_by_id(manifest.partition_spec_id);
-        spec.ok_or_else(|| corrupt(&manifest.manifest_path, "its partition spec is not in the table"))
-    }
-}
-
-/// What it takes to turn a manifest into splits.
-struct Scan {
-    table: Arc<Metadata>,
-    read: Vec<usize>,
-    pruner: Pruner,
-    deletes: DeleteIndex,
-}
-
-impl Scan {
-    fn extend(&self, mut pruned: Pruned, listed: &ManifestFile, manifest: &Manifest) -> Result<Pruned> {
-        let spec = self.table.spec(listed)?;
-        let by_statistics = self.pruner.keep(&manifest.rows, |position| self.bounds(manifest, position));
-        let partitions = self.partitions(spec, manifest);
-        let numbered = manifest.entries.iter().enumerate();
-        let kept = numbered.filter(|(n, entry)| by_statistics[*n] && partitions.contains(&entry.partition));
-        // A manifest has bounds only for whole files, so a file's extents all get the same.
-        let mut entries = Vec::new();
-        for (number, entry) in kept {
-            let split = self.split(spec, entry)?;
-            entries.extend(split.extents.iter().map(|_| number));
-            pruned.splits.push(split);
-        }
-        for (position, found) in pruned.clusterings.iter_mut().enumerate() {
-            *found = found
-                .take()
-                .and_then(|found| found.extended(self.bounds(manifest, position), &manifest.rows, &entries));
-        }
-        Ok(pruned)
-    }
-
-    /// Those of a manifest that may hold a passing row. Each is judged once, however many files it has.
-    fn partitions<'a>(&self, spec: &PartitionSpec, manifest: &'a Manifest) -> HashSet<&'a Partition> {
-        let all: Vec<_> = manifest.entries.iter().map(|entry| &entry.partition).dedup().unique().collect();
-        let in_range = self.pruner.keep(&UInt64Array::from_value(1, all.len()), |position| {
-            let column = self.column(position);
-            let ranges = all.iter().map(|partition| partitions::range_of_row(spec, partition, column));
-            Bounds::from_scalars(column.field.data_type(), ranges.collect())
-        });
-        let mut buckets = Vec::new();
-        for (position, field) in spec.fields().iter().enumerate() {
-            let source = (0..self.read.len()).find(|source| self.column(*source).key == field.source_id);
-            let required = source.into_iter().flat_map(|source| self.pruner.required_values(source));
-            buckets
-                .extend(required.filter_map(|values| Some((position, partitions::buckets(field.transform, &values)?))));
-        }
-        let in_buckets = |partition: &&Partition| {
-            buckets.iter().all(|(position, wanted)| match partition.get(*position) {
-                Some(bucket) => bucket.as_ref().is_some_and(|bucket| wanted.contains(bucket)),
-                None => true,
-            })
-        };
-        all.into_iter()
-            .zip(in_range)
-            .filter_map(|(partition, keep)| keep.then_some(partition))
-            .filter(in_buckets)
-            .collect()
-    }
-
-    fn bounds(&self, manifest: &Manifest, position: usize) -> Bounds {
-        let bounds = manifest.bounds(self.column(position));
-        let has_imported = self.table.iceberg.property(types::NAME_MAPPING_PROPERTY).is_some();
-        let keep = |other: &Bounds| self.pruner.keep_by_column(&manifest.rows, position, other);
-        if has_imported { imported::credible(bounds, keep) } else { bounds }
-    }
-
-    fn column(&self, position: usize) -> &TableColumn {
-        &self.table.columns[self.read[position]]
-    }
-
-    fn split(&self, spec: &PartitionSpec, entry: &Entry) -> Result<Split> {
-        if entry.content != DataContentType::Data || entry.blob.is_some() {
-            return Err(corrupt(&entry.path, "it is a delete file in a manifest of data"));
-        }
-        let mut constants = Vec::new();
-        for (field, value) in spec.fields().iter().zip(&entry.partition) {
-            let column = self.table.columns.iter().find(|column| column.key == field.source_id);
-            let Some(column) = column.filter(|_| field.transform == Transform::Identity) else { continue };
-            let data_type = column.field.data_type();
-            let value = value.as_ref().map_or_else(|| Some(null(data_type)), |value| types::scalar(value, data_type));
-            let value = value
-                .ok_or_else(|| corrupt(&entry.path, format!("its partition {} does not fit the column", field.name)))?;
-            constants.push(Constant { column: column.key, value });
-        }
-        let deletes = self.deletes.applying_to(spec, entry)?;
-        let file = Arc::new(DataFile { pinned: entry.pin(&self.table.locator)?, constants, deletes });
-        Ok(Split { file, extents: extents(entry) })
-    }
-}
-
-/// They cover the file from end to end, so offsets that are wrong or missing cost balance but never a row.
-fn extents(entry: &Entry) -> Vec<Extent> {
-    let inner = entry.split_offsets.iter().skip(1).filter_map(|offset| u64::try_from(*offset).ok());
-    let mut cuts: Vec<u64> = inner.filter(|offset| *offset < entry.size).chain([0, entry.size.max(1)]).collect();
-    cuts.sort_unstable();
-    cuts.dedup();
-    let rows = entry.rows.div_ceil(cuts.len() as u64 - 1);
-    cuts.windows(2).map(|pair| Extent { bytes: pair[0]..pair[1], rows }).collect()
 }

@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use datafusion::common::Statistics;
 use futures::future::join_all;
+use holdfast_iceberg::{Manifest, Metadata};
 use holdfast_tables::prune::Bounds;
 use holdfast_tables::schema::TableColumn;
 use iceberg::spec::{ManifestContentType, ManifestFile};
 use tokio::sync::Semaphore;
 
 use super::Iceberg;
-use super::manifest::Manifest;
-use super::snapshot::{CONCURRENT_PARSERS, Metadata};
+use super::snapshot::CONCURRENT_PARSERS;
 use crate::statistics::{of_column, of_table};
 
 const SAMPLED_MANIFESTS: usize = 16;

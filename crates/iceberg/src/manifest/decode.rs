@@ -13,9 +13,9 @@ use itertools::Itertools;
 
 use super::bounds::BoundsBuilder;
 use super::entry::{Entry, Partition};
-use crate::iceberg::avro::{Block, Codec, Container, Cursor, Shape};
-use crate::iceberg::parse;
-use crate::iceberg::partitions::is_orphan;
+use crate::avro::{Block, Codec, Container, Cursor, Shape};
+use crate::parse;
+use crate::partitions::is_orphan;
 
 // The ids that Iceberg's specification gives to the fields that we need.
 const STATUS: i32 = 0;

@@ -4,7 +4,8 @@
 use std::sync::Arc;
 
 use holdfast_interrupt::Charge;
-use holdfast_tables::error::{Result, internal};
+
+use crate::error::{Result, internal};
 
 /// What it makes counts until the query is planned.
 pub async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {

@@ -10,7 +10,7 @@ use holdfast_tables::error::Parsed;
 use holdfast_tables::prune::Bounds;
 use iceberg::spec::{Datum, PrimitiveLiteral, PrimitiveType, Schema};
 
-use crate::iceberg::types;
+use crate::types;
 
 /// Of one column in one file.
 #[derive(Clone, Copy, Default)]

@@ -10,8 +10,8 @@ use serde_json::{Value, json};
 use self::decode::DELETED_PATH;
 use self::sample::Sample;
 use super::*;
-use crate::iceberg::avro::{Cursor, Shape};
-use crate::iceberg::types;
+use crate::avro::{Cursor, Shape};
+use crate::types;
 
 const SEQUENCE: i64 = 41;
 const SNAPSHOT: i64 = 42;

@@ -9,7 +9,7 @@ use iceberg::spec::{FieldSummary, ManifestContentType, ManifestFile};
 
 use super::avro::{Container, Cursor, Shape};
 use super::metadata::{Snapshot, TableMetadata};
-use crate::off_thread::off_thread;
+use holdfast_tables::off_thread::off_thread;
 
 // The ids that Iceberg's specification gives to the fields.
 const PATH: i32 = 500;

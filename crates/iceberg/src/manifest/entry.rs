@@ -6,7 +6,7 @@ use holdfast_tables::error::{Result, unsupported};
 use holdfast_tables::file::PinnedFile;
 use iceberg::spec::{DataContentType, DataFileFormat, PrimitiveLiteral};
 
-use crate::iceberg::location::Locator;
+use crate::Locator;
 
 /// A value for each field of a partition spec.
 pub type Partition = Vec<Option<PrimitiveLiteral>>;
