@@ -20,6 +20,8 @@ _HINTS = [
     ("date_add", 1, "bigint", [*_SMALL, 400, -1000]),
     ("date_(format|parse)", 1, "varchar", _FORMATS),
     ("(format|parse)_datetime", 1, "varchar", _JODA),
+    ("to_(char|date|timestamp)", 1, "varchar", ["yyyy-mm-dd", "yy-mm-dd", "hh24:mi:ss.yyyy", "hh", "YYYY", ""]),
+    ("to_(date|timestamp)", 0, "varchar", ["2024-02-29", "99-12-31", "12:30:45.1978", "11"]),
     ("date_parse|parse_datetime|from_iso8601_.*|date", 0, "varchar", _MOMENTS),
     ("(at|with)_timezone|from_unixtime", 1, "varchar", [*ZONES, "Nowhere"]),
     ("from_unixtime", 0, "double", [0, -1.5, 1e9, 1710054000.0005, 1730611800.999]),

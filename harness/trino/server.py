@@ -13,7 +13,7 @@ from ..system.process import Process, free_port, wait_until
 from .answers import Endpoint
 
 VERSION = 476
-PLUGINS = ("hive", "iceberg", "exchange-filesystem", "memory", "tpch", "tpcds")
+PLUGINS = ("hive", "iceberg", "exchange-filesystem", "memory", "tpch", "tpcds", "teradata-functions")
 JVM = [
     "-XX:+ExitOnOutOfMemoryError",
     "-XX:+EnableDynamicAgentLoading",

@@ -160,3 +160,19 @@ SELECT checksum(ROW(1, true)), checksum(ROW(ARRAY[false])), checksum(ROW(1, CAST
 SELECT k, count(DISTINCT x), sum(DISTINCT x) FILTER (WHERE x < 9), count(DISTINCT CAST(x AS varchar)), count(*)
 FROM (VALUES 1, NULL) t(k), UNNEST(ARRAY[0e0, -0e0, nan(), -nan(), 2e0, NULL]) u(x) GROUP BY k;
 --> integer, bigint, double, bigint, bigint | [[null, 3, 2.0, 4, 6], [1, 3, 2.0, 4, 6]]
+
+-- Quantile digests. tests/test_stored_digests.py passes large ones between the engines.
+SELECT values_at_quantiles(q, ARRAY[1, 0, 0.5]), quantile_at_value(q, 0e0), quantile_at_value(q, -1e0), quantile_at_value(q, -2e0) FROM (SELECT qdigest_agg(x) q FROM (VALUES nan(), -0e0, 0e0, infinity(), -1e0, NULL) t(x));
+--> array(double), double, double, double | [[["NaN", -1.0, 0.0], 0.4, 0.0, null]]
+SELECT CAST(qdigest_agg(REAL '-1.5', 3, 0.25) AS varbinary), value_at_quantile(qdigest_agg(9007199254740993), 0.5), qdigest_agg(CAST(NULL AS bigint)) IS NULL;
+--> varbinary, bigint, boolean | [["AAAAAAAAANA/AAAAAAAAAAAAAAAAAAAAAP//P8D///////8/wP////8BAAAAAAAAAAAAAAhA//8/wP///38=", 9007199254740993, true]]
+SELECT qdigest_agg(1, 0); --> fails INVALID_VALUE: must be positive
+SELECT qdigest_agg(1, 1, 1); --> fails INVALID_VALUE: between 0 and 1
+SELECT value_at_quantile(CAST(X'007b14ae47' AS qdigest(bigint)), 0.5); --> fails INVALID_VALUE: not those of a sketch
+-- An earlier release stored these bytes, a t-digest's, for the qdigest of -10, 20 and 30.
+WITH stored(b) AS (VALUES from_base64('AAAAAAAAACTAAAAAAAAAPkAAAAAAAABZQAAAAAAAAAhAAwAAAAAAAAAAACTAAAAAAAAANEAAAAAAAAA+QAAAAAAAAPA/AAAAAAAA8D8AAAAAAADwPw=='))
+SELECT value_at_quantile(CAST(b AS qdigest(real)), 0), value_at_quantile(CAST(b AS qdigest(double)), 0.5),
+  CAST(CAST(b AS qdigest(bigint)) AS varbinary) = (SELECT CAST(qdigest_agg(x) AS varbinary) FROM (VALUES -10, 20, 30) t(x)),
+  (SELECT values_at_quantiles(merge(q), ARRAY[0, 0.5, 1]) FROM (SELECT CAST(b AS qdigest(bigint)) q FROM stored UNION ALL SELECT qdigest_agg(40, 1, 0.001)))
+FROM stored;
+--> extension real, double, boolean, array(bigint) | [[-10.0, 20.0, true, [-10, 30, 40]]]

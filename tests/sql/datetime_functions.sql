@@ -90,3 +90,19 @@ SELECT to_timestamp('2024-02-01 10:30', '%Y-%m-%d %I:%M');
 --> extension fails INVALID_VALUE
 SELECT to_char(DATE '2024-03-03', 'YYYY-MM');
 --> extension fails NOT_SUPPORTED
+
+-- Teradata's formats, which Trino has from a plugin.
+SELECT to_date(x, 'dd/mm/yy'), CAST(to_timestamp(x || ' 15:06:07', 'dd/mm/yy hh24:mi:ss') AS varchar) FROM (VALUES '31/12/99', '01/01/70', '01/01/69', '01/01/00') t(x);
+--> date, varchar | [["2099-12-31", "2099-12-31 15:06:07.000"], ["2070-01-01", "2070-01-01 15:06:07.000"], ["2069-01-01", "2069-01-01 15:06:07.000"], ["2000-01-01", "2000-01-01 15:06:07.000"]]
+SELECT try(to_timestamp(x, f)), to_char(TIMESTAMP '2024-01-01 23:59:59.9996', f) FROM (VALUES ('12', 'hh'), ('02-29', 'mm-dd'), ('1999', 'yy'), ('20240102', 'yyyymmdd'), ('7', 'ss'), ('7', NULL)) t(x, f);
+--> timestamp(3), varchar | [[null, "11"], ["2000-02-29 00:00:00.000", "01-01"], [null, "24"], ["2024-01-02 00:00:00.000", "20240101"], ["1970-01-01 00:00:07.000", "59"], [null, null]]
+SELECT to_timestamp('01.123456 2024-01-02', '%S.%f ' || '%F'), to_unixtime('01.5 1970-01-01', '%S.%f %F');
+--> extension timestamp(6), double | [["2024-01-02 00:00:01.123456", 1.5]]
+
+-- Patterns with two fields for one thing, and eras.
+SELECT f, try(parse_datetime(x, f)) FROM (VALUES ('AD 10', 'G d'), ('BC 10', 'G Y'), ('1995 07', 'YYYY yy'), ('07 1995', 'yy YYYY'), ('1995 2007', 'xxxx yyyy'), ('1995 2008', 'yyyy xxxx'), ('3 4', 'k H'), ('3 4', 'h K'), ('3 16', 'h H')) t(x, f);
+--> varchar(9), timestamp(3) with time zone | [["G d", "0001-01-10 00:00:00.000 UTC"], ["G Y", "-0009-01-01 00:00:00.000 UTC"], ["YYYY yy", "2007-01-01 00:00:00.000 UTC"], ["yy YYYY", "1995-01-01 00:00:00.000 UTC"], ["xxxx yyyy", "2007-01-01 00:00:00.000 UTC"], ["yyyy xxxx", "2007-12-31 00:00:00.000 UTC"], ["k H", "1970-01-01 04:00:00.000 UTC"], ["h K", "1970-01-01 04:00:00.000 UTC"], ["h H", "1970-01-01 15:00:00.000 UTC"]]
+SELECT parse_datetime('BC 19', 'G CC'), parse_datetime('BC 2009', 'G xxxx');
+--> timestamp(3) with time zone, timestamp(3) with time zone | [["-1900-01-01 00:00:00.000 UTC", "2008-12-29 00:00:00.000 UTC"]]
+SELECT f, parse_datetime(x, f) FROM (VALUES ('2021 -0500 America/New_York', 'y Z ZZZ'), ('2021 America/New_York +0100', 'y ZZZ Z'), ('2021 +0100 PST', 'y Z z')) t(x, f);
+--> varchar(7), timestamp(3) with time zone | [["y Z ZZZ", "2021-01-01 00:00:00.000 -05:00"], ["y ZZZ Z", "2021-01-01 00:00:00.000 +01:00"], ["y Z z", "2021-01-01 00:00:00.000 +01:00"]]

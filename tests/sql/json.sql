@@ -49,3 +49,37 @@ SELECT j, TRY_CAST(j AS row(a integer, b row(c varchar))) FROM (VALUES JSON '{"B
 --> json, row(a integer, b row(c varchar)) | [["{\"B\":{\"c\":\"x\"},\"z\":[1]}", [null, ["x"]]], ["[1,[\"y\"]]", [1, ["y"]]], ["[1]", null], ["{\"A\":2,\"a\":1}", null], ["null", null], ["1", null]]
 SELECT CAST(JSON '{"1": 1, "01": 2}' AS map(integer, integer)); --> fails INVALID_VALUE
 SELECT CAST(JSON '{"a": 1}' AS array(integer)); --> fails INVALID_VALUE: cannot be cast to array(integer)
+
+-- A cast of json_parse to an array, a map or a row reads the text itself, unless that is a constant.
+SELECT CAST(json_parse(x) AS row(a decimal(38, 18))).a, try(CAST(json_parse(x) AS map(varchar, decimal(38, 18)))), TRY_CAST(json_parse(x) AS row(a decimal(38, 18))).a, json_parse(x)
+FROM (VALUES '{"a": 1.123456789012345678}', '{"a": 19.90}', 'null', NULL) t(x);
+--> decimal(38, 18), map(varchar, decimal(38, 18)), decimal(38, 18), json | [["1.123456789012345678", {"a": "1.123456789012345678"}, "1.123456789012345700", "{\"a\":1.1234567890123457}"], ["19.900000000000000000", {"a": "19.900000000000000000"}, "19.900000000000000000", "{\"a\":19.9}"], [null, null, null, "null"], [null, null, null, null]]
+SELECT CAST(json_parse('[1.123456789012345678' || ']') AS array(decimal(38, 18))), try(CAST(json_parse('[1.123456789012345678]') AS array(decimal(38, 18)))), transform(ARRAY['[1.123456789012345678]'], x -> CAST(json_parse(x) AS array(decimal(38, 18))));
+--> array(decimal(38, 18)), array(decimal(38, 18)), array(array(decimal(38, 18))) | [[["1.123456789012345700"], ["1.123456789012345700"], [["1.123456789012345678"]]]]
+WITH parsed AS (SELECT json_parse(x) j FROM UNNEST(ARRAY['[1.123456789012345678]']) t(x)) SELECT CAST(j AS array(decimal(38, 18))) FROM parsed;
+--> array(decimal(38, 18)) | [[["1.123456789012345678"]]]
+WITH parsed AS (SELECT json_parse(x) j FROM UNNEST(ARRAY['[1.123456789012345678]']) t(x)) SELECT CAST(j AS array(decimal(38, 18))), j FROM parsed;
+--> array(decimal(38, 18)), json | [[["1.123456789012345700"], "[1.1234567890123457]"]]
+SELECT CAST(json_parse(x) AS array(decimal(38, 18))) FROM UNNEST(ARRAY['[1.123456789012345678]']) t(x) GROUP BY json_parse(x);
+--> array(decimal(38, 18)) | [[["1.123456789012345700"]]]
+SELECT x FROM (VALUES '[1.123456789012345678]', '[1.1234567890123457]') t(x) WHERE CAST(json_parse(x) AS array(decimal(38, 18)))[1] = 1.123456789012345678;
+--> varchar(22) | [["[1.123456789012345678]"]]
+SELECT sum(d) FROM (VALUES '[1.123456789012345678]', '[2]') t(x), UNNEST(CAST(json_parse(x) AS array(decimal(38, 18)))) u(d);
+--> decimal(38, 18) | [["3.123456789012345678"]]
+SELECT CAST(json_parse(x) AS decimal(38, 18)) FROM (VALUES '1.123456789012345678', '2') t(x);
+--> decimal(38, 18) | [["1.123456789012345700"], ["2.000000000000000000"]]
+SELECT x, try(map_keys(CAST(json_parse(x) AS map(varchar, integer)))), try(CAST(json_parse(x) AS row(a integer))) FROM (VALUES '{"b":1,"a":2}', '{"a":1,"a":2}', '{"b":1,"b":2}') t(x);
+--> varchar(13), array(varchar), row(a integer) | [["{\"b\":1,\"a\":2}", ["b", "a"], [2]], ["{\"a\":1,\"a\":2}", null, null], ["{\"b\":1,\"b\":2}", null, [null]]]
+SELECT x, try(CAST(json_parse(x) AS array(json))) FROM (VALUES '[{"b":1.10,"a":2,"b":3}, "😀", 1e999, -0]', '[1] x', '[1] 2', '', ' [ ] ') t(x);
+--> varchar(40), array(json) | [["[{\"b\":1.10,\"a\":2,\"b\":3}, \"😀\", 1e999, -0]", ["{\"b\":3,\"a\":2}", "\"😀\"", "\"Infinity\"", "0"]], ["[1] x", null], ["[1] 2", null], ["", null], [" [ ] ", []]]
+SELECT CAST(json_parse(x) AS array(json)) FROM (VALUES 'null x', '[]') t(x); --> array(json) | [[null], [[]]]
+SELECT CAST(json_parse(x) AS array(json)) FROM (VALUES '[1', '[]') t(x); --> fails INVALID_VALUE: cannot be cast
+SELECT try(CAST(json_parse(x) AS array(varchar))), try(CAST(CAST(json_parse(x) AS array(double)) AS array(varchar))), try(CAST(CAST(json_parse(x) AS array(real)) AS array(varchar))), try(CAST(json_parse(x) AS array(boolean))), try(CAST(json_parse(x) AS array(bigint))), try(CAST(json_parse(x) AS array(decimal(10, 2))))
+FROM (VALUES '[1e999]', '[-0]', '[-0.0]', '[1e-999]', '[9007199254740993.0]', '[1.005E+1]', '[1.50]', '[99999999999999999999]') t(x);
+--> array(varchar), array(varchar), array(varchar), array(boolean), array(bigint), array(decimal(10, 2)) | [[["Infinity"], ["Infinity"], ["Infinity"], [true], null, null], [["-0"], ["0E0"], ["0E0"], [false], [0], ["0.00"]], [["-0E0"], ["-0E0"], ["-0E0"], [false], [0], ["0.00"]], [["0E0"], ["0E0"], ["0E0"], [false], [0], ["0.00"]], [["9.007199254740992E15"], ["9.007199254740992E15"], ["9.007199E15"], [true], [9007199254740992], null], [["1.005E1"], ["1.005E1"], ["1.005E1"], [true], [10], ["10.05"]], [["1.5E0"], ["1.5E0"], ["1.5E0"], [true], [2], ["1.50"]], [["99999999999999999999"], ["1.0E20"], ["1.0E20"], null, null, null]]
+
+-- Of two shortest texts that are as near to a float, the even one is written.
+SELECT json_format(CAST(x AS json)), format('%s %.2f', x, x), map(ARRAY[x], ARRAY[1]), CAST(map(ARRAY[x], ARRAY[1]) AS json), json_parse('92787551256773.625') FROM (VALUES DOUBLE '92787551256773.625', DOUBLE '-1048576.00048828125') t(x);
+--> varchar, varchar, map(double, integer), json, json | [["9.278755125677362E13", "9.278755125677362E13 92787551256773.62", {"9.278755125677362E13": 1}, "{\"9.278755125677362E13\":1}", "9.278755125677362E13"], ["-1048576.0004882812", "-1048576.0004882812 -1048576.00", {"-1048576.0004882812": 1}, "{\"-1048576.0004882812\":1}", "9.278755125677362E13"]]
+SELECT json_format(CAST(x AS json)), format('%s %.1f', x, x) FROM (VALUES REAL '2097152.25', REAL '0.001', REAL '-0', REAL '100', REAL '1e7', REAL '0.0123') t(x);
+--> varchar, varchar | [["2097152.2", "2097152.2 2097152.3"], ["0.001", "0.001 0.0"], ["-0.0", "-0.0 -0.0"], ["100.0", "100.0 100.0"], ["1.0E7", "1.0E7 10000000.0"], ["0.0123", "0.0123 0.0"]]

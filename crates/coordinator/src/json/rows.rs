@@ -7,6 +7,7 @@ use arrow::compute::cast;
 use arrow::datatypes::{ArrowPrimitiveType, DataType, FieldRef, Fields, Float32Type, Float64Type, Int64Type};
 use arrow::error::ArrowError;
 use base64::prelude::{BASE64_STANDARD, Engine};
+use holdfast_functions::cast::floats::java_float;
 use holdfast_functions::{RowField, Type};
 use holdfast_protocol::Column;
 use itertools::Itertools;
@@ -198,7 +199,7 @@ fn as_java_prints(value: &Value) -> String {
             let entries = entries.iter().map(|(key, value)| format!("{key}={}", as_java_prints(value)));
             format!("{{{}}}", entries.format(", "))
         }
-        Value::Number(number) if number.is_f64() => super::texts::java_float(number.as_f64().unwrap_or(f64::NAN)),
+        Value::Number(number) if number.is_f64() => java_float(number.as_f64().unwrap_or(f64::NAN)),
         _ => value.to_string(),
     }
 }

@@ -6,6 +6,7 @@ use arrow::datatypes::{DataType, Int32Type, Int64Type, IntervalYearMonthType, Ti
 use arrow::error::ArrowError;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use holdfast_functions::cast::cast_array;
+use holdfast_functions::cast::floats::java_float;
 use holdfast_functions::datetime::Moment;
 use holdfast_functions::text::describe_color;
 use holdfast_functions::types::offset_text;
@@ -117,16 +118,5 @@ fn iso_months(months: i32) -> String {
 
 /// A float is a string only as a map's key.
 fn as_java_prints(floats: &StringViewArray) -> StringViewArray {
-    floats.iter().map(|text| text?.parse().ok().map(java_float)).collect()
-}
-
-pub(super) fn java_float(value: f64) -> String {
-    match value.abs() {
-        f64::INFINITY => format!("{}Infinity", if value < 0.0 { "-" } else { "" }),
-        size if size >= 1e7 || (size > 0.0 && size < 1e-3) => match format!("{value:E}") {
-            text if text.contains('.') => text,
-            _ => format!("{value:.1E}"),
-        },
-        _ => format!("{value:?}"),
-    }
+    floats.iter().map(|text| text?.parse::<f64>().ok().map(java_float)).collect()
 }

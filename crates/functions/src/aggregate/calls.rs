@@ -10,6 +10,7 @@ use crate::cast::cast;
 use crate::error::invalid_query;
 use crate::lambda::{Lambda, call_kernel};
 use crate::ops::{NAN_FIRST, NAN_LAST, check_orderable, has_key};
+use crate::sketch::QDigest;
 use crate::{Call, Registry, Type, Typed, registry};
 
 pub fn register(registry: &mut Registry) {
@@ -355,7 +356,6 @@ fn sketches(registry: &mut Registry) {
         .aggregate("merge", "The sketch of all the sketches' values.")
         .lower("hyperloglog -> hyperloglog", to("approx_set"))
         .lower("tdigest -> tdigest", to("tdigest_agg"));
-    // A quantile digest is a t-digest too.
     let digest = |call: Call| {
         let args = doubles(&call, ..call.args.len().min(2))?.into_iter().pad_using(2, |_| lit(1.));
         Ok(function("tdigest_agg").call(args.collect()))
@@ -365,11 +365,17 @@ fn sketches(registry: &mut Registry) {
         .lower("double -> tdigest", digest)
         .lower("double, double -> tdigest", digest);
     for ty in ["bigint", "real", "double"] {
-        registry.aggregate("merge", "").lower(&format!("qdigest({ty}) -> qdigest({ty})"), to("tdigest_agg"));
+        registry.aggregate("merge", "").lower(&format!("qdigest({ty}) -> qdigest({ty})"), to("qdigest_agg"));
         for more in ["", ", bigint", ", bigint, double"] {
             registry
-                .aggregate("qdigest_agg", "A digest of the values' quantiles. They may have weights.")
-                .lower(&format!("{ty}{more} -> qdigest({ty})"), digest);
+                .aggregate(
+                    "qdigest_agg",
+                    "A digest of the values' quantiles, perhaps with their weights and its accuracy.",
+                )
+                .lower(&format!("{ty}{more} -> qdigest({ty})"), |call| {
+                    let defaults = [lit(1_i64), lit(QDigest::DEFAULT_ACCURACY)].into_iter().skip(call.args.len() - 1);
+                    Ok(function("qdigest_agg").call(call.exprs().into_iter().chain(defaults).collect()))
+                });
         }
     }
 }

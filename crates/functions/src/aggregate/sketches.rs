@@ -4,7 +4,7 @@ use std::fmt::Debug;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, Float64Array, Int64Array, ListArray};
-use arrow::datatypes::{DataType, Float64Type, Int64Type};
+use arrow::datatypes::{DataType, Float32Type, Float64Type, Int64Type};
 use datafusion::common::Result;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -17,7 +17,7 @@ use super::state::State;
 use super::values::lists;
 use crate::Type;
 use crate::error::invalid_value;
-use crate::sketch::{HyperLogLog, REGISTER_BITS, SetDigest, Stored, TDigest};
+use crate::sketch::{HyperLogLog, Keyed, QDigest, REGISTER_BITS, SetDigest, Stored, TDigest};
 
 /// The standard errors that Trino takes.
 const ERRORS: std::ops::RangeInclusive<f64> = 0.0040625..=0.26;
@@ -33,6 +33,7 @@ pub fn functions() -> Vec<Aggregate> {
         Aggregate::new("approx_set", bytes, Made::<HyperLogLog>::finish).repeatable(Repeatable::Always),
         Aggregate::new("make_set_digest", bytes, Made::<SetDigest>::finish).repeatable(Repeatable::Always),
         Aggregate::new("tdigest_agg", bytes, Made::<TDigest>::finish),
+        Aggregate::new("qdigest_agg", bytes, Made::<QDigest>::finish),
     ]
 }
 
@@ -88,6 +89,27 @@ impl Sketch for TDigest {
     fn add(&mut self, arguments: &[ArrayRef], row: usize) -> Result<()> {
         let [value, weight] = [0, 1].map(|position| arguments[position].as_primitive::<Float64Type>().value(row));
         self.insert(value, weight)
+    }
+
+    fn merge(&mut self, other: &Self) -> Result<()> {
+        self.absorb(other);
+        Ok(())
+    }
+
+    fn bytes(&self) -> usize {
+        self.heap_bytes()
+    }
+}
+
+impl Sketch for QDigest {
+    fn add(&mut self, arguments: &[ArrayRef], row: usize) -> Result<()> {
+        let key = match arguments[0].data_type() {
+            DataType::Int64 => arguments[0].as_primitive::<Int64Type>().value(row).key(),
+            DataType::Float32 => arguments[0].as_primitive::<Float32Type>().value(row).key(),
+            _ => arguments[0].as_primitive::<Float64Type>().value(row).key(),
+        };
+        let weight = arguments[1].as_primitive::<Int64Type>().value(row);
+        self.insert(key, weight as f64, arguments[2].as_primitive::<Float64Type>().value(row))
     }
 
     fn merge(&mut self, other: &Self) -> Result<()> {

@@ -4,6 +4,7 @@
 //! to the other side of a comparison. Any other is a kernel, which no rewrite looks into.
 
 mod array;
+pub mod floats;
 pub(crate) mod numbers;
 mod scalars;
 pub(crate) mod text;
@@ -16,6 +17,7 @@ use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Expr, lit};
 
 use crate::error::{invalid_query, not_supported};
+use crate::json::cast_from_text;
 use crate::kernel::BoundKernel;
 use crate::types::{can_coerce, promote};
 use crate::{Context, Invocation, Kernel, Registry, Type, Typed};
@@ -59,12 +61,22 @@ pub fn is_extension(from: &Type, to: &Type) -> bool {
     }
 }
 
-/// What is converted, if the value is a cast to its own type that may fail.
+/// The one call that does the work of a `CAST` and of its operand, if there is one: see [`cast_from_text`].
+pub(crate) fn fuse(call: &BoundKernel, args: &[Expr]) -> Option<Expr> {
+    let operand = args.first().filter(|_| call.kernel().name == CAST.name)?;
+    let (kernel, text) = cast_from_text(operand, &call.binding().returns)?;
+    let mut binding = call.binding().clone();
+    binding.args = vec![Type::VARCHAR];
+    Some(kernel.call_bound(binding, vec![text.clone()]).expr)
+}
+
+/// What is converted, if the value is a cast to its own type that may fail, and that `TRY_CAST` can stand for.
 pub(crate) fn operand_of_cast(value: &Typed) -> Option<Typed> {
     let Expr::ScalarFunction(call) = &value.expr else { return None };
     let binding = BoundKernel::of(&call.func)?.binding();
     let is_cast = call.name() == CAST.name && binding.is_tried && binding.returns == value.ty;
-    is_cast.then(|| Typed::new(call.args[0].clone(), binding.args[0].clone()))
+    (is_cast && cast_from_text(&call.args[0], &value.ty).is_none())
+        .then(|| Typed::new(call.args[0].clone(), binding.args[0].clone()))
 }
 
 /// The conversion that SQL makes without being asked. As an extension, a text literal may stand for any flat value.

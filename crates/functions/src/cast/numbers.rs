@@ -1,9 +1,7 @@
 //! One number as another. A decimal is its digits and its scale. `None` means that the value does not fit.
 
-use std::fmt::UpperExp;
-use std::str::FromStr;
-
-use super::text::{decimal_text, parse_decimal, shortest_text};
+use super::floats::{Float, shortest_text};
+use super::text::{decimal_text, parse_decimal};
 
 /// As many as fit 128 bits.
 pub const POWERS_OF_TEN: [i128; 39] = {
@@ -63,7 +61,7 @@ decimal_to_float!(decimal_to_double, f64, 22);
 decimal_to_float!(decimal_to_real, f32, 10);
 
 /// A float stands for the shortest decimal that reads back as it, so 0.285 rounds up although its double lies below.
-pub fn float_to_decimal(value: impl UpperExp + FromStr + PartialEq, scale: u8) -> Option<i128> {
+pub fn float_to_decimal(value: impl Float, scale: u8) -> Option<i128> {
     parse_decimal(&shortest_text(value), scale)
 }
 

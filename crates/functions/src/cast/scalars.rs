@@ -7,6 +7,7 @@ use arrow::datatypes::DataType;
 use datafusion::common::{DataFusionError, Result, internal_err};
 use holdfast_protocol::ErrorCode;
 
+use super::floats::Float;
 use super::numbers::*;
 use super::text::*;
 use crate::Type;
@@ -114,7 +115,7 @@ impl<'a> Rows<'a> {
 
     fn of_float<F>(self, text: fn(F) -> String) -> Result<ArrayRef>
     where
-        F: Input<'a> + Into<f64> + std::fmt::UpperExp + std::str::FromStr + PartialEq,
+        F: Input<'a> + Float,
     {
         match *self.to {
             Type::Boolean => self.map(|value: F| Some(value.into() != 0.)),

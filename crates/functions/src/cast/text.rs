@@ -1,11 +1,11 @@
 //! Numbers and booleans as text, and back.
 
 use std::borrow::Cow;
-use std::fmt::UpperExp;
 use std::str::FromStr;
 
 use arrow::datatypes::i256;
 
+use super::floats::with_two_digits;
 use super::numbers::POWERS_OF_TEN;
 
 pub fn decimal_text(digits: i128, scale: u8) -> String {
@@ -32,19 +32,6 @@ pub fn double_text(value: f64) -> String {
         }
         _ => with_two_digits(value),
     }
-}
-
-/// The least double is 5E-324 at its shortest, but with two digits 4.9E-324 is nearer.
-fn with_two_digits<F: UpperExp + FromStr + PartialEq + Copy>(value: F) -> String {
-    Some(shortest_text(value)).filter(|text| text.contains('.')).unwrap_or_else(|| format!("{value:.1E}"))
-}
-
-/// The fewest digits that read back as the value. Of two such numbers that are as near, it is the even one.
-pub fn shortest_text<F: UpperExp + FromStr + PartialEq>(value: F) -> String {
-    let shortest = format!("{value:E}");
-    let places = shortest.split_once('.').and_then(|(_, rest)| rest.find('E')).unwrap_or(0);
-    let nearest = format!("{value:.places$E}");
-    if nearest.parse().is_ok_and(|read: F| read == value) { nearest } else { shortest }
 }
 
 /// Java's digits and their power of ten, for the doubles whose digits there are not always the fewest: those beyond 2⁵³,

@@ -18,6 +18,7 @@ use super::pattern::Pattern;
 use super::{TIMES, TIMESTAMPS, Unit, format, parse, zoned};
 use crate::error::{invalid_query, invalid_value, not_supported, quoted};
 use crate::kernel::{Compiled, Run, check_size};
+use crate::ops::fold;
 use crate::{Call, Invocation, Registry, Type, Typed, Zone};
 
 pub fn register(registry: &mut Registry) {
@@ -188,11 +189,18 @@ fn date_bin(call: &Invocation) -> Result<ArrayRef> {
 }
 
 fn register_conversions(registry: &mut Registry) {
-    for ty in ["date"].iter().chain(&TIMESTAMPS).chain(&TIMES[..1]) {
+    // Trino has these overloads, for Teradata's formats, from a plugin that comes with it.
+    for ty in ["date"].iter().chain(&TIMESTAMPS) {
         (registry.scalar("to_char", "Writes by strftime's format, such as '%Y-%m', or by Teradata's, 'yyyy-mm'."))
-            .extension()
             .kernel(&format!("{ty}, varchar -> varchar"), to_char);
     }
+    registry.scalar("to_date", "").kernel("varchar, varchar -> date", by_format);
+    registry.scalar("to_timestamp", "").kernel("varchar, varchar -> timestamp(p)", by_format).returns(|args, _| {
+        let format = fold(args[1].clone());
+        let format = format.as_literal().and_then(|format| format.try_as_str().flatten());
+        Ok(Type::Timestamp(if format.is_some_and(is_strftime) { 6 } else { 3 }))
+    });
+    registry.scalar("to_char", "").extension().kernel("time(p), varchar -> varchar", to_char);
     (registry
         .scalar("to_date", "Reads a date, perhaps by the first format like to_char's that fits; or days since 1970.")
         .extension())
@@ -233,7 +241,7 @@ fn register_conversions(registry: &mut Registry) {
         .kernel("timestamp(p) -> time(p)", |call| call.map1(|at: Moment| Ok(at)))
         .kernel("timestamp(p) with time zone -> time(p)", |call| call.map1(|at: Moment| Ok(at)));
     registry.scalar("to_unixtime", "").extension().lower("varchar... -> double", |Call { args, context, .. }| {
-        let in_utc = vec![crate::call("to_timestamp", args, context)?, Typed::text("UTC")];
+        let in_utc = vec![crate::call("to_timestamp_micros", args, context)?, Typed::text("UTC")];
         Ok(crate::call("to_unixtime", vec![crate::call("with_timezone", in_utc, context)?], context)?.expr)
     });
 }
@@ -267,6 +275,10 @@ fn no_time(text: &str) -> DataFusionError {
     invalid_value(format!("{} is no date or time", quoted(text)))
 }
 
+fn is_strftime(format: &str) -> bool {
+    format.contains('%')
+}
+
 enum Format {
     Strftime(Vec<Item<'static>>),
     Teradata(Pattern),
@@ -274,7 +286,7 @@ enum Format {
 
 impl Format {
     fn compile(text: &str) -> Result<Self> {
-        if !text.contains('%') {
+        if !is_strftime(text) {
             return Pattern::teradata(text).map(Self::Teradata);
         }
         let items = StrftimeItems::new(text).parse_to_owned();
@@ -321,7 +333,14 @@ impl Format {
 
 fn to_char(call: &Invocation) -> Result<ArrayRef> {
     let mut formats = Compiled::new(call, 1, Format::compile);
-    call.write2(|out, at, format| formats.get(format)?.write(out, at))
+    let (zone, has_no_zone) = (call.zone(), matches!(call.arg_type(0), Type::Timestamp(_)));
+    call.write2(|out, at: Moment, format| match formats.get(format)? {
+        // Trino first puts the timestamp into the session's zone, which moves one that the clocks skipped.
+        format @ Format::Teradata(_) if has_no_zone => {
+            format.write(out, Moment { millis: zone.instant(at.millis), zone, ..at })
+        }
+        format => format.write(out, at),
+    })
 }
 
 /// By the first format that fits. One that is NULL is passed over.

@@ -32,6 +32,16 @@ pub enum Field {
 }
 
 impl Field {
+    /// The first field that is as significant as this one. A parser sets such fields in the order of the text.
+    pub fn significance(self) -> Self {
+        match self {
+            Self::YearOfEra | Self::YearOfWeek => Self::Year,
+            Self::ClockHour => Self::Hour,
+            Self::ClockHourOfHalfDay => Self::HourOfHalfDay,
+            _ => self,
+        }
+    }
+
     #[inline(always)]
     pub fn of(self, local_ms: i64) -> i64 {
         self.of_day(local_ms.div_euclid(DAY), local_ms.rem_euclid(DAY))
@@ -75,9 +85,11 @@ impl Field {
         let in_era = |era: i64, year: i64| in_year(if era == 0 { 1 - year } else { year });
         let moved = match self {
             _ if change == 0 => local_ms,
-            Self::Era => in_era(value, Self::YearOfEra.of(local_ms))?,
+            Self::Era => in_year(Self::Year.of(local_ms).abs().max(1) * (2 * value - 1))?,
             Self::YearOfEra => in_era(Self::Era.of(local_ms), value)?,
-            Self::Century => calendar::add_months(local_ms, change * 1200)?,
+            Self::Century => {
+                calendar::add_months(local_ms, change * if Self::Year.of(local_ms) < 0 { -1200 } else { 1200 })?
+            }
             Self::Year => in_year(value)?,
             Self::YearOfWeek => {
                 let start = calendar::first_of_week_year(value) * DAY;
@@ -104,8 +116,9 @@ impl Field {
     /// The first time at which this field and all before it have the values that they have now.
     pub fn floor(self, local_ms: i64) -> i64 {
         let unit = match self {
-            Self::Era => return local_ms,
-            Self::Century => return calendar::first_of_year(self.of(local_ms) * 100) * DAY,
+            // The earlier era has no first year. Any negative one gives its sign to the fields that follow.
+            Self::Era => return calendar::first_of_year(2 * self.of(local_ms) - 1) * DAY,
+            Self::Century => return calendar::first_of_year(Self::Year.of(local_ms) / 100 * 100) * DAY,
             Self::YearOfWeek => return calendar::first_of_week_year(self.of(local_ms)) * DAY,
             Self::HalfDay => return local_ms - local_ms.rem_euclid(12 * HOUR),
             Self::Year | Self::YearOfEra => Unit::Year,

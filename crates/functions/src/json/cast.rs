@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::buffer::NullBuffer;
 use datafusion::common::{DataFusionError, Result};
+use datafusion::logical_expr::Expr;
 use itertools::Itertools;
 
 use super::number::Number;
@@ -13,11 +14,32 @@ use super::scalars;
 use super::value::{MemberOrder, Value, compare_names};
 use super::writer::{self, Astral};
 use crate::cast::cast_array;
+use crate::cast::floats::java_float;
 use crate::error::{invalid_value, quoted};
 use crate::kernel::Output;
 use crate::nested::lists::{Lists, Shape};
 use crate::nested::{checked_map, fields_of, row_array};
-use crate::{Context, RowField, Type};
+use crate::{Context, Kernel, RowField, Type};
+
+/// Casts a text that has yet to be checked for being JSON.
+pub(super) const CAST_TEXT: Kernel =
+    Kernel::new("$cast_json_text", |call| cast(&call.array(0)?, &Type::Json, call.returns(), &call.context()));
+
+/// The kernel and argument that replace a `CAST` of `value`, if that is `json_parse` of a text and `to` is nested:
+///
+/// ```text
+/// CAST(json_parse(text) AS row(amount decimal(38, 18)))   =>   $cast_json_text(text)
+/// ```
+///
+/// Trino does the same, and it shows in the answer: `json_parse` would round fractions to doubles, sort members and keep
+/// only the last of two with one name. It leaves `TRY_CAST` alone, and parses a constant before it looks at the cast.
+pub fn cast_from_text<'a>(value: &'a Expr, to: &Type) -> Option<(Kernel, &'a Expr)> {
+    match value {
+        Expr::Alias(alias) => cast_from_text(&alias.expr, to),
+        Expr::ScalarFunction(call) if call.name() == "json_parse" && to.is_nested() => Some((CAST_TEXT, &call.args[0])),
+        _ => None,
+    }
+}
 
 pub fn can_cast(from: &Type, to: &Type) -> bool {
     match (from, to) {
@@ -126,8 +148,8 @@ fn names_of(keys: &ArrayRef, ty: &Type, context: &Context) -> Result<ArrayRef> {
     let keys = scalars::from_column(keys, ty)?;
     texts(keys.len(), |out, row| {
         match keys[row] {
-            Value::Number(Number::Real(key)) => writer::bare_float(out, key),
-            Value::Number(key) => writer::bare_float(out, key.to_f64()),
+            Value::Number(Number::Real(key)) => out.push_str(&java_float(key)),
+            Value::Number(key) => out.push_str(&java_float(key.to_f64())),
             _ => {}
         }
         Ok(true)
@@ -192,7 +214,8 @@ fn each<'a, T>(
     let mut one = |text: &'a str| {
         let (mut reader, token) = Reader::open(text)?;
         let value = if matches!(token, Token::Null) { None } else { Some(read(&mut reader, token)?) };
-        reader.finish().map(|()| value)
+        // Trino does not look at what follows a null in the place of an array, a map or a row.
+        if value.is_none() && to.is_nested() { Ok(None) } else { reader.finish().map(|()| value) }
     };
     documents.iter().map(|text| text.map_or(Ok(None), |text| one(text).map_err(|_| refusal(text, to)))).collect()
 }
@@ -205,6 +228,7 @@ fn refusal(text: &str, to: &Type) -> DataFusionError {
 fn read_scalar<'a>(reader: &mut Reader<'a>, token: Token<'a>, to: &Type) -> Read<Value<'a>> {
     match token {
         Token::Array | Token::Object => Err(Malformed),
+        Token::Integer(text @ "-0") => Ok(Value::Text(if to.is_text() { text } else { "0" }.into())),
         Token::Integer(text) | Token::Float(text) if matches!(to, Type::Decimal { .. } | Type::Real) => {
             Ok(Value::Text(text.into()))
         }

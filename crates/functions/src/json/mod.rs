@@ -17,12 +17,13 @@ mod transport;
 mod value;
 mod writer;
 
-pub use cast::{can_cast, cast};
+pub use cast::{can_cast, cast, cast_from_text};
 pub use transport::{Format, Input, Output};
 
 use crate::Registry;
 
 pub fn register(registry: &mut Registry) {
+    registry.kernels(&[cast::CAST_TEXT]);
     functions::register(registry);
     extract::register(registry);
     search::register(registry);

@@ -1,8 +1,9 @@
 //! JSON text as Trino writes it. Values of type `json` are compared and shown as text, so every character matters.
 
-use std::fmt::{UpperExp, Write};
+use std::fmt::Write;
 
 use super::reader::{Malformed, Read, Reader, Token};
+use crate::cast::floats::{Float, java_float};
 
 /// A deeper document is not copied or built, which is also Trino's limit.
 pub const MAX_DEPTH: usize = 1000;
@@ -41,27 +42,11 @@ pub fn put(out: &mut String, value: impl std::fmt::Display) {
 }
 
 /// JSON has no word for NaN and the infinities, so they become strings.
-pub fn float<F: Into<f64> + UpperExp + std::fmt::Debug + Copy>(out: &mut String, value: F) {
+pub fn float(out: &mut String, value: impl Float) {
     let quote = if value.into().is_finite() { "" } else { "\"" };
     out.push_str(quote);
-    bare_float(out, value);
+    out.push_str(&java_float(value));
     out.push_str(quote);
-}
-
-/// The shortest digits that identify the value, with an exponent outside of 0.001 to 10 million.
-pub fn bare_float<F: Into<f64> + UpperExp + std::fmt::Debug + Copy>(out: &mut String, value: F) {
-    let wide: f64 = value.into();
-    if wide.is_nan() {
-        out.push_str("NaN");
-    } else if wide.is_infinite() {
-        out.push_str(if wide < 0. { "-Infinity" } else { "Infinity" });
-    } else if wide == 0. || (1e-3..1e7).contains(&wide.abs()) {
-        put(out, format_args!("{value:?}"));
-    } else {
-        // Always with two digits, and 9.9E-324 is nearer to its value than 1.0E-323.
-        let shortest = Some(format!("{value:E}")).filter(|text| text.contains('.'));
-        out.push_str(&shortest.unwrap_or_else(|| format!("{value:.1E}")));
-    }
 }
 
 /// With all the digits of its scale, and an exponent if it is below a millionth.

@@ -17,7 +17,7 @@ pub use compiled::Compiled;
 use datafusion::common::{DataFusionError, Result, ScalarValue, internal_err};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::preimage::PreimageResult;
-use datafusion::logical_expr::simplify::SimplifyContext;
+use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
@@ -31,7 +31,7 @@ pub use size::{bytes_of_rows, total_bytes};
 
 use crate::error::error;
 use crate::lambda::Closure;
-use crate::{Context, Type, Typed, Zone, classify, datetime};
+use crate::{Context, Type, Typed, Zone, cast, classify, datetime};
 
 pub type Run = fn(&Invocation) -> Result<ArrayRef>;
 
@@ -231,6 +231,10 @@ impl ScalarUDFImpl for BoundKernel {
 
     fn should_evaluate_const(&self, _: &[&ScalarValue]) -> bool {
         !self.kernel.is_expansive && self.binding.closures.is_empty()
+    }
+
+    fn simplify(&self, args: Vec<Expr>, _: &SimplifyContext) -> Result<ExprSimplifyResult> {
+        Ok(cast::fuse(self, &args).map_or(ExprSimplifyResult::Original(args), ExprSimplifyResult::Simplified))
     }
 
     fn preimage(&self, args: &[Expr], result: &Expr, _: &SimplifyContext) -> Result<PreimageResult> {

@@ -127,7 +127,7 @@ macro_rules! view_output {
 }
 
 view_output!(StringViewBuilder: &str, String, Cow<'_, str>);
-view_output!(BinaryViewBuilder: &[u8], Vec<u8>);
+view_output!(BinaryViewBuilder: &[u8], Vec<u8>, Cow<'_, [u8]>);
 
 /// A `uuid` or an `ipaddress`.
 impl Output for [u8; 16] {

@@ -3,9 +3,11 @@
 
 mod bytes;
 mod hyperloglog;
+mod qdigest;
 mod set_digest;
 mod tdigest;
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int16Array, Int64Array};
@@ -13,30 +15,21 @@ pub use bytes::Stored;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::lit;
 pub use hyperloglog::HyperLogLog;
+pub use qdigest::{Keyed, QDigest};
 pub use set_digest::SetDigest;
 pub use tdigest::TDigest;
 
 use crate::aggregate::{checked_fraction, maps};
-use crate::cast::cast;
 use crate::error::invalid_value;
-use crate::kernel::{Column, map_array};
+use crate::kernel::{Column, Input, Output, map_array};
 use crate::nested::lists::Lists;
 use crate::types::Sketch;
-use crate::{Call, Context, Invocation, Kernel, Registry, Type};
+use crate::{Context, Invocation, Registry, Type};
 
 /// Of `approx_set`: a standard error of 1.6%.
 pub const REGISTER_BITS: u8 = 12;
 
-const VALUE_AT: Kernel = Kernel::new("$value_at_quantile", |call| {
-    call.map2(|digest, fraction| Ok(TDigest::from_bytes(digest)?.values_at(&[checked_fraction(fraction)?]).pop()))
-});
-const VALUES_AT: Kernel = Kernel::new("$values_at_quantiles", values_at);
-const FRACTION_BELOW: Kernel = Kernel::new("$quantile_at_value", |call| {
-    call.map2(|digest, value| Ok(TDigest::from_bytes(digest)?.fraction_below(value)))
-});
-
 pub fn register(registry: &mut Registry) {
-    registry.kernels(&[VALUE_AT, VALUES_AT, FRACTION_BELOW]);
     registry
         .scalar("cardinality", "")
         .kernel("hyperloglog -> bigint", |call| call.map1(|set| Ok(HyperLogLog::from_bytes(set)?.estimate())))
@@ -57,36 +50,33 @@ pub fn register(registry: &mut Registry) {
     registry
         .scalar("hash_counts", "The least hashes of the set, and how often each came.")
         .kernel("setdigest -> map(bigint, smallint)", hash_counts);
-    let in_doubles = |kernel: Kernel, gives: Type| {
-        move |call: Call| {
-            Ok(cast(kernel.call(call.args, gives.clone(), call.context), &call.returns, call.context)?.expr)
-        }
-    };
-    let digests = [
-        ("tdigest", "double"),
-        ("qdigest(bigint)", "bigint"),
-        ("qdigest(real)", "real"),
-        ("qdigest(double)", "double"),
-    ];
-    for (digest, ty) in digests {
-        registry
-            .scalar("value_at_quantile", "About the value at a fraction of the way through the digest.")
-            .lower(&format!("{digest}, double -> {ty}"), in_doubles(VALUE_AT, Type::Double));
-        registry
-            .scalar("values_at_quantiles", "About the values at those fractions of the way through the digest.")
-            .lower(
-                &format!("{digest}, array(double) -> array({ty})"),
-                in_doubles(VALUES_AT, Type::array(Type::Double)),
-            );
-    }
-    for (digest, ty) in &digests[1..] {
-        let description = "About what fraction of the digest lies below the value; NULL outside its range.";
-        registry.scalar("quantile_at_value", description).lower(&format!("{digest}, {ty} -> double"), |mut call| {
-            let [digest, value] = call.take()?;
-            let args = vec![digest, cast(value, &Type::Double, call.context)?];
-            Ok(FRACTION_BELOW.call(args, Type::Double, call.context).expr)
+    registry
+        .scalar("value_at_quantile", "About the value at a fraction of the way through the digest.")
+        .kernel("tdigest, double -> double", |call| {
+            call.map2(|digest, at| Ok(TDigest::from_bytes(digest)?.values_at(&[checked_fraction(at)?]).pop()))
         });
-    }
+    registry
+        .scalar("values_at_quantiles", "About the values at those fractions of the way through the digest.")
+        .kernel("tdigest, array(double) -> array(double)", |call| values_at(call, TDigest::values_at));
+    register_qdigest::<i64>(registry, "bigint");
+    register_qdigest::<f32>(registry, "real");
+    register_qdigest::<f64>(registry, "double");
+}
+
+fn register_qdigest<T: Keyed + Output + for<'a> Input<'a>>(registry: &mut Registry, ty: &str) {
+    registry.scalar("value_at_quantile", "").kernel(&format!("qdigest({ty}), double -> {ty}"), |call| {
+        call.map2(|digest, at| Ok(QDigest::from_bytes(digest)?.values_at::<T>(&[checked_fraction(at)?]).pop()))
+    });
+    registry
+        .scalar("values_at_quantiles", "")
+        .kernel(&format!("qdigest({ty}), array(double) -> array({ty})"), |call| {
+            values_at(call, QDigest::values_at::<T>)
+        });
+    registry
+        .scalar("quantile_at_value", "About what fraction of the digest lies below the value; NULL outside its range.")
+        .kernel(&format!("qdigest({ty}), {ty} -> double"), |call| {
+            call.map2(|digest, value: T| Ok(QDigest::from_bytes(digest)?.fraction_below(value)))
+        });
 }
 
 pub fn can_cast(from: &Type, to: &Type) -> bool {
@@ -107,18 +97,39 @@ pub fn cast_array(values: &ArrayRef, from: &Type, to: &Type, _: &Context) -> Res
             set.make_registers();
             Ok(set.to_bytes())
         }),
+        (Type::Varbinary, Type::Sketch(Sketch::BigintDigest)) => {
+            as_qdigests(values, to, |mean| (mean.round() as i64).key())
+        }
+        (Type::Varbinary, Type::Sketch(Sketch::RealDigest)) => as_qdigests(values, to, |mean| (mean as f32).key()),
+        (Type::Varbinary, Type::Sketch(Sketch::DoubleDigest)) => as_qdigests(values, to, f64::key),
         _ => Ok(Arc::clone(values)),
     }
 }
 
-fn values_at(call: &Invocation) -> Result<ArrayRef> {
+/// Converts each `qdigest` that an earlier release stored, which has the bytes of a t-digest. Other bytes stay as they are.
+///
+/// No bytes are both: such a t-digest has its compression of 100 where a q-digest has zero.
+fn as_qdigests(values: &ArrayRef, to: &Type, key: fn(f64) -> u64) -> Result<ArrayRef> {
+    map_array(values, &Type::Varbinary, to, |bytes: &[u8]| match TDigest::from_bytes(bytes) {
+        Ok(stored) if QDigest::from_bytes(bytes).is_err() => {
+            let mut digest = QDigest::default();
+            for (mean, weight) in stored.clusters() {
+                digest.insert(key(mean), weight, QDigest::DEFAULT_ACCURACY)?;
+            }
+            Ok(Cow::Owned(digest.to_bytes()))
+        }
+        _ => Ok(Cow::Borrowed(bytes)),
+    })
+}
+
+fn values_at<S: Stored, T: Output>(call: &Invocation, read: fn(&S, &[f64]) -> Vec<T>) -> Result<ArrayRef> {
     let (digests, lists) = (call.column::<&[u8]>(0)?, Lists::arg(call, 1)?);
     let fractions = Column::<f64>::new(&lists.values, &Type::Double, false)?;
     let fraction =
         |at: u32| checked_fraction(fractions.get(at as usize).ok_or_else(|| invalid_value("a quantile is NULL"))?);
     call.collect(|row| {
         let Some((digest, list)) = digests.get(row).zip(lists.get(row)) else { return Ok(None) };
-        Ok(Some(TDigest::from_bytes(digest)?.values_at(&list.map(fraction).collect::<Result<Vec<_>>>()?)))
+        Ok(Some(read(&S::from_bytes(digest)?, &list.map(fraction).collect::<Result<Vec<_>>>()?)))
     })
 }
 

@@ -71,6 +71,11 @@ impl TDigest {
         self.clusters.iter().map(|cluster| cluster.weight).sum()
     }
 
+    /// The mean and the weight of each cluster.
+    pub fn clusters(&self) -> impl Iterator<Item = (f64, f64)> {
+        self.clusters.iter().map(|cluster| (cluster.mean, cluster.weight))
+    }
+
     pub fn heap_bytes(&self) -> usize {
         self.clusters.capacity() * size_of::<Cluster>()
     }
@@ -88,15 +93,6 @@ impl TDigest {
             before += weight;
         }
         curve
-    }
-
-    /// The share of the weight that lies below the value. `None` outside the range of its values.
-    pub fn fraction_below(&self, value: f64) -> Option<f64> {
-        let curve = self.curve();
-        let next = curve.partition_point(|(_, at)| *at < value);
-        let (to, high) = *curve.get(next).filter(|(_, high)| next > 0 || *high == value)?;
-        let (from, low) = curve[next.saturating_sub(1)];
-        Some(if high == low { to } else { from + (to - from) * ((value - low) / (high - low)) } / self.weight())
     }
 
     /// Nothing if it has no values.

@@ -6,9 +6,9 @@ use std::fmt::Write;
 
 use datafusion::common::Result;
 
-use super::format::java_float;
 use super::{declared_length, require, size, varchar_of};
 use crate::Registry;
+use crate::cast::floats::java_float;
 use crate::error::{invalid_value, quoted};
 use crate::kernel::check_size;
 

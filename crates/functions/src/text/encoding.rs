@@ -22,6 +22,12 @@ pub fn register(registry: &mut Registry) {
     for (name, description, run) in encoders {
         registry.scalar(name, description).kernel("varbinary -> varchar", run);
     }
+    registry.scalar("char2hexint", "The UTF-16 code units of a string, in hexadecimal.").kernel(
+        "varchar -> varchar",
+        |call| {
+            call.map1(|text: &str| Ok(HEXUPPER.encode(&Vec::from_iter(text.encode_utf16().flat_map(u16::to_be_bytes)))))
+        },
+    );
     let decoders: [(&str, &str, Run); 4] = [
         ("from_hex", "Reads bytes in hexadecimal.", |call| decode(call, Base::Hex)),
         ("from_base32", "Reads bytes in base 32.", |call| decode(call, Base::ThirtyTwo)),

@@ -16,6 +16,7 @@ pub fn register(registry: &mut Registry) {
     (registry.scalar("strpos", "Where a part first is, or its nth instance, from 1; or 0 if it is not there."))
         .kernel("varchar(x), varchar(y) -> bigint", strpos)
         .kernel("varchar(x), varchar(y), bigint -> bigint", |call| call.map3(nth_position));
+    registry.scalar("index", "The same as strpos, as Teradata calls it.").kernel("varchar, varchar -> bigint", strpos);
     (registry.scalar("starts_with", "Whether a string starts with another.")).lower(
         "varchar(x), varchar(y) -> boolean",
         |call| {

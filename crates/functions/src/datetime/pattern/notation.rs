@@ -61,7 +61,7 @@ impl Pattern {
     pub fn teradata(text: &str) -> Result<Self> {
         let known = [
             ("yyyy", number(Field::Year, 4, 4)),
-            ("yy", Item::TwoDigitYear { field: Field::Year, first: 1970, lenient: false }),
+            ("yy", Item::TwoDigitYear { field: Field::Year, first: 2000, lenient: false }),
             ("mm", number(Field::Month, 2, 2)),
             ("dd", number(Field::Day, 2, 2)),
             ("hh24", number(Field::Hour, 2, 2)),

@@ -25,6 +25,8 @@ struct Reading {
     fields: SmallVec<[(Field, i64); 8]>,
     fraction_ms: Option<i64>,
     zone: Option<Zone>,
+    /// If the text has both, this counts and `zone` does not.
+    offset: Option<Zone>,
     /// Then a name must be spelt as Trino wants it.
     is_tried: bool,
 }
@@ -34,14 +36,18 @@ impl Pattern {
     pub fn read(&self, text: &str, session: Zone, is_tried: bool) -> Option<Moment> {
         let (mut reading, mut cursor) = (Reading { is_tried, ..Reading::default() }, Cursor(text));
         reading.items(&self.0, &mut cursor).filter(|()| cursor.0.is_empty())?;
-        let zone = reading.zone.unwrap_or(session);
+        let zone = reading.offset.or(reading.zone).unwrap_or(session);
         Some(Moment { millis: zone.first_instant(reading.local()?)?, nanos: 0, zone })
     }
 }
 
 impl Reading {
     fn local(mut self) -> Option<i64> {
-        self.fields.sort_by_key(|(field, _)| *field);
+        self.fields.sort_by_key(|(field, _)| field.significance());
+        // The era before the year 1 has no first year to stand in for one that is not given.
+        if self.fields.iter().rfind(|(field, _)| field.significance() <= Field::Year) == Some(&(Field::Era, 0)) {
+            return None;
+        }
         if self.fields.first().is_some_and(|(field, _)| (Field::Month..=Field::DayOfWeek).contains(field)) {
             self.fields.insert(0, (Field::Year, DEFAULT_YEAR));
         }
@@ -93,7 +99,7 @@ impl Reading {
                 let digits = Some(cursor.digits(*most)).filter(|digits| !digits.is_empty())?;
                 self.fraction_ms = Some(scaled(digits, 9) * unit_ms / 1_000_000_000);
             }
-            Item::Offset { .. } => self.zone = Some(offset(cursor)?),
+            Item::Offset { .. } => self.offset = Some(offset(cursor)?),
             Item::ZoneId => {
                 let longest = cursor.0.bytes().take(40).take_while(u8::is_ascii).count();
                 let is_taken = |name: &&str| !self.is_tried || Zone::is_region(name);

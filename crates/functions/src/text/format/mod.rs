@@ -8,10 +8,10 @@ mod time;
 use arrow::array::ArrayRef;
 use datafusion::common::Result;
 use itertools::Itertools;
-pub(super) use number::java_float;
 use specifier::{Piece, Specifier};
 
 use super::compose::append;
+use crate::cast::floats::java_float;
 use crate::cast::{can_cast, cast_array};
 use crate::datetime::Moment;
 use crate::error::{invalid_value, not_supported, quoted};

@@ -1,8 +1,7 @@
 //! Numbers as Java's formatter writes them. It rounds a double's shortest digits half up, so 1.005 becomes 1.01.
 
-use std::fmt::LowerExp;
-
 use super::specifier::Specifier;
+use crate::cast::floats::shortest_text;
 
 /// The size of a number: 0.`digits` times ten to the power of `point`. Zero has no digits.
 struct Digits {
@@ -11,9 +10,9 @@ struct Digits {
 }
 
 impl Digits {
-    fn of_float(float: impl LowerExp) -> Self {
-        let text = format!("{float:e}");
-        let (mantissa, exponent) = text.split_once('e').unwrap_or((&text, "0"));
+    fn of_float(float: f64) -> Self {
+        let text = shortest_text(float);
+        let (mantissa, exponent) = text.split_once('E').unwrap_or((&text, "0"));
         Self::new(mantissa.bytes().filter(u8::is_ascii_digit).collect(), exponent.parse().unwrap_or(0) + 1)
     }
 
@@ -139,22 +138,6 @@ fn fractional(specifier: &Specifier, number: Digits) -> String {
             }
         }
     }
-}
-
-/// `1.5`, `100.0` or `1.0E7`.
-pub fn java_float<T: LowerExp + Into<f64> + Copy>(float: T) -> String {
-    let wide: f64 = float.into();
-    let sign = if wide.is_sign_negative() { "-" } else { "" };
-    if !wide.is_finite() {
-        return if wide.is_nan() { "NaN".to_owned() } else { format!("{sign}Infinity") };
-    }
-    let number = Digits::of_float(float);
-    let (length, point) = (number.digits.len() as i64, number.point);
-    if (-2..=7).contains(&point) {
-        return format!("{sign}{}", number.fixed((length - point).max(1), false));
-    }
-    let (mantissa, exponent) = number.scientific((length - 1).max(1));
-    format!("{sign}{mantissa}E{exponent}")
 }
 
 /// With all its places, and an exponent only if it is very small.
