@@ -145,7 +145,13 @@ impl Function for AnyFrame {
         if let Some(Paged { pages, rows, next_row, reservation }) = &mut self.paged {
             let values = pages.evaluate(&arguments, *next_row, &vec![0..*rows; count])?;
             *next_row += count;
-            return reservation.try_resize(pages.bytes()).map(|()| values);
+            // The sort below may hold the task's whole share, and other tasks the rest. Only what cannot be read back
+            // from the disk is then worth failing for.
+            if reservation.try_resize(pages.bytes()).is_err() {
+                pages.evict();
+                reservation.try_resize(pages.bytes())?;
+            }
+            return Ok(values);
         }
         let (mut all, first) = (Partitions::new(&self.call, None), chunk.own.start);
         let each = chunk.pieces.iter().flat_map(|it| repeat_n(it.own.start - first..it.own.end - first, it.own.len()));

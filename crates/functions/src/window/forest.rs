@@ -38,6 +38,11 @@ impl Forest {
         self.of_each_page.values().chain(&self.of_all_pages).map(SegmentTree::bytes).sum()
     }
 
+    /// Drops the trees of single pages. The tree over all pages stays, as it takes a pass over the partition to build.
+    pub fn evict(&mut self) {
+        self.of_each_page = Recent::default();
+    }
+
     /// A result for each frame.
     pub fn aggregate(&mut self, frames: &[Pieces], pages: &mut Pages) -> Result<ArrayRef> {
         let is_small = has_small_state(self.function.fun(), self.function.is_distinct());

@@ -72,6 +72,13 @@ impl Pages {
         self.recent.values().chain(&self.last_values).flatten().map(Array::get_array_memory_size).sum()
     }
 
+    /// Drops the cached pages, if there is a store to read them from again.
+    pub fn evict(&mut self) {
+        if self.store.is_some() {
+            self.recent = Recent::default();
+        }
+    }
+
     /// NULL where there is no row.
     pub fn take(&mut self, column: usize, rows: impl Iterator<Item = Option<usize>>) -> Result<ArrayRef> {
         let mut page = 0;

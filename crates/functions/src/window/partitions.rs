@@ -50,6 +50,14 @@ impl Partitions {
             + self.sliding.as_ref().map_or(0, Sliding::bytes)
     }
 
+    /// Frees the cached pages and their segment trees, which are read and built again when a frame needs them.
+    pub fn evict(&mut self) {
+        self.pages.evict();
+        if let Some(forest) = &mut self.forest {
+            forest.evict();
+        }
+    }
+
     /// Adds a page of at least one row. `all` has the values of all the call's arguments.
     pub fn push(&mut self, all: &[ArrayRef]) -> Result<()> {
         let (keys, own) = (self.call.keys(all), self.call.own(all));
