@@ -96,6 +96,17 @@ def test_nothing_of_the_readers_meets_a_hidden_row(bob, view):
     assert bob.query(huge, catalog="local").rows == [(0,)]
 
 
+def test_no_path_shows_through_a_view_or_beside_a_hidden_column(bob, root):
+    root.query("""CREATE VIEW local.default.by_path AS SELECT * FROM local.hr.pay WHERE "$path" <> '' AND id < 3""")
+    root.query("CREATE TABLE local.hr.people_by_ssn WITH (partitioning = ARRAY['ssn']) AS SELECT 1 id, 'SECRET' ssn")
+    assert outcome(bob, "SELECT count(*) FROM local.default.by_path") == [(3,)]
+    for sql in ('SELECT "$path" FROM {}', """SELECT id FROM {} t WHERE t."$path" LIKE '%.parquet'"""):
+        for view in ("plain", "by_path"):
+            assert outcome(bob, sql.format(f"local.default.{view}")) == "COLUMN_NOT_FOUND"
+        assert outcome(bob, sql.format("local.hr.people_by_ssn")) == "PERMISSION_DENIED"
+        assert len(root.query(sql.format("local.hr.people_by_ssn")).rows) == 1
+
+
 def test_a_comparison_takes_no_expression_of_the_views_down_to_a_hidden_row(bob, root):
     overflows = "IF(id = 41, 9223372036854775807, 0) + id"
     rows = "(SELECT * FROM local.hr.pay WHERE region IN (SELECT region FROM local.hr.acl))"

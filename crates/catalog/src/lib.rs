@@ -24,9 +24,10 @@ pub use aliases::{Alias, Location, Matters};
 pub use catalog::Catalog;
 pub use catalogs::{CatalogUrl, Catalogs};
 use holdfast_tables::off_thread;
+pub use holdfast_tables::schema::MetadataColumn;
 pub use iceberg::{Declaration, DeclaredColumn};
 pub use name::{AsOf, MetadataTable, Selection, TableName};
-pub use table::{comment_of, declaration_of};
+pub use table::{comment_of, declaration_of, with_metadata_columns};
 pub use view::View;
 pub use write::{
     ColumnDefinition, Commit, Fence, IfExists, Intent, Kind, Layout, Plan, Positions, Property, Request, Rivals,

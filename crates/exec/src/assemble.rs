@@ -21,9 +21,10 @@ use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::work_table::WorkTableExec;
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryStreamExt};
-use holdfast_plan::body::{Action, Assignment, Operator, Port, text_schema};
+use holdfast_plan::body::{Action, Assignment, Operator, Port, SplitSource, text_schema};
 use holdfast_plan::graph::NodeIndex;
 use holdfast_plan::scan::ScanSpec;
+use holdfast_plan::split::Splits;
 use holdfast_plan::template::{Exec, Expr, Template};
 use holdfast_protocol::{ErrorCode, Generation, QueryError, StageId};
 use holdfast_scan::ScanExec;
@@ -59,14 +60,14 @@ impl Assembler {
     pub fn give_head_starts(&mut self, root: &Operator) {
         let (mut scans, mut awaiting_scalars) = (Vec::new(), Vec::new());
         root.for_each(&mut |operator| {
-            if let Action::Scan { port, spec } = &operator.action
+            if let Action::Scan { splits: SplitSource::List(port), spec } = &operator.action
                 && self.assignment.head_starts.contains(port)
                 && !self.inputs.is_empty()
             {
                 scans.push((*port, spec));
             }
             // A scalar subquery's value may rule out nearly all of the scan beneath it.
-            if let (false, [Operator { action: Action::Scan { port, .. }, .. }]) =
+            if let (false, [Operator { action: Action::Scan { splits: SplitSource::List(port), .. }, .. }]) =
                 (operator.scalars.is_empty(), &operator.inputs[..])
             {
                 awaiting_scalars.push(*port);
@@ -128,8 +129,12 @@ impl Assembler {
     pub(crate) fn operator<'a>(&'a mut self, operator: &'a Operator) -> BoxFuture<'a, Result<Exec>> {
         async move {
             match &operator.action {
-                Action::Scan { port, spec } => {
+                Action::Scan { splits: SplitSource::List(port), spec } => {
                     Ok(Arc::new(self.started.remove(port).map_or_else(|| self.scan(*port, spec), Ok)?) as Exec)
+                }
+                Action::Scan { splits: SplitSource::Input, spec } => {
+                    let Splits(splits) = Splits::from_rows(&self.collect(&operator.inputs[0]).await?)?;
+                    Ok(Arc::new(self.env.scans.scan(spec, splits, &DECODING)?) as Exec)
                 }
                 Action::Read { port, schema } => {
                     let input = self.inputs.get(port).ok_or_else(|| internal_datafusion_err!("a read has no input"))?;

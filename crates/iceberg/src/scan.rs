@@ -7,7 +7,7 @@ use arrow::array::UInt64Array;
 use holdfast_plan::split::{Extent, Split};
 use holdfast_tables::clustering::Clustering;
 use holdfast_tables::error::{Result, corrupt};
-use holdfast_tables::file::{Constant, DataFile};
+use holdfast_tables::file::{Constant, DataFile, Format};
 use holdfast_tables::prune::{Bounds, Pruner};
 use holdfast_tables::schema::{TableColumn, null};
 use iceberg::spec::{DataContentType, ManifestFile, PartitionSpec, Transform};
@@ -107,7 +107,9 @@ impl Scan {
             constants.push(Constant { column: column.key, value });
         }
         let deletes = self.deletes.applying_to(spec, entry)?;
-        let file = Arc::new(DataFile { pinned: entry.pin(&self.table.locator)?, constants, deletes });
+        let pinned = entry.pin(&self.table.locator)?;
+        let listed_path = (*entry.path != *pinned.url).then(|| entry.path.to_string());
+        let file = Arc::new(DataFile { pinned, format: Format::Parquet, listed_path, constants, deletes });
         Ok(Split { file, extents: extents(entry) })
     }
 }

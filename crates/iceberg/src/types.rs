@@ -66,7 +66,7 @@ pub fn column(field: &NestedField, names: &Names) -> (TableColumn, Refusal) {
     let refusal = refusal.or(default.is_none().then_some(NESTED_DEFAULT));
     let default = default.unwrap_or_else(|| null(&data_type));
     let column = Field::new(&field.name, data_type, !field.required);
-    (TableColumn { field: column, identity, key: field.id, default }, refusal)
+    (TableColumn { field: column, identity, key: field.id, default, metadata: None }, refusal)
 }
 
 fn convert(field: &NestedField, names: &Names, refusal: &mut Refusal) -> (DataType, Identity) {

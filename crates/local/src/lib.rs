@@ -23,7 +23,7 @@ use holdfast_shuffle::{Route, Routed, hash_rows};
 use holdfast_sql::Tables;
 
 /// By partition.
-type Output = Vec<Vec<RecordBatch>>;
+pub type Output = Vec<Vec<RecordBatch>>;
 
 #[derive(Clone)]
 pub struct Runner {
@@ -60,11 +60,16 @@ impl Runner {
         Self { context, settings, fleet, rerun: false, scans, runtime: Arc::default() }
     }
 
-    pub async fn run(&self, sql: &str, tables: &dyn Tables) -> Result<Answer, QueryError> {
-        let planned = plan(sql, tables, &self.context, Default::default(), &self.settings, self.fleet).await?;
+    /// What the tasks of one query share.
+    pub fn task_env(&self) -> TaskEnv {
         let shared = Arc::new(SharedBuilds::new(Arc::clone(&self.runtime.memory_pool)));
         let (scans, runtime) = (Arc::clone(&self.scans), Arc::clone(&self.runtime));
-        let env = TaskEnv { scans, runtime, spill_folder: std::env::temp_dir(), shared };
+        TaskEnv { scans, runtime, spill_folder: std::env::temp_dir(), shared }
+    }
+
+    pub async fn run(&self, sql: &str, tables: &dyn Tables) -> Result<Answer, QueryError> {
+        let planned = plan(sql, tables, &self.context, Default::default(), &self.settings, self.fleet).await?;
+        let env = self.task_env();
         let mut answer =
             Answer { schema: planned.schema, columns: planned.columns, batches: Vec::new(), stages: Vec::new() };
         let mut outputs: HashMap<StageId, Arc<[Output]>> = HashMap::new();
@@ -88,7 +93,8 @@ impl Runner {
         }
     }
 
-    async fn run_stage(
+    /// Gives the output of each of the stage's tasks. `outputs` has those of the stages that it reads.
+    pub async fn run_stage(
         &self,
         stage: &Stage,
         outputs: &HashMap<StageId, Arc<[Output]>>,

@@ -41,7 +41,7 @@ pub struct Operator {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Action {
     Scan {
-        port: Port,
+        splits: SplitSource,
         spec: ScanSpec,
     },
     Read {
@@ -96,6 +96,15 @@ pub enum Action {
     },
     /// A row for each line.
     Text(Vec<String>),
+}
+
+/// Where a task finds the splits of a scan.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SplitSource {
+    /// The list under this port in the task's [`Assignment`].
+    List(Port),
+    /// The rows of the scan's one input, which reads another stage's output. See [`Splits::from_rows`].
+    Input,
 }
 
 /// How the rows of a join's sides came to be in one task.

@@ -5,7 +5,11 @@ use std::collections::HashMap;
 use std::ops::{Deref, Range};
 use std::sync::Arc;
 
-use holdfast_tables::file::{Constant, DataFile, DeleteList, Deletes, PinnedFile};
+use arrow::array::{AsArray, BinaryViewArray, RecordBatch};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use datafusion::common::{Result, internal_datafusion_err};
+use holdfast_protocol::codec;
+use holdfast_tables::file::{Constant, DataFile, DeleteList, Deletes, Format, PinnedFile};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -40,16 +44,19 @@ impl Split {
         self.extents.iter().map(|extent| extent.rows).sum()
     }
 
+    fn start(&self) -> u64 {
+        self.extents.first().map_or(0, |first| first.bytes.start)
+    }
+
     /// Equal for splits that start at the same data, which a worker may have cached.
     pub fn affinity(&self) -> u64 {
-        xxh3_64_with_seed(self.file.pinned.url.as_bytes(), self.extents.first().map_or(0, |first| first.bytes.start))
+        xxh3_64_with_seed(self.file.pinned.url.as_bytes(), self.start())
     }
 
     /// Like `affinity`, but equal for all that start in one long part of a file.
     pub fn neighbourhood(&self) -> u64 {
         const NEIGHBOURHOOD_BYTES: u64 = 128 << 20;
-        let start = self.extents.first().map_or(0, |first| first.bytes.start);
-        xxh3_64_with_seed(self.file.pinned.url.as_bytes(), start / NEIGHBOURHOOD_BYTES)
+        xxh3_64_with_seed(self.file.pinned.url.as_bytes(), self.start() / NEIGHBOURHOOD_BYTES)
     }
 
     /// Its smallest parts, which are row groups where those are known.
@@ -87,10 +94,40 @@ pub struct Splits(pub Vec<Split>);
 #[derive(Serialize, Deserialize)]
 struct EncodedSplit<'a> {
     pinned: Cow<'a, PinnedFile>,
+    format: Format,
+    listed_path: Option<Cow<'a, str>>,
     constants: Cow<'a, [Constant]>,
     /// The number of a list, how many of its last files apply, and how those spell this one.
     deletes: Vec<(usize, usize, Arc<str>)>,
     extents: Cow<'a, [Extent]>,
+}
+
+impl Splits {
+    /// The schema of a stage's output that holds splits. Each row is one encoded list.
+    pub fn schema() -> SchemaRef {
+        Arc::new(Schema::new(vec![Field::new("splits", DataType::BinaryView, false)]))
+    }
+
+    /// Encodes each list as one row.
+    pub fn to_rows(lists: &[Self]) -> Result<RecordBatch> {
+        let encoded = BinaryViewArray::from_iter_values(lists.iter().map(codec::encode));
+        Ok(RecordBatch::try_new(Self::schema(), vec![Arc::new(encoded)])?)
+    }
+
+    /// Decodes the lists in the first column. Further columns, such as a key for routing, are ignored.
+    ///
+    /// The splits are sorted by file and offset. The rows of a read arrive in any order, and every attempt of a task must
+    /// scan in the same one.
+    pub fn from_rows(rows: &RecordBatch) -> Result<Self> {
+        let lists = rows.columns().first().and_then(|column| column.as_binary_view_opt());
+        let mut splits = Vec::new();
+        for encoded in lists.ok_or_else(|| internal_datafusion_err!("a scan's input has no column of splits"))? {
+            let list = codec::decode::<Self>(encoded.unwrap_or_default());
+            splits.extend(list.map_err(|error| internal_datafusion_err!("a scan's splits are malformed: {error}"))?.0);
+        }
+        splits.sort_by(|a, b| (&a.file.pinned.url, a.start()).cmp(&(&b.file.pinned.url, b.start())));
+        Ok(Self(splits))
+    }
 }
 
 impl Deref for Splits {
@@ -116,8 +153,14 @@ impl Serialize for Splits {
                 }
                 deletes.push((number, own.files().len(), own.path.clone()));
             }
-            let (pinned, constants) = (Cow::Borrowed(&file.pinned), Cow::from(&file.constants));
-            splits.push(EncodedSplit { pinned, constants, deletes, extents: extents.into() });
+            splits.push(EncodedSplit {
+                pinned: Cow::Borrowed(&file.pinned),
+                format: file.format,
+                listed_path: file.listed_path.as_deref().map(Cow::from),
+                constants: Cow::from(&file.constants),
+                deletes,
+                extents: extents.into(),
+            });
         }
         let list = |deletes: &Deletes| DeleteList { kind: deletes.list.kind.clone(), files: deletes.files().to_vec() };
         (Vec::from_iter(longest.into_iter().map(list)), splits).serialize(serializer)
@@ -134,8 +177,9 @@ impl<'de> Deserialize<'de> for Splits {
         let split = |encoded: EncodedSplit| {
             let (pinned, constants) = (encoded.pinned.into_owned(), encoded.constants.into_owned());
             let deletes = encoded.deletes.into_iter().map(deletes).collect::<Option<_>>()?;
+            let listed_path = encoded.listed_path.map(Cow::into_owned);
             Some(Split {
-                file: Arc::new(DataFile { pinned, constants, deletes }),
+                file: Arc::new(DataFile { pinned, format: encoded.format, listed_path, constants, deletes }),
                 extents: encoded.extents.into_owned(),
             })
         };
@@ -146,7 +190,6 @@ impl<'de> Deserialize<'de> for Splits {
 
 #[cfg(test)]
 mod tests {
-    use holdfast_protocol::codec;
     use holdfast_tables::file::{DeleteKind, Version};
 
     use super::*;
@@ -158,7 +201,10 @@ mod tests {
             Arc::new(DeleteList { kind: DeleteKind::Positions, files: (0..2000).map(pin).map(Arc::new).collect() });
         let split = |first| {
             let deletes = vec![Deletes { list: list.clone(), first, path: "a".into() }];
-            Split { file: Arc::new(DataFile { pinned: pin(first), constants: vec![], deletes }), extents: vec![] }
+            Split {
+                file: Arc::new(DataFile { deletes, ..DataFile::new(pin(first), Format::Parquet) }),
+                extents: vec![],
+            }
         };
         let splits = Splits((1000..2000).rev().map(split).collect());
         let encoded = codec::encode(&splits);
@@ -173,7 +219,7 @@ mod tests {
         let pinned = PinnedFile { url: "file:///t/a".into(), size: 1000, version: Version::Commit(1), grant: None };
         let starts = [4, 100, 110, 500, 900, 1000];
         let extents = starts.windows(2).map(|pair| Extent { bytes: pair[0]..pair[1], rows: 1 }).collect();
-        let split = Split { file: Arc::new(DataFile { pinned, constants: vec![], deletes: vec![] }), extents };
+        let split = Split { file: Arc::new(DataFile::new(pinned, Format::Parquet)), extents };
         let parts: Vec<Split> = split.extents().collect();
         for (order, count) in [([0, 1, 2, 3, 4], 1), ([0, 2, 4, 1, 3], 2), ([4, 3, 2, 1, 0], 5)] {
             let pieces = Split::joined(order.map(|part| &parts[part]));

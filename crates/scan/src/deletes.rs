@@ -11,7 +11,7 @@ use arrow::row::{RowConverter, Rows, SortField};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_tables::error::{Result, corrupt, decoding, internal};
-use holdfast_tables::file::{DataFile, DeleteKind, Deletes, PinnedFile};
+use holdfast_tables::file::{DataFile, DeleteKind, Deletes, Format, PinnedFile};
 use holdfast_tables::footer::{Footers, RowGroup};
 use holdfast_tables::memory::{ReadMemory, Reading};
 use holdfast_tables::schema::{TableColumn, schema_of};
@@ -228,7 +228,7 @@ impl DeleteFiles {
     }
 
     async fn open(&self, pinned: &PinnedFile, columns: &Arc<[TableColumn]>) -> Result<Arc<OpenFile>> {
-        let data = Arc::new(DataFile { pinned: pinned.clone(), constants: Vec::new(), deletes: Vec::new() });
+        let data = Arc::new(DataFile::new(pinned.clone(), Format::Parquet));
         let file = OpenFile::new(columns.clone(), data, self.footers.get(pinned).await?)?;
         if (0..file.columns.len()).any(|column| file.field(column).is_none()) {
             return Err(corrupt(pinned, "it is a delete file that lacks a column which it deletes by"));

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
@@ -16,8 +17,11 @@ use datafusion::physical_plan::filter_pushdown::{
 use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, MetricsSet};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
 use holdfast_plan::scan::{ColumnEstimate, ScanSpec};
 use holdfast_plan::split::Split;
+use holdfast_tables::file::Format;
 
 use crate::ScanReader;
 use crate::head_start::HeadStart;
@@ -95,6 +99,14 @@ impl ScanExec {
         self.spec.estimates[self.spec.output[column]]
     }
 
+    /// Reads some splits, which all have one format, with the reader of that format.
+    fn read(&self, splits: &[Split], batch_rows: usize) -> BoxStream<'static, Result<RecordBatch>> {
+        let exec = Self { splits: splits.into(), ..self.clone() };
+        match splits[0].file.format {
+            Format::Parquet => Scan::new(exec, batch_rows).into_stream(),
+        }
+    }
+
     fn over_columns_read(&self, expr: Arc<dyn PhysicalExpr>) -> Result<Arc<dyn PhysicalExpr>> {
         let remap = |node: Arc<dyn PhysicalExpr>| {
             let Some(column) = node.downcast_ref::<Column>() else { return Ok(Transformed::no(node)) };
@@ -158,7 +170,9 @@ impl ExecutionPlan for ScanExec {
     }
 
     fn execute(&self, _: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let batches = Scan::new(self.clone(), context.session_config().batch_size()).into_stream();
+        let runs = self.splits.chunk_by(|a, b| a.file.format == b.file.format);
+        let readers: Vec<_> = runs.map(|run| self.read(run, context.session_config().batch_size())).collect();
+        let batches = stream::iter(readers).flatten();
         Ok(make_cooperative(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches))))
     }
 

@@ -1,4 +1,4 @@
-//! One execution of a scan: a pipeline from splits to batches, which prefetches footers and row groups.
+//! One execution of a scan of Parquet files: a pipeline from splits to batches, which prefetches footers and row groups.
 
 use std::sync::Arc;
 
@@ -14,6 +14,7 @@ use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt};
 use holdfast_plan::split::Split;
 use holdfast_sharing::{Priority, Shares};
 use holdfast_tables::error::external;
+use holdfast_tables::file::Format;
 use holdfast_tables::footer::RowGroup;
 use holdfast_tables::prune::Pruner;
 use holdfast_tables::schema::schema_of;
@@ -98,6 +99,8 @@ impl Scan {
     pub(crate) fn open(&self, split: usize) -> impl Future<Output = Result<Arc<OpenFile>>> + use<> {
         let (footers, columns) = (self.exec.reader.footers.clone(), self.exec.spec.columns.clone());
         let data = self.exec.splits[split].file.clone();
+        // Head starts and reading ahead also come here, without the choice of a reader in `ScanExec::read`.
+        let Format::Parquet = data.format;
         let stashed = || self.exec.reader.columns.stash().footer(&data.pinned);
         let known = self.early.lock().footer(&data.pinned).or_else(stashed);
         let is_cached = known.is_some() || footers.has(&data.pinned);

@@ -50,14 +50,33 @@ pub struct Constant {
     pub value: ScalarValue,
 }
 
+/// How a data file stores its rows. A scan chooses its reader by this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Format {
+    Parquet,
+}
+
 #[derive(Debug, PartialEq)]
 pub struct DataFile {
     pub pinned: PinnedFile,
+    pub format: Format,
+    /// The path in the table's metadata, if that differs from the URL by which the file is read.
+    pub listed_path: Option<String>,
     pub constants: Vec<Constant>,
     pub deletes: Vec<Deletes>,
 }
 
 impl DataFile {
+    /// A file without partition values or deletes.
+    pub fn new(pinned: PinnedFile, format: Format) -> Self {
+        Self { pinned, format, listed_path: None, constants: Vec::new(), deletes: Vec::new() }
+    }
+
+    /// The file's path as its table spells it, which is how a position delete must name it.
+    pub fn path(&self) -> &str {
+        self.listed_path.as_deref().unwrap_or(&self.pinned.url)
+    }
+
     pub fn constant(&self, column: &TableColumn) -> Option<&ScalarValue> {
         self.constants.iter().find(|constant| constant.column == column.key).map(|constant| &constant.value)
     }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use arrow::array::{ArrayRef, BooleanArray, UInt64Array};
+use arrow::array::{ArrayRef, BooleanArray, Int64Array, UInt64Array};
 use arrow::compute::nullif;
 use arrow::datatypes::{DataType, Field, Fields, IntervalUnit, Schema};
 use bytes::Bytes;
@@ -28,7 +28,7 @@ use crate::footer_reader::{EncodedFooter, FooterReader};
 use crate::leaves::{decoded_fields, has_arrow_schema, leaf_types, map_leaf_values, map_leaves, table_type};
 use crate::memory::ReadMemory;
 use crate::prune::Bounds;
-use crate::schema::{TableColumn, canonical, field_id};
+use crate::schema::{MetadataColumn, TableColumn, canonical, field_id};
 use crate::storage::Storage;
 
 /// Bounds take this much for each row group, even where there are none.
@@ -122,6 +122,8 @@ pub enum ColumnOrigin {
     /// A top-level field.
     Stored(usize),
     Constant(ScalarValue),
+    /// Each row's number in the file.
+    Position,
 }
 
 impl Footer {
@@ -226,6 +228,7 @@ impl Footer {
         let bounds = match self.origin(file, column) {
             ColumnOrigin::Stored(field) => self.stored_bounds(field),
             ColumnOrigin::Constant(value) => Some(Bounds::constant(&value, self.row_counts())),
+            ColumnOrigin::Position => Some(self.position_bounds()),
         };
         bounds
             .and_then(|bounds| bounds.cast(data_type))
@@ -247,10 +250,12 @@ impl Footer {
     }
 
     pub fn origin(&self, file: &DataFile, column: &TableColumn) -> ColumnOrigin {
-        match (file.constant(column), column.identity.find(self.fields())) {
-            (Some(value), _) => ColumnOrigin::Constant(value.clone()),
-            (None, Some(field)) => ColumnOrigin::Stored(field),
-            (None, None) => ColumnOrigin::Constant(column.default.clone()),
+        match (column.metadata, file.constant(column), column.identity.find(self.fields())) {
+            (Some(MetadataColumn::Path), ..) => ColumnOrigin::Constant(ScalarValue::Utf8View(Some(file.path().into()))),
+            (Some(MetadataColumn::Position), ..) => ColumnOrigin::Position,
+            (None, Some(value), _) => ColumnOrigin::Constant(value.clone()),
+            (None, None, Some(field)) => ColumnOrigin::Stored(field),
+            (None, None, None) => ColumnOrigin::Constant(column.default.clone()),
         }
     }
 
@@ -272,6 +277,17 @@ impl Footer {
         };
         map_leaf_values(values, &mut convert)
             .map_err(|error| unreadable(self.fields()[field].name(), &self.file, error))
+    }
+
+    fn position_bounds(&self) -> Bounds {
+        let of_each = |row: fn(&RowGroup) -> u64| {
+            Arc::new(Int64Array::from_iter_values(self.row_groups.iter().map(|group| row(group) as i64)))
+        };
+        Bounds {
+            min: of_each(|group| group.first_row),
+            max: of_each(|group| group.first_row + group.rows - 1),
+            nulls: UInt64Array::from_value(0, self.row_groups.len()),
+        }
     }
 
     fn stored_bounds(&self, field: usize) -> Option<Bounds> {

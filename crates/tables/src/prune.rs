@@ -135,6 +135,11 @@ impl Pruner {
         Self { schema: schema.clone(), predicates: filters.into_iter().filter_map(build).collect() }
     }
 
+    /// The same pruner, but it asks only for the bounds of the first `columns`. The others count as unknown.
+    pub fn of_first_columns(&self, columns: usize) -> Self {
+        Self { schema: Arc::new(Schema::new(&self.schema.fields()[..columns])), predicates: self.predicates.clone() }
+    }
+
     /// Whether bounds can say nothing about any of the filters.
     pub fn is_empty(&self) -> bool {
         self.predicates.is_empty()

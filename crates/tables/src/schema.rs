@@ -77,11 +77,40 @@ pub struct TableColumn {
     /// The value in files that were written without the column.
     #[serde(with = "crate::wire")]
     pub default: ScalarValue,
+    /// Present if the scan makes the column's values, and no file stores them.
+    pub metadata: Option<MetadataColumn>,
+}
+
+/// A column that says where each row is stored. The two together identify a row, as in a position delete.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MetadataColumn {
+    /// The path of the row's file, as its table spells it.
+    Path,
+    /// The row's number in its file, from 0. Rows that are deleted or filtered out count too.
+    Position,
+}
+
+impl MetadataColumn {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Path => "$path",
+            Self::Position => "$pos",
+        }
+    }
+
+    /// Describes it as a column of a table. Its key is the field id that Iceberg reserves for it.
+    pub fn column(self) -> TableColumn {
+        let (key, data_type) = match self {
+            Self::Path => (i32::MAX - 1, DataType::Utf8View),
+            Self::Position => (i32::MAX - 2, DataType::Int64),
+        };
+        TableColumn { metadata: Some(self), ..TableColumn::by_name(key, Field::new(self.name(), data_type, false)) }
+    }
 }
 
 impl TableColumn {
     pub fn by_name(key: i32, field: Field) -> Self {
-        Self { identity: Identity::by_name(&field), key, default: null(field.data_type()), field }
+        Self { identity: Identity::by_name(&field), key, default: null(field.data_type()), field, metadata: None }
     }
 }
 

@@ -9,7 +9,7 @@ use datafusion::common::Statistics;
 use holdfast_plan::split::{Extent, Split};
 use holdfast_tables::clustering::Clustering;
 use holdfast_tables::error::{Result, corrupt, unsupported};
-use holdfast_tables::file::{Constant, DataFile, PinnedFile};
+use holdfast_tables::file::{Constant, DataFile, Format, PinnedFile};
 use holdfast_tables::footer::Footer;
 use holdfast_tables::prune::{Bounds, Pruner};
 use holdfast_tables::schema::{TableColumn, field_id, null, widen};
@@ -62,6 +62,7 @@ impl FolderSnapshot {
             key,
             default: null(field.data_type()),
             field,
+            metadata: None,
         };
         let columns: Vec<_> = (0..).zip(fields).map(column).collect();
         let files =
@@ -141,7 +142,7 @@ impl File {
                 constants.push(Constant { column: column.key, value });
             }
         }
-        let data = Arc::new(DataFile { pinned: footer.file.clone(), constants, deletes: Vec::new() });
+        let data = Arc::new(DataFile { constants, ..DataFile::new(footer.file.clone(), Format::Parquet) });
         Ok(Self { footer, data })
     }
 

@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_store::{Address, Volume};
 use holdfast_tables::error::{Result, unreadable, unsupported};
-use holdfast_tables::file::{Constant, DataFile, PinnedFile};
+use holdfast_tables::file::{Constant, DataFile, Format, PinnedFile};
 use holdfast_tables::footer::Footer;
 use holdfast_tables::prune::{Bounds, Pruner};
 use holdfast_tables::schema::{TableColumn, null};
@@ -163,9 +163,8 @@ impl HiveSnapshot {
         }
         let files = partitions.iter().flat_map(|position| listed[position].iter().map(move |file| (file, position)));
         let data = |(file, position): (&PinnedFile, &usize)| DataFile {
-            pinned: file.clone(),
             constants: self.constants[*position].clone(),
-            deletes: Vec::new(),
+            ..DataFile::new(file.clone(), Format::Parquet)
         };
         Ok(files.map(data).collect())
     }
@@ -288,7 +287,10 @@ fn column(key: i32, declared: &Column, with_defaults: &[String]) -> (TableColumn
         Some(_) => with_defaults.contains(&name).then(|| "a default of Spark's".to_owned()),
     };
     let field = Field::new(name, data_type.unwrap_or(DataType::Utf8View), true);
-    (TableColumn { identity: types::identity(&field), key, default: null(field.data_type()), field }, refusal)
+    (
+        TableColumn { identity: types::identity(&field), key, default: null(field.data_type()), field, metadata: None },
+        refusal,
+    )
 }
 
 fn constants(table: &str, partition: &Partition, columns: &[TableColumn]) -> Result<Vec<Constant>> {

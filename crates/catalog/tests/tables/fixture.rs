@@ -8,7 +8,9 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::error::DataFusionError;
 use datafusion::physical_plan::{ExecutionPlan, collect};
 use datafusion::prelude::{SessionConfig, SessionContext};
-use holdfast_catalog::{Catalog, CatalogUrl, Catalogs, DEFAULT_CATALOG, Selection};
+use holdfast_catalog::{
+    Catalog, CatalogUrl, Catalogs, DEFAULT_CATALOG, MetadataColumn, Selection, with_metadata_columns,
+};
 use holdfast_plan::scan::TableScanExec;
 use holdfast_plan::split::{Split, Splits};
 use holdfast_protocol::{QueryError, codec};
@@ -19,7 +21,7 @@ use parquet::file::properties::WriterProperties;
 pub struct Fixture {
     root: tempfile::TempDir,
     pub catalog: Catalog,
-    reader: ScanReader,
+    pub reader: ScanReader,
     context: SessionContext,
 }
 
@@ -57,20 +59,31 @@ impl Fixture {
         self.write_groups(relative, query, 10).await;
     }
 
-    /// Pins the table `t` and plans a query over it.
+    /// Pins the table `t` and plans a query over it. The table `located` is `t` with `"$path"` and `"$pos"`.
     pub async fn plan(&self, query: &str) -> Result<Arc<dyn ExecutionPlan>, QueryError> {
         self.context.deregister_table("t").unwrap();
-        self.context
-            .register_table("t", self.catalog.pin("default", "t", &Selection::Current).await?.unwrap())
-            .unwrap();
+        self.context.deregister_table("located").unwrap();
+        let table = self.catalog.pin("default", "t", &Selection::Current).await?.unwrap();
+        let located = with_metadata_columns(&*table, &[MetadataColumn::Path, MetadataColumn::Position]);
+        self.context.register_table("located", located.unwrap()).unwrap();
+        self.context.register_table("t", table).unwrap();
         self.context.sql(query).await.unwrap().create_physical_plan().await.map_err(typed)
     }
 
     /// Gives the rows as `a,b;c,d`.
     pub async fn run(&self, plan: &Arc<dyn ExecutionPlan>) -> Result<String, QueryError> {
+        self.run_with(plan, |split| split).await
+    }
+
+    /// Like `run`, after making a change to each split.
+    pub async fn run_with(
+        &self,
+        plan: &Arc<dyn ExecutionPlan>,
+        change: impl Fn(Split) -> Split,
+    ) -> Result<String, QueryError> {
         let bind = |node: Arc<dyn ExecutionPlan>| {
             let Some(scan) = node.downcast_ref::<TableScanExec>() else { return Ok(Transformed::no(node)) };
-            let sent = codec::encode(&(scan.spec(), Splits(row_groups(&node))));
+            let sent = codec::encode(&(scan.spec(), Splits(row_groups(&node).into_iter().map(&change).collect())));
             let (spec, Splits(splits)) = codec::decode(&sent).unwrap();
             Ok(Transformed::yes(Arc::new(self.reader.scan(&spec, splits, &self.context.task_ctx())?) as _))
         };

@@ -2,5 +2,6 @@
 
 mod fixture;
 mod folders;
+mod positions;
 mod scans;
 mod snapshots;

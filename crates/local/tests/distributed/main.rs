@@ -7,5 +7,6 @@ mod range_partitioned;
 mod repeatability;
 mod shapes;
 mod spilling;
+mod split_sources;
 mod traps;
 mod windows;

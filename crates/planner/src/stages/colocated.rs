@@ -7,7 +7,7 @@
 use std::collections::HashMap;
 use std::rc::Rc;
 
-use holdfast_plan::body::{Action, JoinDistribution, LeftKey, Operator, Port};
+use holdfast_plan::body::{Action, JoinDistribution, LeftKey, Operator, Port, SplitSource};
 use holdfast_plan::graph::{Join, Kind, NodeIndex, Origin};
 
 use super::fragment::{Fragment, Partitioning, PortKind};
@@ -227,7 +227,11 @@ impl<'a> Walk<'a> {
             Step::Scan { column } => {
                 let (scan, port) = (self.scan(index), self.port(PortKind::Scan(index)));
                 trail.scans.push(port);
-                let all = Operator::new(index, Action::Scan { port, spec: scan.spec.clone() }, Vec::new());
+                let all = Operator::new(
+                    index,
+                    Action::Scan { splits: SplitSource::List(port), spec: scan.spec.clone() },
+                    Vec::new(),
+                );
                 let key_range = Action::KeyRange { port, column: *column, joins: joins.to_vec() };
                 Some(Fragment::single(Operator::new(index, key_range, vec![all]), Vec::new(), scan.rows as f64))
             }

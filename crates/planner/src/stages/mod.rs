@@ -39,7 +39,7 @@ use crate::explain::{self, Figures};
 use analysis::Analysis;
 use fragment::{Fragment, Partitioning, PortKind};
 use group::Narrowed;
-use holdfast_plan::body::{Action, JoinDistribution, Operator, Port, Routing};
+use holdfast_plan::body::{Action, JoinDistribution, Operator, Port, Routing, SplitSource};
 use holdfast_plan::graph::{Graph, Kind, NodeIndex, Shrink};
 use runtime_filters::Pushed;
 use values::Values;
@@ -195,7 +195,11 @@ impl<'a> Walk<'a> {
             Kind::Scan(scan) => {
                 self.undefined.push(index);
                 let port = self.port(PortKind::Scan(index));
-                let root = Operator::new(index, Action::Scan { port, spec: scan.spec.clone() }, Vec::new());
+                let root = Operator::new(
+                    index,
+                    Action::Scan { splits: SplitSource::List(port), spec: scan.spec.clone() },
+                    Vec::new(),
+                );
                 Ok(Fragment {
                     partitioning: Partitioning::Splits(port, 0..scan.splits.len()),
                     ..Fragment::single(root, Vec::new(), scan.rows as f64)
@@ -247,7 +251,8 @@ impl<'a> Walk<'a> {
         let mut port = None;
         let action = match &node.kind {
             Kind::Scan(scan) => {
-                Action::Scan { port: *port.insert(self.port(PortKind::Scan(index))), spec: scan.spec.clone() }
+                let splits = SplitSource::List(*port.insert(self.port(PortKind::Scan(index))));
+                Action::Scan { splits, spec: scan.spec.clone() }
             }
             Kind::Join(join) => {
                 Action::Join { template: join.template.clone(), build: 0, distribution: JoinDistribution::Local }

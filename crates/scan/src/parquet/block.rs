@@ -82,6 +82,13 @@ impl Block {
         Self::Coded(Codes::One(vec![0; rows].into()), Meaning::Entry(value))
     }
 
+    /// The numbers from `first` on, one for each row.
+    pub fn ascending(first: u64, rows: usize) -> Self {
+        let (least, greatest) = (first as i64, (rows as u32).saturating_sub(1));
+        let meaning = Meaning::Offset { data_type: DataType::Int64, least, greatest, has_nulls: false };
+        Self::Coded(Codes::Four((0..rows as u32).collect()), meaning)
+    }
+
     /// `values` are those of the rows that are `present`, of which there is at least one. Others get the first.
     pub fn sparse(values: ArrayRef, present: &BooleanBuffer) -> Self {
         let mut codes = vec![0; present.len()];

@@ -42,7 +42,7 @@ impl OpenFile {
         self.footer.bounds(&self.data, &self.columns[column])
     }
 
-    /// The field that stores a column, unless it is a constant.
+    /// The field that stores a column, if any does.
     pub fn field(&self, column: usize) -> Option<usize> {
         if let ColumnOrigin::Stored(field) = self.origins[column] { Some(field) } else { None }
     }
@@ -185,6 +185,7 @@ impl Wanted {
             columns: self.held.iter().enumerate().map(open).collect(),
             blocks: vec![None; self.held.len()],
             file: self.file.clone(),
+            first_row: self.row_group.first_row,
             rows: self.row_group.rows as usize,
             number: 0,
             _subscriptions: Vec::new(),
@@ -205,6 +206,8 @@ enum Stored {
 /// Stands at one block of rows at a time, beginning with the first.
 pub struct RowGroupReader {
     file: Arc<OpenFile>,
+    /// The position of the row group's first row in its file.
+    first_row: u64,
     rows: usize,
     /// `None` for a constant, and for a column that will not be asked for.
     columns: Vec<Option<Stored>>,
@@ -244,6 +247,9 @@ impl RowGroupReader {
             (None, ColumnOrigin::Constant(value)) => {
                 let value = value.to_array().map_err(|error| corrupt(&self.file.footer.file, error))?;
                 Arc::new(Block::constant(value, rows.len()))
+            }
+            (None, ColumnOrigin::Position) => {
+                Arc::new(Block::ascending(self.first_row + rows.start as u64, rows.len()))
             }
             (None, ColumnOrigin::Stored(_)) => unreachable!("a stored column is fetched"),
         };

@@ -79,6 +79,7 @@ fn expand_wildcard<'q>(wildcard: &'q Wildcard, from: &'q [Field], scope: &Scope<
         Some(ExprKind::Name(name)) => scope.columns_of(&name.0),
         Some(_) => Vec::new(),
     };
+    fields.retain(|field| !field.is_metadata);
     if fields.iter().any(|field| !field.hidden) {
         fields.retain(|field| !field.hidden);
     }

@@ -210,7 +210,7 @@ fn shared_columns(condition: &JoinCondition, left: &[Field], right: &[Field], sp
     let names = match condition {
         JoinCondition::Using(names) => names.clone(),
         JoinCondition::Natural => {
-            let names = left.iter().filter(|field| !field.hidden).filter_map(|field| field.name.clone());
+            let names = left.iter().filter(|it| !it.hidden && !it.is_metadata).filter_map(|it| it.name.clone());
             let names = names.filter(|name| !named(right, name).is_empty()).unique().collect_vec();
             if names.iter().flat_map(|name| [named(left, name), named(right, name)]).flatten().any(|it| it.denied) {
                 let refusal = "NATURAL JOIN would compare a column that you may not read";

@@ -5,6 +5,7 @@ use holdfast_functions::Context;
 use holdfast_protocol::ErrorCode;
 
 use super::doubt::is_in_doubt;
+use super::relation::names_path;
 use super::scope::{Relation, Scope};
 use super::{Binder, PinnedTables, Result};
 use crate::syntax::SqlError;
@@ -15,7 +16,8 @@ use crate::syntax::ast::Query;
 pub fn reading_of<'q>(query: &'q Query, tables: &PinnedTables, context: &Context) -> Result<(&'q Query, Context)> {
     let Some(words) = &query.join_words else { return Ok((query, context.clone())) };
     let is_possible = |query, context: &Context| {
-        !Binder::new(tables, context).query(query, &Scope::EMPTY).is_err_and(|error| rules_out_reading(&error))
+        let mut binder = Binder { names_path: names_path(query), ..Binder::new(tables, context) };
+        !binder.query(query, &Scope::EMPTY).is_err_and(|error| rules_out_reading(&error))
     };
     let strict = Context { is_strict: true, ..context.clone() };
     if !is_possible(&words.as_joins, context) {
@@ -33,6 +35,7 @@ pub fn reading_of<'q>(query: &'q Query, tables: &PinnedTables, context: &Context
 impl Binder<'_> {
     /// A statement's own query.
     pub(super) fn outermost_query(&mut self, query: &Query, keeps_order: bool) -> Result<Relation> {
+        self.names_path = names_path(query);
         let (query, context) = reading_of(query, self.tables, self.context)?;
         self.in_context(&context, |binder| binder.ordered_query(query, &Scope::EMPTY, keeps_order))
     }

@@ -93,6 +93,8 @@ struct Binder<'a> {
     block: Block,
     /// The length of the lambdas' bodies, counted each time that one is bound.
     lambda_bytes: usize,
+    /// Whether the statement or the view that is being bound names `"$path"`. Only then do its tables get that column.
+    names_path: bool,
 }
 
 /// What the expressions of one `SELECT` may use, and what they need beneath them.
@@ -114,7 +116,15 @@ struct Block {
 
 impl<'a> Binder<'a> {
     fn new(tables: &'a PinnedTables, context: &'a Context) -> Self {
-        Self { context, tables, ids: ColumnIds::default(), ctes: Vec::new(), block: Block::default(), lambda_bytes: 0 }
+        Self {
+            context,
+            tables,
+            ids: ColumnIds::default(),
+            ctes: Vec::new(),
+            block: Block::default(),
+            lambda_bytes: 0,
+            names_path: false,
+        }
     }
 
     fn into_bound(mut self, result: Relation) -> Result<Bound> {
@@ -131,8 +141,8 @@ impl<'a> Binder<'a> {
         let own = std::mem::replace(self, Self::new(self.tables, self.context));
         let mut inner = Binder { context, ..own };
         let bound = bind(&mut inner);
-        let Binder { ids, ctes, block, lambda_bytes, .. } = inner;
-        *self = Self { context: self.context, tables: self.tables, ids, ctes, block, lambda_bytes };
+        let Binder { ids, ctes, block, lambda_bytes, names_path, .. } = inner;
+        *self = Self { context: self.context, tables: self.tables, ids, ctes, block, lambda_bytes, names_path };
         bound
     }
 

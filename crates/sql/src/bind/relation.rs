@@ -5,6 +5,7 @@ use std::sync::Arc;
 use datafusion::common::{Column, ScalarValue, TableReference};
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{Expr, LogicalPlanBuilder, lit};
+use holdfast_catalog::{MetadataColumn, with_metadata_columns};
 use holdfast_functions::{Type, call, cast};
 use holdfast_protocol::ErrorCode;
 use itertools::Itertools;
@@ -13,8 +14,8 @@ use super::items::check_aliases;
 use super::scope::{Field, Relation, Scope};
 use super::{Binder, PinnedTable, Result, at, invalid};
 use crate::plan::build;
-use crate::syntax::SqlError;
 use crate::syntax::ast::{self, Alias, Ident, RelationKind, Span, TableRef};
+use crate::syntax::{self, SqlError};
 
 impl Binder<'_> {
     /// `lateral` is `outer`, and the relations to the left of this one.
@@ -68,7 +69,9 @@ impl Binder<'_> {
     /// off from the plan, so that a use of it that nothing checks is an error and not a leak.
     fn deny(&mut self, mut relation: Relation, denied: &[String]) -> Relation {
         for field in &mut relation.fields {
-            if field.name.as_ref().is_some_and(|name| denied.contains(&name.name)) {
+            // A path may hold the value of any column, as the name of a partition's folder.
+            let may_reveal = field.is_metadata && !denied.is_empty();
+            if may_reveal || field.name.as_ref().is_some_and(|name| denied.contains(&name.name)) {
                 (field.denied, field.column) = (true, self.ids.fresh("denied"));
             }
         }
@@ -77,8 +80,9 @@ impl Binder<'_> {
 
     pub(super) fn scan(&mut self, table: &PinnedTable, span: Span) -> Result<Relation> {
         let qualifier = TableReference::bare(self.ids.fresh_name(table.path.last().map_or("table", String::as_str)));
-        let plan =
-            LogicalPlanBuilder::scan(qualifier, provider_as_source(Arc::clone(&table.provider)), None)?.build()?;
+        let with_path = self.names_path.then(|| with_metadata_columns(&*table.provider, &[MetadataColumn::Path]));
+        let provider = with_path.flatten().unwrap_or_else(|| Arc::clone(&table.provider));
+        let plan = LogicalPlanBuilder::scan(qualifier, provider_as_source(provider), None)?.build()?;
         let (mut fields, mut kept, mut converted) = (Vec::new(), Vec::new(), Vec::new());
         for (qualifier, stored) in plan.schema().iter() {
             let mut column = Column::new(qualifier.cloned(), stored.name());
@@ -92,6 +96,7 @@ impl Binder<'_> {
             }
             fields.push(Field { table: Arc::clone(&table.path), ..Field::new(Some(name), column, value.ty) });
         }
+        fields.iter_mut().skip(table.provider.schema().fields().len()).for_each(|field| field.is_metadata = true);
         Ok(Relation { plan: build::project(plan, kept, converted)?, fields })
     }
 
@@ -107,8 +112,13 @@ impl Binder<'_> {
     }
 }
 
+pub fn names_path(query: &ast::Query) -> bool {
+    syntax::names(query).iter().any(|name| name.last().name == MetadataColumn::Path.name())
+}
+
 pub fn with_alias(Relation { plan, mut fields }: Relation, alias: &Alias) -> Result<Relation> {
-    fields.retain(|field| !field.hidden);
+    // As in Trino, a table whose columns are renamed loses its `"$path"`.
+    fields.retain(|field| !field.hidden && (alias.columns.is_empty() || !field.is_metadata));
     name_fields(&mut fields, alias)?;
     Ok(Relation { plan, fields })
 }

@@ -35,11 +35,22 @@ pub struct Field {
     pub hidden: bool,
     /// The user may not read it.
     pub denied: bool,
+    /// Whether it is a table's `"$path"`. `*`, `NATURAL JOIN` and lists of aliases pass over it.
+    pub is_metadata: bool,
 }
 
 impl Field {
     pub fn new(name: Option<Ident>, column: Column, ty: Type) -> Self {
-        Self { name, implicit_name: None, table: Arc::default(), column, ty, hidden: false, denied: false }
+        Self {
+            name,
+            implicit_name: None,
+            table: Arc::default(),
+            column,
+            ty,
+            hidden: false,
+            denied: false,
+            is_metadata: false,
+        }
     }
 
     /// Fails if it is denied.

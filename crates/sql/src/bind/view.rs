@@ -9,6 +9,7 @@ use holdfast_protocol::QueryError;
 use itertools::{Itertools, izip};
 
 use super::join_words::in_only_reading;
+use super::relation::names_path;
 use super::scope::{Field, Relation, Scope};
 use super::{Binder, PinnedTable, PinnedTables, Result, invalid};
 use crate::plan::behind_barrier;
@@ -34,8 +35,9 @@ impl PinnedTable {
 impl<'a> Binder<'a> {
     /// It sees nothing of the query around it, not even its CTEs.
     pub(super) fn expand(&mut self, named: &PinnedTable, expansion: &'a Expansion, span: Span) -> Result<Relation> {
-        let outer = (self.context, self.tables, std::mem::take(&mut self.ctes));
+        let outer = (self.context, self.tables, self.names_path, std::mem::take(&mut self.ctes));
         (self.context, self.tables) = (&expansion.context, &expansion.tables);
+        self.names_path = names_path(&expansion.query);
         let (name, declared) = (named.path.join("."), &expansion.view.columns);
         let is_barrier = named.is_barrier();
         let unusable = |why: &str| invalid(span, format!("the view {name} is {why}"));
@@ -48,7 +50,7 @@ impl<'a> Binder<'a> {
             let stale = || unusable("stale: its query now gives other columns; create it again");
             Ok((shown_types(&rows.fields, declared).ok_or_else(stale)?, rows))
         });
-        (self.context, self.tables, self.ctes) = outer;
+        (self.context, self.tables, self.names_path, self.ctes) = outer;
 
         let ambiguous = "ambiguous: SEMI or ANTI may be a join or an alias; create it again with LEFT or AS before it";
         let (types, rows) = bound?.ok_or_else(|| unusable(ambiguous))?;
