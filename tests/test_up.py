@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Up, paths, wait_until
+from harness import Cluster, Up, paths, wait_until
 from harness.system.process import free_port
 
 COUNT = "SELECT count(*) FROM nation"
@@ -195,6 +195,7 @@ def test_a_dir_with_a_space_holds_everything_and_what_was_kept_beside_it_is_stil
     encoded.mkdir()
     for name in "ledger", "store":
         (folder / name).rename(encoded / name)
+    Cluster(encoded, None).adopt(move=True)
     with Up(folder, coordinators=1, workers=0) as up:
         assert up.client().result(result.id).rows == [(25,)]
 

@@ -7,7 +7,8 @@ image:
   tag: ""
   pullSecrets: []
 
-# Required: s3://BUCKET/PREFIX. It belongs to this release's ledger alone.
+# Required: s3://BUCKET/PREFIX. It belongs to this release's ledger alone. If you move either,
+# run `holdfast adopt` before the coordinators start (docs/operations.md).
 store: ""
 # Required: s3://BUCKET/PREFIX, or the URL of an Iceberg REST catalog.
 tables: ""

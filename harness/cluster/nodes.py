@@ -3,8 +3,10 @@
 import contextlib
 import itertools
 import json
+import os
 import shutil
 import signal
+import subprocess
 import threading
 from collections.abc import Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
@@ -196,6 +198,14 @@ class Cluster:
 
     def add_worker(self, *, port: int = 0, cpus: Iterable[int] | None = None, **settings: Any) -> Node:
         return self._add("worker", port, cpus, {"join": ",".join(self.urls()), **settings})
+
+    def adopt(self, *, move: bool = False) -> Self:
+        """Runs `holdfast adopt` on the ledger and the store. If that fails, the `RuntimeError` has its message."""
+        command = [str(self.binary), "adopt", *flags({"ledger": self.ledger, "store": self.store, "move": move})]
+        env = {**os.environ, **(self.env["coordinator"] or {})}
+        if (done := subprocess.run(command, env=env, capture_output=True, text=True)).returncode:
+            raise RuntimeError(done.stderr)
+        return self
 
     def wait_ready(self, **client_options: Any) -> None:
         """Until every coordinator counts every live node as active."""

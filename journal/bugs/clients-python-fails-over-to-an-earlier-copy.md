@@ -14,5 +14,6 @@ should be among them and is not. It has them in memory, so a request does not wa
 **Cost.** The field `stamp` and the header `Holdfast-Stamp`, which earlier releases ignore, and a hundred small keys in the ledger. For half a second after a coordinator has made a stamp, its peers may answer 503
 to a client that names it, and one that is cut off from the ledger does for as long as it is. A cluster that is restored from a backup is a copy too: an open connection reaches it only at the addresses that it was given, until it has asked again.
 
-**Test.** `tests/clients/test_own_python.py::test_a_learnt_address_leads_to_no_copy_of_the_cluster`,
-`crates/ledger/tests/contract/pairing.rs::a_node_knows_the_stamps_of_its_ledger_and_passes_those_that_are_forgotten`
+**Since then** [`holdfast adopt`](../adopt.md) has replaced the stamps.
+
+**Test.** `tests/clients/test_own_python.py::test_a_learnt_address_leads_to_no_copy_of_the_cluster`

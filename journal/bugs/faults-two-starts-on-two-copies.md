@@ -14,5 +14,7 @@ same reason a running coordinator that a newcomer on a copy could not call is no
 **Cost.** A start takes some ten more requests to the ledger, and a listing of `cluster/`. New in the ledger: `cluster/stamp-after.N`, and `cluster/stamp-drawn.N`,
 which keeps two from drawing one number.
 
-**Test.** `tests/faults/test_mistakes.py::test_of_two_coordinators_that_start_at_once_on_two_copies_of_the_store_one_exits`, and
-`crates/ledger/tests/contract/pairing.rs`
+**Since then** [the recorded location](../adopt.md) has replaced the stamps.
+
+**Test.** `tests/faults/test_mistakes.py::test_a_coordinator_on_a_copy_is_refused_and_the_others_carry_on`,
+`::test_of_two_coordinators_on_two_copies_of_a_store_with_one_url_one_exits`

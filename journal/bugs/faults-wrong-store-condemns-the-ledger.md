@@ -21,5 +21,5 @@ that links just as a coordinator starts may have to dial again. Stamps are no lo
 
 **Test.** `tests/faults/test_mistakes.py::test_the_store_of_a_busier_copy_of_the_cluster_is_refused_and_does_no_harm`,
 `::test_a_worker_on_the_store_of_a_busier_copy_of_the_cluster_is_not_let_in`,
-`::test_a_worker_is_let_in_though_the_store_has_lost_its_stamp`, and
+`::test_a_worker_is_let_in_though_the_store_has_lost_its_sequence_numbers`, and
 `crates/ledger/tests/contract/pairing.rs`

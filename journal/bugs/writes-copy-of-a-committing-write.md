@@ -1,5 +1,5 @@
-# A copy of a ledger that runs beside its original can still delete the files of a write that both are committing
-Kind: loss. State: open.
+# A copy of a ledger that runs beside its original could still delete the files of a write that both were committing
+Kind: loss. State: fixed.
 
 **Found by** the fixer of [its sibling](writes-two-live-histories.md).
 
@@ -15,4 +15,6 @@ same private names. If the copy is refused before the table has its name, or aft
 and only the ledger fences an owner. Keeping the files beside any such list would keep the garbage of every refused commit that was taken over. A warehouse's receipt
 shuts out both histories, so there it takes a copy that gives up without one.
 
-**Test.** `tests/known_issues/test_restores.py::test_a_copy_of_a_prepared_write_keeps_the_files_that_the_original_is_committing`
+A copy now starts only after [`holdfast adopt`](../adopt.md), which lists the writes that have not ended. The copy never runs, commits, tidies or collects those.
+
+**Test.** `tests/faults/test_adopt.py::test_a_copy_leaves_alone_a_write_that_the_original_is_committing`

@@ -110,7 +110,7 @@ class Transport:
             scheme = self._current.partition("://")[0] + "://"
             found = [peer["url"] for peer in answer["coordinators"] if peer["url"].startswith(scheme)]
             if answer.get("cluster"):
-                self._meant = {"Holdfast-Cluster": answer["cluster"], "Holdfast-Stamp": answer.get("stamp") or ""}
+                self._meant = {"Holdfast-Cluster": answer["cluster"]}
             self._urls = list(dict.fromkeys([*self._given, *found]))
 
     def _unless_silent(

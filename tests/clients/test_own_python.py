@@ -226,34 +226,40 @@ def test_a_learnt_address_leads_to_no_other_cluster(new_cluster, tables):
     assert connection.attach(first.id).status()["state"] == "complete"
 
 
-def test_a_learnt_address_leads_to_no_copy_of_the_cluster(tmp_path):
+@pytest.mark.parametrize("copied", ["before it connected", "since it last asked"])
+def test_a_learnt_address_leads_to_no_copy_of_the_cluster(copied, tmp_path):
     def cluster(name: str) -> Cluster:
         return Cluster(tmp_path / name, None, coordinator={"catalog": f"lake=warehouse:{tmp_path}/{name}_warehouse"})
 
-    def is_known() -> bool:
-        answer = Client([given.url]).request("GET", "/v1/coordinators").json()
-        return learnt.id in [peer["id"] for peer in answer["coordinators"]] and answer.get("stamp", "") is not None
+    def copy_to(name: str) -> None:
+        shutil.copytree(tmp_path / "real", tmp_path / name)
 
+    if copied == "before it connected":
+        with cluster("real") as real:
+            real.start(1, 1)
+        copy_to("copy")
     with cluster("real") as real:
-        real.start(1, 0)
-        wait_until(lambda: (tmp_path / "real/ledger/cluster/stamp").exists(), "the stamp")
-    shutil.copytree(tmp_path / "real", tmp_path / "copy")
-    with cluster("real") as real, cluster("copy") as copy:
         given, learnt = real.start(2, 1).coordinators
-        wait_until(is_known, "the peer and the stamp")
+        wait_until(
+            lambda: learnt.id in Client([given.url]).request("GET", "/v1/coordinators").body.decode(), "the peer"
+        )
         connection = holdfast.connect(given.url, retry_seconds=1)
         (first := connection.sql("SELECT 1")).to_arrow()
-        learnt.kill()
+    if copied == "since it last asked":
+        copy_to("copy")
+    copy_to("moved")
+
+    with cluster("copy").adopt() as copy, cluster("moved").adopt(move=True) as moved:
         port = int(learnt.url.rpartition(":")[2])
         stranger = copy.add_coordinator(port=port)
-        copy.add_worker()
-        given.kill()
+        copy.start(0, 1)
 
         with pytest.raises(holdfast.OperationalError, match="another cluster has this address"):
             connection.sql("CREATE SCHEMA lake.astray").to_arrow()
         assert ("astray",) not in copy.client().query("SHOW SCHEMAS FROM lake").rows
         stranger.kill()
-        real.add_coordinator(port=port)
+        moved.add_coordinator(port=port)
+        moved.start(0, 1)
         assert connection.attach(first.id).status()["state"] == "complete"
 
 

@@ -1,6 +1,7 @@
 """An operator's mistake is refused, and destroys nothing: the wrong store, the wrong ledger, a ledger from a backup."""
 
 import contextlib
+import math
 import os
 import shutil
 import time
@@ -12,6 +13,7 @@ import pytest
 
 from harness import Client, Cluster, Node, QueryFailed, wait_until
 from harness.services.etcd import Etcd
+from harness.services.gateway import Answer, Gateway, Request
 from harness.services.s3 import s3_env
 from harness.services.trap import Trap
 from harness.system.wire import NoAnswer, answers
@@ -140,9 +142,15 @@ def test_hidden_files_in_the_ledgers_folder_stop_neither_the_audit_log_nor_expir
     assert all(path.exists() for path in hidden)
 
 
+def sequences_of(cluster: Cluster) -> Path:
+    return Path(cluster.store.removeprefix("file://"), "cluster/sequences")
+
+
 def sequence_in_store(cluster: Cluster) -> int:
-    path = cluster.folder / "store" / "cluster" / "sequence"
-    return int(path.read_text()) if path.exists() else 0
+    return max(
+        (int(path.name.partition(".")[0]) for path in sequences_of(cluster).glob("*") if "#" not in path.name),
+        default=0,
+    )
 
 
 def restore(backup: Path, folder: Path) -> None:
@@ -203,7 +211,7 @@ def test_a_folder_that_is_restored_under_a_coordinator_stops_it_and_all_that_fol
 
     coordinator.freeze()
     restore(tmp_path / "backup", cluster.folder / "ledger")
-    (cluster.folder / "store" / "cluster" / "sequence").unlink()
+    shutil.rmtree(sequences_of(cluster))
     coordinator.thaw()
     assert stops_for_a_rewound_ledger(coordinator)
     refused(cluster, "has gone back in time")
@@ -278,7 +286,11 @@ def test_a_coordinator_on_a_copy_is_refused_and_the_others_carry_on(new_cluster,
     copy = back_up(cluster, name, tmp_path / "copy")
     if copied == "while stopped":
         cluster.start(1, 0)
-    refused(cluster, f"the {name} .*is an old copy", **{name: copy})
+    refused(cluster, "holdfast adopt", **{name: copy})
+    if name == "ledger":
+        # Not even `adopt` lets a second ledger in, on the store of a cluster that is running.
+        with pytest.raises(RuntimeError, match=r"the ledger .*is an old copy"):
+            new_cluster(tables, ledger=copy, store=cluster.store).adopt().add_coordinator()
     assert cluster.start(1, 1).client().query("SELECT sum(n) FROM records").rows == [(6,)]
 
 
@@ -286,9 +298,10 @@ def busier_copy(cluster: Cluster, new_cluster, tables: Path, folder: Path) -> Cl
     """Of a cluster that has been used once. That runs again afterwards."""
     kill_all(cluster)
     clone = new_cluster(tables, **{name: back_up(cluster, name, folder / name) for name in ("ledger", "store")})
+    clone.adopt()
     cluster.start(1, 1)
     # A running peer moves on by up to 1,024 when a newcomer calls.
-    while int((folder / "store/cluster/sequence").read_text()) < sequence_in_store(cluster) + 2000:
+    while sequence_in_store(clone) < sequence_in_store(cluster) + 2000:
         clone.add_coordinator().kill()
     return clone
 
@@ -304,7 +317,7 @@ def test_the_store_of_a_busier_copy_of_the_cluster_is_refused_and_does_no_harm(
         kill_all(cluster)
     running = cluster.coordinators
 
-    refused(cluster, "has gone back in time", store=clone.store)
+    refused(cluster, "check --ledger and --store", store=clone.store)
 
     cluster.add_coordinator()
     assert cluster.client().result(result.id).rows == [(6,)]
@@ -318,7 +331,7 @@ def test_a_copy_of_a_running_cluster_hands_no_statement_to_the_original(new_clus
     places = {name: shutil.copytree(cluster.folder / name, tmp_path / "copy" / name) for name in ("ledger", "store")}
     original.thaw()
     clone = new_cluster(tables, **{name: f"file://{path}" for name, path in places.items()})
-    door = clone.add_coordinator(stable=True)
+    door = clone.adopt().add_coordinator(stable=True)
 
     assert Client([door.url]).submit("SELECT 1", id="q")["owner"] == door.id
     assert cluster.client().request("GET", "/v1/queries/q").status == 404
@@ -331,40 +344,48 @@ def test_a_worker_on_the_store_of_a_busier_copy_of_the_cluster_is_not_let_in(new
     assert not answers(astray.url, "/v1/linked")
 
 
-def test_a_worker_is_let_in_though_the_store_has_lost_its_stamp(new_cluster, tables):
+def test_a_worker_is_let_in_though_the_store_has_lost_its_sequence_numbers(new_cluster, tables):
     cluster = new_cluster(tables).start(1, 0)
-    for stamp in wait_until(lambda: list(cluster.folder.glob("store/cluster/stamp-*[0-9]")), "the stamp"):
-        stamp.unlink()
+    wait_until(lambda: (cluster.folder / "ledger/cluster/confirmed").exists(), "the first number")
+    sequences_of(cluster).rename(cluster.folder / "lost")
     assert cluster.start(0, 1).client().query("SELECT sum(n) FROM records").rows == [(6,)]
 
 
-def test_of_two_coordinators_that_start_at_once_on_two_copies_of_the_store_one_exits(new_cluster, tpch, s3, tmp_path):
-    with Trap(s3.endpoint) as trap:
-        cluster = new_cluster(tpch, store=s3.new_url(), env=s3_env(trap.url))
-        cluster.start(1, 0).coordinators[0].kill()
-        bucket, _, prefix = cluster.store.removeprefix("s3://").partition("/")
-        (tmp_path / "copy" / "cluster").mkdir(parents=True)
-        for name in s3.objects(f"{cluster.store}/cluster"):
-            s3.client.download_file(bucket, f"{prefix}/cluster/{name}", tmp_path / "copy" / "cluster" / name)
-        stamp = trap.catch("PUT .*/cluster/stamp-", "before")
+@pytest.mark.parametrize("real_one_is", ["running", "starting"])
+def test_of_two_coordinators_on_two_copies_of_a_store_with_one_url_one_exits(real_one_is, new_cluster, tpch, s3):
+    """Two endpoints of one service stand for the copies: neither lists the numbers that were put through the other."""
+
+    def hide(endpoint: Gateway, other: Gateway) -> None:
+        def list_without_others(request: Request) -> Answer:
+            answer = request.forward()
+            for put in [it for it in other.seen if it.method == "PUT" and "/sequences/" in it.path]:
+                name = put.path.rpartition("/")[2].encode()
+                answer.body = answer.body.replace(name, b"x" * len(name))
+            return answer
+
+        endpoint.on(r"^GET \S*sequences", list_without_others, math.inf)
+
+    before = new_cluster(tpch, store=s3.new_url(), env=s3.env)
+    kill_all(before.start(1, 1))
+    with Trap(s3.endpoint) as trap, Gateway(trap.url) as real, Gateway(s3.endpoint) as copy:
+        hide(real, copy), hide(copy, real)
+        places = {"ledger": before.ledger, "store": before.store}
+        cluster, astray = (new_cluster(tpch, **places, env=s3_env(it.url)) for it in (real, copy))
+        if real_one_is == "running":
+            cluster.start(1, 1)
+            refused(astray, "the store is an old copy")
+            return
+        number = trap.catch("PUT .*/cluster/sequences/", "before")
         nodes = [cluster.add_coordinator()]
-        stamp.wait()
-        # It is the one that is refused if the first has sent its stamp again meanwhile.
+        number.wait()
+        # It is the one that is refused if the first has sent its number again meanwhile.
         with contextlib.suppress(RuntimeError):
-            nodes.append(cluster.add_coordinator(store=f"file://{tmp_path}/copy"))
-        stamp.release()
+            nodes.append(astray.add_coordinator())
+        number.release()
 
-        wait_until(lambda: len(cluster.coordinators) < 2, "one to exit", timeout=30)
-        assert len(cluster.coordinators) == 1
+        wait_until(lambda: sum(node.alive for node in nodes) < 2, "one to exit", timeout=30)
+        assert sum(node.alive for node in nodes) == 1
         assert all(node.alive or "the store is an old copy" in node.process.tail() for node in nodes)
-
-
-def test_a_ledger_and_a_store_may_be_moved(new_cluster, tables, tmp_path):
-    cluster = new_cluster(tables).start(1, 1)
-    result = cluster.client().query("SELECT sum(n) FROM records")
-    kill_all(cluster)
-    moved = new_cluster(tables, **{name: back_up(cluster, name, tmp_path / name) for name in ("ledger", "store")})
-    assert moved.start(2, 1).client().result(result.id).rows == [(6,)]
 
 
 def test_a_worker_on_a_copy_of_the_store_is_not_let_in(new_cluster, tables, tmp_path):
@@ -378,8 +399,8 @@ def test_a_worker_on_a_copy_of_the_store_is_not_let_in(new_cluster, tables, tmp_
 def test_a_worker_is_let_in_though_a_full_store_has_an_earlier_number(new_cluster, tables, s3, proxy):
     cluster = new_cluster(tables, store=s3.new_url(), env=proxy.env).start(1, 1)
     proxy.set(full=True)
-    # Coordinators write it without waiting for each other, so one that is late sets it back.
     bucket, _, prefix = cluster.store.removeprefix("s3://").partition("/")
-    s3.client.put_object(Bucket=bucket, Key=f"{prefix}/cluster/sequence", Body=b"1")
+    for name in s3.objects(f"{cluster.store}/cluster/sequences"):
+        s3.client.delete_object(Bucket=bucket, Key=f"{prefix}/cluster/sequences/{name}")
     worker = cluster.add_worker()
     wait_until(lambda: answers(worker.url, "/v1/linked"), "it to link", timeout=60)

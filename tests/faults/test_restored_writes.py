@@ -1,4 +1,4 @@
-"""A ledger and its catalogs may have two histories, if one of them was restored or copied while a write ran."""
+"""A ledger and its catalogs may have two histories, if one of them was restored to a time when a write ran."""
 
 import contextlib
 import shutil
@@ -11,7 +11,7 @@ import pytest
 from harness import Client, Cluster, QueryFailed, wait_until
 from harness.services.gateway import Answer, Gateway, Request
 from harness.services.iceberg_rest import IcebergRest
-from harness.services.s3 import BUCKET, s3_env
+from harness.services.s3 import s3_env
 from harness.system.files import file_sizes, matches
 from harness.workloads.lake import ALWAYS
 
@@ -21,7 +21,11 @@ REST_COMMIT = "^POST .*add-snapshot"
 
 
 class Backup:
-    """The write `w` is accepted, and a backup is made."""
+    """The write `w` is accepted, and a backup is made.
+
+    Unless `adopt_copy` is called, the backup is adopted as a move. It then knows no more than a cluster that was
+    restored in place, and never told so.
+    """
 
     def __init__(self, folder: Path, url: str, kind: str, env: dict[str, str] | None = None):
         self.folder, self.url, self.schema = folder, url, f"s{uuid.uuid4().hex[:12]}"
@@ -38,10 +42,19 @@ class Backup:
     def back_up(self) -> None:
         shutil.rmtree(self.folder / "backup", ignore_errors=True)
         shutil.copytree(self.folder / "real", self.folder / "backup")
+        self.is_adopted = False
+
+    def adopt_copy(self) -> None:
+        self.is_adopted = True
+        self.cluster("backup").adopt()
 
     def cluster(self, name: str, url: str | None = None) -> Cluster:
         settings = {"catalog": f"lake={url or self.url}", "sweep_seconds": 1}
-        return Cluster(self.folder / name, None, env=self.env, coordinator=settings)
+        cluster = Cluster(self.folder / name, None, env=self.env, coordinator=settings)
+        if name == "backup" and not self.is_adopted:
+            cluster.adopt(move=True)
+            self.is_adopted = True
+        return cluster
 
     def query(self, client: Client, sql: str) -> list[tuple]:
         return sorted(client.query(sql, catalog="lake", schema=self.schema).rows)
@@ -87,9 +100,10 @@ def freeze_at(cluster: Cluster, gateway: Gateway, pattern: str) -> list[Request]
 
 @contextlib.contextmanager
 def held_up(cluster: Cluster, workers: int, gateway: Gateway, pattern: str) -> Iterator[Request]:
-    """Starts the cluster, which runs the write until that request. Without workers it cancels it."""
+    """Starts the cluster, which runs the write until that request."""
     kept = freeze_at(cluster.start(1, 0), gateway, pattern)
-    [cluster.add_worker() for _ in range(workers)] or cluster.client().cancel("w")
+    for _ in range(workers):
+        cluster.add_worker()
     yield wait_until(lambda: kept, "the request")[0]
     cluster.coordinators[0].thaw()
 
@@ -121,46 +135,6 @@ def test_a_write_whose_rows_are_there_ends_in_no_other_way(kind, ending, url, tm
     assert scene.run("TABLE t") == scene.rows
 
 
-@pytest.mark.parametrize("kind", WRITES)
-@pytest.mark.parametrize("copy", ["cancels in a warehouse", "cancels through REST", "is refused through REST"])
-def test_a_copy_keeps_the_files_that_the_original_is_committing(kind, copy, s3, iceberg_rest, tmp_path):
-    is_rest, is_refused = copy.endswith("REST"), "refused" in copy
-    with Gateway(iceberg_rest.url if is_rest else s3.endpoint) as gateway, Gateway(iceberg_rest.url) as read_only:
-        read_only.on("^(POST|DELETE) ", lambda _: Answer.of_catalog(403, "ForbiddenException"), ALWAYS)
-        url, env = (gateway.url, None) if is_rest else (f"warehouse:{s3.new_url()}", s3_env(gateway.url))
-        scene, commit = Backup(tmp_path, url, kind, env), REST_COMMIT if is_rest else "^PUT [^ ]*/_catalog/"
-        with scene.cluster("real") as real:
-            with held_up(real, 1, gateway, commit) as request:
-                with scene.restored(int(is_refused), read_only.url if is_refused else None) as client:
-                    is_refused or client.cancel("w")
-                    assert client.wait_ended("w")["state"] == ("failed" if is_refused else "cancelled")
-                assert request.forward().status == 200
-            assert real.client().wait_ended("w")["state"] == "complete"
-            assert len(scene.query(real.client(), "SELECT v FROM t WHERE v <> 'first'")) == 3
-
-
-@pytest.mark.parametrize("may_rename", [True, False])
-def test_the_second_history_to_create_a_table_leaves_it_its_files(may_rename, iceberg_rest, tmp_path):
-    """Both have made it under a private name, and from the same files."""
-    with Gateway(iceberg_rest.url) as gateway, Gateway(iceberg_rest.url) as second:
-        scene = Backup(tmp_path, gateway.url, "create")
-
-        def let_the_original_finish(request: Request) -> Answer:
-            real.coordinators[0].thaw()
-            real.client().wait_ended("w")
-            return request.forward()
-
-        with scene.cluster("real") as real, held_up(real, 1, gateway, REST_COMMIT):
-            scene.back_up()
-            second.on(REST_COMMIT, let_the_original_finish)
-            if not may_rename:
-                second.on("^POST .*/rename ", lambda _: Answer.of_catalog(403, "ForbiddenException"), ALWAYS)
-            with scene.restored(0, second.url) as client:
-                state = client.wait_ended("w")["state"]
-        assert len(scene.run("TABLE t")) == 3
-        assert state == "complete" or not may_rename
-
-
 def test_after_a_restart_a_cancel_does_not_wait_for_the_catalog_while_the_write_runs(iceberg_rest, tmp_path):
     with Gateway(iceberg_rest.url) as gateway:
         scene = Backup(tmp_path, gateway.url, "insert")
@@ -171,24 +145,6 @@ def test_after_a_restart_a_cancel_does_not_wait_for_the_catalog_while_the_write_
             prepare = lambda: client.wait_for("w", lambda it: it.get("committing") or it["state"] == "cancelled")  # noqa: E731
             gateway.on(".", lambda it: (cluster.workers or cluster.add_worker(), prepare(), it.forward())[2])
             assert client.cancel("w")["state"] == "cancelled"
-
-
-@pytest.mark.parametrize("kind", WRITES)
-def test_the_original_commits_no_file_that_a_copy_is_deleting(kind, s3, tmp_path):
-    with Gateway(s3.endpoint) as gateway:
-        scene = Backup(tmp_path, f"warehouse:{(root := s3.new_url())}", kind, s3_env(gateway.url))
-        with scene.cluster("real") as real, scene.cluster("backup") as copy, contextlib.ExitStack() as deleting:
-            with held_up(real, 1, gateway, "^PUT [^ ]*/metadata/manifest-"):
-                deletion = deleting.enter_context(held_up(copy, 0, gateway, r"(?s)^(POST|DELETE) .*_\d+\.parquet"))
-            status = real.client().wait_ended("w")
-            assert (status.get("error") or {}).get("code") == "COMMIT_CONFLICT"
-            deletion.forward(), deleting.close()
-
-            def data_files() -> list[dict]:
-                found = s3.client.list_objects_v2(Bucket=BUCKET, Prefix=root.rsplit("/", 1)[1])["Contents"]
-                return [file for file in found if "/data/" in file["Key"] and not file["Key"].endswith("/")]
-
-            wait_until(lambda: len(data_files()) == int(kind == "insert"), "the files and the markers to go")
 
 
 @pytest.mark.parametrize("kind", WRITES)

@@ -48,7 +48,7 @@ def zombie_worker(new_cluster, tpch_on_s3, services, proxy, history, tpch_oracle
         pages = client.status(query)["pages"]
 
         if links_late:
-            proxy.hold(LAST_FILE, "/cluster/sequence")
+            proxy.hold(LAST_FILE, "sequences")
         zombie.thaw()
         cluster.wait_ready()
         if sabotage:

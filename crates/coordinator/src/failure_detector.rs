@@ -161,7 +161,7 @@ impl FailureDetector {
             let (hint, versions, started) = (hints[&query], self.versions.clone(), self.started);
             let unseen_for = move |version| versions.get(&version).unwrap_or(&started).elapsed();
             self.examine(query, async move |service, query| {
-                let settled = orphan::settle(&service, &query, hint, unseen_for).await;
+                let settled = orphan::settle(&service, &query, hint, started.elapsed(), unseen_for).await;
                 settled.inspect_err(|error| tracing::warn!(%query, %error, "could not look at an orphan")).ok()?
             });
         }

@@ -41,7 +41,7 @@ async fn have_a_peer_move_on(ledger: &Ledger, client: &reqwest::Client) {
     let peers = ledger.last_heartbeats().await.unwrap_or_default();
     let calls = peers.iter().map(|peer| async move {
         client.get(format!("{}/v1/health", peer.url)).timeout(PROBE_TIMEOUT).send().await.ok()?;
-        post(client, peer.url.clone() + &path(calls::STAMP), peer.id, &()).await
+        post(client, peer.url.clone() + &path(calls::RAISE_SEQUENCE), peer.id, &()).await
     });
     calls.collect::<FuturesUnordered<_>>().any(async |answer| answer == Some(true)).await;
 }
@@ -49,7 +49,7 @@ async fn have_a_peer_move_on(ledger: &Ledger, client: &reqwest::Client) {
 async fn pair(ledger: &Ledger, store: &Address, tried: &CancellationToken) -> Result<Witness, LedgerError> {
     let mut pauses = PAIRING_BACKOFF.pauses();
     loop {
-        match ledger.pair(&store.to_string()).await {
+        match ledger.pair(store).await {
             Err(error) if !error.is_final() => tracing::warn!(%error, "cannot check the ledger and the store yet"),
             outcome => return outcome,
         }

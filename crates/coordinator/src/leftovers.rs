@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use futures::TryStreamExt;
-use holdfast_catalog::{Catalogs, Intent, Rivals};
+use holdfast_catalog::{Catalogs, Intent};
 use holdfast_ledger::Found;
 use holdfast_protocol::{Change, ErrorCode, QueryError, QueryId, QueryLog, QueryState, keys};
 use object_store::path::Path;
@@ -122,6 +122,9 @@ impl Leftovers {
         log: &QueryLog,
     ) -> Result<Option<i64>, QueryError> {
         let Some(ended_at_us) = log.ended_at_us() else { return Ok(None) };
+        if service.ledger.is_foreign_write(log)? {
+            return Ok(None);
+        }
         let _room = self.schema_room.take(note.size as usize).await;
         let bytes = async { self.store.get(&note.location).await?.bytes().await }.await.map_err(unavailable)?;
         let (intent, now_us) = (Intent::decode(&bytes)?, service.ledger.clock().earliest_us());
@@ -139,12 +142,7 @@ impl Leftovers {
             }
         }
         if !intent.drops() {
-            let rivals = match log.prepared {
-                _ if is_applied => None,
-                None => Some(Rivals::All),
-                Some(_) => log.prepared_by.map(Rivals::NotPreparedBy),
-            };
-            let removed = catalog.collect(&intent, rivals, |attempt| log.has_given_up_files_of(attempt)).await?;
+            let removed = catalog.collect(&intent, |attempt| log.has_given_up_files_of(attempt)).await?;
             (0..removed).for_each(|_| service.metrics.object_collected());
             return Ok(Some(again_us));
         }

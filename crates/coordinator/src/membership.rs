@@ -32,7 +32,7 @@ pub mod calls {
     pub const WITHDRAW: &str = "withdraw";
     pub const DOUBT: &str = "doubt";
     pub const MAY_ACCEPT: &str = "may-accept";
-    pub const STAMP: &str = "stamp";
+    pub const RAISE_SEQUENCE: &str = "raise-sequence";
     pub const DETECT: &str = "detect";
     pub const CAN_PLAN: &str = "can-plan";
     pub const CAN_WRITE: &str = "can-write";

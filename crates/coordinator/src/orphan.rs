@@ -50,6 +50,7 @@ pub async fn settle(
     service: &QueryService,
     query: &QueryId,
     hint: Option<NodeId>,
+    uptime: Duration,
     unseen_for: impl Fn(u32) -> Duration,
 ) -> Result<Option<Arc<QueryLog>>, LedgerError> {
     let (ledger, patience) = (&service.ledger, Duration::from_secs(service.settings.stall_seconds));
@@ -75,6 +76,8 @@ pub async fn settle(
     } else if hint != Some(log.owner) {
         // Most likely another coordinator has just taken it. The next round of failure detection judges the real owner.
         ledger.correct_owner(&log).await?;
+    } else if ledger.is_foreign_write(&log)? {
+        end_foreign_write(service, &log, uptime > patience).await?;
     } else if log.has_gap {
         fail(service, &log, record_lost()).await?;
     } else if log.crashed_owners >= MOST_CRASHED_OWNERS {
@@ -89,6 +92,19 @@ pub async fn settle(
         fail(service, &log, QueryError::new(ErrorCode::VersionGone, message)).await?;
     }
     Ok(None)
+}
+
+/// While its catalog cannot be asked, the write is left for the next round of failure detection, until it is overdue.
+async fn end_foreign_write(service: &QueryService, log: &QueryLog, is_overdue: bool) -> Result<(), LedgerError> {
+    let entries = match service.end_of_foreign_write(log).await {
+        Ok(entries) => entries,
+        Err(error) if error.code.retryable() && !is_overdue => {
+            tracing::warn!(query = %log.id, %error, "cannot ask yet whether the original cluster has committed a write");
+            return Ok(());
+        }
+        Err(_) => service.unknown_end_of_foreign_write(log),
+    };
+    Executor { service, log: Mutex::new(log.clone()) }.append(entries).await.map(drop)
 }
 
 /// An orphan that does not fit is left to the peers, or until it does. After `patience` it fails.

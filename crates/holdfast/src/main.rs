@@ -1,5 +1,6 @@
 //! The `holdfast` command: nodes, a local cluster of them, and the client.
 
+mod adopt;
 mod client;
 mod demo;
 mod node;
@@ -32,6 +33,8 @@ enum Command {
     Attach(client::AttachSettings),
     /// Tell a node that its machine is being reclaimed
     Notice(client::NoticeSettings),
+    /// Let a cluster start whose ledger or store was moved, restored or copied
+    Adopt(adopt::Settings),
     /// Run a query on sample data while nodes are taken away, and check its answer
     Demo(demo::Settings),
     /// Write a few tables of freight, to have something to query
@@ -64,6 +67,7 @@ fn run() -> anyhow::Result<ExitCode> {
         Command::Sql(settings) => on_this_thread(client::sql(settings)),
         Command::Attach(settings) => on_this_thread(client::attach(settings)),
         Command::Notice(settings) => on_this_thread(client::notice(settings)),
+        Command::Adopt(settings) => on_this_thread(adopt::run(settings)),
         Command::Demo(settings) => on_this_thread(demo::run(settings)),
         Command::Sample(settings) => sample::run(&settings),
         Command::Functions => {

@@ -53,16 +53,38 @@ pub enum LedgerError {
     BehindStore,
     #[error(
         "the store is an old copy, and lacks what the ledger has put there since; check --store and the AWS_* \
-         variables. If there is no later one, and no node uses another, write an empty object {0} there"
+         variables. If there is no later one, stop the cluster and run `holdfast adopt` without --move"
     )]
-    OldStore(String),
+    OldStore,
+    #[error(
+        "this cluster last ran on {before}, but has been given {now}; check --ledger and --store. If it was copied or \
+         restored, run `{command}`. If it was moved, and will never run at its old place again, add --move"
+    )]
+    NotAdopted { before: String, now: String, command: String },
+    #[error("`holdfast adopt` has changed the cluster since this coordinator started; start it again")]
+    Adopted,
+    #[error("no cluster has run on this ledger, so there is nothing to adopt; check --ledger")]
+    NothingToAdopt,
+    #[error("the coordinator at {0} is running on this ledger; check --ledger, or stop the cluster first")]
+    InUse(String),
 }
 
 impl LedgerError {
     /// Whether this ledger can never be used with this store, however long one waits.
     pub fn is_final(&self) -> bool {
         use LedgerError::*;
-        matches!(self, OldFormat | OtherLedger | OtherStore(_) | StoreInUse(_) | Rewound | BehindStore | OldStore(_))
+        matches!(
+            self,
+            OldFormat
+                | OtherLedger
+                | OtherStore(_)
+                | StoreInUse(_)
+                | Rewound
+                | BehindStore
+                | OldStore
+                | NotAdopted { .. }
+                | Adopted
+        )
     }
 }
 

@@ -6,17 +6,24 @@ use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use async_trait::async_trait;
 
 use crate::LedgerError;
+use crate::identity::Identity;
 use crate::kv::{Create, Created, Kv, Pair, Read, Write};
+
+/// What a node has proved of its ledger and store.
+pub(crate) struct Proved {
+    /// The text of the store's marker.
+    pub pairing: String,
+    pub identity: Identity,
+}
 
 pub(crate) struct Gate {
     /// For those who do the checking.
     pub back_end: Arc<dyn Kv>,
-    /// The text of the store's marker, once it has been found to be this ledger's.
-    pub pairing: OnceLock<String>,
-    /// Why the last try to find that out failed.
+    proved: OnceLock<Proved>,
+    /// Why the last try at that proof failed.
     obstacle: Mutex<String>,
-    rewound: AtomicBool,
-    behind_store: AtomicBool,
+    /// Makes the error for which the gate was shut.
+    shut_by: OnceLock<fn() -> LedgerError>,
     /// Whether this node has changed a query since it last had the store witness the ledger's progress.
     pub unwitnessed: AtomicBool,
 }
@@ -24,30 +31,34 @@ pub(crate) struct Gate {
 impl Gate {
     pub fn new(back_end: Arc<dyn Kv>) -> Self {
         let obstacle = Mutex::new("it has not answered yet".into());
-        let (rewound, behind_store, unwitnessed) = Default::default();
-        Self { back_end, pairing: OnceLock::new(), obstacle, rewound, behind_store, unwitnessed }
+        let (shut_by, unwitnessed) = Default::default();
+        Self { back_end, proved: OnceLock::new(), obstacle, shut_by, unwitnessed }
     }
 
-    pub fn check(&self) -> Result<(), LedgerError> {
-        if self.rewound.load(Relaxed) {
-            return Err(LedgerError::Rewound);
-        }
-        if self.behind_store.load(Relaxed) {
-            return Err(LedgerError::BehindStore);
+    pub fn open(&self, pairing: String, identity: Identity) {
+        self.proved.get_or_init(|| Proved { pairing, identity });
+    }
+
+    pub fn check(&self) -> Result<&Proved, LedgerError> {
+        if let Some(error) = self.shut_by.get() {
+            return Err(error());
         }
         let unpaired = || LedgerError::Unpaired(self.obstacle.lock().unwrap_or_else(PoisonError::into_inner).clone());
-        self.pairing.get().map(drop).ok_or_else(unpaired)
+        self.proved.get().ok_or_else(unpaired)
     }
 
     pub fn note_obstacle(&self, error: &LedgerError) {
         *self.obstacle.lock().unwrap_or_else(PoisonError::into_inner) = error.to_string();
     }
 
-    /// Shuts the gate for good if the answer shows that the ledger has gone back in time, or may have.
+    /// Shuts the gate for good if the answer shows that the proof no longer holds.
     pub fn screen<T>(&self, answer: Result<T, LedgerError>) -> Result<T, LedgerError> {
+        let shut = |error| _ = self.shut_by.set(error);
         match answer {
-            Err(LedgerError::Rewound) => self.rewound.store(true, Relaxed),
-            Err(LedgerError::BehindStore) => self.behind_store.store(true, Relaxed),
+            Err(LedgerError::Rewound) => shut(|| LedgerError::Rewound),
+            Err(LedgerError::BehindStore) => shut(|| LedgerError::BehindStore),
+            Err(LedgerError::OldStore) => shut(|| LedgerError::OldStore),
+            Err(LedgerError::Adopted) => shut(|| LedgerError::Adopted),
             _ => {}
         }
         self.check().and(answer)
@@ -84,5 +95,9 @@ impl Kv for Gate {
     async fn compact(&self) -> Result<(), LedgerError> {
         self.check()?;
         self.back_end.compact().await
+    }
+
+    async fn location(&self) -> Result<String, LedgerError> {
+        self.back_end.location().await
     }
 }

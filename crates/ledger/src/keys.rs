@@ -23,10 +23,9 @@ pub const GRAVES: &str = "graves/";
 pub const HEARTBEAT: &str = "heartbeat/";
 pub const ID: &str = "cluster/id";
 pub const PAIRING: &str = "cluster/pairing";
+pub const IDENTITY: &str = "cluster/identity";
 pub const SEQUENCE: &str = "cluster/sequence";
-pub const STAMP: &str = "cluster/stamp";
-pub const STAMPS: &str = "cluster/stamp-";
-pub const STAMPS_DRAWN: &str = "cluster/stamp-drawn.";
+pub const CONFIRMED: &str = "cluster/confirmed";
 pub const TIME: &str = "cluster/time";
 pub const REWOUND: &str = "cluster/rewound";
 
@@ -103,20 +102,6 @@ pub fn audit(query: &QueryId, accepted_at_us: i64) -> String {
 
 pub fn verdict(query: &QueryId, token: &str) -> String {
     format!("{VERDICT}{query}.{token}")
-}
-
-pub fn stamp_after(number: u64) -> String {
-    format!("{STAMPS}after.{number}")
-}
-
-pub fn stamp_drawn(number: u64) -> String {
-    format!("{STAMPS_DRAWN}{number}")
-}
-
-/// The number in a key of either kind.
-pub fn stamp_in(key: &str) -> Option<u64> {
-    let number = key.rsplit_once('.')?.1.parse().ok()?;
-    [stamp_after(number), stamp_drawn(number)].iter().any(|made| made == key).then_some(number)
 }
 
 pub fn swept(duty: &str) -> String {

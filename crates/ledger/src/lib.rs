@@ -22,8 +22,8 @@
 //! | `heartbeat/<node>` | A coordinator's sign of life. | until a peer removes it |
 //! | `cluster/id`, `cluster/pairing` | The ledger's name, and the marker of its store. | for ever |
 //! | `cluster/sequence`, `cluster/time`, `cluster/rewound` | What shows that the ledger has not gone back in time, or that it has. | for ever |
-//! | `cluster/stamp` | What shows that the store is no old copy. | for ever |
-//! | `cluster/stamp-drawn.<number>`, `cluster/stamp-after.<number>` | What a stamp holds, and the one stamp that may follow it. | until there are a hundred later ones, and until there is one |
+//! | `cluster/confirmed` | A sequence number that the store has taken, and that an older copy of it lacks. | for ever |
+//! | `cluster/identity` | The cluster's id, where its ledger and store are, and the writes that are its original's. | until `holdfast adopt` replaces it |
 //! | `warehouse/<catalog>[.<position>...]` | The last record that a coordinator has seen in that warehouse's log, since it gave up those up to each position. With `.sample`, a late record's token. | for ever |
 //! | `cluster/swept.<duty>` | When the collector last did that. | for ever |
 //!
@@ -39,6 +39,7 @@ mod expiry;
 mod format;
 mod gate;
 mod heartbeats;
+mod identity;
 mod keys;
 pub mod kv;
 mod locks;
@@ -47,9 +48,9 @@ mod outline;
 mod overflow;
 mod pairing;
 mod retire;
+mod sequence;
 mod stored;
 mod sweeps;
-mod testimony;
 mod verdicts;
 mod warehouses;
 mod witness;
@@ -62,6 +63,7 @@ pub use clock::{Clock, Steady};
 pub use error::LedgerError;
 pub use expiry::TOMBSTONE_BYTES;
 pub use heartbeats::Census;
+pub use identity::Adoption;
 pub use log::{Appended, Found, INLINE_RECORD_BYTES, LiveQuery, Reading, Share};
 use object_store::ObjectStore;
 pub use outline::{abridge, abridge_to};
@@ -74,13 +76,14 @@ pub use witness::Witness;
 /// A handle on the ledger. Clones share their connections.
 #[derive(Clone)]
 pub struct Ledger {
+    url: Arc<str>,
     /// The gate, as a back end.
     kv: Arc<dyn kv::Kv>,
     gate: Arc<gate::Gate>,
     /// Holds the values that are too large for the ledger.
     store: Arc<dyn ObjectStore>,
     clock: Clock,
-    testimony: Arc<testimony::Testimony>,
+    sequence: Arc<sequence::SequenceWriter>,
     unpacking: Arc<stored::Unpacking>,
 }
 
@@ -89,11 +92,12 @@ impl Ledger {
     pub fn open(url: &str, store: Arc<dyn ObjectStore>) -> Result<Self, LedgerError> {
         let gate = Arc::new(gate::Gate::new(kv::open(url)?));
         Ok(Self {
+            url: url.into(),
             kv: gate.clone(),
             gate,
             store,
             clock: Clock::default(),
-            testimony: Arc::default(),
+            sequence: Arc::default(),
             unpacking: Arc::default(),
         })
     }

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use futures::TryStreamExt;
 use holdfast_protocol::keys::{FOOTERS, OUTPUTS, PAGES, PAIRING, WRITES};
+use holdfast_store::Address;
 use object_store::{ObjectStoreExt, PutMode};
 use sha2::{Digest, Sha256};
 
@@ -20,27 +21,34 @@ use crate::{Ledger, LedgerError, RECORDS, keys};
 const OLD_TABLES: [&str; 3] = ["live/", "ended/", "beat/"];
 
 impl Ledger {
-    /// Proves that the store is this ledger's, and that the ledger has not gone back in time. Until that has succeeded
-    /// every other call fails. Try again unless the error [is final](LedgerError::is_final).
-    ///
-    /// `store_address` only tells two stores apart that are offered to a new ledger at once.
-    pub async fn pair(&self, store_address: &str) -> Result<Witness, LedgerError> {
+    /// Proves that the store is this ledger's, that both are where the cluster last ran, and that neither has gone back
+    /// in time. Until that has succeeded every other call fails. Try again unless the error [is final](LedgerError::is_final).
+    pub async fn pair(&self, store: &Address) -> Result<Witness, LedgerError> {
         let paired = async {
-            let pairing = self.prove_pairing(store_address).await?;
-            let witness = Witness::start(self.clone(), pairing.clone()).await?;
-            self.gate.pairing.get_or_init(|| pairing);
-            Ok(witness)
+            let pairing = self.prove_pairing(store).await?;
+            let identity = self.prove_identity(&pairing, store).await?;
+            Witness::start(self.clone(), pairing, identity).await
         };
         paired.await.inspect_err(|error| self.gate.note_obstacle(error))
     }
 
     /// What a worker must find in its own store, at [`PAIRING`].
     pub fn pairing(&self) -> Result<&str, LedgerError> {
-        self.gate.check()?;
-        Ok(self.gate.pairing.get().expect("the gate is open"))
+        Ok(&self.gate.check()?.pairing)
     }
 
-    async fn prove_pairing(&self, store_address: &str) -> Result<String, LedgerError> {
+    /// Returns the marker of a ledger and a store that have been paired before. It writes nothing.
+    pub(crate) async fn existing_pairing(&self) -> Result<String, LedgerError> {
+        let [copy] = self.gate.back_end.read_each([Read::Get(keys::PAIRING.into())]).await?;
+        let copy = text(copy).ok_or(LedgerError::NothingToAdopt)?;
+        match self.read_text(PAIRING).await? {
+            Some(marker) if marker == copy => Ok(marker),
+            Some(_) => Err(LedgerError::OtherLedger),
+            None => Err(LedgerError::OtherStore(copy)),
+        }
+    }
+
+    async fn prove_pairing(&self, store_address: &Address) -> Result<String, LedgerError> {
         // The ledger's copy is written last, so it is read first.
         let [copy] = self.gate.back_end.read_each([Read::Get(keys::PAIRING.into())]).await?;
         let marker = match (text(copy), self.read_text(PAIRING).await?) {
@@ -69,7 +77,7 @@ impl Ledger {
     }
 
     /// Returns the marker that is in the store afterwards, whoever wrote it.
-    async fn mark_store(&self, store_address: &str) -> Result<String, LedgerError> {
+    async fn mark_store(&self, store_address: &Address) -> Result<String, LedgerError> {
         let id = self.id().await?;
         for folder in [OUTPUTS, PAGES, RECORDS, WRITES, FOOTERS] {
             if let Some(object) = self.store.list(Some(&folder.into())).try_next().await? {
@@ -82,7 +90,7 @@ impl Ledger {
             None => self.create_text(keys::ID, &hex::encode(rand::random::<[u8; 16]>())).await?,
         };
         // Peers that race write the same bytes, so a store that ignores the condition does them no harm.
-        let marker = format!("{id}-{}", hex::encode(&Sha256::digest(store_address)[..4]));
+        let marker = marker_for(&id, store_address);
         match self.store.put_opts(&PAIRING.into(), marker.clone().into(), PutMode::Create.into()).await {
             Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => {}
             Err(error) => return Err(error.into()),
@@ -90,14 +98,18 @@ impl Ledger {
         self.read_text(PAIRING).await?.ok_or(LedgerError::Unavailable("the store hides its new marker".into()))
     }
 
-    /// Returns what the key holds afterwards.
     async fn create_text(&self, key: &str, value: &str) -> Result<String, LedgerError> {
-        let create = Create { key: key.into(), value: Bytes::from(value.to_owned()), fence: None, then: Vec::new() };
+        Ok(String::from_utf8_lossy(&self.create_once(key, value.to_owned().into()).await?).into())
+    }
+
+    /// Returns what the key holds afterwards.
+    pub(crate) async fn create_once(&self, key: &str, value: Bytes) -> Result<Bytes, LedgerError> {
+        let create = Create { key: key.into(), value: value.clone(), fence: None, then: Vec::new() };
         if self.gate.back_end.create(create).await? == Created::Yes {
-            return Ok(value.into());
+            return Ok(value);
         }
-        let [found] = self.gate.back_end.read_each([Read::Get(key.into())]).await?;
-        text(found).ok_or(LedgerError::Rewound)
+        let [mut found] = self.gate.back_end.read_each([Read::Get(key.into())]).await?;
+        found.pop().map(|pair| pair.value).ok_or(LedgerError::Rewound)
     }
 
     pub(crate) async fn read_text(&self, object: &str) -> Result<Option<String>, LedgerError> {
@@ -107,6 +119,11 @@ impl Ledger {
             Err(error) => Err(error.into()),
         }
     }
+}
+
+/// The address only tells two stores apart that are offered to a new ledger at once.
+pub(crate) fn marker_for(ledger_id: &str, store: &Address) -> String {
+    format!("{ledger_id}-{}", hex::encode(&Sha256::digest(store.to_string())[..4]))
 }
 
 fn text(found: Vec<Pair>) -> Option<String> {

@@ -2,7 +2,7 @@
 //!
 //! Such a ledger would run queries again under the names of their first run, and publish other pages under numbers that
 //! clients have read. So it holds a sequence number that only ever rises, and has two witnesses: each running
-//! coordinator remembers the highest number that it has seen, and the store holds one (see `testimony`). The
+//! coordinator remembers the highest number that it has seen, and the store holds one (see `sequence`). The
 //! number rises within a round or two of any change to a query. On etcd, each reply's revision is checked as well.
 //!
 //! The same rounds keep the ledger's [clock](crate::Clock) for a time when no coordinator runs.
@@ -10,11 +10,13 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use prost::Message;
 use tokio::task::{JoinError, JoinHandle};
 use tokio::time::timeout;
 
 use crate::clock::ORIGIN;
 use crate::heartbeats::{heartbeats_in, latest_time};
+use crate::identity::Identity;
 use crate::kv::{Read, Write};
 use crate::log::mark;
 use crate::{Ledger, LedgerError, keys};
@@ -23,8 +25,8 @@ use crate::{Ledger, LedgerError, keys};
 const SAVE_TIME_EVERY_SECONDS: u64 = 5;
 /// An idle coordinator compares the number with the store's this often, in case another copy of the ledger is in use.
 const LOOK_AT_STORE_EVERY: Duration = Duration::from_secs(10);
-/// A coordinator starts though the store or the ledger takes no writes, and stamps the store once they do.
-const LONGEST_WAIT_FOR_STAMP: Duration = Duration::from_secs(2);
+/// A coordinator starts though the store or the ledger takes no writes, and raises the number once they do.
+const LONGEST_WAIT_FOR_FIRST_RAISE: Duration = Duration::from_secs(2);
 /// What earlier builds wrote to condemn a ledger.
 const UNNAMED_VERDICT: &str = "yes";
 
@@ -32,6 +34,7 @@ pub struct Witness {
     ledger: Ledger,
     /// That of the ledger which it has seen. Another may come to have the same address.
     pairing: String,
+    identity: Identity,
     seen: Marks,
     /// Tells the store of a number. Nothing waits for it, so a store in trouble only leaves an older number there.
     telling: Option<JoinHandle<Result<(), LedgerError>>>,
@@ -40,31 +43,32 @@ pub struct Witness {
 }
 
 #[derive(Clone, Copy, Default)]
-struct Marks {
+pub(crate) struct Marks {
     sequence: u64,
     /// Since the clock's origin.
     seconds: u64,
-    stamp: u64,
 }
 
 impl Witness {
-    pub(crate) async fn start(ledger: Ledger, pairing: String) -> Result<Self, LedgerError> {
-        ledger.check_sequence().await?;
+    /// Opens the gate, unless the ledger or the store is older than the other.
+    pub(crate) async fn start(ledger: Ledger, pairing: String, identity: Identity) -> Result<Self, LedgerError> {
+        ledger.check_ledger_is_current().await?;
         let asked = Instant::now();
         let mut witness =
-            Self { ledger, pairing, seen: Marks::default(), telling: None, told_at: asked, untold: false };
+            Self { ledger, pairing, identity, seen: Marks::default(), telling: None, told_at: asked, untold: false };
         witness.seen = witness.condemn_if_rewound(witness.read_marks().await).await?;
-        let stamp = witness.ledger.check_stamp().await?;
-        witness.ledger.learn_stamps(stamp).await?;
+        witness.ledger.check_store_is_current(&witness.identity.cluster_id).await?;
+        let [pairs] = witness.ledger.gate.back_end.read_each([Read::all(keys::HEARTBEAT)]).await?;
+        witness.ledger.clock.observe(asked, latest_time(&heartbeats_in(&pairs), witness.seen.seconds));
+        witness.ledger.gate.open(witness.pairing.clone(), witness.identity.clone());
+
         witness.tell_store();
-        if let Some(stamping) = &mut witness.telling
-            && let Ok(outcome) = timeout(LONGEST_WAIT_FOR_STAMP, stamping).await
+        if let Some(raising) = &mut witness.telling
+            && let Ok(outcome) = timeout(LONGEST_WAIT_FOR_FIRST_RAISE, raising).await
         {
             let outcome = witness.note_telling(outcome);
             witness.condemn_if_rewound(outcome).await?;
         }
-        let [pairs] = witness.ledger.gate.back_end.read_each([Read::all(keys::HEARTBEAT)]).await?;
-        witness.ledger.clock.observe(asked, latest_time(&heartbeats_in(&pairs), witness.seen.seconds));
         Ok(witness)
     }
 
@@ -117,7 +121,7 @@ impl Witness {
         if self.telling.is_none() && (self.untold || self.told_at.elapsed() >= LOOK_AT_STORE_EVERY) {
             self.tell_store();
         }
-        self.ledger.learn_stamps(self.seen.stamp).await
+        Ok(())
     }
 
     fn tell_store(&mut self) {
@@ -130,29 +134,39 @@ impl Witness {
     fn note_telling(&mut self, outcome: Result<Result<(), LedgerError>, JoinError>) -> Result<(), LedgerError> {
         self.telling = None;
         match outcome {
-            Ok(Err(error)) if error.is_final() => Err(error),
+            Ok(Err(error)) if error.is_final() => self.ledger.gate.screen(Err(error)),
             _ => Ok(()),
         }
     }
 
     async fn read_marks(&self) -> Result<Marks, LedgerError> {
+        let (marks, identity) = self.ledger.read_marks(&self.pairing).await?;
+        if marks.sequence < self.seen.sequence || marks.seconds < self.seen.seconds {
+            return Err(LedgerError::Rewound);
+        }
+        if identity.as_ref() == Some(&self.identity) { Ok(marks) } else { Err(LedgerError::Adopted) }
+    }
+}
+
+impl Ledger {
+    /// Reads all that a round needs in one request. Fails if the ledger has been replaced by another, or condemned.
+    pub(crate) async fn read_marks(&self, own_pairing: &str) -> Result<(Marks, Option<Identity>), LedgerError> {
         let reads = [
             Read::Mark(keys::SEQUENCE.into()),
             Read::Mark(keys::TIME.into()),
-            Read::Mark(keys::STAMP.into()),
+            Read::Get(keys::IDENTITY.into()),
             Read::Get(keys::REWOUND.into()),
             Read::Get(keys::PAIRING.into()),
         ];
-        let [sequence, seconds, stamp, verdict, pairing] = self.ledger.gate.back_end.read_each(reads).await?;
-        if pairing.iter().any(|pair| pair.value != self.pairing) {
+        let [sequence, seconds, mut identity, verdict, pairing] = self.gate.back_end.read_each(reads).await?;
+        if pairing.iter().any(|pair| pair.value != own_pairing) {
             return Err(LedgerError::OtherLedger);
         }
-        let is_condemned = verdict.iter().any(|pair| pair.value == self.pairing || pair.value == UNNAMED_VERDICT);
-        let [sequence, seconds, stamp] = [sequence, seconds, stamp].map(|mut found| found.pop().map_or(Ok(0), mark));
-        let marks = Marks { sequence: sequence?, seconds: seconds?, stamp: stamp? };
-        if marks.sequence < self.seen.sequence || marks.seconds < self.seen.seconds || is_condemned {
+        if verdict.iter().any(|pair| pair.value == own_pairing || pair.value == UNNAMED_VERDICT) {
             return Err(LedgerError::Rewound);
         }
-        Ok(marks)
+        let [sequence, seconds] = [sequence, seconds].map(|mut found| found.pop().map_or(Ok(0), mark));
+        let identity = identity.pop().map(|pair| Identity::decode(pair.value)).transpose()?;
+        Ok((Marks { sequence: sequence?, seconds: seconds? }, identity))
     }
 }

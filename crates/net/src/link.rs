@@ -29,6 +29,8 @@ pub const CREDENTIALS_PATH: &str = "/internal/credentials";
 const NODE_HEADER: &str = "holdfast-node";
 /// The marker in the store of the node that is dialled.
 const PAIRING_HEADER: &str = "holdfast-pairing";
+const CLUSTER_HEADER: &str = "holdfast-cluster";
+const SEQUENCE_HEADER: &str = "holdfast-sequence";
 /// Present if the node that is dialled has access rules.
 const RULES_HEADER: &str = "holdfast-rules";
 const MAX_FRAME_BYTES: usize = 256 << 20;
@@ -64,6 +66,9 @@ pub struct Link {
 pub struct Greeting {
     /// The marker in its store, which the caller should find in its own.
     pub pairing: String,
+    pub cluster_id: String,
+    /// A sequence number that the caller's store should have reached under that id.
+    pub sequence: u64,
     pub has_access_rules: bool,
 }
 
@@ -75,8 +80,13 @@ impl Link {
             .header(UPGRADE, protocol_name())
             .header(NODE_HEADER, me.to_string());
         let response = tokio::time::timeout(DIAL_TIMEOUT, request.send()).await.map_err(|_| LinkError::Silent)??;
-        let pairing = response.headers().get(PAIRING_HEADER).and_then(|it| it.to_str().ok()).unwrap_or("").to_owned();
-        let greeting = Greeting { pairing, has_access_rules: response.headers().contains_key(RULES_HEADER) };
+        let text = |name| response.headers().get(name).and_then(|it| it.to_str().ok()).unwrap_or("");
+        let greeting = Greeting {
+            pairing: text(PAIRING_HEADER).into(),
+            cluster_id: text(CLUSTER_HEADER).into(),
+            sequence: text(SEQUENCE_HEADER).parse().unwrap_or(0),
+            has_access_rules: response.headers().contains_key(RULES_HEADER),
+        };
         match (response.status(), node(response.headers())) {
             (StatusCode::SWITCHING_PROTOCOLS, Some(peer)) => {
                 Ok((Self::over(response.upgrade().await?, peer), greeting))
@@ -180,6 +190,8 @@ impl LinkRequest {
             ("upgrade", protocol_name()),
             (NODE_HEADER, me.to_string()),
             (PAIRING_HEADER, greeting.pairing),
+            (CLUSTER_HEADER, greeting.cluster_id),
+            (SEQUENCE_HEADER, greeting.sequence.to_string()),
         ];
         let rules = greeting.has_access_rules.then_some([(RULES_HEADER, "true")]);
         (StatusCode::SWITCHING_PROTOCOLS, headers, rules, ()).into_response()

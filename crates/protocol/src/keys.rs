@@ -20,21 +20,12 @@ pub const AUDIT: &str = "audit";
 pub const CLUSTER: &str = "cluster";
 /// Names the ledger that the store belongs to.
 pub const PAIRING: &str = "cluster/pairing";
-/// How far that ledger is known to have got.
-pub const SEQUENCE: &str = "cluster/sequence";
+/// Holds empty objects whose names say how far that ledger is known to have got.
+pub const SEQUENCES: &str = "cluster/sequences";
 /// Is shown by a worker that asks for vended credentials, in a cluster that has no secret.
 pub const SHARED_KEY: &str = "cluster/key";
 /// Is rewritten to learn the time by the store's own clock.
 pub const CLOCK: &str = "cluster/clock";
-
-/// An empty object that only the ledger's own store has, and no earlier copy of that.
-pub fn stamp(number: u64) -> String {
-    format!("cluster/stamp-{number}")
-}
-
-pub fn stamp_in(key: &str) -> Option<u64> {
-    key.rsplit_once('-')?.1.parse().ok().filter(|number| stamp(*number) == key)
-}
 
 pub fn output(query: &QueryId, id: AttemptId) -> String {
     format!("{OUTPUTS}/{query}/{id}")

@@ -98,7 +98,7 @@ impl Dialler {
 
     async fn dial(&self, url: &str) -> Result<Link, DialError> {
         let (link, greeting) = Link::dial(&self.client, url, self.me.id).await?;
-        if let Err(error) = self.pairing.prove(&greeting.pairing).await {
+        if let Err(error) = self.pairing.prove(&greeting).await {
             // A worker with another store may be another cluster's, and has no place in this one's list.
             if let PairingError::Store(_) = error {
                 self.explain_absence(url, &error).await;

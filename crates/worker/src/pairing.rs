@@ -2,12 +2,12 @@
 //!
 //! With any other, its queries would complete with pages that nobody can read.
 
-use std::collections::HashSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use holdfast_protocol::keys::{PAIRING, SEQUENCE, stamp};
+use holdfast_net::Greeting;
+use holdfast_protocol::keys::PAIRING;
+use holdfast_store::SequenceNumbers;
 use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -20,12 +20,10 @@ const PATIENCE: Duration = Duration::from_secs(1);
 pub enum PairingError {
     #[error("the coordinator uses another store; --store and the AWS_* variables must name the same on every node")]
     OtherStore,
-    #[error("this store is behind the coordinator's; if that lasts it is an old copy, so check --store")]
-    OldStore,
     #[error(
-        "this store lacks the coordinator's stamp; if that lasts it is an old copy, or that of a copy of the cluster, so check --store"
+        "this store is behind the coordinator's; if that lasts it is an old copy, or that of a copy of the cluster, so check --store"
     )]
-    Unstamped,
+    OldStore,
     #[error("cannot check that --store is the coordinator's: {0}")]
     Store(object_store::Error),
 }
@@ -35,55 +33,38 @@ pub struct Pairing {
     store: Arc<dyn ObjectStore>,
     /// It never changes.
     marker: Arc<OnceCell<String>>,
-    /// The highest sequence number that has been found in the store.
-    sequence: Arc<AtomicU64>,
-    /// The number and the nonce of each stamp that has been found in it.
-    stamps: Arc<Mutex<HashSet<(u64, u64)>>>,
-    /// Whether the last proof that could be made succeeded.
-    is_proved: Arc<AtomicBool>,
+    /// The cluster id and the sequence number of the last proof, unless the store has fallen behind since.
+    proved: Arc<Mutex<Option<(String, u64)>>>,
 }
 
 impl Pairing {
     pub fn new(store: Arc<dyn ObjectStore>) -> Self {
-        let (marker, sequence, stamps, is_proved) = Default::default();
-        Self { store, marker, sequence, stamps, is_proved }
+        Self { store, marker: Arc::default(), proved: Arc::default() }
     }
 
-    /// The coordinator gives its store's marker, which a copy has too, a sequence number that it has just put there, and
-    /// the number and the nonce of its latest stamp.
-    pub async fn prove(&self, coordinators: &str) -> Result<(), PairingError> {
-        let (expected, numbers) = coordinators.split_once(' ').unwrap_or((coordinators, ""));
-        let mut numbers = numbers.split(' ').map_while(|number| number.parse().ok());
-        let (sequence, stamp) = (numbers.next().unwrap_or(0), numbers.next().zip(numbers.next()));
-        if self.marker.get_or_try_init(|| self.read(PAIRING)).await? != expected {
+    /// The coordinator gives its store's marker, which a copy has too, and a sequence number that it has just put there
+    /// under its cluster's id. An idle copy lacks the number, and a copy that is in use writes under another id.
+    pub async fn prove(&self, greeting: &Greeting) -> Result<(), PairingError> {
+        let Greeting { pairing, cluster_id, sequence, .. } = greeting;
+        if self.marker.get_or_try_init(|| self.read(PAIRING)).await? != pairing {
             return Err(PairingError::OtherStore);
         }
-        let reached = async { tokio::try_join!(self.reach(sequence), self.find(stamp)).map(drop) };
-        let outcome = match self.is_proved.load(Relaxed) {
-            false => reached.await,
-            true => match timeout(PATIENCE, reached).await {
-                Ok(Err(PairingError::Store(_))) | Err(_) => Ok(()),
-                Ok(outcome) => outcome,
+        let proved = self.proved.lock().as_ref().filter(|(id, _)| id == cluster_id).map(|(_, number)| *number);
+        let listing = SequenceNumbers::list(&self.store);
+        let numbers = match proved {
+            Some(number) if number >= *sequence => return Ok(()),
+            Some(_) => match timeout(PATIENCE, listing).await {
+                Ok(Ok(numbers)) => numbers,
+                _ => return Ok(()),
             },
+            None => listing.await.map_err(PairingError::Store)?,
         };
-        self.is_proved.store(outcome.is_ok(), Relaxed);
-        outcome
-    }
-
-    async fn reach(&self, sequence: u64) -> Result<(), PairingError> {
-        if self.sequence.load(Relaxed) < sequence {
-            self.sequence.fetch_max(self.read(SEQUENCE).await?.parse().unwrap_or(0), Relaxed);
+        let found = numbers.highest_of(cluster_id);
+        if found < *sequence {
+            self.proved.lock().take_if(|(id, _)| id == cluster_id);
+            return Err(PairingError::OldStore);
         }
-        if self.sequence.load(Relaxed) < sequence { Err(PairingError::OldStore) } else { Ok(()) }
-    }
-
-    async fn find(&self, wanted: Option<(u64, u64)>) -> Result<(), PairingError> {
-        let Some((number, nonce)) = wanted.filter(|wanted| !self.stamps.lock().contains(wanted)) else { return Ok(()) };
-        match self.read(&stamp(number)).await {
-            Ok(text) if text.parse().unwrap_or(0) == nonce => self.stamps.lock().insert((number, nonce)),
-            Ok(_) | Err(PairingError::OtherStore) => return Err(PairingError::Unstamped),
-            Err(error) => return Err(error),
-        };
+        *self.proved.lock() = Some((cluster_id.clone(), found));
         Ok(())
     }
 

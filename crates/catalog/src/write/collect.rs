@@ -2,15 +2,13 @@
 
 use std::time::SystemTime;
 
-use bytes::Bytes;
 use futures::{StreamExt, stream};
 use holdfast_protocol::{AttemptId, keys};
 use holdfast_store::Address;
 use holdfast_tables::error::{Result, from_store};
 use object_store::path::Path;
 
-use super::traces::is_marker;
-use super::{Base, Intent, Operation, Rivals, TableWrite, Whereabouts, will_pass};
+use super::{Intent, Operation, TableWrite, Whereabouts, will_pass};
 use crate::Catalog;
 
 fn writer_of(path: &Path) -> Option<AttemptId> {
@@ -20,39 +18,18 @@ fn writer_of(path: &Path) -> Option<AttemptId> {
 impl Catalog {
     /// For a write that has ended. It looks only in the write's own folder, and only at names that the engine made.
     /// The ledger says which are garbage, and the table must agree. Returns how many files it removed.
-    pub async fn collect(
-        &self,
-        intent: &Intent,
-        rivals: Option<Rivals>,
-        is_garbage: impl Fn(AttemptId) -> bool,
-    ) -> Result<usize> {
+    pub async fn collect(&self, intent: &Intent, is_garbage: impl Fn(AttemptId) -> bool) -> Result<usize> {
         let Operation::Write(write) = &intent.operation else { return Ok(0) };
         let folder = write.files(&self.readers.storage).address(&write.folder)?;
         let files = self.readers.storage.descendants(&folder).await?.into_iter().map(|file| file.location);
-        let (mut markers, mut garbage): (Vec<_>, Vec<_>) = files.partition(is_marker);
-        garbage.retain(|path| writer_of(path).is_some_and(&is_garbage));
-        let count = garbage.len();
-        let unnamed = async {
-            if let Some(rivals) = rivals
-                && count > 0
-                && self.has_rival(intent, write, rivals, &garbage, &mut markers).await?
-            {
-                tracing::warn!(folder = write.folder, "files are kept, as a copy of the ledger may be committing them");
-                return Ok(Vec::new());
-            }
-            self.unnamed(intent, write, garbage).await
-        };
-        let removed = match unnamed.await {
+        let garbage = files.filter(|path| writer_of(path).is_some_and(&is_garbage)).collect();
+        let removed = match self.unnamed(intent, write, garbage).await {
             Err(error) if !will_pass(&error) => {
                 tracing::warn!(%error, folder = write.folder, "files are kept, as their table cannot be read");
                 return Ok(0);
             }
             garbage => self.delete(&folder, garbage?).await?,
         };
-        // Until then another collector may be relying on one.
-        if removed == count {
-            self.delete(&folder, markers).await?;
-        }
         self.remove_landmark(intent).await;
         // Not every service lists them, and credentials that were vended for the table are not used for this.
         let uploads = holdfast_store::UnfinishedUploads::find(&write.folder, SystemTime::now());
@@ -60,33 +37,6 @@ impl Catalog {
             tracing::debug!(%error, folder = write.folder, "unfinished uploads were not collected");
         }
         Ok(removed)
-    }
-
-    /// Whether another history of the ledger may be about to commit the write. If not, none can while the marker stands.
-    async fn has_rival(
-        &self,
-        intent: &Intent,
-        write: &TableWrite,
-        rivals: Rivals,
-        garbage: &[Path],
-        markers: &mut Vec<Path>,
-    ) -> Result<bool> {
-        let storage = &self.readers.storage;
-        let table = match (self.writable(&intent.catalog)?.whereabouts(intent, write, storage).await?, &write.base) {
-            (Whereabouts::Here(table), _) if !intent.is_in(&table) => table,
-            (Whereabouts::Nowhere, Base::New(staged)) => staged.clone(),
-            _ => return Ok(false),
-        };
-        let marker = write.marker_for(garbage);
-        let path = write.files(storage).address(&marker)?.path;
-        if !markers.contains(&path) {
-            markers.push(path);
-            // Storage that is full must be collected all the more, and takes no commit either.
-            if let Err(error) = write.files(storage).put(&marker, Bytes::new()).await {
-                tracing::debug!(%error, folder = write.folder, "files are collected without a marker");
-            }
-        }
-        write.has_list_of(rivals, storage, &table, intent.snapshot_id()).await
     }
 
     /// Those of the files that are known to be in no snapshot.

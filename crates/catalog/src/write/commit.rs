@@ -5,7 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use holdfast_plan::write::WrittenFile;
-use holdfast_protocol::{ErrorCode, Lock, NodeId, QueryError, QueryId};
+use holdfast_protocol::{ErrorCode, Lock, QueryError, QueryId};
 use holdfast_tables::error::Result;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
@@ -17,8 +17,6 @@ use crate::Catalog;
 pub struct Commit<'a> {
     pub query: &'a QueryId,
     pub intent: &'a Intent,
-    /// Its manifest lists are named for that node.
-    pub prepared_by: Option<NodeId>,
     /// An error counts only once it is known that no earlier try has succeeded.
     pub files: Result<Arc<[WrittenFile]>>,
     /// Whether an earlier try may have reached the catalog, or may yet.

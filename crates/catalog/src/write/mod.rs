@@ -42,7 +42,6 @@ pub use self::intent::{Intent, Kind};
 pub use self::layout::{Layout, StoredColumn};
 pub use self::plan::{IfExists, Plan, Request};
 pub(crate) use self::table::TableCommitter;
-pub use self::traces::Rivals;
 pub(crate) use self::traces::Whereabouts;
 use crate::Catalog;
 use crate::iceberg::TableMetadata;

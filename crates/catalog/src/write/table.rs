@@ -12,7 +12,7 @@ use holdfast_tables::storage::Storage;
 use iceberg::spec::{FormatVersion, MAIN_BRANCH, ManifestFile, PartitionSpec, Transform};
 use itertools::Itertools;
 
-use super::traces::{TOKENS, stem_of_lists};
+use super::traces::TOKENS;
 use super::{Base, Commit, Files, TableWrite, manifest_list, manifests, replace, will_pass};
 use crate::iceberg::{ManifestList, Snapshot, TableMetadata, Update, count_entries};
 use crate::off_thread::off_thread;
@@ -72,7 +72,7 @@ impl<'a> TableCommitter<'a> {
             parent_snapshot_id: parent.map(|parent| parent.snapshot_id),
             sequence_number: current.next_sequence_number(),
             timestamp_ms: 0,
-            manifest_list: manifests::path(&shaped, &stem_of_lists(self.snapshot_id(), self.commit.prepared_by)),
+            manifest_list: manifests::path(&shaped, &format!("snap-{}", self.snapshot_id())),
             summary: self.summary(&files, parent.map(Arc::as_ref), &listed),
             schema_id: Some(shaped.current_schema_id()),
             first_row_id: current.next_row_id(),
@@ -99,7 +99,8 @@ impl<'a> TableCommitter<'a> {
         Ok(updates)
     }
 
-    /// Once is enough: from its first list on, a collector leaves them alone.
+    /// Checks that the data files exist, which they may not if the ledger was restored. One check is enough, because
+    /// the collector spares them until the write has ended.
     async fn check_files(&mut self, files: &[WrittenFile]) -> Result<()> {
         if self.has_files {
             return Ok(());

@@ -1,28 +1,20 @@
 //! What a table and its folder show of a write, whatever the ledger says of it.
 //!
-//! A ledger that was restored or copied has another history than its catalogs. By it, a write that was committed may be
+//! A ledger that was restored in place has another history than its catalogs. By it, a write that was committed may be
 //! running or have failed, and one whose files were collected may be ready to commit.
-//!
-//! Two histories may even run at once, and share nothing but the table. So a commit writes its manifest list and then
-//! looks for a collector's *marker*, and a collector writes its marker and then looks for a rival's list. One sees the other.
 
 use std::collections::HashSet;
 use std::sync::Arc;
 
 use holdfast_plan::write::WrittenFile;
-use holdfast_protocol::{ErrorCode, NodeId};
-use holdfast_store::Volume;
+use holdfast_protocol::ErrorCode;
 use holdfast_tables::error::{Result, decoding};
 use holdfast_tables::storage::Storage;
-use itertools::Itertools;
-use object_store::path::Path;
-use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Base, Files, Intent, TableWrite};
 use crate::iceberg::{ManifestList, Snapshot, TableMetadata, for_each_path};
 use crate::off_thread::off_thread;
 
-const MARKER: &str = "_collecting-";
 /// The tokens of the latest writes. A snapshot can be expired by anybody, at any moment, and this outlives it.
 pub(super) const TOKENS: &str = "holdfast.latest-writes";
 
@@ -40,33 +32,6 @@ pub(crate) struct Remains {
     pub has_manifests: bool,
 }
 
-pub(super) fn is_marker(file: &Path) -> bool {
-    file.filename().is_some_and(|name| name.starts_with(MARKER))
-}
-
-pub(super) fn stem_of_lists(snapshot_id: i64, prepared_by: Option<NodeId>) -> String {
-    format!("snap-{snapshot_id}{}", prepared_by.map(|node| format!("-{node}")).unwrap_or_default())
-}
-
-/// Which manifest lists of a write that has not been made are of another history than the ledger's.
-#[derive(Clone, Copy, Debug)]
-pub enum Rivals {
-    /// By the ledger it was never prepared.
-    All,
-    NotPreparedBy(NodeId),
-}
-
-impl Rivals {
-    fn have(self, snapshot_id: i64, name: &str) -> bool {
-        let after = |prepared_by| name.strip_prefix(&stem_of_lists(snapshot_id, prepared_by))?.strip_prefix('-');
-        after(None).is_some_and(|rest| match self {
-            Self::All => true,
-            // Those of earlier releases name no node.
-            Self::NotPreparedBy(node) => rest.contains('-') && after(Some(node)).is_none(),
-        })
-    }
-}
-
 impl Intent {
     pub(crate) fn is_in(&self, table: &TableMetadata) -> bool {
         table.snapshot_by_id(self.snapshot_id()).is_some()
@@ -79,43 +44,17 @@ impl TableWrite {
         Files { storage, grant: self.grant.as_ref() }
     }
 
-    /// Collectors share one if they are about to delete the same files. Its ending is in case a bucket takes only a table's.
-    pub(super) fn marker_for(&self, files: &[Path]) -> String {
-        let digest = xxh3_128(files.iter().sorted().join(" ").as_bytes());
-        format!("{}/{MARKER}{digest:032x}.parquet", self.folder)
-    }
-
-    /// Whether one of the files is gone, or is about to go. A folder that may not be listed is taken on trust.
+    /// Whether one of the files is gone. A folder that may not be listed is taken on trust.
     pub(crate) async fn lacks_any(&self, storage: &Storage, files: &[WrittenFile]) -> Result<bool> {
         if files.is_empty() {
             return Ok(false);
         }
-        let folder = self.files(storage).address(&self.folder)?;
-        // A marker goes after the files, so it must be looked for before them. Only a bucket lists in that order.
-        for _ in 0..if folder.volume == Volume::Disk { 2 } else { 1 } {
-            let found = match storage.descendants(&folder).await {
-                Err(error) if error.code == ErrorCode::PermissionDenied => return Ok(false),
-                found => found?,
-            };
-            let names = HashSet::<_>::from_iter(found.iter().filter_map(|file| file.location.filename()));
-            if found.iter().any(|file| is_marker(&file.location))
-                || files.iter().any(|file| !names.contains(file.name.as_str()))
-            {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    pub(super) async fn has_list_of(
-        &self,
-        rivals: Rivals,
-        storage: &Storage,
-        table: &TableMetadata,
-        own: i64,
-    ) -> Result<bool> {
-        let found = storage.descendants(&self.files(storage).address(&super::manifests::folder(table))?).await?;
-        Ok(found.iter().filter_map(|file| file.location.filename()).any(|name| rivals.have(own, name)))
+        let found = match storage.descendants(&self.files(storage).address(&self.folder)?).await {
+            Err(error) if error.code == ErrorCode::PermissionDenied => return Ok(false),
+            found => found?,
+        };
+        let names = HashSet::<_>::from_iter(found.iter().filter_map(|file| file.location.filename()));
+        Ok(files.iter().any(|file| !names.contains(file.name.as_str())))
     }
 
     /// Of a table that was there before the write, the folder is known only if its files are in their usual place.
@@ -170,13 +109,4 @@ impl TableWrite {
         }
         Ok(names)
     }
-}
-
-#[test]
-fn a_list_is_a_rivals_unless_the_ledgers_own_history_may_have_written_it() {
-    let [ours, theirs] = [0xab, 0xabc].map(|number| NodeId::new(holdfast_protocol::Role::Coordinator, number));
-    let lists = [(7, Some(ours)), (7, Some(theirs)), (7, None), (77, Some(theirs))];
-    let names = lists.map(|(snapshot_id, node)| format!("{}-c0ffee.avro", stem_of_lists(snapshot_id, node)));
-    assert_eq!(names.each_ref().map(|name| Rivals::All.have(7, name)), [true, true, true, false]);
-    assert_eq!(names.each_ref().map(|name| Rivals::NotPreparedBy(ours).have(7, name)), [false, true, false, false]);
 }

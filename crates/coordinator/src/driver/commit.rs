@@ -31,8 +31,8 @@ const BACKOFF: Backoff = Backoff::from_millis(2, 200);
 const LONGEST_WAIT_FOR_NOTE: Duration = Duration::from_secs(30);
 /// Of one try, which has room that the holder of the locks may need.
 const LONGEST_WAIT_FOR_LOCKS: Duration = Duration::from_secs(5);
-/// A store that takes no writes holds up no commit for longer.
-const LONGEST_WAIT_FOR_WITNESS: Duration = Duration::from_secs(3);
+/// A try fails if the store has not taken the ledger's sequence number after this long.
+const LONGEST_WAIT_FOR_WITNESS: Duration = Duration::from_secs(30);
 
 #[derive(Clone)]
 pub struct Commits {
@@ -73,6 +73,8 @@ impl Turn<'_> {
     }
 
     async fn try_once(&self, in_doubt: bool, is_overdue: bool) -> Result<CommitOutcome, Unsettled> {
+        // A ledger that is restored to before this write must be refused, or the write's repeat would be made again.
+        self.effects.ledger.witness_now(LONGEST_WAIT_FOR_WITNESS).await?;
         let (commits, log) = (&self.effects.commits, self.log().await?);
         let change = log.acceptance.change.as_ref().ok_or_else(|| internal("a query that only reads is prepared"))?;
         let _room = commits.schema_room.take(change.intent.len()).await;
@@ -148,8 +150,6 @@ impl Effects {
         is_overdue: bool,
         is_last_to_try: bool,
     ) {
-        // A ledger that is restored to before this write must be refused, or the write's repeat would be made again.
-        self.ledger.witness_now(LONGEST_WAIT_FOR_WITNESS).await;
         let (effects, id) = (self.clone(), query.clone());
         let turn = async move {
             #[cfg(feature = "sabotage")]
@@ -201,7 +201,6 @@ impl Commits {
         let commit = Commit {
             query: &log.id,
             intent: &intent,
-            prepared_by: log.prepared_by,
             was_taken_over: log.epoch > Epoch::FIRST,
             files,
             in_doubt,

@@ -71,8 +71,7 @@ pub async fn turned_away(State(service): Service, _: Peer, JsonBody((worker, why
 pub async fn coordinators(State(service): Service, _: UserOrPeer) -> Json<Value> {
     let members = service.membership.members().into_iter().filter(|member| member.state != NodeState::Gone);
     let coordinators: Vec<Value> = members.map(|member| json!({ "id": member.id, "url": member.url })).collect();
-    let stamp = service.ledger.own_stamp().map(|(number, nonce)| format!("{number}-{nonce}"));
-    Json(json!({ "coordinators": coordinators, "cluster": service.ledger.pairing().ok(), "stamp": stamp }))
+    Json(json!({ "coordinators": coordinators, "cluster": service.ledger.cluster_id().ok() }))
 }
 
 /// The URLs of a few workers at random, which a new one asks what to cache.
@@ -94,12 +93,13 @@ pub async fn metrics(State(service): Service, user: User) -> Result<Response, Ap
 pub async fn link(State(service): Service, request: LinkRequest) -> Result<Response, ApiError> {
     let pairing = service.ledger.pairing().map_err(QueryError::from)?;
     let patience = LONGEST_WAIT_FOR_WITNESS.saturating_sub(service.ledger.unwitnessed_for()).max(BRIEFLY);
-    // A copy of the store that has been idle lacks this number, and one that has been in use lacks this stamp.
-    let (sequence, stamp) = tokio::join!(service.ledger.witness_now(patience), service.ledger.stamp_in_store(patience));
-    let stamp = stamp.map_or_else(String::new, |(number, nonce)| format!(" {number} {nonce}"));
+    // A copy of the store lacks the new number. If the store takes none, the worker is asked for the last that it took.
+    let _ = service.ledger.witness_now(patience).await;
     let driver = service.driver.clone();
     let greeting = Greeting {
-        pairing: format!("{pairing} {sequence}{stamp}"),
+        pairing: pairing.into(),
+        cluster_id: service.ledger.cluster_id().map_err(QueryError::from)?.into(),
+        sequence: service.ledger.sequence_in_store(),
         has_access_rules: service.settings.access.is_some(),
     };
     Ok(request.accept(service.id, greeting, |link| driver.serve_link(link)))

@@ -35,7 +35,7 @@ pub fn router() -> Router<Service> {
             call(async |service: Service, query: QueryId| service.may_accept(&query)),
         )
         .route(
-            &path(calls::STAMP),
+            &path(calls::RAISE_SEQUENCE),
             call(async |service: Service, (): ()| service.ledger.leave_copies_behind().await.is_ok()),
         )
         .route(

@@ -47,11 +47,8 @@ pub fn router(service: Arc<QueryService>) -> Router {
 
 /// An address that a client has learnt may have passed to a coordinator of another cluster since, or of a copy of its own.
 async fn only_if_meant(State(service): Service, request: Request, next: Next) -> Result<Response, ApiError> {
-    let stamp = request.headers().get("holdfast-stamp").and_then(|it| it.to_str().ok()?.split_once('-'));
-    let stamp = stamp.and_then(|(number, nonce)| number.parse().ok().zip(nonce.parse().ok()));
     if let Some(meant) = request.headers().get("holdfast-cluster")
-        && (*meant != service.ledger.pairing().map_err(QueryError::from)?
-            || stamp.is_some_and(|it| service.ledger.lacks_stamp(it)))
+        && *meant != service.ledger.cluster_id().map_err(QueryError::from)?
     {
         let other = ApiError::new(ErrorCode::Overloaded, "another cluster has this address now");
         return Err(other.with_status(StatusCode::SERVICE_UNAVAILABLE));

@@ -43,7 +43,13 @@ impl QueryService {
         outcome: Outcome,
     ) -> Result<Reading, QueryError> {
         let stats = self.view(&reading.log).await.map(|view| view.stats);
-        let completion = if stats.is_none() { self.completion_while_orphaned(&reading.log).await } else { None };
+        let completion = match stats {
+            _ if reading.log.can_be_cancelled() && self.ledger.is_foreign_write(&reading.log)? => {
+                Some(self.prompt_end_of_foreign_write(&reading.log).await)
+            }
+            Some(_) => None,
+            None => self.completion_while_orphaned(&reading.log).await,
+        };
         let (started, query) = (Instant::now(), &reading.log.id.clone());
         while reading.log.can_be_cancelled() {
             if started.elapsed() > GIVE_UP_AFTER {

@@ -2,6 +2,7 @@
 
 mod cancel;
 mod conceal;
+mod foreign_writes;
 mod forestall;
 mod forward;
 mod in_doubt;

@@ -58,6 +58,10 @@ impl Kv for Folder {
     async fn compact(&self) -> Result<(), LedgerError> {
         self.blocking(Self::remove_old_scratch).await
     }
+
+    async fn location(&self) -> Result<String, LedgerError> {
+        self.blocking(|folder| Ok(format!("file://{}", folder.root.canonicalize()?.display()))).await
+    }
 }
 
 impl Folder {

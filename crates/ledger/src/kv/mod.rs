@@ -96,6 +96,10 @@ pub trait Kv: Send + Sync {
 
     /// Gives back the space of overwritten and deleted values.
     async fn compact(&self) -> Result<(), LedgerError>;
+
+    /// Names where the keys are kept, however they are reached: a folder by its real path, and etcd by its cluster id,
+    /// which outlasts any change of members or addresses. The text is stored and compared, so its form must not change.
+    async fn location(&self) -> Result<String, LedgerError>;
 }
 
 impl dyn Kv {

@@ -5,6 +5,11 @@ mod kv;
 mod pairing;
 mod queries;
 
+/// The address that a store in memory is said to have.
+fn address(name: &str) -> holdfast_store::Address {
+    holdfast_store::Address::parse(&format!("s3://bucket/{name}")).unwrap()
+}
+
 /// Runs `test` with the URL of an empty ledger of each kind.
 async fn on_each_back_end(test: impl AsyncFn(&str)) {
     let folder = tempfile::tempdir().unwrap();

@@ -1,23 +1,31 @@
 //! Which ledger may use which store.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
-use futures::{TryFutureExt, TryStreamExt};
 use holdfast_ledger::kv::{self, Write};
-use holdfast_ledger::{Ledger, LedgerError};
-use holdfast_protocol::keys::{stamp, stamp_in};
+use holdfast_ledger::{Adoption, Ledger, LedgerError};
+use holdfast_store::SequenceNumbers;
+use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
-use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt};
 
-use crate::on_each_back_end;
+use crate::{address, on_each_back_end};
 
-async fn pair(url: &str, store: &Arc<InMemory>, address: &str) -> Result<(), LedgerError> {
+/// Returns the cluster's id.
+async fn pair(url: &str, store: &Arc<InMemory>, name: &str) -> Result<String, LedgerError> {
     let ledger = Ledger::open(url, store.clone()).unwrap();
-    let outcome = ledger.pair(address).await.map(drop);
+    let outcome = ledger.pair(&address(name)).await.map(|_| ledger.cluster_id().unwrap().to_owned());
     assert_eq!(ledger.live_queries().await.is_ok(), outcome.is_ok(), "it serves exactly if it is paired");
+    if outcome.is_ok() {
+        // On a busy machine the start does not wait for this.
+        ledger.leave_copies_behind().await?;
+    }
     outcome
+}
+
+async fn adopt(url: &str, store: &Arc<InMemory>, name: &str, adoption: Adoption) -> Result<String, LedgerError> {
+    Ledger::open(url, store.clone()).unwrap().adopt(&address(name), adoption).await
 }
 
 #[tokio::test]
@@ -36,13 +44,12 @@ async fn a_pair_is_for_ever() {
     on_each_back_end(async |url| {
         let (store, other) = (Arc::new(InMemory::new()), Arc::new(InMemory::new()));
         pair(url, &store, "here").await.unwrap();
-        pair(url, &store, "moved").await.unwrap();
         assert!(matches!(pair(&format!("{url}-new"), &store, "here").await, Err(LedgerError::OtherLedger)));
         let Err(LedgerError::OtherStore(marker)) = pair(url, &other, "here").await else { panic!("not refused") };
 
         other.put(&"cluster/pairing".into(), format!("{marker}\n").into()).await.unwrap();
-        let Err(LedgerError::OldStore(stamp)) = pair(url, &other, "here").await else { panic!("not refused") };
-        other.put(&stamp.into(), "".into()).await.unwrap();
+        assert!(matches!(pair(url, &other, "here").await, Err(LedgerError::OldStore)));
+        adopt(url, &other, "here", Adoption::Copy).await.unwrap();
         pair(url, &other, "here").await.unwrap();
     })
     .await;
@@ -61,109 +68,101 @@ async fn what_the_first_release_or_a_stranger_left_is_refused() {
     .await;
 }
 
-async fn contents(store: &InMemory) -> Vec<Path> {
-    store.list(None).map_ok(|object| object.location).try_collect().await.unwrap()
-}
-
 #[tokio::test]
-async fn of_two_copies_of_a_store_that_are_used_at_once_one_wins_for_all_its_nodes() {
+async fn a_store_at_another_address_serves_once_it_is_adopted_and_only_a_move_keeps_the_id() {
     on_each_back_end(async |url| {
         let store = Arc::new(InMemory::new());
-        pair(url, &store, "").await.unwrap();
-        let copies = [Arc::new(store.fork()), store];
-        let ledgers = copies.iter().cycle().take(6).map(|store| Ledger::open(url, store.clone()).unwrap());
-        let passed = join_all(ledgers.map(can_stamp)).await;
-        assert!(passed == [true, false].repeat(3) || passed == [false, true].repeat(3), "{passed:?}");
+        let first = pair(url, &store, "here").await.unwrap();
+        assert!(matches!(pair(url, &store, "there").await, Err(LedgerError::NotAdopted { .. })));
+
+        adopt(url, &store, "there", Adoption::Move).await.unwrap();
+        assert_eq!(pair(url, &store, "there").await.unwrap(), first);
+        assert!(matches!(pair(url, &store, "here").await, Err(LedgerError::NotAdopted { .. })));
+
+        let second = adopt(url, &store, "here", Adoption::Copy).await.unwrap();
+        assert!(pair(url, &store, "here").await.unwrap() == second && second != first);
     })
     .await;
 }
 
-/// A node may start before it has stamped, and be refused later.
-async fn can_stamp(ledger: Ledger) -> bool {
-    loop {
-        match ledger.pair("").and_then(|_| ledger.leave_copies_behind()).await {
-            Err(error) if !error.is_final() => {}
-            outcome => return outcome.is_ok(),
+#[tokio::test]
+async fn nothing_is_adopted_that_does_not_belong_together() {
+    on_each_back_end(async |url| {
+        let [store, empty, others] = [(); 3].map(|()| Arc::new(InMemory::new()));
+        assert!(matches!(adopt(url, &store, "", Adoption::Copy).await, Err(LedgerError::NothingToAdopt)));
+        pair(&format!("{url}-other"), &others, "").await.unwrap();
+        pair(url, &store, "").await.unwrap();
+        let (old, ahead) = (Arc::new(store.fork()), Arc::new(store.fork()));
+        let id = pair(url, &store, "").await.unwrap();
+        SequenceNumbers::put(&ahead, &id, 1_000_000).await.unwrap();
+
+        for adoption in [Adoption::Move, Adoption::Copy] {
+            assert!(matches!(adopt(url, &empty, "x", adoption).await, Err(LedgerError::OtherStore(_))));
+            assert!(matches!(adopt(url, &others, "x", adoption).await, Err(LedgerError::OtherLedger)));
+            assert!(matches!(adopt(url, &ahead, "x", adoption).await, Err(LedgerError::BehindStore)));
         }
-    }
-}
-
-#[tokio::test]
-async fn a_stamp_whose_coordinator_was_lost_before_it_was_the_latest_counts_and_goes() {
-    on_each_back_end(async |url| {
-        let (store, kv) = (Arc::new(InMemory::new()), kv::open(url).unwrap());
-        pair(url, &store, "").await.unwrap();
-        let copy = Arc::new(store.fork());
-        let first = contents(&store).await.iter().find_map(|key| stamp_in(key.as_ref())).unwrap();
-        store.put(&stamp(first + 1).into(), "".into()).await.unwrap();
-        let successor = Write::Put(format!("cluster/stamp-after.{first}"), (first + 1).to_be_bytes().to_vec().into());
-        kv.write(vec![Write::Raise("cluster/sequence".into(), first + 1), successor]).await.unwrap();
-
-        assert!(matches!(pair(url, &copy, "").await, Err(LedgerError::OldStore(_))));
-        let ledger = Ledger::open(url, store.clone()).unwrap();
-        ledger.pair("").await.unwrap();
-        ledger.leave_copies_behind().await.unwrap();
-        assert_eq!(contents(&store).await.iter().filter_map(|key| stamp_in(key.as_ref())).count(), 1);
-        assert_eq!(kv.count("cluster/stamp-after.".into()).await.unwrap(), 0);
+        assert!(matches!(adopt(url, &old, "x", Adoption::Move).await, Err(LedgerError::OldStore)));
+        assert_eq!(pair(url, &store, "").await.unwrap(), id);
     })
     .await;
 }
 
 #[tokio::test]
-async fn a_store_that_is_ahead_refuses_a_newcomer_but_condemns_the_ledger_only_for_a_node_that_has_stamped_it() {
+async fn a_node_that_has_slept_through_an_adoption_stops_and_condemns_nothing() {
     on_each_back_end(async |url| {
         let store = Arc::new(InMemory::new());
         let ledger = Ledger::open(url, store.clone()).unwrap();
-        let mut witness = ledger.pair("").await.unwrap();
+        let mut witness = ledger.pair(&address("here")).await.unwrap();
+        adopt(url, &store, "there", Adoption::Move).await.unwrap();
+
+        assert!(matches!(witness.round().await, Err(LedgerError::Adopted)));
+        assert!(matches!(ledger.live_queries().await, Err(LedgerError::Adopted)));
+        pair(url, &store, "there").await.unwrap();
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_store_that_is_ahead_refuses_a_newcomer_but_condemns_the_ledger_only_for_a_node_that_has_written_to_it() {
+    on_each_back_end(async |url| {
+        let store = Arc::new(InMemory::new());
+        let ledger = Ledger::open(url, store.clone()).unwrap();
+        let mut witness = ledger.pair(&address("")).await.unwrap();
         ledger.leave_copies_behind().await.unwrap();
         let (sound, busier) = (Arc::new(store.fork()), Arc::new(store.fork()));
-        busier.put(&"cluster/sequence".into(), "1000000".into()).await.unwrap();
+        SequenceNumbers::put(&busier, "copy", 1_000_000).await.unwrap();
 
         assert!(matches!(pair(url, &busier, "").await, Err(LedgerError::BehindStore)));
         witness.round().await.unwrap();
 
-        store.put(&"cluster/sequence".into(), "1000000".into()).await.unwrap();
-        assert!(matches!(ledger.leave_copies_behind().await, Err(LedgerError::Rewound)));
+        SequenceNumbers::put(&store, "copy", 1_000_000).await.unwrap();
+        assert!(ledger.witness_now(Duration::from_secs(60)).await.is_err());
         assert!(matches!(witness.round().await, Err(LedgerError::Rewound)));
         assert!(matches!(pair(url, &sound, "").await, Err(LedgerError::Rewound)));
+        assert!(matches!(adopt(url, &sound, "", Adoption::Copy).await, Err(LedgerError::Rewound)));
     })
     .await;
 }
 
 #[tokio::test]
-async fn a_stamp_of_the_same_number_from_a_copy_of_the_ledger_does_not_pass() {
+async fn the_ledger_of_an_earlier_release_is_bound_only_to_its_current_store_and_keeps_its_id() {
     on_each_back_end(async |url| {
-        let store = Arc::new(InMemory::new());
-        assert!(can_stamp(Ledger::open(url, store.clone()).unwrap()).await);
-        let copy = Arc::new(store.fork());
-        for number in contents(&copy).await.iter().filter_map(|key| stamp_in(key.as_ref())) {
-            copy.put(&stamp(number).into(), "12345".into()).await.unwrap();
-        }
+        // The marker ends with a digest of the store's first address, s3://bucket/here.
+        let (marker, old) = ("0123-2cdf3645", Arc::new(InMemory::new()));
+        let put = |key: &str, value: &'static str| Write::Put(key.into(), value.into());
+        let marks = ["cluster/sequence", "cluster/stamp"].map(|key| Write::Raise(key.into(), 7));
+        let keys = [[put("cluster/id", "0123"), put("cluster/pairing", marker)], marks].concat();
+        kv::open(url).unwrap().write(keys).await.unwrap();
+        old.put(&"cluster/pairing".into(), marker.into()).await.unwrap();
+        old.put(&"cluster/stamp-3".into(), "1".into()).await.unwrap();
+        let current = Arc::new(old.fork());
+        current.put(&"cluster/stamp-7".into(), "2".into()).await.unwrap();
+        let ahead = Arc::new(current.fork());
+        ahead.put(&"cluster/sequence".into(), "8".into()).await.unwrap();
 
-        assert!(matches!(pair(url, &copy, "").await, Err(LedgerError::OldStore(_))));
-        pair(url, &store, "").await.unwrap();
-    })
-    .await;
-}
-
-#[tokio::test]
-async fn a_node_knows_the_stamps_of_its_ledger_and_passes_those_that_are_forgotten() {
-    on_each_back_end(async |url| {
-        let store = Arc::new(InMemory::new());
-        let [peer, ledger] = [(); 2].map(|()| Ledger::open(url, store.clone()).unwrap());
-        let mut witness = ledger.pair("").await.unwrap();
-        peer.pair("").await.unwrap();
-        let mut stamps = Vec::new();
-        for _ in 0..110 {
-            peer.leave_copies_behind().await.unwrap();
-            stamps.push(peer.own_stamp().unwrap());
-        }
-        witness.round().await.unwrap();
-
-        assert!(!stamps.iter().any(|stamp| ledger.lacks_stamp(*stamp)));
-        assert!(stamps[20..].iter().all(|(number, nonce)| ledger.lacks_stamp((*number, nonce ^ 1))));
-        assert!(ledger.lacks_stamp((u64::MAX, 0)));
-        assert!(kv::open(url).unwrap().count("cluster/stamp-drawn.".into()).await.unwrap() < 110);
+        assert!(matches!(pair(url, &old, "old").await, Err(LedgerError::OldStore)));
+        assert!(matches!(pair(url, &ahead, "ahead").await, Err(LedgerError::BehindStore)));
+        assert_eq!(pair(url, &current, "here").await.unwrap(), marker);
     })
     .await;
 }

@@ -51,7 +51,7 @@ async fn open(url: &str) -> (Ledger, QueryId) {
 
 async fn open_with(url: &str, store: Arc<InMemory>) -> (Ledger, QueryId) {
     let ledger = Ledger::open(url, store).unwrap();
-    ledger.pair("memory").await.unwrap();
+    ledger.pair(&crate::address("memory")).await.unwrap();
     (ledger, "q".parse().unwrap())
 }
 
@@ -206,7 +206,7 @@ async fn one_user_cannot_use_up_the_overflow() {
     on_each_back_end(async |url| {
         let folder = tempfile::tempdir().unwrap();
         let ledger = Ledger::open(url, Arc::new(LocalFileSystem::new_with_prefix(&folder).unwrap())).unwrap();
-        ledger.pair("folder").await.unwrap();
+        ledger.pair(&crate::address("folder")).await.unwrap();
         std::fs::write(folder.path().join("records"), "no folder, so the store takes no record").unwrap();
         let accepts = async |user: &str, number: u32| {
             let (query, share) =

@@ -107,7 +107,7 @@ impl Members {
     }
 
     /// The cluster that most of the members that answer belong to. It is found once, and then never doubted.
-    async fn cluster_id(&self) -> Result<u64, LedgerError> {
+    pub async fn cluster_id(&self) -> Result<u64, LedgerError> {
         if let Some(id) = self.cluster_id.get() {
             return Ok(*id);
         }

@@ -143,4 +143,8 @@ impl Kv for Etcd {
             other => other.map(drop),
         }
     }
+
+    async fn location(&self) -> Result<String, LedgerError> {
+        Ok(format!("{} in etcd cluster {:x}", self.root, self.members.cluster_id().await?))
+    }
 }

@@ -1,0 +1,155 @@
+//! The sequence number, which shows that the ledger or the store is older than the other.
+//!
+//! | number | where | written |
+//! |---|---|---|
+//! | the sequence number | the ledger's `cluster/sequence` | first |
+//! | its copy | the store's [`SequenceNumbers`] | second |
+//! | the confirmed number | the ledger's `cluster/confirmed` | third, and only when a coordinator starts |
+//!
+//! So each is at least as high as the next, if they are read in the opposite order. A copy above the sequence number
+//! means an old ledger, and one below the confirmed number an old store.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use holdfast_protocol::{ErrorCode, QueryError};
+use holdfast_store::SequenceNumbers;
+use tokio::sync::Mutex;
+
+use crate::kv::{Read, Write};
+use crate::log::mark;
+use crate::{Ledger, LedgerError, keys};
+
+/// A start raises the number by up to this much, so that two copies of a ledger which start together do not stay level.
+const LONGEST_STEP: u64 = 1024;
+/// A replica of the store may lag, so the store counts as old only after several looks.
+const LOOKS_AT_STORE: u32 = 4;
+const BETWEEN_LOOKS: Duration = Duration::from_millis(500);
+/// The object in which earlier releases kept the store's copy.
+const EARLIER_COPY: &str = "cluster/sequence";
+
+/// What one node knows of its own writes of the number.
+#[derive(Default)]
+pub(crate) struct SequenceWriter {
+    /// When the last raise began, and how it ended. The lock is held during every write.
+    last_raise: Mutex<Option<(Instant, Result<(), QueryError>)>>,
+    /// The number that this node has last found in the store, or put there.
+    in_store: AtomicU64,
+    /// When the first write began, of those since the last that succeeded.
+    trying_since: std::sync::Mutex<Option<Instant>>,
+    /// Whether this node has confirmed a number. Until then a store that is ahead may just be the wrong store.
+    has_confirmed: AtomicBool,
+}
+
+impl SequenceWriter {
+    fn trying_since(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.trying_since.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Ledger {
+    /// For how long this node has been trying in vain to write the number to the store.
+    pub fn unwitnessed_for(&self) -> Duration {
+        self.sequence.trying_since().map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
+    /// The sequence number that the store was last known to have.
+    pub fn sequence_in_store(&self) -> u64 {
+        self.sequence.in_store.load(Relaxed)
+    }
+
+    /// Raises the number and copies it to the store. Once this succeeds, a ledger that lacks anything which was written
+    /// before the call is refused. After `patience` it fails, and the write goes on in the background.
+    pub async fn witness_now(&self, patience: Duration) -> Result<(), QueryError> {
+        let (ledger, asked) = (self.clone(), Instant::now());
+        let raising = tokio::spawn(async move {
+            let mut last = ledger.sequence.last_raise.lock().await;
+            match &*last {
+                // One raise serves all who were waiting when it began.
+                Some((began, outcome)) if *began > asked => outcome.clone(),
+                _ => {
+                    let began = Instant::now();
+                    let outcome = ledger.gate.screen(ledger.raise(1).await).map(drop).map_err(QueryError::from);
+                    last.insert((began, outcome)).1.clone()
+                }
+            }
+        });
+        match tokio::time::timeout(patience, raising).await {
+            Ok(Ok(outcome)) => outcome,
+            _ => Err(QueryError::new(ErrorCode::StoreUnavailable, "the store has not taken the sequence number")),
+        }
+    }
+
+    /// Raises and confirms the number, so that every earlier copy of the ledger or of the store is seen to be old.
+    pub async fn leave_copies_behind(&self) -> Result<(), LedgerError> {
+        let _writing = self.sequence.last_raise.lock().await;
+        let number = self.gate.screen(self.raise(rand::random_range(1..=LONGEST_STEP)).await)?;
+        self.gate.screen(self.gate.back_end.write(vec![Write::Raise(keys::CONFIRMED.into(), number)]).await)?;
+        self.sequence.has_confirmed.store(true, Relaxed);
+        Ok(())
+    }
+
+    /// Brings the store's copy up to date. A node's first success also confirms a number.
+    pub(crate) async fn tell_store(&self) -> Result<(), LedgerError> {
+        if !self.sequence.has_confirmed.load(Relaxed) {
+            // A peer may confirm a number in another copy of the store, before this try or during it.
+            self.check_store_is_current(self.cluster_id()?).await?;
+            self.leave_copies_behind().await?;
+            return self.check_store_is_current(self.cluster_id()?).await;
+        }
+        let _writing = self.sequence.last_raise.lock().await;
+        self.raise(0).await.map(drop)
+    }
+
+    /// Refuses a store that was restored from a backup, or a copy that has the same URL behind another endpoint.
+    pub(crate) async fn check_store_is_current(&self, cluster: &str) -> Result<(), LedgerError> {
+        let confirmed = self.read_mark(keys::CONFIRMED).await?;
+        for _ in 0..LOOKS_AT_STORE {
+            if SequenceNumbers::list(&self.store).await?.highest_of(cluster) >= confirmed {
+                return Ok(());
+            }
+            tokio::time::sleep(BETWEEN_LOOKS).await;
+        }
+        Err(LedgerError::OldStore)
+    }
+
+    /// Refuses a ledger that was restored without its store. Returns the sequence number.
+    pub(crate) async fn check_ledger_is_current(&self) -> Result<u64, LedgerError> {
+        let earlier = self.read_text(EARLIER_COPY).await?.and_then(|text| text.parse().ok()).unwrap_or(0);
+        self.sequence_of_at_least(SequenceNumbers::list(&self.store).await?.highest().max(earlier)).await
+    }
+
+    async fn sequence_of_at_least(&self, in_store: u64) -> Result<u64, LedgerError> {
+        match self.read_mark(keys::SEQUENCE).await? {
+            found if found >= in_store => Ok(found),
+            _ if self.sequence.has_confirmed.load(Relaxed) => Err(LedgerError::Rewound),
+            _ => Err(LedgerError::BehindStore),
+        }
+    }
+
+    /// Checks the number against the store's copy, raises it by `step`, and returns it once the store has it.
+    async fn raise(&self, step: u64) -> Result<u64, LedgerError> {
+        let (cluster, store) = (self.cluster_id()?, self.store.clone());
+        self.sequence.trying_since().get_or_insert_with(Instant::now);
+        let copies = SequenceNumbers::list(&store).await?;
+        let in_store = copies.highest_of(cluster);
+        self.sequence.in_store.store(in_store, Relaxed);
+        let number = self.sequence_of_at_least(copies.highest()).await? + step;
+        if step > 0 {
+            self.gate.back_end.write(vec![Write::Raise(keys::SEQUENCE.into(), number)]).await?;
+        }
+        if number > in_store {
+            SequenceNumbers::put(&store, cluster, number).await?;
+            tokio::spawn(async move { copies.prune(&store).await });
+        }
+        self.sequence.in_store.store(number, Relaxed);
+        *self.sequence.trying_since() = None;
+        Ok(number)
+    }
+
+    pub(crate) async fn read_mark(&self, key: &str) -> Result<u64, LedgerError> {
+        let [mut found] = self.gate.back_end.read_each([Read::Mark(key.into())]).await?;
+        found.pop().map_or(Ok(0), mark)
+    }
+}
