@@ -8,7 +8,7 @@ Kind: wrong. State: fixed.
 **Cause.** Partitions are listed one by one, and by several scans. Each listing checked only its own folder.
 
 **Fix.** On a disk, the folders above the partitions must be the same before and after a scan's listings, or those are made again. If they are not those of the query's earlier listings,
-or the table's own is missing, the query fails with `SNAPSHOT_GONE`. [A bucket has no such thing](tables-hive-rename-in-a-bucket.md).
+or the table's own is missing, the query fails with `SNAPSHOT_GONE`. [A bucket has no such thing](../hive-and-spark-tables.md#a-rename-in-a-bucket).
 
 **Cost.** Four `stat` calls for each such folder. An external table whose partitions lie in a folder that is missing had no rows, and is now refused, as a managed one was.
 

@@ -7,7 +7,7 @@ Kind: wrong. State: fixed.
 
 **Cause.** A name that is gone has no partitions, and a folder that has been moved has no files.
 
-**Fix.** After each listing the metastore is asked whether the name still means a table of the same id, time of creation and location. Glue too. A managed table whose folder is missing from a disk, though its partitions should lie in it, is being moved, and gives `SNAPSHOT_GONE`. [A rename in a bucket](tables-hive-rename-in-a-bucket.md) and [a folder that is swapped behind the metastore's back](tables-hive-folder-swapped.md) have entries of their own.
+**Fix.** After each listing the metastore is asked whether the name still means a table of the same id, time of creation and location. Glue too. A managed table whose folder is missing from a disk, though its partitions should lie in it, is being moved, and gives `SNAPSHOT_GONE`. [A rename in a bucket](../hive-and-spark-tables.md#a-rename-in-a-bucket) and [a folder that is swapped behind the metastore's back](tables-hive-folder-swapped.md) have entries of their own.
 
 **Cost.** One to three more calls to the metastore for each table of a query.
 

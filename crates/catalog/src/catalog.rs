@@ -34,7 +34,7 @@ pub struct Readers {
     pub storage: Storage,
     folders: Folders,
     hive: Hive,
-    iceberg: Iceberg,
+    pub iceberg: Iceberg,
     /// Where the engine writes and deletes, and so where no table may be.
     pub store: Option<Address>,
 }

@@ -101,6 +101,15 @@ impl Catalogs {
         Ok(Self { by_name: by_name.collect(), sources, metastores })
     }
 
+    /// Lets queries of these catalogs read an Iceberg snapshot whose manifest list cannot be verified.
+    pub fn trusting_manifest_lists(mut self, names: &[String]) -> Result<Self> {
+        for name in names {
+            let unknown = || unsupported(format!("--trust-manifest-lists: there is no catalog {name}"));
+            self.by_name.get_mut(&name.to_lowercase()).ok_or_else(unknown)?.readers.iceberg.trust_manifest_lists();
+        }
+        Ok(self)
+    }
+
     /// Shares the footers of large tables with other coordinators, and with later ones.
     pub fn packing_footers_in(self, store: &Arc<dyn ObjectStore>) -> Self {
         let by_name = self.by_name.into_iter().map(|(name, catalog)| (name, catalog.packing_footers_in(store.clone())));

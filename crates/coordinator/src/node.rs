@@ -67,7 +67,9 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
         return Err(StartError::SharedFolder);
     }
     // Before the store is opened, which would make its folder among the tables.
-    let catalogs = Catalogs::open(&settings.catalog_urls(), Some(&address)).map_err(StartError::Catalogs)?;
+    let catalogs = Catalogs::open(&settings.catalog_urls(), Some(&address))
+        .and_then(|catalogs| catalogs.trusting_manifest_lists(&settings.trust_manifest_lists))
+        .map_err(StartError::Catalogs)?;
     let store = holdfast_store::open(&settings.store)?;
     let ledger = Ledger::open(&settings.ledger, store.clone())?;
     let catalogs = catalogs.packing_footers_in(&store).remembering_in(Arc::new(WarehousePositions(ledger.clone())));

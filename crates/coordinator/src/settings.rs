@@ -41,6 +41,14 @@ pub struct Settings {
     #[arg(long, value_name = "NAME=URL", hide = true)]
     pub added_catalog: Option<CatalogUrl>,
 
+    // Gains the rare valid snapshot that has no totals, adds no manifest and has no parent to compare with. Off because
+    // a truncated list looks the same, and would lose rows silently. Turn it on for a catalog whose writer makes such
+    // snapshots. See journal/truncated-manifest-lists.md.
+    /// Read this catalog's Iceberg snapshots even if nothing shows that their manifest lists are complete.
+    /// Repeat it, or put ; between several.
+    #[arg(long, value_name = "CATALOG", value_delimiter = ';')]
+    pub trust_manifest_lists: Vec<String>,
+
     // Gains an address that outlasts reclaims, for clients that never try a second one. With two spot coordinators it
     // spent 9 to 10 ms of CPU on a query, against 27 to 30 alone. Off because a node cannot know that its machine will
     // stay. Turn it on for those that do. See journal/trino-protocol.md.

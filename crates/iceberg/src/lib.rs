@@ -22,7 +22,7 @@ mod update;
 pub use deletes::{DeleteFiles, DeleteIndex};
 pub use locator::Locator;
 pub use manifest::{Entry, Manifest, Manifests, Partition, count_entries, for_each_path};
-pub use manifest_list::ManifestList;
+pub use manifest_list::{ManifestList, Unverified};
 pub use metadata::{FIRST_PARTITION_FIELD_ID, Reference, Snapshot, TableMetadata};
 pub use scan::Scan;
 pub use snapshot::Metadata;

@@ -19,7 +19,7 @@ pub(crate) use holdfast_iceberg::{
     FIRST_PARTITION_FIELD_ID, LAST_ADDED, ManifestList, Snapshot, TableMetadata, Update, avro, count_entries,
     for_each_path, parse,
 };
-use holdfast_iceberg::{Locator, Manifests};
+use holdfast_iceberg::{Locator, Manifests, Unverified};
 use holdfast_store::Address;
 use moka::future::Cache;
 use object_store::ListResult;
@@ -60,6 +60,7 @@ pub struct Iceberg {
     storage: Storage,
     footers: Footers,
     manifests: Manifests,
+    unverified: Unverified,
     /// Which metadata file is current is asked anew for each query.
     snapshots: Cache<Key, Arc<IcebergSnapshot>>,
 }
@@ -71,6 +72,8 @@ struct Key {
     contents: u128,
     grant: Option<Arc<str>>,
     wanted: Wanted,
+    /// Catalogs share the cache, and one must not be given a snapshot that only another trusts.
+    unverified: Unverified,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -86,7 +89,11 @@ impl Iceberg {
     pub fn new(storage: Storage, footers: Footers) -> Self {
         let weigh = |_: &_, snapshot: &Arc<IcebergSnapshot>| snapshot.memory_bytes().try_into().unwrap_or(u32::MAX);
         let snapshots = Cache::builder().max_capacity(SNAPSHOT_CACHE_BYTES).weigher(weigh).build();
-        Self { manifests: Manifests::new(storage.clone()), storage, footers, snapshots }
+        Self { manifests: Manifests::new(storage.clone()), storage, footers, snapshots, unverified: Unverified::Refuse }
+    }
+
+    pub fn trust_manifest_lists(&mut self) {
+        self.unverified = Unverified::Trust;
     }
 
     /// `None` if the folder, which holds `children`, is not an Iceberg table.
@@ -97,7 +104,13 @@ impl Iceberg {
         wanted: Wanted,
     ) -> Result<Option<Arc<IcebergSnapshot>>> {
         let Some(files) = MetadataFiles::list(&self.storage, folder, children).await? else { return Ok(None) };
-        let key = Key { metadata_file: files.current().to_string(), contents: files.digest(), grant: None, wanted };
+        let key = Key {
+            metadata_file: files.current().to_string(),
+            contents: files.digest(),
+            grant: None,
+            wanted,
+            unverified: self.unverified,
+        };
         let load = async {
             let metadata = files.read_current(&self.storage).await?;
             let locator = Locator::found_at(folder, &metadata);
@@ -113,7 +126,7 @@ impl Iceberg {
             Some(json) => xxh3_128(json.get().as_bytes()),
             None => location::digest([&self.storage.read_tail(&address, 1).await?.1]),
         };
-        let key = Key { metadata_file: file.clone(), contents, grant, wanted };
+        let key = Key { metadata_file: file.clone(), contents, grant, wanted, unverified: self.unverified };
         let load = async {
             let metadata = match metadata {
                 Some(json) => off_thread(move || decoding(&file, || TableMetadata::try_from(json))).await?,

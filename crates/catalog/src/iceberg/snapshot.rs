@@ -73,7 +73,8 @@ impl IcebergSnapshot {
                 return Err(unsupported(format!("{} is encrypted, which is not supported", state.iceberg.location())));
             }
             Some(snapshot) => {
-                ManifestList::read(&readers.storage, &state.iceberg, snapshot, |path| locator.address(path)).await?
+                let locate = |path: &str| locator.address(path);
+                ManifestList::read_with(&readers.storage, &state.iceberg, snapshot, locate, key.unverified).await?
             }
             None => ManifestList::default(),
         };

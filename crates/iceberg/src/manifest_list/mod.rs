@@ -1,15 +1,14 @@
 //! Reads the list of a snapshot's manifests, for a scan and for the commit that carries it on.
 
+mod completeness;
+
 use bytes::Bytes;
-use holdfast_protocol::ErrorCode::{CorruptFile, NotSupported, PermissionDenied, SnapshotGone, StoreUnavailable};
-use holdfast_store::Address;
-use holdfast_tables::error::{Parsed, Result, decoding};
-use holdfast_tables::storage::Storage;
+use holdfast_tables::error::Parsed;
 use iceberg::spec::{FieldSummary, ManifestContentType, ManifestFile};
 
-use super::avro::{Container, Cursor, Shape};
-use super::metadata::{Snapshot, TableMetadata};
-use holdfast_tables::off_thread::off_thread;
+pub use self::completeness::Unverified;
+use crate::Snapshot;
+use crate::avro::{Container, Cursor, Shape};
 
 // The ids that Iceberg's specification gives to the fields.
 const PATH: i32 = 500;
@@ -61,12 +60,6 @@ const SUMMARY_FIELDS: [(i32, &str); 4] = [
     (UPPER_BOUND, "upper_bound"),
 ];
 
-/// In a snapshot's summary: a total of live files, and how many of those it has added and removed.
-const CHANGES: [(&str, &str, &str); 2] = [
-    ("total-data-files", "added-data-files", "deleted-data-files"),
-    ("total-delete-files", "added-delete-files", "removed-delete-files"),
-];
-
 /// Of the decoded list. That is about a million manifests.
 const MOST_BYTES: usize = 256 << 20;
 
@@ -75,55 +68,12 @@ pub struct ManifestList {
     pub manifests: Vec<ManifestFile>,
     /// Whether it says something of a manifest that `manifests` does not.
     pub has_unknown_values: bool,
+    /// Whether the last Avro block is one that its writer puts only at the end of a file.
+    ends_in_final_block: bool,
     bytes: usize,
 }
 
 impl ManifestList {
-    /// Totals are optional. But an append has its parent's files, so those that it lacks are worked out, as far as known.
-    pub async fn read(
-        storage: &Storage,
-        table: &TableMetadata,
-        snapshot: &Snapshot,
-        locate: impl Fn(&str) -> Result<Address>,
-    ) -> Result<Self> {
-        let read = async |snapshot: Snapshot| {
-            let address = locate(&snapshot.manifest_list)?;
-            let file = storage.read(&address).await?;
-            off_thread(move || Self::parse(&file, &snapshot, &address.to_string())).await
-        };
-        let mut snapshot = snapshot.clone();
-        let lacking = Vec::from_iter(CHANGES.into_iter().filter(|(total, ..)| snapshot.count(total).is_none()));
-        if !lacking.is_empty() && snapshot.summary.get("operation").is_some_and(|it| it == "append") {
-            let before = match snapshot.parent_snapshot_id.and_then(|id| table.snapshot_by_id(id)) {
-                Some(parent) => match read(Snapshot::clone(parent)).await {
-                    Ok(list) => Vec::from_iter(Self::totals(&list.manifests)),
-                    // The table is valid without it.
-                    Err(error)
-                        if matches!(
-                            error.code,
-                            SnapshotGone | CorruptFile | PermissionDenied | NotSupported | StoreUnavailable
-                        ) =>
-                    {
-                        Vec::new()
-                    }
-                    Err(error) => return Err(error),
-                },
-                None => Vec::new(),
-            };
-            for (total, added, removed) in lacking {
-                let before = before.iter().find(|(name, _)| *name == total).map_or(0, |(_, count)| *count);
-                let [added, removed] = [added, removed].map(|name| snapshot.count(name).unwrap_or(0));
-                let least = before.saturating_add(added).saturating_sub(removed);
-                snapshot.summary.insert(total.to_owned(), least.to_string());
-            }
-        }
-        read(snapshot).await
-    }
-
-    pub fn parse(file: &Bytes, snapshot: &Snapshot, url: &str) -> Result<Self> {
-        decoding(url, || Self::decode(file, snapshot))
-    }
-
     fn decode(file: &Bytes, snapshot: &Snapshot) -> Parsed<Self> {
         let (mut container, mut list) = (Container::open(file, usize::MAX)?, Self::default());
         want_fields(&mut container.shape);
@@ -132,15 +82,7 @@ impl ManifestList {
             list.manifests.push(manifest);
             list.take_room(size_of::<ManifestFile>())
         })?;
-        // Avro that is cut off between two blocks still parses, as a list of fewer manifests.
-        for (total, found) in Self::totals(&list.manifests) {
-            if let Some(expected) = snapshot.count(total).filter(|expected| found < *expected)
-                && !is_surely_whole(&container, snapshot)?
-            {
-                let remedy = "restore it, or roll the table back to an earlier snapshot";
-                return Err(format!("it lists {found} of its snapshot's {expected} {total}; {remedy}").into());
-            }
-        }
+        list.ends_in_final_block = completeness::ends_in_final_block(&container, snapshot)?;
         Ok(list)
     }
 
@@ -226,27 +168,6 @@ impl ManifestList {
         self.has_unknown_values = true;
         cursor.skip(shape)
     }
-}
-
-/// Java's totals stay too high for good once it has deleted a file that was listed twice, and DuckDB's once it has
-/// replaced a deletion vector. But they end a block early only at the end of the file. Java marks its files, and DuckDB
-/// alone leaves out all of Iceberg's properties.
-fn is_surely_whole(list: &Container, snapshot: &Snapshot) -> Parsed<bool> {
-    const JAVAS_BLOCK_BYTES: usize = 64_000;
-    /// Half of the smallest block of Avro's library for C.
-    const BELOW_DUCKDBS_BLOCK_BYTES: usize = 8_000;
-    /// DuckDB 1.5 writes a list as one block, and other Avro files as a block for each chunk of so many rows.
-    const DUCKDBS_CHUNK_RECORDS: usize = 2048;
-    let Some(part) = list.parts.last() else { return Ok(false) };
-    let Some(last) = list.codec.expand(part)?.pop() else { return Ok(false) };
-    if list.properties.contains_key("iceberg.schema") {
-        return Ok(last.bytes.len() < JAVAS_BLOCK_BYTES);
-    }
-    let is_bare = snapshot.first_row_id.is_some() && list.properties.keys().all(|key| key.starts_with("avro."));
-    let is_spelt_as_by_duckdb = (list.properties.get("avro.schema"))
-        .is_some_and(|schema| String::from_utf8_lossy(schema).contains(r#""type":{"type":"string"}"#));
-    let ends_in_no_chunk = is_spelt_as_by_duckdb && last.records != DUCKDBS_CHUNK_RECORDS;
-    Ok(is_bare && (last.bytes.len() < BELOW_DUCKDBS_BLOCK_BYTES || ends_in_no_chunk))
 }
 
 fn want_fields(manifest: &mut Shape) {

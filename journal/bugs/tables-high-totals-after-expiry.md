@@ -1,0 +1,11 @@
+# An Iceberg table whose totals Spark has left too high fails with `CORRUPT_FILE` once only PyIceberg's snapshots are left
+Kind: promise. State: open.
+
+**Showed.** Spark deletes [a file that was listed twice](tables-totals-that-are-too-high.md), PyIceberg appends, and Spark's last snapshot expires. Reads and `INSERT`s are
+refused, though the table is valid, until Spark or Trino commits. So too if [DuckDB](tables-duckdbs-long-lists.md) replaces a deletion vector in a commit that leaves exactly 2,048 manifests.
+
+**Cause.** The list has fewer files than its totals, and [no ancestor is left to show](tables-whole-list-taken-for-cut.md) that the totals are wrong.
+
+**Fix.** None is known: a truncated list looks the same. An `INSERT` by Holdfast before the expiry mends the totals for good.
+
+**Test.** `tests/known_issues/test_tables.py::test_a_table_whose_total_is_too_high_is_read_after_javas_snapshot_has_expired`
