@@ -41,6 +41,17 @@ pub enum AsOf {
     Time(i64),
 }
 
+impl AsOf {
+    /// Whether it only spells out the current version, to a query that is accepted at `now_ms`.
+    pub fn is_current(&self, now_ms: i64) -> bool {
+        match self {
+            Self::Snapshot(_) => false,
+            Self::Reference(name) => name == iceberg::spec::MAIN_BRANCH,
+            Self::Time(ms) => *ms >= now_ms,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum MetadataTable {
     Files,

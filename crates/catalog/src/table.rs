@@ -22,6 +22,7 @@ use holdfast_tables::error::{Result, external, unsupported};
 use holdfast_tables::prune::{Bounds, Pruner};
 use holdfast_tables::schema::{MetadataColumn, TableColumn, schema_of};
 
+use crate::iceberg::TableMetadata;
 use crate::snapshot::{Origin, Pruned, Snapshot};
 use crate::{Declaration, View, statistics};
 
@@ -102,6 +103,11 @@ pub fn comment_of(pinned: &dyn TableProvider) -> Option<&str> {
 pub fn declaration_of(pinned: &dyn TableProvider) -> Option<Declaration> {
     let table = pinned.downcast_ref::<Table>()?.snapshot.as_iceberg()?.metadata();
     Some(Declaration::of(&table.iceberg, &table.schema))
+}
+
+/// The metadata in which an Iceberg table was pinned.
+pub(crate) fn iceberg_metadata_of(pinned: &dyn TableProvider) -> Option<&TableMetadata> {
+    Some(&pinned.downcast_ref::<Table>()?.snapshot.as_iceberg()?.metadata().iceberg)
 }
 
 impl Debug for Table {

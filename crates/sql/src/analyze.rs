@@ -2,7 +2,7 @@
 
 use datafusion::logical_expr::LogicalPlan;
 use holdfast_catalog::Request::CreateView;
-use holdfast_catalog::{Plan, TableName};
+use holdfast_catalog::{Intent, Plan, TableName};
 use holdfast_functions::{Context, Locale, Zone};
 use holdfast_plan::write::WriteSpec;
 use holdfast_protocol::{Access, Change, Column, ErrorCode, QueryContext, QueryError};
@@ -87,7 +87,8 @@ async fn check_target(request: &Request, tables: &dyn Tables, context: &Context)
 }
 
 fn access(request: &Request, pinned: &PinnedTables, context: &Context) -> Access {
-    let (tables, target) = (reached(pinned), request.write.as_ref().and_then(|write| write.target(context).ok()));
+    let tables = reached(pinned).into_iter().map(|(_, table)| table).collect_vec();
+    let target = request.write.as_ref().and_then(|write| write.target(context).ok());
     Access {
         has_barrier: tables.iter().any(|table| table.is_barrier()),
         has_hidden_columns: tables.iter().any(|table| !table.denied.is_empty()),
@@ -143,7 +144,7 @@ async fn analyze_write(
         _ => check_explained_columns(&target, &plan, tables).map(|()| plan),
     });
     memory.run(move || {
-        let (Plan { intent, layout }, write) = (planned?, request.write.as_ref().expect("the caller has checked"));
+        let (Plan { mut intent, layout }, write) = (planned?, request.write.as_ref().expect("the caller has checked"));
         let render = |error: SqlError| error.render(&request.sql);
         let layout = layout.filter(|_| write.runs_its_query());
         let bound = match &layout {
@@ -154,10 +155,30 @@ async fn analyze_write(
         if request.mode != Mode::Run || request.description.is_some() {
             return Ok(analyzed);
         }
+        if write.runs_its_query() {
+            record_reads(&mut intent, &target, &pinned, &context)?;
+        }
         let (kind, token) = (write.kind().to_owned(), intent.token.clone());
         let change = Change { kind, token, has_rows: write.has_rows(), intent: intent.encode()? };
         Ok(Analyzed { change: Some(change), write: layout.map(|layout| layout.spec), ..analyzed })
     })
+}
+
+/// Tells the intent of each table whose current rows the query reads. To read an old version is a deliberate restore,
+/// which no later change conflicts with.
+fn record_reads(
+    intent: &mut Intent,
+    target: &TableName,
+    pinned: &PinnedTables,
+    context: &Context,
+) -> Result<(), QueryError> {
+    for (mention, table) in reached(pinned) {
+        if mention.as_of.as_ref().is_none_or(|as_of| as_of.is_current(context.now_us.div_euclid(1000))) {
+            let has_same_name = table.path.iter().eq([&target.catalog, &target.schema, &target.table]);
+            intent.record_read(table.provider.as_ref(), has_same_name)?;
+        }
+    }
+    Ok(())
 }
 
 /// A column that needs a value gets none from a user who may not write it, and the error for that would name it.

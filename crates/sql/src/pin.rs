@@ -58,11 +58,11 @@ impl Reader<'_> {
 }
 
 /// The tables and views that a query names, and those within the views.
-pub fn reached(tables: &PinnedTables) -> Vec<&PinnedTable> {
-    let (mut reached, mut seen, mut next) = (tables.values().collect_vec(), HashSet::new(), 0);
-    while let Some(&table) = reached.get(next) {
+pub fn reached(tables: &PinnedTables) -> Vec<(&Mention, &PinnedTable)> {
+    let (mut reached, mut seen, mut next) = (tables.iter().collect_vec(), HashSet::new(), 0);
+    while let Some(&(_, table)) = reached.get(next) {
         let expansion = table.expansion.iter().filter(|it| seen.insert(Arc::as_ptr(it)));
-        reached.extend(expansion.flat_map(|it| it.tables.values()));
+        reached.extend(expansion.flat_map(|it| &it.tables));
         next += 1;
     }
     reached

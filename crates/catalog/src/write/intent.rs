@@ -92,14 +92,35 @@ pub(crate) enum Base {
     /// The table as it is before its first snapshot.
     New(Box<TableMetadata>),
     Append,
-    /// The table keeps its history. The schema's ids above `last_column_id` are new.
-    Replace {
-        properties: HashMap<String, String>,
-        last_column_id: i32,
-        /// Earlier releases do not write it.
-        #[serde(default)]
-        has_other_writers: bool,
+    /// Discards whatever rows the table has by then.
+    Replace(Replacement),
+    /// Replaces a table that the query has read, unless its rows have changed since. This is a variant and not a field,
+    /// because a release that did not know the field would ignore it and commit.
+    Rewrite {
+        replacement: Replacement,
+        /// One for each name by which the query reads the table. `None` if it had no snapshot yet.
+        snapshots_read: Vec<Option<i64>>,
     },
+}
+
+/// What `CREATE OR REPLACE TABLE` needs to give a table a new definition. The table keeps its history.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Replacement {
+    pub properties: HashMap<String, String>,
+    /// The schema's ids above this one are new.
+    pub last_column_id: i32,
+    /// Earlier releases do not write it.
+    #[serde(default)]
+    pub has_other_writers: bool,
+}
+
+impl Base {
+    pub fn replacement(&self) -> Option<&Replacement> {
+        match self {
+            Self::Replace(replacement) | Self::Rewrite { replacement, .. } => Some(replacement),
+            Self::New(_) | Self::Append => None,
+        }
+    }
 }
 
 impl Intent {

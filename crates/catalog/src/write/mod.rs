@@ -12,6 +12,7 @@ mod definition;
 mod evolution;
 mod files;
 mod intent;
+mod isolation;
 mod landmark;
 mod layout;
 mod manifest_list;

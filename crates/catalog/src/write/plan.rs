@@ -6,6 +6,7 @@ use holdfast_tables::error::{Result, unsupported};
 use holdfast_tables::storage::parse_address;
 
 use super::definition::{invalid, schema};
+use super::intent::Replacement;
 use super::{Base, ColumnDefinition, Intent, Kind, Layout, Operation, Relation, TableDefinition, TableWrite, Writable};
 use super::{manifests, replace};
 use crate::catalog::meant;
@@ -239,7 +240,7 @@ impl Planner<'_> {
         let (last_column_id, has_other_writers) = (table.last_column_id(), self.metastore.has_other_writers());
         let updates =
             replace::updates(table, &shape.schema, shape.spec.fields(), &shape.properties, has_other_writers)?;
-        let base = Base::Replace { properties: shape.properties, last_column_id, has_other_writers };
+        let base = Base::Replace(Replacement { properties: shape.properties, last_column_id, has_other_writers });
         self.write(&table.updated(&updates, None)?, base)
     }
 

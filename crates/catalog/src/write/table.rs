@@ -51,9 +51,14 @@ impl<'a> TableCommitter<'a> {
     }
 
     /// Writes the manifests that the updates name. `current` is the table that the write means, or the staged one.
+    ///
+    /// The caller must first have looked for the write's receipt in `current`, or it may conflict with its own commit.
     pub async fn next(&mut self, current: &TableMetadata) -> Result<Vec<Update>> {
         let files = self.commit.files.clone()?;
         self.check_fit(current)?;
+        if self.write.base.is_outdated_by(current) {
+            return Err(self.commit.intent.conflict("had its rows changed by another writer"));
+        }
         let mut updates = self.reshaping(current)?;
         let shaped =
             if updates.is_empty() { Cow::Borrowed(current) } else { Cow::Owned(current.updated(&updates, None)?) };
@@ -157,8 +162,8 @@ impl<'a> TableCommitter<'a> {
                     && theirs.as_struct().fields().iter().all(|field| !field.required || is_filled(field.id))
                     && current.partition_spec_by_id(self.write.spec.spec_id()).is_some_and(|it| *it == self.write.spec)
             }
-            Base::Replace { last_column_id, .. } => {
-                let is_taken = |id: &&i32| (last_column_id + 1..=current.last_column_id()).contains(*id);
+            Base::Replace(replacement) | Base::Rewrite { replacement, .. } => {
+                let is_taken = |id: &&i32| (replacement.last_column_id + 1..=current.last_column_id()).contains(*id);
                 ours.field_id_to_fields().keys().filter(is_taken).all(|id| is_there(*id))
             }
         };
@@ -166,10 +171,10 @@ impl<'a> TableCommitter<'a> {
     }
 
     fn reshaping(&self, current: &TableMetadata) -> Result<Vec<Update>> {
-        let Base::Replace { properties, has_other_writers, .. } = &self.write.base else { return Ok(Vec::new()) };
+        let Some(new) = self.write.base.replacement() else { return Ok(Vec::new()) };
         let fields = self.write.spec.fields().iter().filter(|field| field.transform != Transform::Void);
         let partitioning = Vec::from_iter(fields.map(|field| field.clone().into_unbound()));
-        replace::updates(current, &self.write.schema, &partitioning, properties, *has_other_writers)
+        replace::updates(current, &self.write.schema, &partitioning, &new.properties, new.has_other_writers)
             .map_err(|error| self.commit.intent.conflict(&format!("changed ({})", error.message)))
     }
 

@@ -56,15 +56,11 @@ impl Parser<'_> {
 
     pub(super) fn refuse_writing(&self) -> Result<()> {
         match self.key(0) {
-            what @ ("delete" | "update" | "merge" | "truncate") => {
-                let error = SqlError::not_supported(self.span(), what.to_ascii_uppercase());
-                Err(SqlError { message: format!("{}; use CREATE OR REPLACE TABLE ... AS", error.message), ..error })
-            }
             what @ ("create" | "drop" | "alter" | "insert") => {
                 Err(SqlError::not_supported(self.span(), format!("{} within a query", what.to_ascii_uppercase())))
             }
             what @ ("comment" | "analyze" | "refresh" | "call" | "grant" | "revoke" | "deny" | "copy" | "attach"
-            | "install" | "load" | "unload" | "vacuum" | "lock" | "pragma") => {
+            | "install" | "load" | "unload" | "vacuum" | "lock" | "pragma" | "delete" | "update" | "merge" | "truncate") => {
                 Err(SqlError::not_supported(self.span(), what.to_ascii_uppercase()))
             }
             _ => Ok(()),

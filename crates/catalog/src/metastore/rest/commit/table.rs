@@ -163,7 +163,7 @@ fn commit(place: &Place, table: &TableMetadata, base: &Base, updates: Vec<Value>
         json!({"type": "assert-ref-snapshot-id", "ref": MAIN_BRANCH, "snapshot-id": table.current_snapshot_id()}),
         json!({"type": "assert-current-schema-id", "current-schema-id": table.current_schema_id()}),
     ];
-    if matches!(base, Base::Replace { .. }) {
+    if base.replacement().is_some() {
         requirements.extend([
             json!({"type": "assert-last-assigned-field-id", "last-assigned-field-id": table.last_column_id()}),
             json!({"type": "assert-last-assigned-partition-id", "last-assigned-partition-id": table.last_partition_id()}),

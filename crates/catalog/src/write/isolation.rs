@@ -1,0 +1,108 @@
+//! Prevents lost updates: a statement that replaces a table by rows computed from that same table commits only if the
+//! table's rows are still those that it read.
+
+use std::iter::successors;
+
+use datafusion::catalog::TableProvider;
+use holdfast_tables::error::Result;
+
+use super::{Base, Intent, Operation};
+use crate::iceberg::{Snapshot, TableMetadata};
+use crate::table::iceberg_metadata_of;
+
+impl Intent {
+    /// Records that the statement's query reads the current rows of a table, which matters if it replaces that table.
+    /// Tables are compared by identity, so any name or catalog may lead to it.
+    ///
+    /// The query's tables are pinned before the target is looked up. If one `has_same_name` as the target and yet is
+    /// another table, the name has changed hands in between, which is a conflict.
+    pub fn record_read(&mut self, pinned: &dyn TableProvider, has_same_name: bool) -> Result<()> {
+        let (Operation::Write(write), Some(table)) = (&mut self.operation, iceberg_metadata_of(pinned)) else {
+            return Ok(());
+        };
+        let (is_target, snapshot_id) = (table.uuid() == write.uuid, table.current_snapshot_id());
+        match &mut write.base {
+            Base::Replace(replacement) if is_target => {
+                write.base = Base::Rewrite { replacement: replacement.clone(), snapshots_read: vec![snapshot_id] };
+            }
+            Base::Rewrite { snapshots_read, .. } if is_target => snapshots_read.push(snapshot_id),
+            _ if has_same_name && !is_target => return Err(self.conflict("was dropped or renamed")),
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+impl Base {
+    /// Whether committing to `table` would undo a change of its rows that the statement has not seen.
+    pub(super) fn is_outdated_by(&self, table: &TableMetadata) -> bool {
+        let Self::Rewrite { snapshots_read, .. } = self else { return false };
+        !snapshots_read.iter().all(|read| has_rows_of(table, *read))
+    }
+}
+
+/// Whether the table's metadata proves that it has the same rows as at snapshot `read`. Expired history proves nothing.
+fn has_rows_of(table: &TableMetadata, read: Option<i64>) -> bool {
+    let Some(read) = read else {
+        return table.current_snapshot().is_none_or(|current| current.count("total-data-files") == Some(0));
+    };
+    let ancestors = successors(table.current_snapshot(), |it| table.snapshot_by_id(it.parent_snapshot_id?));
+    // The bound is for damaged metadata whose parents form a cycle.
+    let mut harmless = ancestors.take(table.snapshots().len()).take_while(|it| keeps_rows(it));
+    table.current_snapshot_id() == Some(read) || harmless.any(|it| it.parent_snapshot_id == Some(read))
+}
+
+/// Whether a snapshot has the rows of its parent: it is a compaction, which Iceberg calls `replace`, or appends no file.
+fn keeps_rows(snapshot: &Snapshot) -> bool {
+    match snapshot.summary.get("operation").map(String::as_str) {
+        Some("replace") => true,
+        Some("append") => snapshot.count("added-data-files") == Some(0),
+        _ => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    /// Each snapshot is given by its id, its parent's, its operation and how many files it adds. The last is current.
+    fn table(snapshots: &[(i64, Option<i64>, &str, u64)]) -> TableMetadata {
+        let snapshot = |(id, parent, operation, files): &(i64, Option<i64>, &str, u64)| {
+            json!({
+                "snapshot-id": id, "parent-snapshot-id": parent, "sequence-number": id, "timestamp-ms": 1,
+                "manifest-list": "/t/list", "summary": {"operation": operation, "added-data-files": files.to_string()},
+            })
+        };
+        let table = json!({
+            "format-version": 2, "table-uuid": "t", "location": "/t", "last-updated-ms": 1,
+            "last-sequence-number": 9, "last-column-id": 0, "current-schema-id": 0, "default-spec-id": 0,
+            "schemas": [{"type": "struct", "schema-id": 0, "fields": []}],
+            "partition-specs": [{"spec-id": 0, "fields": []}],
+            "snapshots": Vec::from_iter(snapshots.iter().map(snapshot)),
+            "current-snapshot-id": snapshots.last().map(|it| it.0),
+        });
+        serde_json::from_str(&table.to_string()).unwrap()
+    }
+
+    #[test]
+    fn only_an_unbroken_line_of_compactions_and_empty_appends_keeps_the_rows() {
+        let first = (1, None, "append", 1);
+        for (snapshots, read, is_same) in [
+            (&[][..], None, true),
+            (&[first], None, false),
+            (&[first], Some(1), true),
+            (&[first, (2, Some(1), "replace", 1), (3, Some(2), "append", 0)], Some(1), true),
+            (&[first, (2, Some(1), "append", 1), (3, Some(2), "replace", 1)], Some(1), false),
+            (&[first, (2, Some(1), "delete", 0)], Some(1), false),
+            (&[first, (2, Some(1), "overwrite", 0)], Some(1), false),
+            // A rollback, an expired step, and a cycle.
+            (&[first], Some(2), false),
+            (&[first, (3, Some(2), "replace", 1)], Some(1), false),
+            (&[first, (2, Some(2), "replace", 1)], Some(1), false),
+        ] {
+            assert_eq!(has_rows_of(&table(snapshots), read), is_same, "{snapshots:?} since {read:?}");
+        }
+    }
+}

@@ -1,0 +1,83 @@
+"""A replacement that reads its own table undoes no write that was acknowledged while it ran.
+
+The replacement is stopped between its read and its commit: it also reads a table whose bytes the proxy holds back.
+"""
+
+import contextlib
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness import Client
+from harness.cluster import DISTRIBUTE
+from harness.workloads.writes import Place
+
+HELD = "(SELECT max(length(n_comment)) FROM holdfast.default.nation) > 0"
+CONFLICT = ("COMMIT_CONFLICT", True)
+
+
+@pytest.fixture(params=["warehouse", "rest"])
+def url(request, tmp_path, iceberg_rest) -> str:
+    (tmp_path / "warehouse").mkdir()
+    return f"warehouse:{tmp_path / 'warehouse'}" if request.param == "warehouse" else iceberg_rest.url
+
+
+@pytest.fixture
+def cluster(new_cluster, tpch_on_s3, services, proxy, url):
+    settings = {**DISTRIBUTE, "catalog": [f"lake={url}", f"twin={url}"]}
+    return new_cluster(tpch_on_s3, **services, worker_env=proxy.env, coordinator=settings).start(2, 2)
+
+
+@contextlib.contextmanager
+def holding(proxy) -> Iterator[None]:
+    proxy.hold("/nation/")
+    yield
+    proxy.release()
+
+
+def outcome(client: Client, query: str) -> str | tuple[str, bool]:
+    status = client.wait_ended(query)
+    return (status["error"]["code"], status["error"]["retryable"]) if status["state"] == "failed" else status["state"]
+
+
+def test_a_replacement_conflicts_if_rows_that_it_read_as_current_have_changed(cluster, url, proxy):
+    filled, insert = "AS SELECT 1 AS n", "INSERT INTO t VALUES 2"
+    # The table, what its replacement reads, what happens meanwhile, the outcome, and the rows in the end.
+    cases = [
+        (filled, "t", insert, CONFLICT, [1, 2]),
+        (filled, "v", insert, CONFLICT, [1, 2]),
+        (filled, "twin.{schema}.t", insert, CONFLICT, [1, 2]),
+        (filled, "t FOR VERSION AS OF 'main'", insert, CONFLICT, [1, 2]),
+        (filled, "(SELECT n FROM t FOR VERSION AS OF {snapshot} UNION SELECT n FROM t)", insert, CONFLICT, [1, 2]),
+        (filled, "t", "CREATE OR REPLACE TABLE t (n int)", CONFLICT, []),
+        ("(n int)", "t", insert, CONFLICT, [2]),
+        (filled, "t", "INSERT INTO t SELECT 2 WHERE false", "complete", [10]),
+        (filled, "t FOR VERSION AS OF {snapshot}", insert, "complete", [10]),
+        (filled, "(VALUES 1) AS given(n)", insert, "complete", [10]),
+    ]
+    started = []
+    with holding(proxy):
+        for table, source, meanwhile, *_ in cases:
+            place = Place(cluster.client(), "lake", url)
+            place.run(f"CREATE TABLE t {table}")
+            place.run("CREATE VIEW v AS SELECT n FROM t")
+            [(snapshot,)] = place.run('SELECT max(snapshot_id) FROM "t$snapshots"')
+            query = f"SELECT n * 10 AS n FROM {source.format(schema=place.schema, snapshot=snapshot)} WHERE {HELD}"
+            started.append((place, place.submit(f"CREATE OR REPLACE TABLE t AS {query}")["id"]))
+            place.run(meanwhile)
+    for (place, query), (*case, expected, rows) in zip(started, cases, strict=True):
+        assert outcome(place.client, query) == expected, case
+        assert [n for (n,) in place.run("SELECT n FROM t ORDER BY n")] == rows, case
+
+
+def test_a_replacement_beside_a_feed_loses_no_acknowledged_row(cluster, url):
+    place, replace = Place(cluster.client(), "lake", url), "CREATE OR REPLACE TABLE t AS SELECT n FROM t WHERE n >= 0"
+    place.run("CREATE TABLE t AS SELECT -1 AS n")
+    with ThreadPoolExecutor(1) as pool:
+        feed = pool.submit(lambda: [place.run(f"INSERT INTO t VALUES {n}") for n in range(15)])
+        while not feed.done():
+            assert outcome(place.client, place.submit(replace)["id"]) in ("complete", CONFLICT)
+        feed.result()
+    place.run(replace)
+    assert place.run("SELECT n FROM t ORDER BY n") == [(n,) for n in range(15)]
