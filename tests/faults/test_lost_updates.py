@@ -3,8 +3,6 @@
 The replacement is stopped between its read and its commit: it also reads a table whose bytes the proxy holds back.
 """
 
-import contextlib
-from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -26,14 +24,8 @@ def url(request, tmp_path, iceberg_rest) -> str:
 @pytest.fixture
 def cluster(new_cluster, tpch_on_s3, services, proxy, url):
     settings = {**DISTRIBUTE, "catalog": [f"lake={url}", f"twin={url}"]}
-    return new_cluster(tpch_on_s3, **services, worker_env=proxy.env, coordinator=settings).start(2, 2)
-
-
-@contextlib.contextmanager
-def holding(proxy) -> Iterator[None]:
-    proxy.hold("/nation/")
-    yield
-    proxy.release()
+    uncached = {"cache_memory": 0, "cache_disk": 0, "cores": 4}
+    return new_cluster(tpch_on_s3, **services, worker_env=proxy.env, coordinator=settings, worker=uncached).start(2, 1)
 
 
 def outcome(client: Client, query: str) -> str | tuple[str, bool]:
@@ -56,19 +48,19 @@ def test_a_replacement_conflicts_if_rows_that_it_read_as_current_have_changed(cl
         (filled, "t FOR VERSION AS OF {snapshot}", insert, "complete", [10]),
         (filled, "(VALUES 1) AS given(n)", insert, "complete", [10]),
     ]
-    started = []
-    with holding(proxy):
-        for table, source, meanwhile, *_ in cases:
-            place = Place(cluster.client(), "lake", url)
-            place.run(f"CREATE TABLE t {table}")
-            place.run("CREATE VIEW v AS SELECT n FROM t")
-            [(snapshot,)] = place.run('SELECT max(snapshot_id) FROM "t$snapshots"')
-            query = f"SELECT n * 10 AS n FROM {source.format(schema=place.schema, snapshot=snapshot)} WHERE {HELD}"
-            started.append((place, place.submit(f"CREATE OR REPLACE TABLE t AS {query}")["id"]))
-            place.run(meanwhile)
-    for (place, query), (*case, expected, rows) in zip(started, cases, strict=True):
-        assert outcome(place.client, query) == expected, case
-        assert [n for (n,) in place.run("SELECT n FROM t ORDER BY n")] == rows, case
+    for table, source, meanwhile, expected, rows in cases:
+        place = Place(cluster.client(), "lake", url)
+        place.run(f"CREATE TABLE t {table}")
+        place.run("CREATE VIEW v AS SELECT n FROM t")
+        [(snapshot,)] = place.run('SELECT max(snapshot_id) FROM "t$snapshots"')
+        sql = f"SELECT n * 10 AS n FROM {source.format(schema=place.schema, snapshot=snapshot)} WHERE {HELD}"
+        proxy.hold("/nation/")
+        query = place.submit(f"CREATE OR REPLACE TABLE t AS {sql}")["id"]
+        place.run(meanwhile)
+        assert place.client.status(query)["state"] in ("queued", "running")
+        proxy.release()
+        assert outcome(place.client, query) == expected, (sql, meanwhile)
+        assert [n for (n,) in place.run("SELECT n FROM t ORDER BY n")] == rows, (sql, meanwhile)
 
 
 def test_a_replacement_beside_a_feed_loses_no_acknowledged_row(cluster, url):

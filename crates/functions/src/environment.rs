@@ -2,7 +2,9 @@
 
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Expr, lit};
+use holdfast_protocol::ErrorCode;
 
+use crate::error::error;
 use crate::kernel::Output;
 use crate::{Call, Context, Registry, Type, Typed};
 
@@ -22,11 +24,17 @@ pub fn register(registry: &mut Registry) {
     for (name, description, fact) in facts {
         registry.scalar(name, description).lower("-> varchar", move |call| Ok(Typed::text(fact(call.context)).expr));
     }
-    registry.scalar("current_groups", "The user's groups. There are none.").lower("-> array(varchar)", no_groups);
+    registry
+        .scalar("current_groups", "The groups of who submitted the query, by the access file and by their token.")
+        .lower("-> array(varchar)", current_groups);
 }
 
-fn no_groups(call: Call) -> Result<Expr> {
+/// Fails if the groups are not known, because a view that masks a column for one group would show it to the wrong user.
+fn current_groups(call: Call) -> Result<Expr> {
+    let Context { user, groups, .. } = call.context;
+    let unknown = || format!("current_groups() needs a token of {user} that tells their groups");
+    let groups = groups.as_deref().ok_or_else(|| error(ErrorCode::PermissionDenied, unknown()))?;
     let mut builder = Vec::<&str>::builder(&call.returns, 1);
-    Output::push(&mut builder, Some(Vec::<&str>::new()))?;
+    Output::push(&mut builder, Some(Vec::from_iter(groups.iter().map(String::as_str))))?;
     Ok(lit(ScalarValue::try_from_array(&Vec::<&str>::finish(builder, &Type::array(Type::VARCHAR))?, 0)?))
 }

@@ -51,8 +51,13 @@ pub struct Context {
     /// The value of `now()`, in microseconds since 1970.
     pub now_us: i64,
     pub user: String,
+    /// The user's groups. `None` if they are not known.
+    pub groups: Option<std::sync::Arc<[String]>>,
+    /// The session's, like `schema`, also within a view.
     pub catalog: String,
     pub schema: String,
+    /// Within a view, the catalog and the schema that complete its tables' names in place of the session's.
+    pub view_schema: Option<(String, String)>,
     /// Beneath `try` and in `TRY_CAST`, Trino's error is an answer: NULL. So no extension may give a value in its place.
     pub is_tried: bool,
     /// The statement has its meaning only because Trino takes it. So any extension is an error, even one that lies in a

@@ -45,6 +45,8 @@ pub struct Planned {
     pub first: Option<PlanStep>,
     pub change: Option<Change>,
     pub access: Access,
+    /// Whether the statement or one of its views calls `current_groups()`.
+    pub reads_groups: bool,
     /// The scans that `first` leaves for later, in the order in which they will be wanted.
     pub forecasts: Vec<Forecast>,
 }
@@ -80,6 +82,7 @@ pub async fn plan(
             first: None,
             forecasts: Vec::new(),
             change: analyzed.change,
+            reads_groups: analyzed.reads_groups,
             access: analyzed.access,
         });
     }
@@ -94,6 +97,7 @@ pub async fn plan(
         first: Some(sendable(first)?),
         forecasts: sendable_forecasts(forecasts),
         change: analyzed.change,
+        reads_groups: analyzed.reads_groups,
         access: analyzed.access,
     })
 }

@@ -82,7 +82,8 @@ pub struct Access {
     pub clearance: Clearance,
     /// The fingerprint of what vouched for its user.
     pub credential: Option<u64>,
-    /// The fingerprints of those groups of its user's token that the access rules named.
+    /// The fingerprints of those groups of its user's token that the access rules named. If it calls `current_groups()`,
+    /// also the fingerprint of their whole set, which only a token with the very same groups has.
     pub groups: Vec<u64>,
     /// Whether it reads a view of what its user may not read. Its figures and its errors may tell of that.
     pub has_barrier: bool,

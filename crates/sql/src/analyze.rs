@@ -14,7 +14,7 @@ use crate::optimize::{Capacity, avoid_cliffs, guard_risky_conditions, optimize};
 use crate::pin::{pin, reached};
 use crate::plan::{Plans, SharedPlan};
 use crate::statement::{self, Description, Mode, Request};
-use crate::syntax::SqlError;
+use crate::syntax::{SqlError, calls};
 use crate::{Tables, WriteTarget, classify, limits, metadata};
 
 pub struct Analyzed {
@@ -31,6 +31,8 @@ pub struct Analyzed {
     pub write: Option<WriteSpec>,
     /// All but the clearance and the credential, which only the caller knows.
     pub access: Access,
+    /// Whether it or one of its views calls `current_groups()`, so that any group of its user may have shaped the result.
+    pub reads_groups: bool,
     listings: Vec<metadata::Demand>,
 }
 
@@ -42,7 +44,7 @@ pub async fn analyze(
     locale: Locale,
     capacity: Capacity,
 ) -> Result<Analyzed, QueryError> {
-    let (mut context, memory) = (context_of(query)?, Memory::new());
+    let (mut context, memory) = (context_of(query, tables)?, Memory::new());
     let (request, names) = memory.run(|| {
         let request = statement::resolve(sql, &context)?;
         let names = mentions(&request.query, &context).map_err(|error| error.render(&request.sql))?;
@@ -60,6 +62,7 @@ pub async fn analyze(
         Err(denied) => Err(denied),
     };
     let access = pinned.as_ref().map(|pinned| access(&request, pinned, &context)).unwrap_or_default();
+    let reads_groups = pinned.as_ref().is_ok_and(|pinned| reads_groups(&request, pinned));
     let analyzed = match request.write {
         Some(_) => analyze_write(request, pinned, tables, context, capacity, &memory).await?,
         // Even dropping the tree is recursive, so it is a step whatever became of the tables.
@@ -72,7 +75,7 @@ pub async fn analyze(
     for listing in &analyzed.listings {
         listing.fill(tables, &memory).await.map_err(|error| access.conceal(error))?;
     }
-    Ok(Analyzed { access, ..analyzed })
+    Ok(Analyzed { access, reads_groups, ..analyzed })
 }
 
 /// By the name that is given, which asks no catalog, and then by the table's other names.
@@ -98,9 +101,14 @@ fn access(request: &Request, pinned: &PinnedTables, context: &Context) -> Access
     }
 }
 
+fn reads_groups(request: &Request, pinned: &PinnedTables) -> bool {
+    let mut views = reached(pinned).into_iter().filter_map(|(_, table)| table.expansion.as_ref());
+    calls(&request.query, "current_groups") || views.any(|view| calls(&view.query, "current_groups"))
+}
+
 /// Fails if the statement cannot be parsed, or writes what its user may not. It asks no catalog.
 pub fn check_write(sql: &str, tables: &dyn Tables, query: &QueryContext) -> Result<(), QueryError> {
-    let context = context_of(query)?;
+    let context = context_of(query, tables)?;
     Memory::new().run(|| {
         let Request { write, sql, .. } = statement::resolve(sql, &context)?;
         write.map_or(Ok(()), |write| write.check_access(tables, &context, &sql))
@@ -202,7 +210,7 @@ fn check_explained_columns(table: &TableName, plan: &Plan, tables: &dyn Tables) 
         .map_err(|denied| QueryError::new(denied.code, format!("a plan would name the hidden columns of {table}")))
 }
 
-fn context_of(query: &QueryContext) -> Result<Context, QueryError> {
+fn context_of(query: &QueryContext, tables: &dyn Tables) -> Result<Context, QueryError> {
     let unknown = || QueryError::new(ErrorCode::BadRequest, format!("there is no time zone '{}'", query.time_zone));
     Ok(Context {
         is_tried: false,
@@ -211,8 +219,10 @@ fn context_of(query: &QueryContext) -> Result<Context, QueryError> {
         locale: Locale::default(),
         now_us: query.accepted_at_us,
         user: query.user.clone(),
+        groups: tables.user_groups().map(Into::into),
         catalog: query.catalog.to_lowercase(),
         schema: query.schema.to_lowercase(),
+        view_schema: None,
     })
 }
 
@@ -254,5 +264,6 @@ fn optimized(Bound { plans, columns }: Bound, mode: Mode, capacity: Capacity) ->
     let all = || shared.iter().map(|shared| &shared.plan).chain([&root]);
     limits::check_constants(all())?;
     let listings = metadata::demands(all())?;
-    Ok(Analyzed { plan: root, shared, columns, mode, change: None, write: None, access: Access::default(), listings })
+    let (access, reads_groups) = Default::default();
+    Ok(Analyzed { plan: root, shared, columns, mode, change: None, write: None, access, reads_groups, listings })
 }

@@ -152,8 +152,8 @@ impl Pins<'_> {
                 return Err(QueryError::new(ErrorCode::QueryTooComplex, message));
             }
             let place = |given: &Option<String>, own: &String| given.as_ref().unwrap_or(own).to_lowercase();
-            let (catalog, schema) = (place(&view.catalog, &name.catalog), place(&view.schema, &name.schema));
-            let context = Context { catalog, schema, ..outer.clone() };
+            let view_schema = Some((place(&view.catalog, &name.catalog), place(&view.schema, &name.schema)));
+            let context = Context { view_schema, ..outer.clone() };
             let blame =
                 |error: QueryError| QueryError::new(error.code, format!("in the view {name}: {}", error.message));
             let (query, mentions, context) = self.memory.run(|| parse_view(&view.sql, context)).map_err(blame)?;
@@ -187,9 +187,13 @@ fn wanted(mention: &Mention, context: &Context) -> Result<(TableName, Selection)
 }
 
 pub fn resolve(name: &Name, context: &Context) -> Result<TableName, SqlError> {
+    let (catalog, schema) = match &context.view_schema {
+        Some((catalog, schema)) => (catalog, schema),
+        None => (&context.catalog, &context.schema),
+    };
     let (catalog, schema, table) = match &name.0[..] {
-        [table] => (&context.catalog, &context.schema, table),
-        [schema, table] => (&context.catalog, &schema.name, table),
+        [table] => (catalog, schema, table),
+        [schema, table] => (catalog, &schema.name, table),
         [catalog, schema, table] => (&catalog.name, &schema.name, table),
         _ => return Err(SqlError::syntax(name.span(), "a table's name has at most a catalog and a schema before it")),
     };

@@ -60,6 +60,11 @@ pub trait Tables: Send + Sync {
     /// An error tells nothing that the query's user may not know.
     async fn pin(&self, name: &TableName, selection: &Selection) -> Result<Option<Arc<dyn TableProvider>>, QueryError>;
 
+    /// The groups of the query's user, in order. `None` if they are not known.
+    fn user_groups(&self) -> Option<Vec<String>> {
+        Some(Vec::new())
+    }
+
     /// A column that is not shown is in no listing and no `*`, and naming it is an error.
     fn shows_column(&self, _table: &TableName, _column: &str) -> bool {
         true

@@ -121,6 +121,12 @@ impl Rules {
         self.rule.iter().any(|rule| rule.names_group(group) && !reads_all(rule))
     }
 
+    /// The groups that this file puts a user in.
+    pub fn groups_of(&self, user: &str) -> Vec<&String> {
+        let has_user = |group: &&Group| group.users.iter().any(|pattern| matches_pattern(pattern, user));
+        self.group.iter().filter(has_user).map(|group| &group.name).collect()
+    }
+
     /// An admin sees everybody's results, so no rule could keep anything from one.
     pub fn of(&self, user: &User) -> Rights {
         if user.admin {
@@ -128,8 +134,7 @@ impl Rules {
             return Rights(vec![vec![Candidate { rule, is_certain: true }]]);
         }
         let names_user = |patterns: &[String]| patterns.iter().any(|pattern| matches_pattern(pattern, &user.name));
-        let own_groups = self.group.iter().filter(|group| names_user(&group.users)).map(|group| &group.name);
-        let groups: Vec<_> = own_groups.chain(user.groups.iter().flatten()).collect();
+        let groups: Vec<_> = self.groups_of(&user.name).into_iter().chain(user.groups.iter().flatten()).collect();
         let names_group =
             |patterns: &[String]| patterns.iter().any(|it| groups.iter().any(|name| matches_pattern(it, name)));
         let candidate = |rule: &Rule| {

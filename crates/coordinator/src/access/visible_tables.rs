@@ -10,6 +10,7 @@ use holdfast_catalog::{Alias, Catalogs, Plan, Request, Selection, TableName};
 use holdfast_net::User;
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_sql::{CatalogEntry, Definer, Tables, WriteTarget, is_own};
+use itertools::Itertools;
 use parking_lot::Mutex;
 
 use super::rules::{Right, Rights, Rules, Verdict};
@@ -186,6 +187,14 @@ impl Tables for VisibleTables<'_> {
         let matters = |alias: &Alias| self.rights.may_lose(Right::Write, table, alias);
         self.add_aliases(table, self.reach(&table.catalog).await.aliases_by_name(table, &matters).await?);
         Ok(())
+    }
+
+    fn user_groups(&self) -> Option<Vec<String>> {
+        let (of_file, of_token) = (self.rules.groups_of(&self.reader.name), &self.reader.groups);
+        // Without a token's word the provider may have the user in any group. The file alone is enough only if it has
+        // groups for this user, and tokens need not tell theirs anyway.
+        let are_known = of_token.is_some() || !of_file.is_empty() && !self.service.directory.requires_groups_claim();
+        are_known.then(|| of_file.into_iter().chain(of_token.iter().flatten()).cloned().sorted().dedup().collect())
     }
 
     fn shows_column(&self, table: &TableName, column: &str) -> bool {

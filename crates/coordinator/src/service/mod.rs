@@ -109,7 +109,7 @@ impl QueryService {
     /// Adds what a later request must show, to be let at the query.
     fn granted_to(&self, user: &User, access: Access) -> Access {
         let rules = self.access.borrow().clone();
-        let groups = user.group_fingerprints(|group| rules.name_group(group));
+        let groups = [access.groups, user.group_fingerprints(|group| rules.name_group(group))].concat();
         Access { clearance: user.clearance(), credential: user.credential, groups, ..access }
     }
 
@@ -139,7 +139,8 @@ impl QueryService {
             let rules = self.access.borrow().clone();
             let (own, restricting) =
                 (user.group_fingerprints(|_| true), user.group_fingerprints(|it| rules.restrict_group(it)));
-            groups.iter().all(|group| own.contains(group)) && restricting.iter().all(|group| groups.contains(group))
+            groups.iter().all(|group| own.contains(group) || *group == user.group_set_fingerprint())
+                && restricting.iter().all(|group| groups.contains(group))
         };
         user.admin
             || credential.is_some() && credential == user.credential

@@ -319,7 +319,8 @@ impl QueryService {
     ) -> Result<Planned, QueryError> {
         let tables = VisibleTables::new(self, &user).planned_at(seat);
         let locale = Locale(language.unwrap_or_default());
-        let planned = holdfast_planner::plan(&sql, &tables, &context, locale, &self.settings.planner, fleet).await?;
+        let mut planned =
+            holdfast_planner::plan(&sql, &tables, &context, locale, &self.settings.planner, fleet).await?;
         if serde_json::json!(planned.columns).to_string().len() > MAX_COLUMN_BYTES {
             let message =
                 format!("the names and types of the result's columns take over {} MiB", MAX_COLUMN_BYTES >> 20);
@@ -328,6 +329,7 @@ impl QueryService {
         let no_schema =
             |error| QueryError::new(ErrorCode::NotSupported, format!("the result has no Arrow form: {error}"));
         let context = if planned.access.has_barrier { self.without_probes(&user, &context)? } else { context };
+        planned.access.groups.extend(planned.reads_groups.then(|| user.group_set_fingerprint()));
         let acceptance = Acceptance {
             sql,
             context: if planned.change.is_some() { without_reader(&context) } else { context },

@@ -151,6 +151,12 @@ impl User {
         let groups = self.groups.iter().flatten().filter(|group| counts(group));
         groups.map(|group| Digest::of(group.as_bytes()).fingerprint()).collect()
     }
+
+    /// One fingerprint for the whole set of the token's groups.
+    pub fn group_set_fingerprint(&self) -> u64 {
+        let groups = std::collections::BTreeSet::from_iter(self.group_fingerprints(|_| true));
+        Digest::of(&Vec::from_iter(groups.into_iter().flat_map(u64::to_le_bytes))).fingerprint()
+    }
 }
 
 impl<S: Sync> FromRequestParts<S> for User {

@@ -33,7 +33,7 @@ pub(super) struct Provider {
     issuer: String,
     audience: String,
     user_claim: Option<String>,
-    groups_claim: Option<String>,
+    pub groups_claim: Option<String>,
     admin_group: Option<String>,
 }
 

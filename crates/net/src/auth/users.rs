@@ -110,6 +110,13 @@ impl Directory {
         }
     }
 
+    /// Whether the users file gives a `groups_claim`, which says that the provider's groups must never be missed.
+    pub fn requires_groups_claim(&self) -> bool {
+        self.0
+            .as_ref()
+            .is_some_and(|users| users.borrow().provider.as_ref().is_some_and(|it| it.groups_claim.is_some()))
+    }
+
     /// Fails unless the user may see the fleet's figures where access rules are in force. They add up what every query
     /// has scanned, and so tell what was pruned beneath a view.
     pub fn check_monitor(&self, user: &User) -> Result<(), QueryError> {

@@ -20,7 +20,7 @@ use crate::syntax::ast::{Ident, Query, Span};
 pub struct Expansion {
     pub view: View,
     pub query: Box<Query>,
-    /// The query's, but for the catalog and the schema.
+    /// The query's, with this view's `view_schema`.
     pub context: Context,
     pub tables: PinnedTables,
 }

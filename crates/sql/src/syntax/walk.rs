@@ -79,18 +79,31 @@ fn relation_children(kind: &RelationKind) -> Vec<Node<'_>> {
     }
 }
 
-/// Each name of a value in the query, at any depth.
-pub fn names(query: &Query) -> Vec<&Name> {
+/// Each expression in the query, at any depth.
+fn exprs(query: &Query) -> Vec<&ExprKind> {
     let (mut found, mut waiting) = (Vec::new(), vec![Node::Query(query)]);
     while let Some(node) = waiting.pop() {
         match node {
             Node::Query(query) => waiting.extend(query.ctes.iter().map(|cte| Node::Query(&cte.query))),
-            Node::Expr(Expr { kind: ExprKind::Name(name), .. }) => found.push(name),
+            Node::Expr(expr) => found.push(&expr.kind),
             _ => {}
         }
         waiting.extend(node.children());
     }
     found
+}
+
+/// Each name of a value in the query, at any depth.
+pub fn names(query: &Query) -> Vec<&Name> {
+    exprs(query)
+        .into_iter()
+        .filter_map(|expr| if let ExprKind::Name(name) = expr { Some(name) } else { None })
+        .collect()
+}
+
+/// Whether the query's own text calls this function anywhere.
+pub fn calls(query: &Query, function: &str) -> bool {
+    exprs(query).into_iter().any(|expr| matches!(expr, ExprKind::Call(call) if call.name.name == function))
 }
 
 /// Each mention of a table that is not a CTE, in the order of the text but for `FROM` coming first.

@@ -60,9 +60,8 @@ impl Parser<'_> {
                 Err(SqlError::not_supported(self.span(), format!("{} within a query", what.to_ascii_uppercase())))
             }
             what @ ("comment" | "analyze" | "refresh" | "call" | "grant" | "revoke" | "deny" | "copy" | "attach"
-            | "install" | "load" | "unload" | "vacuum" | "lock" | "pragma" | "delete" | "update" | "merge" | "truncate") => {
-                Err(SqlError::not_supported(self.span(), what.to_ascii_uppercase()))
-            }
+            | "install" | "load" | "unload" | "vacuum" | "lock" | "pragma" | "delete" | "update" | "merge"
+            | "truncate") => Err(SqlError::not_supported(self.span(), what.to_ascii_uppercase())),
             _ => Ok(()),
         }
     }
