@@ -57,6 +57,16 @@ def check_writes_in_flight(client: Client, answers: dict) -> None:
     assert json_rows(client, "SELECT query FROM in_flight ORDER BY 1") == [[id] for id in complete]
 
 
+def check_rows(client: Client, answers: dict) -> None:
+    """Tables and views give the same rows. Only the estimate from a stored `qdigest` may move, within its accuracy."""
+    for sql, rows in answers["rows"].items():
+        if "value_at_quantile" in sql:
+            # The accuracy is a hundredth of the ranks, and the values are spread evenly over 2,010.
+            assert dict(json_rows(client, sql)) == pytest.approx(dict(rows), abs=20), sql
+        else:
+            assert json_rows(client, sql) == rows, sql
+
+
 def contents(client: Client, table: str) -> Counter:
     return Counter(map(repr, json_rows(client, f"SELECT * FROM {table}")))
 
@@ -73,8 +83,7 @@ def test_what_an_earlier_build_has_stored_opens_whole(release, ledger, tmp_path)
             client = up.client()
             check_ended_queries(client, answers)
             check_writes_in_flight(client, answers)
-            for sql, rows in answers["rows"].items():
-                assert json_rows(client, sql) == rows, sql
+            check_rows(client, answers)
             before = {table: contents(client, table) for table in answers["tables"]}
             for table, rows in before.items():
                 assert json_rows(client, f"INSERT INTO {table} SELECT * FROM {table}") == [[rows.total()]]
