@@ -8,7 +8,7 @@ from collections.abc import Iterator
 import pytest
 from playwright.sync_api import Locator, Page, expect, sync_playwright
 
-from harness import paths
+from harness import paths, wait_until
 from harness.cluster import DISTRIBUTE
 from harness.cluster.security import Security
 
@@ -72,10 +72,24 @@ def test_the_first_page_tells_a_saturated_fleet_from_an_idle_one_and_keeps_its_r
     expect(figure(page, "Dashboards' p95")).to_contain_text(re.compile(r"\d m?sad hoc –; this coordinator's only"))
     expect(page.locator("[data-series=Notices] .bars")).to_be_visible()
 
-    total = json.loads(client.request("GET", "/v1/cluster/trends", url=other.url).body)["periods"][2]["total"]
+    def total_after(seconds: float) -> dict:
+        def probe() -> dict | None:
+            total = json.loads(client.request("GET", "/v1/cluster/trends", url=other.url).body)["periods"][2]["total"]
+            return total if total["observed_seconds"] > seconds else None
+
+        return wait_until(probe, "a later sample")
+
+    total = total_after(0)
     assert elapsed_ms <= total["dashboard"]["p95_ms"] <= max(1, 1.05 * elapsed_ms)
-    assert total["observed_seconds"] / 2 < total["cost"] < 3 * total["observed_seconds"]
+    assert 0 < total["cost"] < 3 * total["observed_seconds"]
     assert total["cost_on_demand"] == pytest.approx(4 * total["cost"])
+
+    # From now on the fleet is one core, which costs 1 a second.
+    for worker in drained, killed:
+        cluster.wait_until_gone(worker)
+    first = total_after(total_after(0)["observed_seconds"])
+    last = total_after(first["observed_seconds"])
+    assert last["cost"] - first["cost"] == pytest.approx(last["observed_seconds"] - first["observed_seconds"])
 
 
 def test_the_editor_pages_through_a_result_and_downloads_all_of_it(page, new_cluster, tpch, tpch_oracle):

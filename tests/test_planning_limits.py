@@ -35,9 +35,11 @@ def assert_is_answered_in_time(cluster: Cluster, sql: str) -> None:
     """By the time that the coordinator computes, which a busy machine does not stretch."""
     [coordinator] = cluster.coordinators
     before = coordinator.cpu_seconds()
-    assert Submission(cluster.urls()[0], sql).wait(2 * PLANNING_SECONDS) in (201, 400)
-    assert coordinator.cpu_seconds() - before < PLANNING_SECONDS + 3
-    assert happens(lambda: not is_computing(coordinator.pid), 10)
+    assert Submission(cluster.urls()[0], sql).wait() in (201, 400)
+    answered = coordinator.cpu_seconds()
+    assert answered - before < PLANNING_SECONDS + 3
+    wait_until(lambda: not is_computing(coordinator.pid), "the planning to stop")
+    assert coordinator.cpu_seconds() - answered < 10
 
 
 def copies_of_a_literal(length: int, branches: int) -> str:

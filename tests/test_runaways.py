@@ -7,8 +7,9 @@ from pathlib import Path
 
 import pytest
 
-from harness import Client, Cluster, QueryFailed, tpc, wait_until
+from harness import Client, Cluster, Node, QueryFailed, tpc, wait_until
 from harness.cluster import DISTRIBUTE
+from harness.known_issues import is_computing
 from harness.system.process import memory_bytes
 
 MIB = 1 << 20
@@ -86,19 +87,25 @@ def start_burning(cluster: Cluster, sql: str) -> str:
     return query
 
 
-def assert_stops(cluster: Cluster) -> None:
-    """By CPU time, which a loaded machine does not stretch."""
-    worker = cluster.workers[0]
-    wait_until(lambda: worker.metric("running_attempts") == 0, "the worker to be told")
-    told = worker.cpu_seconds()
+def assert_comes_to_rest(node: Node, told_cpu_seconds: float) -> None:
+    """Waits until no thread of the node wants a core, which may cost it a second of CPU time since it was told to stop.
+
+    CPU time alone would not show rest: on a busy machine a thread that still computes may get next to none.
+    """
 
     def rests() -> bool:
-        before = worker.cpu_seconds()
-        time.sleep(1)
-        assert worker.cpu_seconds() - told < 1
-        return worker.cpu_seconds() - before < 0.05
+        before = node.cpu_seconds()
+        wants_a_core = any(is_computing(node.pid) for _ in range(2))
+        assert node.cpu_seconds() - told_cpu_seconds < 1
+        return not wants_a_core and node.cpu_seconds() - before < 0.05
 
-    wait_until(rests, "the worker to rest")
+    wait_until(rests, f"{node} to rest")
+
+
+def assert_stops(cluster: Cluster) -> None:
+    worker = cluster.workers[0]
+    wait_until(lambda: worker.metric("running_attempts") == 0, "the worker to be told")
+    assert_comes_to_rest(worker, worker.cpu_seconds())
     assert cluster.client().query(COUNT).rows == [(23,)]
 
 
@@ -145,8 +152,7 @@ def test_a_cancel_on_any_coordinator_stops_the_planning_of_a_query_that_is_not_a
 
         told = planner.cpu_seconds()
         assert submission.result().json()["error"]["code"] == "CANCELLED"
-    time.sleep(2)
-    assert planner.cpu_seconds() - told < 1
+    assert_comes_to_rest(planner, told)
     assert cluster.client().request("GET", "/v1/queries/slow").status == 404
 
 

@@ -3,6 +3,7 @@
 import random
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pytest
 
@@ -18,6 +19,8 @@ ENDLESS = "SELECT max(a.l_partkey + b.l_suppkey + {}) FROM lineitem a, lineitem 
 # One step of it computes for minutes.
 NEVER_YIELDS = "SELECT max(strpos(rpad(n_name, 900000, 'a'), rpad('a', 99999, 'a') || 'b', 2 + {})) FROM nation"
 NO_CACHES = {"cache_memory": "1MiB", "cache_disk": 0}
+# The waits that grow on a busy machine. Time for which the kernel keeps a task off a core counts as `stages_ms`.
+STRETCHED_BY_LOAD = ("planning_ms", "ledger_ms", "stages_ms")
 
 
 @pytest.fixture
@@ -71,15 +74,25 @@ def test_a_small_dashboard_overtakes_large_ones_on_a_slow_store_and_their_time_i
     proxy.set(bytes_per_s=3e6)
     large = [client.submit(LARGE.format(number), query_class="dashboard")["id"] for number in range(30)]
 
-    client.query(SMALL, query_class="dashboard")
-    assert sum(client.status(query)["state"] == "complete" for query in large) < 15
+    small = client.query(SMALL, query_class="dashboard").id
     client.wait_for(large[0], lambda status: status["waiting_for"] == "store" or status["state"] == "complete")
 
+    def age_if_mostly_waited(query: str) -> int | None:
+        waits = waits_of(client, query)
+        return age_ms if waits["store_ms"] + waits["slots_ms"] > (age_ms := sum(waits.values())) / 2 else None
+
+    def ended_at_us(query: str) -> int:
+        status = client.wait_ended(query)
+        return status["accepted_at_us"] + 1000 * status["elapsed_ms"]
+
+    ages_ms = {it: wait_until(partial(age_if_mostly_waited, it), "it to have waited") for it in (large[0], large[-1])}
     proxy.set()
-    for query in (large[0], large[-1]):
+    assert sum(ended_at_us(query) <= ended_at_us(small) for query in large) < 15
+    for query, age_ms in ages_ms.items():
         elapsed_ms, waits = client.wait_ended(query)["elapsed_ms"], waits_of(client, query)
         assert abs(sum(waits.values()) - elapsed_ms) <= 2
-        assert waits["store_ms"] + waits["slots_ms"] > elapsed_ms / 2
+        assert waits["store_ms"] + waits["slots_ms"] > age_ms / 2
+        assert waits["store_ms"] + waits["slots_ms"] > (elapsed_ms - sum(waits[it] for it in STRETCHED_BY_LOAD)) / 2
     assert waits_of(client, large[0])["store_ms"] > 0
 
 
@@ -124,9 +137,9 @@ def test_a_full_store_costs_insurance_and_only_pages_wait(new_cluster, tpch, ser
     tpch_oracle.check(grouped, client.query(grouped))
     assert proxy.count("refused_writes") > 0
     assert client.wait_for(export, lambda status: status["waiting_for"] == "store")["pages"] == 0
-    # It reads no other stage, so none of its time may be put down to one.
-    waits = client.wait_for(export, lambda status: status["waits"]["store_ms"] > 5000)["waits"]
-    assert waits["stages_ms"] < waits["store_ms"] / 10
+    # It reads no other stage, so none of its wait may be put down to one. Time for which the kernel kept it off a core
+    # while it still computed does count as that, and takes a longer wait to outweigh.
+    client.wait_for(export, lambda it: it["waits"]["store_ms"] > max(5000, 10 * it["waits"]["stages_ms"]), "its wait")
 
     proxy.set()
     tpch_oracle.check(EXPORT, client.result(export))

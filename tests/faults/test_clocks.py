@@ -23,6 +23,8 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
 }
 """
 SQL = "SELECT o_orderkey, o_comment FROM orders WHERE o_orderkey < 20000"
+# How far the ledger's clock may be ahead of real time: 2 s for a coordinator that wakes, and a heartbeat or two.
+CLOCK_SLACK_SECONDS = 3
 
 
 @pytest.fixture(params=[25, -25], ids=["ahead", "behind"])
@@ -82,15 +84,20 @@ def test_a_takeover_does_not_use_up_the_time_limit(new_cluster, tpch, add_skewed
 
 
 def test_limits_and_expiry_still_come_when_only_a_skewed_coordinator_is_left(new_cluster, tpch, add_skewed):
-    cluster = new_cluster(tpch, coordinator={"time_limit_seconds": 3, "retention_seconds": 5}).start(1, 0)
-    client = cluster.client(patience=30)
+    cluster = new_cluster(tpch, coordinator={"time_limit_seconds": 3}).start(1, 0)
+    client, began = cluster.client(), time.monotonic()
     query = client.submit("SELECT count(*) FROM nation WHERE n_name > 'B'")["id"]
     cluster.coordinators[0].kill()
-    add_skewed(cluster)
+    successor = add_skewed(cluster)
 
     status = client.wait_ended(query)
-    assert "time limit" in status["error"]["message"] and 3000 <= status["elapsed_ms"] < 30_000
-    wait_until(lambda: client.request("GET", f"/v1/queries/{query}").status == 410, "its expiry", timeout=30)
+    assert "time limit" in status["error"]["message"]
+    assert 3 <= status["elapsed_ms"] / 1000 < time.monotonic() - began + CLOCK_SLACK_SECONDS
+
+    # The retention is short only from here on, so that the status cannot expire before it has been read.
+    successor.kill()
+    add_skewed(cluster, retention_seconds=5)
+    wait_until(lambda: client.request("GET", f"/v1/queries/{query}").status == 410, "its expiry")
 
 
 def test_the_ledgers_scratch_files_age_by_the_clock_that_dates_them(new_cluster, tpch, add_skewed):
@@ -161,15 +168,16 @@ def test_a_coordinator_that_wakes_ages_nothing_that_its_replacement_began(new_cl
     client, began = Client([new.url]), time.monotonic()
     ended, waiting = (client.submit(SQL)["id"] for _ in range(2))
     client.cancel(ended)
+    # Only after this does "active" mean a new heartbeat, and not the one from before the pause.
+    wait_until(lambda: client.nodes()[old.id]["state"] != "active", "its silence to be noticed")
     old.thaw()
-    wait_until(lambda: client.nodes()[old.id]["state"] == "active", "its heartbeat")
-    time.sleep(1)
+    cluster.wait_ready()
     new.kill()
 
     # What the replacement began is now up to the one that woke.
     client = Client([old.url])
-    assert client.wait_ended(waiting)["elapsed_ms"] < (time.monotonic() - began + 3) * 1000
-    assert time.monotonic() - began > seconds - 3
+    assert client.wait_ended(waiting)["elapsed_ms"] < (time.monotonic() - began + CLOCK_SLACK_SECONDS) * 1000
+    assert time.monotonic() - began > seconds - CLOCK_SLACK_SECONDS
     wait_until(lambda: client.request("GET", f"/v1/queries/{ended}").status == 410, "its expiry")
     assert time.monotonic() - began > seconds
 

@@ -1,6 +1,6 @@
 """Two faults at once. Every query still ends and frees its slots, and only what was lost is done again."""
 
-import time
+import re
 
 import pytest
 
@@ -27,6 +27,17 @@ def start_endless(cluster: Cluster, owner: Node) -> tuple[str, Node]:
 
 def wait_until_idle(worker: Node, timeout: float) -> None:
     wait_until(lambda: not worker.metric("running_attempts"), "the task to stop", timeout)
+
+
+def let_age(owner: Node, query: str, seconds: float) -> None:
+    """Waits until the owner's scheduler has counted so much more time for a query, which must stay live meanwhile."""
+    client = Client([owner.url])
+
+    def age_ms(status: dict) -> int:
+        return sum((status["waits"] or {}).values())
+
+    goal_ms = age_ms(client.wait_for(query, age_ms, "its age")) + 1000 * seconds
+    client.wait_for(query, lambda status: age_ms(status) >= goal_ms, f"{seconds} s more of its age")
 
 
 def test_a_cancel_stops_the_tasks_of_a_query_whose_owner_has_vanished(new_cluster, tpch):
@@ -68,11 +79,12 @@ def test_a_gap_in_the_fleet_that_has_closed_fails_no_waiting_query(new_cluster, 
     first, worker = start_endless(cluster, owner)
     waiting = client.submit("SELECT count(*) FROM nation")["id"]
     worker.freeze()
-    wait_until(lambda: owner.events("worker_suspected"), "the gap")
-    time.sleep(0.5)
+    wait_until(lambda: client.nodes()[worker.id]["state"] == "suspect", "the gap")
+    let_age(owner, waiting, 0.5)
     worker.thaw()
+    cluster.wait_ready()
 
-    time.sleep(stall + 2)
+    let_age(owner, waiting, stall + 2)
     client.cancel(first)
 
     assert client.result(waiting).rows == [(25,)]
@@ -119,11 +131,18 @@ def test_losing_the_owner_with_every_worker_late_in_a_chain_repeats_no_saved_sta
     assert {attempt.stage for attempt in profile.attempts} == {profile.stages[-1]["id"]}
 
 
+def appends(coordinator: Node) -> int:
+    """How many records its scheduler has added to queries' logs."""
+    metrics = Client([coordinator.url]).request("GET", "/metrics").body.decode()
+    return sum(map(int, re.findall(r'holdfast_ledger_append_seconds_count\{outcome="written"\} (\d+)', metrics)))
+
+
 def test_tasks_that_run_again_are_counted_when_their_owner_is_lost_with_them(stalled_scan, tpch_oracle):
     scan = stalled_scan("lineage")
     owner = scan.cluster.coordinators[0]
-    # Launches reach the ledger once a second.
-    time.sleep(3)
+    # Launches reach the ledger with a checkpoint. The next one may have been drawn up already, so wait for two.
+    before = appends(owner)
+    wait_until(lambda: appends(owner) >= before + 2, "the launches to be in the ledger")
     owner.kill()
     scan.holder.kill()
 
@@ -148,13 +167,15 @@ def test_work_that_rests_on_an_unrepeatable_output_outlives(
     wait_until(lambda: proxy.count("held /lineitem/11.parquet"), "the scan of lineitem")
     cluster.add_worker()
     # The stalled task is the work at stake, and is now worth more than any pause that is not a death.
-    time.sleep(10)
+    let_age(owner, query, 10)
 
     holder.kill() if fault == "a death" else holder.freeze()
     if fault == "a pause and a takeover":
         owner.kill()
-    wait_until(lambda: peer.events("worker_suspected"), "the silence to be noticed")
-    time.sleep(2)
+        Client([peer.url]).wait_for(query, lambda status: status["owner"] == peer.id, "the takeover")
+        owner = peer
+    wait_until(lambda: Client([owner.url]).nodes()[holder.id]["state"] != "active", "the silence to be noticed")
+    let_age(owner, query, 2)
     if holder.alive:
         holder.thaw()
     proxy.release()

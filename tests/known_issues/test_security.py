@@ -4,8 +4,8 @@ import contextlib
 import json
 import os
 import resource
+import select
 import socket
-import time
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
@@ -179,6 +179,7 @@ def test_requests_that_wait_for_room_do_not_fill_the_memory_with_their_logs(new_
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/security-strangers-fill-the-backlog.md")
 def test_a_user_does_not_wait_behind_the_silent_connections_of_a_stranger(new_cluster, tables, tmp_path):
+    """A stranger is evicted after a second, so a user who is answered before any eviction has not waited for one."""
     with scene(), contextlib.ExitStack() as stack:
         (tmp_path / "users").write_text(f"[[user]]\nname = 'ann'\ntoken_sha256 = '{'0' * 64}'")
         options = {"coordinator": {"users": tmp_path / "users"}, "env": {"HOLDFAST_CLUSTER_SECRET": "x" * 32}}
@@ -186,12 +187,13 @@ def test_a_user_does_not_wait_behind_the_silent_connections_of_a_stranger(new_cl
         address = ("127.0.0.1", urlsplit(coordinator.url).port)
         resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
         coordinator.freeze()
+        hang_ups = select.poll()
         for _ in range(3000):
             stranger = stack.enter_context(socket.socket())
             stranger.setblocking(False)
             stranger.connect_ex(address)
-        started = time.monotonic()
+            hang_ups.register(stranger, select.POLLRDHUP)
         coordinator.thaw()
         assert requests.get(f"{coordinator.url}/v1/health", timeout=120).ok
-        waited = time.monotonic() - started
-    assert waited < 0.9
+        evicted = len(hang_ups.poll(0))
+    assert evicted == 0
