@@ -429,6 +429,15 @@ def test_equality_deletes_apply_to_older_rows_in_their_scope(lake):
     assert lake.rows(table, "SELECT count(*) FROM {}") == [(9,)]
 
 
+def test_an_equality_delete_tells_apart_texts_that_are_not_utf8(lake):
+    keys = pa.array([b"a", b"m\xfc", b"m\xe4", b"z"]).view(pa.string())
+    rows = numbered(range(4), key=keys)
+    table = lake.create(rows.schema)
+    table.append(rows)
+    delete_equal(table, {"key": keys.take([0, 1, 3])})
+    assert lake.rows(table, "SELECT id, key FROM {}") == [(2, "m\ufffd")]
+
+
 def test_upserts_of_many_commits_leave_the_last_row_of_each_key(lake):
     def rows(ids):
         return numbered(ids, part=[id % 2 for id in ids], key=[id % 10 for id in ids])

@@ -490,3 +490,40 @@ def test_an_iceberg_tables_data_without_its_metadata_is_refused(new_cluster, tmp
     assert client.query("TABLE plain").rows == [(1,)]
     with pytest.raises(QueryFailed, match="without its metadata"):
         client.query("TABLE iceberg")
+
+
+def in_two_levels(file: File, marks_entries: bool) -> bytes:
+    """Drops the middle level of each list, as Spark's `writeLegacyFormat` does where items cannot be NULL."""
+    repetition, name, annotation, repeated, map_key_value = 3, 4, 6, 2, 2
+    for position, element in reversed(list(enumerate(file.schema))):
+        if element[name][1] == b"list":
+            del file.schema[position]
+            file.schema[position] |= {repetition: [I32, repeated], name: [BINARY, b"array"]}
+        elif element[name][1] == b"key_value" and marks_entries:
+            element[annotation] = [I32, map_key_value]
+    return bytes(file)
+
+
+def test_arrays_of_maps_in_two_levels_are_read_at_any_depth(new_cluster, tmp_path):
+    def array(item: pa.DataType) -> pa.DataType:
+        return pa.list_(pa.field("element", item, nullable=False))
+
+    maps, values = array(pa.map_(pa.int32(), pa.int32())), [[[(1, 2), (3, None)], []], [], None]
+    columns = {
+        "id": [1, 2, 3],
+        "g": pa.array(values, maps),
+        "in_array": pa.array([values[:2], [], None], array(maps)),
+        "in_row": pa.array([{"g": it} for it in values], pa.struct({"g": maps})),
+        "in_map": pa.array([[(7, it)] for it in values], pa.map_(pa.int32(), maps)),
+        "numbers": pa.array([[[1, 2], []], [], None], array(array(pa.int32()))),
+        "records": pa.array([[[{"n": 1}], []], [], None], array(array(pa.struct({"n": pa.int32()})))),
+    }
+    write(tmp_path / "tables/modern/0.parquet", columns)
+    for table in ("marked", "unmarked"):
+        legacy = in_two_levels(File(columns, store_schema=False), marks_entries=table == "marked")
+        write(tmp_path / "tables" / table / "0.parquet", columns).write_bytes(legacy)
+    client = new_cluster(tmp_path / "tables").start(1, 1).client()
+    for table in ("marked", "unmarked"):
+        assert client.query(f"SELECT g[1][1], in_array[1][1][1] FROM {table} WHERE id = 1").rows == [(2, 2)]
+        for sql in ("DESCRIBE {}", "SELECT * FROM {} ORDER BY id"):
+            assert client.query(sql.format(table)).rows == client.query(sql.format("modern")).rows

@@ -1,5 +1,5 @@
-# A valid file with an array of maps in Parquet's old two-level layout fails with `CORRUPT_FILE`
-Kind: promise. State: open.
+# A valid file with an array of maps in Parquet's old two-level layout failed with `CORRUPT_FILE`
+Kind: promise. State: fixed.
 
 **Found by** a tester of the connectors.
 
@@ -7,6 +7,7 @@ Kind: promise. State: open.
 
 **Cause.** The Parquet library refuses a map that is itself repeated.
 
-**Fix.** Not tried. The footer's schema would have to be given its third level before the library sees it. Write the file again without that setting.
+**Fix.** The footer's schema gets its third level before the library sees it (`crates/tables/src/stored_schema.rs`). Two-level lists of
+lists get it too, or a list of lists of maps would gain a row in between. The levels in the pages do not change.
 
-**Test.** `tests/known_issues/test_tables.py::test_an_array_of_maps_in_two_levels_is_read`
+**Test.** `tests/test_messy_files.py::test_arrays_of_maps_in_two_levels_are_read_at_any_depth`

@@ -13,6 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_tables::error::{Result, corrupt, decoding, internal};
 use holdfast_tables::file::{DataFile, DeleteKind, Deletes, Format, PinnedFile};
 use holdfast_tables::footer::{Footers, RowGroup};
+use holdfast_tables::invalid_text::bytes_column;
 use holdfast_tables::memory::{ReadMemory, Reading};
 use holdfast_tables::schema::{TableColumn, schema_of};
 use moka::future::Cache;
@@ -122,10 +123,13 @@ impl DeleteFiles {
 
     async fn read_positions(&self, file: &Arc<PinnedFile>) -> Result<Arc<Positions>> {
         let column = |key, name, data_type| TableColumn::by_name(key, Field::new(name, data_type, false));
-        let columns = [column(0, "file_path", DataType::Utf8View), column(1, "pos", DataType::Int64)].into();
-        let add = |positions: &mut HashMap<String, RoaringTreemap>, _, batch: &RecordBatch| {
+        let columns = [column(0, "file_path", DataType::BinaryView), column(1, "pos", DataType::Int64)].into();
+        let name = file.clone();
+        let add = move |positions: &mut HashMap<String, RoaringTreemap>, _, batch: &RecordBatch| {
             let rows = batch.column(1).as_primitive::<Int64Type>().values();
-            for (path, row) in batch.column(0).as_string_view().iter().flatten().zip(rows) {
+            // A path that is not UTF-8 is damage. With its bytes replaced it would match no file, and its rows would return.
+            let paths = batch.column(0).as_binary_view().clone().to_string_view().map_err(|it| corrupt(&name, it))?;
+            for (path, row) in paths.iter().flatten().zip(rows) {
                 match positions.get_mut(path) {
                     Some(rows) => _ = rows.insert(*row as u64),
                     None => _ = positions.insert(path.to_owned(), [*row as u64].into()),
@@ -144,6 +148,8 @@ impl DeleteFiles {
         file: &OpenFile,
         row_group: RowGroup,
     ) -> Result<BooleanBuffer> {
+        // Keys that differ only in bytes that are not UTF-8 would be equal as text, and delete each other's rows.
+        let columns = &columns.iter().map(bytes_column).collect();
         let tables = self.tables(deletes, columns).await?;
         let file = OpenFile::new(columns.clone(), file.data.clone(), file.footer.clone())?;
         let reader = Wanted::new(file.clone(), row_group, &self.columns).fetch().await?;
@@ -202,7 +208,7 @@ impl DeleteFiles {
         files: &[Arc<PinnedFile>],
         columns: &Arc<[TableColumn]>,
         mut state: T,
-        add: fn(&mut T, usize, &RecordBatch) -> Result<()>,
+        add: impl Fn(&mut T, usize, &RecordBatch) -> Result<()> + Clone + Send + 'static,
     ) -> Result<T> {
         let Some(first) = files.first() else { return Ok(state) };
         let (reading, room) = (self.memory.reading(first), &Semaphore::new(FETCHED_BYTES as usize));
@@ -221,6 +227,7 @@ impl DeleteFiles {
         };
         let mut fetched = stream::iter(Vec::from_iter(row_groups)).map(fetch).buffer_unordered(CONCURRENT_READS);
         while let Some((number, reader, _room)) = fetched.try_next().await? {
+            let add = add.clone();
             state =
                 fold(&reading, &opened[number], reader, state, move |state, batch| add(state, number, batch)).await?;
         }

@@ -7,6 +7,7 @@ use parquet::file::metadata::{
 };
 
 use crate::footer::{RowGroup, byte_range};
+use crate::stored_schema::with_three_level_lists;
 use crate::thrift::{BINARY, BYTE, FALSE, I16, I32, I64, LIST, STRUCT, TRUE, Thrift};
 
 /// The decoder recurses once for each. A list or a map takes two.
@@ -22,8 +23,9 @@ pub fn decode(footer: &[u8]) -> Result<ParquetMetaData> {
     if schema_levels(footer).ok_or_else(|| malformed("its schema is malformed"))? > MOST_LEVELS {
         return Err(malformed(format!("its schema has more than {MOST_LEVELS} levels")));
     }
+    let schema = with_three_level_lists(ParquetMetaDataReader::decode_schema(footer)?)?;
     // The decoder then passes over any second schema, which has not been measured.
-    let options = ParquetMetaDataOptions::new().with_schema(ParquetMetaDataReader::decode_schema(footer)?);
+    let options = ParquetMetaDataOptions::new().with_schema(schema);
     without_absent_dictionaries(ParquetMetaDataReader::decode_metadata_with_options(footer, Some(&options))?)
 }
 

@@ -19,6 +19,7 @@ use datafusion::physical_optimizer::pruning::{PruningPredicate, PruningPredicate
 use datafusion::scalar::ScalarValue;
 
 use crate::convert::cast_exactly;
+use crate::invalid_text;
 use crate::schema::null;
 
 /// What is known of one column in each of several containers of rows. NULL means unknown.
@@ -123,6 +124,8 @@ impl Bounds {
 pub struct Pruner {
     schema: SchemaRef,
     predicates: Vec<Arc<PruningPredicate>>,
+    /// Whether a predicate needs the bounds of text widened. See [`invalid_text::is_sensitive`].
+    widens_text: bool,
 }
 
 impl Pruner {
@@ -132,12 +135,14 @@ impl Pruner {
             let filter = hide_disordering_casts(filter.clone(), schema).ok()?;
             PruningPredicateBuilder::new().with_file_schema(schema.clone()).build(filter)
         };
-        Self { schema: schema.clone(), predicates: filters.into_iter().filter_map(build).collect() }
+        let predicates: Vec<_> = filters.into_iter().filter_map(build).collect();
+        let widens_text = predicates.iter().any(|predicate| invalid_text::is_sensitive(predicate.orig_expr()));
+        Self { schema: schema.clone(), predicates, widens_text }
     }
 
     /// The same pruner, but it asks only for the bounds of the first `columns`. The others count as unknown.
     pub fn of_first_columns(&self, columns: usize) -> Self {
-        Self { schema: Arc::new(Schema::new(&self.schema.fields()[..columns])), predicates: self.predicates.clone() }
+        Self { schema: Arc::new(Schema::new(&self.schema.fields()[..columns])), ..self.clone() }
     }
 
     /// Whether bounds can say nothing about any of the filters.
@@ -156,12 +161,14 @@ impl Pruner {
         let guarantees = self.predicates.iter().flat_map(|predicate| predicate.literal_guarantees());
         let name = self.schema.field(column).name();
         let required = guarantees.filter(move |found| found.guarantee == Guarantee::In && found.column.name == *name);
+        let required = required.filter(|found| !found.literals.iter().any(invalid_text::may_be_replaced));
         required.map(|found| found.literals.iter().collect())
     }
 
     /// Which containers may hold a passing row. `bounds` is asked only for the columns that matter, by their position.
     pub fn keep(&self, rows: &UInt64Array, bounds: impl Fn(usize) -> Bounds) -> Vec<bool> {
         let known = vec![OnceCell::new(); self.schema.fields().len()];
+        let bounds = |column| invalid_text::widened(bounds(column), self.widens_text);
         let containers = Containers { schema: &self.schema, rows, bounds, known };
         let mut keep = vec![true; rows.len()];
         // A predicate can fail on a bound, by overflow for one, although no row would make it fail. It then says nothing.

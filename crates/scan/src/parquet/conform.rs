@@ -6,6 +6,7 @@ use arrow::array::{Array, ArrayRef, AsArray, ListArray, MapArray, StructArray, n
 use arrow::datatypes::{DataType, Fields};
 use arrow::error::ArrowError;
 use holdfast_tables::convert::cast_exactly;
+use holdfast_tables::invalid_text::to_text;
 use holdfast_tables::schema::Identity;
 
 /// Struct fields are matched by identity at every depth. A cast would match them by name or position, and so give a
@@ -14,6 +15,7 @@ pub fn conform(array: &ArrayRef, target: &DataType, identity: &Identity) -> Resu
     use DataType::*;
     Ok(match (array.data_type(), target, identity.children.as_slice()) {
         (Null, ..) => new_null_array(target, array.len()),
+        (Binary | LargeBinary | BinaryView, Utf8 | Utf8View, _) => to_text(array, target)?,
         (Struct(_), Struct(fields), children) => Arc::new(conform_struct(array.as_struct(), fields, children)?),
         (List(_), List(item), [child]) => {
             let list = array.as_list::<i32>();

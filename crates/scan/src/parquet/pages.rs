@@ -7,6 +7,7 @@ use arrow::array::ArrayRef;
 use arrow::buffer::BooleanBuffer;
 use holdfast_tables::error::{Result, decoding};
 use holdfast_tables::footer::{Footer, RowGroup, byte_range};
+use holdfast_tables::invalid_text::bytes_reader;
 use holdfast_tables::page_index::PageIndex;
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{
@@ -81,14 +82,21 @@ impl SomePages {
     /// At least one of `rows` must be among those that it was fetched for. The others get arbitrary values.
     pub fn block(&self, rows: Range<usize>) -> Result<Arc<Block>> {
         let present = self.rows.slice(rows.start, rows.len());
-        let values = decoding(&self.footer.file, || self.decode(rows.start, &present))?;
+        let decode = |reader| self.decode(reader, rows.start, &present);
+        let as_bytes = |error| decode(bytes_reader(&self.reader, self.field).ok_or(error)?);
+        let values = decoding(&self.footer.file, || decode(self.reader.clone()).or_else(as_bytes))?;
         Ok(Arc::new(Block::sparse(self.footer.as_meant(self.field, &values)?, &present)))
     }
 
-    fn decode(&self, first_row: usize, present: &BooleanBuffer) -> Result<ArrayRef, ParquetError> {
+    fn decode(
+        &self,
+        reader: ArrowReaderMetadata,
+        first_row: usize,
+        present: &BooleanBuffer,
+    ) -> Result<ArrayRef, ParquetError> {
         let runs = present.set_slices().map(|(start, end)| first_row + start..first_row + end);
         let count = present.count_set_bits();
-        let mut decoder = ParquetRecordBatchReaderBuilder::new_with_metadata(self.chunks.clone(), self.reader.clone())
+        let mut decoder = ParquetRecordBatchReaderBuilder::new_with_metadata(self.chunks.clone(), reader)
             .with_row_groups(vec![self.row_group.index])
             .with_projection(ProjectionMask::roots(self.reader.parquet_schema(), [self.field]))
             .with_row_selection(RowSelection::from_consecutive_ranges(runs, self.rows.len()))

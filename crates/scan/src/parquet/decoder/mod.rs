@@ -38,13 +38,13 @@ pub struct Decoder {
 impl Decoder {
     pub fn new(footer: Arc<Footer>, row_group: &RowGroup, field: usize, chunks: Chunks) -> Result<Self> {
         dropped_parts::refuse(&footer, row_group, field, &chunks)?;
-        let source = Source { reader: footer.narrow_reader().clone(), row_group: row_group.index, field, chunks };
+        let mut source = Source { reader: footer.narrow_reader().clone(), row_group: row_group.index, field, chunks };
         let is_flat = !footer.fields()[field].data_type().is_nested();
+        let open = |source: &Source| DictionaryPages::open(source, footer.first_leaf(field));
         let mut dictionary = None;
         if is_flat
             && footer.chunks(row_group, field).iter().all(is_dictionary_encoded)
-            && let Some((pages, values)) =
-                decoding(&footer.file, || DictionaryPages::open(&source, footer.first_leaf(field)))?
+            && let Some((pages, values)) = decoding(&footer.file, || source.as_text_or_bytes(open))?
         {
             let values = footer.as_meant(field, &values)?;
             dictionary = Some((pages, decoding(&footer.file, || Codebook::new(values))?));
@@ -68,17 +68,19 @@ impl Decoder {
     }
 
     fn values(&mut self, rows: Range<usize>) -> Result<ArrayRef, ParquetError> {
-        let mut decoder = match self.general.take() {
-            Some((decoder, next)) if next == rows.start => decoder,
-            _ => {
-                let rest = [RowSelector::skip(rows.start), RowSelector::select(self.source.rows() - rows.start)];
-                let selection = (rows.start > 0).then(|| rest.to_vec().into());
-                self.source.decoder(&|leaf| self.source.pages(leaf), rows.len(), selection)?
-            }
-        };
-        let values = next_array(&mut decoder, rows.len())?;
-        self.general = Some((decoder, rows.end));
-        Ok(values)
+        self.source.as_text_or_bytes(|source| {
+            let mut decoder = match self.general.take() {
+                Some((decoder, next)) if next == rows.start => decoder,
+                _ => {
+                    let rest = [RowSelector::skip(rows.start), RowSelector::select(source.rows() - rows.start)];
+                    let selection = (rows.start > 0).then(|| rest.to_vec().into());
+                    source.decoder(&|leaf| source.pages(leaf), rows.len(), selection)?
+                }
+            };
+            let values = next_array(&mut decoder, rows.len())?;
+            self.general = Some((decoder, rows.end));
+            Ok(values)
+        })
     }
 }
 

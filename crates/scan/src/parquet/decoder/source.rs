@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use holdfast_tables::invalid_text::bytes_reader;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReader, RowGroups, RowSelection};
 use parquet::arrow::{ProjectionMask, parquet_to_arrow_field_levels};
 use parquet::basic::Compression;
@@ -31,6 +32,14 @@ impl Source {
 
     pub fn rows(&self) -> usize {
         self.metadata().num_rows() as usize
+    }
+
+    /// Runs `decode`. If that fails on a field with text, it runs again with the text as bytes, as all later calls do.
+    pub fn as_text_or_bytes<T>(&mut self, mut decode: impl FnMut(&Self) -> Result<T>) -> Result<T> {
+        decode(self).or_else(|error| {
+            self.reader = bytes_reader(&self.reader, self.field).ok_or(error)?;
+            decode(self)
+        })
     }
 
     pub fn pages(&self, leaf: usize) -> Result<Pages> {

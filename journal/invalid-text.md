@@ -1,0 +1,29 @@
+# Text that is not UTF-8
+
+**The problem.** Spark and Hive store any bytes in a string. One Latin-1 `München` made its whole column `CORRUPT_FILE`, where Trino
+and Spark read it. Arrow's text must be UTF-8, so the bytes cannot be passed on as Trino passes them.
+
+## Decoding
+The options were weighed by reading the libraries, and not timed.
+
+| option | what valid text pays |
+|---|---|
+| Decode all text as bytes, then call Arrow's `to_string_view` | A call of `from_utf8` for each value, where the Parquet library checks a page in one or a few |
+| The same with a bulk check of our own | `unsafe`, and a copy of the library's handling of lengths between values. Every footer's schema is rewritten, as the library will not read an annotated column as bytes |
+| **Decode as text, and again as bytes if that fails** (chosen) | Nothing. The second try needs no test of the error's message, since a damaged page fails again |
+
+A block keeps the stored bytes, and `String::from_utf8_lossy` runs where a column gets its table's type. So bytes without an annotation
+that a Hive table declares as `string` are covered too, and equality deletes can ask for the bytes. Replacing in the decoder, the first
+idea, would have let the delete of `m\xFC` remove the row `m\xE4`.
+
+`from_utf8_lossy` follows Unicode's rule for how many U+FFFD a run of bad bytes makes. SQL's `from_utf8` follows Trino's, which
+makes one of `FC B0` where Unicode's makes two. They agree on a lone bad byte and on a cut character.
+
+## Pruning
+Bounds, Bloom filters and buckets are of the stored bytes, and replacement does not keep order: `M\x80` < `Mü` < `M\u{FFFD}`. Both bounds
+may be valid while a value between them is not, so a footer does not show the need for care.
+
+Widening every bound would end pruning for text in most scripts but Latin. The filter decides instead. Equality and prefixes are exact
+unless their constant has U+FFFD, and so is an order against ASCII. Only the other filters get widened bounds.
+
+**The price.** `town > '東京'` now prunes only by the ASCII with which an upper bound begins, on valid text too.
