@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import subprocess
 import time
 
 import boto3
@@ -9,8 +10,26 @@ from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError
 
 from check.plan import BUCKET, Plan
+from check.statements import CATALOG
 
 PATIENCE_SECONDS = 240
+WAREHOUSE = f"warehouse:s3://{BUCKET}/{CATALOG}"
+
+
+def s3_env(endpoint: str) -> dict[str, str]:
+    """The variables with which the engine reaches the bucket."""
+    return {
+        "AWS_ENDPOINT": endpoint,
+        "AWS_ALLOW_HTTP": "true",
+        "AWS_ACCESS_KEY_ID": "check",
+        "AWS_SECRET_ACCESS_KEY": "check",
+        "AWS_REGION": "us-east-1",
+    }
+
+
+def init_warehouse(plan: Plan) -> None:
+    command, env = [str(plan.binary), "init", WAREHOUSE], s3_env(plan.url(plan.store, "s3"))
+    _insist(lambda: subprocess.run(command, env=env, stdout=subprocess.DEVNULL, check=True))
 
 
 class Bucket:
@@ -76,7 +95,7 @@ def _insist(call):
     while True:
         try:
             return call()
-        except (BotoCoreError, ClientError):
+        except (BotoCoreError, ClientError, subprocess.CalledProcessError):
             if time.monotonic() > deadline:
                 raise
             time.sleep(0.5)

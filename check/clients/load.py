@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
 from check import extremes, queries, statements
-from check.bucket import Bucket
+from check.bucket import Bucket, init_warehouse
 from check.clients import api, trino
 from check.clients.attacker import Attacker
 from check.clients.authors import Authors
@@ -65,6 +65,7 @@ class Load:
         self._bucket = Bucket(plan)
         self._bucket.create()
         load_fixed_tables(plan, self._bucket)
+        init_warehouse(plan)
         self._record = Record(plan.out)
         self._writers = [Writer(plan, self._record, kind) for kind in PAUSE_SECONDS]
         catalogs = (statements.CATALOG, statements.REST_CATALOG) if plan.harsh else (statements.CATALOG,)

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import requests
 
+from check.bucket import WAREHOUSE, s3_env
 from check.cluster.process import Process
 from check.cluster.schedule import Fault
 from check.journal import now, sleep_until
@@ -82,14 +83,8 @@ class Node(Process):
             "--notice-seconds=3",
             *options,
         ]
-        env = {
-            "AWS_ENDPOINT": plan.url("127.0.0.1", "proxy" if role == "coordinator" else "route", index),
-            "AWS_ALLOW_HTTP": "true",
-            "AWS_ACCESS_KEY_ID": "check",
-            "AWS_SECRET_ACCESS_KEY": "check",
-            "AWS_REGION": "us-east-1",
-            "HOLDFAST_CLUSTER_SECRET": "a-secret-that-is-only-for-this-check",
-        }
+        env = s3_env(plan.url("127.0.0.1", "proxy" if role == "coordinator" else "route", index))
+        env["HOLDFAST_CLUSTER_SECRET"] = "a-secret-that-is-only-for-this-check"
         # Not the workers: libfaketime also shifts the clock of a thread's processor time, which they measure tasks by.
         env |= _clock(machine) if role == "coordinator" else {}
         super().__init__(command, plan.data / name, plan.out / f"{machine}-{name}.log", env)
@@ -134,7 +129,7 @@ def processes(plan: Plan, machine: str) -> dict[str, Process]:
     coordinator = [
         f"--ledger=etcd://{members}",
         f"--tables=s3://{BUCKET}/tables",
-        f"--catalog={CATALOG}=warehouse:s3://{BUCKET}/{CATALOG}",
+        f"--catalog={CATALOG}={WAREHOUSE}",
         *([f"--catalog={REST_CATALOG}={plan.url(plan.store, 'catalog')}"] if plan.harsh else []),
         f"--access={plan.data / 'access.toml'}",
         f"--retention-seconds={RETENTION_SECONDS}",

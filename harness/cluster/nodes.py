@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -124,7 +125,8 @@ class Cluster:
     """The ledger and the store are folders under `folder` unless URLs are given. Logs are in `folder`/logs.
 
     `coordinator` and `worker` hold the settings of every node of that role. With a `network`, each node gets a host of
-    its own there. `join` names coordinators on other machines.
+    its own there. `join` names coordinators on other machines. Each warehouse is begun with `holdfast init` before the
+    first coordinator that has it starts, unless `init` is false.
     """
 
     def __init__(
@@ -142,6 +144,7 @@ class Cluster:
         network: Network | None = None,
         address: str = "127.0.0.1",
         join: Iterable[str] = (),
+        init: bool = True,
     ):
         self.folder, self.binary, self.network, self.address = folder, binary, network, address
         self.env = {"coordinator": env, "worker": worker_env or env}
@@ -157,6 +160,9 @@ class Cluster:
         self.nodes: list[Node] = []
         self._processes: list[Process] = []
         self._numbers = itertools.count()
+        self.init = init
+        self._warehouses: set[str] = set()
+        self._beginning = threading.Lock()
 
     def __enter__(self) -> Self:
         return self
@@ -224,13 +230,26 @@ class Cluster:
             client = Client([url])
             wait_until(lambda c=client: c.nodes().get(node.id, {"state": "gone"})["state"] == "gone", f"{node} to go")
 
+    def _begin_warehouses(self, program: list[str], catalogs: list[str]) -> None:
+        urls = {url for catalog in catalogs for url in re.findall("=(warehouse:[^;]+)", catalog)}
+        env = {**os.environ, **(self.env["coordinator"] or {})}
+        with self._beginning:
+            for url in urls - self._warehouses:
+                done = subprocess.run([*program, "init", url], env=env, capture_output=True, text=True, check=False)
+                # Upgrade tests and benchmarks also run earlier releases, which need no such command.
+                assert done.returncode == 0 or "unrecognized subcommand" in done.stderr, done.stderr
+                self._warehouses.add(url)
+
     def _add(self, role: str, port: int, cpus: Iterable[int] | None, settings: dict[str, Any]) -> Node:
         name = f"{role}-{next(self._numbers)}"
         host = self.network.add_host() if self.network else None
         data_dir = self.folder / name if role == "worker" else None
         listen = f"{host.address if host else self.address}:{port}"
         settings = {"listen": listen, "data_dir": data_dir, **self.settings[role], **settings}
-        command = [*(host.enter if host else []), self.binary, role, *flags(settings)]
+        program = [*(host.enter if host else []), str(self.binary)]
+        command = [*program, role, *flags(settings)]
+        if self.init:
+            self._begin_warehouses(program, flags({"catalog": settings.get("catalog")}))
         log = self.folder / "logs" / f"{name}.log"
         log.unlink(missing_ok=True)
         process = Process(command, log, env=self.env[role], cpus=cpus)

@@ -2,6 +2,7 @@
 
 import json
 import os
+import subprocess
 import uuid
 from pathlib import Path
 from typing import Any
@@ -9,6 +10,7 @@ from typing import Any
 from pyiceberg.catalog.rest import RestCatalog
 from pyiceberg.table import StaticTable
 
+from .. import paths
 from ..clients.client import Client
 
 EVERY_TYPE = """
@@ -65,3 +67,9 @@ def data_files(table: StaticTable) -> set[str]:
     """Likewise, whatever lies among the data of a table on disk."""
     data = Path(table.location().removeprefix("file:"), "data")
     return {f"{Path(folder).name}/{name}" for folder, _, names in os.walk(data) for name in names}
+
+
+def init_warehouse(url: str, *options: str, env: dict[str, str] | None = None) -> subprocess.CompletedProcess[str]:
+    """Runs `holdfast init`."""
+    command = [str(paths.BINARY), "init", url, *options]
+    return subprocess.run(command, env=os.environ | (env or {}), capture_output=True, text=True, check=False)

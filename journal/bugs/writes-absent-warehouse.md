@@ -13,6 +13,8 @@ A warehouse that no coordinator of this ledger has seen a record of [cannot be t
 
 **Cost.** Two reads of the ledger for each look at a warehouse, and a write for each record that a coordinator finds, under the new key `warehouse/`. To empty a warehouse, or to give its name to another, takes that file.
 
+[`holdfast init`](../warehouse-heads.md) has since taken the place of that file.
+
 **Found by** a tester of operations.
 
 **Test.** `tests/faults/test_restored_writes.py::test_a_warehouse_that_is_absent_is_waited_for`, and those after it

@@ -1,5 +1,5 @@
 # If a ledger's first coordinator lacks a warehouse's mount, it begins a new warehouse on its own disk
-Kind: loss. State: open.
+Kind: loss. State: fixed.
 
 **Found by** a tester of operations.
 
@@ -8,7 +8,9 @@ or one of a release before 0.2.0, on which no coordinator with the mount has sta
 
 **Cause.** An empty folder is a new warehouse.
 
-**Fix.** Tried: [every coordinator tells the ledger when it starts](writes-first-look-without-the-mount.md), which needs one that has the mount. Without one, ledger, store and folder are
-exactly those of a first start, which must work.
+**Fix.** Only `holdfast init` writes a log's first record, and a folder without one is unavailable ([the design](../warehouse-heads.md)). Tried before:
+[every coordinator tells the ledger when it starts](writes-first-look-without-the-mount.md), which needs one that has the mount.
 
-**Test.** `tests/known_issues/test_restores.py::test_the_first_coordinator_of_a_ledger_confirms_no_write_to_a_warehouse_that_is_not_mounted`
+**Cost.** One command for each new warehouse. `up` runs it where it makes the folder itself.
+
+**Test.** `tests/faults/test_restored_writes.py::test_the_first_coordinator_of_a_ledger_confirms_no_write_to_a_warehouse_that_is_not_mounted`

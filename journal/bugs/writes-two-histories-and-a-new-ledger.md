@@ -15,5 +15,7 @@ outlasts a cancel or a restart. Those who wait for a check share its failure: a 
 at 20 ms a request, two minutes for 100,000 writes. Measured on a busy machine: 90 s for 8,000 at 60 ms, and 7 s for 100,000 on a disk. An upgrade from a release that kept no position
 pays it once too. An old record that is missing or damaged is then refused, though a checkpoint follows it, until it is restored.
 
+Since [heads](../warehouse-heads.md), only a log without any is read whole, in one go.
+
 **Test.** `tests/faults/test_restored_writes.py::test_a_ledger_that_has_seen_neither_history_of_a_warehouse_does_not_join_them`,
 `crates/catalog/src/metastore/warehouse/tests.rs::each_record_that_the_ledger_has_not_seen_is_checked_once`, `crates/catalog/src/metastore/warehouse/log.rs::those_who_wait_for_a_check_share_its_failure`

@@ -1,5 +1,5 @@
 # If a warehouse's lost records are put back, a cluster that had seen them can miss what another cluster wrote meanwhile
-Kind: loss. State: open.
+Kind: loss. State: fixed.
 
 **Found by** the fixer of [its sibling](writes-two-histories-and-a-new-ledger.md).
 
@@ -8,7 +8,9 @@ not looked in between, then answers without that `INSERT`'s rows. The cluster th
 
 **Cause.** The log ends in the very record that the first ledger knows, and those before it are not read again.
 
-**Fix.** Tried: reading every record that the ledger has not seen, which mends all other ledgers. For this one, nothing differs but a record that it has checked before. A check at each
-start would not do, since the same happens under a coordinator that runs. Each statement would have to go through the whole log, which grows with every write.
+**Fix.** Each history leaves a head, an empty object that is named for its last record, and every look checks all heads ([the design](../warehouse-heads.md)).
+We had thought that each statement would have to go through the whole log. A history that only earlier releases wrote has no head.
 
-**Test.** `tests/known_issues/test_restores.py::test_a_ledger_that_has_seen_one_history_of_a_warehouse_does_not_miss_the_write_of_another`
+**Cost.** One more write and one removal for each commit, side by side.
+
+**Test.** `tests/faults/test_restored_writes.py::test_a_ledger_that_has_seen_one_history_of_a_warehouse_does_not_miss_the_write_of_another`

@@ -14,6 +14,7 @@ from harness.services.iceberg_rest import IcebergRest
 from harness.services.s3 import s3_env
 from harness.system.files import file_sizes, matches
 from harness.workloads.lake import ALWAYS
+from harness.workloads.writes import init_warehouse
 
 ROWS = "SELECT CAST(uuid() AS varchar) AS v FROM UNNEST(sequence(1, 3))"
 WRITES = {"insert": f"INSERT INTO t {ROWS}", "create": f"CREATE TABLE t AS {ROWS}"}
@@ -30,6 +31,8 @@ class Backup:
     def __init__(self, folder: Path, url: str, kind: str, env: dict[str, str] | None = None):
         self.folder, self.url, self.schema = folder, url, f"s{uuid.uuid4().hex[:12]}"
         self.env = env or s3_env("http://127.0.0.1:9")
+        if url.startswith("warehouse:"):
+            init_warehouse(url, env=self.env).check_returncode()
         with self.cluster("real") as cluster:
             client = cluster.start(1, 1).client()
             self.query(client, f"CREATE SCHEMA {self.schema}")
@@ -50,7 +53,7 @@ class Backup:
 
     def cluster(self, name: str, url: str | None = None) -> Cluster:
         settings = {"catalog": f"lake={url or self.url}", "sweep_seconds": 1}
-        cluster = Cluster(self.folder / name, None, env=self.env, coordinator=settings)
+        cluster = Cluster(self.folder / name, None, env=self.env, coordinator=settings, init=False)
         if name == "backup" and not self.is_adopted:
             cluster.adopt(move=True)
             self.is_adopted = True
@@ -310,14 +313,20 @@ def test_a_new_ledger_learns_of_a_warehouse_before_any_statement(tmp_path):
         assert answer.json()["error"]["code"] == "CATALOG_UNAVAILABLE"
 
 
-def test_a_warehouse_that_has_lost_its_last_records_is_refused_until_they_are_given_up(tmp_path):
+def accept_loss(scene: Scene, ledger: str = "real") -> None:
+    init_warehouse(scene.url, "--accept-loss=lake", f"--ledger={scene.cluster(ledger).ledger}").check_returncode()
+
+
+@pytest.mark.parametrize("ledger", ["real", "new"])
+def test_a_warehouse_that_has_lost_its_last_records_is_refused_until_they_are_given_up(ledger, tmp_path):
     scene = Scene(tmp_path, f"warehouse:{tmp_path}/warehouse", "insert")
-    max((tmp_path / "warehouse" / "_catalog").iterdir()).unlink()
-    with scene.cluster("real") as cluster:
+    max((tmp_path / "warehouse" / "_catalog").glob("*.json")).unlink()
+    with scene.cluster(ledger) as cluster:
         client = cluster.start(1, 1).client()
-        with pytest.raises(QueryFailed, match=r"CORRUPT_FILE.* has 2 records, but this cluster has seen 3") as refusal:
-            scene.query(client, "TABLE t")
-        Path(str(refusal.value).rpartition("file://")[2]).touch()
+        for sql in "TABLE t", "INSERT INTO t VALUES 'later'":
+            with pytest.raises(QueryFailed, match=r"CORRUPT_FILE.* has 3 records, but has had 4.*--accept-loss lake"):
+                scene.query(client, sql)
+        accept_loss(scene, ledger)
         assert scene.query(client, "TABLE t") == [("first",)]
 
 
@@ -329,9 +338,9 @@ def test_records_that_were_given_up_and_come_back_are_not_joined_to_their_succes
         client = cluster.start(1, 1).client()
         for n in range(62):
             scene.query(client, f"CREATE SCHEMA s{n}")
-    found = {path: path.read_bytes() for path in sorted(records.iterdir())[3:]}
+    found = {path: path.read_bytes() for path in sorted(records.iterdir())[4:]}
     [path.unlink() for path in found]
-    records.with_suffix(".lost-65").touch()
+    accept_loss(scene)
     name = "real" if ledger == "the same" else "new"
     with scene.cluster(name) as cluster:
         scene.query(cluster.start(1, 1).client(), "INSERT INTO t VALUES 'later'")
@@ -342,21 +351,24 @@ def test_records_that_were_given_up_and_come_back_are_not_joined_to_their_succes
 
 @pytest.mark.parametrize("ledger", ["new", "backup"])
 def test_a_ledger_that_has_seen_neither_history_of_a_warehouse_does_not_join_them(ledger, tmp_path):
-    """The backup has seen the first two records, and the histories part after the third."""
+    """The backup has seen the first three records, and the histories part after the fourth."""
     scene, records = Scene(tmp_path, f"warehouse:{tmp_path}/warehouse", "insert"), tmp_path / "warehouse" / "_catalog"
     with scene.cluster("real") as cluster:
         client = cluster.start(1, 1).client()
         for n in range(62):
             scene.query(client, f"CREATE SCHEMA s{n}")
-    found = {path: path.read_bytes() for path in sorted(records.iterdir())[3:]}
+    found = {path: path.read_bytes() for path in sorted(records.iterdir())[4:]}
     [path.unlink() for path in found]
     scene.run("INSERT INTO t VALUES 'later'")
     [path.write_bytes(content) for path, content in found.items() if not path.exists()]
     with scene.cluster(ledger) as cluster:
         client = cluster.start(1, 1).client()
-        with pytest.raises(QueryFailed, match=r"CORRUPT_FILE.*5\.json.*two histories"):
+        with pytest.raises(QueryFailed, match=r"CORRUPT_FILE.*6\.json.*two histories"):
             scene.query(client, "TABLE t")
         [path.write_bytes(content) for path, content in found.items()]
+        with pytest.raises(QueryFailed, match=r"CORRUPT_FILE.*has had another record 5"):
+            scene.query(client, "TABLE t")
+        accept_loss(scene, ledger)
         assert scene.query(client, "TABLE t") == scene.rows
 
 
@@ -368,32 +380,77 @@ def test_a_coordinator_that_has_not_seen_the_lost_records_misses_them_too(tmp_pa
         idle_node = cluster.coordinators[1]
         idle_node.freeze()
         scene.query(writer, "CREATE SCHEMA lost")
-        max((tmp_path / "warehouse" / "_catalog").iterdir()).unlink()
+        [path.unlink() for path in sorted((tmp_path / "warehouse" / "_catalog").iterdir())[4:]]
         idle_node.thaw()
-        with pytest.raises(QueryFailed, match="has 3 records, but this cluster has seen 4"):
+        with pytest.raises(QueryFailed, match="has 4 records, but has had 5"):
             scene.query(idle, "TABLE t")
 
 
 def test_giving_up_records_once_covers_no_later_loss(tmp_path):
     scene, records = Scene(tmp_path, f"warehouse:{tmp_path}/warehouse", "insert"), tmp_path / "warehouse" / "_catalog"
-    shutil.rmtree(records), records.with_suffix(".lost-3").touch()
+    shutil.rmtree(records), accept_loss(scene)
     with scene.cluster("real") as cluster:
         client = cluster.start(1, 1).client()
         client.query("CREATE SCHEMA lake.kept"), client.query("CREATE SCHEMA lake.lost")
-    max(records.iterdir()).unlink()
-    with scene.cluster("real") as cluster, pytest.raises(QueryFailed, match=r"has 1 records.*_catalog\.lost-3\.2"):
+    [path.unlink() for path in sorted(records.iterdir())[2:]]
+    with scene.cluster("real") as cluster, pytest.raises(QueryFailed, match="has 2 records, but has had 3"):
         cluster.start(1, 1).client().query("SHOW SCHEMAS FROM lake")
 
 
 def test_a_longer_history_does_not_take_the_place_of_confirmed_writes(tmp_path):
     scene, warehouse = Scene(tmp_path, f"warehouse:{tmp_path}/warehouse", "insert"), tmp_path / "warehouse"
-    warehouse.rename(tmp_path / "disk"), warehouse.mkdir(), (warehouse / "_catalog.lost-3").touch()
+    warehouse.rename(tmp_path / "disk"), warehouse.mkdir(), accept_loss(scene)
     with scene.cluster("real") as cluster:
         cluster.start(1, 1).client().query("CREATE SCHEMA lake.confirmed")
     warehouse.rename(tmp_path / "hidden"), (tmp_path / "disk").rename(warehouse)
     with scene.cluster("real") as cluster:
         client = cluster.start(1, 1).client()
-        with pytest.raises(QueryFailed, match=r"CORRUPT_FILE.* has 3 records, but this cluster has seen others"):
+        with pytest.raises(QueryFailed, match=r"CORRUPT_FILE.* has had another record 2"):
             scene.query(client, "TABLE t")
-        (warehouse / "_catalog.lost-3.1").touch()
+        accept_loss(scene)
         assert scene.query(client, "TABLE t") == scene.rows
+
+
+def test_the_first_coordinator_of_a_ledger_confirms_no_write_to_a_warehouse_that_is_not_mounted(tmp_path):
+    scene, warehouse = Scene(tmp_path, f"warehouse:{tmp_path}/warehouse", "insert"), tmp_path / "warehouse"
+    warehouse.rename(tmp_path / "disk"), warehouse.mkdir()
+    with scene.cluster("new") as cluster:
+        client = cluster.start(1, 1).client()
+        error = client.request("PUT", "/v1/queries/q", {"sql": "CREATE SCHEMA lake.other"}).json()["error"]
+        assert error["code"] == "CATALOG_UNAVAILABLE" and "holdfast init" in error["message"]
+        assert not list(warehouse.iterdir())
+        (tmp_path / "disk").rename(warehouse)
+        assert scene.query(client, "TABLE t") == scene.rows
+
+
+def test_a_ledger_that_has_seen_one_history_of_a_warehouse_does_not_miss_the_write_of_another(tmp_path):
+    """The records that come back reach a checkpoint, to which a coordinator leaps."""
+    scene, records = Scene(tmp_path, f"warehouse:{tmp_path}/warehouse", "insert"), tmp_path / "warehouse/_catalog"
+    with scene.cluster("real") as cluster:
+        client = cluster.start(1, 1).client()
+        for n in range(62):
+            scene.query(client, f"CREATE SCHEMA s{n}")
+    found = {path: path.read_bytes() for path in sorted(records.iterdir())[4:]}
+    [path.unlink() for path in found]
+    scene.run("INSERT INTO t VALUES 'later'")
+    [path.write_bytes(content) for path, content in found.items() if not path.exists()]
+    with scene.cluster("real") as cluster:
+        client = cluster.start(1, 1).client()
+        for sql in "TABLE t", "INSERT INTO t VALUES 'last'":
+            with pytest.raises(QueryFailed, match=r"CORRUPT_FILE.*two histories"):
+                scene.query(client, sql)
+
+
+def test_a_loss_that_an_earlier_release_accepted_stays_accepted(tmp_path):
+    """That release had seen nine records, and kept the position of what followed the loss under `lake.9`."""
+    scene, keys = Scene(tmp_path, f"warehouse:{tmp_path}/warehouse", "insert"), tmp_path / "real/ledger/warehouse"
+    (keys / "lake").rename(keys / "lake.9"), (keys / "lake.sample").rename(keys / "lake.9.sample")
+    (keys / "lake").write_bytes(bytes(10)), (keys / "lake.sample").write_text("9 lost")
+    with scene.cluster("real") as cluster:
+        scene.query(cluster.start(1, 1).client(), "CREATE SCHEMA later")
+    [path.unlink() for path in sorted((tmp_path / "warehouse/_catalog").iterdir())[4:]]
+    with scene.cluster("real") as cluster, pytest.raises(QueryFailed, match="has 4 records, but has had 5"):
+        scene.query(cluster.start(1, 1).client(), "TABLE t")
+    accept_loss(scene)
+    with scene.cluster("real") as cluster:
+        assert scene.query(cluster.start(1, 1).client(), "TABLE t") == scene.rows

@@ -1,15 +1,17 @@
 """A warehouse does not take its storage on trust, and a write that the storage refuses comes to an end."""
 
 import math
+import shutil
 import subprocess
 import uuid
 from collections.abc import Iterator
 
 import pytest
 
-from harness import Client, QueryFailed, wait_until
+from harness import Client, QueryFailed, Up, wait_until
 from harness.services.gateway import Answer, Gateway, Request
 from harness.services.s3 import s3_env
+from harness.workloads.writes import init_warehouse
 
 # Syncing the folder of the log fails while the file FLAG exists.
 FAILING_SYNC = r"""
@@ -51,12 +53,14 @@ def refusal(client: Client, sql: str) -> dict:
     return reply.json()["error"]
 
 
-def test_a_bucket_that_ignores_the_condition_is_not_written(clients, bucket):
+def test_a_bucket_that_ignores_the_condition_is_not_written(clients, s3, bucket):
     def careless(request: Request) -> Answer:
         answer = request.forward()
         return Answer(200, headers=[("ETag", '"any"')]) if answer.status == 412 else answer
 
     bucket.on("^PUT ", careless, math.inf)
+    bucket.seen.clear()
+    assert "If-None-Match" in init_warehouse(f"warehouse:{s3.new_url()}", env=s3_env(bucket.url)).stderr
     for client in clients:
         with pytest.raises(QueryFailed, match=r"NOT_SUPPORTED.*If-None-Match"):
             client.query("CREATE TABLE local.default.t AS SELECT 1 AS n")
@@ -170,3 +174,31 @@ def test_a_record_on_a_disk_is_synced_before_it_is_believed(new_cluster, tmp_pat
     assert "cannot sync" in refusal(reader, "TABLE local.default.t")["message"]
     flag.unlink()
     assert reader.query("TABLE local.default.t").rows == [(1,)]
+
+
+def test_a_bucket_is_no_warehouse_until_init_has_begun_one(new_cluster, s3):
+    url = f"warehouse:{(root := s3.new_url())}"
+    client = new_cluster(None, env=s3.env, coordinator={"catalog": f"w={url}"}, init=False).start(1, 1).client()
+    assert f"`holdfast init {url}`" in refusal(client, "CREATE SCHEMA w.s")["message"]
+    assert "expected warehouse:PATH" in init_warehouse(root, env=s3.env).stderr
+    assert not s3.objects(root)
+    assert init_warehouse(url, env=s3.env).stdout.startswith("began")
+    client.query("CREATE SCHEMA w.s")
+    assert "already" in init_warehouse(url, env=s3.env).stdout
+    assert ("s",) in client.query("SHOW SCHEMAS FROM w").rows
+
+
+@pytest.mark.parametrize("in_its_place", ["a mount point", "a dangling link", "nothing"])
+def test_up_begins_no_warehouse_in_the_place_of_one_that_is_away(in_its_place, tmp_path):
+    folder, disk = tmp_path / "cluster", tmp_path / "disk"
+    with Up(folder, coordinators=1, workers=1) as up:
+        up.client().query("CREATE SCHEMA local.kept")
+    (warehouse := folder / "warehouse").rename(disk)
+    if in_its_place != "nothing":
+        shutil.rmtree(folder), folder.mkdir()
+        warehouse.mkdir() if in_its_place == "a mount point" else warehouse.symlink_to(tmp_path / "mount")
+    with Up(folder, coordinators=1, workers=1) as up:
+        assert "holdfast init" in (folder / "up.log").read_text()
+        assert refusal(up.client(), "CREATE SCHEMA local.astray")["code"] == "CATALOG_UNAVAILABLE"
+        disk.rename(warehouse.resolve())
+        assert ("kept",) in up.client().query("SHOW SCHEMAS FROM local").rows

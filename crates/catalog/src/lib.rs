@@ -26,6 +26,7 @@ pub use catalogs::{CatalogUrl, Catalogs};
 use holdfast_tables::off_thread;
 pub use holdfast_tables::schema::MetadataColumn;
 pub use iceberg::{Declaration, DeclaredColumn};
+pub use metastore::WarehouseSetup;
 pub use name::{AsOf, MetadataTable, Selection, TableName};
 pub use table::{comment_of, declaration_of, with_metadata_columns};
 pub use view::View;

@@ -72,7 +72,8 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
         .map_err(StartError::Catalogs)?;
     let store = holdfast_store::open(&settings.store)?;
     let ledger = Ledger::open(&settings.ledger, store.clone())?;
-    let catalogs = catalogs.packing_footers_in(&store).remembering_in(Arc::new(WarehousePositions(ledger.clone())));
+    let catalogs =
+        catalogs.packing_footers_in(&store).remembering_in(Arc::new(WarehousePositions::new(ledger.clone())));
 
     // If the ledger or the store is down the node starts anyway, and answers 503 until it has checked them.
     let tried = CancellationToken::new();

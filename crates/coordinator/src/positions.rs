@@ -1,5 +1,6 @@
 //! Lets the warehouses keep their positions in the ledger.
 
+use std::collections::HashMap;
 use std::fmt;
 
 use async_trait::async_trait;
@@ -8,23 +9,43 @@ use holdfast_catalog::{Catalog, Catalogs, Positions};
 use holdfast_ledger::Ledger;
 use holdfast_protocol::QueryError;
 use holdfast_retry::Backoff;
+use parking_lot::Mutex;
 
 const BACKOFF: Backoff = Backoff::from_millis(1_000, 60_000);
 
-/// Once for each, without waiting for a statement. Until then a new ledger, or one of an earlier release, cannot tell a
-/// coordinator that lacks the mount that there should be records.
+/// Looks at each warehouse once, without waiting for a statement. The ledger then knows which warehouse each catalog is,
+/// and the log tells the operator of one that is absent or damaged.
 pub async fn note_all(catalogs: Catalogs) {
     let note = async |name: &str, catalog: &Catalog| {
         let mut pauses = BACKOFF.pauses();
         while let Err(error) = catalog.note_position().await {
-            tracing::debug!(%error, catalog = name, "a warehouse cannot be read yet");
+            tracing::warn!(%error, catalog = name, "a warehouse cannot be read yet");
             tokio::time::sleep(pauses.draw()).await;
         }
     };
     join_all(Vec::from_iter(catalogs.iter().map(|(name, catalog)| note(name, catalog)))).await;
 }
 
-pub struct WarehousePositions(pub Ledger);
+pub struct WarehousePositions {
+    ledger: Ledger,
+    /// The answers of [`Ledger::warehouse_name`], by catalog.
+    names: Mutex<HashMap<String, String>>,
+}
+
+impl WarehousePositions {
+    pub fn new(ledger: Ledger) -> Self {
+        Self { ledger, names: Mutex::default() }
+    }
+
+    async fn name(&self, catalog: &str) -> Result<String, QueryError> {
+        if let Some(name) = self.names.lock().get(catalog) {
+            return Ok(name.clone());
+        }
+        let name = self.ledger.warehouse_name(catalog).await?;
+        self.names.lock().insert(catalog.to_owned(), name.clone());
+        Ok(name)
+    }
+}
 
 impl fmt::Debug for WarehousePositions {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -35,10 +56,10 @@ impl fmt::Debug for WarehousePositions {
 #[async_trait]
 impl Positions for WarehousePositions {
     async fn highest(&self, catalog: &str) -> Result<(u64, Option<(u64, String)>), QueryError> {
-        Ok(self.0.warehouse_position(catalog).await?)
+        Ok(self.ledger.warehouse_position(&self.name(catalog).await?).await?)
     }
 
     async fn raise(&self, catalog: &str, position: u64, token: Option<&str>) -> Result<(), QueryError> {
-        Ok(self.0.raise_warehouse_position(catalog, position, token).await?)
+        Ok(self.ledger.raise_warehouse_position(&self.name(catalog).await?, position, token).await?)
     }
 }

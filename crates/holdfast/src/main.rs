@@ -3,6 +3,7 @@
 mod adopt;
 mod client;
 mod demo;
+mod init;
 mod node;
 mod sample;
 mod settings;
@@ -27,6 +28,8 @@ enum Command {
     Coordinator(node::Settings<holdfast_coordinator::Settings>),
     /// Run one worker: it runs tasks and holds their outputs
     Worker(node::Settings<holdfast_worker::Settings>),
+    /// Begin a warehouse: a catalog of writable tables in a folder or a bucket
+    Init(init::Settings),
     /// Run SQL from an argument, a file, standard input or an interactive shell
     Sql(client::SqlSettings),
     /// Print the pages of a query that was submitted earlier
@@ -64,6 +67,7 @@ fn run() -> anyhow::Result<ExitCode> {
         Command::Up(settings) => on_this_thread(up::run(settings, up::NodeArguments::new(&command, &matches))),
         Command::Coordinator(settings) => node::run(settings, |_| None, holdfast_coordinator::run),
         Command::Worker(settings) => node::run(settings, |it| Some(it.network_threads()), holdfast_worker::run),
+        Command::Init(settings) => on_this_thread(init::run(settings)),
         Command::Sql(settings) => on_this_thread(client::sql(settings)),
         Command::Attach(settings) => on_this_thread(client::attach(settings)),
         Command::Notice(settings) => on_this_thread(client::notice(settings)),

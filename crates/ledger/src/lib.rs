@@ -71,6 +71,7 @@ pub use pairing::pairing_file;
 pub use retire::{Digest, ENDED_QUERY_BYTES, shrink};
 pub use stored::{RECORDS, names_a_record};
 pub use sweeps::Sweeps;
+pub use warehouses::{forget_warehouse, has_seen_warehouse};
 pub use witness::Witness;
 
 /// A handle on the ledger. Clones share their connections.

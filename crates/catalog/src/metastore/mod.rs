@@ -22,6 +22,7 @@ use holdfast_tables::storage::{Storage, parse_address};
 use holdfast_tables::vended::{Vended, Wanted};
 use itertools::Itertools;
 
+pub use self::warehouse::WarehouseSetup;
 use crate::aliases::{Alias, Location, Matters, Place, Source};
 use crate::hive::HiveTable;
 use crate::iceberg::IcebergTable;

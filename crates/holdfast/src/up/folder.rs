@@ -81,9 +81,9 @@ impl Folder {
         }
     }
 
-    /// The URL of the catalog `local`.
-    pub fn warehouse(&self) -> String {
-        format!("warehouse:{}", self.path.join("warehouse").display())
+    /// The folder of the catalog `local`.
+    pub fn warehouse(&self) -> PathBuf {
+        self.path.join("warehouse")
     }
 
     pub fn tables(&self) -> anyhow::Result<String> {

@@ -8,6 +8,7 @@ mod ledger_guard;
 mod ready;
 mod scaling;
 mod supervisor;
+mod warehouse;
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
@@ -127,7 +128,7 @@ pub async fn run(settings: Settings, arguments: NodeArguments) -> anyhow::Result
     let ports = reserve_ports(&settings).await?;
     let addresses: Vec<SocketAddr> = ports.iter().map(TcpSocket::local_addr).try_collect()?;
     let tables = settings.tables.clone().map_or_else(|| folder.tables(), Ok)?;
-    let supervisors = supervisors(&settings, &arguments, &folder, &tables, &addresses)?;
+    let supervisors = supervisors(&settings, &arguments, &folder, &tables, &addresses).await?;
 
     let quota = Quota::new(settings.workers);
     let scaler = Scaler {
@@ -175,7 +176,7 @@ async fn reserve_ports(settings: &Settings) -> anyhow::Result<Vec<TcpSocket>> {
     Ok(sockets)
 }
 
-fn supervisors(
+async fn supervisors(
     settings: &Settings,
     arguments: &NodeArguments,
     folder: &Folder,
@@ -184,11 +185,12 @@ fn supervisors(
 ) -> anyhow::Result<Vec<Supervisor>> {
     let store = settings.store.clone().map_or_else(|| folder.url("store"), Ok)?;
     let ledger = settings.ledger.clone().map_or_else(|| folder.url("ledger"), Ok)?;
+    warehouse::begin_if_new(&folder.warehouse(), &ledger).await?;
     let coordinators = addresses.iter().enumerate().map(|(index, address)| {
         let own = [("listen", &*address.to_string()), ("ledger", &ledger), ("store", &store), ("tables", tables)]
             .map(|(name, value)| format!("--{name}={value}"));
         let mut own = own.to_vec();
-        own.push(format!("--added-catalog=local={}", folder.warehouse()));
+        own.push(format!("--added-catalog={}={}", warehouse::CATALOG, warehouse::url(&folder.warehouse())));
         own.extend((index < settings.stable_coordinators).then(|| "--stable".into()));
         (Role::Coordinator, own)
     });

@@ -9,7 +9,7 @@ use holdfast_tables::storage::parse_address;
 use serde::Serialize;
 
 use super::Warehouse;
-use super::log::{Edit, Pointer, Receipt, State};
+use super::record::{Edit, Pointer, Receipt, State};
 use crate::iceberg::TableMetadata;
 use crate::view::ViewMetadata;
 use crate::write::{
@@ -50,7 +50,7 @@ impl<'a> Committer<'a> {
         let (mut offered, mut failures, mut is_unaccounted) = (None, 0, false);
         if self.intent.position > 0 && self.intent.previous.is_none() {
             // An earlier release has seen it, and did not tell the ledger.
-            log.tips.raise(self.intent.position, None).await?;
+            log.remember(self.intent.position, None).await?;
         }
         for round in 0..MOST_ROUNDS {
             let unsettled = |error| if may_be_made { Unsettled::InDoubt(error) } else { Unsettled::NotSent(error) };
@@ -63,7 +63,7 @@ impl<'a> Committer<'a> {
             }
             let receipt = log.receipt(token, searched + 1..=state.position).await;
             if let Some(receipt) = log.check_hold(&hold).await.and(receipt).map_err(unsettled)? {
-                self.tidy_up(&receipt.edits).await;
+                tokio::join!(log.advance_head(&state), self.tidy_up(&receipt.edits));
                 return Ok(receipt.verdict().into());
             }
             if let Some(root) = self.other_root() {

@@ -7,16 +7,20 @@ use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_store::{Address, Held, Volume, disk};
 use holdfast_tables::error::Result;
 
+use super::SCHEME;
+
 pub struct Hold {
+    root: Address,
     first: Address,
-    /// `None` in a bucket, and if there is no such record.
+    /// `None` in a bucket.
     open: Option<Held>,
 }
 
 impl Hold {
-    pub async fn take(first: Address) -> Result<Self> {
+    /// Opens `first`, the first record of the warehouse in `root`.
+    pub async fn take(root: &Address, first: Address) -> Result<Self> {
         if first.volume != Volume::Disk {
-            return Ok(Self { first, open: None });
+            return Ok(Self { root: root.clone(), first, open: None });
         }
         let path = format!("/{}", first.path);
         let failed = |error: &dyn std::fmt::Display| {
@@ -24,25 +28,24 @@ impl Hold {
         };
         let open =
             disk::blocking(move || Ok(Held::open(path))).await.map_err(|it| failed(&it))?.map_err(|it| failed(&it))?;
-        Ok(Self { first, open })
+        Ok(Self { root: root.clone(), first, open: Some(open.ok_or_else(|| no_warehouse(root))?) })
     }
 
-    pub fn lacks_record(&self) -> bool {
-        self.first.volume == Volume::Disk && self.open.is_none()
-    }
-
-    /// Fails unless all that was read and written since it was taken is on one disk. Without a record it cannot tell.
+    /// Fails unless all that was read and written since it was taken is on one disk.
     pub async fn check(&self) -> Result<()> {
-        let Some(held) = &self.open else { return Ok(()) };
-        match Self::take(self.first.clone()).await?.open {
-            Some(found) if found == *held => Ok(()),
-            _ => Err(self.lost()),
+        if Self::take(&self.root, self.first.clone()).await?.open == self.open {
+            return Ok(());
         }
+        let message = format!("{} has just been replaced, or its disk mounted again", self.first);
+        Err(QueryError::new(ErrorCode::CatalogUnavailable, message))
     }
+}
 
-    pub fn lost(&self) -> QueryError {
-        let remedy = "mount the warehouse's disk, restore it, or restart every coordinator to go on without its writes";
-        let message = format!("{} has been removed or replaced; {remedy}", self.first);
-        QueryError::new(ErrorCode::CatalogUnavailable, message)
-    }
+/// The error for a place that lacks the log's first record. It may pass, since a disk may yet be mounted there.
+pub fn no_warehouse(root: &Address) -> QueryError {
+    let message = format!(
+        "there is no warehouse in {root}, or it lacks the first record in _catalog; mount the warehouse's disk, restore \
+        it, or correct its URL. To begin a new one, run `holdfast init {SCHEME}{root}`"
+    );
+    QueryError::new(ErrorCode::CatalogUnavailable, message)
 }

@@ -2,8 +2,8 @@
 //!
 //! ```text
 //! _catalog/00000000000000000001.json ...
+//! _catalog/head-POSITION-TOKEN ...
 //! _catalog.probe
-//! _catalog.lost-POSITION, if an operator has given up records
 //! SCHEMA/NAME-TOKEN/metadata/, data/
 //! ```
 //!
@@ -11,10 +11,12 @@
 
 mod commit;
 mod hold;
+mod init;
 mod log;
+mod objects;
+mod record;
 #[cfg(test)]
 mod tests;
-mod tip;
 
 use std::sync::Arc;
 
@@ -24,7 +26,9 @@ use holdfast_store::Address;
 use holdfast_tables::error::{Result, decoding, unsupported};
 use holdfast_tables::storage::{Storage, parse_address};
 
-use self::log::{Log, Pointer};
+pub use self::init::WarehouseSetup;
+use self::log::Log;
+use self::record::Pointer;
 use super::{Definition, Metastore, refuse_overlap};
 use crate::aliases::{Alias, Location, Matters, Place};
 use crate::iceberg::{IcebergTable, TableMetadata, Update, read_metadata};
@@ -48,7 +52,7 @@ impl Warehouse {
     pub fn new(url: &str, storage: Storage, store: Option<&Address>) -> Result<Self> {
         let root = parse_address(url)?;
         store.map(|store| refuse_overlap(&root, store)).transpose()?;
-        Ok(Self { log: Log::new(storage.clone(), root.at(root.path.clone().join("_catalog"))), root, storage })
+        Ok(Self { log: Log::new(storage.clone(), root.clone()), root, storage })
     }
 
     /// The names are only there for people to find their way by.
@@ -199,7 +203,7 @@ impl Writable for Warehouse {
     }
 
     fn landmark(&self) -> Option<Address> {
-        Some(self.log.folder.clone())
+        Some(self.log.objects.folder.clone())
     }
 
     fn has_other_writers(&self) -> bool {
@@ -216,7 +220,7 @@ impl Writable for Warehouse {
     }
 
     fn remember_in(&self, catalog: &str, positions: Arc<dyn Positions>) {
-        self.log.tips.keep_in(catalog, positions);
+        self.log.remember_in(catalog, positions);
     }
 
     async fn whereabouts(&self, _: &Intent, write: &TableWrite, _: &Storage) -> Result<Whereabouts> {
@@ -236,7 +240,11 @@ impl Writable for Warehouse {
         let positions = self.log.before(intent, &state).await? + 1..=state.position;
         let receipt = self.log.receipt(&intent.token, positions).await;
         self.log.check_hold(&hold).await?;
-        Ok(receipt?.is_some_and(|receipt| receipt.verdict() == Verdict::Applied))
+        let is_made = receipt?.is_some_and(|receipt| receipt.verdict() == Verdict::Applied);
+        if is_made {
+            self.log.advance_head(&state).await;
+        }
+        Ok(is_made)
     }
 
     async fn commit(&self, commit: &Commit<'_>, _: &Storage) -> Result<Settled, Unsettled> {

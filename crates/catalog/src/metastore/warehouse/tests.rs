@@ -12,7 +12,7 @@ use tempfile::TempDir;
 
 use crate::{
     Catalog, CatalogUrl, Catalogs, ColumnDefinition, Commit, Fence, IfExists, Intent, Kind, Positions, Request,
-    TableDefinition, TableName, Verdict,
+    TableDefinition, TableName, Verdict, WarehouseSetup,
 };
 
 /// A warehouse needs none.
@@ -36,6 +36,16 @@ impl Fence for NoFence {
 fn coordinator(folder: &TempDir) -> Catalog {
     let url = CatalogUrl { name: "local".into(), url: format!("warehouse:{}", folder.path().display()) };
     Catalogs::open(&[url], None).unwrap().get("local").unwrap().clone()
+}
+
+fn setup(folder: &TempDir) -> WarehouseSetup {
+    WarehouseSetup::new(&format!("warehouse:{}", folder.path().display())).unwrap()
+}
+
+async fn warehouse() -> TempDir {
+    let folder = TempDir::new().unwrap();
+    assert_eq!(setup(&folder).begin().await, Ok(true));
+    folder
 }
 
 fn create(column: &str, if_exists: IfExists) -> Request {
@@ -86,7 +96,7 @@ fn code(verdict: Verdict) -> Option<ErrorCode> {
 
 #[tokio::test]
 async fn a_commit_that_is_repeated_much_later_changes_nothing_and_gets_its_first_answer() {
-    let folder = TempDir::new().unwrap();
+    let folder = warehouse().await;
     let (first, sleeper) = (coordinator(&folder), coordinator(&folder));
     let loser = plan(&sleeper, "t", create("a", IfExists::Fail)).await;
     let created = run(&first, "t", create("a", IfExists::Fail)).await;
@@ -105,7 +115,7 @@ async fn a_commit_that_is_repeated_much_later_changes_nothing_and_gets_its_first
 
 #[tokio::test(flavor = "multi_thread")]
 async fn each_of_many_appends_that_two_coordinators_commit_at_once_makes_one_snapshot() {
-    let folder = TempDir::new().unwrap();
+    let folder = warehouse().await;
     let catalogs = [(); 4].map(|()| coordinator(&folder));
     run(&catalogs[0], "t", create("a", IfExists::Fail)).await;
     let intents = join_all((0..20).map(|_| plan(&catalogs[0], "t", Request::Insert))).await;
@@ -121,7 +131,7 @@ async fn each_of_many_appends_that_two_coordinators_commit_at_once_makes_one_sna
 
 #[tokio::test]
 async fn a_statement_means_the_table_that_it_found_and_the_columns_that_it_had() {
-    let folder = TempDir::new().unwrap();
+    let folder = warehouse().await;
     let catalog = coordinator(&folder);
     run(&catalog, "t", create("a", IfExists::Fail)).await;
     let [survivor, outdated, orphaned] = [(); 3].map(|()| plan(&catalog, "t", Request::Insert));
@@ -148,7 +158,7 @@ fn record(folder: &TempDir, position: u64) -> std::path::PathBuf {
 }
 
 async fn with_tables(names: &[&str]) -> (TempDir, Catalog) {
-    let folder = TempDir::new().unwrap();
+    let folder = warehouse().await;
     let catalog = coordinator(&folder);
     for name in names {
         run(&catalog, name, create("a", IfExists::Fail)).await;
@@ -166,7 +176,7 @@ async fn refusal(catalog: &Catalog) -> String {
 
 #[tokio::test]
 async fn a_missing_record_is_never_taken_for_the_end_of_the_log() {
-    for position in 1..=3 {
+    for position in 2..=4 {
         let (folder, writer) = with_tables(&["a"]).await;
         let behind = coordinator(&folder);
         behind.schemas().await.unwrap();
@@ -176,7 +186,7 @@ async fn a_missing_record_is_never_taken_for_the_end_of_the_log() {
         let saved = std::fs::read(record(&folder, position)).unwrap();
         std::fs::remove_file(record(&folder, position)).unwrap();
         assert!(refusal(&coordinator(&folder)).await.contains(&format!("{position}.json: it is missing")));
-        assert!(position == 1 || refusal(&behind).await.contains("it is missing"));
+        assert!(position == 2 || refusal(&behind).await.contains("it is missing"));
 
         std::fs::write(record(&folder, position), saved).unwrap();
         assert_eq!(behind.table_names("default").await.unwrap(), ["a", "b", "c", "d"]);
@@ -199,18 +209,19 @@ async fn another_warehouse_of_the_same_name_gives_no_verdict_on_a_commit_in_doub
     };
     assert!(other.commit(&at(false)).await.is_err());
     assert_eq!(code(other.commit(&at(true)).await.unwrap().verdict), Some(ErrorCode::CommitUnknown));
-    assert!(!record(&other_folder, 4).exists());
+    assert!(!record(&other_folder, 5).exists());
 }
 
 #[tokio::test]
 async fn a_write_that_was_planned_before_its_log_was_rewound_is_made_once() {
     let (folder, catalog) = with_tables(&["a", "b", "c", "d"]).await;
     let insert = plan(&catalog, "a", Request::Insert).await;
-    (2..=4).for_each(|position| std::fs::remove_file(record(&folder, position)).unwrap());
+    (3..=5).for_each(|position| std::fs::remove_file(record(&folder, position)).unwrap());
+    setup(&folder).accept_loss().await.unwrap();
     for number in 0..5 {
         let catalog = coordinator(&folder);
         assert_eq!(commit(&catalog, &insert).await, Verdict::Applied);
-        assert!(!record(&folder, number + 3).exists());
+        assert!(!record(&folder, number + 4).exists());
         run(&catalog, &format!("later{number}"), create("a", IfExists::Fail)).await;
     }
 }
@@ -218,37 +229,40 @@ async fn a_write_that_was_planned_before_its_log_was_rewound_is_made_once() {
 #[tokio::test]
 async fn a_log_that_is_rewound_is_refused_by_who_knew_more_even_once_it_has_grown_again() {
     let (folder, catalog) = with_tables(&["a", "b"]).await;
-    let saved = std::fs::read(record(&folder, 2)).unwrap();
-    std::fs::remove_file(record(&folder, 2)).unwrap();
+    let saved = std::fs::read(record(&folder, 3)).unwrap();
+    std::fs::remove_file(record(&folder, 3)).unwrap();
     assert!(refusal(&catalog).await.contains("removed or replaced"));
-    std::fs::write(record(&folder, 2), &saved).unwrap();
+    std::fs::write(record(&folder, 3), &saved).unwrap();
     assert_eq!(catalog.table_names("default").await.unwrap(), ["a", "b"]);
 
-    std::fs::remove_file(record(&folder, 2)).unwrap();
+    std::fs::remove_file(record(&folder, 3)).unwrap();
+    setup(&folder).accept_loss().await.unwrap();
     run(&coordinator(&folder), "other", create("a", IfExists::Fail)).await;
     assert!(refusal(&catalog).await.contains("removed or replaced"));
     run(&coordinator(&folder), "more", create("a", IfExists::Fail)).await;
     assert!(refusal(&catalog).await.contains("two histories"));
-    std::fs::write(record(&folder, 2), saved).unwrap();
+    std::fs::write(record(&folder, 3), saved).unwrap();
     assert!(refusal(&coordinator(&folder)).await.contains("two histories"));
 }
 
 /// A ledger for one catalog.
 #[derive(Debug, Default)]
-struct Highest(AtomicU64);
+struct Highest(AtomicU64, parking_lot::Mutex<Option<(u64, String)>>);
 
 #[async_trait]
 impl Positions for Highest {
-    async fn highest(&self, catalog: &str) -> Result<(u64, Option<(u64, String)>)> {
-        Ok((if catalog == "local" { self.0.load(Relaxed) } else { 0 }, None))
+    async fn highest(&self, _: &str) -> Result<(u64, Option<(u64, String)>)> {
+        Ok((self.0.load(Relaxed), self.1.lock().clone()))
     }
 
-    async fn raise(&self, _: &str, position: u64, _: Option<&str>) -> Result<()> {
+    async fn raise(&self, _: &str, position: u64, token: Option<&str>) -> Result<()> {
+        *self.1.lock() = token.map(|token| (position, token.to_owned()));
         self.0.fetch_max(position, Relaxed);
         Ok(())
     }
 }
 
+/// The log is as earlier releases wrote it, without a head.
 #[tokio::test]
 async fn each_record_that_the_ledger_has_not_seen_is_checked_once() {
     let folder = TempDir::new().unwrap();
@@ -268,12 +282,12 @@ async fn each_record_that_the_ledger_has_not_seen_is_checked_once() {
         catalog.metastore.writable().unwrap().remember_in("local", ledger.clone());
         catalog
     };
-    for (seam, seen) in [(2, 0), (1024, 0), (1025, 1024), (1500, 1024)] {
+    for seam in [2, 1024, 1025, 1500] {
         write(seam, 9999);
         assert!(start().schemas().await.unwrap_err().message.contains("two histories"));
         std::fs::remove_file(record(&folder, seam)).unwrap();
         assert!(start().schemas().await.unwrap_err().message.contains("it is missing"));
-        assert_eq!(ledger.0.load(Relaxed), seen);
+        assert_eq!(ledger.0.load(Relaxed), 0);
         write(seam, seam - 1);
     }
     start().schemas().await.unwrap();
@@ -310,6 +324,7 @@ async fn nothing_beneath_a_warehouses_mount_counts_as_written() {
     let disks = TempDir::new().unwrap();
     let folder = TempDir::new_in(&disks).unwrap();
     std::fs::create_dir(folder.path().with_extension("other")).unwrap();
+    setup(&folder).begin().await.unwrap();
     let (writer, unlucky) = (coordinator(&folder), coordinator(&folder));
     run(&writer, "a", create("a", IfExists::Fail)).await;
     let (intent, query) = (plan(&writer, "b", create("a", IfExists::Fail)).await, "q".parse().unwrap());
@@ -330,7 +345,7 @@ async fn nothing_beneath_a_warehouses_mount_counts_as_written() {
     // As if its offer had been under way.
     let stray = serde_json::json!({"token": intent.token, "query": "q", "edits": []});
     std::fs::create_dir_all(folder.path().join("_catalog")).unwrap();
-    std::fs::write(record(&folder, 2), stray.to_string()).unwrap();
+    std::fs::write(record(&folder, 3), stray.to_string()).unwrap();
     assert_eq!(writer.schemas().await.unwrap_err().code, ErrorCode::CatalogUnavailable);
 
     remount(folder.path());
@@ -342,9 +357,9 @@ async fn nothing_beneath_a_warehouses_mount_counts_as_written() {
 #[tokio::test]
 async fn records_that_do_not_name_the_one_before_them_are_read() {
     let (folder, _) = with_tables(&["a", "b"]).await;
-    let mut json: serde_json::Value = serde_json::from_slice(&std::fs::read(record(&folder, 2)).unwrap()).unwrap();
+    let mut json: serde_json::Value = serde_json::from_slice(&std::fs::read(record(&folder, 3)).unwrap()).unwrap();
     json.as_object_mut().unwrap().remove("previous").unwrap();
-    std::fs::write(record(&folder, 2), json.to_string()).unwrap();
+    std::fs::write(record(&folder, 3), json.to_string()).unwrap();
     run(&coordinator(&folder), "c", create("a", IfExists::Fail)).await;
     assert_eq!(coordinator(&folder).table_names("default").await.unwrap(), ["a", "b", "c"]);
 }
@@ -353,7 +368,9 @@ async fn records_that_do_not_name_the_one_before_them_are_read() {
 async fn a_copy_of_a_warehouse_neither_reads_nor_writes_the_originals_tables() {
     let ((original, _), copy) = (with_tables(&["a"]).await, TempDir::new().unwrap());
     std::fs::create_dir(copy.path().join("_catalog")).unwrap();
-    std::fs::copy(record(&original, 1), record(&copy, 1)).unwrap();
+    for position in 1..=2 {
+        std::fs::copy(record(&original, position), record(&copy, position)).unwrap();
+    }
     assert!(refusal(&coordinator(&copy)).await.contains("copied or moved"));
 
     let insert = plan(&coordinator(&original), "a", Request::Insert).await;
@@ -370,4 +387,85 @@ async fn a_table_that_has_lost_its_metadata_can_be_dropped() {
     assert_eq!(insert.unwrap_err().code, ErrorCode::SnapshotGone);
     run(&catalog, "a", DROP).await;
     run(&catalog, "a", create("a", IfExists::Fail)).await;
+}
+
+#[tokio::test]
+async fn only_init_begins_a_warehouse_and_only_once() {
+    let folder = TempDir::new().unwrap();
+    let catalog = coordinator(&folder);
+    assert!(catalog.schemas().await.unwrap_err().message.contains("holdfast init warehouse:"));
+    assert!(!catalog.metastore.writable().unwrap().passes_probe().await);
+    assert_eq!(std::fs::read_dir(&folder).unwrap().count(), 0);
+
+    let begun = join_all((0..8).map(async |_| setup(&folder).begin().await.unwrap())).await;
+    assert_eq!(begun.iter().filter(|is_begun| **is_begun).count(), 1);
+    run(&catalog, "a", create("a", IfExists::Fail)).await;
+    let before = back_up(&folder);
+    assert_eq!(setup(&folder).begin().await, Ok(false));
+    assert_eq!(back_up(&folder), before);
+
+    for position in 1..=2 {
+        std::fs::remove_file(record(&folder, position)).unwrap();
+        assert_eq!(setup(&folder).begin().await.unwrap_err().code, ErrorCode::CorruptFile);
+        assert_eq!(coordinator(&folder).schemas().await.unwrap_err().code, ErrorCode::CatalogUnavailable);
+    }
+}
+
+type Backup = std::collections::BTreeMap<std::path::PathBuf, Vec<u8>>;
+
+fn back_up(folder: &TempDir) -> Backup {
+    let paths = std::fs::read_dir(folder.path().join("_catalog")).unwrap().map(|it| it.unwrap().path());
+    paths.map(|path| (path.clone(), std::fs::read(path).unwrap())).collect()
+}
+
+fn put_back(backup: &Backup, overwrites: bool) {
+    for (path, bytes) in backup.iter().filter(|(path, _)| overwrites || !path.exists()) {
+        std::fs::write(path, bytes).unwrap();
+    }
+}
+
+/// The log is restored from a backup and written to, and then what it had lost is copied back. No ledger helps.
+#[tokio::test]
+async fn two_histories_in_one_folder_are_refused_by_every_coordinator() {
+    let cases = itertools::iproduct!([(1, 1), (1, 3), (3, 1), (66, 1), (1, 66)], [false, true]);
+    join_all(cases.map(async |((lost, later), overwrites)| {
+        let (folder, first) = with_tables(&["a"]).await;
+        let (common, second, idle) = (back_up(&folder), coordinator(&folder), coordinator(&folder));
+        idle.schemas().await.unwrap();
+        for number in 0..lost {
+            run(&first, &format!("lost{number}"), create("a", IfExists::Fail)).await;
+        }
+        let found = back_up(&folder);
+        assert_eq!(found.len(), 2 + lost + 2, "only two heads are kept");
+        found.keys().for_each(|path| std::fs::remove_file(path).unwrap());
+        put_back(&common, true);
+        for number in 0..later {
+            run(&second, &format!("later{number}"), create("a", IfExists::Fail)).await;
+        }
+        put_back(&found, overwrites);
+        for catalog in [first, second, idle, coordinator(&folder)] {
+            let code = catalog.schemas().await.map_err(|error| error.code);
+            assert_eq!(code, Err(ErrorCode::CorruptFile), "{lost} lost, {later} later, overwrites: {overwrites}");
+        }
+    }))
+    .await;
+}
+
+#[tokio::test]
+async fn a_head_shows_lost_records_to_a_coordinator_without_a_ledger() {
+    let (folder, _) = with_tables(&["a", "b", "c"]).await;
+    std::fs::remove_file(record(&folder, 3)).unwrap();
+    assert!(setup(&folder).accept_loss().await.unwrap_err().message.contains("it is missing"));
+    std::fs::remove_file(record(&folder, 4)).unwrap();
+    assert!(refusal(&coordinator(&folder)).await.contains("has 2 records, but has had 4"));
+    setup(&folder).accept_loss().await.unwrap();
+    assert_eq!(coordinator(&folder).table_names("default").await.unwrap(), ["a"]);
+}
+
+#[tokio::test]
+async fn a_first_look_does_not_read_the_records_that_a_head_vouches_for() {
+    let names = Vec::from_iter((0..66).map(|number| format!("t{number}")));
+    let (folder, _) = with_tables(&Vec::from_iter(names.iter().map(String::as_str))).await;
+    std::fs::write(record(&folder, 30), "not read").unwrap();
+    assert_eq!(coordinator(&folder).table_names("default").await.unwrap().len(), 66);
 }

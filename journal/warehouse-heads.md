@@ -1,0 +1,39 @@
+# A warehouse whose history cannot fork
+
+## The problem
+[A warehouse](warehouse.md) is safe as long as a position of its log is never free twice. A missing mount or a restore frees positions. Two losses were left open:
+[an empty mount point passed for a new warehouse](bugs/writes-new-ledger-without-the-mount.md), and [records that were put back hid another cluster's
+write](bugs/writes-two-histories-and-two-ledgers.md). The guards were costly too. A look took four requests, one after another, and a ledger's first look read every record.
+
+## Beginning
+Only an operator knows whether an empty folder is new, so `holdfast init` says so. It writes record 1, with no edits and a random token. A separate identity object was the
+first idea, but it needs a migration, and one more request or a cache. Every warehouse that was ever written has a record 1, and earlier releases read an empty one.
+
+`up` begins `local` only if nothing is at `DIR/warehouse` and its ledger knows of none. "Only if `DIR` is new" would have failed every folder of an earlier release in which
+nothing had been written yet.
+
+## Finding a fork
+Only the last was built. The others were judged on paper.
+
+| option | a look | a commit | verdict |
+|---|---|---|---|
+| Chained hashes alone | every record | no more | The records that come back are a sound chain, with the right last hash. Only reading the seam shows it. Random tokens chain as well as hashes do. |
+| One head object, swapped by each commit | one more request | one more write | Google Cloud Storage takes about one write a second to a name, and a disk needs a lock. Putting the lost objects back with overwriting restores the old head too. |
+| A marker for each writer, at its first write | a longer listing | no more | A writer that was idle through the loss has made its marker already. Markers pile up. |
+| **A head under a new name for each commit; older ones are removed** | nothing more: the listing of the log's end has them | one more write and one removal, side by side | Chosen. The histories' heads have different names, so no copying overwrites one with the other. |
+
+Version control systems without locks keep their heads this way. A head also vouches for all before it, so a first look leaps there by checkpoints. And it shows a lost
+last record to a ledger that never saw it.
+
+A head that the storage refuses does not hold up the answer. The write is made and visible by then, the ledger has it, and the older head stays, which leads every look to a seam
+after it. Waiting would have been without a bound on a bucket that has just become read-only.
+
+Giving up lost records was a file with a computed name, and a chain of ledger keys that every look followed. Now `init --accept-loss` removes the heads and the ledger's keys.
+A chain that a ledger has already is followed once, at the start.
+
+## Compatibility
+No format changes. Earlier releases ignore heads, and read and write the same keys of the ledger, so they may run beside this one. Their commits leave the older head in place.
+
+## What cannot be known
+If a whole folder goes back to a backup, heads included, it is that backup to any ledger that never saw more. Writes there are acknowledged. Once the lost objects return, or
+the other ledger looks, the warehouse is refused.
