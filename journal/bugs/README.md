@@ -5,13 +5,9 @@ One that names no finder came up among the first fixes, from the outside checks'
 a test that is [expected to fail](../../tests/known_issues/README.md). `make docs` writes this page from their first lines.
 
 ## Lost or damaged data
-- **Open:** [The Python client can fail over to a copy of its cluster that was made since it last asked, and write there](clients-python-fails-over-to-a-copy.md)
-- **Open:** [A manifest list that is cut between two blocks loses rows in silence if its snapshot has no totals, and its parent does not tell](tables-cut-list-without-totals.md)
 - **Open:** [SeaweedFS's catalog can lose a table when another engine's request, or a late one, races a statement](writes-15-seaweedfs-renames-race.md)
-- **Open:** [A copy of a ledger that runs beside its original can still delete the files of a write that both are committing](writes-copy-of-a-committing-write.md)
-- **Open:** [If a ledger's first coordinator lacks a warehouse's mount, it begins a new warehouse on its own disk](writes-new-ledger-without-the-mount.md)
 - **Open:** [Through REST an `INSERT` whose request is lost is `complete` without its rows, if its table swaps names with another before every look](writes-table-dodges-every-look.md)
-- **Open:** [If a warehouse's lost records are put back, a cluster that had seen them can miss what another cluster wrote meanwhile](writes-two-histories-and-two-ledgers.md)
+- [The Python client could fail over to a copy of its cluster that was made since it last asked, and write there](clients-python-fails-over-to-a-copy.md)
 - [The Python client failed over to an earlier copy of its cluster, and wrote there](clients-python-fails-over-to-an-earlier-copy.md)
 - [The Python client failed over to another cluster, read its rows and wrote to its tables](clients-python-fails-over-to-another-cluster.md)
 - [`up`, a worker and the embedded ledger deleted files that they had not made](faults-17-nodes-delete-strangers-files.md)
@@ -30,6 +26,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A burst of `USE` made the audit log drop final refusals](security-06-audit-drops-refusals.md)
 - [While the store took no writes, a final refusal was lost from the audit log with its coordinator](security-refusal-lost-with-its-coordinator.md)
 - [The manifest list of an append without totals lost rows in silence when it was cut between two blocks](tables-cut-list-of-an-append.md)
+- [A manifest list that was cut between two blocks lost rows silently if its snapshot had neither totals nor a parent](tables-cut-list-without-totals.md)
 - [`CREATE OR REPLACE` with another partitioning left a table that Trino misread and Spark could not open](writes-01-replace-with-other-partitioning.md)
 - [Behind a redirect an `INSERT` was `complete`, and wrote nothing](writes-02-redirect-counts-as-commit.md)
 - [`DROP TABLE "a+b"` dropped and purged `"a b"`](writes-03-plus-in-a-name.md)
@@ -45,14 +42,17 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A coordinator with another REST catalog under the same name took over a commit, and made up its verdict](writes-another-rest-catalog-of-one-name.md)
 - [A coordinator with another warehouse under the same name failed a committed `INSERT`, and its files were deleted](writes-another-warehouse-of-one-name.md)
 - [Through REST, a coordinator that lacked a table's mount committed to its own disk, and left the table unreadable](writes-coordinator-without-the-mount.md)
+- [A copy of a ledger that runs beside its original could still delete the files of a write that both were committing](writes-copy-of-a-committing-write.md)
 - [In an upgrade, a coordinator without a warehouse's mount confirmed writes to its own disk, though a sound one was running](writes-first-look-without-the-mount.md)
 - [A write to a warehouse that a gateway had refused failed, landed later, and left its table unreadable](writes-gateway-before-a-warehouse.md)
 - [An `INSERT` that a gateway had refused failed, landed later, and left its table unreadable](writes-gateways-refusal.md)
 - [Names that collide in a write moved values, or put one in two columns](writes-names-that-collide.md)
+- [If a ledger's first coordinator lacks a warehouse's mount, it begins a new warehouse on its own disk](writes-new-ledger-without-the-mount.md)
 - [Through REST, a second registration of a table was taken for it, so a committed `INSERT` failed and its files were deleted](writes-registered-copy.md)
 - [A warehouse whose disk was unmounted for a moment lost writes, made some twice, and left tables unreadable](writes-remounted-warehouse.md)
 - [`CREATE OR REPLACE` with the same columns made arrays, maps and rows NULL for other writers, branches and rollbacks](writes-replace-renumbers-nested-columns.md)
 - [`CREATE OR REPLACE` could leave a warehouse's table that Trino could not read, or a shared one that it could not write](writes-replaced-beyond-other-engines.md)
+- [`CREATE OR REPLACE TABLE t AS SELECT ... FROM t` drops the rows that others insert meanwhile](writes-replacement-loses-rows.md)
 - [A ledger that was restored or copied with its store deleted and overwrote a table's committed files](writes-restored-ledger-deletes-files.md)
 - [With SeaweedFS's catalog a late `DROP SCHEMA` destroyed the tables of the next schema of its name](writes-seaweedfs-late-drop-of-a-schema.md)
 - [With SeaweedFS's catalog a coordinator that died during a `CREATE` could leave a table without its files](writes-seaweedfs-rename-cut-in-half.md)
@@ -60,6 +60,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [Through REST an `INSERT` was `complete` without its rows, if its table kept swapping names with another](writes-swap-hides-a-table.md)
 - [Two histories of a warehouse's log were joined in silence if a checkpoint lay beyond the seam](writes-two-histories-across-a-checkpoint.md)
 - [If a warehouse's lost records were put back among later ones, a ledger that had seen neither missed a write](writes-two-histories-and-a-new-ledger.md)
+- [If a warehouse's lost records are put back, a cluster that had seen them can miss what another cluster wrote meanwhile](writes-two-histories-and-two-ledgers.md)
 - [Through REST, of two histories that created one table, the second purged files of the first](writes-two-histories-create-one-table.md)
 - [A copy of a ledger that ran beside its original deleted the files that the original was committing](writes-two-live-histories.md)
 - [Through REST a commit whose state was unknown counted as refused if its status was 400, and left its table unreadable](writes-unknown-state-as-a-refusal.md)
@@ -91,12 +92,12 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [The shell and Python reported a write as refused, and a frozen coordinator then made it](writes-refused-while-on-its-way.md)
 - [A `RENAME` that was made said `TABLE_NOT_FOUND`, and moved the next table of its new name](writes-rename-moves-a-successor.md)
 - [After a restore, a committed `INSERT` said that nothing was written if its renamed table answered 503](writes-restored-write-and-503.md)
+- [On Google Cloud Storage each commit waited 3 s, and then went ahead without its sequence number](writes-sequence-number-is-throttled.md)
 - [Through REST two racing `DROP SCHEMA`s were both `complete`](writes-two-drops-of-a-schema.md)
 - [After an edit of the users file, a user's own running `INSERT` was unknown to them, and took effect](writes-users-file-hides-own-write.md)
 - [Through REST no query found a view whose namespace or name had a capital](writes-views-and-capitals.md)
 
 ## Wrong answers
-- **Open:** [A Hive table in a bucket gives a part of its rows while another engine renames it, or swaps its folder](tables-hive-rename-in-a-bucket.md)
 - [`holdfast attach` after a Trino client had died skipped rows that nobody had seen](clients-attach-skips-rows-of-a-trino-reader.md)
 - [The language of a Trino client was ignored: names of months and separators in numbers were always American](clients-language-is-ignored.md)
 - [After a fork, the Python client gave one process the rows of another's query](clients-python-after-a-fork.md)
@@ -137,14 +138,18 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [`t ANTI JOIN u USING (k)` was an inner join in statements that Trino rejects, and an anti join once its rows were stored](sql-anti-join-beside-an-extension.md)
 - [`t ANTI JOIN u` was still Trino's inner join if Trino would reject the statement only for a value](sql-anti-join-beside-an-odd-value.md)
 - [`d BETWEEN` a zoned time `AND DATE 'x'` lost the day x if the clocks went forward on it](sql-between-loses-its-last-day.md)
+- [A `qdigest` stored as bytes was a t-digest, which ended a Trino that read it](sql-bytes-of-a-qdigest.md)
 - [`(?i)(a)\1` did not match `aA`](sql-case-of-back-references.md)
+- [`CAST(json_parse(text) AS ...)` lost the digits of decimals](sql-cast-of-parsed-json.md)
 - [`checksum` was not Trino's for a boolean or a long decimal in a row, a `uuid` or an `ipaddress`](sql-checksum-of-rows.md)
 - [A group of only -0.0 showed 0.0, and an aggregate's `DISTINCT` compared converted arguments](sql-group-shows-its-key.md)
 - [A page of JSON wrote a summer after 2099 with winter's offset](sql-json-offset-after-2099.md)
+- [Patterns with two fields for one thing, and floats halfway between two shortest texts, differed from Trino](sql-rare-patterns-and-digits.md)
 - [A repeated group that can match nothing captured another text than in Trino](sql-regex-empty-rounds.md)
 - [A flag within a capturing group held for the rest of the pattern](sql-regex-flags-leave-their-group.md)
 - [`SHOW CREATE TABLE` gave a statement that makes another table, and `DESCRIBE` had no comments](sql-show-create-table-omits-the-definition.md)
 - [A stored view's `t ANTI JOIN u USING (k)` became an inner join](sql-stored-anti-join.md)
+- [`to_date` took another century than in Trino, and `to_timestamp` had six digits](sql-teradata-formats.md)
 - [`TRY_CAST` of odd text failed the query, or differed from Trino in what is NULL](sql-try-cast-of-odd-text.md)
 - [`TRY_CAST` of a time in the zone `Etc/Zulu` gave that time, where Trino gives NULL](sql-try-cast-takes-etc-zulu.md)
 - [A chain of `UNION`s over three types had other values than in Trino](sql-union-chain-converts-once.md)
@@ -226,6 +231,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [Whether a view's own expression failed told the values of a hidden row](security-view-fails-on-hidden-row.md)
 - [An idle node took a token whose key had been withdrawn](security-withdrawn-oidc-key.md)
 - [A rule on a second name stopped reads but no writes](security-write-ignores-second-names.md)
+- [`current_groups()` was always empty, and `current_schema` within a view was the view's](sql-current-groups-is-empty.md)
 
 ## A node ends
 - **Open:** [Small writes to tables with large metadata end their owner, and each successor](security-commits-have-no-budget.md)
@@ -333,8 +339,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - **Open:** [A window fails for a partition that a condition on its key drops, if that key is a float or a map](sql-condition-on-a-partition-of-floats.md)
 - **Open:** [A subquery's select list can fail for a row that its correlation drops, unless that is a plain equality with one column](sql-correlation-does-not-guard-every-item.md)
 - **Open:** [A subquery's condition fails for a row that its correlation drops](sql-correlation-does-not-guard.md)
-- **Open:** [A valid file with an array of maps in Parquet's old two-level layout fails with `CORRUPT_FILE`](tables-legacy-array-of-maps.md)
-- **Open:** [An Iceberg table whose totals Spark has left too high fails with `CORRUPT_FILE` after PyIceberg adds to it](tables-whole-list-taken-for-cut.md)
+- **Open:** [An Iceberg table whose totals Spark has left too high fails with `CORRUPT_FILE` once only PyIceberg's snapshots are left](tables-high-totals-after-expiry.md)
 - **Open:** [The files of lost attempts stay if their table cannot be read, or through REST is gone and has left a metadata file and a manifest](writes-garbage-beside-stray-metadata.md)
 - **Open:** [Through REST a `RENAME` that is in doubt ends with `COMMIT_UNKNOWN` if another engine renames or drops its table first](writes-overtaken-rename-is-unknown.md)
 - **Open:** [After an outage, a write can wait minutes on coordinators that are still cut off, beside a sound one](writes-slow-round-after-an-outage.md)
@@ -348,6 +353,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [`HAVING sum(n) <> 0` did not guard a division by `sum(n)`](exec-12-select-list-is-computed-before-its-filter.md)
 - [Two `count(DISTINCT) OVER ()` in one query failed for memory](exec-two-distinct-windows-do-not-spill.md)
 - [Two `count(DISTINCT)` in one grouping failed for memory if the planner expected few values](exec-underestimated-distinct-counts.md)
+- [A window that has spilled runs out of memory for the pages that it reads back](exec-window-pages-run-out-of-memory.md)
 - [One lost worker failed a query that was within its limits, for good](faults-01-lost-attempts-count-against-limits.md)
 - [A result task that ran for over an hour always failed, with no fault](faults-06-collector-aborts-live-uploads.md)
 - [Two workers that could not read the tables failed queries for good, beside sound ones](faults-10-sick-workers-as-witnesses.md)
@@ -435,8 +441,11 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A table of version 3 from which DuckDB had deleted twice failed with `CORRUPT_FILE` once it had some 70 manifests](tables-duckdbs-long-lists.md)
 - [A missing table was an outage, with Apache's REST server over a Hadoop catalog](tables-empty-answer-for-views.md)
 - [In a bucket, a folder named like `2024.parquet` or `source=a.csv` kept its table from being read](tables-folder-marker-taken-for-a-file.md)
+- [A valid file with an array of maps in Parquet's old two-level layout failed with `CORRUPT_FILE`](tables-legacy-array-of-maps.md)
+- [One byte that is not UTF-8 made a column of text unreadable](tables-text-that-is-not-utf8.md)
 - [A table whose current manifest list was lost could not be read as of an earlier snapshot](tables-time-travel-needs-the-current-list.md)
 - [A table from which Spark had deleted a file that was listed twice failed with `CORRUPT_FILE` for good](tables-totals-that-are-too-high.md)
+- [An Iceberg table whose totals Spark has left too high failed with `CORRUPT_FILE` after PyIceberg adds to it](tables-whole-list-taken-for-cut.md)
 - [Ten valid statements that write failed](writes-18-valid-writes-fail.md)
 - [With vended credentials a `CREATE TABLE AS` that lost its name stalled, and then got `COMMIT_CONFLICT`](writes-32-vended-create-loses-its-name.md)
 - [Through REST, one worker that lacked the mount failed a third of all `CREATE TABLE AS`](writes-new-table-without-the-mount.md)
