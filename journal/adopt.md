@@ -45,6 +45,7 @@ The median of nine `INSERT`s, with five coordinators on a mock bucket, in dev bu
 | The number in the name | 0.05 s | 0.06 s | 0 |
 
 A raise now costs a listing in place of a read, and a batch of deletions every twelfth time. A commit on a disk lists its files once, not twice.
+Less code was expected, and that was wrong: the crates lost 616 lines of source and gained 742, since the command and its refusals are new.
 
 ## What got weaker
 - The marker also guarded a clone at the very same location, for writes that were not prepared yet. Now only `adopt` does, and nothing forces it there.
