@@ -20,11 +20,48 @@ from harness.trino.server import small_trino
 from harness.workloads.load import Load, mixed_queries
 from harness.workloads.stalled import StalledScan
 
+# A busy machine can keep a healthy node silent for longer than the failure detectors allow by default, which adds a
+# fault that no test asked for. So nodes get these settings. One that is killed is still noticed at once.
+PATIENT_DETECTORS = {"HOLDFAST_SUSPECT_AFTER_MS": "9000", "HOLDFAST_TAKEOVER_AFTER_MS": "30000"}
+# These files and folders keep the defaults: their tests make nodes silent, or run the product as it is shipped.
+DEFAULT_DETECTORS_IN = {
+    "faults",
+    "known_issues",
+    "test_acceptance.py",
+    "test_bench.py",
+    "test_cache.py",
+    "test_demo.py",
+    "test_deploy.py",
+    "test_harness.py",
+    "test_own_python.py",
+    "test_readme.py",
+    "test_up.py",
+}
+# Except for these fault tests, which count reruns or takeovers, and make no node silent.
+PATIENT_DETECTORS_IN = {
+    "test_cascade.py",
+    "test_iceberg_faults.py",
+    "test_notices.py",
+    "test_shapes_in_flight.py",
+    "test_write_behind.py",
+}
+
 
 def pytest_configure() -> None:
     """Some tests open 800 connections, and a process keeps a socket for each port that its earlier tests have used."""
     soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft, min(hard, 8192)), hard))
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_protocol(item: pytest.Item) -> Iterator[None]:
+    """Chooses the failure detectors' settings. A fixture would come too late for clusters that tests share."""
+    keeps_defaults = {item.path.name, item.path.parent.name} & DEFAULT_DETECTORS_IN
+    is_patient = item.path.name in PATIENT_DETECTORS_IN or not keeps_defaults
+    with pytest.MonkeyPatch.context() as patch:
+        for name, value in PATIENT_DETECTORS.items() if is_patient else ():
+            patch.setenv(name, value)
+        return (yield)
 
 
 @pytest.fixture(scope="session")

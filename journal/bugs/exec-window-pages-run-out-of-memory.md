@@ -14,4 +14,7 @@ and the values of a `DISTINCT` frame. A larger floor would only have moved the l
 
 **Cost.** While memory is refused, each batch reads the pages at its frames' ends again, and builds their trees again.
 
+**Measured.** That test's query with `l_orderkey < 1600000` and `PARTITION BY l_partkey % 16`, on one worker of 4 cores and 256 MiB, lost an attempt in 9 of 12 runs
+before the fix and in none of 12 after it. Both dev builds took 13 to 16 s of CPU. With one or two cores, no size that was tried showed it.
+
 **Test.** `a_window_goes_on_without_the_pages_that_it_has_no_memory_to_cache` in `crates/local/tests/distributed/spilling.rs`

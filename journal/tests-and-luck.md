@@ -1,0 +1,24 @@
+# Keeping a busy machine out of the tests' verdicts
+
+## The problem
+A reading of the tests found sleeps that stood for events, bounds on wall time, and failure detectors that take 1.2 s of silence for a fault.
+
+## What replaced what
+| was | is |
+|---|---|
+| A sleep while the scheduler counts time | The query's age by its owner's count, which is the sum of its `waits` |
+| 3 s for launches to reach the ledger | Two more appends, since the first may have been drawn up earlier. That takes about 11 s. |
+| "Answered within 3 s" or "within 0.9 s" | Answered before any stuck statement is, or before any stranger is evicted |
+| Who had finished when the client looked | The times of the endings in the statuses |
+| A second with little CPU time | Also that no thread wants a core, since a starved one gets little too |
+| A mean cost since the start | The exact cost between two samples of a fleet of one core |
+
+Bounds on CPU time stay, as load hardly stretches it. So do sleeps that are the length of a pause.
+A coordinator must still wake within 2 s of its replacement's start for the clock to be hurried. A test that misses that window passes without
+showing anything, and nothing outside a node can hold its clock.
+
+`stages_ms` is what is left of a task's time, so it includes time for which the kernel kept the task off a core. No test may bound it on a busy machine.
+
+## Failure detectors
+Most tests now suspect a worker after 9 s, and replace an owner after 30 s. A killed node is noticed by its connections, so those tests take no longer.
+Timeouts of hours would hang a new test that freezes a node, where these only slow it. Tests that make nodes silent keep the defaults, because those are what they test.
