@@ -19,7 +19,7 @@ optimized both copies are plain calls that rules can look into. So `year(d) = 20
 
 ## What is risky
 Trino takes nearly every call for one that may fail. That would carry columns through the joins of most queries. We list the functions
-that take any value (`ops/risk.rs`), which arithmetic on whole numbers does not. A function that the list lacks only costs time.
+that take any value (since [declared on each kernel](declared-failures.md)), which arithmetic on whole numbers does not. A function that the list lacks only costs time.
 A risky equality of two tables stays as it is, since it may be the key of their join, and Trino computes keys for all rows too.
 
 ## What it costs

@@ -8,7 +8,7 @@ The same scalar calls failed a query on rows that a join drops.
 
 **Cause.** The barrier used the optimizer's guess at what may fail, which looked at one argument, trusted most casts, and ignored aggregates and windows.
 
-**Fix.** It has a short list of what cannot fail (`functions/ops/total.rs`), and anything else seals the view. The optimizer's guess knows those calls too.
+**Fix.** It has a short list of what cannot fail (since [declared on each kernel](../declared-failures.md)), and anything else seals the view. The optimizer's guess knows those calls too.
 
 **Cost.** A reader's conditions prune nothing beneath a view that chooses its rows by anything that is not on [the list](../../docs/security.md#views).
 

@@ -10,6 +10,7 @@ mod codec;
 pub mod datetime;
 mod environment;
 pub mod error;
+pub mod failure;
 pub mod json;
 pub mod kernel;
 pub mod lambda;

@@ -17,6 +17,7 @@ use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Expr, lit};
 
 use crate::error::{invalid_query, not_supported};
+use crate::failure::rules::{CallSite, Failures, never, never_if_flat};
 use crate::json::cast_from_text;
 use crate::kernel::BoundKernel;
 use crate::types::{can_coerce, promote};
@@ -24,10 +25,12 @@ use crate::{Context, Invocation, Kernel, Registry, Type, Typed};
 
 const CAST: Kernel =
     Kernel::new("$cast", |call| cast_array(&call.array(0)?, call.arg_type(0), call.returns(), &call.context()))
+        .fails(on_conversion)
         .ascending();
 const TRY_CAST: Kernel =
-    Kernel::new("$try_cast", |call| try_cast_array(&call.array(0)?, call.arg_type(0), call.returns(), &call.context()));
-const IMPORT: Kernel = Kernel::new("$import", in_canonical_layout).taking_any_layout();
+    Kernel::new("$try_cast", |call| try_cast_array(&call.array(0)?, call.arg_type(0), call.returns(), &call.context()))
+        .fails(|call| never_if_flat(call).or(call.beyond_nanoseconds(&call.binding.returns)));
+const IMPORT: Kernel = Kernel::new("$import", in_canonical_layout).fails(never).taking_any_layout();
 
 pub(crate) fn register(registry: &mut Registry) {
     registry.kernels(&[CAST, TRY_CAST, IMPORT]);
@@ -48,6 +51,29 @@ pub fn cast(value: Typed, to: &Type, context: &Context) -> Result<Typed> {
 
 pub fn try_cast(value: Typed, to: &Type, context: &Context) -> Result<Typed> {
     convert(value, to, TRY_CAST, context)
+}
+
+/// How a `CAST` can fail.
+pub(crate) fn on_conversion(call: &CallSite) -> Failures {
+    conversion_failures(call, &call.binding.args[0], &call.binding.returns)
+}
+
+/// How a conversion that the call makes can fail.
+pub(crate) fn conversion_failures(call: &CallSite, from: &Type, to: &Type) -> Failures {
+    let failures = match (from, to) {
+        _ if from == to => return Failures::NEVER,
+        _ if from.is_nested() => Failures::CAUGHT,
+        (Type::Json | Type::Varbinary, _) => Failures::CAUGHT,
+        (_, Type::Varchar(None)) => Failures::NEVER,
+        // Of these pairs, the second type reaches further in time than the first.
+        (Type::Timestamp(4..) | Type::TimestampTz { precision: 4.., .. }, Type::Date) => Failures::NEVER,
+        (Type::Date, Type::Timestamp(..=3)) => Failures::NEVER,
+        _ if from.is_numeric() && (to.is_float() || is_native(from, to)) => Failures::NEVER,
+        _ if from.is_numeric() && to.is_numeric() => Failures::CAUGHT,
+        _ if from.is_text() || from.is_float() || to.is_text() => Failures::CAUGHT,
+        _ => Failures::RARE_AND_CAUGHT,
+    };
+    failures.or(call.beyond_nanoseconds(to))
 }
 
 /// Whether a cast that we have is one that Trino lacks.

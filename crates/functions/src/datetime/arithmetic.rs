@@ -9,6 +9,7 @@ use super::moment::{Moment, NANOS_PER_MILLI};
 use super::unit::{Length, Unit};
 use super::{TIMES, TIMESTAMPS};
 use crate::error::{invalid_value, quoted};
+use crate::failure::rules::on_overflow;
 use crate::{Invocation, Registry, Type};
 
 const MAX_SEQUENCE: i64 = 10_000;
@@ -16,18 +17,25 @@ const MAX_SEQUENCE: i64 = 10_000;
 pub fn register(registry: &mut Registry) {
     for ty in ["date"].iter().chain(&TIMES).chain(&TIMESTAMPS) {
         let other = ty.replace("(p)", "(q)");
-        (registry.scalar("date_trunc", "The start of the unit, such as 'week' or 'hour', that holds a date or time."))
-            .kernel(&format!("varchar, {ty} -> {ty}"), truncate)
-            .ascending();
-        (registry.scalar("date_add", "Moves a date or time by so many units."))
+        (registry
+            .scalar("date_trunc", "The start of the unit, such as 'week' or 'hour', that holds a date or time.")
+            .fails(|call| call.refuses_only(&[0])))
+        .kernel(&format!("varchar, {ty} -> {ty}"), truncate)
+        .ascending();
+        (registry.scalar("date_add", "Moves a date or time by so many units.").fails(on_overflow))
             .kernel(&format!("varchar, bigint, {ty} -> {ty}"), add);
-        (registry.scalar("date_diff", "The whole units from the first date or time to the second."))
-            .kernel(&format!("varchar, {ty}, {other} -> bigint"), difference);
+        (registry
+            .scalar("date_diff", "The whole units from the first date or time to the second.")
+            .fails(|call| call.refuses_only(&[0])))
+        .kernel(&format!("varchar, {ty}, {other} -> bigint"), difference);
     }
     for ty in ["date"].iter().chain(&TIMESTAMPS) {
-        registry.scalar("last_day_of_month", "The last day of the month.").kernel(&format!("{ty} -> date"), |call| {
-            call.map1(|at: Moment| Ok(Moment::utc(Civil::from_days(at.days()).last_of_month().days() * DAY)))
-        });
+        registry
+            .scalar("last_day_of_month", "The last day of the month.")
+            .fails(on_overflow)
+            .kernel(&format!("{ty} -> date"), |call| {
+                call.map1(|at: Moment| Ok(Moment::utc(Civil::from_days(at.days()).last_of_month().days() * DAY)))
+            });
     }
     let mut sequences = registry.scalar("sequence", "").kernel("date, date -> array(date)", sequence);
     for ty in ["date", "timestamp(p)"] {

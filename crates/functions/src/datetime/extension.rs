@@ -17,6 +17,7 @@ use super::moment::{Moment, NANOS_PER_MILLI};
 use super::pattern::Pattern;
 use super::{TIMES, TIMESTAMPS, Unit, format, parse, zoned};
 use crate::error::{invalid_query, invalid_value, not_supported, quoted};
+use crate::failure::rules::never;
 use crate::kernel::{Compiled, Run, check_size};
 use crate::ops::fold;
 use crate::{Call, Invocation, Registry, Type, Typed, Zone};
@@ -128,10 +129,10 @@ fn register_fields(registry: &mut Registry) {
     ];
     for (position, (name, result, run)) in fields.into_iter().enumerate() {
         for ty in TIMESTAMPS.iter().chain(if position < 4 { &TIMES[..1] } else { &[] }) {
-            registry.scalar(name, "").extension().kernel(&format!("{ty} -> {result}"), run);
+            registry.scalar(name, "").extension().fails(never).kernel(&format!("{ty} -> {result}"), run);
         }
     }
-    (registry.scalar("$extract_epoch", "").extension())
+    (registry.scalar("$extract_epoch", "").fails(never).extension())
         .kernel("interval day to second -> double", |call| call.map1(|millis: i64| Ok(millis as f64 / 1e3)))
         .kernel("interval year to month -> double", |call| {
             // PostgreSQL's years have 365.25 days, and its months 30.

@@ -7,6 +7,7 @@ use super::calendar::{DAY, HOUR, MINUTE, SECOND};
 use super::field::Field;
 use super::moment::Moment;
 use super::{TIMES, TIMESTAMPS};
+use crate::failure::rules::never;
 use crate::kernel::Run;
 use crate::{Invocation, Registry, Type};
 
@@ -55,7 +56,8 @@ pub fn register(registry: &mut Registry) {
         (&["millisecond"], "The millisecond of the second.", reader!(Millisecond)),
     ];
     let mut define = |(names, description, run): (&[&'static str], &'static str, Run), types: &[&str]| {
-        let mut function = names[1..].iter().fold(registry.scalar(names[0], description), |f, name| f.alias(name));
+        let mut function =
+            names[1..].iter().fold(registry.scalar(names[0], description).fails(never), |f, name| f.alias(name));
         for ty in types.iter().chain(&TIMESTAMPS) {
             function = function.kernel(&format!("{ty} -> bigint"), run);
             if names[0] == "year" {
@@ -70,8 +72,11 @@ pub fn register(registry: &mut Registry) {
 
 fn register_intervals(registry: &mut Registry) {
     let months = "interval year to month -> bigint";
-    registry.scalar("year", "").kernel(months, |call| call.map1(|months: i32| Ok(i64::from(months / 12))));
-    registry.scalar("month", "").kernel(months, |call| call.map1(|months: i32| Ok(i64::from(months % 12))));
+    registry.scalar("year", "").fails(never).kernel(months, |call| call.map1(|months: i32| Ok(i64::from(months / 12))));
+    registry
+        .scalar("month", "")
+        .fails(never)
+        .kernel(months, |call| call.map1(|months: i32| Ok(i64::from(months % 12))));
     let fields: [(&str, Run); 6] = [
         ("day", |call| call.map1(|millis: i64| Ok(millis / DAY))),
         ("hour", |call| call.map1(|millis: i64| Ok(millis % DAY / HOUR))),
@@ -83,6 +88,7 @@ fn register_intervals(registry: &mut Registry) {
     for (name, run) in fields {
         registry
             .scalar(name, "The length of an interval in milliseconds.")
+            .fails(never)
             .kernel("interval day to second -> bigint", run);
     }
 }

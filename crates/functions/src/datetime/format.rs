@@ -9,6 +9,7 @@ use super::calendar::{Civil, DAY, MINUTE};
 use super::moment::Moment;
 use super::pattern::Pattern;
 use super::{TIMESTAMPS, interval, parse, render};
+use crate::cast::on_conversion;
 use crate::error::{invalid_value, quoted};
 use crate::kernel::Compiled;
 use crate::types::offset_text;
@@ -16,24 +17,30 @@ use crate::{Context, Invocation, Registry, Type, Typed, Zone};
 
 pub fn register(registry: &mut Registry) {
     for ty in TIMESTAMPS {
-        (registry.scalar("date_format", "Writes a timestamp by a MySQL format, such as '%Y-%m-%d'."))
-            .kernel(&format!("{ty}, varchar -> varchar"), |call| write(call, Pattern::mysql))
-            .returns(|args, context| {
-                context.locale.check("date_format", &args[1], |it| Ok(Pattern::mysql(it)?.conventions()))?;
-                Ok(Type::VARCHAR)
-            });
-        (registry.scalar("format_datetime", "Writes a timestamp by a Joda format, such as 'yyyy-MM-dd'."))
-            .kernel(&format!("{ty}, varchar -> varchar"), format_datetime)
-            .returns(|args, context| {
-                context.locale.check("format_datetime", &args[1], |it| Ok(Pattern::joda(it, 0)?.conventions()))?;
-                Ok(Type::VARCHAR)
-            });
+        (registry
+            .scalar("date_format", "Writes a timestamp by a MySQL format, such as '%Y-%m-%d'.")
+            .fails(|call| call.refuses_only(&[1])))
+        .kernel(&format!("{ty}, varchar -> varchar"), |call| write(call, Pattern::mysql))
+        .returns(|args, context| {
+            context.locale.check("date_format", &args[1], |it| Ok(Pattern::mysql(it)?.conventions()))?;
+            Ok(Type::VARCHAR)
+        });
+        (registry
+            .scalar("format_datetime", "Writes a timestamp by a Joda format, such as 'yyyy-MM-dd'.")
+            .fails(|call| call.refuses_only(&[1])))
+        .kernel(&format!("{ty}, varchar -> varchar"), format_datetime)
+        .returns(|args, context| {
+            context.locale.check("format_datetime", &args[1], |it| Ok(Pattern::joda(it, 0)?.conventions()))?;
+            Ok(Type::VARCHAR)
+        });
         (registry.scalar("to_iso8601", "Writes a date or timestamp as ISO 8601 has it."))
             .kernel(&format!("{ty} -> varchar(n)"), to_iso8601)
             .returns(iso_type);
-        (registry.scalar("date", "Casts to a date.")).kernel(&format!("{ty} -> date"), to_date).ascending();
+        (registry.scalar("date", "Casts to a date.").fails(on_conversion))
+            .kernel(&format!("{ty} -> date"), to_date)
+            .ascending();
     }
-    registry.scalar("date", "").kernel("varchar -> date", to_date);
+    registry.scalar("date", "").fails(on_conversion).kernel("varchar -> date", to_date);
     (registry.scalar("to_iso8601", ""))
         .kernel("date -> varchar(16)", |call| call.write1(|out, days: i32| render::date(out, days.into())));
     (registry.scalar("date_parse", "Reads a timestamp by a MySQL format."))

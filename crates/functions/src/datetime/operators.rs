@@ -9,7 +9,9 @@ use super::moment::{Moment, NANOS_PER_MILLI};
 use super::unit::Unit;
 use super::{TIMES, TIMESTAMPS};
 use crate::error::{division_by_zero, invalid_value, overflow};
+use crate::failure::rules::on_overflow;
 use crate::kernel::{Input, Output, Run};
+use crate::ops::on_division;
 use crate::{Context, Invocation, Registry, Type, Typed};
 
 const MONTHS: &str = "interval year to month";
@@ -17,31 +19,32 @@ const MILLIS: &str = "interval day to second";
 
 pub fn register(registry: &mut Registry) {
     for ty in ["date"].iter().chain(&TIMES).chain(&TIMESTAMPS) {
-        (registry.scalar("$add", ""))
+        (registry.scalar("$add", "").fails(on_overflow))
             .kernel(&format!("{ty}, {MILLIS} -> {ty}"), shift::<0, 1>)
             .returns(shifted_type)
             .kernel(&format!("{MILLIS}, {ty} -> {ty}"), shift::<1, 1>)
             .returns(shifted_type);
         registry
             .scalar("$subtract", "")
+            .fails(on_overflow)
             .kernel(&format!("{ty}, {MILLIS} -> {ty}"), shift::<0, -1>)
             .returns(shifted_type);
     }
     for ty in ["date"].iter().chain(&TIMESTAMPS) {
-        (registry.scalar("$add", ""))
+        (registry.scalar("$add", "").fails(on_overflow))
             .kernel(&format!("{ty}, {MONTHS} -> {ty}"), shift::<0, 1>)
             .kernel(&format!("{MONTHS}, {ty} -> {ty}"), shift::<1, 1>);
-        registry.scalar("$subtract", "").kernel(&format!("{ty}, {MONTHS} -> {ty}"), shift::<0, -1>);
+        registry.scalar("$subtract", "").fails(on_overflow).kernel(&format!("{ty}, {MONTHS} -> {ty}"), shift::<0, -1>);
     }
     for ty in TIMES.iter().chain(&TIMESTAMPS) {
         let other = ty.replace("(p)", "(q)");
-        registry.scalar("$subtract", "").kernel(&format!("{ty}, {other} -> {MILLIS}"), difference);
+        registry.scalar("$subtract", "").fails(on_overflow).kernel(&format!("{ty}, {other} -> {MILLIS}"), difference);
     }
     register_interval::<i32>(registry, MONTHS);
     register_interval::<i64>(registry, MILLIS);
-    let add = registry.scalar("$add", "").extension();
+    let add = registry.scalar("$add", "").fails(on_overflow).extension();
     add.kernel("date, bigint -> date", shift::<0, 1>).kernel("bigint, date -> date", shift::<1, 1>);
-    registry.scalar("$subtract", "").extension().kernel("date, bigint -> date", shift::<0, -1>);
+    registry.scalar("$subtract", "").fails(on_overflow).extension().kernel("date, bigint -> date", shift::<0, -1>);
 }
 
 /// An interval has milliseconds. As an extension, a date plus a constant that is no whole days is a timestamp.
@@ -136,6 +139,9 @@ fn register_interval<T: Amount>(registry: &mut Registry, ty: &str) {
         }),
     ];
     for (name, parameters, run) in overloads {
-        registry.scalar(name, "").kernel(&format!("{} -> {ty}", parameters.replace('_', ty)), run);
+        registry
+            .scalar(name, "")
+            .fails(if name == "$divide" { on_division } else { on_overflow })
+            .kernel(&format!("{} -> {ty}", parameters.replace('_', ty)), run);
     }
 }

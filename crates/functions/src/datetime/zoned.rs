@@ -8,30 +8,40 @@ use super::cast::present_offset;
 use super::column::out_of_range;
 use super::moment::Moment;
 use crate::error::{invalid_value, quoted};
+use crate::failure::rules::{never, on_overflow};
 use crate::types::offset_text;
 use crate::{Context, Invocation, Registry, Type, Typed, Zone};
 
 const ZONED: &str = "timestamp(p) with time zone";
 
 pub fn register(registry: &mut Registry) {
-    let mut at_zone =
-        registry.scalar("at_timezone", "The same instant on the clocks of another zone.").alias("$at_time_zone");
+    let mut at_zone = registry
+        .scalar("at_timezone", "The same instant on the clocks of another zone.")
+        .fails(|call| call.refuses_only(&[1]))
+        .alias("$at_time_zone");
     for zone in ["varchar", "interval day to second"] {
         at_zone = (at_zone.kernel(&format!("{ZONED}, {zone} -> {ZONED}"), at_timezone).ascending())
             .returns(in_named_zone)
             .kernel(&format!("time(p) with time zone, {zone} -> time(p) with time zone"), at_timezone);
     }
-    (registry.scalar("with_timezone", "The instant at which the clocks of a zone show a timestamp."))
-        .kernel(&format!("timestamp(p), varchar -> {ZONED}"), with_timezone)
-        .ascending()
-        .returns(in_named_zone);
+    (registry
+        .scalar("with_timezone", "The instant at which the clocks of a zone show a timestamp.")
+        .fails(|call| call.refuses_only(&[1])))
+    .kernel(&format!("timestamp(p), varchar -> {ZONED}"), with_timezone)
+    .ascending()
+    .returns(in_named_zone);
     for ty in [ZONED, "time(p) with time zone"] {
         registry.scalar("timezone", "The time zone of a value.").kernel(&format!("{ty} -> varchar"), timezone);
-        (registry.scalar("timezone_hour", "The hours of a value's offset from UTC.").alias("$extract_timezone_hour"))
-            .kernel(&format!("{ty} -> bigint"), |call| call.map1(|at: Moment| Ok(at.offset() / MINUTE / 60)));
-        (registry.scalar("timezone_minute", "The minutes of a value's offset from UTC, beyond the hours."))
-            .alias("$extract_timezone_minute")
-            .kernel(&format!("{ty} -> bigint"), |call| call.map1(|at: Moment| Ok(at.offset() / MINUTE % 60)));
+        (registry
+            .scalar("timezone_hour", "The hours of a value's offset from UTC.")
+            .fails(never)
+            .alias("$extract_timezone_hour"))
+        .kernel(&format!("{ty} -> bigint"), |call| call.map1(|at: Moment| Ok(at.offset() / MINUTE / 60)));
+        (registry
+            .scalar("timezone_minute", "The minutes of a value's offset from UTC, beyond the hours.")
+            .fails(never))
+        .alias("$extract_timezone_minute")
+        .kernel(&format!("{ty} -> bigint"), |call| call.map1(|at: Moment| Ok(at.offset() / MINUTE % 60)));
     }
     register_unix_time(registry);
 }
@@ -39,22 +49,23 @@ pub fn register(registry: &mut Registry) {
 fn register_unix_time(registry: &mut Registry) {
     registry
         .scalar("to_unixtime", "The seconds since 1970 in UTC.")
+        .fails(never)
         .kernel(&format!("{ZONED} -> double"), |call| call.map1(|at: Moment| Ok(unix_time(at))));
-    (registry.scalar("from_unixtime", "The instant so many seconds after 1970, in the session's zone or another."))
-        .kernel("double -> timestamp(3) with time zone", |call| {
-            call.map1(|seconds| after_1970(call, seconds, call.zone()))
+    (registry
+        .scalar("from_unixtime", "The instant so many seconds after 1970, in the session's zone or another.")
+        .fails(on_overflow))
+    .kernel("double -> timestamp(3) with time zone", |call| call.map1(|seconds| after_1970(call, seconds, call.zone())))
+    .kernel("double, varchar -> timestamp(3) with time zone", |call| {
+        let mut zones = zones(call);
+        call.map2(|seconds, name| after_1970(call, seconds, zones(name)?))
+    })
+    .returns(in_named_zone)
+    .kernel("double, bigint, bigint -> timestamp(3) with time zone", |call| {
+        call.map3(|seconds, hours: i64, minutes: i64| {
+            after_1970(call, seconds, offset_zone(hours.saturating_mul(60).saturating_add(minutes))?)
         })
-        .kernel("double, varchar -> timestamp(3) with time zone", |call| {
-            let mut zones = zones(call);
-            call.map2(|seconds, name| after_1970(call, seconds, zones(name)?))
-        })
-        .returns(in_named_zone)
-        .kernel("double, bigint, bigint -> timestamp(3) with time zone", |call| {
-            call.map3(|seconds, hours: i64, minutes: i64| {
-                after_1970(call, seconds, offset_zone(hours.saturating_mul(60).saturating_add(minutes))?)
-            })
-        })
-        .returns(|_, _| Ok(Type::TimestampTz { precision: 3, zone: None }));
+    })
+    .returns(|_, _| Ok(Type::TimestampTz { precision: 3, zone: None }));
     (registry.scalar("from_unixtime_nanos", "The instant so many nanoseconds after 1970, in the session's zone."))
         .kernel("bigint -> timestamp(9) with time zone", |call| call.map1(|nanos: i64| of_nanos(call, nanos.into())))
         .kernel("decimal(p,s) -> timestamp(9) with time zone", |call| {

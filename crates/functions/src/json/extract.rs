@@ -6,6 +6,7 @@ use datafusion::common::Result;
 use super::reader::{Read, Reader, Token};
 use super::writer;
 use crate::error::{invalid_value, quoted};
+use crate::failure::rules::{CallSite, Failures};
 use crate::kernel::Compiled;
 use crate::{Invocation, Registry};
 
@@ -13,10 +14,12 @@ pub fn register(registry: &mut Registry) {
     for path in ["varchar", "char(y)"] {
         registry
             .scalar("json_extract", "The JSON value at a path such as '$.a[0]', or NULL.")
+            .fails(|call| call.refuses_only(&[1]))
             .kernel(&format!("varchar, {path} -> json"), extract)
             .kernel(&format!("json, {path} -> json"), extract);
         registry
             .scalar("json_extract_scalar", "The string, number or boolean at a path, as text, or NULL.")
+            .fails(on_a_bad_path)
             .kernel(&format!("varchar(x), {path} -> varchar(x)"), extract_scalar)
             .kernel(&format!("json, {path} -> varchar"), extract_scalar);
         registry
@@ -24,6 +27,11 @@ pub fn register(registry: &mut Registry) {
             .kernel(&format!("varchar, {path} -> bigint"), size)
             .kernel(&format!("json, {path} -> bigint"), size);
     }
+}
+
+fn on_a_bad_path(call: &CallSite) -> Failures {
+    let path = call.literals[1].and_then(|text| parse_path(text.try_as_str()??));
+    if path.is_some() { Failures::NEVER } else { call.refuses_only(&[1]) }
 }
 
 /// Finds a member of an object, or, if it is a number, an element of an array.

@@ -30,6 +30,7 @@ use serde::{Deserialize, Serialize};
 pub use size::{bytes_of_rows, total_bytes};
 
 use crate::error::error;
+use crate::failure::rules::Rule;
 use crate::lambda::Closure;
 use crate::{Context, Type, Typed, Zone, cast, classify, datetime};
 
@@ -41,6 +42,8 @@ pub struct Kernel {
     /// Its place among the overloads of the function `name`, if it is one.
     pub(crate) overload: Option<u16>,
     run: Run,
+    /// `None` if it has declared nothing, and so may fail.
+    pub(crate) fails: Option<Rule>,
     is_strict: bool,
     is_volatile: bool,
     is_expansive: bool,
@@ -101,12 +104,18 @@ impl Kernel {
             name,
             overload: None,
             run,
+            fails: None,
             is_strict: true,
             is_volatile: false,
             is_expansive: false,
             is_ascending: false,
             takes_any_layout: false,
         }
+    }
+
+    /// Declares when it can fail. Security rests on that: see [`crate::failure`].
+    pub const fn fails(self, rule: Rule) -> Self {
+        Self { fails: Some(rule), ..self }
     }
 
     pub const fn called_on_null(self) -> Self {

@@ -13,9 +13,10 @@ use holdfast_protocol::ErrorCode;
 use super::callable::Results;
 use super::{Lambda, call_kernel};
 use crate::cast::{operand_of_cast, try_cast};
+use crate::failure::rules::where_try_does;
 use crate::{Context, Invocation, Kernel, Type, Typed, classify};
 
-pub(super) const TRY: Kernel = Kernel::new("try", run).called_on_null();
+pub(super) const TRY: Kernel = Kernel::new("try", run).fails(where_try_does).called_on_null();
 pub(super) const TRUE_ON_FAILURE: Kernel = Kernel::new("$true_on_failure", |call| {
     let condition = call.lambda(0)?;
     // The late check meets a limit of ours again, if the row is kept.
@@ -23,6 +24,7 @@ pub(super) const TRUE_ON_FAILURE: Kernel = Kernel::new("$true_on_failure", |call
     let substitute = Arc::new(BooleanArray::from(vec![true]));
     narrow(call.rows(), call.rows(), substitute, passes, |rows| condition.apply_to_rows(rows))
 })
+.fails(where_try_does)
 .called_on_null();
 
 pub fn try_(value: Typed, context: &Context) -> Result<Typed> {

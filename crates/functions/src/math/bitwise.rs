@@ -4,22 +4,26 @@ use arrow::array::ArrayRef;
 use datafusion::common::Result;
 
 use super::{INTEGERS, as_bigints, require};
+use crate::failure::rules::never;
 use crate::kernel::Run;
 use crate::{Invocation, Registry};
 
 pub fn register(registry: &mut Registry) {
-    let of_two: [(_, _, Run); 4] = [
+    let of_two: [(_, _, Run); 3] = [
         ("bitwise_and", "The bits that are set in both.", |call| call.map2(|a: i64, b: i64| Ok(a & b))),
         ("bitwise_or", "The bits that are set in either.", |call| call.map2(|a: i64, b: i64| Ok(a | b))),
         ("bitwise_xor", "The bits that are set in just one.", |call| call.map2(|a: i64, b: i64| Ok(a ^ b))),
-        ("bit_count", "How many bits are set, in an integer of the given width.", |call| call.map2(bit_count)),
     ];
     for (name, description, run) in of_two {
-        registry.scalar(name, description).kernel("bigint, bigint -> bigint", run);
+        registry.scalar(name, description).fails(never).kernel("bigint, bigint -> bigint", run);
     }
     registry
         .scalar("bitwise_not", "The bits that are not set.")
+        .fails(never)
         .kernel("bigint -> bigint", |call| call.map1(|value: i64| Ok(!value)));
+    registry
+        .scalar("bit_count", "How many bits are set, in an integer of the given width.")
+        .kernel("bigint, bigint -> bigint", |call| call.map2(bit_count));
     let shifts: [(_, _, Run); 3] = [
         ("bitwise_left_shift", "Moves the bits up. Those that leave the type are lost.", |call| {
             shift(call, |value, places, _| value.unbounded_shl(places))

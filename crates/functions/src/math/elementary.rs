@@ -8,6 +8,7 @@ use arrow::datatypes::Float64Type;
 use datafusion::common::Result;
 use datafusion::logical_expr::lit;
 
+use crate::failure::rules::never;
 use crate::kernel::Run;
 use crate::{Invocation, Registry};
 
@@ -47,10 +48,10 @@ const EXTENSIONS: [(&str, &str, Run); 4] = [
 
 pub fn register(registry: &mut Registry) {
     for (name, description, run) in TRINOS {
-        registry.scalar(name, description).kernel("double -> double", run);
+        registry.scalar(name, description).fails(never).kernel("double -> double", run);
     }
     for (name, description, run) in EXTENSIONS {
-        registry.scalar(name, description).extension().kernel("double -> double", run);
+        registry.scalar(name, description).fails(never).extension().kernel("double -> double", run);
     }
     for (name, description, value) in [
         ("e", "Euler's number.", E),
@@ -62,33 +63,41 @@ pub fn register(registry: &mut Registry) {
     }
     registry
         .scalar("atan2", "The angle of the point whose y and x these are.")
+        .fails(never)
         .kernel("double, double -> double", |call| call.map2(|y: f64, x: f64| Ok(y.atan2(x))));
     registry
         .scalar("log", "The logarithm of the last argument, to the base before it or to 10.")
+        .fails(never)
         .kernel("double, double -> double", |call| call.map2(|base: f64, x: f64| Ok(x.ln() / base.ln())))
         .extension()
         .kernel("double -> double", of!(f64::log10));
     registry
         .scalar("power", "The first argument to the power of the second.")
+        .fails(never)
         .alias("pow")
         .kernel("double, double -> double", |call| call.map2(|base, exponent| Ok(power(base, exponent))));
     registry
         .scalar("is_nan", "Whether it is not a number.")
+        .fails(never)
         .alias("isnan")
         .kernel("double -> boolean", |call| call.map1(|x: f64| Ok(x.is_nan())))
         .kernel("real -> boolean", |call| call.map1(|x: f32| Ok(x.is_nan())));
     registry
         .scalar("is_finite", "Whether it is neither infinite nor NaN.")
+        .fails(never)
         .kernel("double -> boolean", |call| call.map1(|x: f64| Ok(x.is_finite())));
     registry
         .scalar("is_infinite", "Whether it is infinite.")
+        .fails(never)
         .kernel("double -> boolean", |call| call.map1(|x: f64| Ok(x.is_infinite())));
     registry
         .scalar("iszero", "Whether it is zero, of either sign.")
+        .fails(never)
         .extension()
         .kernel("double -> boolean", |call| call.map1(|x: f64| Ok(x == 0.)));
     registry
         .scalar("nanvl", "The first argument, or the second if that is NaN.")
+        .fails(never)
         .extension()
         .kernel("double, double -> double", |call| {
             call.map2(|x: f64, instead: Option<f64>| Ok(if x.is_nan() { instead } else { Some(x) }))

@@ -9,13 +9,14 @@ use super::{INTEGERS, as_bigints, require};
 use crate::error::{not_supported, overflow};
 use crate::kernel::Column;
 use crate::nested::lists::Lists;
-use crate::ops::{decimal_modulus, decimal_modulus_type, integer_modulus};
+use crate::ops::{decimal_modulus, decimal_modulus_type, integer_modulus, on_zero_divisor};
 use crate::{Call, Invocation, Registry, Type};
 
 pub fn register(registry: &mut Registry) {
     for ty in INTEGERS {
         registry
             .scalar("mod", "The remainder, which has the sign of the dividend.")
+            .fails(on_zero_divisor)
             .kernel(&format!("{ty}, {ty} -> {ty}"), integer_modulus);
         registry
             .scalar("random", "A double from 0 up to 1, or a whole number from 0, or the first bound, up to the last.")
@@ -27,6 +28,7 @@ pub fn register(registry: &mut Registry) {
     let of_floats = |mut call: Call| call.take().map(|[a, b]| binary_expr(a.expr, Operator::Modulo, b.expr));
     registry
         .scalar("mod", "")
+        .fails(on_zero_divisor)
         .kernel("decimal(p1,s1), decimal(p2,s2) -> decimal(p,s)", decimal_modulus)
         .returns(decimal_modulus_type)
         .lower("real, real -> real", of_floats)

@@ -7,6 +7,7 @@ use super::elementary::unary;
 use super::{INTEGERS, as_bigints};
 use crate::cast::numbers::{POWERS_OF_TEN, divide_rounding, ten_to, within};
 use crate::error::overflow;
+use crate::failure::rules::{never, on_overflow};
 use crate::kernel::Run;
 use crate::types::MAX_DECIMAL_PRECISION;
 use crate::{Call, Context, Invocation, Registry, Type, Typed};
@@ -54,6 +55,7 @@ fn whole_numbers(registry: &mut Registry) {
         }
         registry
             .scalar(name, description)
+            .fails(never)
             .kernel("decimal(p,s) -> decimal(rp,0)", of_decimals)
             .returns(|args, _| Ok(with_digits(args, |precision, scale| (precision - scale + scale.min(1), 0))))
             .kernel("real -> real", of_reals)
@@ -62,6 +64,7 @@ fn whole_numbers(registry: &mut Registry) {
     registry.scalar("ceiling", "").alias("ceil");
     registry
         .scalar("truncate", "The number without the digits after so many places, or after the point.")
+        .fails(never)
         .alias("trunc")
         .kernel("decimal(p,s) -> decimal(rp,0)", |call| whole(call, |digits, one| digits / one))
         .returns(|args, _| Ok(with_digits(args, |precision, scale| ((precision - scale).max(1), 0))))
@@ -71,19 +74,21 @@ fn whole_numbers(registry: &mut Registry) {
 
 fn to_places(registry: &mut Registry) {
     for ty in INTEGERS {
-        registry.scalar("round", "").kernel(&format!("{ty}, integer -> {ty}"), |call| {
+        registry.scalar("round", "").fails(on_overflow).kernel(&format!("{ty}, integer -> {ty}"), |call| {
             as_bigints(call, "round", |value, places| Ok(round_integer(value, places)))
         });
     }
     let with_a_carry = |args: &[Typed], _: &Context| Ok(with_digits(args, |precision, scale| (precision + 1, scale)));
     registry
         .scalar("round", "")
+        .fails(on_overflow)
         .kernel("decimal(p,s), integer -> decimal(rp,s)", |call| at_places(call, divide_rounding))
         .returns(with_a_carry)
         .kernel("real, integer -> real", |call| call.map2(|x: f32, places| Ok(round(x.into(), places) as f32)))
         .kernel("double, integer -> double", |call| call.map2(|x, places| Ok(round(x, places))));
     registry
         .scalar("truncate", "")
+        .fails(never)
         .kernel("decimal(p,s), integer -> decimal(p,s)", |call| at_places(call, |digits, unit| digits / unit))
         .extension()
         .kernel("double, integer -> double", |call| call.map2(|x, places| Ok(truncate(x, places))));
@@ -109,18 +114,22 @@ fn signs(registry: &mut Registry) {
         let signature = format!("{ty} -> {ty}");
         registry
             .scalar("abs", "The number without its sign.")
+            .fails(on_overflow)
             .kernel(&signature, |call| as_bigints(call, "abs", |value, _| Ok(value.checked_abs())));
         registry
             .scalar("sign", "-1, 0 or 1.")
+            .fails(never)
             .kernel(&signature, |call| as_bigints(call, "sign", |value, _| Ok(Some(value.signum()))));
     }
     registry
         .scalar("abs", "")
+        .fails(never)
         .kernel("decimal(p,s) -> decimal(p,s)", |call| call.map1(|digits: i128| Ok(digits.wrapping_abs())))
         .kernel("real -> real", |call| call.map1(|x: f32| Ok(x.abs())))
         .kernel("double -> double", |call| unary(call, f64::abs));
     registry
         .scalar("sign", "")
+        .fails(never)
         .alias("signum")
         .kernel("decimal(p,s) -> decimal(1,0)", |call| call.map1(|digits: i128| Ok(digits.signum())))
         .kernel("real -> real", |call| call.map1(|x: f32| Ok(if x == 0. { x } else { x.signum() })))

@@ -11,25 +11,34 @@ use super::lists::{Lists, NO_ELEMENT, Picks, Shape, concatenate, element_type, g
 use super::row_array;
 use crate::cast::{can_cast, cast_array};
 use crate::error::{invalid_query, invalid_value};
+use crate::failure::rules::{never, on_some_values, rarely};
 use crate::kernel::check_size;
 use crate::{Context, Invocation, Registry, Type, Typed};
 
 pub fn register(registry: &mut Registry) {
-    registry.scalar("$array", "").kernel("-> array(unknown)", make).kernel("T... -> array(T)", make).called_on_null();
-    registry.scalar("$subscript", "").kernel("array(T), bigint -> T", subscript);
+    registry
+        .scalar("$array", "")
+        .kernel("-> array(unknown)", make)
+        .fails(rarely)
+        .kernel("T... -> array(T)", make)
+        .called_on_null();
+    registry.scalar("$subscript", "").fails(on_some_values).kernel("array(T), bigint -> T", subscript);
     registry
         .scalar("element_at", "The element at a position, from the end if negative, or the value of a key; else NULL.")
+        .fails(|call| call.refuses_only(&[1]))
         .kernel("array(T), bigint -> T", element_at);
     registry
         .scalar("cardinality", "The number of elements of an array, or of entries of a map.")
+        .fails(never)
         .kernel("array(T) -> bigint", cardinality)
         .kernel("map(K, V) -> bigint", cardinality);
     registry
         .scalar("concat", "")
+        .fails(rarely)
         .kernel("array(T), array(T)... -> array(T)", concat)
         .kernel("array(T), T -> array(T)", append)
         .kernel("T, array(T) -> array(T)", prepend);
-    registry.scalar("reverse", "").kernel("array(T) -> array(T)", reverse);
+    registry.scalar("reverse", "").fails(rarely).kernel("array(T) -> array(T)", reverse);
     registry.scalar("shuffle", "The elements in a random order.").kernel("array(T) -> array(T)", shuffle).volatile();
     registry
         .scalar("slice", "So many elements from a position, which counts from the end if negative.")

@@ -13,6 +13,7 @@ use super::lists::{Lists, Picks, Shape, element_type, gather, null_test};
 use super::row_array;
 use crate::cast::{can_cast, cast_array};
 use crate::error::{invalid_value, quoted};
+use crate::failure::rules::rarely;
 use crate::{Context, Invocation, Registry, Type};
 
 pub fn register(registry: &mut Registry) {
@@ -29,8 +30,8 @@ pub fn register(registry: &mut Registry) {
     registry
         .scalar("array_histogram", "A map from each element but NULL to how often it occurs.")
         .kernel("array(T) -> map(T, bigint)", histogram);
-    registry.scalar("map_keys", "The keys.").kernel("map(K, V) -> array(K)", |call| part(call, 0));
-    registry.scalar("map_values", "The values.").kernel("map(K, V) -> array(V)", |call| part(call, 1));
+    registry.scalar("map_keys", "The keys.").fails(rarely).kernel("map(K, V) -> array(K)", |call| part(call, 0));
+    registry.scalar("map_values", "The values.").fails(rarely).kernel("map(K, V) -> array(V)", |call| part(call, 1));
     registry
         .scalar("map_entries", "A row for each key and its value.")
         .kernel("map(K, V) -> array(row(K, V))", entries);

@@ -10,14 +10,16 @@ use datafusion::common::{Result, ScalarValue, internal_datafusion_err, internal_
 use itertools::Itertools;
 
 use crate::error::invalid_query;
+use crate::failure::rules::{never, rarely};
 use crate::{Context, Invocation, Kernel, Registry, Type, Typed};
 
-const FIELD: Kernel = Kernel::new("$field", read_field);
+const FIELD: Kernel = Kernel::new("$field", read_field).fails(never);
 
 pub fn register(registry: &mut Registry) {
     registry.kernels(&[FIELD]);
     registry
         .scalar("$row", "")
+        .fails(rarely)
         .kernel("any... -> any", make_row)
         .called_on_null()
         .returns(|fields, _| Ok(Type::anonymous_row(fields.iter().map(|field| field.ty.clone()))));

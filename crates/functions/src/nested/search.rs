@@ -7,11 +7,13 @@ use super::compare::equal;
 use super::keys::Keys;
 use super::lists::{Lists, NO_ELEMENT, Picks, Shape, element_type, gather, null_test};
 use crate::error::invalid_value;
+use crate::failure::rules::{on_some_values, rarely};
 use crate::{Invocation, Registry};
 
 pub fn register(registry: &mut Registry) {
     registry
         .scalar("contains", "Whether an array has an element equal to the value. NULL if it may be one that is NULL.")
+        .fails(rarely)
         .kernel("array(T), T -> boolean", contains);
     registry
         .scalar("array_position", "The position of the first element equal to the value, or 0.")
@@ -22,8 +24,11 @@ pub fn register(registry: &mut Registry) {
     registry
         .scalar("contains_sequence", "Whether the elements of the second array stand side by side in the first.")
         .kernel("array(T), array(T) -> boolean", contains_sequence);
-    registry.scalar("element_at", "").kernel("map(K, V), K -> V", |call| value_at(call, false));
-    registry.scalar("$subscript", "").kernel("map(K, V), K -> V", |call| value_at(call, true));
+    registry
+        .scalar("element_at", "")
+        .fails(|call| call.refuses_only(&[1]))
+        .kernel("map(K, V), K -> V", |call| value_at(call, false));
+    registry.scalar("$subscript", "").fails(on_some_values).kernel("map(K, V), K -> V", |call| value_at(call, true));
 }
 
 #[derive(Clone, Copy, PartialEq)]

@@ -7,6 +7,7 @@ use datafusion::common::{HashMap, Result};
 
 use super::keys::{Keys, reset};
 use super::lists::{Lists, Picks, element_type, null_test};
+use crate::failure::rules::rarely;
 use crate::{Invocation, Registry};
 
 pub fn register(registry: &mut Registry) {
@@ -17,6 +18,7 @@ pub fn register(registry: &mut Registry) {
     registry.scalar("array_except", "The elements of only the first array, each once.").kernel(of_two, except);
     registry
         .scalar("arrays_overlap", "Whether two arrays share an element. NULL if they do not, but one has a NULL.")
+        .fails(rarely)
         .kernel("array(T), array(T) -> boolean", overlap);
     registry
         .scalar("array_has_any", "Whether two arrays share an element, be it NULL.")

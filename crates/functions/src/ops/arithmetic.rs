@@ -8,13 +8,13 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, PrimitiveArray};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::*;
-use datafusion::common::Result;
-use datafusion::logical_expr::expr::ScalarFunction;
+use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Expr, Operator, binary_expr};
 
 use crate::cast::numbers::{POWERS_OF_TEN, divide_rounding, ten_to};
 use crate::error::{division_by_zero, invalid_query, overflow};
-use crate::kernel::{BoundKernel, Run};
+use crate::failure::rules::{CallSite, Failures, Rule, never, on_overflow};
+use crate::kernel::Run;
 use crate::types::MAX_DECIMAL_PRECISION;
 use crate::{Call, Context, Invocation, Registry, Type, Typed};
 
@@ -56,12 +56,18 @@ pub fn register(registry: &mut Registry) {
         ("$modulus", Operator::Modulo, integer_modulus, decimal_modulus, decimal_modulus_type),
     ];
     for (name, operator, of_integers, of_decimals, returns) in operators {
+        let [integers_fail, decimals_fail]: [Rule; 2] = match operator {
+            Operator::Divide => [on_division; 2],
+            Operator::Modulo => [on_zero_divisor; 2],
+            _ => [on_overflow, without_room],
+        };
         for ty in ["bigint", "integer", "smallint", "tinyint"] {
-            registry.scalar(name, "").kernel(&format!("{ty}, {ty} -> {ty}"), of_integers);
+            registry.scalar(name, "").fails(integers_fail).kernel(&format!("{ty}, {ty} -> {ty}"), of_integers);
         }
         let of_floats = move |mut call: Call| call.take().map(|[a, b]| binary_expr(a.expr, operator, b.expr));
         registry
             .scalar(name, "")
+            .fails(decimals_fail)
             .kernel("decimal(p1,s1), decimal(p2,s2) -> decimal(p,s)", of_decimals)
             .returns(returns)
             .lower("real, real -> real", of_floats)
@@ -70,9 +76,10 @@ pub fn register(registry: &mut Registry) {
     for ty in ["bigint", "integer", "smallint", "tinyint"] {
         registry
             .scalar("$negate", "")
+            .fails(on_overflow)
             .kernel(&format!("{ty} -> {ty}"), |call| integers!(call, "-", |a, _| a.overflowing_neg()));
     }
-    registry.scalar("$negate", "").kernel("decimal(p,s) -> decimal(p,s)", |call| {
+    registry.scalar("$negate", "").fails(never).kernel("decimal(p,s) -> decimal(p,s)", |call| {
         zip::<Decimal128Type>(call, "-", |a, _| (a.wrapping_neg(), false))
     });
     for ty in ["real", "double"] {
@@ -81,20 +88,29 @@ pub fn register(registry: &mut Registry) {
     }
 }
 
-/// Whether no row can make this call fail, so that it may be computed for rows that a join is about to drop.
-pub fn cannot_fail(call: &ScalarFunction) -> bool {
-    let Some(binding) = BoundKernel::of(&call.func).map(BoundKernel::binding) else { return false };
-    let has_room = has_room(&binding.returns);
-    match call.name() {
-        "$add" | "$subtract" | "$multiply" | "$negate" => has_room,
-        "$divide" => {
-            has_room && call.args[1].as_literal().is_some_and(|divisor| divisor.is_null() || !is_zero(divisor))
+/// How a sum, a difference or a product of decimals can fail.
+fn without_room(call: &CallSite) -> Failures {
+    if has_room(&call.binding.returns) { Failures::NEVER } else { on_overflow(call) }
+}
+
+/// How a remainder can fail. That of decimals may overflow while their scales are aligned.
+pub fn on_zero_divisor(call: &CallSite) -> Failures {
+    match call.literals[1].filter(|divisor| !is_made_by(divisor, ScalarValue::new_zero)) {
+        None => Failures::CAUGHT,
+        Some(_) if call.binding.returns.is_integer() => Failures::NEVER,
+        Some(_) => Failures::RARE_AND_CAUGHT,
+    }
+}
+
+/// How a quotient can fail. That of the least integer and -1 overflows.
+pub fn on_division(call: &CallSite) -> Failures {
+    match on_zero_divisor(call) {
+        Failures::CAUGHT => Failures::CAUGHT,
+        _ if has_room(&call.binding.returns) => Failures::NEVER,
+        _ if call.literals[1].is_some_and(|it| is_made_by(it, ScalarValue::new_negative_one)) => {
+            Failures::RARE_AND_CAUGHT
         }
-        "$cast" => binding.returns.is_float() && binding.args[0].is_numeric(),
-        name => matches!(
-            name,
-            "$key" | "$low_key" | "$nan_first" | "$nan_last" | "$minus_zero" | "$with_sign" | "$sample" | "$coalesce"
-        ),
+        failures => failures,
     }
 }
 
@@ -103,8 +119,8 @@ fn has_room(result: &Type) -> bool {
     matches!(result, Type::Decimal { precision: ..MAX_DECIMAL_PRECISION, .. })
 }
 
-fn is_zero(decimal: &datafusion::common::ScalarValue) -> bool {
-    matches!(decimal, datafusion::common::ScalarValue::Decimal128(Some(0), ..))
+fn is_made_by(number: &ScalarValue, make: fn(&DataType) -> Result<ScalarValue>) -> bool {
+    make(&number.data_type()).is_ok_and(|made| made == *number)
 }
 
 /// The digits before and after the point.

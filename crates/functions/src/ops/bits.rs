@@ -4,10 +4,11 @@ use arrow::array::{ArrayRef, AsArray, new_null_array};
 use arrow::row::{RowConverter, SortField};
 use datafusion::common::Result;
 
+use crate::failure::rules::rarely;
 use crate::{Context, Invocation, Kernel, Registry, Type, Typed};
 
-const TO_BITS: Kernel = Kernel::new("$to_bits", encode).called_on_null();
-const FROM_BITS: Kernel = Kernel::new("$from_bits", decode).called_on_null();
+const TO_BITS: Kernel = Kernel::new("$to_bits", encode).fails(rarely).called_on_null();
+const FROM_BITS: Kernel = Kernel::new("$from_bits", decode).fails(rarely).called_on_null();
 
 pub fn register(registry: &mut Registry) {
     registry.kernels(&[TO_BITS, FROM_BITS]);

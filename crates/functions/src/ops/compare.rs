@@ -18,6 +18,7 @@ use super::logic::{and, boolean, not};
 use super::operands::{Purpose, comparands, is_unpadded, read_text};
 use super::order::{check_orderable, compare_arrays};
 use crate::cast::cast_scalar;
+use crate::failure::rules::never_if_flat;
 use crate::kernel::BoundKernel;
 use crate::types::{MAX_DECIMAL_PRECISION, common_supertype};
 use crate::{Context, Invocation, Kernel, Registry, Type, Typed, Zone};
@@ -71,15 +72,15 @@ impl Comparison {
 
 /// In the order of `Comparison`.
 const KERNELS: [Kernel; 6] = [
-    Kernel::new("$equal", |call| by_kernel(call, Comparison::Eq)),
-    Kernel::new("$not_equal", |call| by_kernel(call, Comparison::NotEq)),
-    Kernel::new("$less", |call| by_kernel(call, Comparison::Lt)),
-    Kernel::new("$less_or_equal", |call| by_kernel(call, Comparison::LtEq)),
-    Kernel::new("$greater", |call| by_kernel(call, Comparison::Gt)),
-    Kernel::new("$greater_or_equal", |call| by_kernel(call, Comparison::GtEq)),
+    Kernel::new("$equal", |call| by_kernel(call, Comparison::Eq)).fails(never_if_flat),
+    Kernel::new("$not_equal", |call| by_kernel(call, Comparison::NotEq)).fails(never_if_flat),
+    Kernel::new("$less", |call| by_kernel(call, Comparison::Lt)).fails(never_if_flat),
+    Kernel::new("$less_or_equal", |call| by_kernel(call, Comparison::LtEq)).fails(never_if_flat),
+    Kernel::new("$greater", |call| by_kernel(call, Comparison::Gt)).fails(never_if_flat),
+    Kernel::new("$greater_or_equal", |call| by_kernel(call, Comparison::GtEq)).fails(never_if_flat),
 ];
-const BETWEEN: Kernel = Kernel::new("$between", is_between).called_on_null();
-const IN: Kernel = Kernel::new("$in", is_in).called_on_null();
+const BETWEEN: Kernel = Kernel::new("$between", is_between).fails(never_if_flat).called_on_null();
+const IN: Kernel = Kernel::new("$in", is_in).fails(never_if_flat).called_on_null();
 
 pub fn register(registry: &mut Registry) {
     registry.kernels(&KERNELS);

@@ -14,15 +14,16 @@ use super::literal;
 use super::logic::condition;
 use super::operands::{Purpose, comparands, read_text, unify};
 use super::order::compare_arrays;
-use crate::cast::cast_array;
+use crate::cast::{cast_array, conversion_failures};
 use crate::error::{invalid_query, not_supported};
+use crate::failure::rules::{CallSite, Failures, never_if_flat};
 use crate::lambda::{Lambda, call_kernel};
 use crate::types::common_supertype;
 use crate::{Call, Context, Invocation, Kernel, Registry, Type, Typed};
 
-const COALESCE: Kernel = Kernel::new("$coalesce", first_given).called_on_null();
+const COALESCE: Kernel = Kernel::new("$coalesce", first_given).fails(never_if_flat).called_on_null();
 const OR_ELSE: Kernel = Kernel::new("$or_else", first_or_else).called_on_null();
-const NULLIF: Kernel = Kernel::new("$nullif", unless_equal).called_on_null();
+const NULLIF: Kernel = Kernel::new("$nullif", unless_equal).fails(on_unifying).called_on_null();
 
 pub fn register(registry: &mut Registry) {
     registry.kernels(&[COALESCE, OR_ELSE, NULLIF]);
@@ -155,6 +156,18 @@ pub fn nullif(value: Typed, other: Typed, context: &Context) -> Result<Typed> {
 
 fn common_type(a: &Type, b: &Type, context: &Context) -> Result<Type> {
     common_supertype(a, b, context.zone).ok_or_else(|| invalid_query(format!("cannot compare {a} with {b}")))
+}
+
+/// How `nullif` can fail, which converts both its arguments to compare them.
+fn on_unifying(call: &CallSite) -> Failures {
+    let types = &call.binding.args;
+    match common_supertype(&types[0], &types[1], call.binding.zone) {
+        Some(to) if to.is_text() => Failures::NEVER,
+        Some(to) => {
+            types.iter().map(|from| conversion_failures(call, from, &to)).fold(never_if_flat(call), Failures::or)
+        }
+        None => Failures::UNKNOWN,
+    }
 }
 
 fn unless_equal(call: &Invocation) -> Result<ArrayRef> {

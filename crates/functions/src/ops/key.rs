@@ -17,30 +17,35 @@ use datafusion::logical_expr::{BinaryExpr, Expr, Operator, lit};
 
 use super::constant::fold;
 use crate::aggregate::function;
+use crate::failure::rules::{never, never_if_flat};
 use crate::{Context, Kernel, Registry, RowField, Type, Typed, Zone};
 
-const KEY: Kernel = Kernel::new("$key", |call| key_array(&call.array(0)?, call.arg_type(0)));
+const KEY: Kernel = Kernel::new("$key", |call| key_array(&call.array(0)?, call.arg_type(0))).fails(never_if_flat);
 /// As `KEY`, but NaN comes before every number, and does not equal the NaN of `KEY`.
 const LOW_KEY: Kernel = Kernel::new("$low_key", |call| match call.arg_type(0) {
     Type::Real | Type::Double => Ok(with_low_nans(&call.array(0)?)),
     nested => crate::nested::keys_for_max(&call.array(0)?, nested),
-});
+})
+.fails(never_if_flat);
 /// These keep the sign of zero.
-pub const NAN_FIRST: Kernel = Kernel::new("$nan_first", |call| Ok(floats(&call.array(0)?, -1., -0.)));
-pub const NAN_LAST: Kernel = Kernel::new("$nan_last", |call| Ok(floats(&call.array(0)?, 1., -0.)));
+pub const NAN_FIRST: Kernel = Kernel::new("$nan_first", |call| Ok(floats(&call.array(0)?, -1., -0.))).fails(never);
+pub const NAN_LAST: Kernel = Kernel::new("$nan_last", |call| Ok(floats(&call.array(0)?, 1., -0.))).fails(never);
 /// 1 for -0.0, and 0 for any other number.
 const MINUS_ZERO: Kernel = Kernel::new("$minus_zero", |call| match call.arg_type(0) {
     Type::Real => call.map1(|number: f32| Ok(i8::from(number == 0. && number.is_sign_negative()))),
     _ => call.map1(|number: f64| Ok(i8::from(number == 0. && number.is_sign_negative()))),
-});
+})
+.fails(never);
 /// A group's key, negated if the second argument says that all its rows have -0.0.
 const WITH_SIGN: Kernel = Kernel::new("$with_sign", |call| {
     let (keys, flags) = (call.array(0)?, call.array(1)?);
     Ok(zip(flags.as_boolean(), &neg(&keys)?, &keys)?)
 })
+.fails(never)
 .called_on_null();
 /// The second argument, which is one of a group's values. NULL where the group's key is.
-const SAMPLE: Kernel = Kernel::new("$sample", |call| Ok(nullif(&call.array(1)?, &is_null(&call.array(0)?)?)?));
+const SAMPLE: Kernel =
+    Kernel::new("$sample", |call| Ok(nullif(&call.array(1)?, &is_null(&call.array(0)?)?)?)).fails(never);
 
 pub fn register(registry: &mut Registry) {
     registry.kernels(&[KEY, LOW_KEY, NAN_FIRST, NAN_LAST, MINUS_ZERO, WITH_SIGN, SAMPLE]);

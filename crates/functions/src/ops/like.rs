@@ -14,11 +14,15 @@ use super::constant::fold;
 use super::logic::boolean;
 use crate::cast::cast;
 use crate::error::{invalid_query, invalid_value};
+use crate::failure::rules::{Failures, never};
 use crate::{Context, Invocation, Kernel, Registry, Type, Typed};
 
-const PATTERN: Kernel = Kernel::new("$like_pattern", with_backslashes);
-const LIKE: Kernel = Kernel::new("$like", |call| call.map2(|text, pattern| Ok(matches(text, pattern, |a, b| a == b))));
-const ILIKE: Kernel = Kernel::new("$ilike", |call| call.map2(|text, pattern| Ok(matches(text, pattern, fold_alike))));
+const PATTERN: Kernel = Kernel::new("$like_pattern", with_backslashes)
+    .fails(|call| if call.binding.args.len() == 1 { Failures::NEVER } else { Failures::CAUGHT });
+const LIKE: Kernel =
+    Kernel::new("$like", |call| call.map2(|text, pattern| Ok(matches(text, pattern, |a, b| a == b)))).fails(never);
+const ILIKE: Kernel =
+    Kernel::new("$ilike", |call| call.map2(|text, pattern| Ok(matches(text, pattern, fold_alike)))).fails(never);
 
 const LONGEST_PLAIN_PATTERN: usize = 256;
 /// After a `%`, each `_` can double the states of the pattern's automaton.

@@ -13,12 +13,9 @@ mod operands;
 mod order;
 mod range_key;
 mod ranges;
-mod risk;
 mod select;
-mod total;
 
-pub use arithmetic::cannot_fail;
-pub use arithmetic::{decimal_modulus, decimal_modulus_type, integer_modulus};
+pub use arithmetic::{decimal_modulus, decimal_modulus_type, integer_modulus, on_division, on_zero_divisor};
 pub use bits::{from_bits, to_bits};
 pub use compare::{Comparison, between, compare, implied_equality, in_list, is_distinct_from};
 pub use conditional::{case, coalesce, if_then, nullif};
@@ -31,9 +28,7 @@ pub use operands::{Purpose, comparands, read_text, unify};
 pub use order::{check_orderable, compare_arrays};
 pub use range_key::range_key;
 pub use ranges::{range_bound, range_of};
-pub use risk::is_risky;
 pub use select::select;
-pub use total::is_total;
 
 use crate::Registry;
 

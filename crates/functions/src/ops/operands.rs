@@ -9,6 +9,7 @@ use super::literal;
 use crate::cast::cast;
 use crate::cast::text::parse_stand_in;
 use crate::error::{invalid_query, invalid_value, not_supported, quoted};
+use crate::failure::rules::never;
 use crate::types::{MAX_DECIMAL_PRECISION, MAX_TIME_PRECISION, common_supertype};
 use crate::{Context, Kernel, Registry, Type, Typed};
 
@@ -17,7 +18,8 @@ const MAX_PADDED_LENGTH: u32 = 256;
 /// Where no stand-in fits, a column of text beside a decimal may have so many digits before the point, or as many as the decimal has.
 const MAX_WHOLE_DIGITS: u8 = 19;
 
-const UNPADDED: Kernel = Kernel::new("$unpadded", |call| call.map1(|text: &str| Ok(text.trim_end_matches(' '))));
+const UNPADDED: Kernel =
+    Kernel::new("$unpadded", |call| call.map1(|text: &str| Ok(text.trim_end_matches(' ')))).fails(never);
 /// The text, trimmed, unless it has more than so many digits after the point. That is a limit of ours, which `try` does not catch.
 const UNROUNDED: Kernel = Kernel::new("$unrounded", |call| {
     call.map2(|text: &str, most: i64| match places(text) <= most {

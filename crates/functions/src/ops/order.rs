@@ -10,16 +10,19 @@ use datafusion::common::Result;
 use super::compare::Comparison;
 use super::key::{key_array, with_low_nans};
 use crate::error::invalid_query;
+use crate::failure::rules::never_if_flat;
 use crate::nested::keys_for_max;
 use crate::{Context, Invocation, Registry, Type, Typed};
 
 pub fn register(registry: &mut Registry) {
     registry
         .scalar("greatest", "The greatest of its arguments; NULL if any is NULL.")
+        .fails(never_if_flat)
         .kernel("T... -> T", |call| extreme(call, Comparison::Gt))
         .returns(orderable);
     registry
         .scalar("least", "The least of its arguments; NULL if any is NULL.")
+        .fails(never_if_flat)
         .kernel("T... -> T", |call| extreme(call, Comparison::Lt))
         .returns(orderable);
 }

@@ -10,9 +10,10 @@ use arrow::buffer::{BooleanBuffer, NullBuffer};
 use datafusion::common::{Result, internal_err};
 use datafusion::logical_expr::Expr;
 
+use crate::failure::rules::never;
 use crate::{Context, Invocation, Kernel, Type, Typed};
 
-pub const SELECT: Kernel = Kernel::new("$select", run).called_on_null();
+pub const SELECT: Kernel = Kernel::new("$select", run).fails(never).called_on_null();
 
 /// Both values are computed for every row. Their type must be one of Arrow's primitive ones.
 pub fn select(condition: Expr, [then, otherwise]: [Expr; 2], ty: Type) -> Expr {

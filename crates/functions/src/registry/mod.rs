@@ -17,6 +17,7 @@ use datafusion::logical_expr::{AggregateUDF, Expr, ScalarUDF, WindowUDF};
 pub use resolve::{Argument, call, call_with_lambdas};
 use signature::Signature;
 
+use crate::failure::rules::Rule;
 use crate::kernel::Run;
 use crate::{Context, Kernel, Type, Typed};
 
@@ -112,7 +113,7 @@ impl Registry {
         if function.description.is_empty() {
             function.description = description;
         }
-        Definition { function, aliases: &mut self.aliases, is_extension: false }
+        Definition { function, aliases: &mut self.aliases, is_extension: false, fails: None }
     }
 
     /// Kernels that belong to no overload, but are called by [`Kernel::call`].
@@ -132,6 +133,13 @@ impl Registry {
         names.filter_map(|name| Some((*name, self.get(name)?))).collect()
     }
 
+    #[cfg(test)]
+    pub(crate) fn all_kernels(&self) -> impl Iterator<Item = &Kernel> {
+        let bodies = self.functions.values().flat_map(|function| &function.overloads).map(|overload| &overload.body);
+        let public = bodies.filter_map(|body| if let Body::Kernel(kernel) = body { Some(kernel) } else { None });
+        public.chain(self.private_kernels.values())
+    }
+
     pub(crate) fn find_kernel(&self, name: &str, overload: Option<u16>) -> Option<Kernel> {
         let Some(overload) = overload else { return self.private_kernels.get(name).copied() };
         match self.functions.get(name)?.overloads.get(usize::from(overload))?.body {
@@ -146,6 +154,7 @@ pub struct Definition<'a> {
     function: &'a mut Function,
     aliases: &'a mut BTreeMap<&'static str, &'static str>,
     is_extension: bool,
+    fails: Option<Rule>,
 }
 
 impl Definition<'_> {
@@ -159,9 +168,15 @@ impl Definition<'_> {
         Self { is_extension: true, ..self }
     }
 
+    /// Declares when the kernels that follow can fail. See [`Kernel::fails`].
+    pub fn fails(self, rule: Rule) -> Self {
+        Self { fails: Some(rule), ..self }
+    }
+
     /// An overload with a kernel of its own. It gives NULL if any argument is NULL, unless it is `called_on_null`.
     pub fn kernel(self, signature: &str, run: Run) -> Self {
         let mut kernel = Kernel::new(self.function.name, run);
+        kernel.fails = self.fails;
         kernel.overload = u16::try_from(self.function.overloads.len()).ok();
         self.overload(signature, Body::Kernel(kernel))
     }

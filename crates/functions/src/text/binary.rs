@@ -7,27 +7,37 @@ use itertools::Itertools;
 use super::compose::missing;
 use super::size;
 use crate::error::invalid_value;
+use crate::failure::rules::{never, rarely};
 use crate::kernel::{Column, Run, check_size};
 use crate::{Invocation, Registry};
 
 pub fn register(registry: &mut Registry) {
     registry
         .scalar("length", "")
+        .fails(never)
         .kernel("varbinary -> bigint", |call| call.map1(|bytes: &[u8]| Ok(bytes.len() as i64)));
-    registry.scalar("concat", "").kernel("varbinary, varbinary... -> varbinary", concat);
-    (registry.scalar("reverse", "")).kernel("varbinary -> varbinary", |call| {
+    registry.scalar("concat", "").fails(rarely).kernel("varbinary, varbinary... -> varbinary", concat);
+    (registry.scalar("reverse", "").fails(never)).kernel("varbinary -> varbinary", |call| {
         call.map1(|bytes: &[u8]| Ok(bytes.iter().rev().copied().collect_vec()))
     });
     for name in ["substr", "substring"] {
-        (registry.scalar(name, ""))
+        (registry.scalar(name, "").fails(never))
             .kernel("varbinary, bigint -> varbinary", |call| call.map2(|bytes, start| Ok(part(bytes, start, i64::MAX))))
             .kernel("varbinary, bigint, bigint -> varbinary", |call| {
                 call.map3(|bytes, at, most| Ok(part(bytes, at, most)))
             });
     }
     let padding = "varbinary, bigint, varbinary -> varbinary";
-    registry.scalar("lpad", "").kernel(padding, |call| call.map3(pad::<true>)).expansive();
-    registry.scalar("rpad", "").kernel(padding, |call| call.map3(pad::<false>)).expansive();
+    registry
+        .scalar("lpad", "")
+        .fails(|call| call.refuses_only(&[1, 2]))
+        .kernel(padding, |call| call.map3(pad::<true>))
+        .expansive();
+    registry
+        .scalar("rpad", "")
+        .fails(|call| call.refuses_only(&[1, 2]))
+        .kernel(padding, |call| call.map3(pad::<false>))
+        .expansive();
     let numbers: [(&str, &str, &str, Run); 8] = [
         ("to_big_endian_32", "An integer as 4 bytes.", "integer -> varbinary", |call| {
             call.map1(|number: i32| Ok(number.to_be_bytes().to_vec()))

@@ -12,31 +12,38 @@ use super::search::Needle;
 use super::slice::first;
 use super::{char_count, declared_length, require, size, varchar_of};
 use crate::error::invalid_query;
+use crate::failure::rules::rarely;
 use crate::kernel::{Column, check_size};
 use crate::types::MAX_CHAR_LENGTH;
 use crate::{Invocation, Registry, Type};
 
 pub fn register(registry: &mut Registry) {
-    (registry.scalar("concat", "Joins strings, bytes or arrays, as || does. It is NULL if any of them is."))
-        .kernel("varchar, varchar... -> varchar", concat)
-        .kernel("char(x), char(y) -> char(u)", concat)
-        .returns(|args, _| match args.iter().map(declared_length).sum::<u128>().try_into() {
-            Ok(length @ ..=MAX_CHAR_LENGTH) => Ok(Type::Char(length)),
-            _ => Err(invalid_query("the result would be too long for a char; cast the char to varchar first")),
-        });
-    (registry.scalar("concat_ws", "Joins strings with a separator, and skips those that are NULL."))
+    (registry
+        .scalar("concat", "Joins strings, bytes or arrays, as || does. It is NULL if any of them is.")
+        .fails(rarely))
+    .kernel("varchar, varchar... -> varchar", concat)
+    .kernel("char(x), char(y) -> char(u)", concat)
+    .returns(|args, _| match args.iter().map(declared_length).sum::<u128>().try_into() {
+        Ok(length @ ..=MAX_CHAR_LENGTH) => Ok(Type::Char(length)),
+        _ => Err(invalid_query("the result would be too long for a char; cast the char to varchar first")),
+    });
+    (registry.scalar("concat_ws", "Joins strings with a separator, and skips those that are NULL.").fails(rarely))
         .kernel("varchar, varchar... -> varchar", concat_ws)
         .called_on_null()
         .kernel("varchar, array(varchar) -> varchar", concat_ws_of_array);
     for text in ["varchar(x)", "char(x)"] {
-        (registry.scalar("lpad", "Cuts to a length, or fills up to it on the left."))
-            .kernel(&format!("{text}, bigint, varchar -> varchar"), |call| call.write3(pad::<true>))
-            .expansive();
-    }
-    (registry.scalar("rpad", "Cuts to a length, or fills up to it on the right."))
-        .kernel("varchar(x), bigint, varchar -> varchar", |call| call.write3(pad::<false>))
+        (registry
+            .scalar("lpad", "Cuts to a length, or fills up to it on the left.")
+            .fails(|call| call.refuses_only(&[1, 2])))
+        .kernel(&format!("{text}, bigint, varchar -> varchar"), |call| call.write3(pad::<true>))
         .expansive();
-    (registry.scalar("replace", "Replaces every instance of a part, or removes it."))
+    }
+    (registry
+        .scalar("rpad", "Cuts to a length, or fills up to it on the right.")
+        .fails(|call| call.refuses_only(&[1, 2])))
+    .kernel("varchar(x), bigint, varchar -> varchar", |call| call.write3(pad::<false>))
+    .expansive();
+    (registry.scalar("replace", "Replaces every instance of a part, or removes it.").fails(rarely))
         .kernel("varchar(x), varchar(y) -> varchar(x)", replace)
         .kernel("varchar(x), varchar(y), varchar(z) -> varchar(u)", replace)
         .returns(|args, _| {

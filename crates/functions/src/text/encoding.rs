@@ -9,6 +9,7 @@ use datafusion::common::Result;
 use super::require;
 use super::transform::character;
 use crate::error::{invalid_value, quoted};
+use crate::failure::rules::{never, rarely};
 use crate::kernel::Run;
 use crate::{Invocation, Registry, Type};
 
@@ -20,7 +21,7 @@ pub fn register(registry: &mut Registry) {
         ("to_base64url", "Bytes in base 64, with the alphabet for URLs.", |call| encode(call, &BASE64URL)),
     ];
     for (name, description, run) in encoders {
-        registry.scalar(name, description).kernel("varbinary -> varchar", run);
+        registry.scalar(name, description).fails(rarely).kernel("varbinary -> varchar", run);
     }
     registry.scalar("char2hexint", "The UTF-16 code units of a string, in hexadecimal.").kernel(
         "varchar -> varchar",
@@ -38,7 +39,7 @@ pub fn register(registry: &mut Registry) {
         registry.scalar(name, description).kernel("varchar -> varbinary", run).kernel("varbinary -> varbinary", run);
     }
     for text in ["varchar(x)", "char(x)"] {
-        (registry.scalar("to_utf8", "The bytes of a string."))
+        (registry.scalar("to_utf8", "The bytes of a string.").fails(never))
             .kernel(&format!("{text} -> varbinary"), |call| Ok(as_bytes(&call.array(0)?)));
     }
     (registry.scalar("from_utf8", "The string in bytes. What is not UTF-8 is replaced, by U+FFFD or as given."))

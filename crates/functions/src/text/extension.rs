@@ -11,11 +11,15 @@ use super::slice::{after, first};
 use super::{char_count, compose, hash, require, search, size, transform};
 use crate::cast::cast;
 use crate::error::{invalid_value, quoted};
+use crate::failure::rules::never;
 use crate::kernel::{Run, check_size};
 use crate::{Call, Registry, Type, Typed};
 
 pub fn register(registry: &mut Registry) {
-    for (name, description, signature, run) in PARTS.iter().chain(&MEASURES).chain(&BYTES) {
+    for (name, description, signature, run) in &INFALLIBLE {
+        registry.scalar(name, description).extension().fails(never).kernel(signature, *run);
+    }
+    for (name, description, signature, run) in &OTHERS {
         registry.scalar(name, description).extension().kernel(signature, *run);
     }
     for (name, same) in [("char_length", "length"), ("character_length", "length"), ("btrim", "trim")] {
@@ -31,12 +35,12 @@ pub fn register(registry: &mut Registry) {
                 function.extension().lower(signature, move |call| Ok(crate::call(same, call.args, call.context)?.expr));
         }
     }
-    (registry.scalar("lpad", "").extension())
+    (registry.scalar("lpad", "").fails(|call| call.refuses_only(&[1])).extension())
         .kernel("varchar, bigint -> varchar", |call| {
             call.write2(|out, text, n| compose::pad::<true>(out, text, n, " "))
         })
         .expansive();
-    (registry.scalar("rpad", "").extension())
+    (registry.scalar("rpad", "").fails(|call| call.refuses_only(&[1])).extension())
         .kernel("varchar, bigint -> varchar", |call| {
             call.write2(|out, text, n| compose::pad::<false>(out, text, n, " "))
         })
@@ -51,7 +55,7 @@ pub fn register(registry: &mut Registry) {
 
 type Definition = (&'static str, &'static str, &'static str, Run);
 
-const PARTS: [Definition; 6] = [
+const INFALLIBLE: [Definition; 12] = [
     (
         "left",
         "The first characters, or all but the last if the count is negative.",
@@ -70,6 +74,31 @@ const PARTS: [Definition; 6] = [
             })
         },
     ),
+    ("ascii", "The code point of the first character, or 0.", "varchar -> integer", |call| {
+        call.map1(|text: &str| Ok(text.chars().next().map_or(0, |symbol| symbol as i32)))
+    }),
+    ("ends_with", "Whether a string ends with another.", "varchar, varchar -> boolean", |call| {
+        call.map2(|text: &str, end: &str| Ok(text.ends_with(end)))
+    }),
+    ("contains", "", "varchar, varchar -> boolean", |call| call.map2(|text: &str, part: &str| Ok(text.contains(part)))),
+    ("instr", "The same as strpos.", "varchar, varchar -> bigint", search::strpos),
+    ("octet_length", "The bytes in a string.", "varchar -> bigint", |call| {
+        call.map1(|text: &str| Ok(text.len() as i64))
+    }),
+    ("octet_length", "", "varbinary -> bigint", |call| call.map1(|bytes: &[u8]| Ok(bytes.len() as i64))),
+    ("bit_length", "The bits in a string.", "varchar -> bigint", |call| {
+        call.map1(|text: &str| Ok(text.len() as i64 * 8))
+    }),
+    ("find_in_set", "The place of a string in a list with commas, or 0.", "varchar, varchar -> bigint", |call| {
+        call.map2(|text: &str, list: &str| {
+            Ok(list.split(',').position(|item| item == text).map_or(0, |at| at as i64 + 1))
+        })
+    }),
+    ("md5", "", "varchar -> varchar", |call| call.map1(|text: &str| Ok(HEXLOWER.encode(&hash::md5(text.as_bytes()))))),
+    ("to_hex", "", "bigint -> varchar", |call| call.map1(|number: i64| Ok(format!("{number:x}")))),
+];
+
+const OTHERS: [Definition; 14] = [
     (
         "overlay",
         "Puts a string in the place of some characters.",
@@ -105,36 +134,9 @@ const PARTS: [Definition; 6] = [
             })
         },
     ),
-];
-
-const MEASURES: [Definition; 9] = [
-    ("ascii", "The code point of the first character, or 0.", "varchar -> integer", |call| {
-        call.map1(|text: &str| Ok(text.chars().next().map_or(0, |symbol| symbol as i32)))
-    }),
-    ("ends_with", "Whether a string ends with another.", "varchar, varchar -> boolean", |call| {
-        call.map2(|text: &str, end: &str| Ok(text.ends_with(end)))
-    }),
-    ("contains", "", "varchar, varchar -> boolean", |call| call.map2(|text: &str, part: &str| Ok(text.contains(part)))),
-    ("instr", "The same as strpos.", "varchar, varchar -> bigint", search::strpos),
     ("levenshtein", "The same as levenshtein_distance.", "varchar, varchar -> bigint", |call| {
         call.map2(search::levenshtein)
     }),
-    ("octet_length", "The bytes in a string.", "varchar -> bigint", |call| {
-        call.map1(|text: &str| Ok(text.len() as i64))
-    }),
-    ("octet_length", "", "varbinary -> bigint", |call| call.map1(|bytes: &[u8]| Ok(bytes.len() as i64))),
-    ("bit_length", "The bits in a string.", "varchar -> bigint", |call| {
-        call.map1(|text: &str| Ok(text.len() as i64 * 8))
-    }),
-    ("find_in_set", "The place of a string in a list with commas, or 0.", "varchar, varchar -> bigint", |call| {
-        call.map2(|text: &str, list: &str| {
-            Ok(list.split(',').position(|item| item == text).map_or(0, |at| at as i64 + 1))
-        })
-    }),
-];
-
-const BYTES: [Definition; 11] = [
-    ("md5", "", "varchar -> varchar", |call| call.map1(|text: &str| Ok(HEXLOWER.encode(&hash::md5(text.as_bytes()))))),
     ("sha256", "", "varchar -> varbinary", |call| call.map1(|text: &str| digest(text.as_bytes(), "sha256"))),
     ("sha512", "", "varchar -> varbinary", |call| call.map1(|text: &str| digest(text.as_bytes(), "sha512"))),
     ("sha224", "The SHA-224 hash.", "varchar -> varbinary", |call| {
@@ -152,7 +154,6 @@ const BYTES: [Definition; 11] = [
     ("decode", "Reads bytes in 'hex' or 'base64'.", "varchar, varchar -> varbinary", |call| {
         call.map2(|text: &str, name| base(name)?.decode(text.as_bytes()))
     }),
-    ("to_hex", "", "bigint -> varchar", |call| call.map1(|number: i64| Ok(format!("{number:x}")))),
 ];
 
 fn all_but(text: &str, count: i64) -> usize {

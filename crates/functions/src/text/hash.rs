@@ -5,6 +5,7 @@ use sha2::Digest as _;
 
 use super::spooky::spooky_hash;
 use crate::Registry;
+use crate::failure::rules::never;
 use crate::kernel::Run;
 
 pub fn md5(bytes: &[u8]) -> Vec<u8> {
@@ -43,7 +44,7 @@ pub fn register(registry: &mut Registry) {
         }),
     ];
     for (name, description, run) in hashes {
-        registry.scalar(name, description).kernel("varbinary -> varbinary", run);
+        registry.scalar(name, description).fails(never).kernel("varbinary -> varbinary", run);
     }
     let codes: [(&str, &str, Run); 4] = [
         ("hmac_md5", "The HMAC with MD5 of a message and a key.", |call| call.map2(|m, k| Ok(hmac(md5, 64, m, k)))),

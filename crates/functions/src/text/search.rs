@@ -7,16 +7,23 @@ use datafusion::common::Result;
 use memchr::memmem::{self, Finder};
 
 use super::{char_count, require};
+use crate::failure::rules::never;
 use crate::{Invocation, Registry};
 
 pub fn register(registry: &mut Registry) {
-    (registry.scalar("length", "The characters of a string, or the bytes of a varbinary."))
+    (registry.scalar("length", "The characters of a string, or the bytes of a varbinary.").fails(never))
         .kernel("varchar(x) -> bigint", length)
         .kernel("char(x) -> bigint", length);
-    (registry.scalar("strpos", "Where a part first is, or its nth instance, from 1; or 0 if it is not there."))
-        .kernel("varchar(x), varchar(y) -> bigint", strpos)
-        .kernel("varchar(x), varchar(y), bigint -> bigint", |call| call.map3(nth_position));
-    registry.scalar("index", "The same as strpos, as Teradata calls it.").kernel("varchar, varchar -> bigint", strpos);
+    (registry
+        .scalar("strpos", "Where a part first is, or its nth instance, from 1; or 0 if it is not there.")
+        .fails(never))
+    .kernel("varchar(x), varchar(y) -> bigint", strpos)
+    .fails(|call| call.refuses_only(&[2]))
+    .kernel("varchar(x), varchar(y), bigint -> bigint", |call| call.map3(nth_position));
+    registry
+        .scalar("index", "The same as strpos, as Teradata calls it.")
+        .fails(never)
+        .kernel("varchar, varchar -> bigint", strpos);
     (registry.scalar("starts_with", "Whether a string starts with another.")).lower(
         "varchar(x), varchar(y) -> boolean",
         |call| {

@@ -5,23 +5,26 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, MapArray, StructArray};
 use arrow::datatypes::DataType;
-use datafusion::common::{Result, internal_err};
+use datafusion::common::{Result, ScalarValue, internal_err};
 use memchr::memmem::Finder;
 
 use super::search::Needle;
 use super::{char_count, offset_of, require, size};
 use crate::error::{invalid_value, quoted};
+use crate::failure::rules::{Failures, never};
 use crate::kernel::{Output, Run};
 use crate::{Invocation, Registry, Type};
 
 pub fn register(registry: &mut Registry) {
     for text in ["varchar(x)", "char(x)"] {
         for name in ["substr", "substring"] {
-            (registry.scalar(name, "The part from a position, which counts from 1, or if negative from the end."))
-                .kernel(&format!("{text}, bigint -> varchar(x)"), |call| call.map2(|text, start| Ok(from(text, start))))
-                .kernel(&format!("{text}, bigint, bigint -> varchar(x)"), |call| {
-                    call.map3(|text, start, length| Ok(first(from(text, start), size(length))))
-                });
+            (registry
+                .scalar(name, "The part from a position, which counts from 1, or if negative from the end.")
+                .fails(never))
+            .kernel(&format!("{text}, bigint -> varchar(x)"), |call| call.map2(|text, start| Ok(from(text, start))))
+            .kernel(&format!("{text}, bigint, bigint -> varchar(x)"), |call| {
+                call.map3(|text, start, length| Ok(first(from(text, start), size(length))))
+            });
         }
         let trims: [(&str, &str, Run); 3] = [
             ("trim", "Removes white space, or the given characters, from both ends.", trim::<true, true>),
@@ -29,19 +32,24 @@ pub fn register(registry: &mut Registry) {
             ("rtrim", "Removes white space, or the given characters, from the end.", trim::<false, true>),
         ];
         for (name, description, run) in trims {
-            (registry.scalar(name, description))
+            (registry.scalar(name, description).fails(never))
                 .kernel(&format!("{text} -> varchar(x)"), run)
                 .kernel(&format!("{text}, varchar(y) -> varchar(x)"), run)
                 .kernel(&format!("{text}, char(y) -> varchar(x)"), run);
         }
     }
-    (registry.scalar("split_part", "Splits at a delimiter, and gives the nth field, or NULL if there is none."))
-        .kernel("varchar(x), varchar, bigint -> varchar(x)", split_part);
-    (registry.scalar("split", "Splits at a delimiter, into at most as many parts as a third argument says."))
-        .kernel("varchar(x), varchar -> array(varchar(x))", |call| {
-            call.map2(|text, at| split(text, at, i32::MAX.into()))
-        })
-        .kernel("varchar(x), varchar, bigint -> array(varchar(x))", |call| call.map3(split));
+    (registry.scalar("split_part", "Splits at a delimiter, and gives the nth field, or NULL if there is none.").fails(
+        |call| match call.literals[2] {
+            Some(ScalarValue::Int64(Some(1..))) => Failures::NEVER,
+            _ => Failures::CAUGHT,
+        },
+    ))
+    .kernel("varchar(x), varchar, bigint -> varchar(x)", split_part);
+    (registry
+        .scalar("split", "Splits at a delimiter, into at most as many parts as a third argument says.")
+        .fails(|call| if call.has_literals(&[1, 2]) { Failures::RARE_AND_CAUGHT } else { Failures::CAUGHT }))
+    .kernel("varchar(x), varchar -> array(varchar(x))", |call| call.map2(|text, at| split(text, at, i32::MAX.into())))
+    .kernel("varchar(x), varchar, bigint -> array(varchar(x))", |call| call.map3(split));
     (registry.scalar("split_to_map", "Splits into entries at one delimiter, and into keys and values at another."))
         .kernel("varchar, varchar, varchar -> map(varchar, varchar)", split_to_map);
     (registry.scalar("split_to_multimap", "Like split_to_map, but with an array of the values of each key."))

@@ -10,14 +10,21 @@ use rust_stemmers::{Algorithm, Stemmer};
 
 use super::require;
 use crate::error::{invalid_value, not_supported, quoted};
+use crate::failure::rules::never;
 use crate::{Invocation, Registry};
 
 pub fn register(registry: &mut Registry) {
     for text in ["varchar(x)", "char(x)"] {
         let same = format!("{text} -> {text}");
-        registry.scalar("lower", "In lower case, letter by letter.").kernel(&same, |call| call.write1(lower));
-        registry.scalar("upper", "In upper case, letter by letter.").kernel(&same, |call| call.write1(upper));
-        (registry.scalar("reverse", "The characters, bytes or elements in the opposite order."))
+        registry
+            .scalar("lower", "In lower case, letter by letter.")
+            .fails(never)
+            .kernel(&same, |call| call.write1(lower));
+        registry
+            .scalar("upper", "In upper case, letter by letter.")
+            .fails(never)
+            .kernel(&same, |call| call.write1(upper));
+        (registry.scalar("reverse", "The characters, bytes or elements in the opposite order.").fails(never))
             .kernel(&same, |call| call.write1(|out, text: &str| out.extend(text.chars().rev())));
     }
     (registry.scalar("chr", "The character with a code point."))

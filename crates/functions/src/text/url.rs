@@ -12,6 +12,7 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_perc
 
 use super::{declared_length, varchar_of};
 use crate::error::{invalid_value, quoted};
+use crate::failure::rules::never;
 use crate::kernel::Run;
 use crate::{Invocation, Registry};
 
@@ -33,7 +34,7 @@ pub fn register(registry: &mut Registry) {
         ("url_extract_fragment", "What follows the # of a URL.", |call| extract(call, |url| unescape(url.fragment))),
     ];
     for (name, description, run) in parts {
-        registry.scalar(name, description).kernel("varchar(x) -> varchar(x)", run);
+        registry.scalar(name, description).fails(never).kernel("varchar(x) -> varchar(x)", run);
     }
     (registry.scalar("url_extract_port", "The port of a URL, if it names one."))
         .kernel("varchar -> bigint", |call| call.map1(|url| Ok(Url::parse(url).and_then(|url| url.port))));

@@ -248,7 +248,7 @@ impl Binder<'_> {
         let is_correlated = conjuncts.iter().flat_map(|(_, steps)| steps).any(Step::is_correlated);
         let (mut plain, mut others, mut last) = (Vec::new(), Vec::new(), Vec::new());
         for (condition, mut steps) in conjuncts {
-            let is_risky = ops::is_risky(&condition);
+            let is_risky = holdfast_functions::failure::is_risky(&condition);
             let waits = is_risky && has_join && !joins(&steps);
             let is_behind = waits || (is_risky && !others.is_empty());
             if steps.is_empty() && (!is_behind || (is_correlated && may_be_key(&condition, &input))) {

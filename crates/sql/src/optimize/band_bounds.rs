@@ -12,8 +12,8 @@ use datafusion::common::{Column, Result};
 use datafusion::logical_expr::Operator::{Gt, GtEq, Lt, LtEq};
 use datafusion::logical_expr::utils::{conjunction, disjunction, split_conjunction};
 use datafusion::logical_expr::{BinaryExpr, Expr, Join, LogicalPlan, lit, when};
+use holdfast_functions::failure::is_risky;
 use holdfast_functions::lambda::fails;
-use holdfast_functions::ops::is_risky;
 
 use super::risky_conditions::Check;
 use crate::plan::build;

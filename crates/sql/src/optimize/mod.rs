@@ -9,7 +9,6 @@ mod cardinality;
 mod count_distinct;
 mod eager_aggregation;
 mod empty_scans;
-mod infallible;
 mod joins;
 mod key_conditions;
 mod large_distinct;
@@ -46,7 +45,6 @@ use datafusion::optimizer::{Optimizer, OptimizerContext, OptimizerRule};
 
 pub use cardinality::Estimate;
 use empty_scans::EliminateEmptyScans;
-pub use infallible::is_infallible;
 pub use patches::ExactExpr;
 use patches::{
     EliminateCommonSubexpressionsSafely, ExtractKeysSafely, PushDownFilterSafely, WithoutDependencies,

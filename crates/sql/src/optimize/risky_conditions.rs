@@ -15,8 +15,8 @@ use datafusion::logical_expr::{
     BinaryExpr, ColumnarValue, Expr, Filter, Join, JoinType, LogicalPlan, Operator, ScalarFunctionArgs, ScalarUDF,
     ScalarUDFImpl, Signature, Volatility,
 };
+use holdfast_functions::failure::is_risky;
 use holdfast_functions::lambda::true_on_failure;
-use holdfast_functions::ops::is_risky;
 
 use super::band_bounds;
 use crate::plan::build;

@@ -33,7 +33,11 @@ pub fn register(registry: &mut Registry) {
         .lower("varchar, varchar, bigint, bigint, varchar -> bigint", with_flags("regexp_instr", 4))
         .lower("varchar, varchar, bigint, bigint, varchar, bigint -> bigint", with_flags("$regexp_group_instr", 4));
     registry.scalar("$regexp_group_instr", "").kernel("varchar, varchar, bigint, bigint, bigint -> bigint", position);
-    registry.scalar("regexp_replace", "").extension().kernel("varchar, varchar, varchar, varchar -> varchar", replace);
+    registry
+        .scalar("regexp_replace", "")
+        .extension()
+        .fails(|call| call.refuses_only(&[1, 2, 3]))
+        .kernel("varchar, varchar, varchar, varchar -> varchar", replace);
 }
 
 fn flag_prefix(flags: &str) -> Result<String> {

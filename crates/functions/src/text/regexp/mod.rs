@@ -19,17 +19,21 @@ use crate::kernel::{Column, Compiled, Output};
 use crate::{Invocation, Registry, Type};
 
 pub fn register(registry: &mut Registry) {
-    (registry.scalar("regexp_like", "Whether a pattern matches anywhere in a string."))
-        .kernel("varchar, varchar -> boolean", is_match)
-        .kernel("varchar, char(x) -> boolean", is_match);
+    (registry
+        .scalar("regexp_like", "Whether a pattern matches anywhere in a string.")
+        .fails(|call| call.refuses_only(&[1])))
+    .kernel("varchar, varchar -> boolean", is_match)
+    .kernel("varchar, char(x) -> boolean", is_match);
     (registry.scalar("regexp_count", "How often a pattern matches.")).kernel("varchar, varchar -> bigint", |call| {
         each(call, |regexp, text, _| {
             regexp.find_all(text, 0).try_fold(0_i64, |n, found| found.map(|_| n + 1)).map(Some)
         })
     });
-    (registry.scalar("regexp_extract", "The first match of a pattern, or a group of it."))
-        .kernel("varchar(x), varchar -> varchar(x)", extract)
-        .kernel("varchar(x), varchar, bigint -> varchar(x)", extract);
+    (registry
+        .scalar("regexp_extract", "The first match of a pattern, or a group of it.")
+        .fails(|call| call.refuses_only(&[1, 2])))
+    .kernel("varchar(x), varchar -> varchar(x)", extract)
+    .kernel("varchar(x), varchar, bigint -> varchar(x)", extract);
     (registry.scalar("regexp_extract_all", "Every match of a pattern, or a group of each."))
         .kernel("varchar(x), varchar -> array(varchar(x))", extract_all)
         .kernel("varchar(x), varchar, bigint -> array(varchar(x))", extract_all);
@@ -40,14 +44,17 @@ pub fn register(registry: &mut Registry) {
     (registry.scalar("regexp_split", "Splits at each match of a pattern."))
         .kernel("varchar(x), varchar -> array(varchar(x))", split);
     (registry
-        .scalar("regexp_replace", "Removes each match, or replaces it by a text with $1 for a group, or a lambda."))
+        .scalar("regexp_replace", "Removes each match, or replaces it by a text with $1 for a group, or a lambda.")
+        .fails(|call| call.refuses_only(&[1, 2])))
     .kernel("varchar(x), varchar -> varchar(x)", replace)
     .kernel("varchar(x), varchar, varchar(y) -> varchar(z)", replace)
     .returns(|args, _| {
         let (text, replacement) = (declared_length(&args[0]), declared_length(&args[2]));
         Ok(varchar_of(text + (text * replacement / 2).max(replacement) * (text + 1)))
-    })
-    .kernel("varchar, varchar, function(array(varchar), varchar) -> varchar", replace_by_lambda);
+    });
+    registry
+        .scalar("regexp_replace", "")
+        .kernel("varchar, varchar, function(array(varchar), varchar) -> varchar", replace_by_lambda);
     extension::register(registry);
 }
 

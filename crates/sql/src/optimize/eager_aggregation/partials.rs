@@ -8,11 +8,11 @@ use datafusion::common::{Column, DFSchema, Result};
 use datafusion::logical_expr::expr::{AggregateFunction, AggregateFunctionParams};
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, Projection, cast, lit, when};
 use holdfast_functions::aggregate::{self, MEAN};
+use holdfast_functions::failure::is_infallible;
 use holdfast_functions::{Context, Type, Typed};
 use itertools::Itertools;
 
 use crate::optimize::ExactExpr;
-use crate::optimize::is_infallible;
 
 pub struct Partials {
     pub calls: Vec<AggregateFunction>,
@@ -35,7 +35,7 @@ impl Partials {
     fn split(&mut self, call: &AggregateFunction, input: &DFSchema) -> Option<Expr> {
         let AggregateFunctionParams { args, distinct: false, filter, .. } = &call.params else { return None };
         let [argument] = &args[..] else { return None };
-        if !args.iter().chain(filter.as_deref()).all(|expr| is_infallible(expr, input)) {
+        if !args.iter().chain(filter.as_deref()).all(|expr| is_infallible(expr) && !expr.contains_scalar_subquery()) {
             return None;
         }
         let argument_type = argument.get_type(input).ok()?;

@@ -7,7 +7,7 @@ use datafusion::common::Column;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator};
-use holdfast_functions::ops::is_total;
+use holdfast_functions::failure::is_infallible;
 
 use super::SharedTable;
 use crate::plan::subquery::MarkJoin;
@@ -32,7 +32,7 @@ pub fn fails_on_hidden_rows(view: &LogicalPlan) -> bool {
 pub fn may_fail(plan: &LogicalPlan) -> bool {
     let mut found = false;
     let walked = plan.apply_with_subqueries(|node| {
-        found |= !is_total_operator(node) || !node.expressions().iter().all(is_total);
+        found |= !is_total_operator(node) || !node.expressions().iter().all(is_infallible);
         Ok(TreeNodeRecursion::Continue)
     });
     found || walked.is_err()

@@ -6,9 +6,8 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, DFSchema, Result};
 use datafusion::logical_expr::utils::{conjunction, disjunction, split_conjunction};
 use datafusion::logical_expr::{Expr, TableScan};
+use holdfast_functions::failure::is_infallible;
 use itertools::Itertools;
-
-use crate::optimize::is_infallible;
 
 #[derive(Default)]
 pub struct Demand {
@@ -24,7 +23,9 @@ impl Demand {
         let with_column = |condition: &Expr| {
             let column = condition.column_refs().into_iter().exactly_one().ok()?;
             // It will meet rows that the reader's other conditions would have kept from it.
-            is_infallible(condition, &schema).then_some((schema.maybe_index_of_column(column)?, condition.clone()))
+            let can_move =
+                is_infallible(condition) && !condition.contains_scalar_subquery() && !condition.contains_outer();
+            can_move.then_some((schema.maybe_index_of_column(column)?, condition.clone()))
         };
         self.readers.push(scan.filters.iter().flat_map(split_conjunction).filter_map(with_column).collect());
         Ok(())

@@ -12,7 +12,7 @@ use datafusion::logical_expr::{
     SortExpr, Unnest, Window, binary_expr, lit, when,
 };
 use holdfast_functions::error::not_supported;
-use holdfast_functions::ops::is_risky;
+use holdfast_functions::failure::is_risky;
 use holdfast_functions::session;
 use itertools::Itertools;
 

@@ -8,7 +8,8 @@ use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{
     Aggregate, BinaryExpr, Expr, Join, JoinType, LogicalPlan, Operator, Projection, binary_expr,
 };
-use holdfast_functions::ops::{is_risky, is_trivial};
+use holdfast_functions::failure::is_risky;
+use holdfast_functions::ops::is_trivial;
 use itertools::Itertools;
 
 use super::MarkJoin;
