@@ -16,6 +16,7 @@ all its overloads, and no test ran what a list claimed. The scan needs the same 
 
 Barriers, eager aggregation and shared subplans need `Never`. Guards act on `Possible`, which is the default. `Rare` lies between.
 An expression has the worst grade of its parts, and `try` has the grade that its body has beneath `try`.
+The 121 plans of TPC-H and TPC-DS at SF1 are the same as with the lists.
 
 ## The test
 It calls every kernel that declares anything, over 32 types, with columns and with each value of the last argument as a literal. Whatever is then said never to fail, by itself
