@@ -1,7 +1,6 @@
 """Iceberg tables that pyiceberg wrote, read through a real cluster."""
 
 import datetime as dt
-import json
 import re
 import shutil
 import uuid
@@ -15,7 +14,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from pyiceberg import transforms, types
-from pyiceberg.manifest import FileFormat, ManifestWriter, PartitionFieldSummary
+from pyiceberg.manifest import FileFormat, ManifestFile, PartitionFieldSummary
 from pyiceberg.table import Table
 
 from harness import Cluster, QueryFailed
@@ -395,10 +394,10 @@ def test_a_delete_without_the_partition_of_its_manifests_spec_is_read_if_it_name
     table.append(numbered([1, 2], part=[7, 7]))
     with table.update_spec() as spec:
         spec.add_identity("part")
-    [old], said = data_files(table), ManifestWriter._meta.fget
-    latest = {"partition-spec": json.dumps([field.model_dump() for field in table.spec().fields])}
+    [old], listed = data_files(table), ManifestFile.from_args
+    latest = {"partition_spec_id": table.spec().spec_id}
     bounds = {2147483646: old.file_path.encode()} if names_its_file else {}
-    with mock.patch.object(ManifestWriter, "_meta", property(lambda writer: said(writer) | latest)):
+    with mock.patch.object(ManifestFile, "from_args", lambda **fields: listed(**fields | latest)):
         delete_positions(table, old, [0], lower_bounds=bounds, upper_bounds=bounds)
     if names_its_file:
         assert lake.ids(table) == [2]

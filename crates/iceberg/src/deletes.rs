@@ -87,9 +87,10 @@ impl DeleteIndex {
         if self.0.is_empty() {
             return Ok(Vec::new());
         }
-        let partition = if data.is_partition_lost { Scope::Lost(spec.spec_id()) } else { Scope::partition(spec, data) };
-        let scopes = [Scope::File(data.path.clone()), partition, Scope::Spec(spec.spec_id()), Scope::Table];
-        let lists = scopes.iter().filter_map(|scope| self.0.get(scope)).flatten();
+        let lost = data.is_partition_lost.then(|| Scope::Lost(spec.spec_id()));
+        let scopes =
+            [Scope::File(data.path.clone()), Scope::partition(spec, data), Scope::Spec(spec.spec_id()), Scope::Table];
+        let lists = scopes.iter().chain(&lost).filter_map(|scope| self.0.get(scope)).flatten();
         let mut found = Vec::from_iter(lists.filter_map(|it| Some((&it.list.kind, it.applying_to(data)?))));
         // A vector has taken in all the position deletes that came before it, and none may follow it.
         if found.iter().any(|(kind, _)| matches!(kind, DeleteKind::Vector { .. })) {

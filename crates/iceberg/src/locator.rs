@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use holdfast_store::{Address, Volume};
 use holdfast_tables::error::{Result, unsupported};
-use holdfast_tables::file::Version;
 use holdfast_tables::storage::parse_address;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -39,9 +38,9 @@ impl Locator {
         Self { moved: None, on_disk, grant, table: xxh3_64(uuid.as_bytes()) }
     }
 
-    /// Of a file that this snapshot added. A table that is made again may have the same paths and snapshot ids.
-    pub fn version(&self, added_by: i64) -> Version {
-        Version::Commit(added_by ^ self.table as i64)
+    /// Identifies the commit that added a file. A table that is made again may have the same paths and snapshot ids.
+    pub fn commit(&self, added_by: i64) -> i64 {
+        added_by ^ self.table as i64
     }
 
     pub fn address(&self, path: &str) -> Result<Address> {

@@ -7,9 +7,7 @@ use arrow::datatypes::{DataType, TimeUnit};
 use chrono::{Months, NaiveDate};
 use datafusion::scalar::ScalarValue;
 use holdfast_tables::schema::TableColumn;
-use iceberg::spec::{
-    Datum, FieldSummary, PartitionField, PartitionSpec, PrimitiveLiteral, PrimitiveType, Schema, Transform, Type,
-};
+use iceberg::spec::{Datum, FieldSummary, PartitionField, PartitionSpec, PrimitiveLiteral, Schema, Transform, Type};
 use iceberg::transform::create_transform_function;
 
 use super::types;
@@ -51,10 +49,8 @@ pub fn range_of_manifest(
         let (position, field) = ordering_field(spec, column)?;
         let (summary, stored) = (summaries.get(position)?, field.transform.result_type(source).ok()?);
         let undo = |bytes: &[u8]| {
-            let value =
-                Datum::try_from_bytes(bytes, stored.as_primitive_type().filter(|kind| fits(bytes, kind))?.clone())
-                    .ok()?;
-            Some(sources(field.transform, value.literal(), column.field.data_type()))
+            let value = types::bound(bytes, stored.as_primitive_type()?)?;
+            Some(sources(field.transform, &value, column.field.data_type()))
         };
         let (start_of_last, max) = summary.upper_bound.as_ref().and_then(|bytes| undo(bytes)).unwrap_or_default();
         // A last partition that has no start may have wrapped round, and then holds the least values of all.
@@ -63,11 +59,6 @@ pub fn range_of_manifest(
         Some(if types::may_be_uuid(column.field.data_type()) { (None, None, nulls) } else { (min, max, nulls) })
     };
     range().unwrap_or_default()
-}
-
-/// The bound of a date column that has since become a timestamp still counts days.
-fn fits(bytes: &[u8], stored: &PrimitiveType) -> bool {
-    bytes.len() == 8 || !matches!(types::data_type(stored), DataType::Timestamp(..))
 }
 
 /// Bounds on the values that `transform` maps to `value`.

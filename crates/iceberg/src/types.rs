@@ -7,7 +7,7 @@ use arrow::datatypes::{DataType, Field, TimeUnit};
 use datafusion::scalar::ScalarValue;
 use holdfast_tables::error::{Result, decoding};
 use holdfast_tables::schema::{Identity, TableColumn, map_of, null};
-use iceberg::spec::{Literal, MappedField, NameMapping, NestedField, PrimitiveLiteral, PrimitiveType, Type};
+use iceberg::spec::{Datum, Literal, MappedField, NameMapping, NestedField, PrimitiveLiteral, PrimitiveType, Type};
 use itertools::Itertools;
 
 use super::TableMetadata;
@@ -124,6 +124,16 @@ pub fn data_type(primitive: &PrimitiveType) -> DataType {
 /// Iceberg's Java library orders UUIDs as two signed numbers, and all else as bytes, so their bounds mean nothing sure.
 pub fn may_be_uuid(data_type: &DataType) -> bool {
     *data_type == DataType::FixedSizeBinary(16)
+}
+
+/// Decodes a lower or upper bound. It is `None` if the bytes are no value of the type, as when a date column has since
+/// become a timestamp.
+pub fn bound(bytes: &[u8], kind: &PrimitiveType) -> Option<PrimitiveLiteral> {
+    match (kind, bytes) {
+        // The library would make up a value for these.
+        (PrimitiveType::Boolean, [] | [_, _, ..]) | (PrimitiveType::Decimal { .. }, []) => None,
+        _ => Datum::try_from_bytes(bytes, kind.clone()).ok().map(PrimitiveLiteral::from),
+    }
 }
 
 /// A literal that was written for a column of this type, or of a type that has since been promoted to it.

@@ -82,6 +82,8 @@ impl Split {
     }
 
     pub fn holds_row_group_at(&self, offset: u64) -> bool {
+        // A manifest may understate the size. The last extent then holds the row groups beyond it.
+        let offset = offset.min(self.file.pinned.size.saturating_sub(1));
         let candidate = self.extents.partition_point(|extent| extent.bytes.end <= offset);
         self.extents.get(candidate).is_some_and(|extent| extent.bytes.contains(&offset))
     }
@@ -196,7 +198,12 @@ mod tests {
 
     #[test]
     fn a_delete_file_travels_once_and_only_if_it_applies() {
-        let pin = |n| PinnedFile { url: format!("file:///t/{n}"), size: 1, version: Version::Commit(1), grant: None };
+        let pin = |n| PinnedFile {
+            url: format!("file:///t/{n}"),
+            size: 1,
+            version: Version::Commit(1, Default::default()),
+            grant: None,
+        };
         let list =
             Arc::new(DeleteList { kind: DeleteKind::Positions, files: (0..2000).map(pin).map(Arc::new).collect() });
         let split = |first| {
@@ -216,7 +223,12 @@ mod tests {
 
     #[test]
     fn pieces_share_out_every_row_group_once() {
-        let pinned = PinnedFile { url: "file:///t/a".into(), size: 1000, version: Version::Commit(1), grant: None };
+        let pinned = PinnedFile {
+            url: "file:///t/a".into(),
+            size: 1000,
+            version: Version::Commit(1, Default::default()),
+            grant: None,
+        };
         let starts = [4, 100, 110, 500, 900, 1000];
         let extents = starts.windows(2).map(|pair| Extent { bytes: pair[0]..pair[1], rows: 1 }).collect();
         let split = Split { file: Arc::new(DataFile::new(pinned, Format::Parquet)), extents };

@@ -76,7 +76,14 @@ mod tests {
     fn list(names: &str) -> Vec<Arc<PinnedFile>> {
         names
             .chars()
-            .map(|name| Arc::new(PinnedFile { url: name.into(), size: 1, version: Version::Commit(1), grant: None }))
+            .map(|name| {
+                Arc::new(PinnedFile {
+                    url: name.into(),
+                    size: 1,
+                    version: Version::Commit(1, Default::default()),
+                    grant: None,
+                })
+            })
             .collect()
     }
 

@@ -289,7 +289,12 @@ mod tests {
     async fn a_table_that_another_read_leaves_empty_is_filled_again() {
         let reader = ScanReader::new(ScanSettings::with_cache(1 << 20), None);
         let (deletes, columns): (_, Arc<[TableColumn]>) = (&reader.deletes, [].into());
-        let missing = |url: &str| PinnedFile { url: url.into(), size: 100, version: Version::Commit(1), grant: None };
+        let missing = |url: &str| PinnedFile {
+            url: url.into(),
+            size: 100,
+            version: Version::Commit(1, Default::default()),
+            grant: None,
+        };
         let files = ["/nowhere/older", "/nowhere/newer"].map(missing).map(Arc::new);
         let table = Arc::<RwLock<DeletedKeys>>::default();
         deletes.keys.insert((files[1].clone(), Vec::new()), (table.clone(), 0)).await;

@@ -17,7 +17,29 @@ use crate::storage::parse_address;
 pub enum Version {
     ETag(String),
     /// Stands for the Iceberg table and snapshot that added the file. The format forbids changing it, and has no ETag.
-    Commit(i64),
+    Commit(i64, Metrics),
+}
+
+/// What an Iceberg manifest records of a file's contents. It identifies a file whose recorded size is wrong.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Metrics {
+    pub rows: u64,
+    pub column_sizes: ColumnSizes,
+}
+
+/// The total stored size of some of a file's columns.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ColumnSizes {
+    pub columns: u32,
+    pub bytes: i64,
+}
+
+impl ColumnSizes {
+    /// Counts one more column.
+    pub fn add(&mut self, bytes: i64) {
+        self.columns = self.columns.saturating_add(1);
+        self.bytes = self.bytes.wrapping_add(bytes);
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

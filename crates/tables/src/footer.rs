@@ -22,9 +22,9 @@ use xxhash_rust::xxh3::xxh3_128;
 use crate::calendar;
 use crate::convert::unsigned_intervals;
 use crate::error::{Result, corrupt, decoding, unreadable, unsupported};
-use crate::file::{DataFile, PinnedFile, Version};
+use crate::file::{DataFile, Metrics, PinnedFile, Version};
 use crate::footer_checks;
-use crate::footer_reader::{EncodedFooter, FooterReader};
+use crate::footer_reader::{EncodedFooter, FooterReader, resized};
 use crate::leaves::{decoded_fields, has_arrow_schema, leaf_types, map_leaf_values, map_leaves, table_type};
 use crate::memory::ReadMemory;
 use crate::prune::Bounds;
@@ -95,6 +95,8 @@ impl Footers {
 #[derive(Debug)]
 pub struct Footer {
     pub file: PinnedFile,
+    /// The file's size in the store. An Iceberg manifest, and so `file`, may have it wrong.
+    pub size: u64,
     /// Stands for these contents of the file in the keys of a cache.
     pub fingerprint: u128,
     pub(crate) reader: ArrowReaderMetadata,
@@ -132,17 +134,43 @@ impl Footer {
     }
 
     fn decode_within(encoded: &EncodedFooter, memory: &ReadMemory) -> Result<Self> {
-        let EncodedFooter { file, e_tag, bytes } = encoded.clone();
+        let EncodedFooter { file, size, e_tag, bytes } = encoded.clone();
         let address = file.address()?;
-        let data_bytes = file.size.saturating_sub((bytes.len() + FOOTER_SIZE) as u64);
+        let data_bytes = size.saturating_sub((bytes.len() + FOOTER_SIZE) as u64);
         let decode = || {
             let metadata = footer_checks::decode(&bytes)?;
             let (row_groups, leaves) = (footer_checks::row_groups(&metadata, data_bytes)?, leaves(&metadata));
             let (reader, narrow_reader) = (reader_metadata(metadata, &leaves)?, OnceLock::new());
             let fingerprint = xxh3_128(&codec::encode(&(&file, &e_tag)));
-            Ok::<_, ParquetError>(Self { file, fingerprint, reader, narrow_reader, row_groups, address, e_tag, leaves })
+            Ok::<_, ParquetError>(Self {
+                file,
+                size,
+                fingerprint,
+                reader,
+                narrow_reader,
+                row_groups,
+                address,
+                e_tag,
+                leaves,
+            })
         };
-        memory.decode(&encoded.file, most_decoding_bytes(bytes.len()), || decoding(&encoded.file, decode))
+        let footer =
+            memory.decode(&encoded.file, most_decoding_bytes(bytes.len()), || decoding(&encoded.file, decode))?;
+        if size != footer.file.size && !footer.matches_manifest() {
+            return Err(resized(&footer.file, size));
+        }
+        Ok(footer)
+    }
+
+    /// Whether the file has the number of rows that its manifest records, and the sizes of columns if it records all.
+    /// This tells a size that is merely wrong from a file that was overwritten.
+    fn matches_manifest(&self) -> bool {
+        let Version::Commit(_, Metrics { rows, column_sizes }) = self.file.version else { return false };
+        let chunks = self.reader.metadata().row_groups().iter().flat_map(|group| group.columns());
+        let bytes = chunks.map(ColumnChunkMetaData::compressed_size).fold(0, i64::wrapping_add);
+        let has_all_sizes = column_sizes.columns as usize == self.reader.parquet_schema().num_columns();
+        self.row_groups.iter().map(|group| group.rows).sum::<u64>() == rows
+            && (!has_all_sizes || bytes == column_sizes.bytes)
     }
 
     /// As they are decoded.

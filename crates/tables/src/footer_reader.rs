@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use holdfast_interrupt::Charge;
+use holdfast_protocol::QueryError;
 use holdfast_store::{Volume, disk};
 use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::FooterTail;
@@ -25,6 +26,8 @@ const LARGEST_FOOTER_BYTES: usize = 128 << 20;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EncodedFooter {
     pub file: PinnedFile,
+    /// The file's size in the store.
+    pub(crate) size: u64,
     /// As the store spells it in a reply.
     pub(crate) e_tag: Option<String>,
     pub(crate) bytes: Bytes,
@@ -49,21 +52,29 @@ impl FooterReader {
     }
 
     pub async fn read(&self, file: &PinnedFile) -> Result<EncodedFooter> {
-        if file.size < FOOTER_SIZE as u64 {
-            return Err(corrupt(file, format!("{} bytes are too few for a Parquet file", file.size)));
+        let is_iceberg = matches!(file.version, Version::Commit(..));
+        let too_small = || corrupt(file, format!("{} bytes are too few for a Parquet file", file.size));
+        if file.size < FOOTER_SIZE as u64 && !is_iceberg {
+            return Err(too_small());
         }
         let address = file.address()?;
-        let (tail, found) = self.storage.read_tail(&address, self.guess_bytes.load(Relaxed).min(file.size)).await?;
-        let (Some(last), true) = (tail.last_chunk(), found.size == file.size) else { return Err(overwritten(file)) };
-        if matches!(&file.version, Version::ETag(pinned) if !same_e_tag(pinned, &found)) {
+        let guess = self.guess_bytes.load(Relaxed).min(file.size).max(FOOTER_SIZE as u64);
+        let (tail, found) = self.storage.read_tail(&address, guess).await?;
+        let size = found.size;
+        // The size in a manifest may be wrong, so `Footer::decode` decides whether an Iceberg file was overwritten.
+        if matches!(&file.version, Version::ETag(pinned) if size != file.size || !same_e_tag(pinned, &found)) {
             return Err(overwritten(file));
         }
-        let last = decoding(file, || FooterTail::try_new(last))?;
+        let malformed = |error| if size == file.size { error } else { resized(file, size) };
+        let last = tail.last_chunk().ok_or_else(|| malformed(too_small()))?;
+        let last = decoding(file, || FooterTail::try_new(last)).map_err(malformed)?;
         if last.is_encrypted_footer() {
             return Err(unsupported(format!("{file} uses Parquet encryption, which is not supported")));
         }
-        let (end, length) = (file.size - FOOTER_SIZE as u64, last.metadata_length());
-        let start = end.checked_sub(length as u64).ok_or_else(|| corrupt(file, "its footer is longer than it is"))?;
+        let (end, length) = (size - FOOTER_SIZE as u64, last.metadata_length());
+        let start = end
+            .checked_sub(length as u64)
+            .ok_or_else(|| malformed(corrupt(file, "its footer is longer than it is")))?;
         if length > LARGEST_FOOTER_BYTES {
             return Err(unsupported(format!(
                 "the footer of {file} has {length} bytes, of at most {LARGEST_FOOTER_BYTES}"
@@ -71,7 +82,7 @@ impl FooterReader {
         }
         self.learn(length as u64);
         // An Iceberg file's is kept from one query to the next, with its footer.
-        let is_kept = address.volume == Volume::Disk && matches!(file.version, Version::Commit(_));
+        let is_kept = address.volume == Volume::Disk && is_iceberg;
         let e_tag = found.e_tag.map(|e_tag| if is_kept { disk::lasting(&e_tag) } else { e_tag });
         let bytes = match (tail.len() - FOOTER_SIZE).checked_sub(length) {
             // A copy, which does not keep the rest of the tail in memory.
@@ -84,11 +95,20 @@ impl FooterReader {
                 self.storage.read_range(&address, e_tag.as_deref(), start..end).await?
             }
         };
-        Ok(EncodedFooter { file: file.clone(), e_tag, bytes })
+        Ok(EncodedFooter { file: file.clone(), size, e_tag, bytes })
     }
 
     fn learn(&self, footer_bytes: u64) {
         let (guess, wanted) = (self.guess_bytes.load(Relaxed), footer_bytes + footer_bytes / 4);
         self.guess_bytes.store(wanted.max(guess - guess / 64).clamp(LEAST_GUESS_BYTES, LARGEST_GUESS_BYTES), Relaxed);
+    }
+}
+
+/// The error for an Iceberg file that has neither the size nor the contents that its manifest records.
+pub(crate) fn resized(file: &PinnedFile, size: u64) -> QueryError {
+    let error = overwritten(file);
+    QueryError {
+        message: format!("{}: it has {size} bytes, and its manifest says {}", error.message, file.size),
+        ..error
     }
 }

@@ -25,7 +25,7 @@ pub async fn narrow(by_files: Pruned, columns: Vec<TableColumn>, pruner: &Pruner
     if pruner.is_empty() || by_files.splits.len() > MOST_FILES || bytes < LEAST_BYTES {
         return by_files;
     }
-    by_row_groups(&by_files, columns, pruner, footers).await.unwrap_or(by_files)
+    by_row_groups(&by_files, columns, pruner, footers).await.ok().flatten().unwrap_or(by_files)
 }
 
 async fn by_row_groups(
@@ -33,10 +33,14 @@ async fn by_row_groups(
     columns: Vec<TableColumn>,
     pruner: &Pruner,
     footers: &Footers,
-) -> Result<Pruned> {
+) -> Result<Option<Pruned>> {
     let found = try_join_all(pruned.splits.iter().map(|split| footers.get(&split.file.pinned)).collect_vec()).await?;
+    // Extents must lie within the size that the manifest records, and such a file's row groups may not.
+    if found.iter().any(|footer| footer.size != footer.file.size) {
+        return Ok(None);
+    }
     found.iter().try_for_each(|footer| footer.check_identities(&columns))?;
     let (files, all) = (pruned.splits.iter().map(|split| split.file.clone()).zip(found).collect(), 0..columns.len());
     let snapshot = off_thread(|| Ok(FolderSnapshot::of_files(columns, files))).await?;
-    snapshot.splits(&all.collect_vec(), pruner).await
+    snapshot.splits(&all.collect_vec(), pruner).await.map(Some)
 }

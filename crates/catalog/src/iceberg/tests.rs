@@ -70,7 +70,7 @@ async fn a_metadata_file_whose_name_is_used_again_is_read_again() {
             let snapshot = pin(&json).await;
             assert_eq!(snapshot.columns()[0].field.name(), column);
             assert!(Arc::ptr_eq(&snapshot, &pin(&json).await));
-            versions.push(snapshot.metadata().locator.version(1));
+            versions.push(snapshot.metadata().locator.commit(1));
         }
         assert_ne!(versions[0], versions[1], "the caches of manifests and of data go by these");
     }

@@ -58,7 +58,7 @@ async fn deleted_rows_keep_their_positions() {
     tables.write_groups("deletes.parquet", thirds, 1 << 20).await;
     let path = tables.path("deletes.parquet");
     let (url, size) = (format!("file://{}", path.display()), path.metadata().unwrap().len());
-    let files = vec![Arc::new(PinnedFile { url, size, version: Version::Commit(1), grant: None })];
+    let files = vec![Arc::new(PinnedFile { url, size, version: Version::Commit(1, Default::default()), grant: None })];
     let list = Arc::new(DeleteList { kind: DeleteKind::Positions, files });
     let with_deletes = |Split { file, extents }| {
         let deletes = vec![Deletes { list: list.clone(), first: 0, path: "data".into() }];

@@ -3,12 +3,12 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BinaryArray, BinaryViewArray, BooleanArray, PrimitiveArray};
+use arrow::array::{ArrayRef, BinaryArray, BinaryViewArray, BooleanArray, PrimitiveArray, StringViewArray};
 use arrow::compute::cast;
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Decimal128Type, Float32Type, Float64Type, Int32Type, Int64Type};
 use holdfast_tables::error::Parsed;
 use holdfast_tables::prune::Bounds;
-use iceberg::spec::{Datum, PrimitiveLiteral, PrimitiveType, Schema};
+use iceberg::spec::{PrimitiveLiteral, PrimitiveType, Schema};
 
 use crate::types;
 
@@ -69,38 +69,43 @@ impl<'a> BoundsBuilder<'a> {
     }
 }
 
-/// From Iceberg's binary form of single values.
+/// Decodes Iceberg's binary form of single values. A bound that does not decode is unknown.
 fn array<'a>(kind: &PrimitiveType, values: impl Iterator<Item = Option<&'a [u8]>>) -> Parsed<ArrayRef> {
     let data_type = types::data_type(kind);
     let plain: ArrayRef = match data_type {
-        DataType::Boolean => Arc::new(values.map(|bytes| Some(bytes? != [0])).collect::<BooleanArray>()),
-        DataType::Utf8View => Arc::new(values.collect::<BinaryViewArray>().to_string_view()?),
+        DataType::Boolean => Arc::new(
+            values
+                .map(|bytes| Some(types::bound(bytes?, kind)? == PrimitiveLiteral::Boolean(true)))
+                .collect::<BooleanArray>(),
+        ),
+        // DuckDB 1.5 truncates a bound in the middle of a character.
+        DataType::Utf8View => Arc::new(values.map(|bytes| str::from_utf8(bytes?).ok()).collect::<StringViewArray>()),
         DataType::BinaryView => Arc::new(values.collect::<BinaryViewArray>()),
         // A bound that was cut short does not fit, and the cast makes it unknown.
         DataType::FixedSizeBinary(_) => Arc::new(values.collect::<BinaryArray>()),
         DataType::Int32 | DataType::Date32 => Arc::new(numbers::<Int32Type>(kind, values, |literal| match literal {
             PrimitiveLiteral::Int(number) => Some(*number),
             _ => None,
-        })?),
+        })),
         DataType::Float32 => Arc::new(numbers::<Float32Type>(kind, values, |literal| match literal {
             PrimitiveLiteral::Float(number) => Some(number.0),
             _ => None,
-        })?),
+        })),
         DataType::Float64 => Arc::new(numbers::<Float64Type>(kind, values, |literal| match literal {
             PrimitiveLiteral::Double(number) => Some(number.0),
             _ => None,
-        })?),
+        })),
         DataType::Decimal128(precision, scale) => {
             let unscaled = numbers::<Decimal128Type>(kind, values, |literal| match literal {
                 PrimitiveLiteral::Int128(number) => Some(*number),
                 _ => None,
             });
-            Arc::new(unscaled?.with_data_type(DataType::Decimal128(precision, scale)))
+            Arc::new(unscaled.with_data_type(DataType::Decimal128(precision, scale)))
         }
         _ => Arc::new(numbers::<Int64Type>(kind, values, |literal| match literal {
             PrimitiveLiteral::Long(number) => Some(*number),
             _ => None,
-        })?),
+        })),
     };
     Ok(cast(&plain, &data_type)?)
 }
@@ -109,13 +114,6 @@ fn numbers<'a, T: ArrowPrimitiveType>(
     kind: &PrimitiveType,
     values: impl Iterator<Item = Option<&'a [u8]>>,
     number: impl Fn(&PrimitiveLiteral) -> Option<T::Native>,
-) -> Parsed<PrimitiveArray<T>> {
-    let mut numbers = PrimitiveArray::<T>::builder(values.size_hint().0);
-    for value in values {
-        match value {
-            Some(bytes) => numbers.append_option(number(Datum::try_from_bytes(bytes, kind.clone())?.literal())),
-            None => numbers.append_null(),
-        }
-    }
-    Ok(numbers.finish())
+) -> PrimitiveArray<T> {
+    values.map(|bytes| number(&types::bound(bytes?, kind)?)).collect()
 }

@@ -4,10 +4,11 @@ use std::collections::HashMap;
 
 use bytes::Bytes;
 use holdfast_tables::error::Parsed;
+use holdfast_tables::file::ColumnSizes;
 use holdfast_tables::prune::Bounds;
 use iceberg::spec::{
-    DataContentType, Datum, ManifestFile, ManifestStatus, PartitionField, PrimitiveLiteral, PrimitiveType, SchemaRef,
-    Transform,
+    DataContentType, Datum, ManifestFile, ManifestStatus, PartitionField, PartitionSpec, PrimitiveLiteral,
+    PrimitiveType, SchemaRef, Transform,
 };
 use itertools::Itertools;
 
@@ -27,6 +28,7 @@ const FILE_FORMAT: i32 = 101;
 const PARTITION: i32 = 102;
 const RECORD_COUNT: i32 = 103;
 const FILE_SIZE: i32 = 104;
+const COLUMN_SIZES: i32 = 108;
 const NULL_COUNTS: i32 = 110;
 const LOWER_BOUNDS: i32 = 125;
 const UPPER_BOUNDS: i32 = 128;
@@ -56,8 +58,12 @@ const FILE_FIELDS: [(i32, &str); 11] = [
     (CONTENT_SIZE, "content_size_in_bytes"),
 ];
 /// Each is an array of pairs. Here is the id of the key too; that of the value follows it.
-const STATISTICS: [(i32, &str, i32); 3] =
-    [(NULL_COUNTS, "null_value_counts", 121), (LOWER_BOUNDS, "lower_bounds", 126), (UPPER_BOUNDS, "upper_bounds", 129)];
+const STATISTICS: [(i32, &str, i32); 4] = [
+    (COLUMN_SIZES, "column_sizes", 117),
+    (NULL_COUNTS, "null_value_counts", 121),
+    (LOWER_BOUNDS, "lower_bounds", 126),
+    (UPPER_BOUNDS, "upper_bounds", 129),
+];
 
 /// The live entries of some blocks, and their bounds by field id.
 pub type Decoded = (Vec<Entry>, HashMap<i32, Bounds>);
@@ -65,13 +71,22 @@ pub type Decoded = (Vec<Entry>, HashMap<i32, Bounds>);
 /// By field id.
 type PartitionTypes = Vec<(i32, PrimitiveType)>;
 
+/// The types in a manifest's entries, as the table's metadata gives them.
+pub struct TableTypes {
+    pub spec: PartitionSpec,
+    /// The schema by which the snapshot is read.
+    pub read_schema: SchemaRef,
+    /// Every schema that the table has had, in order.
+    pub schemas: Vec<SchemaRef>,
+}
+
 /// For the blocks of one manifest.
 pub struct Decoder {
     codec: Codec,
     shape: Shape,
     schema: SchemaRef,
     partition: PartitionTypes,
-    /// The positions of the partition's fields whose columns `schema` lacks.
+    /// The positions of the partition's fields whose columns were dropped before the manifest was written.
     orphans: Vec<usize>,
     /// A field of the spec that the entries do not have.
     lacking: Option<String>,
@@ -92,6 +107,7 @@ struct Fields<'a> {
     partition: Partition,
     rows: Option<u64>,
     size: Option<u64>,
+    column_sizes: ColumnSizes,
     key_metadata: Option<&'a [u8]>,
     split_offsets: Vec<i64>,
     equality_ids: Vec<i32>,
@@ -103,21 +119,28 @@ struct Fields<'a> {
 }
 
 impl Decoder {
-    /// Also returns the file's blocks, in at least one part. `schemas` are those that the table has had, in order.
+    /// Also returns the file's blocks, in at least one part.
     pub fn open(
         file: &Bytes,
         listed: &ManifestFile,
-        schemas: &[SchemaRef],
+        table: &TableTypes,
         part_bytes: usize,
     ) -> Parsed<(Self, Vec<Vec<Block>>)> {
         check_length(file, listed)?;
         let Container { properties, codec, mut shape, parts } = Container::open(file, part_bytes)?;
-        let fields = properties.get("partition-spec").ok_or("it has no partition spec")?;
-        let spec = parse::spec(Some(listed.partition_spec_id), &serde_json::from_slice::<Vec<_>>(fields)?)?;
-        let schema = parse::schema(str::from_utf8(properties.get("schema").ok_or("it has no schema")?)?)?;
-        let schemas = Vec::from_iter([&schema].into_iter().chain(schemas.iter().rev()));
-        let (partition, lacking) = want_partition(want_fields(&mut shape)?, spec.fields(), &schemas)?;
-        let orphans = spec.fields().iter().positions(|field| is_orphan(field, &schema)).collect();
+        let in_header = properties.get("schema").and_then(|json| parse::schema(str::from_utf8(json).ok()?).ok());
+        // The header only selects among the table's schemas, because it may hold anything. DuckDB 1.4 puts the schema of
+        // the manifest's own entries there.
+        let is_in_header =
+            |schema: &&SchemaRef| in_header.as_ref().is_some_and(|it| it.as_struct() == schema.as_struct());
+        let schema = table.schemas.iter().find(is_in_header).unwrap_or(&table.read_schema).clone();
+        let schemas = Vec::from_iter([&schema].into_iter().chain(table.schemas.iter().rev()));
+        let (partition, lacking) = want_partition(want_fields(&mut shape)?, table.spec.fields(), &schemas)?;
+        let was_dropped = |field: &PartitionField| {
+            in_header.as_ref().is_some_and(|it| is_orphan(field, it))
+                && table.schemas.iter().any(|it| is_orphan(field, it))
+        };
+        let orphans = table.spec.fields().iter().positions(was_dropped).collect();
         // A manifest of version 1 inherits too. The list has 0 for one that was committed to a table of that version.
         let (inherited_sequence, inherited_snapshot) = (listed.sequence_number, listed.added_snapshot_id);
         Ok((Self { codec, shape, schema, partition, orphans, lacking, inherited_sequence, inherited_snapshot }, parts))
@@ -178,6 +201,7 @@ impl Decoder {
             REFERENCED_FILE => fields.referenced_file = cursor.text(shape)?,
             CONTENT_OFFSET => fields.content_offset = cursor.integer(shape)?,
             CONTENT_SIZE => fields.content_size = cursor.integer(shape)?,
+            COLUMN_SIZES => pairs(cursor, shape, Cursor::integer::<i64>, |_, bytes| fields.column_sizes.add(bytes))?,
             NULL_COUNTS => pairs(cursor, shape, Cursor::integer::<i64>, |column, count| {
                 // Some writers give a negative count for one that they do not know.
                 if let (Some(recorded), Ok(count)) = (bounds.column(column), count.try_into()) {
@@ -219,9 +243,10 @@ impl Decoder {
             sequence: fields.sequence.unwrap_or(self.inherited_sequence),
             rows: fields.rows.ok_or("an entry has no count of rows")?,
             size: fields.size.ok_or("an entry has no size")?,
+            column_sizes: fields.column_sizes,
             split_offsets: fields.split_offsets,
             equality_ids: fields.equality_ids,
-            target: fields.referenced_file.or(only_path.map(str::from_utf8).transpose()?).map(str::to_owned),
+            target: fields.referenced_file.or(only_path.and_then(|path| str::from_utf8(path).ok())).map(str::to_owned),
             blob: blob.map(|(offset, size)| offset..offset.saturating_add(size)),
             format: fields.format.ok_or("an entry has no format")?.parse()?,
             encrypted: fields.key_metadata.is_some_and(|key| !key.is_empty()),
@@ -359,7 +384,9 @@ fn pairs<'a, T>(
             }
             Ok(())
         })?;
-        found(key.ok_or("a statistic has no key")?, value.ok_or("a statistic has no value")?);
+        if let Some((key, value)) = key.zip(value) {
+            found(key, value);
+        }
         Ok(())
     })
 }

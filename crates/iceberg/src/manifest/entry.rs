@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use holdfast_tables::error::{Result, unsupported};
-use holdfast_tables::file::PinnedFile;
+use holdfast_tables::file::{ColumnSizes, Metrics, PinnedFile, Version};
 use iceberg::spec::{DataContentType, DataFileFormat, PrimitiveLiteral};
 
 use crate::Locator;
@@ -29,6 +29,7 @@ pub struct Entry {
     /// Where in its Puffin file a deletion vector is.
     pub blob: Option<Range<u64>>,
     pub format: DataFileFormat,
+    pub(super) column_sizes: ColumnSizes,
     pub(super) encrypted: bool,
     pub(super) added_by: i64,
 }
@@ -45,9 +46,18 @@ impl Entry {
             DataFileFormat::Parquet | DataFileFormat::Puffin => Ok(PinnedFile {
                 url: locator.url(&self.path)?,
                 size: self.size,
-                version: locator.version(self.added_by),
+                version: Version::Commit(locator.commit(self.added_by), self.metrics()),
                 grant: locator.grant.clone(),
             }),
         }
+    }
+
+    fn metrics(&self) -> Metrics {
+        // Spark's `rewrite_table_path` changes the paths within position delete files, and keeps their old sizes.
+        let column_sizes = match self.content {
+            DataContentType::PositionDeletes => ColumnSizes::default(),
+            _ => self.column_sizes,
+        };
+        Metrics { rows: self.rows, column_sizes }
     }
 }

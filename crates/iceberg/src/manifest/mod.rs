@@ -15,14 +15,13 @@ use iceberg::spec::ManifestFile;
 use moka::future::Cache;
 use tokio::sync::Semaphore;
 
-use self::decode::{Decoded, Decoder};
+use self::decode::{Decoded, Decoder, TableTypes};
 pub use self::decode::{count_entries, for_each_path};
 pub use self::entry::{Entry, Partition};
 use super::avro::Block;
 use super::snapshot::Metadata;
 use super::types;
 use holdfast_tables::error::{Result, corrupt, decoding, internal, unsupported};
-use holdfast_tables::file::Version;
 use holdfast_tables::off_thread::off_thread_for_a_while;
 use holdfast_tables::prune::Bounds;
 use holdfast_tables::schema::TableColumn;
@@ -78,7 +77,7 @@ pub struct Manifests {
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct Key {
     url: String,
-    version: Version,
+    commit: i64,
     bytes: i64,
     /// Which its entries inherit.
     sequence_number: i64,
@@ -97,14 +96,15 @@ impl Manifests {
         if listed.key_metadata.as_ref().is_some_and(|key| !key.is_empty()) {
             return Err(unsupported(format!("{url} is an encrypted Iceberg manifest, which is not supported")));
         }
-        let version = locator.version(listed.added_snapshot_id);
+        let commit = locator.commit(listed.added_snapshot_id);
         let key =
-            Key { url: url.clone(), version, bytes: listed.manifest_length, sequence_number: listed.sequence_number };
+            Key { url: url.clone(), commit, bytes: listed.manifest_length, sequence_number: listed.sequence_number };
         let load = async {
             let file = self.storage.read(&locator.address(&listed.manifest_path)?).await?;
             let (name, described) = (url.clone(), listed.clone());
             let schemas = Vec::from_iter(table.iceberg.schemas().cloned());
-            let open = move || decoding(name, || Decoder::open(&file, &described, &schemas, PART_BYTES));
+            let types = TableTypes { spec: table.spec(listed)?.clone(), read_schema: table.schema.clone(), schemas };
+            let open = move || decoding(name, || Decoder::open(&file, &described, &types, PART_BYTES));
             // Once the manifest is whole it is the cache's, and a scan does not keep it.
             let ((decoder, parts), _opened) = off_thread_for_a_while(open).await?;
             let decoder = Arc::new(decoder);

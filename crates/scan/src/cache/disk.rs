@@ -168,7 +168,12 @@ mod tests {
     const COLUMN_BYTES: usize = 1 << 20;
 
     async fn offer(cache: &Arc<DiskCache>, field: usize) {
-        let file = PinnedFile { url: "s3://lake/t/a".into(), size: 1 << 30, version: Version::Commit(1), grant: None };
+        let file = PinnedFile {
+            url: "s3://lake/t/a".into(),
+            size: 1 << 30,
+            version: Version::Commit(1, Default::default()),
+            grant: None,
+        };
         let bytes = [b"dictionary".to_vec(), vec![field as u8; COLUMN_BYTES - 10]].concat();
         cache.offer((1, 0, field), &file, &Chunks::cut(bytes.into(), &[(4, 10), (100, COLUMN_BYTES - 10)]).unwrap());
         drop(cache.writing.acquire_many(WRITING_BYTES as u32).await);

@@ -119,7 +119,12 @@ mod tests {
 
     #[test]
     fn what_two_peers_read_is_fetched_hottest_first() {
-        let file = PinnedFile { url: "s3://lake/t/a".into(), size: 1000, version: Version::Commit(1), grant: None };
+        let file = PinnedFile {
+            url: "s3://lake/t/a".into(),
+            size: 1000,
+            version: Version::Commit(1, Default::default()),
+            grant: None,
+        };
         let peer = |columns: &[(usize, usize, u32)]| {
             let column =
                 |&(row_group, field, uses)| HotColumn { file: file.clone(), row_group, field, bytes: 10, uses };

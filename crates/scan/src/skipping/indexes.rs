@@ -56,7 +56,7 @@ impl IndexCache {
             if let Some(bytes) = self.0.get(&(footer.fingerprint, range.clone())) {
                 found.insert(range, bytes);
             } else if !range.is_empty()
-                && range.end <= footer.file.size
+                && range.end <= footer.size
                 && missing.last().is_none_or(|last| last.end <= range.start)
             {
                 missing.push(range);

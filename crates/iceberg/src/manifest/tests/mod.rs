@@ -4,14 +4,15 @@ mod sample;
 mod writer;
 
 use holdfast_tables::error::Parsed;
+use holdfast_tables::file::ColumnSizes;
 use iceberg::spec::{Datum, FormatVersion, Literal, ManifestContentType, ManifestEntry, NestedField};
 use serde_json::{Value, json};
 
 use self::decode::DELETED_PATH;
 use self::sample::Sample;
 use super::*;
-use crate::avro::{Cursor, Shape};
-use crate::types;
+use crate::avro::{Container, Cursor, Shape};
+use crate::{parse, types};
 
 const SEQUENCE: i64 = 41;
 const SNAPSHOT: i64 = 42;
@@ -35,7 +36,13 @@ fn by_us(file: &[u8]) -> Parsed<Manifest> {
         key_metadata: None,
         first_row_id: None,
     };
-    let (decoder, parts) = Decoder::open(&file.to_vec().into(), &listed, &[], 2_000)?;
+    // A sample has no table, so its header stands for one.
+    let file = file.to_vec().into();
+    let header = Container::open(&file, usize::MAX)?.properties;
+    let text = |key: &str| str::from_utf8(header.get(key).map_or(&[], |value| value));
+    let spec = parse::spec(Some(0), &serde_json::from_str::<Vec<_>>(text("partition-spec")?)?)?;
+    let table = TableTypes { spec, read_schema: parse::schema(text("schema")?)?, schemas: Vec::new() };
+    let (decoder, parts) = Decoder::open(&file, &listed, &table, 2_000)?;
     Ok(Manifest::concat(parts.iter().map(|part| decoder.decode(part)).collect::<Parsed<_>>()?))
 }
 
@@ -59,7 +66,10 @@ fn by_library(file: &[u8]) -> Result<Manifest> {
 fn convert(entry: &ManifestEntry, is_v1: bool) -> Entry {
     let file = entry.data_file();
     let [least, greatest] = [file.lower_bounds(), file.upper_bounds()].map(|bounds| bounds.get(&DELETED_PATH));
+    let mut column_sizes = ColumnSizes::default();
+    file.column_sizes().values().for_each(|bytes| column_sizes.add(*bytes as i64));
     Entry {
+        column_sizes,
         path: file.file_path().to_owned(),
         content: file.content_type(),
         partition: file.partition().iter().map(|value| value.and_then(Literal::as_primitive_literal)).collect(),

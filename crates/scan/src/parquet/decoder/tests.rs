@@ -79,7 +79,7 @@ async fn decoder(bytes: Bytes) -> Decoder {
     let stored = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(stored.path(), &bytes).unwrap();
     let (url, size) = (stored.path().display().to_string(), bytes.len());
-    let file = PinnedFile { url, size: size as u64, version: Version::Commit(0), grant: None };
+    let file = PinnedFile { url, size: size as u64, version: Version::Commit(0, Default::default()), grant: None };
     let footer = Footers::new(Storage::new(Duration::ZERO), 1 << 20).get(&file).await.unwrap();
     Decoder::new(Arc::clone(&footer), &footer.row_groups[0], 0, Chunks::cut(bytes, &[(0, size)]).unwrap()).unwrap()
 }

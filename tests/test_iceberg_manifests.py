@@ -1,0 +1,104 @@
+"""Manifests that are wrong in ways that other engines pass over: in their headers, bounds and sizes of files."""
+
+import json
+from decimal import Decimal
+from pathlib import Path
+from unittest import mock
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from pyiceberg import types
+from pyiceberg.io.pyarrow import schema_to_pyarrow
+from pyiceberg.manifest import ManifestWriterV2
+
+from harness.tables.iceberg import append_files, commit_files, delete_equal, delete_positions
+from tests import test_iceberg
+
+lake = test_iceberg.lake
+
+
+def struct(*kinds: object) -> str:
+    fields = [{"id": id, "name": f"f{id}", "required": False, "type": kind} for id, kind in enumerate(kinds, 1)]
+    return json.dumps({"type": "struct", "schema-id": 0, "fields": fields})
+
+
+HEADERS = {
+    "absent": {},
+    "malformed": {"schema": "{", "partition-spec": "["},
+    "partly Avro, as by DuckDB 1.4": {"schema": struct({"type": "array", "items": "int"}), "partition-spec": "[]"},
+    "of another table": {"schema": struct("float"), "partition-spec": "[]"},
+}
+
+
+@pytest.mark.parametrize("header", HEADERS.values(), ids=HEADERS)
+def test_types_and_partitions_come_from_the_table_whatever_a_manifests_header_says(lake, header):
+    table = lake.create(pa.schema({"id": pa.int32(), "shop": pa.string()}))
+    with table.update_spec() as spec:
+        spec.add_identity("shop")
+    parts = [((shop,), [{"id": id, "shop": shop}]) for id, shop in enumerate(["a", "b", None, None], 1)]
+    with mock.patch.object(ManifestWriterV2, "_meta", header):
+        append_files(table, parts, "full")
+    delete_equal(table, {"id": [3]}, [None])
+    with table.update_schema() as schema:
+        schema.update_column("id", types.LongType())
+    assert lake.rows(table, "SELECT * FROM {} ORDER BY id") == [(1, "a"), (2, "b"), (4, None)]
+    for where in ("id = 2", "shop = 'b'"):
+        assert (lake.ids(table, where), lake.files_scanned(table, where)) == ([2], 1)
+
+
+@pytest.mark.parametrize("end", ["lower_bounds", "upper_bounds"])
+def test_a_bound_that_does_not_decode_rules_nothing_out(lake, end):
+    cases = [
+        (pa.string(), "東京", "'東京'", "東京".encode()[:4]),
+        (pa.int32(), 5, "5", bytes(8)),
+        (pa.int64(), 5, "5", b"5"),
+        (pa.float64(), 0.5, "0.5", b""),
+        (pa.date32(), 1, "DATE '1970-01-02'", b"1970-01-02"),
+        (pa.timestamp("us"), 10**6, "TIMESTAMP '1970-01-01 00:00:01'", bytes(4)),
+        (pa.bool_(), False, "false", b""),
+        (pa.decimal128(9, 1), Decimal("1.5"), "1.5", b""),
+        (pa.decimal128(9, 1), Decimal("1.5"), "1.5", b"\x01" * 17),
+    ]
+    table = lake.create(pa.schema({"id": pa.int32()} | {f"c{n}": case[0] for n, case in enumerate(cases)}))
+    row = {"id": 1} | {f"c{n}": case[1] for n, case in enumerate(cases)}
+    bounds = {1: (1).to_bytes(4, "little")} | {id: case[3] for id, case in enumerate(cases, 2)}
+    append_files(table, [((), [row])], "full", **{end: bounds})
+    assert lake.ids(table, " AND ".join(f"c{n} = {case[2]}" for n, case in enumerate(cases))) == [1]
+    assert lake.files_scanned(table, "id < 1 OR id > 1") == 0
+
+
+@pytest.mark.parametrize("size", [0, 5, 100, 10**9])
+def test_files_are_read_to_their_real_end_whatever_size_the_manifest_records(lake, size):
+    table = lake.create(pa.schema({"id": pa.int64()}))
+    rows = [{"id": id} for id in range(20)]
+    (file,) = append_files(table, [((), rows)], "full", file_size_in_bytes=size, split_offsets=[4, 50, 300])
+    delete_positions(table, file, [2, 18], file_size_in_bytes=size, column_sizes={2147483546: 1, 2147483545: 1})
+    assert lake.ids(table) == [id for id in range(20) if id not in (2, 18)]
+    assert lake.ids(table, "id > 16") == [17, 19]
+
+
+def test_a_large_file_whose_size_is_understated_keeps_its_last_row_groups_under_a_filter(lake):
+    """A scan of so much is planned by the file's footer."""
+    table = lake.create(pa.schema({"id": pa.int64()}))
+    rows, out = pa.table({"id": np.arange(10**6)}, schema_to_pyarrow(table.schema())), pa.BufferOutputStream()
+    pq.write_table(rows, out, row_group_size=10**5, compression="none", use_dictionary=False)
+    commit_files(table, [out.getvalue().to_pybytes()], record_count=len(rows), file_size_in_bytes=5 << 20)
+    assert lake.ids(table, "id IN (1, 850000, 999999)") == [1, 850_000, 999_999]
+
+
+@pytest.mark.parametrize("damage", ["fewer rows", "other values", "truncated", "fewer deletes"])
+def test_a_file_that_has_another_size_because_it_changed_is_an_error(lake, damage):
+    table = lake.create(pa.schema({"id": pa.int64()}))
+    (data,) = append_files(table, [((), [{"id": id} for id in range(20)])], "full")
+    deletes = delete_positions(table, data, range(9))
+    file = deletes if damage == "fewer deletes" else data
+    rows = pq.read_table(path := Path(file.file_path.removeprefix("file://")))
+    if damage == "truncated":
+        path.write_bytes(path.read_bytes()[:-9])
+    else:
+        pq.write_table(rows.take([0] * 20) if damage == "other values" else rows[:2], path)
+    failure = lake.failure(table)
+    assert failure.code == "SNAPSHOT_GONE"
+    assert f"{path.stat().st_size} bytes, and its manifest says {file.file_size_in_bytes}" in str(failure)
