@@ -47,3 +47,13 @@ This was listed as a bug, and is now [a limit of the format](../docs/limits.md#l
 table from which somebody has deleted files, where the smaller answer is right. Asking the metastore again, or listing twice, finds the same for as long as
 the move pauses. Its `numFiles` is a statistic, which goes stale when files are added or removed by hand. The expected failure asked a reader to tell two
 equal states apart, and was deleted.
+
+## The precision of timestamps
+Trino reads a Hive `timestamp` with three digits by default, and we with six, so keys hashed from its text differed. Taking Trino's default would have changed
+existing programs' answers and dropped digits, so `timestamp-precision` is an option of the URL, and unset it changes nothing.
+
+Trino 476 was asked at all three precisions. It rounds halves towards the future, for INT64 and INT96 and within arrays, and truncates a partition column to `timestamp(3)`
+whatever the precision. We copy both. Rounding keeps order, so bounds are rounded too and still prune.
+
+Rounding comes after the cache of decoded columns, which catalogs of different precisions share. So the decoder cannot be told a precision. It decodes an INT96 chunk in
+nanoseconds if it has any, and else in microseconds, which hold the year 9999.

@@ -417,7 +417,7 @@ def test_what_is_read(client, sql, expected):
         ("SELECT fine FROM spark_intervals", "NOT_SUPPORTED", "the column fine of"),
         ("SELECT v FROM spark_retyped", "NOT_SUPPORTED", "no type holds both"),
         ("SELECT midnight FROM hours", "NOT_SUPPORTED", "the column midnight of"),
-        ("SELECT v FROM fine96", "NOT_SUPPORTED", "have nanoseconds"),
+        ("SELECT v FROM fine96", "NOT_SUPPORTED", "would become"),
         *[(f"SELECT count(*) FROM {it}", "CORRUPT_FILE", "miscounts") for it in ("fewer_rows", "no_rows", "endless")],
         ("SELECT count(*) FROM lost", "CORRUPT_FILE", "has 4 rows"),
         ("SELECT sum(v) FROM long_page", "CORRUPT_FILE", "1001 values"),

@@ -80,6 +80,9 @@ def lakehouse(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Lakehouse]:
     for_spark = {"lake": {"type": "rest", "uri": rest.url}, "hive_iceberg": {"type": "hive", "uri": hive.url}}
     catalogs = [f"lake={rest.url}?nested-namespaces=true", f"metastore={hive.url}"]
     catalogs += [f"{name}={hive.url}?recursive-directories={it}" for name, it in [("deep", "true"), ("flat", "false")]]
+    for unit in ("milliseconds", "microseconds", "nanoseconds"):
+        for_trino[unit] = for_trino["metastore"] | {"hive.timestamp-precision": unit.upper()}
+        catalogs.append(f"{unit}={hive.url}?timestamp-precision={unit}")
     with contextlib.ExitStack() as stack, ThreadPoolExecutor() as pool:
         trino_server = small_trino(folder / "trino", {name: it | files for name, it in for_trino.items()})
         starting = [pool.submit(stack.enter_context, server) for server in (trino_server, rest, hive)]

@@ -246,3 +246,37 @@ def test_partitions_are_of_one_version_of_their_tables_folder(change, lakehouse,
         outcome = answer["error"]["code"] if answer.get("error") else client.result("q").rows
         assert not relay.before
     assert outcome == ([(3,)] if change == "given_a_partition" else "SNAPSHOT_GONE")
+
+
+@pytest.mark.parametrize("int96", [False, True])
+def test_timestamps_have_the_precision_that_the_catalog_sets(lakehouse, tmp_path, int96):
+    fractions = [123_456_789, 123_499_999, 123_500_000, 999_999_500, 0]
+    ticks = [*(1_700_000_000 * 10**9 + it for it in fractions), -500_000, -500_001, -500, -501, -1_500_000]
+    nanos, name = pa.array(ticks, pa.timestamp("ns")), f"precise_{int(int96)}"
+    micros = pa.array([it // 1000 for it in ticks], pa.timestamp("us"))
+    rows = pa.table({"ns": nanos, "us": micros, "list": pa.array([[it] for it in ticks], pa.list_(nanos.type))})
+    options = {"use_deprecated_int96_timestamps": int96, "store_schema": False, "write_page_index": True}
+    pq.write_table(rows, tmp_path / "0.parquet", row_group_size=1, **options)
+    pq.write_table(rows, tmp_path / "1.parquet", use_dictionary=False, **options)
+    columns = "ns timestamp, us timestamp, list array<timestamp>"
+    external(lakehouse, name, columns, tmp_path, {}, "PARTITIONED BY (p timestamp)")
+    lakehouse.spark(f"ALTER TABLE db.{name} ADD PARTITION (p = '2024-01-01 00:00:00.123') LOCATION 'file://{tmp_path}'")
+
+    texts = ", ".join(f"CAST({it} AS varchar)" for it in ("ns", "us", "list[1]", "p", "typeof(ns)"))
+    for unit, fraction in [("milliseconds", "123"), ("microseconds", "123457"), ("nanoseconds", "123456789")]:
+        sql = f"SELECT {texts} FROM {unit}.db.{name}"
+        lakehouse.agree(lakehouse.trino, sql)
+        time = f"2023-11-14 22:13:20.{fraction}"
+        expected = [row for row in lakehouse.holdfast(sql) if row[0] == time]
+        assert lakehouse.holdfast(f"{sql} WHERE ns = TIMESTAMP '{time}'") == expected != []
+    assert lakehouse.failure(f"SELECT ns FROM metastore.db.{name}").code == "NOT_SUPPORTED"
+    if not int96:
+        assert files_scanned(lakehouse, f"SELECT us FROM milliseconds.db.{name} WHERE ns = TIMESTAMP '2000-01-01'") == 1
+
+
+def test_int96_with_both_nanoseconds_and_a_far_year_does_not_wrap_round(lakehouse, tmp_path):
+    rows, file = pa.table({"v": pa.array([1, 253_402_214_400 * 10**6], pa.timestamp("us"))}), tmp_path / "0.parquet"
+    pq.write_table(rows, file, use_deprecated_int96_timestamps=True, store_schema=False, compression="none")
+    file.write_bytes(file.read_bytes().replace((1000).to_bytes(8, "little"), (1001).to_bytes(8, "little")))
+    external(lakehouse, "far_and_fine", "v timestamp", tmp_path, {})
+    assert "both nanoseconds and years" in str(lakehouse.failure("TABLE milliseconds.db.far_and_fine"))

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, TimeUnit};
 use datafusion::scalar::ScalarValue;
+use holdfast_tables::convert::Conversion;
 use holdfast_tables::error::{Result, decoding};
 use holdfast_tables::schema::{Identity, TableColumn, map_of, null};
 use iceberg::spec::{Datum, Literal, MappedField, NameMapping, NestedField, PrimitiveLiteral, PrimitiveType, Type};
@@ -66,7 +67,10 @@ pub fn column(field: &NestedField, names: &Names) -> (TableColumn, Refusal) {
     let refusal = refusal.or(default.is_none().then_some(NESTED_DEFAULT));
     let default = default.unwrap_or_else(|| null(&data_type));
     let column = Field::new(&field.name, data_type, !field.required);
-    (TableColumn { field: column, identity, key: field.id, default, metadata: None }, refusal)
+    (
+        TableColumn { field: column, identity, key: field.id, default, metadata: None, conversion: Conversion::Exact },
+        refusal,
+    )
 }
 
 fn convert(field: &NestedField, names: &Names, refusal: &mut Refusal) -> (DataType, Identity) {

@@ -1,4 +1,5 @@
 //! The one way from a type of a file to the type of its table: each value stays exactly what it is, or the cast fails.
+//! Only a Hive catalog that sets a precision has its timestamps rounded.
 
 use std::sync::Arc;
 
@@ -11,8 +12,32 @@ use arrow::datatypes::{
 use arrow::error::ArrowError;
 use arrow::temporal_conversions::MILLISECONDS_IN_DAY;
 use arrow::util::display::array_value_to_string;
+use serde::{Deserialize, Serialize};
 
 use crate::calendar::ticks_per_day;
+
+/// What becomes of a stored value that is more precise than its column's type.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Conversion {
+    /// It fails the query.
+    Exact,
+    /// A timestamp is rounded, with halves towards the future, as in Trino. Any other value fails the query.
+    RoundTimestamps,
+}
+
+impl Conversion {
+    /// Converts values that are not nested. It keeps their order, and so serves for bounds too.
+    pub fn apply(self, array: &ArrayRef, target: &DataType) -> Result<ArrayRef, ArrowError> {
+        match (self, array.data_type(), target) {
+            (Self::RoundTimestamps, DataType::Timestamp(from, _), DataType::Timestamp(to, _)) if from > to => {
+                let (ticks, step) = (cast(array, &DataType::Int64)?, ticks_per_day(*from) / ticks_per_day(*to));
+                let round = |tick: i64| tick.div_euclid(step) + i64::from(tick.rem_euclid(step) >= step / 2);
+                cast(&(Arc::new(ticks.as_primitive::<Int64Type>().unary::<_, Int64Type>(round)) as _), target)
+            }
+            _ => cast_exactly(array, target),
+        }
+    }
+}
 
 /// For types that are not nested.
 pub fn cast_exactly(array: &ArrayRef, target: &DataType) -> Result<ArrayRef, ArrowError> {

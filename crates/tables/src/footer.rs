@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use arrow::array::{ArrayRef, BooleanArray, Int64Array, UInt64Array};
 use arrow::compute::nullif;
-use arrow::datatypes::{DataType, Field, Fields, IntervalUnit, Schema};
+use arrow::datatypes::{DataType, Field, Fields, IntervalUnit, Schema, TimeUnit};
 use bytes::Bytes;
 use datafusion::scalar::ScalarValue;
 use holdfast_protocol::{ErrorCode, codec};
@@ -246,6 +246,20 @@ impl Footer {
         })
     }
 
+    /// A reader that decodes these INT96 columns in nanoseconds. They are given by their numbers in the file.
+    pub fn nanosecond_reader(&self, columns: &[usize]) -> Result<ArrowReaderMetadata> {
+        let (narrow, mut numbers) = (self.narrow_reader(), 0..);
+        let mut retype = |leaf: &DataType| match (numbers.next(), leaf) {
+            (Some(number), DataType::Timestamp(_, zone)) if columns.contains(&number) => {
+                DataType::Timestamp(TimeUnit::Nanosecond, zone.clone())
+            }
+            _ => leaf.clone(),
+        };
+        let fields: Fields = narrow.schema().fields().iter().map(|field| map_leaves(field, &mut retype)).collect();
+        let options = ArrowReaderOptions::new().with_schema(Schema::new(fields).into());
+        decoding(&self.file, || ArrowReaderMetadata::try_new(narrow.metadata().clone(), options))
+    }
+
     pub fn row_counts(&self) -> UInt64Array {
         self.row_groups.iter().map(|row_group| row_group.rows).collect()
     }
@@ -259,7 +273,7 @@ impl Footer {
             ColumnOrigin::Position => Some(self.position_bounds()),
         };
         bounds
-            .and_then(|bounds| bounds.cast(data_type))
+            .and_then(|bounds| bounds.convert(data_type, column.conversion))
             .unwrap_or_else(|| Bounds::unknown(data_type, self.row_groups.len()))
     }
 

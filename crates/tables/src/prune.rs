@@ -18,7 +18,7 @@ use datafusion::physical_expr_common::physical_expr::snapshot_physical_expr_opt;
 use datafusion::physical_optimizer::pruning::{PruningPredicate, PruningPredicateBuilder, PruningStatistics};
 use datafusion::scalar::ScalarValue;
 
-use crate::convert::cast_exactly;
+use crate::convert::Conversion;
 use crate::invalid_text;
 use crate::schema::null;
 
@@ -94,7 +94,12 @@ impl Bounds {
 
     /// Sound only for casts that keep order, as those from a file's type to its table's do.
     pub fn cast(self, data_type: &DataType) -> Option<Self> {
-        let (min, max) = (cast_exactly(&self.min, data_type).ok()?, cast_exactly(&self.max, data_type).ok()?);
+        self.convert(data_type, Conversion::Exact)
+    }
+
+    /// Converts the bounds in the same way as the values that they describe.
+    pub fn convert(self, data_type: &DataType, conversion: Conversion) -> Option<Self> {
+        let (min, max) = (conversion.apply(&self.min, data_type).ok()?, conversion.apply(&self.max, data_type).ok()?);
         Some(Self { min, max, nulls: self.nulls })
     }
 

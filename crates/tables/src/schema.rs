@@ -8,6 +8,8 @@ use itertools::Itertools;
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 use serde::{Deserialize, Serialize};
 
+use crate::convert::Conversion;
+
 /// How to recognise a column, or a field inside one, among the fields of a file.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
@@ -79,6 +81,7 @@ pub struct TableColumn {
     pub default: ScalarValue,
     /// Present if the scan makes the column's values, and no file stores them.
     pub metadata: Option<MetadataColumn>,
+    pub conversion: Conversion,
 }
 
 /// A column that says where each row is stored. The two together identify a row, as in a position delete.
@@ -110,7 +113,14 @@ impl MetadataColumn {
 
 impl TableColumn {
     pub fn by_name(key: i32, field: Field) -> Self {
-        Self { identity: Identity::by_name(&field), key, default: null(field.data_type()), field, metadata: None }
+        Self {
+            identity: Identity::by_name(&field),
+            key,
+            default: null(field.data_type()),
+            field,
+            metadata: None,
+            conversion: Conversion::Exact,
+        }
     }
 }
 

@@ -8,6 +8,7 @@ use async_trait::async_trait;
 use datafusion::common::Statistics;
 use holdfast_plan::split::{Extent, Split};
 use holdfast_tables::clustering::Clustering;
+use holdfast_tables::convert::Conversion;
 use holdfast_tables::error::{Result, corrupt, unsupported};
 use holdfast_tables::file::{Constant, DataFile, Format, PinnedFile};
 use holdfast_tables::footer::Footer;
@@ -63,6 +64,7 @@ impl FolderSnapshot {
             default: null(field.data_type()),
             field,
             metadata: None,
+            conversion: Conversion::Exact,
         };
         let columns: Vec<_> = (0..).zip(fields).map(column).collect();
         let files =

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use arrow::datatypes::TimeUnit;
 use holdfast_tables::error::{Result, unsupported};
 use serde_json::Value;
 
@@ -47,16 +48,27 @@ pub struct Description {
 pub struct HiveTable {
     pub description: Description,
     pub partitions: Arc<dyn Partitions>,
+    pub options: HiveOptions,
+}
+
+/// What a catalog's URL says about how to read its Hive tables.
+#[derive(Clone, Copy, Debug)]
+pub struct HiveOptions {
     // The URL's `recursive-directories`. True gains the rows in folders within a partition, which is no gain to
     // measure. It is unset by default, and such a table refused, since engines differ and a guess would be a wrong
     // answer. Turn it on if those files are the table's, as after Hive's `UNION ALL`. See
     // journal/hive-and-spark-tables.md.
     /// Whether files in folders within a partition's are read. Engines disagree, so `None` refuses such files.
     pub recursive: Option<bool>,
+    // The URL's `timestamp-precision`. It gains Trino's types and values, so that text made from a timestamp is the
+    // same. It is unset by default, since rounding loses digits. Set it to match a Trino whose results must be
+    // reproduced. See journal/hive-and-spark-tables.md.
+    /// The unit to which timestamps are rounded. With `None` they have microseconds, and are never rounded.
+    pub timestamp_precision: Option<TimeUnit>,
 }
 
 impl Description {
-    pub fn define(self, partitions: Arc<dyn Partitions>, recursive: Option<bool>) -> Result<Definition> {
+    pub fn define(self, partitions: Arc<dyn Partitions>, options: HiveOptions) -> Result<Definition> {
         if self.has("table_type", "iceberg") {
             let unnamed = || unsupported(format!("the metastore does not say which metadata file {} has", self.name));
             let metadata_location = self.parameters.get("metadata_location").ok_or_else(unnamed)?.clone();
@@ -66,7 +78,7 @@ impl Description {
             Some(what) => Err(unsupported(format!("{} is {what}, which is not supported", self.name))),
             None => {
                 self.folder.check(&self.name)?;
-                Ok(Definition::Hive(Box::new(HiveTable { description: self, partitions, recursive })))
+                Ok(Definition::Hive(Box::new(HiveTable { description: self, partitions, options })))
             }
         }
     }

@@ -8,6 +8,7 @@ mod types;
 use std::sync::Arc;
 use std::time::Duration;
 
+use arrow::datatypes::Field;
 use async_trait::async_trait;
 use datafusion::common::Statistics;
 use holdfast_store::Address;
@@ -16,7 +17,7 @@ use holdfast_tables::footer::Footers;
 use moka::future::Cache;
 use tokio::sync::Semaphore;
 
-pub use self::definition::{Column, Description, Folder, HiveTable};
+pub use self::definition::{Column, Description, Folder, HiveOptions, HiveTable};
 use self::snapshot::HiveSnapshot;
 
 /// What Hive names a partition whose value is NULL or empty.
@@ -57,7 +58,7 @@ pub struct Hive {
     /// Where the engine writes and deletes, and so where no partition may be.
     store: Option<Address>,
     /// Of partitioned tables, by their folder, columns and number of partitions. No answer depends on them.
-    estimates: Cache<(String, Vec<Column>, usize), Statistics>,
+    estimates: Cache<(String, Vec<Field>, usize), Statistics>,
 }
 
 impl Hive {

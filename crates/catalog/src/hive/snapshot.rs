@@ -6,17 +6,18 @@ use std::path::Path;
 use std::sync::Arc;
 
 use arrow::array::UInt64Array;
-use arrow::datatypes::{DataType, Field, Fields};
+use arrow::datatypes::{DataType, Field, Fields, TimeUnit};
 use async_trait::async_trait;
 use datafusion::common::Statistics;
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_store::{Address, Volume};
+use holdfast_tables::convert::Conversion;
 use holdfast_tables::error::{Result, unreadable, unsupported};
 use holdfast_tables::file::{Constant, DataFile, Format, PinnedFile};
 use holdfast_tables::footer::Footer;
 use holdfast_tables::prune::{Bounds, Pruner};
-use holdfast_tables::schema::{TableColumn, null};
+use holdfast_tables::schema::TableColumn;
 use holdfast_tables::storage::parse_address;
 use itertools::Itertools;
 use tokio::sync::{Mutex, OnceCell};
@@ -87,8 +88,14 @@ impl HiveSnapshot {
         let is_key = |column: &&Column| keys.iter().any(|key| key.name.eq_ignore_ascii_case(&column.name));
         let declared = description.columns.iter().filter(|column| !is_key(column)).chain(keys).cloned().collect_vec();
         let with_defaults = description.columns_with_defaults();
-        let (columns, refusals): (Vec<_>, Vec<_>) =
-            (0..).zip(&declared).map(|(key, declared)| column(key, declared, &with_defaults)).unzip();
+        // Trino gives a partition's timestamps milliseconds, whatever the precision.
+        let precision = |column| {
+            table.options.timestamp_precision.map(|unit| if is_key(&column) { TimeUnit::Millisecond } else { unit })
+        };
+        let (columns, refusals): (Vec<_>, Vec<_>) = (0..)
+            .zip(&declared)
+            .map(|(key, declared)| column(key, declared, &with_defaults, precision(declared)))
+            .unzip();
         let partitions = match keys[..] {
             [] => vec![Partition { name: String::new(), values: Vec::new(), folder: Some(description.folder.clone()) }],
             _ => {
@@ -101,7 +108,8 @@ impl HiveSnapshot {
             partitions.iter().map(|it| constants(&description.name, it, &columns[columns.len() - keys.len()..]));
         let constants = constants.try_collect()?;
 
-        let key = (description.folder.location.clone(), declared, partitions.len());
+        let fields = columns.iter().map(|column| column.field.clone()).collect();
+        let key = (description.folder.location.clone(), fields, partitions.len());
         let (listed, sink_log, statistics) = (Mutex::default(), OnceCell::new(), statistics::of_table(0, Vec::new()));
         let snapshot = Self { hive, table, columns, refusals, partitions, constants, listed, sink_log, statistics };
         let statistics = match snapshot.partitions.len() {
@@ -203,11 +211,15 @@ impl HiveSnapshot {
         if children.objects.is_empty() && children.common_prefixes.is_empty() && storage.is_file(&location).await? {
             return Err(unsupported(format!("the location of {name} is the file {location}, and must be a folder")));
         }
-        let mut files = folder::data_files(storage, &location, children, self.table.recursive != Some(false)).await?;
+        let mut files =
+            folder::data_files(storage, &location, children, self.table.options.recursive != Some(false)).await?;
         if let Some(log) = log {
             files = log.committed(&location, files)?;
         }
-        match files.iter().find(|file| self.table.recursive.is_none() && folder::is_in_subfolder(file, &location)) {
+        match files
+            .iter()
+            .find(|file| self.table.options.recursive.is_none() && folder::is_in_subfolder(file, &location))
+        {
             Some(file) => Err(unsupported(format!(
                 "{file} is in a folder within {name}, which some engines read and some pass over; \
                  add recursive-directories=true or false to the catalog's URL"
@@ -280,17 +292,21 @@ impl Snapshot for HiveSnapshot {
     }
 }
 
-fn column(key: i32, declared: &Column, with_defaults: &[String]) -> (TableColumn, Option<String>) {
-    let (name, data_type) = (declared.name.to_lowercase(), types::parse(&declared.type_name));
+fn column(
+    key: i32,
+    declared: &Column,
+    with_defaults: &[String],
+    precision: Option<TimeUnit>,
+) -> (TableColumn, Option<String>) {
+    let (name, data_type) =
+        (declared.name.to_lowercase(), types::parse(&declared.type_name, precision.unwrap_or(TimeUnit::Microsecond)));
     let refusal = match data_type {
         None => Some(format!("Hive's type {}", declared.type_name)),
         Some(_) => with_defaults.contains(&name).then(|| "a default of Spark's".to_owned()),
     };
     let field = Field::new(name, data_type.unwrap_or(DataType::Utf8View), true);
-    (
-        TableColumn { identity: types::identity(&field), key, default: null(field.data_type()), field, metadata: None },
-        refusal,
-    )
+    let conversion = if precision.is_some() { Conversion::RoundTimestamps } else { Conversion::Exact };
+    (TableColumn { identity: types::identity(&field), conversion, ..TableColumn::by_name(key, field) }, refusal)
 }
 
 fn constants(table: &str, partition: &Partition, columns: &[TableColumn]) -> Result<Vec<Constant>> {

@@ -11,12 +11,12 @@ use super::DEFAULT_PARTITION;
 const DEEPEST_TYPE: usize = 64;
 
 /// `None` for a type that cannot be read. Among those is `char(n)`: it compares as if padded, and writers differ on
-/// whether they store the padding.
-pub fn parse(text: &str) -> Option<DataType> {
-    parse_within(&text.to_lowercase(), DEEPEST_TYPE)
+/// whether they store the padding. `unit` is that of timestamps.
+pub fn parse(text: &str, unit: TimeUnit) -> Option<DataType> {
+    parse_within(&text.to_lowercase(), DEEPEST_TYPE, unit)
 }
 
-fn parse_within(text: &str, depth: usize) -> Option<DataType> {
+fn parse_within(text: &str, depth: usize, unit: TimeUnit) -> Option<DataType> {
     use DataType::*;
     let (text, depth) = (text.trim(), depth.checked_sub(1)?);
     let (name, arguments) = match text.split_once(['<', '(']) {
@@ -29,7 +29,7 @@ fn parse_within(text: &str, depth: usize) -> Option<DataType> {
     };
     let member = |text: &&str| {
         let (name, kind) = text.split_once(':')?;
-        Some(Field::new(name.trim().trim_matches('`'), parse_within(kind, depth)?, true))
+        Some(Field::new(name.trim().trim_matches('`'), parse_within(kind, depth, unit)?, true))
     };
     Some(match (name, &arguments[..]) {
         ("boolean", []) => Boolean,
@@ -45,9 +45,9 @@ fn parse_within(text: &str, depth: usize) -> Option<DataType> {
         ("string", []) | ("varchar", [] | [_]) => Utf8View,
         ("binary", []) => BinaryView,
         ("date", []) => Date32,
-        ("timestamp" | "timestamp_ntz", []) => Timestamp(TimeUnit::Microsecond, None),
-        ("array", [item]) => DataType::new_list(parse_within(item, depth)?, true),
-        ("map", [key, value]) => map_of(parse_within(key, depth)?, parse_within(value, depth)?),
+        ("timestamp" | "timestamp_ntz", []) => Timestamp(unit, None),
+        ("array", [item]) => DataType::new_list(parse_within(item, depth, unit)?, true),
+        ("map", [key, value]) => map_of(parse_within(key, depth, unit)?, parse_within(value, depth, unit)?),
         ("struct", members) => Struct(members.iter().map(member).collect::<Option<_>>()?),
         _ => return None,
     })
@@ -116,11 +116,18 @@ pub fn partition_value(text: &str, data_type: &DataType) -> Option<ScalarValue> 
             ScalarValue::Decimal128(Some(unscaled), *precision, *scale)
         }
         Date32 => ScalarValue::Date32(Some(Date32Type::from_naive_date(date()?))),
-        Timestamp(..) => {
+        Timestamp(unit, _) => {
             let time = NaiveDateTime::parse_from_str(text, "%Y-%m-%d %H:%M:%S%.f").ok();
             let time = time.or_else(|| Some(date()?.and_time(NaiveTime::MIN)));
-            let time = time.filter(|time| time.nanosecond() % 1000 == 0 && time.nanosecond() < 1_000_000_000)?;
-            ScalarValue::TimestampMicrosecond(Some(time.and_utc().timestamp_micros()), None)
+            let time = time.filter(|time| time.nanosecond() < 1_000_000_000)?.and_utc();
+            match unit {
+                // Trino truncates a partition's value, though it rounds a file's.
+                TimeUnit::Millisecond => ScalarValue::TimestampMillisecond(Some(time.timestamp_millis()), None),
+                TimeUnit::Microsecond if time.nanosecond() % 1000 == 0 => {
+                    ScalarValue::TimestampMicrosecond(Some(time.timestamp_micros()), None)
+                }
+                _ => return None,
+            }
         }
         _ => return None,
     })
@@ -129,6 +136,10 @@ pub fn partition_value(text: &str, data_type: &DataType) -> Option<ScalarValue> 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn parse(text: &str) -> Option<DataType> {
+        super::parse(text, TimeUnit::Microsecond)
+    }
 
     #[test]
     fn a_type_is_read_whole_or_not_at_all() {

@@ -18,7 +18,7 @@ use super::breaker::Breaker;
 use super::options::{Options, parse_url};
 use super::{Definition, Metastore};
 use crate::CatalogUrl;
-use crate::hive::{Column, Description, Folder, Partition, Partitions};
+use crate::hive::{Column, Description, Folder, HiveOptions, Partition, Partitions};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 /// Glue throttles readily.
@@ -29,13 +29,14 @@ const PARTITIONS_PER_PAGE: usize = 1_000;
 #[derive(Debug)]
 pub struct Glue {
     client: Arc<Client>,
-    recursive: Option<bool>,
+    options: HiveOptions,
 }
 
 impl Glue {
     /// `glue://REGION`, or `glue://` for the node's own.
     pub fn new(given: &CatalogUrl) -> Result<Self> {
-        let (base, options) = Options::split(&given.url, &["catalog-id", "endpoint", "recursive-directories"])?;
+        let (base, options) =
+            Options::split(&given.url, &["catalog-id", "endpoint", "recursive-directories", "timestamp-precision"])?;
         let region = base.trim_start_matches("glue://").trim_end_matches('/');
         let signer = SigV4::new("glue", Some(region).filter(|region| !region.is_empty()))?;
         let endpoint = options.get("endpoint").map(str::to_owned).or(std::env::var("AWS_ENDPOINT_URL_GLUE").ok());
@@ -47,7 +48,7 @@ impl Glue {
             signer,
             breaker: Breaker::new(&given.name),
         };
-        Ok(Self { client: Arc::new(client), recursive: options.switch("recursive-directories")? })
+        Ok(Self { client: Arc::new(client), options: options.for_hive_tables()? })
     }
 }
 
@@ -85,7 +86,7 @@ impl Metastore for Glue {
             name: name.to_owned(),
             identity: identity(table),
         };
-        description.define(Arc::new(partitions), self.recursive).map(Some)
+        description.define(Arc::new(partitions), self.options).map(Some)
     }
 }
 

@@ -2,8 +2,11 @@
 
 use std::collections::HashMap;
 
+use arrow::datatypes::TimeUnit;
 use holdfast_tables::error::{Result, unsupported};
 use url::Url;
+
+use crate::hive::HiveOptions;
 
 pub struct Options(HashMap<String, String>);
 
@@ -24,6 +27,18 @@ impl Options {
 
     pub fn switch(&self, name: &str) -> Result<Option<bool>> {
         self.get(name).map(str::parse).transpose().map_err(|_| unsupported(format!("{name} is true or false")))
+    }
+
+    /// The options that a Hive Metastore and Glue share.
+    pub fn for_hive_tables(&self) -> Result<HiveOptions> {
+        let unit = |name: &str| match &*name.to_lowercase() {
+            "milliseconds" => Ok(TimeUnit::Millisecond),
+            "microseconds" => Ok(TimeUnit::Microsecond),
+            "nanoseconds" => Ok(TimeUnit::Nanosecond),
+            _ => Err(unsupported("timestamp-precision is milliseconds, microseconds or nanoseconds")),
+        };
+        let timestamp_precision = self.get("timestamp-precision").map(unit).transpose()?;
+        Ok(HiveOptions { recursive: self.switch("recursive-directories")?, timestamp_precision })
     }
 }
 

@@ -5,21 +5,28 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, ListArray, MapArray, StructArray, new_null_array};
 use arrow::datatypes::{DataType, Fields};
 use arrow::error::ArrowError;
-use holdfast_tables::convert::cast_exactly;
+use holdfast_tables::convert::{Conversion, cast_exactly};
 use holdfast_tables::invalid_text::to_text;
 use holdfast_tables::schema::Identity;
 
 /// Struct fields are matched by identity at every depth. A cast would match them by name or position, and so give a
 /// field that was dropped and added again its old values.
-pub fn conform(array: &ArrayRef, target: &DataType, identity: &Identity) -> Result<ArrayRef, ArrowError> {
+pub fn conform(
+    array: &ArrayRef,
+    target: &DataType,
+    identity: &Identity,
+    conversion: Conversion,
+) -> Result<ArrayRef, ArrowError> {
     use DataType::*;
     Ok(match (array.data_type(), target, identity.children.as_slice()) {
         (Null, ..) => new_null_array(target, array.len()),
         (Binary | LargeBinary | BinaryView, Utf8 | Utf8View, _) => to_text(array, target)?,
-        (Struct(_), Struct(fields), children) => Arc::new(conform_struct(array.as_struct(), fields, children)?),
+        (Struct(_), Struct(fields), children) => {
+            Arc::new(conform_struct(array.as_struct(), fields, children, conversion)?)
+        }
         (List(_), List(item), [child]) => {
             let list = array.as_list::<i32>();
-            let items = conform(list.values(), item.data_type(), child)?;
+            let items = conform(list.values(), item.data_type(), child, conversion)?;
             Arc::new(ListArray::try_new(item.clone(), list.offsets().clone(), items, list.nulls().cloned())?)
         }
         (Map(..), Map(entry, _), [child]) => {
@@ -27,21 +34,26 @@ pub fn conform(array: &ArrayRef, target: &DataType, identity: &Identity) -> Resu
             else {
                 return cast_exactly(array, target);
             };
-            let keys = conform(map.keys(), fields[0].data_type(), key)?;
-            let values = conform(map.values(), fields[1].data_type(), value)?;
+            let keys = conform(map.keys(), fields[0].data_type(), key, conversion)?;
+            let values = conform(map.values(), fields[1].data_type(), value, conversion)?;
             let entries = StructArray::try_new(fields.clone(), vec![keys, values], None)?;
             Arc::new(MapArray::try_new(entry.clone(), map.offsets().clone(), entries, map.nulls().cloned(), false)?)
         }
-        _ => cast_exactly(array, target)?,
+        _ => conversion.apply(array, target)?,
     })
 }
 
-fn conform_struct(stored: &StructArray, fields: &Fields, identities: &[Identity]) -> Result<StructArray, ArrowError> {
+fn conform_struct(
+    stored: &StructArray,
+    fields: &Fields,
+    identities: &[Identity],
+    conversion: Conversion,
+) -> Result<StructArray, ArrowError> {
     if let Some(reason) = identities.iter().find_map(|identity| identity.ambiguity(stored.fields())) {
         return Err(ArrowError::SchemaError(reason));
     }
     let children = fields.iter().zip(identities).map(|(field, identity)| match identity.find(stored.fields()) {
-        Some(position) => conform(stored.column(position), field.data_type(), identity),
+        Some(position) => conform(stored.column(position), field.data_type(), identity, conversion),
         None => Ok(new_null_array(field.data_type(), stored.len())),
     });
     let children = children.collect::<Result<_, _>>()?;

@@ -259,7 +259,9 @@ impl RowGroupReader {
     /// Makes values from a block of the column into values of the table's type.
     pub fn conform(&self, column: usize, take: impl FnOnce() -> Result<ArrayRef, ArrowError>) -> Result<ArrayRef> {
         let (column, file) = (&self.file.columns[column], &self.file.footer.file);
-        let conformed = decoding(file, || take().map(|it| conform(&it, column.field.data_type(), &column.identity)))?;
+        let conformed = decoding(file, || {
+            take().map(|it| conform(&it, column.field.data_type(), &column.identity, column.conversion))
+        })?;
         conformed.map_err(|error| match error {
             ArrowError::SchemaError(_) => corrupt(file, error),
             misfit => unreadable(column.field.name(), file, misfit),

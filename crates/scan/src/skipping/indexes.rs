@@ -123,7 +123,8 @@ impl Indexes {
             return BooleanBuffer::new_unset(rows);
         }
         let by_bounds = |(column, index): (&usize, &Arc<PageIndex>)| {
-            let bounds = index.bounds(&file.footer)?.cast(file.columns[*column].field.data_type())?;
+            let wanted = &file.columns[*column];
+            let bounds = index.bounds(&file.footer)?.convert(wanted.field.data_type(), wanted.conversion)?;
             let mut kept = BooleanBufferBuilder::new(rows);
             for (page, keep) in index.pages.iter().zip(pruner.keep_by_column(&index.row_counts(), *column, &bounds)) {
                 kept.append_n(page.rows.len(), keep);

@@ -17,7 +17,7 @@ use self::thrift::Value;
 use super::options::Options;
 use super::{Definition, Metastore};
 use crate::CatalogUrl;
-use crate::hive::{Column, DEFAULT_PARTITION, Description, Folder, Partition, Partitions};
+use crate::hive::{Column, DEFAULT_PARTITION, Description, Folder, HiveOptions, Partition, Partitions};
 
 const DEFAULT_PORT: u16 = 9083;
 const PARTITIONS_PER_CALL: usize = 500;
@@ -25,18 +25,18 @@ const PARTITIONS_PER_CALL: usize = 500;
 #[derive(Debug)]
 pub struct HiveMetastore {
     client: Arc<Client>,
-    recursive: Option<bool>,
+    options: HiveOptions,
 }
 
 impl HiveMetastore {
     /// `thrift://host:port`, or several of those with commas between them.
     pub fn new(given: &CatalogUrl) -> Result<Self> {
-        let (servers, options) = Options::split(&given.url, &["recursive-directories"])?;
+        let (servers, options) = Options::split(&given.url, &["recursive-directories", "timestamp-precision"])?;
         let servers = servers.split(',').map(|server| server.trim_start_matches("thrift://").trim_end_matches('/'));
         let with_port =
             |server: &str| if server.contains(':') { server.into() } else { format!("{server}:{DEFAULT_PORT}") };
         let client = Arc::new(Client::new(&given.name, servers.map(with_port).collect()));
-        Ok(Self { client, recursive: options.switch("recursive-directories")? })
+        Ok(Self { client, options: options.for_hive_tables()? })
     }
 }
 
@@ -81,7 +81,7 @@ impl Metastore for HiveMetastore {
             name: name.to_owned(),
             identity: identity(table),
         };
-        description.define(Arc::new(partitions), self.recursive).map(Some)
+        description.define(Arc::new(partitions), self.options).map(Some)
     }
 }
 

@@ -37,8 +37,8 @@ pub struct Decoder {
 
 impl Decoder {
     pub fn new(footer: Arc<Footer>, row_group: &RowGroup, field: usize, chunks: Chunks) -> Result<Self> {
-        dropped_parts::refuse(&footer, row_group, field, &chunks)?;
-        let mut source = Source { reader: footer.narrow_reader().clone(), row_group: row_group.index, field, chunks };
+        let reader = dropped_parts::exact_reader(&footer, row_group, field, &chunks)?;
+        let mut source = Source { reader, row_group: row_group.index, field, chunks };
         let is_flat = !footer.fields()[field].data_type().is_nested();
         let open = |source: &Source| DictionaryPages::open(source, footer.first_leaf(field));
         let mut dictionary = None;
