@@ -7,7 +7,7 @@ use holdfast_protocol::QueryError;
 use holdfast_tables::error::{Result, corrupt, unsupported};
 use holdfast_tables::file::{DeleteKind, DeleteList, Deletes, PinnedFile};
 use holdfast_tables::schema::TableColumn;
-use iceberg::spec::{DataContentType, DataFileFormat, PartitionSpec, PrimitiveLiteral};
+use iceberg::spec::{DataContentType, DataFileFormat, NestedField, PartitionSpec, PrimitiveLiteral, StructType, Type};
 
 use super::manifest::{Entry, Partition};
 use super::partitions::is_orphan;
@@ -162,18 +162,30 @@ impl DeleteFiles {
         }
         let schemas = Vec::from_iter(table.iceberg.schemas().chain([&table.schema]));
         let names = Names::of(&table.iceberg)?;
-        let column = |id: &i32| match schemas.iter().rev().find_map(|schema| schema.as_struct().field_by_id(*id)) {
-            Some(field) => match types::column(field, &names) {
-                (column, None) => Ok(column),
+        let column = |id: &i32| match schemas.iter().rev().find_map(|schema| path_to(schema.as_struct(), *id)) {
+            Some(field) => match types::column(&field, &names) {
+                (column, None) => Ok(TableColumn { key: *id, ..column }),
                 (_, Some(reason)) => Err(unsupported(format!("{} deletes by a column that has {reason}", entry.path))),
             },
-            None => Err(unsupported(format!(
-                "{} is an equality delete on a nested field, which is not supported",
-                entry.path
-            ))),
+            None => {
+                Err(corrupt(&entry.path, format!("it deletes by the field id {id}, which is in no column or struct")))
+            }
         };
         let columns: Arc<[TableColumn]> = entry.equality_ids.iter().map(column).collect::<Result<_>>()?;
         self.columns_by_ids.insert(entry.equality_ids.clone(), columns.clone());
         Ok(columns)
     }
+}
+
+/// Finds the field of `parent` that is or holds the field with this id, and removes all else from it. Iceberg allows no
+/// key within a list or a map.
+fn path_to(parent: &StructType, id: i32) -> Option<NestedField> {
+    parent.fields().iter().find_map(|field| match &*field.field_type {
+        _ if field.id == id => Some(NestedField::clone(field)),
+        Type::Struct(members) => {
+            let pruned = StructType::new(vec![Arc::new(path_to(members, id)?)]);
+            Some(NestedField { field_type: Box::new(Type::Struct(pruned)), ..NestedField::clone(field) })
+        }
+        _ => None,
+    })
 }

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use arrow::array::{AsArray, BooleanBufferBuilder, RecordBatch};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{DataType, Field, Int64Type};
-use arrow::row::{RowConverter, Rows, SortField};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_tables::error::{Result, corrupt, decoding, internal};
@@ -23,6 +22,7 @@ use tokio::sync::{OwnedRwLockReadGuard, RwLock, Semaphore};
 use crate::cache::memory::ColumnCache;
 use crate::deleted_keys::DeletedKeys;
 use crate::deletion_vector;
+use crate::equality_keys::{encode, is_stored};
 use crate::parquet::block::Rows as BlockRows;
 use crate::parquet::row_group::{OpenFile, RowGroupReader, Wanted};
 
@@ -153,8 +153,9 @@ impl DeleteFiles {
         let tables = self.tables(deletes, columns).await?;
         let file = OpenFile::new(columns.clone(), file.data.clone(), file.footer.clone())?;
         let reader = Wanted::new(file.clone(), row_group, &self.columns).fetch().await?;
+        let columns = columns.clone();
         let add = move |live: &mut BooleanBufferBuilder, batch: &RecordBatch| {
-            for key in &encode(batch)? {
+            for key in &encode(&columns, batch)? {
                 live.append(!tables.iter().any(|(table, files)| table.deletes(key, *files)));
             }
             Ok(())
@@ -192,7 +193,10 @@ impl DeleteFiles {
         // If this fails or is abandoned halfway, the table is left empty, and so is still right.
         let keys = std::mem::take(&mut *growing);
         let older = Vec::from_iter(keys.lacks(files).iter().rev().cloned());
-        let add = |keys: &mut DeletedKeys, file, batch: &RecordBatch| encode(batch).map(|it| keys.add_keys(file, &it));
+        let key_columns = columns.clone();
+        let add = move |keys: &mut DeletedKeys, file, batch: &RecordBatch| {
+            encode(&key_columns, batch).map(|it| keys.add_keys(file, &it))
+        };
         let mut keys = self.fold_files(&older, columns, keys, add).await?;
         keys.add_files(older);
         let bytes = keys.bytes();
@@ -237,7 +241,7 @@ impl DeleteFiles {
     async fn open(&self, pinned: &PinnedFile, columns: &Arc<[TableColumn]>) -> Result<Arc<OpenFile>> {
         let data = Arc::new(DataFile::new(pinned.clone(), Format::Parquet));
         let file = OpenFile::new(columns.clone(), data, self.footers.get(pinned).await?)?;
-        if (0..file.columns.len()).any(|column| file.field(column).is_none()) {
+        if !columns.iter().all(|column| is_stored(column, &file.footer)) {
             return Err(corrupt(pinned, "it is a delete file that lacks a column which it deletes by"));
         }
         Ok(file)
@@ -269,11 +273,6 @@ fn clear(live: &mut BooleanBufferBuilder, deleted: &RoaringTreemap, row_group: R
     rows.advance_to(row_group.first_row);
     let rows = rows.map(|row| row - row_group.first_row).take_while(|row| *row < row_group.rows);
     rows.for_each(|row| live.set_bit(row as usize, false));
-}
-
-fn encode(batch: &RecordBatch) -> Result<Rows> {
-    let fields = batch.columns().iter().map(|column| SortField::new(column.data_type().clone())).collect();
-    RowConverter::new(fields).and_then(|converter| converter.convert_columns(batch.columns())).map_err(internal)
 }
 
 #[cfg(test)]

@@ -7,6 +7,7 @@ mod cache;
 mod deleted_keys;
 mod deletes;
 mod deletion_vector;
+mod equality_keys;
 mod exec;
 mod fetch;
 mod filter;

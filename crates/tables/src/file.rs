@@ -134,5 +134,6 @@ pub enum DeleteKind {
     /// These bytes of a Puffin file are a bitmap of so many row numbers.
     Vector { bytes: Range<u64>, rows: u64 },
     /// Each file lists values of these columns. Every row that has them is deleted.
+    /// For a field within structs, the column has only the path to that field, and its `key` is the id of that field.
     Equality(Arc<[TableColumn]>),
 }
