@@ -164,7 +164,7 @@ fn own_places(table: &TableName, location: &Location) -> Vec<Place> {
         Location::Iceberg(folder) => (folder, false),
     };
     let place = |address, is_linked| Place { table: table.clone(), address, is_linked, may_be_part };
-    let Some(path) = path_of(folder) else { return vec![place(folder.clone(), false)] };
+    let Some(path) = path_of(folder) else { return vec![place(folder.real(), false)] };
     let (mut above, mut beyond) = (Vec::new(), Vec::new());
     let parent = resolve(PathBuf::new(), path.parent().unwrap_or(&path), &mut above);
     let entry = parent.join(path.file_name().unwrap_or_default());

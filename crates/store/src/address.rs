@@ -7,6 +7,7 @@ use std::sync::Arc;
 use object_store::path::Path;
 
 use crate::OpenError;
+use crate::exact_keys::parse_key;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Volume {
@@ -26,18 +27,21 @@ pub struct Address {
 
 impl Address {
     /// Reads the URL of an object in any cloud, `file:///path` or a plain path. Percent signs are taken literally, because that is how
-    /// Hive and Iceberg writers name their files.
+    /// Hive and Iceberg writers name their files. In a bucket, so are two slashes in a row.
     pub fn parse(url: &str) -> Result<Self, OpenError> {
         let bad = |reason: &dyn fmt::Display| OpenError::BadUrl { url: url.to_owned(), reason: reason.to_string() };
         let (volume, path) = match url.split_once("://") {
             Some((scheme, rest)) if scheme != "file" => match rest.split_once('/').unwrap_or((rest, "")) {
                 ("", _) => return Err(bad(&"it names no bucket")),
+                (_, key) if key.starts_with('/') => {
+                    return Err(bad(&"a key that begins with a slash is not supported"));
+                }
                 (bucket, key) => (cloud_volume(scheme, bucket).map_err(|reason| bad(&reason))?, key.to_owned()),
             },
             Some((_, path)) if !path.starts_with('/') => return Err(bad(&"a file URL needs three slashes")),
             _ => (Volume::Disk, absolute(url.strip_prefix("file:").unwrap_or(url)).map_err(|error| bad(&error))?),
         };
-        Ok(Self { volume, path: Path::parse(path).map_err(|error| bad(&error))?, grant: None })
+        Ok(Self { volume, path: parse_key(path.trim_start_matches('/')).map_err(|error| bad(&error))?, grant: None })
     }
 
     /// Another address on the same volume.
@@ -46,16 +50,23 @@ impl Address {
     }
 
     /// The way from `folder` down to this address, if it is that folder or lies within it. On a disk, symbolic links
-    /// are followed.
+    /// are followed. A way with an empty segment does not count, since services differ on where it leads.
     pub fn below(&self, folder: &Self) -> Option<Path> {
         let (path, folder_path) = (self.real_path(), folder.real_path());
         let parts = path.prefix_match(&folder_path).filter(|_| self.volume == folder.volume)?;
-        Some(parts.collect())
+        let way: Path = parts.collect();
+        (way.parts().fold(folder_path.clone(), Path::join) == path).then_some(way)
     }
 
-    /// Where it is once symbolic links are followed.
+    /// The form in which two addresses that may be one place are equal: symbolic links are followed, and slashes are
+    /// merged, as some services do. It is for comparing. In S3 it may name another object.
     pub fn real(&self) -> Self {
-        self.at(self.real_path())
+        self.at(self.real_path().parts().filter(|part| !part.as_ref().is_empty()).collect())
+    }
+
+    /// Whether its URL has two slashes in a row after the bucket.
+    pub fn has_empty_segment(&self) -> bool {
+        self.path.as_ref().contains("//") || self.path.as_ref().ends_with('/')
     }
 
     fn real_path(&self) -> Path {
@@ -125,6 +136,7 @@ mod tests {
             ("s3://bucket", "s3://bucket/"),
             ("s3a://bucket/a/b/", "s3://bucket/a/b"),
             ("file:///a/city=S%C3%A3o", "file:///a/city=S%C3%A3o"),
+            ("s3://bucket/a//b///c/", "s3://bucket/a//b///c"),
             ("gs://bucket/a", "gs://bucket/a"),
             ("wasbs://c@account.blob.core.windows.net/a", "abfss://c@account.dfs.core.windows.net/a"),
             ("file:/a/b", "file:///a/b"),
@@ -142,6 +154,10 @@ mod tests {
         assert_eq!(below("s3://b/x/y", "s3://b").as_deref(), Some("x/y"));
         assert_eq!(below("s3://b/x", "s3a://b/x/").as_deref(), Some(""));
         assert_eq!([below("s3://b/xy", "s3://b/x"), below("s3://c/x", "s3://b/x")], [None, None]);
+        assert_eq!(below("s3://b/x//y/z", "s3://b/x//y").as_deref(), Some("z"));
+        for inner in ["s3://b/x//y/z", "s3://b/x/y//z", "s3://b/x/y//"] {
+            assert_eq!(below(inner, "s3://b/x/y"), None, "{inner}");
+        }
 
         let folder = tempfile::tempdir().unwrap();
         let root = folder.path().to_str().unwrap();
@@ -152,8 +168,16 @@ mod tests {
 
     #[test]
     fn malformed_urls_are_refused() {
-        for url in ["", "s3://", "hdfs://host/a", "abfss://c@a.example.com/a", "file://relative", "s3://bucket/a/../b"]
-        {
+        for url in [
+            "",
+            "s3://",
+            "hdfs://host/a",
+            "abfss://c@a.example.com/a",
+            "file://relative",
+            "s3://bucket/a/../b",
+            "s3://bucket/a//../b",
+            "s3://bucket//a",
+        ] {
             assert!(matches!(Address::parse(url), Err(OpenError::BadUrl { .. })), "{url}");
         }
     }

@@ -7,6 +7,7 @@ mod address;
 mod azure;
 mod counted;
 pub mod disk;
+mod exact_keys;
 pub mod gate;
 mod gcs;
 mod held;
@@ -28,6 +29,7 @@ use object_store::prefix::PrefixStore;
 pub use address::{Address, Volume};
 use counted::Counted;
 pub use counted::{Requests, requests};
+use exact_keys::ExactKeys;
 pub use held::Held;
 use mounted::Mounted;
 pub use sequence::SequenceNumbers;
@@ -65,6 +67,10 @@ pub fn open(url: &str) -> Result<Arc<dyn ObjectStore>, OpenError> {
             let folder = LocalFileSystem::new_with_prefix(&path)?.with_fsync(true).with_automatic_cleanup(true);
             Ok(Arc::new(Counted(Mounted::new(folder, path.as_ref()).map_err(failed)?)))
         }
+        // `PrefixStore` would merge the slashes, and so use other objects than the URL names.
+        _ if address.has_empty_segment() => {
+            Err(OpenError::BadUrl { url: url.to_owned(), reason: "it has two slashes in a row".to_owned() })
+        }
         bucket => {
             let whole = open_volume(bucket, Transport::new(RETRY_FOR), &Properties::default())?;
             Ok(Arc::new(PrefixStore::new(whole, address.path)))
@@ -79,10 +85,10 @@ pub fn open_volume(
     vended: &Properties,
 ) -> Result<Arc<dyn ObjectStore>, OpenError> {
     Ok(match volume {
-        Volume::S3(bucket) => Arc::new(Counted(s3::connect(bucket, transport, vended)?)),
-        Volume::Gcs(bucket) => Arc::new(Counted(gcs::connect(bucket, transport, vended)?)),
+        Volume::S3(bucket) => Arc::new(Counted(ExactKeys(s3::connect(bucket, transport, vended)?))),
+        Volume::Gcs(bucket) => Arc::new(Counted(ExactKeys(gcs::connect(bucket, transport, vended)?))),
         Volume::Azure { account, container } => {
-            Arc::new(Counted(azure::connect(account, container, transport, vended)?))
+            Arc::new(Counted(ExactKeys(azure::connect(account, container, transport, vended)?)))
         }
         Volume::Disk => Arc::new(Counted(LocalFileSystem::new().with_fsync(true).with_automatic_cleanup(true))),
     })

@@ -11,6 +11,8 @@ use object_store::client::{
 use object_store::{BackoffConfig, ClientOptions, RetryConfig};
 use serde::Deserialize;
 
+use crate::exact_keys::fill_empty_segments;
+
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// An object may be large, so a request is limited by how long the service says nothing, not by its duration.
 const LONGEST_SILENCE: Duration = Duration::from_secs(7);
@@ -82,9 +84,10 @@ struct Clients {
 impl HttpService for Clients {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         if request.method().is_safe() {
-            let is_listing = request.uri().query().is_some_and(|query| query.split('&').any(|it| it == "list-type=2"));
+            let query = request.uri().query().unwrap_or_default();
+            let is_listing = query.split('&').any(|it| matches!(it, "list-type=2" | "comp=list"));
             let response = self.reads.execute(request).await?;
-            return if is_listing { continuable(response).await } else { Ok(response) };
+            return if is_listing { prepare_listing(response).await } else { Ok(response) };
         }
         let (bytes, started) = (request.body().content_length() as u64, Instant::now());
         let sending = Duration::from_millis(bytes * 1000 / self.upload_bytes_per_s.load(Relaxed));
@@ -98,9 +101,18 @@ impl HttpService for Clients {
     }
 }
 
+/// Checks a page of a listing, and makes its keys acceptable to the library.
+async fn prepare_listing(page: HttpResponse) -> Result<HttpResponse, HttpError> {
+    let (head, body) = page.into_parts();
+    let body = body.bytes().await?;
+    check_continuable(&body)?;
+    let filled = str::from_utf8(&body).ok().and_then(fill_empty_segments);
+    Ok(HttpResponse::from_parts(head, filled.map_or_else(|| body.into(), Into::into)))
+}
+
 /// The library ends a listing at the first page without a token for the next. A service that has only the first version of
 /// the request gives no token, and says in another way that there is more.
-async fn continuable(page: HttpResponse) -> Result<HttpResponse, HttpError> {
+fn check_continuable(page: &[u8]) -> Result<(), HttpError> {
     #[derive(Default, Deserialize)]
     #[serde(rename_all = "PascalCase", default)]
     struct End {
@@ -108,14 +120,12 @@ async fn continuable(page: HttpResponse) -> Result<HttpResponse, HttpError> {
         next_continuation_token: String,
     }
 
-    let (head, body) = page.into_parts();
-    let body = body.bytes().await?;
-    let end: End = quick_xml::de::from_reader(&*body).unwrap_or_default();
+    let end: End = quick_xml::de::from_reader(page).unwrap_or_default();
     if end.is_truncated && end.next_continuation_token.is_empty() {
         let reason = "the listing is cut short and has no token to go on with; the service must support ListObjectsV2";
         return Err(HttpError::new(HttpErrorKind::Decode, std::io::Error::other(reason)));
     }
-    Ok(HttpResponse::from_parts(head, body.into()))
+    Ok(())
 }
 
 #[cfg(test)]

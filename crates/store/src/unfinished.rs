@@ -15,6 +15,7 @@ use object_store::signer::{SignedUrlOptions, Signer};
 use object_store::{ClientOptions, Error, Result};
 use serde::Deserialize;
 
+use crate::exact_keys::parse_key;
 use crate::{Address, Properties, RETRY_FOR, Transport, Volume, s3};
 
 /// Those that were found below an address.
@@ -52,7 +53,7 @@ impl UnfinishedUploads {
             Found::Uploads { bucket, mut uploads } => {
                 uploads.retain(|(key, _)| is_garbage(key));
                 for (_, upload) in &uploads {
-                    match bucket.abort_multipart(&Path::parse(&upload.key)?, &upload.upload_id).await {
+                    match bucket.abort_multipart(&parse_key(&upload.key).map_err(failed)?, &upload.upload_id).await {
                         Ok(()) | Err(Error::NotFound { .. }) => {}
                         Err(error) => return Err(error),
                     }

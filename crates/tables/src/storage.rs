@@ -94,6 +94,19 @@ impl Storage {
 
     /// The same for a folder that others write, where any name may be data.
     pub async fn all_children(&self, folder: &Address) -> Result<ListResult> {
+        let listing = self.list(folder).await?;
+        // Hadoop merges the slashes of a location when it writes there, and some services do when they list one. Either way
+        // the files are not where the location says, and passing over them would lose their rows.
+        if folder.has_empty_segment() && !has_contents(folder, &listing) {
+            let merged = folder.real();
+            if has_contents(&merged, &self.list(&merged).await?) {
+                return Err(unsupported(format!("{folder}/ is empty, but {merged}/ is not; correct the location")));
+            }
+        }
+        Ok(listing)
+    }
+
+    async fn list(&self, folder: &Address) -> Result<ListResult> {
         let store = self.store(folder).await?;
         let listing = match folder.volume {
             Volume::Disk => disk::children(folder.path.clone()).await,
@@ -248,6 +261,12 @@ impl Storage {
             _ => self.reads.run_unless(is_busy, || store.get_opts(&file.path, options.clone())).await,
         }
     }
+}
+
+/// Whether the listing has a folder, or a file with some bytes, that lies within `folder`.
+fn has_contents(folder: &Address, listing: &ListResult) -> bool {
+    let files = listing.objects.iter().filter(|file| file.size > 0).map(|file| &file.location);
+    files.chain(&listing.common_prefixes).any(|path| path.prefix_matches(&folder.path))
 }
 
 /// S3 answers an expired token with 400, which the library does not tell apart from other failures.

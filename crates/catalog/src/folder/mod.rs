@@ -221,7 +221,7 @@ async fn refuse_data_of_iceberg(storage: &Storage, location: &Address) -> Result
 }
 
 pub fn is_in_subfolder(file: &PinnedFile, folder: &Address) -> bool {
-    file.url[folder.to_string().trim_end_matches('/').len() + 1..].contains('/')
+    file.url[folder.to_string().len() + usize::from(!folder.path.is_root())..].contains('/')
 }
 
 /// Looks at a table's own folder for what decides which of its files count. It refuses all but a stream's log.

@@ -133,7 +133,7 @@ fn vends_nothing() -> QueryError {
 }
 
 pub fn refuse_overlap(tables: &Address, store: &Address) -> Result<()> {
-    match tables.below(store).or_else(|| store.below(tables)) {
+    match tables.real().below(store).or_else(|| store.below(&tables.real())) {
         Some(_) => Err(unsupported(format!("{tables} overlaps the store, {store}; give --store a place of its own"))),
         None => Ok(()),
     }
