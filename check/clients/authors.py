@@ -194,6 +194,9 @@ class Authors:
                         names = [other, next(fresh)]
                 elif not kinds.pop(name, None):
                     kinds[name] = "VIEW" if template is statements.MAKE_VIEW else "TABLE"
+            elif template is statements.RENAME and self._through_rest:
+                # It may have ended with COMMIT_UNKNOWN, after which nothing is promised of either name.
+                names = [next(fresh), next(fresh)]
             for looked_at in (name, other):
                 client.move()
                 self._run(client, statements.READ_NAME, {"table": table, "name": looked_at}, READING)

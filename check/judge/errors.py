@@ -81,6 +81,8 @@ def errors_are_deserved(story: Story) -> Iterator[str]:
     deserved = RETRYABLE | OF_REQUESTS | {OWN_FAULTS.get(story.template.name), *story.template.errors}
     if story.template.verb:
         deserved |= {"TOO_LATE_TO_CANCEL"}
+    if story.may_end_unknown:
+        deserved |= {"COMMIT_UNKNOWN"}
     if story.turned_away:
         deserved |= {"PERMISSION_DENIED"}
     if not (story.template.rule == "snapshot" and story.about["values"]["table"].startswith("overwritten")):
@@ -88,7 +90,9 @@ def errors_are_deserved(story: Story) -> Iterator[str]:
     for request in story.requests:
         if error := request["body"].get("error"):
             code = error_code(error)
-            if code not in deserved:
+            # A cancel has found the write without an owner, and its catalog down. It must still make no snapshot.
+            is_orphan = code == "COMMIT_UNKNOWN" and "has lost its coordinator" in error["message"]
+            if code not in deserved and not (is_orphan and story.sent("cancel", "trino cancel")):
                 yield f"{request['op']} got {code}: {error['message']}"
 
 

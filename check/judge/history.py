@@ -94,6 +94,16 @@ class Story:
         return error_code(errors[-1]) if errors else None
 
     @property
+    def may_end_unknown(self) -> bool:
+        """Whether it is a rename through REST, whose one request can neither be repeated nor stopped."""
+        return self.template.verb == "rename" and self.about["values"]["table"].startswith(statements.REST_CATALOG)
+
+    @property
+    def is_unknown(self) -> bool:
+        """Whether it may take effect at any time, or never."""
+        return self.may_end_unknown and self.error == "COMMIT_UNKNOWN"
+
+    @property
     def pages(self) -> dict[int, dict]:
         return {request["page"]: request["body"] for request in self.answered("page")}
 

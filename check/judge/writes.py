@@ -83,11 +83,17 @@ class Contents:
         names: dict[str, tuple] = {}
         # Each read, its rows, and all that its name may have had when it was accepted.
         reads: list[tuple[Story, rules.Rows, list]] = []
+        # The names of the renames that ended unknown. The client changes them no more.
+        unknown: set[str] = set()
         for story in table.stories:
             values, verb = story.about["values"], story.template.verb
             if "name" not in values or "race" in values:
                 break
             name = values["name"]
+            if story.is_unknown:
+                unknown |= {name, values["other"]}
+            if name in unknown:
+                continue
             if story.error == ("TABLE_NOT_FOUND" if name in names else "ALREADY_EXISTS") or (
                 verb and story.error in story.template.errors
             ):
@@ -118,21 +124,28 @@ class Contents:
             if (rows := self._result(read)) is not None:
                 seen[read.about["values"]["name"]] = sorted(rows)
         first, *rivals = table.writes
-        for order in itertools.permutations(rivals):
+        known, unknown = [s for s in rivals if not s.is_unknown], [s for s in rivals if s.is_unknown]
+        landings = (landed for n in range(len(unknown) + 1) for landed in itertools.combinations(unknown, n))
+        explained: set[str] = set()
+        for order in (order for landed in landings for order in itertools.permutations([*known, *landed])):
             names: dict[str, rules.Rows] = {}
-            if all(self._replay(s, names) for s in (first, *order)) and seen == {n: names.get(n) for n in seen}:
-                return
+            if all(self._replay(s, names) for s in (first, *order)):
+                agreeing = {name for name, rows in seen.items() if names.get(name) == rows}
+                # A rename that ended unknown may also land between two of the reads.
+                explained = explained | agreeing if unknown else agreeing
+                if explained == seen.keys():
+                    return
         ends = [(story.id, story.template.verb, story.outcome, story.error) for story in rivals]
         yield f"in no order would {ends} have left {seen}"
 
     def _replay(self, story: Story, names: dict[str, rules.Rows]) -> bool:
-        """Makes the statement's change if it was complete. Returns whether it could have ended so, here."""
+        """Makes the statement's change unless it failed for certain. Returns whether it could have ended so, here."""
         values, verb = story.about["values"], story.template.verb
         source, target = {"make": (None, values["name"]), "rename": (values["name"], values.get("other"))}.get(
             verb, (values["name"], None)
         )
         is_missing, is_taken = bool(source) and source not in names, target in names
-        if story.outcome != "complete":
+        if story.outcome != "complete" and not story.is_unknown:
             causes = {"TABLE_NOT_FOUND": is_missing, "COMMIT_CONFLICT": is_missing, "ALREADY_EXISTS": is_taken}
             return causes.get(story.error, True)
         if is_missing or is_taken:

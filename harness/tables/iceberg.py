@@ -35,7 +35,7 @@ def folder_catalog(folder: Path) -> tuple[Catalog, Path]:
     return catalog, tables
 
 
-def rest_catalog(s3: S3) -> tuple[Catalog, str, dict[str, str]]:
+def rest_catalog(s3: S3, allows_ddl: bool = True) -> tuple[Catalog, str, dict[str, str]]:
     """A fresh warehouse: a catalog for the writer, the URL for --tables, and the variables that coordinators need."""
     key, secret = CREDENTIALS.values()
     region, bucket = s3.env["AWS_REGION"], f"warehouse-{uuid.uuid4().hex[:12]}"
@@ -46,7 +46,8 @@ def rest_catalog(s3: S3) -> tuple[Catalog, str, dict[str, str]]:
     login = {"credential": credential, "oauth2-server-uri": f"{s3.catalog_url}/v1/oauth/tokens"}
     catalog = RestCatalog("writer", uri=s3.catalog_url, warehouse=warehouse, **login, **files)
     catalog.create_namespace(NAMESPACE)
-    return catalog, f"{s3.catalog_url}?warehouse={warehouse}", {"ICEBERG_CREDENTIAL": credential}
+    url = f"{s3.catalog_url}?warehouse={warehouse}" + "&allow-unsafe-ddl=true" * allows_ddl
+    return catalog, url, {"ICEBERG_CREDENTIAL": credential}
 
 
 def data_files(table: Table) -> list[DataFile]:

@@ -1,5 +1,5 @@
 # Through REST a `RENAME` or `DROP` that is long delayed moves the next table of its name, and a `RENAME` that another engine undoes may be made twice
-Kind: outcome. State: open.
+Kind: outcome. State: fixed.
 
 **Found by** an outside check of `6e38e5b`.
 
@@ -8,7 +8,7 @@ Kind: outcome. State: open.
 **Cause.** A rename has two conditions: that its source exists, and that its destination is free. The request for the old table and one for the new
 are the same bytes, so no server can refuse the one and take the other. `Idempotency-Key` is optional, and neither server that is tested heeds it.
 
-**Fix.** `DROP` and `CREATE` are mended by [the new protocol](writes-04-verdicts-by-guess.md), in which one end of each rename is a private name that can be taken away. Both ends of a
+**First attempt.** `DROP` and `CREATE` are mended by [the new protocol](writes-04-verdicts-by-guess.md), in which one end of each rename is a private name that can be taken away. Both ends of a
 `RENAME` are the user's. Going through a private name would leave the table with neither name in between, and waiting for a request that may be lost
 would hang the statement. A lock would hold back only our own next statement, and would have to do so for ever. A sweep cannot undo the move, which
 looks just like another engine's rename. So the late request stays, and destroys no row. What could be done is done: a `RENAME` that is answered and has moved another
@@ -21,5 +21,6 @@ again. Without the right to create a namespace its destination cannot be taken a
 
 **Cost.** One more commit for a `RENAME`, and the property `holdfast.renamed-by`.
 
-**Test.** `tests/known_issues/test_writes.py::test_a_late_rename_leaves_the_next_table_of_its_name_alone`, and the next two there;
-`tests/faults/test_rest_commits.py::test_of_two_statements_that_ask_for_one_rename_only_one_is_complete`
+**Fix.** The second request was ours. A rename is now logged first and sent once, and ends with `COMMIT_UNKNOWN` if it never shows. Its late effect after that, a gateway's replay, and a `DROP` that moves another table for a moment remain, as [a limit of the protocol](../../docs/limits.md#limits-of-the-rest-protocol). See [the redesign](../rest-commit.md).
+
+**Test.** `tests/faults/test_unknown_commits.py::test_a_request_without_a_condition_is_sent_once_and_may_take_effect_after_the_end`

@@ -1,12 +1,12 @@
 # SeaweedFS's catalog can lose a table when another engine's request, or a late one, races a statement
-Kind: loss. State: open.
+Kind: loss. State: fixed.
 
 **Showed.** Of 30 pairs of renames to one name that were sent to it at once, all 60 succeeded. No Holdfast is needed for that.
 
 **Cause.** The server checks that a name is free and then takes it, and that a schema is empty and then deletes its folder, without a lock.
 It even takes a schema for empty if the first ten entries of its folder are no tables.
 
-**Fix.** [One cluster's own statements go in turn](writes-seaweedfs-statements-race.md), and [a schema that Holdfast uses is guarded against its late
+**First attempt.** [One cluster's own statements go in turn](writes-seaweedfs-statements-race.md), and [a schema that Holdfast uses is guarded against its late
 drop](writes-seaweedfs-late-drop-of-a-schema.md). The rest only the server can mend. A lock binds only those who
 take it, and neither another engine, nor another cluster, nor a request that is already on its way does. The protocol has no condition that could be added to
 either request, and whatever a client looks at may change before its request arrives. Nor can the loss be seen afterwards, as both are told of
@@ -22,4 +22,6 @@ operator removes the folder. Such a `CREATE SCHEMA` ends with `COMMIT_UNKNOWN` a
 
 **Found by** a tester of writes.
 
-**Test.** `tests/known_issues/test_writes.py::test_seaweedfs_gives_one_name_to_one_of_two_tables_that_are_renamed_at_once`, and the next there
+**Fix.** The statements that rename or drop are refused on that server, unless its URL has `allow-unsafe-ddl=true`. With that option the server's races remain. See [the redesign](../rest-commit.md).
+
+**Test.** `tests/catalogs/test_seaweedfs.py::test_by_default_no_statement_runs_that_the_server_can_lose_a_table_by`

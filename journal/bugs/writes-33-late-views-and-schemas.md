@@ -1,5 +1,5 @@
 # Through REST a `CREATE OR REPLACE VIEW`, `CREATE SCHEMA` or `DROP SCHEMA` that is long delayed undoes a later statement, and a `DROP SCHEMA` that is raced or repeated may get the wrong state
-Kind: outcome. State: open.
+Kind: outcome. State: fixed.
 
 **Found by** an outside check of `6e38e5b`.
 
@@ -9,11 +9,13 @@ Kind: outcome. State: open.
 **Cause.** A view's only condition is its UUID. A namespace has no condition, no rename, and nothing in which a drop could leave a receipt, so a
 drop that races another engine's cannot be told from one that a gateway repeated, and both may be `complete`. For the same reason a drop that a gateway repeats may say `SCHEMA_NOT_FOUND` though it was made, if it has a rival or may create no namespace.
 
-**Fix.** None is whole. A lost request cannot be told from a slow one, so a statement could only wait for ever. Giving a view a new UUID takes a drop and a
+**First attempt.** None is whole. A lost request cannot be told from a slow one, so a statement could only wait for ever. Giving a view a new UUID takes a drop and a
 create, between which it is missing. A version could be added first and chosen by its id afterwards, but a late choice fails only once that version has
 expired, so each replacement would have to erase the view's history, and other engines' would not. A late `DROP SCHEMA` can be held off by keeping
 [a private view](writes-seaweedfs-late-drop-of-a-schema.md) in each later schema of that name. But that covers only the schemas that Holdfast has touched, leaves a gap
 after their creation, and keeps other engines from ever dropping them, so it is done only where rows are at stake. `CREATE SCHEMA` no longer takes another engine's schema for its own, and where the catalog keeps refusing one of these
 with a request unaccounted for, it ends with `COMMIT_UNKNOWN`.
 
-**Test.** `tests/known_issues/test_writes.py::test_a_late_replacement_of_a_view_undoes_no_newer_one`, and the next three there
+**Fix.** Each is logged first and sent once, so nobody is told `complete` while it is on its way. A drop that is answered "not found" ends with `COMMIT_UNKNOWN`. The late effect remains, as [a limit of the protocol](../../docs/limits.md#limits-of-the-rest-protocol). See [the redesign](../rest-commit.md).
+
+**Test.** `tests/faults/test_unknown_commits.py::test_a_request_without_a_condition_is_sent_once_and_may_take_effect_after_the_end`

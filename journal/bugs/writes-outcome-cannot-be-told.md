@@ -1,5 +1,5 @@
 # A write ends with `COMMIT_UNKNOWN`, or with a guess, if its catalog cannot be made to tell what became of it
-Kind: outcome. State: open.
+Kind: outcome. State: fixed.
 
 **Found by** a review of the documents.
 
@@ -9,7 +9,9 @@ An `INSERT` whose answer is lost and whose table is then dropped is `complete`, 
 
 **Cause.** A request is unaccounted for, and either no request can shut it out or no table is left to look at.
 
-**Fix.** Tried: taking such a refusal or absence for a failure, which lost data, as those entries show. What Holdfast sees is the same whether the request landed, will land or is lost.
+**First attempt.** Tried: taking such a refusal or absence for a failure, which lost data, as those entries show. What Holdfast sees is the same whether the request landed, will land or is lost.
 So it can only guess, wait for ever, or say so.
 
-**Test.** `tests/known_issues/test_writes.py::test_a_write_that_a_gateway_turns_away_has_a_certain_outcome`, and the next there
+**Fix.** The guess is gone: such an `INSERT` ends with `COMMIT_UNKNOWN` too. That is then the true answer, and [a limit of the protocol](../../docs/limits.md#limits-of-the-rest-protocol). See [the redesign](../rest-commit.md).
+
+**Test.** `tests/faults/test_rest_commits.py::test_after_a_lost_answer_and_another_statement`

@@ -3,8 +3,6 @@ Kind: promise. State: open.
 
 **Showed.** Its request was lost, or it was taken over. Promise 4 has `TABLE_NOT_FOUND` for it. No row is touched, and nothing untrue is said.
 
-So does one that was only waiting for a rival when its owner was lost, as a tester found. An empty note would prove that it had sent nothing, but not after a restore or under an earlier release.
-
 **Cause.** A rename leaves no receipt. A table that is gone may have had the new name before it was dropped. One that is elsewhere has the signature of
 the rename that moved it last, but none of another engine's.
 

@@ -1,5 +1,5 @@
 # Through REST an `INSERT` is made twice if another engine erases every trace of it before Holdfast has looked again
-Kind: outcome. State: open.
+Kind: outcome. State: fixed.
 
 **Found by** a review of the documents.
 
@@ -10,7 +10,9 @@ had been undone is made again. In a warehouse only a count is lost, if its table
 
 **Cause.** The protocol keeps no record of requests, so a receipt can only be a part of the table, which its other writers may change.
 
-**Fix.** Tried: [a tag, a property, the manifest list](writes-04-verdicts-by-guess.md) and [merged manifests](writes-cancelled-in-a-restored-ledger.md). With all of them gone the table is one that the commit never reached, and there it
+**First attempt.** Tried: [a tag, a property, the manifest list](writes-04-verdicts-by-guess.md) and [merged manifests](writes-cancelled-in-a-restored-ledger.md). With all of them gone the table is one that the commit never reached, and there it
 must be sent again. Nor can a replay be told from a second `DROP`.
 
-**Test.** `tests/known_issues/test_writes.py::test_an_insert_of_which_every_trace_is_erased_is_not_made_again`
+**Fix.** The intent records the table's version. A write that may have been made is sent again only if the table shows every commit since, and otherwise ends with `COMMIT_UNKNOWN`. What is said above of `CREATE`, `DROP` and `RENAME` still holds for a restore that is not declared by `holdfast adopt`. See [the redesign](../rest-commit.md).
+
+**Test.** `tests/faults/test_unknown_commits.py::test_an_insert_of_which_every_trace_is_erased_is_not_made_again`

@@ -8,7 +8,7 @@ moved out, if another engine had given the schema a `location`.
 **Cause.** The server looks for tables only among the first ten entries of the schema's folder, where every name that was ever used leaves one, and
 then deletes the folder. A schema's `location` is kept, and not heeded.
 
-**Fix.** A `DROP SCHEMA` that ends with a request unaccounted for leaves a private namespace as a warning. Each statement looks for that, and gives its schema
+**First attempt.** A `DROP SCHEMA` that ends with a request unaccounted for leaves a private namespace as a warning. Each statement looks for that, and gives its schema
 a private view that comes first in the folder, so the server refuses the late request. `DROP SCHEMA` removes that view last. It also takes the folder from the
 schema's name. [A schema that only other engines have used](writes-15-seaweedfs-renames-race.md) has no guard, nor has one where Holdfast may create no namespace or view.
 
@@ -17,4 +17,6 @@ cannot drop a schema of that name in which Holdfast has written.
 
 **Found by** the reviewer of another fix, reading the server's source.
 
-**Test.** `tests/catalogs/test_seaweedfs.py::test_a_late_drop_of_a_schema_leaves_the_tables_of_the_next_alone`, and the one before it
+**Fix.** The private view is gone again. `DROP SCHEMA` is refused on that server by default. Where it is allowed, it is sent once, and is never `complete` while the schema is there. See [the redesign](../rest-commit.md).
+
+**Test.** `tests/faults/test_unknown_commits.py::test_a_request_without_a_condition_is_sent_once_and_may_take_effect_after_the_end`

@@ -1,5 +1,5 @@
 # A write with a request that is unaccounted for waits without end while its catalog takes no change
-Kind: hang. State: open.
+Kind: hang. State: fixed.
 
 **Found by** a review of the documents.
 
@@ -8,6 +8,8 @@ a warehouse [may only be read](writes-read-only-warehouse.md) after [its owner w
 
 **Cause.** The request may yet arrive, and only a change in the catalog shuts it out.
 
-**Fix.** None keeps both promises. Failing the write lost data when the request came late. Ending it with `COMMIT_UNKNOWN` after some time would give that to every write that meets a long outage.
+**First attempt.** None keeps both promises. Failing the write lost data when the request came late. Ending it with `COMMIT_UNKNOWN` after some time would give that to every write that meets a long outage.
 
-**Test.** `tests/known_issues/test_writes.py::test_a_write_ends_though_a_gateway_keeps_putting_it_off`
+**Fix.** The scheduler ends a commit that has had no verdict for `--stall-seconds` with `COMMIT_UNKNOWN`, and keeps its files. See [the redesign](../rest-commit.md).
+
+**Test.** `tests/faults/test_unknown_commits.py::test_a_write_ends_though_a_gateway_keeps_putting_it_off`

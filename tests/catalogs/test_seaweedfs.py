@@ -8,7 +8,7 @@ from urllib.parse import urlsplit
 import pyarrow as pa
 import pytest
 
-from harness import Client, wait_until
+from harness import Client, QueryFailed, wait_until
 from harness.services.gateway import Answer, Request
 from harness.services.s3 import S3
 from harness.tables.iceberg import rest_catalog
@@ -43,37 +43,18 @@ def test_a_schema_whose_folder_holds_a_table_that_has_moved_out_is_not_empty(pro
     assert lake.contents() == {"v": [2]}
 
 
-@pytest.mark.parametrize("first", ["CREATE SCHEMA", "CREATE TABLE", "INSERT", "RENAME", "DROP SCHEMA"])
-def test_a_late_drop_of_a_schema_leaves_the_tables_of_the_next_alone(first, lake):
-    """`first` is our only statement there. The server would take the schema for empty, as its table has moved out."""
-
-    def create_table() -> None:
-        lake.other.create_table((away, "t"), rows.schema).append(rows)
-
-    away, rows = f"{lake.schema}_away", pa.table({"n": pa.array([1], pa.int32())})
-    late = lake.keep(f"^DELETE .*/{away} ")
-    lake.direct(f"CREATE SCHEMA {away}")
-    assert lake.run(f"DROP SCHEMA {away}") == "complete"
-    if first == "CREATE SCHEMA":
-        lake.direct(f"CREATE SCHEMA {away}"), create_table()
-    else:
-        lake.other.create_namespace(away)
-    if first == "CREATE TABLE":
-        lake.direct(f"CREATE TABLE {away}.t AS SELECT 1 AS n")
-    elif first == "INSERT":
-        lake.other.create_table((away, "t"), rows.schema), lake.direct(f"INSERT INTO {away}.t VALUES 1")
-    elif first == "RENAME":
-        lake.direct("CREATE TABLE u (n int)", f"ALTER TABLE u RENAME TO {away}.u")
-        lake.other.drop_table((away, "u")), create_table()
-    elif first == "DROP SCHEMA":
-        lake.gateway.on(f"^DELETE .*/{away} ", lambda it: create_table() or it.forward())
-        assert lake.run(f"DROP SCHEMA {away}") == "SCHEMA_NOT_EMPTY"
-    lake.other.rename_table((away, "t"), (lake.schema, "t"))
-    assert late[0].forward().status == 409
-    assert lake.contents() == {"t": [1]}
-    assert lake.direct(f"SHOW TABLES FROM {away}") == []
-    lake.direct("DROP TABLE t", f"DROP SCHEMA {away}")
-    assert not lake.other.namespace_exists(away)
+def test_by_default_no_statement_runs_that_the_server_can_lose_a_table_by(tmp_path, s3):
+    other, url, env = rest_catalog(s3, allows_ddl=False)
+    with lake_cluster(tmp_path / "cluster", url, s3.env | env) as own:
+        lake = Lake(*own, other)
+        other.create_table((lake.schema, "t"), pa.schema([("n", pa.int32())]))
+        creations = ["CREATE TABLE u AS SELECT 1 n", "CREATE OR REPLACE TABLE u (n int)", "CREATE VIEW u AS SELECT 1 n"]
+        for sql in [*creations, "ALTER TABLE t RENAME TO u", "DROP TABLE t", f"DROP SCHEMA {lake.schema}"]:
+            with pytest.raises(QueryFailed, match=r"NOT_SUPPORTED.*allow-unsafe-ddl=true"):
+                lake.submit(sql)
+        assert {it.method for it in lake.gateway.seen if "oauth" not in it.path} == {"GET"}
+        lake.direct("CREATE OR REPLACE TABLE t AS SELECT 1 n", "INSERT INTO t VALUES 2")
+        assert lake.contents() == {"t": [1, 2]}
 
 
 @pytest.mark.parametrize("dropped", ["a", "b"])
@@ -126,7 +107,7 @@ def test_a_statement_keeps_its_lock_when_its_owner_dies(tmp_path, s3):
     with lake_cluster(tmp_path / "cluster", url, s3.env | env) as own:
         lake, (owner,), is_accepted = Lake(*own, other), own[0].coordinators, threading.Event()
         lake.direct("CREATE TABLE a AS SELECT 1 n", "CREATE TABLE b AS SELECT 2 n")
-        lost = lake.keep("^POST .*/rename ", lambda: is_accepted.wait() and owner.kill())
+        lost = lake.keep("^POST .*renamed-by", lambda: is_accepted.wait() and owner.kill())
         first = lake.submit("ALTER TABLE a RENAME TO t")
         is_accepted.set()
         wait_until(lambda: lost, "the owner to die")

@@ -68,7 +68,7 @@ def test_a_sound_peer_retires_and_audits_the_query_of_an_owner_that_has_lost_the
 def test_a_denial_ends_a_commit_only_when_every_coordinator_has_had_it(new_cluster, iceberg_rest, denied, ending):
     with Gateway(iceberg_rest.url) as of_owner, Gateway(iceberg_rest.url) as of_peer:
         cluster = new_cluster(None, env=s3_env("http://127.0.0.1:9"), coordinator=PATIENT)
-        client, _ = (Client([cluster.add_coordinator(catalog=f"r={it.url}").url]) for it in (of_owner, of_peer))
+        client, _ = (Client([cluster.add_coordinator(catalog=f"r={it.url}?id=r").url]) for it in (of_owner, of_peer))
         worker, schema = cluster.add_worker(), f"r.s{secrets.token_hex(6)}"
         cluster.wait_ready()
         client.query(f"CREATE SCHEMA {schema}")

@@ -25,6 +25,8 @@ pytestmark = pytest.mark.xdist_group("rest-commits")
 COMMIT, RENAME = "^POST .*add-snapshot", "^POST .*/rename "
 # The last request of a CREATE, and the one by which a DROP takes its relation.
 PUBLISH, TAKE = r'^POST .*/rename .*"destination":{[^}]*"name":"t"', r'^POST .*/rename .*"name":"held"'
+# The requests that have no condition, and so are sent only once.
+UNCONDITIONAL = r'^POST .*("destination":{[^}]*"name":"u"|add-view-version)|^(POST|DELETE) .*_new\b'
 PAGE = [("Content-Type", "text/html")]
 
 
@@ -84,6 +86,10 @@ STATEMENTS = {
 def spoil(fault: str, request: Request, late: list[Request], gateway: Gateway) -> Answer | None:
     """Whatever is put in `late` arrives once the statement has ended and its name has been used again."""
     match fault:
+        case "late" | "overtaking" | "a page" if re.search(UNCONDITIONAL, str(request)):
+            # No second request follows. This one arrives after a look has missed it.
+            gateway.on("^GET ", lambda look: (look.forward(), request.forward())[0])
+            return Answer(200, b"<html>Please sign in</html>", PAGE) if fault == "a page" else None
         case "late":
             late.append(request)
         case "overtaking":
@@ -280,16 +286,16 @@ def test_a_rename_leaves_the_next_table_of_its_new_name_alone(leaves, comes, lak
 
 @pytest.mark.parametrize("rival", ["ALTER TABLE t RENAME TO v", "DROP TABLE t"])
 def test_no_statement_of_the_cluster_overtakes_a_rename_that_is_in_doubt(lake, rival):
-    def overtake() -> None:
-        rivals.append(lake.submit(rival))
-        happens(lambda: lake.client.status(rivals[0])["state"] == "complete", 3)
-
-    rivals: list[str] = []
     lake.direct("CREATE TABLE t AS SELECT 1 AS n")
-    lake.keep(RENAME, overtake)
+    late = lake.keep(RENAME)
+    first = lake.submit("ALTER TABLE t RENAME TO u")
+    wait_until(lambda: late, "its request")
+    second = lake.submit(rival)
+    happens(lambda: lake.client.status(second)["state"] == "complete", 3)
+    late[0].forward()
 
-    assert lake.run("ALTER TABLE t RENAME TO u") == "complete"
-    assert lake.ending(rivals[0]) == "TABLE_NOT_FOUND"
+    assert lake.ending(first) == "complete"
+    assert lake.ending(second) == "TABLE_NOT_FOUND"
     assert lake.contents() == {"u": [1]}
 
 
@@ -388,7 +394,8 @@ def test_an_insert_is_known_again_when_all_that_can_be_expired_is(lost_too, lake
     ("kind", "arrives", "meanwhile", "ending", "left"),
     [
         ("insert", True, "ALTER TABLE t RENAME TO {away}.t", "complete", {}),
-        ("insert", True, "DROP TABLE t", "complete", {}),
+        ("insert", True, "DROP TABLE t", "COMMIT_UNKNOWN", {}),
+        ("insert", False, "DROP TABLE t", "COMMIT_UNKNOWN", {}),
         ("insert", False, "ALTER TABLE t RENAME TO {away}.t", "COMMIT_CONFLICT", {}),
         ("create table", True, "DROP TABLE t", "complete", {}),
         ("create table", True, "ALTER TABLE t RENAME TO {away}.t", "complete", {}),
@@ -396,7 +403,7 @@ def test_an_insert_is_known_again_when_all_that_can_be_expired_is(lost_too, lake
         ("drop table", False, "DROP TABLE t", "TABLE_NOT_FOUND", {}),
         ("drop table", False, "ALTER TABLE t RENAME TO u", "TABLE_NOT_FOUND", {"u": [1]}),
         ("drop table", True, table(2), "complete", {"t": [2]}),
-        ("rename", False, "ALTER TABLE t RENAME TO u", "TABLE_NOT_FOUND", {"u": [1]}),
+        ("rename", False, "ALTER TABLE t RENAME TO u", "COMMIT_UNKNOWN", {"u": [1]}),
         ("rename", True, "ALTER TABLE u RENAME TO w", "complete", {"w": [1]}),
         ("rename", True, "ALTER TABLE u RENAME TO t", "complete", {"t": [1]}),
         ("rename", True, "DROP TABLE u", "COMMIT_UNKNOWN", {}),
@@ -432,9 +439,14 @@ def test_a_second_registration_of_a_table_is_not_taken_for_it(was_made, lake):
     assert len(lake.other.load_table((lake.schema, "copy")).snapshots()) == 1
 
 
-def test_a_schema_that_another_engine_made_is_not_taken_for_ours(lake):
-    lake.keep(CHANGE, lambda: lake.other.create_namespace(f"{lake.schema}_new"))
-    assert lake.run(f"CREATE SCHEMA {lake.schema}_new") == "ALREADY_EXISTS"
+@pytest.mark.parametrize(("is_answered", "ending"), [(True, "ALREADY_EXISTS"), (False, "COMMIT_UNKNOWN")])
+def test_a_schema_that_another_engine_made_is_not_taken_for_ours(is_answered, ending, lake):
+    def overtake(request: Request) -> Answer | None:
+        lake.other.create_namespace(f"{lake.schema}_new")
+        return request.forward() if is_answered else None
+
+    lake.gateway.on(CHANGE, overtake)
+    assert lake.run(f"CREATE SCHEMA {lake.schema}_new") == ending
     assert lake.run('CREATE SCHEMA "a..b"') == "SCHEMA_NOT_FOUND"
 
 
@@ -442,18 +454,29 @@ def test_a_schema_that_another_engine_made_is_not_taken_for_ours(lake):
 def test_a_schemas_request_may_be_lost_or_repeated(fault, lake):
     for verb, is_there in [("CREATE", True), ("DROP", False)]:
         lake.gateway.on(f"{CHANGE}.*{lake.schema}_new", lambda request: spoil(fault, request, [], lake.gateway))
-        assert lake.run(f"{verb} SCHEMA {lake.schema}_new") == "complete"
+        # "Not found" is also the answer if somebody else has just dropped it.
+        ending = "COMMIT_UNKNOWN" if (verb, fault) == ("DROP", "twice") else "complete"
+        assert lake.run(f"{verb} SCHEMA {lake.schema}_new") == ending
         assert lake.other.namespace_exists(f"{lake.schema}_new") == is_there
     assert not lake.leftovers()
 
 
-@pytest.mark.parametrize("at", [CHANGE, "^DELETE"])
-def test_of_two_statements_that_drop_one_schema_only_one_is_complete(at, lake):
-    sql = f"DROP SCHEMA {lake.schema}_new"
+def test_of_two_statements_that_drop_one_schema_only_one_is_complete(lake):
+    def start_rival(request: Request) -> Answer:
+        rivals.append(lake.submit(sql))
+        happens(lambda: lake.client.status(rivals[0])["state"] == "complete", 1)
+        return request.forward()
+
+    sql, rivals = f"DROP SCHEMA {lake.schema}_new", []
     lake.direct(f"CREATE SCHEMA {lake.schema}_new")
-    lake.gateway.on(at, lambda request: lake.direct(sql) and request.forward())
-    assert lake.run(sql) == "SCHEMA_NOT_FOUND"
-    lake.wait_until_tidy()
+    lake.gateway.on("^DELETE", start_rival)
+    assert (lake.run(sql), lake.ending(rivals[0])) == ("complete", "SCHEMA_NOT_FOUND")
+
+
+@pytest.mark.parametrize(("words", "ending"), [("", "COMMIT_UNKNOWN"), ("IF EXISTS", "complete")])
+def test_a_drop_of_a_schema_does_not_take_another_engines_for_its_own(words, ending, lake):
+    lake.gateway.on(f"^DELETE .*/{lake.schema} ", lambda it: lake.other.drop_namespace(lake.schema) or it.forward())
+    assert lake.run(f"DROP SCHEMA {words} {lake.schema}") == ending
 
 
 @pytest.mark.parametrize("sql", [table(1), view(1)])
@@ -800,7 +823,7 @@ def test_a_search_for_a_table_ends_though_others_keep_moving(lake):
     query = lake.submit("INSERT INTO t VALUES 1")
 
     wait_until(lambda: len(moves) > 8 or lake.client.status(query)["state"] in ("complete", "failed"), "its end")
-    assert lake.client.status(query)["state"] == "complete"
+    assert lake.client.status(query)["error"]["code"] == "COMMIT_UNKNOWN"
 
 
 @pytest.mark.parametrize("is_seen_twice", [False, True])
@@ -894,19 +917,6 @@ def test_a_table_that_is_registered_in_another_catalog_too_keeps_its_files(morta
     assert lake.ending(query) == "COMMIT_UNKNOWN"
 
 
-def test_a_holding_in_another_catalog_is_not_taken_for_empty(mortal, iceberg_rest, another_server):
-    lake = mortal
-    another_server.pyiceberg().create_namespace(lake.schema)
-    query = kill_owner_at(lake, table(1), "^POST .*assert-create", arrives=True)
-    with Gateway(another_server.url) as other:
-        other.on(PUBLISH, lambda _: None, ALWAYS)
-        replace_owner(lake, other.url, iceberg_rest.url)
-        wait_until(lambda: any(re.search(PUBLISH, str(it)) for it in list(other.seen)), "the last request")
-        lake.cluster.coordinators[-1].kill()
-    replace_owner(lake, lake.gateway.url, iceberg_rest.url, stall_seconds=2)
-    assert lake.ending(query) == "COMMIT_UNKNOWN"
-
-
 def test_a_table_that_moves_below_the_levels_that_are_searched_is_not_taken_for_dropped(tmp_path):
     with IcebergRest(tmp_path / "server") as server, lake_cluster(tmp_path / "cluster", server.url) as own:
         lake, levels = Lake(*own, server.pyiceberg()), tuple("abcdefghi")
@@ -916,24 +926,36 @@ def test_a_table_that_moves_below_the_levels_that_are_searched_is_not_taken_for_
         assert lake.run("INSERT INTO t VALUES 2") == "COMMIT_UNKNOWN"
 
 
-def test_a_write_waits_for_a_coordinator_that_has_its_catalog(mortal, iceberg_rest, another_server):
-    lake = mortal
-    lake.direct(table(1))
-    query = kill_owner_at(lake, "INSERT INTO t VALUES 2", COMMIT, arrives=False)
-    with Gateway(another_server.url) as other:
-        replace_owner(lake, other.url, iceberg_rest.url, stall_seconds=3600)
-        looks = lambda: sum(it.path.endswith("/tables/t") for it in list(other.seen))  # noqa: E731
-        wait_until(lambda: looks() > 2 or lake.client.status(query)["state"] == "complete", "further tries")
-        lake.cluster.coordinators[-1].kill()
+@pytest.mark.parametrize(("kind", "at"), [("insert", COMMIT), ("create table", COMMIT), ("create table", PUBLISH)])
+def test_a_write_waits_for_a_coordinator_that_has_its_catalog(kind, at, mortal, iceberg_rest, another_server):
+    """The other catalog has the same schema, and the same table under the same name."""
+    lake, (before, sql, after, _), other = mortal, STATEMENTS[kind], another_server.pyiceberg()
+    lake.direct("SELECT 1", *before)
+    other.create_namespace(lake.schema)
+    for name in lake.other.list_tables(lake.schema):
+        other.register_table(name, lake.other.load_table(name).metadata_location)
+    query = kill_owner_at(lake, sql, at, arrives=False)
+    with Gateway(another_server.url) as gateway:
+        replace_owner(lake, gateway.url, iceberg_rest.url, stall_seconds=3600)
+        successor = lake.cluster.coordinators[-1]
+        tries = lambda: successor.process.tail().count("could not commit yet")  # noqa: E731
+        wait_until(lambda: tries() > 2 or lake.client.status(query)["state"] == "complete", "further tries")
+        successor.kill()
+        assert not [it for it in gateway.seen if re.search(CHANGE, str(it))]
     replace_owner(lake, lake.gateway.url, iceberg_rest.url)
-    assert (lake.ending(query), lake.contents()) == ("complete", {"t": [1, 2]})
+    assert (lake.ending(query), lake.contents()) == ("complete", after)
 
 
 @pytest.mark.parametrize("arrives", [False, True])
 @pytest.mark.parametrize("kind", [*LAST_REQUESTS, "rename"])
-def test_a_write_is_finished_by_another_way_to_its_catalog(kind, arrives, mortal, iceberg_rest):
-    lake, (before, sql, after, _) = mortal, STATEMENTS[kind]
-    lake.direct("SELECT 1", *before)
-    query = kill_owner_at(lake, sql, LAST_REQUESTS.get(kind, RENAME), arrives)
-    replace_owner(lake, iceberg_rest.url, iceberg_rest.url)
-    assert (lake.ending(query), lake.contents()) == ("complete", after)
+def test_a_write_is_finished_by_another_way_to_its_catalog(kind, arrives, tmp_path, iceberg_rest):
+    url = f"{iceberg_rest.url}?id=prod"
+    with lake_cluster(tmp_path / "cluster", url) as own:
+        lake, (before, sql, after, _) = Lake(*own, iceberg_rest.pyiceberg()), STATEMENTS[kind]
+        lake.direct("SELECT 1", *before)
+        query = kill_owner_at(lake, sql, LAST_REQUESTS.get(kind, RENAME), arrives)
+        # A rename that never arrived is not sent again.
+        is_lost = kind == "rename" and not arrives
+        replace_owner(lake, url, url, **{"stall_seconds": 2} if is_lost else {})
+        assert lake.ending(query) == ("COMMIT_UNKNOWN" if is_lost else "complete")
+        assert lake.other.table_exists((lake.schema, "t")) if is_lost else lake.contents() == after

@@ -18,6 +18,8 @@ from harness.workloads.writes import init_warehouse
 
 ROWS = "SELECT CAST(uuid() AS varchar) AS v FROM UNNEST(sequence(1, 3))"
 WRITES = {"insert": f"INSERT INTO t {ROWS}", "create": f"CREATE TABLE t AS {ROWS}"}
+# What a coordinator logs when the catalog cannot say whether it has a write that was live at its start.
+UNSETTLED = "an orphaned write is not settled yet"
 REST_COMMIT = "^POST .*add-snapshot"
 
 
@@ -138,6 +140,19 @@ def test_a_write_whose_rows_are_there_ends_in_no_other_way(kind, ending, url, tm
     assert scene.run("TABLE t") == scene.rows
 
 
+@pytest.mark.parametrize("ending", ["a cancel", "a limit"])
+def test_a_write_whose_rows_may_be_there_ends_unknown_while_its_catalog_is_down(ending, iceberg_rest, tmp_path):
+    with Gateway(iceberg_rest.url) as gateway:
+        scene = Scene(tmp_path, gateway.url, "insert")
+        gateway.on(".", lambda _: Answer(503), ALWAYS)
+        with scene.cluster("backup") as cluster:
+            cluster.add_coordinator(**{"stall_seconds": 1} if ending == "a limit" else {})
+            ending == "a limit" or cluster.client().cancel("w")
+            assert cluster.client().wait_ended("w")["error"]["code"] == "COMMIT_UNKNOWN"
+        gateway.clear()
+        assert scene.run("TABLE t") == scene.rows
+
+
 def test_after_a_restart_a_cancel_does_not_wait_for_the_catalog_while_the_write_runs(iceberg_rest, tmp_path):
     with Gateway(iceberg_rest.url) as gateway:
         scene = Backup(tmp_path, gateway.url, "insert")
@@ -186,7 +201,7 @@ def test_a_renamed_table_that_does_not_answer_is_waited_for(iceberg_rest, tmp_pa
         gateway.on(f"^GET .*/{scene.schema}/tables/u ", lambda _: Answer.of_catalog(503, "Unavailable"), ALWAYS)
         with scene.cluster("backup") as cluster:
             client, log = cluster.start(1, 1).client(), cluster.coordinators[0].process.tail
-            client.wait_for("w", lambda it: it["state"] == "failed" or "could not commit yet" in log())
+            client.wait_for("w", lambda it: it["state"] == "failed" or UNSETTLED in log())
             gateway.clear()
             assert client.wait_ended("w")["state"] == "complete"
 
@@ -218,7 +233,7 @@ def test_a_merged_write_is_known_again_though_the_catalog_is_down_at_its_takeove
         gateway.on(".", lambda _: Answer(503), ALWAYS)
         with scene.cluster("backup") as cluster:
             client = cluster.start(1, 1).client()
-            client.wait_for("w", lambda it: it.get("committing"))
+            wait_until(lambda: UNSETTLED in cluster.coordinators[0].process.tail(), "a look at the catalog")
             gateway.clear()
             assert client.wait_ended("w")["state"] == "complete"
         assert scene.run("TABLE t") == rows
@@ -292,9 +307,7 @@ def test_a_warehouse_that_is_absent_is_waited_for(ledger, tmp_path):
             body = {"sql": sql, "catalog": "lake", "schema": scene.schema}
             error = client.request("PUT", f"/v1/queries/{uuid.uuid4().hex}", body).json()["error"]
             assert error["code"] == "CATALOG_UNAVAILABLE" and "mount the warehouse's disk" in error["message"]
-        wait_until(
-            lambda: ledger == "real" or "could not commit yet" in cluster.coordinators[0].process.tail(), "a try"
-        )
+        wait_until(lambda: ledger == "real" or UNSETTLED in cluster.coordinators[0].process.tail(), "a try")
     with scene.cluster(ledger) as cluster:
         cluster.start(1, 1)
         assert cluster.client().wait_ended("w")["state"] == "complete"

@@ -69,7 +69,7 @@ impl FailureDetector {
         let owned = self.service.driver.inspect(|scheduler, _| scheduler.owned().cloned().collect()).await;
         let asked = Instant::now();
         let Census { live, heartbeats } = self.service.ledger.census().await?;
-        self.service.inherited.note(&live);
+        self.service.commits.inherited.note(&live);
         self.judge(heartbeats).await;
         self.service.confirmed.replace(asked, self.check_ownership(&owned, &live));
         self.service.quota.release_all_but(&live, asked);
@@ -81,7 +81,7 @@ impl FailureDetector {
     /// Learns who else is there, and takes nothing over.
     pub async fn meet_peers(&mut self) -> Result<(), LedgerError> {
         let Census { live, heartbeats } = self.service.ledger.census().await?;
-        self.service.inherited.note(&live);
+        self.service.commits.inherited.note(&live);
         self.judge(heartbeats).await;
         Ok(())
     }

@@ -180,7 +180,7 @@ fn assemble(
         leftovers: Leftovers::new(store),
         metrics: Arc::new(Metrics::default()),
         in_doubt: Default::default(),
-        inherited: Default::default(),
+        unsettled: Default::default(),
         turned_away: Default::default(),
         confirmed: Default::default(),
         detect_now: Default::default(),

@@ -10,7 +10,7 @@ use holdfast_ledger::{Appended, Found, LedgerError};
 use holdfast_protocol::{
     ENGINE_VERSION, Entry, Epoch, ErrorCode, Lock, NodeId, Outcome, QueryError, QueryId, QueryLog, Record,
 };
-use holdfast_scheduler::owner::NodeState;
+use holdfast_scheduler::owner::{CommitProgress, NodeState};
 use moka::sync::Cache;
 use tokio::sync::Mutex;
 
@@ -41,6 +41,16 @@ struct Refused {
 impl Default for TooLarge {
     fn default() -> Self {
         Self(Cache::builder().time_to_idle(FORGET_AFTER).build())
+    }
+}
+
+/// For each orphaned write whose catalog gives no answer, when this coordinator first found that.
+pub struct UnsettledSince(Cache<(QueryId, NodeId), Instant>);
+
+impl Default for UnsettledSince {
+    fn default() -> Self {
+        // One try at a catalog that hangs takes minutes.
+        Self(Cache::builder().time_to_idle(10 * FORGET_AFTER).build())
     }
 }
 
@@ -109,8 +119,8 @@ async fn end_foreign_write(service: &QueryService, log: &QueryLog, is_overdue: b
 
 /// An orphan that does not fit is left to the peers, or until it does. After `patience` it fails.
 async fn take_over(service: &QueryService, log: Arc<QueryLog>, patience: Duration) -> Result<(), LedgerError> {
-    if let Some(entries) = service.completion_from_catalog(&log).await {
-        return Executor { service, log: Mutex::new(QueryLog::clone(&log)) }.append(entries).await.map(drop);
+    if let Some(ending) = service.completion_from_catalog(&log).await.transpose() {
+        return Executor { service, log: Mutex::new(QueryLog::clone(&log)) }.end(ending).await;
     }
     let (query, user, size) = (&log.id, &log.acceptance.context.user, Size::of(&log, &[]));
     let refused = service.too_large.0.remove(query).filter(|refused| refused.epoch == log.epoch);
@@ -126,14 +136,18 @@ async fn take_over(service: &QueryService, log: Arc<QueryLog>, patience: Duratio
     let first = refused.map_or_else(Instant::now, |refused| refused.first);
     let refused = Refused { user: user.clone(), size, epoch: log.epoch, first, last: Instant::now() };
     service.too_large.0.insert(query.clone(), refused);
-    // One that is leaving, or has only offered the query, still runs it.
-    let runs_it =
-        |member: &Member| member.id == log.owner && member.id != service.id && member.state != NodeState::Gone;
-    if first.elapsed() > patience && !service.membership.members().iter().any(runs_it) {
+    if first.elapsed() > patience && !is_still_run(service, &log) {
         let message = "the query's coordinator has gone, and no other has room for it in --live-query-memory";
         fail(service, &log, QueryError::new(ErrorCode::OutOfMemory, message)).await?;
     }
     Ok(())
+}
+
+/// Whether the query's owner is only leaving, or has only offered it, and so still runs it.
+fn is_still_run(service: &QueryService, log: &QueryLog) -> bool {
+    let runs_it =
+        |member: &Member| member.id == log.owner && member.id != service.id && member.state != NodeState::Gone;
+    service.membership.members().iter().any(runs_it)
 }
 
 pub async fn retire(service: &QueryService, log: &QueryLog) -> Result<(), LedgerError> {
@@ -152,16 +166,10 @@ async fn fail(service: &QueryService, log: &QueryLog, error: QueryError) -> Resu
         true => executor.settle_write(error).await,
         false => {
             let completion = service.completion_from_catalog(log).await;
-            Ok(completion.unwrap_or_else(|| vec![Entry::Ended(service.ending(log, Outcome::Failed(error)))]))
+            completion.map(|it| it.unwrap_or_else(|| vec![Entry::Ended(service.ending(log, Outcome::Failed(error)))]))
         }
     };
-    match entries {
-        Ok(entries) => executor.append(entries).await.map(drop),
-        Err(error) => {
-            tracing::warn!(query = %log.id, %error, "an orphan's commit is not settled yet");
-            Ok(())
-        }
-    }
+    executor.end(entries).await
 }
 
 /// Writes the rest of an orphan's log, without a scheduler.
@@ -171,6 +179,25 @@ struct Executor<'a> {
 }
 
 impl Executor<'_> {
+    /// Appends the entries that end the query. If its catalog gave none, it is left to a peer or to the next round of
+    /// failure detection, and after `--stall-seconds` it ends with `COMMIT_UNKNOWN`.
+    async fn end(&self, entries: Result<Vec<Entry>, QueryError>) -> Result<(), LedgerError> {
+        let entries = match entries {
+            Ok(entries) => entries,
+            Err(error) => {
+                let log = self.log.lock().await;
+                tracing::warn!(query = %log.id, %error, "an orphaned write is not settled yet");
+                let since = self.service.unsettled.0.get_with((log.id.clone(), log.owner), Instant::now);
+                let is_overdue = since.elapsed().as_secs() >= self.service.settings.stall_seconds;
+                if !is_overdue || error.code == ErrorCode::LedgerUnavailable || is_still_run(self.service, &log) {
+                    return Ok(());
+                }
+                self.service.unknown_ending(&log, &error)
+            }
+        };
+        self.append(entries).await.map(drop)
+    }
+
     async fn append(&self, entries: Vec<Entry>) -> Result<bool, LedgerError> {
         let (mut log, record) = (self.log.lock().await, Record { writer: self.service.id, entries });
         let is_written =
@@ -207,7 +234,9 @@ impl Executor<'_> {
             log = self.log.lock().await.clone();
         }
         let files = if change.has_rows { Err(lost) } else { Ok(Default::default()) };
-        let at = Try { log: &log, intent, files, in_doubt: true, is_overdue: true, fence: self };
+        let progress =
+            CommitProgress { in_doubt: true, lasted: Duration::ZERO, is_overdue: true, is_last_to_try: true };
+        let at = Try { log: &log, intent, files, progress, fence: self };
         let offered = service.commits.offer(at).await;
         let (result, withdrawn) = offered.map_err(Unsettled::into_error)?;
         let mut entries = Vec::from_iter(withdrawn.then_some(Entry::Withdrawn));

@@ -97,6 +97,7 @@ pub struct Settings {
     pub dead_after_seconds: u64,
 
     /// A query fails once it has finished no task for this long, while attempts fail or there are no workers.
+    /// A commit waits as long for its catalog.
     #[arg(long, value_name = "SECONDS", default_value_t = defaults().stall_timeout.as_secs())]
     pub stall_seconds: u64,
 

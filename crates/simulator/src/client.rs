@@ -10,7 +10,7 @@ use holdfast_scheduler::Time;
 
 use crate::check::errors::History;
 use crate::check::{self, pages::Page};
-use crate::model::catalog::Table;
+use crate::model::catalog::Catalog;
 use crate::model::data::Executions;
 use crate::model::planner::Shape;
 use crate::model::store::Prefix;
@@ -56,7 +56,7 @@ pub struct Query {
     pub concluded: Option<Time>,
     pub history: History,
     pub prefix: Prefix,
-    pub(crate) table: Table,
+    pub(crate) catalog: Catalog,
     pub owner_troubled: Option<Time>,
     pub takeovers: Vec<Takeover>,
     /// When an owner was waiting for the store to say what it has.
@@ -116,7 +116,7 @@ impl World {
             concluded: None,
             history: History::default(),
             prefix: Prefix::new(&self.settings),
-            table: Table::default(),
+            catalog: Catalog::default(),
             owner_troubled: None,
             takeovers: Vec::new(),
             searches: Vec::new(),
@@ -179,7 +179,6 @@ impl World {
             let last_page = if from_store { self.store.delay(self.now, &mut self.random) } else { Duration::ZERO };
             state.ended = Some(self.now + last_page);
             self.open_queries -= 1;
-            state.history.table_was_dropped = state.table.was_dropped;
             let writes = log.acceptance.change.is_some();
             checked =
                 checked.and_then(|()| if writes { Ok(()) } else { check::answer::published(log, &state.executions) });

@@ -1,7 +1,8 @@
 //! Seeded faults against the production scheduler.
 //!
-//! The three state machines of [`holdfast_scheduler`] run here unchanged, in one thread and in simulated time. All
-//! else is a model: the ledger, the store, the network, the planner, the tasks and their data. Nothing reads a clock
+//! The three state machines of [`holdfast_scheduler`], and that of [`holdfast_commit`], run here unchanged, in one
+//! thread and in simulated time. All else is a model: the ledger, the store, the catalog,
+//! the network, the planner, the tasks and their data. Nothing reads a clock
 //! or an unseeded source of chance, so a seed replays exactly.
 //!
 //! | module | what it is |

@@ -69,6 +69,9 @@ struct Setup {
     /// Switches off one safety rule. Needs a build with the `sabotage` feature.
     #[arg(long)]
     sabotage: Option<Sabotage>,
+    /// The same, for a rule of the commit to a catalog.
+    #[arg(long)]
+    commit_sabotage: Option<holdfast_commit::Sabotage>,
     /// In place of the coordinator's default.
     #[arg(long, value_name = "MS", value_parser = milliseconds)]
     long_after_ms: Option<Duration>,
@@ -102,6 +105,7 @@ impl Setup {
         let Self {
             mix,
             sabotage,
+            commit_sabotage,
             long_after_ms: long_after,
             unread_bytes,
             late_readers,
@@ -113,6 +117,7 @@ impl Setup {
         fuzz::Options {
             mix,
             sabotage,
+            commit_sabotage,
             long_after,
             unread_bytes,
             late_readers,

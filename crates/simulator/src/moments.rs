@@ -29,6 +29,8 @@ pub enum Moment {
     Prepared,
     /// A coordinator has found that the table lacks its write.
     TableRead,
+    Noted,
+    RequestSent,
     Committed,
 }
 
@@ -46,7 +48,7 @@ impl Moment {
     pub const OF_SAVE: &[Self] =
         &[Self::WinnersChosen, Self::UploadStarted, Self::Uploaded, Self::SaveRecorded, Self::InputsReleased];
 
-    pub const OF_COMMIT: &[Self] = &[Self::Prepared, Self::TableRead, Self::Committed];
+    pub const OF_COMMIT: &[Self] = &[Self::Prepared, Self::TableRead, Self::Noted, Self::RequestSent, Self::Committed];
 
     pub fn of_order(order: &ToWorker) -> Option<Self> {
         match order {
@@ -70,6 +72,7 @@ impl Moment {
         match entry {
             Entry::Claimed { .. } => Some(Self::Claimed),
             Entry::Prepared(_) => Some(Self::Prepared),
+            Entry::Noted(_) => Some(Self::Noted),
             Entry::Chosen(_) => Some(Self::WinnersChosen),
             Entry::Saved(_) | Entry::Released(_) => Some(Self::SaveRecorded),
             _ => None,

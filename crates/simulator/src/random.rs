@@ -12,6 +12,7 @@ pub enum Stream {
     Timing,
     Queries,
     Faults,
+    Statements,
 }
 
 #[derive(Debug)]

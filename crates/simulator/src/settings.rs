@@ -14,6 +14,9 @@ pub struct Settings {
     pub shares: Shares,
     /// Whether every query is a write.
     pub writes: bool,
+    /// Whether requests to a catalog are also denied, and its other writers also drop, rename and expire.
+    pub hostile_catalogs: bool,
+    pub commit_sabotage: Option<holdfast_commit::Sabotage>,
     /// How far a result may get ahead of its reader.
     pub unread_bytes: Option<u64>,
     pub execution_limit: Option<Duration>,
@@ -72,6 +75,8 @@ impl Default for Settings {
             owner: owner::Settings::default(),
             worker: worker::Settings::default(),
             writes: false,
+            hostile_catalogs: false,
+            commit_sabotage: None,
             unread_bytes: Some(1 << 30),
             execution_limit: None,
             queries_at_once: None,

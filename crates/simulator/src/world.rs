@@ -17,6 +17,7 @@ use crate::model::catalog;
 use crate::model::ledger::{Append, Ledger};
 use crate::model::network::{Endpoint, Host, Network};
 use crate::model::store::Store;
+use crate::node::commit;
 use crate::node::coordinator::{self, Coordinator};
 use crate::node::worker::{self, Worker};
 use crate::random::{Random, Stream, mix};
@@ -33,11 +34,11 @@ pub(crate) enum Event {
         append: Append,
         answer_after: Option<Duration>,
     },
-    /// A commit reaches the catalog.
+    /// A request reaches the catalog.
     Commit {
-        at: catalog::Try,
-        request: catalog::Request,
-        is_awaited: bool,
+        turn: commit::Turn,
+        message: Box<catalog::Message>,
+        awaited_by: Option<Box<commit::Try>>,
     },
     Client(QueryIndex, client::Event),
     Fault(Fault),
@@ -168,7 +169,7 @@ impl World {
             Event::Worker(index, event) => self.at_worker(index, event),
             Event::Coordinator(index, event) => self.at_coordinator(index, event),
             Event::Append { append, answer_after } => self.land_append(&append, answer_after),
-            Event::Commit { at, request, is_awaited } => self.land_commit(at, request, is_awaited),
+            Event::Commit { turn, message, awaited_by } => self.land_request(turn, &message, awaited_by),
             Event::Client(query, event) => self.at_client(query, event),
             Event::Fault(fault) => self.inflict(fault),
             Event::Sample => {

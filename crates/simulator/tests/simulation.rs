@@ -153,6 +153,21 @@ fn each_rule_for_writes_is_missed_when_it_is_switched_off() {
     }
 }
 
+#[cfg(feature = "sabotage")]
+#[test]
+fn each_rule_of_the_commit_is_missed_when_it_is_switched_off() {
+    use holdfast_commit::Sabotage::{Fence, Gap, Log, Once, Receipt, Vanished};
+    use holdfast_simulator::check::Promise::ExactlyOnce;
+
+    for sabotage in [Receipt, Fence, Gap, Vanished, Once, Log] {
+        let options = Options { writes: true, commit_sabotage: Some(sabotage), ..Options::default() };
+        let summary = fuzz::run_seeds(0..1000, options);
+        let caught = summary.violations.iter().filter(|(_, violation)| violation.promise == ExactlyOnce).count();
+        println!("{sabotage:?}: {caught} of {} seeds break ExactlyOnce", summary.seeds);
+        assert!(caught > 0);
+    }
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     let run = |seeds| fuzz::run_seeds(seeds, Options::default());

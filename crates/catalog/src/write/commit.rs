@@ -1,13 +1,15 @@
 //! One try at carrying out an intent, and how sure its outcome is.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+pub(crate) use holdfast_commit::will_pass;
+pub use holdfast_commit::{Settled, Unsettled, Verdict};
 use holdfast_plan::write::WrittenFile;
 use holdfast_protocol::{ErrorCode, Lock, QueryError, QueryId};
 use holdfast_tables::error::Result;
-use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -21,8 +23,10 @@ pub struct Commit<'a> {
     pub files: Result<Arc<[WrittenFile]>>,
     /// Whether an earlier try may have reached the catalog, or may yet.
     pub in_doubt: bool,
-    /// If so its ledger may have been restored, and not know of every try.
-    pub was_taken_over: bool,
+    /// Whether the ledger may have been restored from a backup, and so not know of every try.
+    pub may_be_restored: bool,
+    /// How long it has been tried, as far as its owner knows.
+    pub lasted: Duration,
     /// It has been tried for so long that a catalog which keeps failing at it is taken to refuse it.
     pub is_overdue: bool,
     /// The latest that any try has given to [`Fence::note`]. Empty if there is none.
@@ -52,81 +56,13 @@ pub trait Fence: Sync {
     }
 }
 
-impl Commit<'_> {
-    /// A denial that is in doubt becomes an error that will pass.
-    pub(crate) async fn weigh<T>(&self, result: Result<T>) -> Result<T> {
-        match result {
-            Err(error) if error.code == ErrorCode::PermissionDenied && self.fence.doubts_denial().await => {
-                Err(QueryError { code: ErrorCode::StoreUnavailable, ..error })
-            }
-            result => result,
-        }
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Verdict {
-    Applied,
-    /// There was nothing to do, which the statement allows.
-    Skipped,
-    Refused(QueryError),
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Settled {
-    pub verdict: Verdict,
-    /// False if the catalog could not show that it lacks the change, in which case the files must stay.
-    pub is_certain: bool,
-}
-
-#[derive(Debug)]
-pub enum Unsettled {
-    NotSent(QueryError),
-    InDoubt(QueryError),
-}
-
-impl Unsettled {
-    pub fn into_error(self) -> QueryError {
-        let (Self::NotSent(error) | Self::InDoubt(error)) = self;
-        error
-    }
-}
-
-impl From<Verdict> for Settled {
-    fn from(verdict: Verdict) -> Self {
-        Self { verdict, is_certain: true }
-    }
-}
-
-impl From<QueryError> for Unsettled {
-    fn from(error: QueryError) -> Self {
-        Self::NotSent(error)
-    }
-}
-
-/// Whether a later try of the same commit may well get past this error. It never does past those for which a
-/// successor gives up the write's files, though the statement may work if it is run again.
-pub(crate) fn will_pass(error: &QueryError) -> bool {
-    error.code.retryable()
-        && !matches!(
-            error.code,
-            ErrorCode::CommitConflict
-                | ErrorCode::OutputLost
-                | ErrorCode::VersionGone
-                | ErrorCode::OutOfMemory
-                | ErrorCode::Internal
-        )
-}
-
 impl Intent {
-    /// For when another writer has done first what the statement asks for.
-    pub(crate) fn forestalled(&self, error: QueryError) -> Verdict {
-        if self.is_lenient { Verdict::Skipped } else { Verdict::Refused(error) }
+    pub(crate) fn cannot_tell(&self, why: &str) -> QueryError {
+        QueryError::new(ErrorCode::CommitUnknown, format!("it cannot be told whether '{self}' was changed: {why}"))
     }
 
     pub(crate) fn unknown(&self, why: &str) -> Settled {
-        let message = format!("it cannot be told whether '{self}' was changed: {why}");
-        Settled { verdict: Verdict::Refused(QueryError::new(ErrorCode::CommitUnknown, message)), is_certain: false }
+        Settled { verdict: Verdict::Refused(self.cannot_tell(why)), is_certain: false }
     }
 }
 

@@ -5,6 +5,8 @@ use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
+pub use holdfast_commit::Kind;
+use holdfast_commit::Version;
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_tables::error::{Result, internal};
 use iceberg::spec::{PartitionSpec, Schema};
@@ -37,6 +39,9 @@ pub struct Intent {
     /// False in the intents of earlier versions, which asked a REST catalog to create and to drop by the real name.
     #[serde(default)]
     pub(crate) uses_private_names: bool,
+    /// Whether every try logs a request without a condition before sending it. A stored intent may lack this.
+    #[serde(default)]
+    pub(crate) logs_requests: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,13 +61,6 @@ pub(crate) enum Operation {
         to_schema: String,
         to_name: String,
     },
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Kind {
-    Table,
-    View,
 }
 
 /// A name may be given to another table while a statement runs. The statement still means the one that it found.
@@ -85,6 +83,19 @@ pub(crate) struct TableWrite {
     /// The least that its snapshot can get, if the table has such numbers. Earlier releases do not write it.
     #[serde(default)]
     pub sequence_number: Option<i64>,
+    /// The snapshot that `main` was at when the write was planned.
+    #[serde(default)]
+    pub main: Option<i64>,
+    /// The token of the table's latest write at that time.
+    #[serde(default)]
+    pub latest_write: Option<String>,
+}
+
+impl TableWrite {
+    /// The version of the table that the write was planned on, and which therefore lacks it.
+    pub fn planned_on(&self) -> Version {
+        Version { main: self.main, next_sequence_number: self.sequence_number, latest_write: self.latest_write.clone() }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -190,11 +201,5 @@ impl fmt::Display for Intent {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let dot = if self.name.is_empty() { "" } else { "." };
         write!(f, "{}.{}{dot}{}", self.catalog, self.schema, self.name)
-    }
-}
-
-impl fmt::Display for Kind {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(if *self == Self::Table { "table" } else { "view" })
     }
 }

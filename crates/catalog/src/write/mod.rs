@@ -42,7 +42,7 @@ pub(crate) use self::intent::{Base, Identity, Operation, TableWrite};
 pub use self::intent::{Intent, Kind};
 pub use self::layout::{Layout, StoredColumn};
 pub use self::plan::{IfExists, Plan, Request};
-pub(crate) use self::table::TableCommitter;
+pub(crate) use self::table::{TableCommitter, latest_writes};
 pub(crate) use self::traces::Whereabouts;
 use crate::Catalog;
 use crate::iceberg::TableMetadata;
@@ -76,6 +76,11 @@ pub(crate) trait Writable: Send + Sync {
 
     /// Refuses a name for a table or a view that its server does not take.
     async fn try_name(&self, _schema: &str, _name: &str) -> Result<()> {
+        Ok(())
+    }
+
+    /// Refuses a statement that gives or frees a name, if the server is known to lose tables when such requests race.
+    async fn check_safe_to_rename_or_drop(&self) -> Result<()> {
         Ok(())
     }
 

@@ -97,6 +97,7 @@ impl Catalog {
             operation: Operation::Nothing,
             is_lenient: request.is_lenient(),
             uses_private_names: true,
+            logs_requests: true,
         };
         let mut planner = Planner { metastore, plan: Plan { intent, layout: None }, metadata_folder: None };
         planner.plan.intent.operation = planner.operation(request).await?;
@@ -168,7 +169,7 @@ impl Planner<'_> {
                 }
             },
             (Request::DropSchema { .. }, _) => match self.metastore.has_schema(&intent.schema).await? {
-                true => Ok(Operation::DropSchema),
+                true => self.metastore.check_safe_to_rename_or_drop().await.map(|()| Operation::DropSchema),
                 false => forestalled(intent.missing_schema(&intent.schema)),
             },
             (Request::CreateTable { definition, .. }, None) => self.create_table(&definition).await,
@@ -204,7 +205,9 @@ impl Planner<'_> {
                 let message = format!("'{intent}' is a {}, not a {kind}", other.identity().kind);
                 Err(QueryError::new(ErrorCode::TableNotFound, message))
             }
-            (Request::Drop { .. }, Some(relation)) => Ok(Operation::Drop(relation.identity())),
+            (Request::Drop { .. }, Some(relation)) => {
+                self.metastore.check_safe_to_rename_or_drop().await.map(|()| Operation::Drop(relation.identity()))
+            }
             (Request::Rename { to_schema, to_name, .. }, Some(relation)) => {
                 self.check_place(&to_schema, &to_name).await?;
                 match self.metastore.relation(&to_schema, &to_name).await? {
@@ -223,6 +226,7 @@ impl Planner<'_> {
             .await?
             .then_some(())
             .ok_or_else(|| self.plan.intent.missing_schema(schema))?;
+        self.metastore.check_safe_to_rename_or_drop().await?;
         self.metastore.try_name(schema, name).await
     }
 
@@ -257,6 +261,8 @@ impl Planner<'_> {
             folder: layout.spec.folder.clone(),
             grant,
             sequence_number: table.next_sequence_number(),
+            main: table.current_snapshot_id(),
+            latest_write: super::latest_writes(table).next().map(str::to_owned),
         })))
     }
 

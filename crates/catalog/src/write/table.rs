@@ -13,12 +13,17 @@ use iceberg::spec::{FormatVersion, MAIN_BRANCH, ManifestFile, PartitionSpec, Tra
 use itertools::Itertools;
 
 use super::traces::TOKENS;
-use super::{Base, Commit, Files, TableWrite, manifest_list, manifests, replace, will_pass};
+use super::{Base, Commit, Files, TableWrite, manifest_list, manifests, replace};
 use crate::iceberg::{ManifestList, Snapshot, TableMetadata, Update, count_entries};
 use crate::off_thread::off_thread;
 
 const TOKENS_KEPT: usize = 64;
 const COUNTS_AT_ONCE: usize = 8;
+
+/// The short tokens of Holdfast's latest writes to a table, newest first.
+pub(crate) fn latest_writes(table: &TableMetadata) -> impl Iterator<Item = &str> {
+    table.property(TOKENS).into_iter().flat_map(|tokens| tokens.split(',')).filter(|token| !token.is_empty())
+}
 
 /// Lasts for all the rounds of one try, of which there are several if other writers commit in between.
 pub(crate) struct TableCommitter<'a> {
@@ -39,15 +44,6 @@ impl<'a> TableCommitter<'a> {
 
     pub fn snapshot_id(&self) -> i64 {
         self.commit.intent.snapshot_id()
-    }
-
-    /// Whether the table still reads a manifest that this write added, though it has forgotten the snapshot.
-    pub async fn is_listed_in(&self, table: &TableMetadata) -> Result<bool> {
-        let Some(current) = table.current_snapshot() else { return Ok(false) };
-        match self.manifests_of(table, current).await {
-            Err(error) if will_pass(&error) => Err(error),
-            listed => Ok(listed.is_ok_and(|all| all.iter().any(|it| it.added_snapshot_id == self.snapshot_id()))),
-        }
     }
 
     /// Writes the manifests that the updates name. `current` is the table that the write means, or the staged one.
@@ -94,7 +90,7 @@ impl<'a> TableCommitter<'a> {
         snapshot.timestamp_ms = self.storage.time_ms(&snapshot.manifest_list, began).await?.max(earliest);
         self.check_files(&files).await?;
 
-        let earlier = current.property(TOKENS).into_iter().flat_map(|tokens| tokens.split(','));
+        let earlier = latest_writes(current);
         let tokens = [self.commit.intent.short_token()].into_iter().chain(earlier).take(TOKENS_KEPT).join(",");
         updates.extend([
             Update::AddSnapshot { snapshot },

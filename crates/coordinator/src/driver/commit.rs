@@ -7,14 +7,14 @@ use arrow::array::{Int64Array, RecordBatch};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use holdfast_catalog::{Catalogs, Commit, Fence, Intent, Settled, Unsettled, Verdict};
+use holdfast_catalog::{Catalog, Catalogs, Commit, Fence, Intent, Settled, Unsettled, Verdict};
 use holdfast_ledger::{Found, Ledger};
 use holdfast_plan::write::{WrittenFile, count_schema};
 use holdfast_protocol::{
     Attempt, AttemptId, Change, Epoch, ErrorCode, Lock, QueryError, QueryId, QueryLog, Segment, StageId, TaskId, keys,
 };
 use holdfast_retry::Backoff;
-use holdfast_scheduler::owner::CommitOutcome;
+use holdfast_scheduler::owner::{CommitOutcome, CommitProgress};
 use holdfast_shuffle::{PageLimits, PageObject, PageWriter, StoreAccess, Throttle};
 use object_store::{ObjectStore, ObjectStoreExt};
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -22,6 +22,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use super::{Effects, Event, crash};
 use crate::membership::calls;
 use crate::schema_room::SchemaRoom;
+use crate::service::inherited::Inherited;
 
 const READS_AT_ONCE: usize = 32;
 /// The scheduler prepares no write of more than half of this.
@@ -41,14 +42,14 @@ pub struct Commits {
     /// For descriptions of files, in whole MiB. So a write of up to a thousand files or so never waits.
     room: Arc<Semaphore>,
     schema_room: SchemaRoom,
+    pub inherited: Arc<Inherited>,
 }
 
 pub struct Try<'a> {
     pub log: &'a QueryLog,
     pub intent: Intent,
     pub files: Result<Arc<[WrittenFile]>, QueryError>,
-    pub in_doubt: bool,
-    pub is_overdue: bool,
+    pub progress: CommitProgress,
     pub fence: &'a dyn Fence,
 }
 
@@ -72,7 +73,7 @@ impl Turn<'_> {
         }
     }
 
-    async fn try_once(&self, in_doubt: bool, is_overdue: bool) -> Result<CommitOutcome, Unsettled> {
+    async fn try_once(&self, progress: CommitProgress) -> Result<CommitOutcome, Unsettled> {
         // A ledger that is restored to before this write must be refused, or the write's repeat would be made again.
         self.effects.ledger.witness_now(LONGEST_WAIT_FOR_WITNESS).await?;
         let (commits, log) = (&self.effects.commits, self.log().await?);
@@ -82,8 +83,7 @@ impl Turn<'_> {
         let intent = commits.intent(&log.id, change).await?.ok_or_else(crate::service::record_lost)?;
         let read = commits.files(&log).await;
         let files = read.as_ref().map(|(files, _room)| files.clone()).map_err(Clone::clone);
-        let (result, withdrawn) =
-            commits.offer(Try { log: &log, intent, files, in_doubt, is_overdue, fence: self }).await?;
+        let (result, withdrawn) = commits.offer(Try { log: &log, intent, files, progress, fence: self }).await?;
         Ok(CommitOutcome::Settled { result, withdrawn })
     }
 }
@@ -142,19 +142,14 @@ pub async fn lock(
 }
 
 impl Effects {
-    pub(super) async fn commit(
-        self: Arc<Self>,
-        query: QueryId,
-        epoch: Epoch,
-        in_doubt: bool,
-        is_overdue: bool,
-        is_last_to_try: bool,
-    ) {
+    pub(super) async fn commit(self: Arc<Self>, query: QueryId, epoch: Epoch, progress: CommitProgress) {
         let (effects, id) = (self.clone(), query.clone());
         let turn = async move {
             #[cfg(feature = "sabotage")]
             crash::provoke("committing");
-            Turn { effects: &effects, query: &id, epoch, is_last_to_try }.try_once(in_doubt, is_overdue).await
+            Turn { effects: &effects, query: &id, epoch, is_last_to_try: progress.is_last_to_try }
+                .try_once(progress)
+                .await
         };
         let turn = crash::poll_for(query.clone(), turn);
         let outcome = match tokio::spawn(turn).await.unwrap_or_else(|panic| Err(Unsettled::InDoubt(internal(panic)))) {
@@ -165,7 +160,7 @@ impl Effects {
             }
             Err(Unsettled::InDoubt(error)) => {
                 tracing::warn!(%query, %error, "a commit has an unknown outcome");
-                CommitOutcome::Unknown
+                CommitOutcome::Unknown(error)
             }
         };
         self.driver.post(Event::Committed { query, epoch, outcome }).await;
@@ -174,7 +169,13 @@ impl Effects {
 
 impl Commits {
     pub fn new(catalogs: Catalogs, store: Arc<dyn ObjectStore>) -> Self {
-        Self { catalogs, store, room: Arc::new(Semaphore::new(MEBIBYTES_AT_ONCE)), schema_room: SchemaRoom::default() }
+        Self {
+            catalogs,
+            store,
+            room: Arc::new(Semaphore::new(MEBIBYTES_AT_ONCE)),
+            schema_room: SchemaRoom::default(),
+            inherited: Arc::default(),
+        }
     }
 
     /// From the log, or else from the store, where the collector has it. `None` if both are lost.
@@ -191,19 +192,15 @@ impl Commits {
 
     /// Returns the page with the count, or the refusal, and whether the write's files are certain to be garbage.
     pub async fn offer(&self, at: Try<'_>) -> Result<(Result<Segment, QueryError>, bool), Unsettled> {
-        let Try { log, intent, files, in_doubt, is_overdue, fence } = at;
-        let catalog = self.catalogs.get(&intent.catalog).ok_or_else(|| {
-            QueryError::new(
-                ErrorCode::CatalogUnavailable,
-                format!("this coordinator has no catalog {}", intent.catalog),
-            )
-        })?;
+        let Try { log, intent, files, progress: CommitProgress { in_doubt, lasted, is_overdue, .. }, fence } = at;
+        let catalog = self.catalog(&intent)?;
         let commit = Commit {
             query: &log.id,
             intent: &intent,
-            was_taken_over: log.epoch > Epoch::FIRST,
+            may_be_restored: log.epoch > Epoch::FIRST && self.inherited.may_contain(&log.id),
             files,
             in_doubt,
+            lasted,
             is_overdue,
             note: log.note.clone(),
             fence,
@@ -217,6 +214,8 @@ impl Commits {
             (Verdict::Applied, Ok(files)) => Some(files.iter().map(|file| file.rows).sum()),
             (Verdict::Applied, Err(error)) => match catalog.rows_added(&intent).await {
                 Ok(Some(rows)) => Some(rows),
+                // The write is known to be made, which matters more than its count.
+                _ if is_overdue => None,
                 Err(error) if matches!(error.code, ErrorCode::CatalogUnavailable | ErrorCode::StoreUnavailable) => {
                     return Err(Unsettled::InDoubt(error));
                 }
@@ -232,13 +231,21 @@ impl Commits {
     pub async fn find(&self, log: &QueryLog) -> Result<Option<Segment>, QueryError> {
         let Some(change) = &log.acceptance.change else { return Ok(None) };
         let Some(intent) = self.intent(&log.id, change).await? else { return Ok(None) };
-        let Some(catalog) = self.catalogs.get(&intent.catalog) else { return Ok(None) };
+        let catalog = self.catalog(&intent)?;
         if !catalog.has_made(&intent).await? {
             // It is to run on, and another history's collector may have removed its folder.
-            return catalog.make_landmark(&intent).await.map(|()| None);
+            if let Err(error) = catalog.make_landmark(&intent).await {
+                tracing::warn!(query = %log.id, %error, "a write's folder was not made again");
+            }
+            return Ok(None);
         }
         let rows = catalog.rows_added(&intent).await.ok().flatten();
         self.count(log, rows.map(|rows| rows as i64)).await.map(Some)
+    }
+
+    fn catalog(&self, intent: &Intent) -> Result<&Catalog, QueryError> {
+        let missing = || format!("this coordinator has no catalog {}", intent.catalog);
+        self.catalogs.get(&intent.catalog).ok_or_else(|| QueryError::new(ErrorCode::CatalogUnavailable, missing()))
     }
 
     /// The descriptions of the write's files, and the room that they take.

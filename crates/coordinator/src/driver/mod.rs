@@ -232,8 +232,8 @@ impl Engine {
                 let fleet = fleet(&self.scheduler);
                 tokio::spawn(effects().plan(query, step, plan, progress, finished, fleet));
             }
-            Action::Commit { query, epoch, in_doubt, is_overdue, is_last_to_try } => {
-                tokio::spawn(effects().commit(query, epoch, in_doubt, is_overdue, is_last_to_try));
+            Action::Commit { query, epoch, progress } => {
+                tokio::spawn(effects().commit(query, epoch, progress));
             }
             Action::Ended { query, profile } => drop(tokio::spawn(effects().retire(query, profile))),
         }

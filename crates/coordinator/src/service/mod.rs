@@ -6,7 +6,7 @@ mod foreign_writes;
 mod forestall;
 mod forward;
 mod in_doubt;
-mod inherited;
+pub mod inherited;
 mod list;
 mod page_reader;
 mod pages;
@@ -64,7 +64,7 @@ pub struct QueryService {
     pub too_large: crate::orphan::TooLarge,
     pub locks: QueryLocks,
     pub in_doubt: InDoubt,
-    pub inherited: inherited::Inherited,
+    pub unsettled: crate::orphan::UnsettledSince,
     pub turned_away: TurnedAway,
     pub confirmed: Confirmed,
     pub driver: Driver,

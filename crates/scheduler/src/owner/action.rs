@@ -27,10 +27,8 @@ pub enum Action {
     /// Ask the planner for the next step, and answer with `handle_planned`, passing `step` back.
     /// `finished` covers every open stage that has finished.
     Plan { query: QueryId, step: u32, plan: Bytes, progress: Bytes, finished: Vec<StageSizes> },
-    /// Offer the prepared write to its catalog, and answer with `handle_committed`, passing `epoch` back. If `in_doubt`,
-    /// an earlier try may have succeeded, or may yet. If `is_overdue`, it has been tried for as long as a query may stall.
-    /// If `is_last_to_try`, this owner has failed at it before, and no other is left that might fare better.
-    Commit { query: QueryId, epoch: Epoch, in_doubt: bool, is_overdue: bool, is_last_to_try: bool },
+    /// Offer the prepared write to its catalog, and answer with `handle_committed`, passing `epoch` back.
+    Commit { query: QueryId, epoch: Epoch, progress: CommitProgress },
     /// The query's end is in the ledger, and the scheduler has forgotten it.
     Ended { query: QueryId, profile: Box<Profile> },
 }
@@ -47,6 +45,19 @@ pub enum AppendOutcome {
     Unstored,
 }
 
+/// What a commit has been through when a try begins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CommitProgress {
+    /// Whether an earlier try may have succeeded, or may yet.
+    pub in_doubt: bool,
+    /// How long it has been tried. This starts again from zero if its owner dies.
+    pub lasted: std::time::Duration,
+    /// Whether it has been tried for as long as a query may stall.
+    pub is_overdue: bool,
+    /// Whether this owner has failed at it before, and no other is left that might fare better.
+    pub is_last_to_try: bool,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum CommitOutcome {
     /// The catalog has the change, and this is the page with its count; or it has refused. If `withdrawn`, it is certain
@@ -55,7 +66,7 @@ pub enum CommitOutcome {
     /// This try changed nothing.
     NotSent(QueryError),
     /// It may have been committed. The scheduler will ask again.
-    Unknown,
+    Unknown(QueryError),
 }
 
 /// A query as its owner sees it.

@@ -33,7 +33,7 @@ use holdfast_protocol::{
     Sickness,
 };
 
-pub use self::action::{Action, AppendOutcome, CommitOutcome, NodeState, QueryView, WorkerView};
+pub use self::action::{Action, AppendOutcome, CommitOutcome, CommitProgress, NodeState, QueryView, WorkerView};
 use self::admission::{Accounts, Admission};
 use self::convoys::Convoys;
 use self::dispatch::RunQueue;

@@ -8,7 +8,7 @@ use holdfast_protocol::{ErrorCode, Failure, QueryContext, QueryLog, TaskId};
 use holdfast_scheduler::Time;
 
 use super::Promise::JustifiedErrors;
-use super::Violation;
+use super::{Violation, writes};
 use crate::client::Query;
 use crate::model::data::Execution;
 use crate::model::planner::Flaw;
@@ -28,7 +28,6 @@ pub struct History {
     pub catalog_failed_last_try: bool,
     pub store_lost_output: bool,
     pub workers_killed: u32,
-    pub table_was_dropped: bool,
     crashes: BTreeMap<TaskId, u32>,
     out_of_memory: BTreeMap<TaskId, u32>,
 }
@@ -61,19 +60,30 @@ fn ran_out_of_time(log: &QueryLog, query: &Query) -> bool {
     has_passed(limits.run_ms, accepted) || has_passed(limits.execution_ms, accepted.max(query.first_queued_until))
 }
 
+/// Whether the catalog has been out of reach, or failing, for as long as a query may stall.
+fn lost_its_catalog(Query { history, concluded, .. }: &Query) -> bool {
+    let is_long_ago = history.catalog_given_up_from.is_some_and(|from| Some(from) <= *concluded);
+    history.long_cut_off || (history.catalog_failed_last_try && is_long_ago)
+}
+
 pub fn ending(log: &QueryLog, query: &Query) -> Result<(), Violation> {
-    let Query { shape, history, .. } = query;
+    let Query { shape, history, catalog, .. } = query;
     let Some(error) = log.error() else { return Ok(()) };
     let has_flaw = |flaw| shape.stages.iter().any(|stage| stage.work.flaw == Some(flaw));
     let justified = match error.code {
         ErrorCode::Cancelled => history.cancelled,
         ErrorCode::DivisionByZero => has_flaw(Flaw::DividesByZero),
         ErrorCode::QueryCrashesWorkers => history.workers_killed >= 3,
-        ErrorCode::PermissionDenied => has_flaw(Flaw::Forbidden),
+        ErrorCode::PermissionDenied => has_flaw(Flaw::Forbidden) || catalog.truth.was_denied,
         ErrorCode::ExceededResultLimit => {
             log.acceptance.change.is_some() && outgrew_a_commit(query) && error.message.contains("one commit")
         }
-        ErrorCode::CommitConflict => history.table_was_dropped,
+        ErrorCode::CommitConflict
+        | ErrorCode::AlreadyExists
+        | ErrorCode::TableNotFound
+        | ErrorCode::SchemaNotFound
+        | ErrorCode::SchemaNotEmpty => catalog.truth.was_disturbed,
+        ErrorCode::CommitUnknown => writes::cannot_be_told(log, catalog) || lost_its_catalog(query),
         ErrorCode::ExceededTimeLimit => ran_out_of_time(log, query),
         code if !code.retryable() => false,
         ErrorCode::NotRepeatable => has_flaw(Flaw::SecretlyVolatile),
@@ -82,11 +92,7 @@ pub fn ending(log: &QueryLog, query: &Query) -> Result<(), Violation> {
         ErrorCode::OutOfMemory => history.out_of_memory.values().any(|&times| times >= 4),
         ErrorCode::NoProgress => history.long_outage || history.long_without_workers,
         ErrorCode::StoreUnavailable => history.long_outage,
-        ErrorCode::CatalogUnavailable => {
-            let has_failed_all = history.catalog_failed_last_try
-                && history.catalog_given_up_from.is_some_and(|from| Some(from) <= query.concluded);
-            log.acceptance.change.is_some() && (history.long_cut_off || has_failed_all)
-        }
+        ErrorCode::CatalogUnavailable => log.acceptance.change.is_some() && lost_its_catalog(query),
         _ => false,
     };
     JustifiedErrors.requires(justified, || format!("{} failed with {error}", log.id))

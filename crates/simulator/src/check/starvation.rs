@@ -86,7 +86,7 @@ pub fn of_oldest_queries(world: &World, oldest: &mut Oldest) -> Result<(), Viola
         let goes_round = world.settings.writes && has_cut_off_owner(world, index);
         let longest = LONGEST_WAIT + if goes_round { HANDOVER * cut_off } else { Duration::ZERO };
         let finished = query.executions.all().filter(|it| it.finished.is_some()).count();
-        let served = (finished, used, query.table.tries, goes_round);
+        let served = (finished, used, query.catalog.truth.tries, goes_round);
         let since = before.get(&index).filter(|(then, _)| *then == served).map_or(world.now, |(_, since)| *since);
         NoStarvation.requires(world.now - since < longest, || {
             format!("{} of user {} has had nothing for {:.0?}", query.id, query.shape.user, world.now - since)

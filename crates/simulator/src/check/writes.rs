@@ -1,33 +1,61 @@
-//! A write is in its table once and whole, or not at all, and its query's final state says which.
+//! A write takes effect once and whole, or not at all. Its query's final state says which, or says that it is unknown.
 
-use holdfast_protocol::{QueryLog, QueryState};
+use holdfast_commit::{Change, Delivery, Note};
+use holdfast_protocol::{ErrorCode, QueryLog, QueryState};
 
 use super::Promise::ExactlyOnce;
 use super::{Violation, answer};
+use crate::model::catalog::Catalog;
 use crate::world::{QueryIndex, World};
 
-/// Must hold whenever the table or the log changes.
+/// Must hold whenever the catalog or the log changes, also after the query has ended.
 pub fn agree(world: &World, query: QueryIndex) -> Result<(), Violation> {
     let Some(log) = world.ledger.log(query).filter(|log| log.acceptance.change.is_some()) else { return Ok(()) };
-    let (id, state, truth) = (&log.id, log.state(), &world.queries[query]);
-    let files = match &truth.table.snapshots[..] {
-        [] => {
-            return ExactlyOnce
-                .requires(state != QueryState::Complete, || format!("{id} is complete, but not in its table"));
-        }
-        [files] => files,
-        _ => return Err(ExactlyOnce.broken(format!("{id} is in its table twice"))),
-    };
-    let has_failed = matches!(state, QueryState::Failed | QueryState::Cancelled);
-    ExactlyOnce.requires(!has_failed, || format!("{id} is {state:?}, but in its table"))?;
+    let (id, state, query) = (&log.id, log.state(), &world.queries[query]);
+    let (truth, is_complete) = (&query.catalog.truth, state == QueryState::Complete);
+    let has_failed = log.error().is_some_and(|error| error.code != ErrorCode::CommitUnknown);
+
+    // Never twice.
+    ExactlyOnce.requires(truth.effects.len() <= 1, || format!("{id} has taken effect twice"))?;
+
+    // Never told wrongly. A rename names no UUID, so one that the catalog has confirmed may have moved another relation.
+    let is_confirmed = matches!(query.catalog.statement.change, Change::Rename { .. }) && !truth.displaced.is_empty();
+    let is_made = !truth.effects.is_empty();
+    let may_be_complete = is_made || truth.was_matched || is_confirmed;
+    ExactlyOnce.requires(may_be_complete || !is_complete, || format!("{id} is complete, but has not taken effect"))?;
+    ExactlyOnce.requires(!(is_made && has_failed), || format!("{id} is {state:?}, but has taken effect"))?;
+
+    // Never lost: neither another's relation, nor a file, nor a row.
+    let must_be_back = has_failed || (is_complete && !is_confirmed);
+    let is_back = truth.displaced.is_empty();
+    ExactlyOnce.requires(is_back || !must_be_back, || format!("{id} is {state:?}, but has moved another relation"))?;
+    let Some(files) = truth.effects.first() else { return Ok(()) };
     for file in files {
         let is_kept = !log.has_given_up_files_of(file.output);
         ExactlyOnce
             .requires(is_kept, || format!("the files of {} of {id} are committed and collected", file.output))?;
     }
-    if state == QueryState::Complete {
+    if is_complete {
         let as_result = QueryLog { segments: files.iter().map(|file| (0, file.clone())).collect(), ..log.clone() };
-        answer::published(&as_result, &truth.executions).map_err(|wrong| ExactlyOnce.broken(wrong.detail))?;
+        answer::published(&as_result, &query.executions).map_err(|wrong| ExactlyOnce.broken(wrong.detail))?;
     }
     Ok(())
+}
+
+/// Whether `COMMIT_UNKNOWN` is deserved though the catalog answers. A lost answer alone never deserves it.
+pub fn cannot_be_told(log: &QueryLog, catalog: &Catalog) -> bool {
+    let truth = &catalog.truth;
+    if truth.was_made_before_last_try && catalog.shows_snapshot() {
+        return false;
+    }
+    let is_unaccounted =
+        !truth.was_made_before_last_try && Note::decode(&log.note).is_ok_and(|note| note.delivery == Delivery::Sent);
+    match catalog.statement.change {
+        Change::Create(_) | Change::Drop { .. } => false,
+        Change::Snapshot { .. } => catalog.meant().is_none() || truth.was_expired || truth.was_barred,
+        // The second copy is refused, and neither a dropped schema nor an unsigned relation shows who came first.
+        Change::DropSchema if truth.was_repeated => true,
+        Change::Rename { .. } if truth.was_repeated && truth.was_denied => true,
+        _ => is_unaccounted || truth.was_disturbed,
+    }
 }

@@ -14,11 +14,12 @@ use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
-use holdfast_protocol::{Durability, QueryState};
+use holdfast_protocol::{Durability, ErrorCode, QueryState};
 use holdfast_scheduler::{Counters, Sabotage};
 
 use crate::check::{self, Promise, Violation};
 use crate::faults::{Fault, Victims};
+use crate::model::catalog::Catalog;
 use crate::model::network::Endpoint;
 use crate::random::{Random, Stream};
 use crate::world::{QueryIndex, World};
@@ -51,6 +52,7 @@ pub struct Options {
     pub mix: Mix,
     /// Has no effect without the `sabotage` feature.
     pub sabotage: Option<Sabotage>,
+    pub commit_sabotage: Option<holdfast_commit::Sabotage>,
     /// In place of the default allowance of CPU time, after which an ad hoc query goes to the background.
     pub long_after: Option<Duration>,
     /// In place of the default limit on how far a result gets ahead of its reader.
@@ -76,6 +78,8 @@ pub struct Summary {
     pub complete: u64,
     pub failed: u64,
     pub cancelled: u64,
+    /// How many of the failed ended with `COMMIT_UNKNOWN`.
+    pub unknown: u64,
     pub counters: Counters,
     /// Of every event of every seed.
     pub fingerprint: u64,
@@ -86,7 +90,7 @@ pub fn run_seed(seed: u64, options: Options) -> Summary {
     let mut random = Random::new(seed, Stream::Queries);
     let mut world = World::new(settings(&mut random, options), seed);
     world.trace = options.trace;
-    let ran = catch_unwind(AssertUnwindSafe(|| play(&mut world, &mut random, options)));
+    let ran = catch_unwind(AssertUnwindSafe(|| play(&mut world, seed, &mut random, options)));
     let result = ran.unwrap_or_else(|_| Err(Promise::NoPanics.broken(format!("after {:?}", world.elapsed()))));
     let logs = || (0..world.queries.len()).filter_map(|query| world.ledger.log(QueryIndex(query)));
     let count = |state| logs().filter(|log| log.state() == state).count() as u64;
@@ -96,6 +100,7 @@ pub fn run_seed(seed: u64, options: Options) -> Summary {
         complete: count(QueryState::Complete),
         failed: count(QueryState::Failed),
         cancelled: count(QueryState::Cancelled),
+        unknown: logs().filter(|log| log.error().is_some_and(|it| it.code == ErrorCode::CommitUnknown)).count() as u64,
         counters: world.counters(),
         fingerprint: world.fingerprint(),
         violations: result.err().map(|violation| (seed, violation)).into_iter().collect(),
@@ -110,7 +115,7 @@ pub fn run_seeds(seeds: Range<u64>, options: Options) -> Summary {
 /// Timeouts and limits are often set low, to reach in seconds what would otherwise take hours or terabytes.
 fn settings(
     random: &mut Random,
-    Options { mix, sabotage, long_after, unread_bytes, zones, writes, queries_at_once, .. }: Options,
+    Options { mix, sabotage, commit_sabotage, long_after, unread_bytes, zones, writes, queries_at_once, .. }: Options,
 ) -> Settings {
     use Durability::{Adaptive, Drain, Lineage, Restart, WriteThrough};
     let mut settings = Settings {
@@ -125,7 +130,7 @@ fn settings(
         ..Settings::default()
     };
     settings.zones = if zones { settings.pools } else { 1 };
-    settings.writes = writes;
+    (settings.writes, settings.hostile_catalogs, settings.commit_sabotage) = (writes, writes, commit_sabotage);
     settings.queries_at_once = queries_at_once;
     settings.execution_limit = queries_at_once.map(|_| Duration::from_secs(25));
     settings.owner.max_running_adhoc = random.one_of([1, 2, 64]);
@@ -149,6 +154,7 @@ fn settings(
 
 fn play(
     world: &mut World,
+    seed: u64,
     random: &mut Random,
     Options { mix, late_readers, cut_off, .. }: Options,
 ) -> Result<(), Violation> {
@@ -168,6 +174,10 @@ fn play(
             (span, work)
         }
     };
+    if world.settings.writes {
+        let mut random = Random::new(seed, Stream::Statements);
+        world.queries.iter_mut().for_each(|query| query.catalog = Catalog::any(&mut random));
+    }
     // The checks of blame hold only on seeds that have no other kind of fault.
     if world.settings.writes && !world.mischief.is_single_kind {
         commits::plan(world, random);
@@ -190,6 +200,10 @@ fn play(
     world.run_until(TIME_TO_CONVERGE + work * RUNS_OF_WORK, |world| world.open_queries == 0)?;
     check::progress::all_ended(world)?;
     world.mischief.lying_in_wait.clear();
+    // A late request may still break a promise.
+    world.run_until(TIME_TO_CONVERGE, |world| {
+        world.queries.iter().all(|it| it.catalog.truth.requests_on_their_way == 0)
+    })?;
     world.run_for(healed.saturating_sub(world.elapsed()))?;
     for _ in 0..TIME_TO_TIDY.as_secs() {
         if check::leaks::at_rest(world).is_ok() {
@@ -217,6 +231,7 @@ impl Summary {
         self.complete += other.complete;
         self.failed += other.failed;
         self.cancelled += other.cancelled;
+        self.unknown += other.unknown;
         self.counters.add(&other.counters);
         self.fingerprint ^= other.fingerprint;
         self.violations.extend(other.violations);
@@ -235,9 +250,12 @@ impl fmt::Display for Summary {
             writeln!(f, "{promise:?} is broken by {} seeds:", violations.len())?;
             violations.iter().take(12).try_for_each(|(seed, it)| writeln!(f, "  seed {seed}: {}", it.detail))?;
         }
-        let Self { seeds, complete, failed, cancelled, .. } = self;
+        let Self { seeds, complete, failed, cancelled, unknown, .. } = self;
         let (hours, broken) = (self.simulated.as_secs_f64() / 3600.0, self.violations.len());
         writeln!(f, "{seeds} seeds, {hours:.1} simulated hours, {broken} with a broken promise")?;
-        write!(f, "queries: {complete} complete, {failed} failed for cause, {cancelled} cancelled")
+        write!(
+            f,
+            "queries: {complete} complete, {failed} failed for cause ({unknown} COMMIT_UNKNOWN), {cancelled} cancelled"
+        )
     }
 }

@@ -11,10 +11,10 @@ use holdfast_protocol::{
 use holdfast_scheduler::owner::{self, Action, AppendOutcome, Scheduler};
 use holdfast_scheduler::{Skew, Time};
 
+use super::commit::{self, Turn};
 use super::failure_detector::{FailureDetector, Findings};
 use super::{TICK, worker};
 use crate::measure::{self, Stopwatch};
-use crate::model::catalog::{Step, Try};
 use crate::model::ledger::{Append, Purpose};
 use crate::model::network::{Endpoint, Host};
 use crate::model::planner::{StageShape, Work};
@@ -49,7 +49,7 @@ pub enum Event {
     Listed(QueryIndex, Listing),
     Read(QueryIndex, Vec<(AttemptId, Option<Output>)>),
     SearchFailed(QueryIndex),
-    Commit(Try, Step),
+    Commit(Turn, commit::Event),
     Beat,
     /// One that is not `regular` was asked for by a peer with a notice.
     ReadPeers {
@@ -156,7 +156,7 @@ impl World {
             Event::Listed(query, listing) => scheduler.handle_listed(now, &query.id(), listing),
             Event::Read(query, reports) => scheduler.handle_read(now, &query.id(), reports),
             Event::SearchFailed(query) => scheduler.handle_search_failed(now, &query.id()),
-            Event::Commit(at, step) => self.take_commit_step(at, step),
+            Event::Commit(turn, event) => self.at_committer(turn, event),
             Event::Beat => self.beat(index),
             Event::ReadPeers { regular } => self.start_reading_peers(index, regular),
             Event::PeersRead(findings) => self.finish_reading_peers(index, now, findings),
@@ -214,8 +214,8 @@ impl World {
                 let delay = self.settings.planning.mul_f64(self.random.factor(0.5) / 10.0);
                 self.tell_coordinator(index, delay, Event::Planned { query, step, result });
             }
-            Action::Commit { query, epoch, in_doubt, .. } => {
-                self.take_commit_step(Try { from: index, query: QueryIndex::of(&query), epoch, in_doubt }, Step::Look);
+            Action::Commit { query, epoch, progress } => {
+                self.begin_commit(Turn { from: index, query: QueryIndex::of(&query), epoch }, progress);
             }
             Action::Ended { .. } => {}
         }

@@ -1,5 +1,6 @@
 //! The shells around the production state machines, doing in simulated time what the servers do in real time.
 
+pub mod commit;
 pub mod coordinator;
 mod failure_detector;
 mod fetch;

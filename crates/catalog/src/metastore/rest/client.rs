@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use holdfast_commit::{Answer, Unsettled};
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_retry::Backoff;
 use holdfast_tables::error::{Result, internal, unsupported};
@@ -48,21 +49,6 @@ pub struct Request {
     pub route: Vec<String>,
     pub query: Query<'static>,
     pub body: Option<Value>,
-}
-
-/// What was said to a [`Request`]. Only a look at the catalog can tell what became of it: it may have been sent twice.
-pub enum Answer {
-    /// Perhaps by a gateway.
-    Accepted(Bytes),
-    /// Another commit came first.
-    Overtaken,
-    Refused(QueryError),
-    /// Refused, but not in the catalog's words. Whoever said so may have passed the request on.
-    Barred(QueryError),
-    /// It was turned away for now.
-    Busy(QueryError),
-    /// The catalog failed at it, and may yet finish it.
-    Broke(QueryError),
 }
 
 struct Reply {
@@ -238,7 +224,7 @@ impl Client {
             let mut pauses = BACKOFF.pauses().take(RETRIES);
             loop {
                 let one_try = async {
-                    let reply = self.call(Method::GET, segments, query, None).await?;
+                    let reply = self.read(segments, query).await?;
                     let answer = decode(&reply)?;
                     self.check_absence(segments, &reply).await.map(|()| answer)
                 };
@@ -261,7 +247,7 @@ impl Client {
         let mut token = None::<String>;
         loop {
             let query = Vec::from_iter(token.as_deref().map(|token| ("pageToken", token)));
-            let listing = self.call(Method::GET, &segments[..3], &query, None).await?;
+            let listing = self.read(&segments[..3], &query).await?;
             // It has no such listing, or none for us.
             if matches!(listing.status.as_u16(), 400 | 403..=406 | 501)
                 || listing.body.is_empty() && listing.status.is_success()
@@ -279,16 +265,29 @@ impl Client {
         }
     }
 
-    /// One try. After an error, the request may have been carried out, or may yet be.
-    pub async fn change(&self, Request { method, route, query, body }: &Request) -> Result<Answer> {
+    /// Like [`Self::change`], for a request that may be repeated freely. Any answer but a success is an error.
+    pub async fn demand(&self, request: &Request) -> Result<Bytes> {
+        self.change(request).await?.map_err(|answer| match answer {
+            Answer::Refused(error) | Answer::Barred(error) | Answer::Busy(error) | Answer::Broke(error) => error,
+            _ => self.unavailable("another writer came first"),
+        })
+    }
+
+    /// Sends a request once, and returns the body of a success, or else how it was turned down. After an error, the
+    /// request may have been carried out, or may yet be.
+    pub async fn change(&self, Request { method, route, query, body }: &Request) -> Result<Result<Bytes, Answer>> {
         let (route, body) = (Vec::from_iter(route.iter().map(String::as_str)), body.as_ref().map(Value::to_string));
-        let reply = self.call(method.clone(), &route, query, body.map(Bytes::from)).await?;
+        let reply = match self.call(method.clone(), &route, query, body.map(Bytes::from)).await {
+            Ok(reply) => reply,
+            Err(Unsettled::NotSent(error)) => return Ok(Err(Answer::Busy(error))),
+            Err(Unsettled::InDoubt(error)) => return Err(error),
+        };
         let (status, error) = (reply.status, reply.own_error());
         let why = error.as_ref().and_then(|it| it.message.as_deref()).unwrap_or("it gave no reason");
         let message = format!("the Iceberg catalog {} answered {status}: {why:.500}", self.name);
         let with = |code| QueryError::new(code, message.clone());
-        Ok(match (status.as_u16(), error.as_ref().map(|it| it.kind.as_str())) {
-            (200..300, _) => Answer::Accepted(reply.body),
+        Ok(Err(match (status.as_u16(), error.as_ref().map(|it| it.kind.as_str())) {
+            (200..300, _) => return Ok(Ok(reply.body)),
             // The protocol has a 500 for it, but not every server.
             (400..500, Some(kind)) if kind.contains("StateUnknown") => {
                 Answer::Broke(with(ErrorCode::CatalogUnavailable))
@@ -303,11 +302,21 @@ impl Client {
             (400..=407 | 410..=499 | 501, Some(_)) => Answer::Refused(unsupported(message)),
             (500, Some(_)) => Answer::Broke(with(ErrorCode::CatalogUnavailable)),
             _ => return Err(self.unavailable(format!("it answered {status}"))),
-        })
+        }))
+    }
+
+    async fn read(&self, segments: &[&str], query: Query<'_>) -> Result<Reply> {
+        self.call(Method::GET, segments, query, None).await.map_err(Unsettled::into_error)
     }
 
     /// To a route below the warehouse's prefix.
-    async fn call(&self, method: Method, segments: &[&str], query: Query<'_>, json: Option<Bytes>) -> Result<Reply> {
+    async fn call(
+        &self,
+        method: Method,
+        segments: &[&str],
+        query: Query<'_>,
+        json: Option<Bytes>,
+    ) -> Result<Reply, Unsettled> {
         let prefix = self.routes().await?.prefix.iter().map(String::as_str);
         self.send(method, self.url(prefix.chain(segments.iter().copied()), query), json).await
     }
@@ -316,7 +325,8 @@ impl Client {
     async fn routes(&self) -> Result<&Routes> {
         let ask = async || {
             let query: Vec<_> = self.warehouse.iter().map(|warehouse| ("warehouse", warehouse.as_str())).collect();
-            let reply = self.send(Method::GET, self.url(["config"], &query), None).await?;
+            let reply =
+                self.send(Method::GET, self.url(["config"], &query), None).await.map_err(Unsettled::into_error)?;
             let found = if matches!(reply.status.as_u16(), 400 | 404) { None } else { self.decode(&reply)? };
             let Configuration { defaults, overrides, endpoints } =
                 found.ok_or_else(|| self.unavailable("it has no /v1/config for this warehouse"))?;
@@ -346,7 +356,7 @@ impl Client {
 
     /// The library would follow a 301 or a 302 with a GET, whatever the request was. Only the catalog's own server is
     /// told who we are.
-    async fn send(&self, method: Method, mut url: Url, json: Option<Bytes>) -> Result<Reply> {
+    async fn send(&self, method: Method, mut url: Url, json: Option<Bytes>) -> Result<Reply, Unsettled> {
         for _ in 0..=MOST_REDIRECTS {
             let mut request = self.http.request(method.clone(), url.clone());
             if self.asks_for_credentials {
@@ -359,7 +369,10 @@ impl Client {
             if url.origin() == self.base.origin() {
                 request = self.authenticator.sign(request).await.map_err(|it| self.failure(it.code, it.message))?;
             }
-            let response = self.http.execute(request).await.map_err(|error| self.unavailable(error))?;
+            let response = self.http.execute(request).await.map_err(|error| match error.is_connect() {
+                true => Unsettled::NotSent(self.unavailable(error)),
+                false => Unsettled::InDoubt(self.unavailable(error)),
+            })?;
             let status = response.status();
             if matches!(status.as_u16(), 401 | 403 | TOKEN_EXPIRED) {
                 self.authenticator.forget().await;
@@ -367,10 +380,13 @@ impl Client {
             let is_moved = matches!(status.as_u16(), 301 | 302 | 307 | 308) || (status == 303 && method == Method::GET);
             match response.headers().get(LOCATION).and_then(|to| url.join(to.to_str().ok()?).ok()) {
                 Some(to) if is_moved => url = to,
-                _ => return Ok(Reply { status, body: response.bytes().await.map_err(|it| self.unavailable(it))? }),
+                _ => {
+                    let body = response.bytes().await.map_err(|it| Unsettled::InDoubt(self.unavailable(it)))?;
+                    return Ok(Reply { status, body });
+                }
             }
         }
-        Err(self.unavailable("it redirects in a circle"))
+        Err(Unsettled::InDoubt(self.unavailable("it redirects in a circle")))
     }
 
     fn decode<T: DeserializeOwned>(&self, reply: &Reply) -> Result<Option<T>> {

@@ -4,6 +4,7 @@ mod auth;
 mod client;
 mod commit;
 mod place;
+mod search;
 mod vending;
 mod write;
 
@@ -11,6 +12,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
+use holdfast_commit::is_private;
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_store::Properties;
 use holdfast_tables::error::{Result, unsupported};
@@ -24,7 +26,6 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use self::auth::Authenticator;
 use self::client::Client;
-use self::place::is_private;
 use self::vending::{Access, StorageCredential, Vending};
 use super::aws::SigV4;
 use super::options::{Options, parse_url};
@@ -34,7 +35,8 @@ use crate::write::Writable;
 use crate::{CatalogUrl, DEFAULT_CATALOG, DEFAULT_SCHEMA, View};
 
 /// What the query of a catalog's URL may hold.
-const OPTIONS: [&str; 8] = [
+const OPTIONS: [&str; 10] = [
+    "id",
     "warehouse",
     "namespace",
     "nested-namespaces",
@@ -43,6 +45,7 @@ const OPTIONS: [&str; 8] = [
     "signing-name",
     "signing-region",
     "vended-credentials",
+    "allow-unsafe-ddl",
 ];
 /// In case a server ignores which parent it was asked about.
 const MOST_LEVELS: usize = 8;
@@ -76,6 +79,10 @@ struct Identifier {
 
 pub struct RestCatalog {
     client: Client,
+    /// The operator's name for the catalog, which is the same at all its addresses.
+    id: Option<String>,
+    /// Whether statements may run that the server is known to get wrong in a race.
+    allows_unsafe_ddl: bool,
     /// If set, it is the default schema, and its tables are the only ones.
     namespace: Option<Namespace>,
     /// Listing those takes a request for each namespace.
@@ -124,6 +131,10 @@ impl RestCatalog {
         let warehouse = options.get("warehouse").map(str::to_owned);
         Ok(Self {
             client: Client::new(&given.name, parse_url(base)?, warehouse, authenticator)?.asking_for_credentials(vends),
+            id: options.get("id").map(str::to_owned),
+            // Gives CREATE, DROP and RENAME on SeaweedFS. Off because that server can lose a table when one of them races
+            // another engine's request. Turn it on where one cluster is the only writer. See journal/rest-commit.md.
+            allows_unsafe_ddl: options.switch("allow-unsafe-ddl")?.unwrap_or(false),
             namespace: options.get("namespace").map(levels),
             // Lets tools that browse find nested namespaces. Neither gain nor cost was measured. Off because a listing
             // then asks once for each namespace, and they can be named without it. Turn it on if tables lie in such. It

@@ -1,40 +1,25 @@
 //! Tables and views by their exact place in a catalog, which may be a private one, and what the catalog has there.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
+use std::sync::OnceLock;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
+use holdfast_commit::{Place, is_private, private_mark};
 use holdfast_protocol::ErrorCode;
 use holdfast_tables::error::{Result, decoding};
-use itertools::Itertools;
+use serde::Deserialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
-use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use serde_json::value::RawValue;
-use serde_json::{Value, json};
 
-use super::client::Request;
-use super::{Identifier, LEVEL_SEPARATOR, MOST_LEVELS, RestCatalog};
-use crate::write::{Intent, Kind, will_pass};
+use super::{Identifier, LEVEL_SEPARATOR, RestCatalog};
+use crate::iceberg::TableMetadata;
+use crate::view::ViewMetadata;
+use crate::write::{Intent, Kind, Operation};
 
-/// With a statement's token after it, it marks a name that only this statement uses. SQL cannot reach such a name.
-const PRIVATE: &str = "holdfast_private_";
-const TOKEN_DIGITS: usize = 32;
 /// Version 1 may have none.
 const NO_UUID: &str = "00000000-0000-0000-0000-000000000000";
-const NAMESPACES_AT_ONCE: usize = 4;
 const LOADS_AT_ONCE: usize = 8;
-const SEARCH_PASSES: usize = 2;
-/// With those that prove nothing.
-const MOST_PASSES: usize = 4;
-/// At each of two names, before they are taken for two registrations of one table.
-const LOOKS_AT_TWINS: usize = 3;
-const MOST_LISTINGS: usize = 3;
-
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Place {
-    /// As a segment of a path.
-    pub namespace: String,
-    pub name: String,
-}
 
 /// A table or a view, of which so little is parsed that no feature of it can get in the way.
 pub struct Found {
@@ -44,32 +29,7 @@ pub struct Found {
     refs: HashMap<String, IgnoredAny>,
     metadata_file: String,
     metadata: Box<RawValue>,
-}
-
-#[expect(clippy::large_enum_variant, reason = "it is taken apart at once")]
-pub enum Search {
-    Found(Place, Found),
-    Gone,
-    /// It is in no part of the catalog that could be read, or cannot be told from a copy.
-    Incomplete,
-}
-
-/// What a pass has seen.
-#[derive(Default)]
-struct Seen {
-    /// The tables that have the UUID, of which nothing else shows that they are the one that is meant.
-    others: Vec<(Place, Found)>,
-    /// The UUID that each of the other names had when it was loaded.
-    strangers: Vec<(String, Place)>,
-}
-
-#[derive(Clone, Copy)]
-pub struct Sought<'a> {
-    pub uuid: &'a str,
-    /// Ends the search.
-    pub is_it: &'a (dyn Fn(&Found) -> bool + Sync),
-    /// A table that cannot be loaded just now is passed over.
-    pub is_last_try: bool,
+    table: OnceLock<Result<Box<TableMetadata>>>,
 }
 
 #[derive(Deserialize)]
@@ -88,26 +48,6 @@ struct Head {
     refs: Option<HashMap<String, IgnoredAny>>,
 }
 
-pub fn private_mark(token: &str) -> String {
-    format!("{PRIVATE}{token}")
-}
-
-/// Servers name a table's folder after it, so it starts with the name that people know.
-pub fn private_name(name: &str, token: &str) -> String {
-    let plain = name.chars().take(64).map(|it| if it.is_ascii_alphanumeric() { it } else { '_' });
-    format!("{}_{}", String::from_iter(plain), private_mark(token))
-}
-
-pub fn is_private(name: &str) -> bool {
-    let is_token = |rest: &str| rest.bytes().take_while(u8::is_ascii_hexdigit).count() >= TOKEN_DIGITS;
-    name.to_ascii_lowercase().split(PRIVATE).skip(1).any(is_token)
-}
-
-/// A name after `stem` that nobody has used yet.
-pub fn fresh(stem: &str) -> String {
-    format!("{stem}_{:016x}", rand::random::<u64>())
-}
-
 pub fn collection(kind: Kind) -> &'static str {
     if kind == Kind::Table { "tables" } else { "views" }
 }
@@ -116,27 +56,8 @@ pub fn levels_of(namespace: &str) -> Vec<&str> {
     namespace.split(LEVEL_SEPARATOR).collect()
 }
 
-impl Place {
-    pub fn named(&self, name: String) -> Self {
-        Self { namespace: self.namespace.clone(), name }
-    }
-
-    pub fn route(&self, kind: Kind) -> [&str; 4] {
-        ["namespaces", &self.namespace, collection(kind), &self.name]
-    }
-
-    pub fn rename(&self, kind: Kind, to: &Self) -> Request {
-        let identifier = |it: &Self| json!({"namespace": levels_of(&it.namespace), "name": it.name});
-        Request::post(&[collection(kind), "rename"], json!({"source": identifier(self), "destination": identifier(to)}))
-    }
-
-    pub fn delete(&self, kind: Kind, purges: bool) -> Request {
-        let query = match (kind, purges) {
-            (Kind::Table, true) => &[("purgeRequested", "true")][..],
-            _ => &[],
-        };
-        Request { query, ..Request::delete(&self.route(kind)) }
-    }
+pub fn route(kind: Kind, place: &Place) -> [&str; 4] {
+    ["namespaces", &place.namespace, collection(kind), &place.name]
 }
 
 impl Found {
@@ -151,6 +72,7 @@ impl Found {
             refs: refs.unwrap_or_default(),
             metadata_file,
             metadata,
+            table: OnceLock::new(),
         })
     }
 
@@ -163,8 +85,22 @@ impl Found {
         self.refs.contains_key(name)
     }
 
+    /// Whether it has the intent's tag, snapshot or token.
     pub fn has_receipt_of(&self, intent: &Intent) -> bool {
-        self.has_ref(&private_mark(&intent.token)) || self.parse().is_ok_and(|table| intent.is_in(&table))
+        match &intent.operation {
+            Operation::Write(write) if self.uuid.eq_ignore_ascii_case(&write.uuid) => {
+                self.has_ref(&private_mark(&intent.token)) || self.table().is_ok_and(|table| intent.is_in(table))
+            }
+            Operation::PutView { .. } => {
+                self.parse().is_ok_and(|view: ViewMetadata| view.has_version_by(&intent.token))
+            }
+            _ => false,
+        }
+    }
+
+    /// The whole of a table's metadata, which is parsed at the first call.
+    pub fn table(&self) -> Result<&TableMetadata> {
+        self.table.get_or_init(|| self.parse()).as_deref().map_err(Clone::clone)
     }
 
     /// It differs after each commit.
@@ -186,7 +122,7 @@ impl Found {
 
 impl RestCatalog {
     pub(super) async fn load_at(&self, kind: Kind, place: &Place) -> Result<Option<Found>> {
-        self.client.get_surely(&place.route(kind)).await?.map(Found::new).transpose()
+        self.client.get_surely(&route(kind, place)).await?.map(Found::new).transpose()
     }
 
     pub(super) async fn load_if_meant(&self, kind: Kind, place: &Place, uuid: &str) -> Result<Option<Found>> {
@@ -228,139 +164,8 @@ impl RestCatalog {
         Ok(None)
     }
 
-    /// A table that SQL can reach, and that has the same folder.
-    pub(super) async fn twin_of(&self, found: &Found) -> Result<Option<Place>> {
-        self.table_within(&found.location, |it| !is_private(&it.name)).await
-    }
-
-    /// Looks for a table in the whole catalog, and first beside where it was. That is done twice, as one pass can miss a
-    /// table that is being moved. What we may not read is passed over, and if `is_last_try`, any table that fails to load.
-    pub(super) async fn search(&self, uuid: &str, was_at: &Place, is_last_try: bool) -> Result<Search> {
-        self.search_for(Sought { uuid, is_it: &|_| true, is_last_try }, was_at).await
-    }
-
-    /// Like [`Self::search`]. A table that is registered a second time keeps its UUID, so one of which nothing else shows
-    /// that it is the one that is meant counts only if it is alone.
-    pub(super) async fn search_for(&self, sought: Sought<'_>, was_at: &Place) -> Result<Search> {
-        let (mut outcome, first) = self.search_in(sought, &was_at.namespace).await?;
-        if matches!(outcome, Search::Found(..)) {
-            return Ok(outcome);
-        }
-        let mut others = if self.has_seen_a_swap(&first).await { Vec::new() } else { first.others };
-        let (mut passes, mut in_vain) = (0, 0);
-        while passes < SEARCH_PASSES {
-            if passes + in_vain == MOST_PASSES {
-                return self.give_up_search(sought);
-            }
-            let namespaces = match self.namespaces(true).await {
-                Err(error) if error.code == ErrorCode::PermissionDenied => {
-                    outcome = Search::Incomplete;
-                    break;
-                }
-                namespaces => namespaces?,
-            };
-            if namespaces.iter().any(|levels| levels.len() >= MOST_LEVELS) {
-                outcome = Search::Incomplete;
-            }
-            let namespaces = Vec::from_iter(namespaces.iter().map(|levels| levels.join(LEVEL_SEPARATOR)));
-            let searches = Vec::from_iter(namespaces.iter().map(|it| self.search_in(sought, it)));
-            let (mut searches, mut seen) =
-                (stream::iter(searches).buffer_unordered(NAMESPACES_AT_ONCE), Seen::default());
-            while let Some((next, more)) = searches.try_next().await? {
-                match next {
-                    Search::Found(..) => return Ok(next),
-                    Search::Incomplete => outcome = next,
-                    Search::Gone => {}
-                }
-                seen.others.extend(more.others);
-                seen.strangers.extend(more.strangers);
-            }
-            if self.has_seen_a_swap(&seen).await {
-                in_vain += 1;
-                continue;
-            }
-            passes += 1;
-            if seen.others.len() >= others.len() {
-                others = seen.others;
-            }
-        }
-        Ok(match (others.pop(), others.is_empty()) {
-            (None, _) => outcome,
-            (Some((place, found)), true) => Search::Found(place, found),
-            (Some(_), false) => Search::Incomplete,
-        })
-    }
-
-    /// Tables that exchange names during a pass can hide one, but then another is seen twice. So is a table that is
-    /// registered twice, which stays under both names.
-    async fn has_seen_a_swap(&self, seen: &Seen) -> bool {
-        let strangers = seen.strangers.iter().map(|(uuid, place)| (uuid, place));
-        let public = strangers.filter(|(_, place)| !is_private(&place.namespace) && !is_private(&place.name));
-        let by_uuid = public.chain(seen.others.iter().map(|(place, found)| (&found.uuid, place))).into_group_map();
-        for (uuid, places) in &by_uuid {
-            let looks = if places.len() > 1 && *uuid != NO_UUID { LOOKS_AT_TWINS * places.len() } else { 0 };
-            for place in places.iter().cycle().take(looks) {
-                if !matches!(self.load_if_meant(Kind::Table, place, uuid).await, Ok(Some(_))) {
-                    return true;
-                }
-            }
-        }
-        false
-    }
-
-    fn give_up_search(&self, sought: Sought<'_>) -> Result<Search> {
-        sought
-            .is_last_try
-            .then_some(Search::Incomplete)
-            .ok_or_else(|| self.client.unavailable("its tables keep moving"))
-    }
-
-    /// If a table is gone by the time that it is loaded, the namespace is listed again, and only what is new to it is
-    /// loaded: a pass over all of a busy one would always lose another.
-    async fn search_in(&self, sought: Sought<'_>, namespace: &str) -> Result<(Search, Seen)> {
-        let (Sought { uuid, is_it, is_last_try }, mut seen) = (sought, Seen::default());
-        for _ in 0..MOST_LISTINGS {
-            let mut places = match self.places_in(Kind::Table, namespace).await {
-                Err(error) if error.code == ErrorCode::PermissionDenied => return Ok((Search::Incomplete, seen)),
-                places => BTreeSet::from_iter(places?),
-            };
-            seen.strangers.retain(|(_, place)| places.remove(place));
-            let loads = places.into_iter().map(|place| async move { (self.load_at(Kind::Table, &place).await, place) });
-            let mut loads = stream::iter(Vec::from_iter(loads)).buffer_unordered(LOADS_AT_ONCE);
-            let (mut outcome, mut has_moved) = (Search::Gone, false);
-            seen.others.clear();
-            while let Some((loaded, place)) = loads.next().await {
-                match loaded {
-                    Ok(Some(found)) if found.uuid.eq_ignore_ascii_case(uuid) => match is_it(&found) {
-                        true => return Ok((Search::Found(place, found), seen)),
-                        false => seen.others.push((place, found)),
-                    },
-                    Ok(Some(found)) => seen.strangers.push((found.uuid, place)),
-                    Ok(None) => has_moved = true,
-                    Err(error) if will_pass(&error) && !is_last_try => return Err(error),
-                    Err(_) => outcome = Search::Incomplete,
-                }
-            }
-            if !has_moved {
-                return Ok((outcome, seen));
-            }
-        }
-        Ok((self.give_up_search(sought)?, seen))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_a_name_with_a_token_is_private() {
-        let token = "0123456789abcdef".repeat(2);
-        for name in [private_name("Öl 1", &token), fresh(&private_mark(&token)), private_mark(&token).to_uppercase()] {
-            assert!(is_private(&name), "{name}");
-        }
-        for name in ["holdfast_private_", "holdfast_private_data", &format!("holdfast_{token}")] {
-            assert!(!is_private(name), "{name}");
-        }
+    /// A table that SQL can reach, and that has its files in this folder.
+    pub(super) async fn public_table_at(&self, location: &str) -> Result<Option<Place>> {
+        self.table_within(location, |it| !is_private(&it.name)).await
     }
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use holdfast_commit::{Place, is_private, private_name};
 use holdfast_protocol::{ErrorCode, Lock, QueryError};
 use holdfast_store::Properties;
 use holdfast_tables::error::{Result, decoding, unsupported};
@@ -11,11 +12,12 @@ use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
-use super::client::{Answer, Request};
-use super::commit::{Committer, locks, tidy};
-use super::place::{Place, Search, Sought, is_private, private_name};
+use super::client::Request;
+use super::commit::{self, locks, tidy};
+use super::place::route;
+use super::search::Sought;
 use super::vending::{Access, StorageCredential};
 use super::{Identifier, LoadedTable, Page, RestCatalog, is_plain};
 use crate::iceberg::TableMetadata;
@@ -59,7 +61,7 @@ impl RestCatalog {
     }
 
     pub(super) async fn relation_at(&self, place: &Place) -> Result<Option<Relation>> {
-        match self.client.get(&place.route(Kind::Table), &[]).await? {
+        match self.client.get(&route(Kind::Table, place), &[]).await? {
             Some(LoadedTable { metadata_location, metadata, .. }) => {
                 Ok(Some(Relation::Table(decoding(&metadata_location, || serde_json::from_str(metadata.get()))?)))
             }
@@ -69,14 +71,14 @@ impl RestCatalog {
 
     /// What has this name, if anything.
     pub(super) async fn kind_at(&self, place: &Place) -> Result<Option<Kind>> {
-        if self.client.get::<IgnoredAny>(&place.route(Kind::Table), &[]).await?.is_some() {
+        if self.client.get::<IgnoredAny>(&route(Kind::Table, place), &[]).await?.is_some() {
             return Ok(Some(Kind::Table));
         }
-        Ok(self.client.get_of_views::<IgnoredAny>(&place.route(Kind::View), &[]).await?.map(|_| Kind::View))
+        Ok(self.client.get_of_views::<IgnoredAny>(&route(Kind::View, place), &[]).await?.map(|_| Kind::View))
     }
 
     pub(super) async fn view_at(&self, place: &Place) -> Result<Option<ViewMetadata>> {
-        let loaded = self.client.get_of_views(&place.route(Kind::View), &[]).await?;
+        let loaded = self.client.get_of_views(&route(Kind::View, place), &[]).await?;
         Ok(loaded.map(|loaded: Loaded<ViewMetadata>| loaded.metadata))
     }
 
@@ -99,8 +101,8 @@ impl RestCatalog {
     /// Whether the write's new table has got a name, for a ledger that has been restored to before it had.
     pub(super) async fn was_created(
         &self,
+        intent: &Intent,
         write: &TableWrite,
-        home: &Place,
         storage: &Storage,
         is_last_try: bool,
     ) -> Result<bool> {
@@ -109,24 +111,50 @@ impl RestCatalog {
             Err(error) if !will_pass(&error) => return Ok(false),
             found => found?,
         };
-        Ok(self.load_if_meant(Kind::Table, home, &write.uuid).await?.is_some()
-            || matches!(self.search(&write.uuid, home, is_last_try).await?, Search::Found(at, _) if !is_private(&at.name)))
+        let (home, sought) = (self.home_of(intent)?, Sought { uuid: &write.uuid, intent, is_last_try });
+        Ok(self.load_if_meant(Kind::Table, &home, &write.uuid).await?.is_some()
+            || self.search(sought, &home).await?.is_some_and(|(place, _)| !is_private(&place.name)))
+    }
+
+    /// The catalog's id, which is its address unless the operator has given one.
+    pub(super) fn id(&self) -> String {
+        self.id.clone().unwrap_or_else(|| self.client.address())
+    }
+
+    /// What an intent keeps of the settings that decide which table a name means. An address may have a password.
+    fn digest(&self, id: &str) -> String {
+        format!("rest-{:016x}-{:016x}", xxh3_64(json!(self.namespace).to_string().as_bytes()), xxh3_64(id.as_bytes()))
+    }
+
+    /// Fails if the intent was made for another catalog of this name. A table may be registered in both.
+    pub(super) fn check_id(&self, intent: &Intent) -> Result<()> {
+        // The address counts too, so that an id can be added while writes run.
+        let own = [self.id(), self.client.address()].map(|id| self.digest(&id));
+        match intent.root.as_ref().is_none_or(|root| own.contains(root)) {
+            true => Ok(()),
+            false => Err(self.client.unavailable(
+                "the statement was accepted with another id, address or namespace for it; give every coordinator the same",
+            )),
+        }
+    }
+
+    /// The place that the intent changes, if it was made for this catalog.
+    pub(super) fn home_of(&self, intent: &Intent) -> Result<Place> {
+        self.check_id(intent)?;
+        self.place(&intent.schema, &intent.name)
     }
 
     async fn send_staging(&self, namespace: &str, request: Value) -> Result<Staged> {
-        match self.client.change(&Request::post(&["namespaces", namespace, "tables"], request)).await? {
-            Answer::Accepted(body) => serde_json::from_slice(&body)
-                .map_err(|_| self.client.unavailable("the metadata of a staged table is malformed")),
-            Answer::Overtaken => Err(self.client.unavailable("another writer came first")),
-            Answer::Refused(error) | Answer::Barred(error) | Answer::Busy(error) | Answer::Broke(error) => Err(error),
-        }
+        let body = self.client.demand(&Request::post(&["namespaces", namespace, "tables"], request)).await?;
+        serde_json::from_slice(&body)
+            .map_err(|_| self.client.unavailable("the metadata of a staged table is malformed"))
     }
 
     /// A table that is not committed yet cannot be loaded, so its credentials are had by staging its location again. That
     /// is done under a private name, as another table may have taken its own.
     pub(super) async fn access_for_writing(&self, schema: &str, name: &str, encoded_location: &str) -> Result<Access> {
         let (place, location) = (self.place(schema, name)?, percent_decode_str(encoded_location).decode_utf8_lossy());
-        let table = match self.client.get::<Staged>(&place.route(Kind::Table), &[]).await? {
+        let table = match self.client.get::<Staged>(&route(Kind::Table, &place), &[]).await? {
             Some(loaded) if loaded.metadata.location() == location => loaded,
             _ => {
                 let any =
@@ -157,7 +185,7 @@ impl Writable for RestCatalog {
 
     async fn hidden_view(&self, schema: &str, name: &str) -> Result<Option<Relation>> {
         let Some(place) = self.place_of(schema, name) else { return Ok(None) };
-        let loaded = self.client.get_view_surely(&place.route(Kind::View)).await?;
+        let loaded = self.client.get_view_surely(&route(Kind::View, &place)).await?;
         Ok(loaded.map(|loaded: Loaded<ViewMetadata>| Relation::View(loaded.metadata.into())))
     }
 
@@ -169,11 +197,22 @@ impl Writable for RestCatalog {
     async fn try_name(&self, schema: &str, name: &str) -> Result<()> {
         let place = self.place(schema, name)?;
         if self.client.seaweed_bucket().await?.is_some()
-            && self.client.finds_malformed(&place.route(Kind::Table)).await?
+            && self.client.finds_malformed(&route(Kind::Table, &place)).await?
         {
             return Err(unsupported(format!("this catalog can have no table or view '{name}'")));
         }
         Ok(())
+    }
+
+    async fn check_safe_to_rename_or_drop(&self) -> Result<()> {
+        if self.allows_unsafe_ddl || self.client.seaweed_bucket().await?.is_none() {
+            return Ok(());
+        }
+        Err(unsupported(format!(
+            "the catalog {} answers like SeaweedFS, which can lose a table when a CREATE, DROP or RENAME races another \
+             request; to run them anyway, add allow-unsafe-ddl=true to its URL",
+            self.client.name()
+        )))
     }
 
     fn check_replaceable(&self, view: &ViewMetadata, name: &str) -> Result<()> {
@@ -206,15 +245,15 @@ impl Writable for RestCatalog {
     }
 
     fn root(&self) -> Option<String> {
-        Some(self.digests())
+        Some(self.digest(&self.id()))
     }
 
     async fn commit(&self, commit: &Commit<'_>, storage: &Storage) -> Result<Settled, Unsettled> {
-        Committer::new(self, storage, commit).map_err(Unsettled::InDoubt)?.run().await
+        commit::run(self, storage, commit).await
     }
 
     async fn whereabouts(&self, intent: &Intent, write: &TableWrite, storage: &Storage) -> Result<Whereabouts> {
-        let home = self.place(&intent.schema, &intent.name)?;
+        let Ok(home) = self.home_of(intent) else { return Ok(Whereabouts::Unknown) };
         if let Some(found) = self.load_if_meant(Kind::Table, &home, &write.uuid).await? {
             return found.parse().map(Whereabouts::Here);
         }
@@ -222,20 +261,26 @@ impl Writable for RestCatalog {
         if !may_name_files && matches!(write.base, Base::New(_)) {
             return Ok(Whereabouts::Nowhere);
         }
-        let sought = Sought { uuid: &write.uuid, is_it: &|found| found.has_receipt_of(intent), is_last_try: true };
-        Ok(match self.search_for(sought, &home).await? {
-            Search::Found(_, found) => Whereabouts::Here(found.parse()?),
+        let sought = Sought { uuid: &write.uuid, intent, is_last_try: true };
+        Ok(match self.search(sought, &home).await? {
+            Some((_, found)) => Whereabouts::Here(found.parse()?),
             _ if may_name_files => Whereabouts::Unknown,
             _ => Whereabouts::Nowhere,
         })
     }
 
     async fn has_made(&self, intent: &Intent, write: &TableWrite, storage: &Storage) -> Result<bool> {
+        let home = self.home_of(intent)?;
         if matches!(write.base, Base::New(_)) {
-            return self.was_created(write, &self.place(&intent.schema, &intent.name)?, storage, true).await;
+            return self.was_created(intent, write, storage, false).await;
         }
-        let Whereabouts::Here(table) = self.whereabouts(intent, write, storage).await? else { return Ok(false) };
-        Ok(intent.is_in(&table) || !write.named_in(storage, &table, intent.snapshot_id()).await?.is_empty())
+        let found = match self.load_if_meant(Kind::Table, &home, &write.uuid).await? {
+            None => self.search(Sought { uuid: &write.uuid, intent, is_last_try: false }, &home).await?.map(|it| it.1),
+            found => found,
+        };
+        let Some(found) = found else { return Ok(false) };
+        Ok(found.has_receipt_of(intent)
+            || !write.named_in(storage, found.table()?, intent.snapshot_id()).await?.is_empty())
     }
 
     async fn tidy(&self, intent: &Intent, is_applied: bool, note: &[u8]) -> Result<()> {

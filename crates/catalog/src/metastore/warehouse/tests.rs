@@ -69,7 +69,8 @@ async fn commit_until_settled(catalog: &Catalog, intent: &Intent, in_doubt: bool
     let query = "q".parse().unwrap();
     let commit = Commit {
         query: &query,
-        was_taken_over: false,
+        may_be_restored: false,
+        lasted: Default::default(),
         intent,
         files: Ok(Arc::new([])),
         in_doubt,
@@ -199,7 +200,8 @@ async fn another_warehouse_of_the_same_name_gives_no_verdict_on_a_commit_in_doub
     let (intent, query) = (run(&catalog, "a", Request::Insert).await, "q".parse().unwrap());
     let at = |is_overdue| Commit {
         query: &query,
-        was_taken_over: false,
+        may_be_restored: false,
+        lasted: Default::default(),
         intent: &intent,
         files: Ok(Arc::new([])),
         in_doubt: true,
@@ -332,7 +334,8 @@ async fn nothing_beneath_a_warehouses_mount_counts_as_written() {
     unlucky.metastore.writable().unwrap().remember_in("local", Arc::new(ledger));
     let first_try = Commit {
         query: &query,
-        was_taken_over: false,
+        may_be_restored: false,
+        lasted: Default::default(),
         intent: &intent,
         files: Ok(Arc::new([])),
         in_doubt: false,

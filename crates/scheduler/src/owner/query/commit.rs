@@ -3,7 +3,8 @@
 //! Its last stage writes files, and its pages describe them. Nobody reads those pages. Once every task has a winner, the
 //! owner *prepares* the write: it puts the winners in the log. That record and a cancel race for one position, so
 //! exactly one of them counts. After it, every owner offers the catalog the same files, under the same token, until the
-//! catalog's answer is certain, and that answer alone ends the query.
+//! catalog's answer is certain, and that answer alone ends the query. If none comes for `stall_timeout`, the write fails:
+//! with `COMMIT_UNKNOWN` if any try may have reached the catalog.
 
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use holdfast_retry::Backoff;
 use serde::{Deserialize, Serialize};
 
 use super::{Phase, Query};
-use crate::owner::{Action, CommitOutcome, Shared};
+use crate::owner::{Action, CommitOutcome, CommitProgress, Shared};
 use crate::{Event, Sabotage, Time};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
@@ -27,7 +28,7 @@ const HUNG_FACTOR: u32 = 20;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Tries {
     lasted: Duration,
-    /// The pauses after tries that found the catalog or the store down. A slow ledger or a paused owner adds nothing.
+    /// The pauses after tries that the catalog or the store left without a verdict. A slow ledger or a paused owner adds nothing.
     put_off_for: Duration,
     /// An earlier try, of this owner or another, may have reached the catalog, or may yet.
     in_doubt: bool,
@@ -123,9 +124,11 @@ impl Query {
         if self.writer.is_written(commit.recorded_at) {
             commit.turn = Turn::Trying { since: shared.now };
             let (query, epoch) = (self.orders.query().clone(), self.orders.epoch());
-            let is_overdue = commit.tries(shared.now).lasted >= shared.settings.stall_timeout;
+            let (in_doubt, lasted) = (commit.tries.in_doubt, commit.tries(shared.now).lasted);
+            let is_overdue = lasted >= shared.settings.stall_timeout;
             let is_last_to_try = commit.has_failed && self.round.is_over(shared, shared.now - commit.since);
-            shared.act(Action::Commit { query, epoch, in_doubt: commit.tries.in_doubt, is_overdue, is_last_to_try });
+            let progress = CommitProgress { in_doubt, lasted, is_overdue, is_last_to_try };
+            shared.act(Action::Commit { query, epoch, progress });
         }
     }
 
@@ -140,23 +143,25 @@ impl Query {
         let is_awaited = |it: &&mut Commit| matches!(it.turn, Turn::Trying { .. }) && self.phase == Phase::Committing;
         let Some(commit) = self.commit.as_mut().filter(is_awaited) else { return };
         let pause = ((shared.now - commit.since) / 2).clamp(FIRST_PAUSE, LONGEST_PAUSE);
+        let has_waited_enough = commit.tries.put_off_for >= shared.settings.stall_timeout;
+        commit.tries.in_doubt |= matches!(outcome, CommitOutcome::Unknown(_));
         let (result, withdrawn) = match outcome {
             CommitOutcome::Settled { result, withdrawn } => (result, withdrawn),
-            CommitOutcome::NotSent(error)
-                if !commit.tries.in_doubt && commit.tries.put_off_for >= shared.settings.stall_timeout =>
-            {
-                (Err(error), true)
-            }
-            CommitOutcome::Unknown if Sabotage::Doubt.is_on(shared.settings.sabotage) => {
+            CommitOutcome::NotSent(error) if has_waited_enough && !commit.tries.in_doubt => (Err(error), true),
+            CommitOutcome::Unknown(_) if Sabotage::Doubt.is_on(shared.settings.sabotage) => {
                 (Err(QueryError::new(ErrorCode::CommitConflict, "the catalog did not answer")), true)
             }
-            CommitOutcome::NotSent(_) | CommitOutcome::Unknown => {
+            CommitOutcome::NotSent(error) | CommitOutcome::Unknown(error)
+                if has_waited_enough && error.code != ErrorCode::LedgerUnavailable =>
+            {
+                let message = format!("it cannot be told whether the write took effect: {}", error.message);
+                (Err(QueryError::new(ErrorCode::CommitUnknown, message)), false)
+            }
+            CommitOutcome::NotSent(error) | CommitOutcome::Unknown(error) => {
                 shared.counters.count(Event::CommitRepeated);
-                let is_ledgers_fault =
-                    matches!(&outcome, CommitOutcome::NotSent(it) if it.code == ErrorCode::LedgerUnavailable);
+                let is_ledgers_fault = error.code == ErrorCode::LedgerUnavailable;
                 let is_offered = !is_ledgers_fault && patience.is_some_and(|it| shared.now - commit.since >= it);
-                commit.tries.in_doubt |= outcome == CommitOutcome::Unknown;
-                if !is_ledgers_fault && outcome != CommitOutcome::Unknown {
+                if !is_ledgers_fault {
                     commit.tries.put_off_for += pause;
                 }
                 let offer = OFFER.ceiling(commit.offers);

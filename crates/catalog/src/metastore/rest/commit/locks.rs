@@ -1,7 +1,7 @@
 //! Which statements must not overlap.
 //!
 //! A rename leaves no receipt. If its answer is lost, only where its table is can tell what became of it, so nothing
-//! else may move that until then.
+//! else may move that until then. Nor does the drop of a schema, so no other statement creates or drops that meanwhile.
 //!
 //! SeaweedFS needs more, since it looks and then acts with no lock of its own. It renames by copying an entry and then
 //! clearing the source. Two renames to one name lose a table. One that meets any other change to its source leaves two
@@ -17,7 +17,7 @@ use crate::write::{Base, Intent, Operation};
 
 pub async fn needed(catalog: &RestCatalog, intent: &Intent) -> Result<Vec<Lock>> {
     let bucket = catalog.client.seaweed_bucket().await?;
-    let (is_seaweed, server) = (bucket.is_some(), bucket.unwrap_or_else(|| catalog.client.address()));
+    let (is_seaweed, server) = (bucket.is_some(), bucket.unwrap_or_else(|| catalog.id()));
     let lock = |name: Option<(&str, &str)>, group: &str| {
         let place = name.map(|(schema, name)| catalog.place(schema, name).ok());
         Lock { name: xxh3_64(json!([server, place]).to_string().as_bytes()), group: xxh3_64(group.as_bytes()) }
@@ -30,6 +30,7 @@ pub async fn needed(catalog: &RestCatalog, intent: &Intent) -> Result<Vec<Lock>>
             vec![alone, lock(Some((to_schema, to_name)), &intent.token)]
         }
         Operation::Drop(_) if !is_seaweed => vec![lock(home, "drops")],
+        Operation::CreateSchema | Operation::DropSchema if !is_seaweed => vec![alone],
         _ if !is_seaweed => Vec::new(),
         Operation::Nothing => Vec::new(),
         Operation::Write(write) if !matches!(write.base, Base::New(_)) => vec![lock(home, "commits")],

@@ -2,19 +2,17 @@
 //!
 //! Each request here names a private name or a private tag, so it may be sent by anybody, and arrive at any time.
 
+use holdfast_commit::{Note, Place, private_mark};
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_tables::error::Result;
-use serde_json::{Value, json};
-use xxhash_rust::xxh3::xxh3_128;
 
 use super::super::RestCatalog;
-use super::super::client::{Answer, Request};
-use super::super::place::{Found, Place, Search, private_mark};
-use super::{Note, TOKEN, kind_of};
+use super::super::client::Request;
+use super::super::place::Found;
+use super::super::search::Sought;
+use super::{kind_of, requests};
 use crate::write::{Base, Identity, Intent, Kind, Operation, Settled, Verdict};
 
-/// The one name in a private namespace.
-pub(super) const HELD: &str = "held";
 const TRIES: usize = 3;
 
 pub(super) struct Tidier<'a> {
@@ -23,15 +21,11 @@ pub(super) struct Tidier<'a> {
     pub settled: &'a Settled,
 }
 
-pub(super) fn is_needed(intent: &Intent) -> bool {
-    matches!(
-        intent.operation,
-        Operation::Write(_) | Operation::PutView { replaces: false, .. } | Operation::Drop(_) | Operation::DropSchema
-    )
-}
-
 fn makes_private_names(intent: &Intent) -> bool {
-    is_needed(intent) && !matches!(&intent.operation, Operation::Write(write) if !matches!(write.base, Base::New(_)))
+    match &intent.operation {
+        Operation::Write(write) => matches!(write.base, Base::New(_)),
+        operation => matches!(operation, Operation::PutView { replaces: false, .. } | Operation::Drop(_)),
+    }
 }
 
 /// For a statement that has ended. A late request may have made a private name again.
@@ -42,21 +36,6 @@ pub async fn sweep(catalog: &RestCatalog, intent: &Intent, is_applied: bool, not
         true => Tidier { catalog, intent, settled: &settled }.run(holding.as_ref(), true).await,
         false => Ok(()),
     }
-}
-
-/// Where to put a relation that a `DROP` took by mistake: under its name, unless that has been taken again.
-pub(super) async fn return_address(catalog: &RestCatalog, intent: &Intent, home: &Place) -> Result<Place> {
-    if catalog.kind_at(home).await?.is_none() {
-        return Ok(home.clone());
-    }
-    let name = format!("{}_{}", home.name, &intent.token[..8]);
-    tracing::warn!(target = %intent, name, "a relation was moved by mistake, and has lost its name meanwhile");
-    Ok(home.named(name))
-}
-
-/// The private namespace in which the statements that drop a schema learn of each other.
-pub(super) fn notice_of(namespace: &str) -> String {
-    private_mark(&format!("{:032x}", xxh3_128(namespace.as_bytes())))
 }
 
 /// All that the statement's requests have made, as far as we may list them.
@@ -70,7 +49,7 @@ pub(super) async fn private_places(catalog: &RestCatalog, intent: &Intent, home:
             namespaces => namespaces?,
         };
         let own = namespaces.into_iter().filter_map(|it| it.into_iter().next()).filter(|it| it.starts_with(&mark));
-        places.extend(own.map(|namespace| Place { namespace, name: HELD.to_owned() }));
+        places.extend(own.map(Place::held_in));
     }
     Ok(places)
 }
@@ -103,14 +82,6 @@ impl Tidier<'_> {
                     self.empty(relation, &place, &home).await?;
                 }
             }
-            Operation::DropSchema => {
-                let notice = notice_of(&home.namespace);
-                // A server that keeps no properties gives none.
-                let is_ours = |it: Value| it[TOKEN].as_str().is_none_or(|token| token == self.intent.token);
-                if self.catalog.properties_of(&notice).await?.is_some_and(is_ours) {
-                    self.ask(Request::delete(&["namespaces", &notice])).await?;
-                }
-            }
             Operation::Write(write) if !makes_private_names(self.intent) => {
                 if let Some(place) = holding {
                     self.remove_tag(&write.uuid, place).await?;
@@ -139,21 +110,23 @@ impl Tidier<'_> {
             {
                 // A rename that met another engine's change may have left the table a second name.
                 if found.is_a_folder()
-                    && let Some(twin) = self.catalog.twin_of(&found).await?
+                    && let Some(twin) = self.catalog.public_table_at(&found.location).await?
                 {
                     tracing::warn!(target = %self.intent, twin.name, "a dropped table stays hidden, as another has its files");
                     return Ok(());
                 }
-                self.ask(place.delete(dropped.kind, true)).await?;
+                self.ask(requests::drop(dropped.kind, place, true)).await?;
             }
             Some(_) => {
-                let to = return_address(self.catalog, self.intent, home).await?;
-                self.ask(place.rename(dropped.kind, &to)).await?;
+                let is_taken = self.catalog.kind_at(home).await?.is_some();
+                let to = if is_taken { home.fallback(&self.intent.token) } else { home.clone() };
+                tracing::warn!(target = %self.intent, to.name, "a relation that a drop had moved is put back");
+                self.ask(requests::rename(dropped.kind, place, &to)).await?;
             }
             None => {}
         }
         if place.namespace != home.namespace && self.catalog.properties_of(&place.namespace).await?.is_some() {
-            self.ask(Request::delete(&["namespaces", &place.namespace])).await?;
+            self.ask(requests::drop_namespace(&place.namespace)).await?;
         }
         Ok(())
     }
@@ -162,18 +135,21 @@ impl Tidier<'_> {
     async fn remove_copy(&self, place: &Place, home: &Place) -> Result<()> {
         let (kind, is_applied) = (kind_of(&self.intent.operation), self.settled.verdict == Verdict::Applied);
         match self.catalog.load_at(kind, place).await? {
-            Some(found) if found.is_a_folder() && (is_applied || self.catalog.twin_of(&found).await?.is_some()) => {
+            Some(found)
+                if found.is_a_folder()
+                    && (is_applied || self.catalog.public_table_at(&found.location).await?.is_some()) =>
+            {
                 tracing::warn!(place.name, "a copy stays hidden, as it cannot be dropped without its original");
                 Ok(())
             }
             Some(found)
                 if !is_applied
                     && !self.is_at(home, &found).await?
-                    && self.ask(place.delete(kind, true)).await.is_ok() =>
+                    && self.ask(requests::drop(kind, place, true)).await.is_ok() =>
             {
                 Ok(())
             }
-            Some(_) => self.ask(place.delete(kind, false)).await,
+            Some(_) => self.ask(requests::drop(kind, place, false)).await,
             None => Ok(()),
         }
     }
@@ -188,31 +164,22 @@ impl Tidier<'_> {
 
     async fn remove_tag(&self, uuid: &str, place: &Place) -> Result<()> {
         let tag = private_mark(&self.intent.token);
-        let removal = |place: &Place| {
-            let requirements = json!([{"type": "assert-table-uuid", "uuid": uuid}]);
-            let updates = json!([{"action": "remove-snapshot-ref", "ref-name": tag}]);
-            Request::post(&place.route(Kind::Table), json!({"requirements": requirements, "updates": updates}))
-        };
-        if let Ok(Answer::Accepted(body)) = self.catalog.client.change(&removal(place)).await
+        if let Ok(body) = self.catalog.client.demand(&requests::remove_tag(place, uuid, &tag)).await
             && Found::in_answer(&body).is_some_and(|found| !found.has_ref(&tag))
         {
             return Ok(());
         }
         let found = match self.catalog.load_if_meant(Kind::Table, place, uuid).await? {
-            Some(found) => Search::Found(place.clone(), found),
-            None => self.catalog.search(uuid, place, false).await?,
+            Some(found) => Some((place.clone(), found)),
+            None => self.catalog.search(Sought { uuid, intent: self.intent, is_last_try: false }, place).await?,
         };
         match found {
-            Search::Found(place, found) if found.has_ref(&tag) => self.ask(removal(&place)).await,
+            Some((place, found)) if found.has_ref(&tag) => self.ask(requests::remove_tag(&place, uuid, &tag)).await,
             _ => Ok(()),
         }
     }
 
     async fn ask(&self, request: Request) -> Result<()> {
-        match self.catalog.client.change(&request).await? {
-            Answer::Accepted(_) => Ok(()),
-            Answer::Overtaken => Err(self.catalog.client.unavailable("another writer came first")),
-            Answer::Refused(error) | Answer::Barred(error) | Answer::Busy(error) | Answer::Broke(error) => Err(error),
-        }
+        self.catalog.client.demand(&request).await.map(drop)
     }
 }

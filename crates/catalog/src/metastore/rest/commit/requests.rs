@@ -1,0 +1,112 @@
+//! The requests that change a catalog, as the REST protocol spells them.
+
+use holdfast_commit::Place;
+use iceberg::spec::MAIN_BRANCH;
+use serde_json::{Value, json};
+
+use super::super::client::Request;
+use super::super::place::{collection, levels_of, route};
+use super::{RENAMED_BY, TOKEN};
+use crate::iceberg::{LAST_ADDED, TableMetadata};
+use crate::view::{COMMENT, OWNER, ViewMetadata};
+use crate::write::{Base, Kind};
+
+/// Applies the updates if the table is still as `table` shows it.
+pub fn commit(place: &Place, table: &TableMetadata, base: &Base, updates: &[Value]) -> Request {
+    let mut requirements = vec![
+        json!({"type": "assert-table-uuid", "uuid": table.uuid()}),
+        json!({"type": "assert-ref-snapshot-id", "ref": MAIN_BRANCH, "snapshot-id": table.current_snapshot_id()}),
+        json!({"type": "assert-current-schema-id", "current-schema-id": table.current_schema_id()}),
+    ];
+    if base.replacement().is_some() {
+        requirements.extend([
+            json!({"type": "assert-last-assigned-field-id", "last-assigned-field-id": table.last_column_id()}),
+            json!({"type": "assert-last-assigned-partition-id", "last-assigned-partition-id": table.last_partition_id()}),
+            json!({"type": "assert-default-spec-id", "default-spec-id": table.default_partition_spec_id()}),
+        ]);
+    }
+    Request::post(&route(Kind::Table, place), json!({"requirements": requirements, "updates": updates}))
+}
+
+/// The update that puts a tag on a snapshot.
+pub fn tag(name: &str, snapshot_id: i64) -> Value {
+    json!({"action": "set-snapshot-ref", "ref-name": name, "type": "tag", "snapshot-id": snapshot_id})
+}
+
+pub fn remove_tag(place: &Place, uuid: &str, name: &str) -> Request {
+    update(Kind::Table, place, uuid, json!([{"action": "remove-snapshot-ref", "ref-name": name}]))
+}
+
+/// Creates the staged table, with the updates that add its first snapshot.
+pub fn create_table(place: &Place, staged: &TableMetadata, updates: &[Value]) -> Request {
+    let mut all = vec![
+        json!({"action": "assign-uuid", "uuid": staged.uuid()}),
+        json!({"action": "upgrade-format-version", "format-version": staged.format_version() as u8}),
+        json!({"action": "add-schema", "schema": staged.current_schema(), "last-column-id": staged.last_column_id()}),
+        json!({"action": "set-current-schema", "schema-id": LAST_ADDED}),
+        json!({"action": "add-spec", "spec": staged.default_partition_spec()}),
+        json!({"action": "set-default-spec", "spec-id": LAST_ADDED}),
+        json!({"action": "add-sort-order", "sort-order": staged.default_sort_order()}),
+        json!({"action": "set-default-sort-order", "sort-order-id": LAST_ADDED}),
+        json!({"action": "set-location", "location": staged.location()}),
+        json!({"action": "set-properties", "updates": staged.properties()}),
+    ];
+    all.extend_from_slice(updates);
+    Request::post(&route(Kind::Table, place), json!({"requirements": [{"type": "assert-create"}], "updates": all}))
+}
+
+pub fn create_view(place: &Place, ViewMetadata { schemas, versions, properties, .. }: &ViewMetadata) -> Request {
+    let view = json!({"name": place.name, "schema": schemas[0], "view-version": versions[0], "properties": properties});
+    Request::post(&["namespaces", &place.namespace, "views"], view)
+}
+
+pub fn replace_view(place: &Place, view: &ViewMetadata, old: &ViewMetadata) -> Request {
+    let (schema, mut version) = (&view.schemas[0], view.versions[0].clone());
+    // Apache's server does not count a schema that it has already as the last one added.
+    let known = old.schemas.iter().find(|known| known.as_struct() == schema.as_struct());
+    version.schema_id = known.map_or(LAST_ADDED, |known| known.schema_id());
+    let removals = Vec::from_iter([OWNER, COMMENT].into_iter().filter(|it| !view.properties.contains_key(*it)));
+    let updates = json!([
+        {"action": "add-schema", "schema": schema, "last-column-id": schema.highest_field_id()},
+        {"action": "add-view-version", "view-version": version},
+        {"action": "set-current-view-version", "view-version-id": LAST_ADDED},
+        {"action": "remove-properties", "removals": removals},
+        {"action": "set-properties", "updates": view.properties},
+    ]);
+    update(Kind::View, place, &view.view_uuid, updates)
+}
+
+pub fn sign(kind: Kind, place: &Place, uuid: &str, signature: &str) -> Request {
+    update(kind, place, uuid, json!([{"action": "set-properties", "updates": {RENAMED_BY: signature}}]))
+}
+
+/// Applies the updates if the relation has this UUID.
+fn update(kind: Kind, place: &Place, uuid: &str, updates: Value) -> Request {
+    let requirements = json!([{"type": format!("assert-{kind}-uuid"), "uuid": uuid}]);
+    Request::post(&route(kind, place), json!({"requirements": requirements, "updates": updates}))
+}
+
+pub fn rename(kind: Kind, from: &Place, to: &Place) -> Request {
+    let identifier = |it: &Place| json!({"namespace": levels_of(&it.namespace), "name": it.name});
+    Request::post(&[collection(kind), "rename"], json!({"source": identifier(from), "destination": identifier(to)}))
+}
+
+pub fn drop(kind: Kind, place: &Place, purges: bool) -> Request {
+    let query = match (kind, purges) {
+        (Kind::Table, true) => &[("purgeRequested", "true")][..],
+        _ => &[],
+    };
+    Request { query, ..Request::delete(&route(kind, place)) }
+}
+
+pub fn create_namespace(name: &str, token: &str) -> Request {
+    Request::post(&["namespaces"], json!({"namespace": levels_of(name), "properties": {TOKEN: token}}))
+}
+
+pub fn mark_namespace(name: &str, token: &str) -> Request {
+    Request::post(&["namespaces", name, "properties"], json!({"updates": {TOKEN: token}, "removals": []}))
+}
+
+pub fn drop_namespace(name: &str) -> Request {
+    Request::delete(&["namespaces", name])
+}

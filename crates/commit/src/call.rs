@@ -1,0 +1,136 @@
+//! All that the machine asks of the catalog, the storage and the ledger, and all that it is told.
+
+use holdfast_protocol::QueryError;
+
+use crate::{History, Kind, Note, Place};
+
+/// One piece of I/O. Each variant names the [`Reply`] that it gets if it succeeds, unless that is [`Reply::Done`].
+///
+/// The *current* relation is the latest that was found by `Load` or `Search`, or came with [`Answer::Confirmed`].
+#[derive(Clone, Debug)]
+pub enum Call {
+    /// Loads a table or a view: `Relation`.
+    Load(Kind, Place),
+    /// Looks for a table under any name, and first beside this place: `Relation`. Of several with the UUID, only one
+    /// with the statement's receipt counts. To find none proves nothing, as a search is not atomic.
+    Search { uuid: String, near: Place },
+    /// Asks what has a name: `Kind`.
+    KindAt(Place),
+    /// Loads a namespace: `Namespace`.
+    LoadNamespace(String),
+    /// Lists the private names that have the statement's token: `Places`.
+    ListPrivate,
+    /// Fails with `SCHEMA_NOT_EMPTY` unless the statement's schema can be dropped without loss.
+    CheckEmpty,
+    /// Reads the current table's snapshots: `History`.
+    ReadHistory,
+    /// Asks whether the current table's manifests name a file of the write: `Flag`.
+    FindFiles,
+    /// Asks whether the statement's new relation has a name that SQL can reach: `Flag`.
+    FindCreated,
+    /// Asks whether a table that SQL can reach has its files at this location: `Flag`.
+    FindTableAt(String),
+    /// Asks whether the current table's manifest list is missing from the disk that has its metadata: `Flag`.
+    IsOnAnotherDisk,
+    /// Validates the write against the current table, or the staged one, and writes the manifests for the next request.
+    Build(Content),
+    /// Sends a request one time: `Answer`. After an error it may have been carried out, or may yet be.
+    Send(Request),
+    /// Removes the statement's receipts and private names. Without `has_strays`, only the note's holding has any.
+    Tidy { note: Box<Note>, has_strays: bool },
+    /// Fails unless the query, as the ledger has it now, still waits for this coordinator's commit.
+    CheckOwner,
+    /// Appends the note to the query's log, which only its owner can. After an error it may yet get there.
+    Record(Box<Note>),
+    /// Asks whether a denial may be meant for this coordinator alone, as when it has a stale key: `Flag`.
+    IsDenialLocal,
+    /// Waits for a moment, and for longer each time.
+    Pause,
+}
+
+/// What a snapshot adds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Content {
+    /// The write's files, with its receipt.
+    Rows,
+    /// Nothing. It only moves `main`.
+    Empty,
+}
+
+#[derive(Debug)]
+pub enum Reply {
+    Done,
+    Flag(bool),
+    Relation(Option<Relation>),
+    Kind(Option<Kind>),
+    Namespace(Option<Namespace>),
+    Places(Vec<Place>),
+    History(History),
+    Answer(Answer),
+}
+
+/// A request that changes the catalog.
+#[derive(Clone, Debug)]
+pub enum Request {
+    /// Commits the snapshot that was built last, if the table's UUID and `main` are still those that it was built on.
+    Commit(Place),
+    /// Creates the statement's table or view, if the name is free.
+    Create(Place),
+    /// Renames whatever has the name `from`, if `to` is free.
+    Rename { kind: Kind, from: Place, to: Place },
+    /// Sets [`Relation::signature`], if the relation has this UUID.
+    Sign { kind: Kind, place: Place, uuid: String, signature: String },
+    /// Makes the statement's version of a view the current one, if the view has the UUID that the statement means.
+    ReplaceView(Place),
+    /// Creates a namespace that has the statement's token as a property.
+    CreateNamespace(String),
+    /// Gives a namespace the statement's token as a property.
+    MarkNamespace(String),
+    /// Drops a namespace, if it is empty.
+    DropNamespace(String),
+}
+
+/// What was said to a request. A gateway may have sent it twice, so even a refusal is held against a look at the catalog.
+#[derive(Clone, Debug)]
+pub enum Answer {
+    /// It succeeded, and the answer shows the statement's receipt.
+    Confirmed,
+    /// It succeeded, by the status of the answer.
+    Accepted,
+    /// Another commit came first.
+    Overtaken,
+    /// The catalog itself has refused it.
+    Refused(QueryError),
+    /// The catalog itself has turned it away for now, or no connection could be made.
+    Busy(QueryError),
+    /// It was refused, but not in the catalog's words. Whoever said so may have passed it on.
+    Barred(QueryError),
+    /// The catalog failed at it, and may yet finish it.
+    Broke(QueryError),
+}
+
+/// A table or a view, as one look has shown it.
+#[derive(Clone, Debug)]
+pub struct Relation {
+    pub place: Place,
+    pub uuid: String,
+    /// The folder of its files.
+    pub location: String,
+    /// Its metadata file, which differs after each commit.
+    pub metadata_file: String,
+    /// Whether it has the statement's tag, snapshot or token.
+    pub has_receipt: bool,
+    /// What the latest of Holdfast's renames wrote on it before sending its request.
+    pub signature: Option<String>,
+    /// Whether its catalog keeps it as a folder. Such a catalog renames by copying and then clearing, and may stop between.
+    pub is_folder: bool,
+}
+
+/// What a namespace's properties say.
+#[derive(Clone, Copy, Debug)]
+pub struct Namespace {
+    /// Whether it has the statement's token. `None` if the server keeps no properties.
+    pub has_receipt: Option<bool>,
+    /// Whether it has no property but those that a server adds by itself.
+    pub is_bare: bool,
+}

@@ -1,0 +1,149 @@
+//! Creating a table or a view, in three requests.
+//!
+//! 1. It is created under the statement's private name. A late request makes only garbage there.
+//! 2. It is renamed to a fresh private name, the *holding*, which only that one request has ever named.
+//! 3. Once the log has the holding, it is renamed from there to its real name.
+//!
+//! So nothing can come to be at the holding again, the last request can succeed only once, and an empty holding is the
+//! receipt, whatever has become of the relation since. Moving it on to the next private name stops that request.
+
+use std::ops::ControlFlow::{self, Break, Continue};
+
+use crate::committer::Committer;
+use crate::{Call, Kind, Place, Problem, Relation, Request, Result, Verdict, private_name};
+
+impl Committer<'_> {
+    pub(crate) async fn create(&mut self, kind: Kind) -> Result<Verdict> {
+        let holding = match self.note.holding.clone() {
+            Some(holding) => holding,
+            None => match self.create_privately(kind).await? {
+                Continue(holding) => self.hold(holding.clone()).await.map(|()| holding)?,
+                Break(verdict) => return Ok(verdict),
+            },
+        };
+        self.publish(kind, holding).await
+    }
+
+    /// Takes the first two steps, and returns the holding. Nobody can see what their requests make, so the statement
+    /// may fail while one is unanswered.
+    async fn create_privately(&mut self, kind: Kind) -> Result<ControlFlow<Verdict, Place>> {
+        let home = self.statement.home.clone();
+        let first = home.named(private_name(&home.name, &self.statement.token));
+        if let Some(holding) = self.port.places(Call::ListPrivate).await?.into_iter().find(|it| *it != first) {
+            return Ok(Continue(holding));
+        }
+        // A restored ledger may have forgotten the holding. A second table would share the folder of the first.
+        if self.port.flag(Call::FindCreated).await? {
+            return Ok(Break(Verdict::Applied));
+        }
+        while self.load(kind, &first).await?.is_none() {
+            let mut refusal = self.refusal().await?.map(Verdict::Refused);
+            // SeaweedFS leaves a table if the connection ends while it makes a view.
+            if refusal.is_some() && kind == Kind::View && self.load(Kind::Table, &first).await?.is_some() {
+                refusal = Some(self.refused(Problem::Unavailable("it has stopped half way through making the view")));
+            }
+            self.mark_schema(&home.namespace).await?;
+            if let Some(verdict) = self.obstacle(kind).await?.or(refusal) {
+                return Ok(Break(verdict));
+            }
+            if kind == Kind::Table
+                && let Some(error) = self.build().await?
+            {
+                return Ok(Break(Verdict::Refused(error)));
+            }
+            self.send(Request::Create(first.clone())).await?;
+        }
+        self.next_step();
+        loop {
+            let holding = home.named(self.fresh_name(&first.name));
+            self.send(Request::Rename { kind, from: first.clone(), to: holding.clone() }).await?;
+            if self.load(kind, &holding).await?.is_some() {
+                return Ok(Continue(holding));
+            }
+            if self.load(kind, &first).await?.is_none() {
+                return Err(self.error(Problem::Unavailable("an earlier request has arrived")));
+            }
+            if let Some(error) = self.refusal().await? {
+                return Ok(Break(Verdict::Refused(error)));
+            }
+        }
+    }
+
+    /// Renames the relation from its holding to its real name, or else makes sure that no request will.
+    async fn publish(&mut self, kind: Kind, mut holding: Place) -> Result<Verdict> {
+        let mut given_up = None;
+        loop {
+            let next = holding.named(format!("{}0", holding.name));
+            let Some(held) = self.load(kind, &holding).await? else {
+                if !self.in_doubt || self.load(kind, &next).await?.is_none() {
+                    return Ok(Verdict::Applied);
+                }
+                self.hold(next.clone()).await?;
+                holding = next;
+                continue;
+            };
+            if given_up.is_none() {
+                let refusal = self.refusal().await?.map(Verdict::Refused);
+                given_up = self.obstacle(kind).await?.or(refusal);
+                // Only now has the server written a file, which shows whether it has the disk that the table is on.
+                if given_up.is_none() && kind == Kind::Table && self.port.flag(Call::IsOnAnotherDisk).await? {
+                    given_up = Some(self.refused(Problem::Conflict("had its manifests written to another disk")));
+                }
+                if given_up.is_some() {
+                    self.next_step();
+                }
+            }
+            let to = match given_up.clone() {
+                None => self.statement.home.clone(),
+                Some(_) if let Some(verdict) = self.half_renamed(kind, &held).await? => return Ok(verdict),
+                Some(verdict) if !self.needs_fence() => return Ok(verdict),
+                Some(_) => self.insist().await.map(|()| next)?,
+            };
+            self.send(Request::Rename { kind, from: holding.clone(), to }).await?;
+        }
+    }
+
+    /// Detects that a catalog of folders has copied the relation to its name, but has not cleared the holding.
+    async fn half_renamed(&self, kind: Kind, held: &Relation) -> Result<Option<Verdict>> {
+        if !held.is_folder || !self.has_asked() {
+            return Ok(None);
+        }
+        if self.load_if_meant(kind, &self.statement.home, &held.uuid).await?.is_some() {
+            return Ok(Some(Verdict::Applied));
+        }
+        Ok(self.port.flag(Call::FindTableAt(held.location.clone())).await?.then(|| match kind {
+            Kind::Table => Verdict::Applied,
+            Kind::View => self.refused(Problem::Unknown("the catalog has made a table of it, which should be dropped")),
+        }))
+    }
+
+    /// Gives the schema a property, if it has none. Apache's server makes up a namespace for a relation that is created
+    /// without one, and only a property tells that from the schema, which may be dropped at any moment.
+    async fn mark_schema(&mut self, namespace: &str) -> Result<()> {
+        if self.note.has_bare_schema || !self.is_bare(namespace).await? {
+            return Ok(());
+        }
+        // The request does no harm when it is late, so it puts nothing in doubt.
+        let _ = self.port.call(Call::Send(Request::MarkNamespace(namespace.to_owned()))).await;
+        self.note.has_bare_schema = self.is_bare(namespace).await?;
+        if self.note.has_bare_schema { self.record().await } else { Ok(()) }
+    }
+
+    async fn is_bare(&self, namespace: &str) -> Result<bool> {
+        Ok(self.namespace(namespace).await?.is_some_and(|it| it.is_bare))
+    }
+
+    /// The verdict, if the schema is gone or the name is taken.
+    async fn obstacle(&self, kind: Kind) -> Result<Option<Verdict>> {
+        let home = &self.statement.home;
+        if self.namespace(&home.namespace).await?.is_none_or(|it| it.is_bare && !self.note.has_bare_schema) {
+            return Ok(Some(self.refused(Problem::SchemaMissing)));
+        }
+        let Some(other) = self.kind_at(home).await? else { return Ok(None) };
+        // A copy of the ledger may have come first, with some of the same files.
+        if other == kind && self.load(kind, home).await?.is_some_and(|it| it.has_receipt) {
+            return Ok(Some(Verdict::Applied));
+        }
+        Ok(Some(self.overtaken(Problem::NameTaken(other))))
+    }
+}

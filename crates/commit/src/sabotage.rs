@@ -1,0 +1,31 @@
+//! Safety rules that a test build can switch off, to show that the simulator's checks can fail.
+
+use std::str::FromStr;
+
+use serde::Deserialize;
+use serde::de::value::{Error, StrDeserializer};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Sabotage {
+    /// A table is committed to without a look for the receipt.
+    Receipt,
+    /// A write fails while one of its requests can still succeed.
+    Fence,
+    /// A missing receipt counts as proof, though the table's history has a gap.
+    Gap,
+    /// A write whose table has vanished counts as made.
+    Vanished,
+    /// A request without a condition is sent again when its answer is lost.
+    Once,
+    /// A request without a condition is sent without being logged.
+    Log,
+}
+
+impl FromStr for Sabotage {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        Self::deserialize(StrDeserializer::new(text))
+    }
+}

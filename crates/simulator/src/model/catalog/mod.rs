@@ -1,0 +1,291 @@
+//! An Iceberg REST catalog. Each write has one of its own, in which [`rivals`] are at work too.
+//!
+//! It checks the conditions that the protocol has and no others, and it records what the write's requests really did.
+
+mod rivals;
+
+use std::collections::BTreeMap;
+
+use holdfast_commit::{
+    Ancestor, Answer, Change, History, Kind, Namespace, Place, Relation, Request, Statement, is_private,
+};
+use holdfast_protocol::{ErrorCode, QueryError, Segment};
+
+use crate::random::Random;
+
+const TOKEN: &str = "0123456789abcdef0123456789abcdef";
+/// The UUID of the relation that the statement means, or creates.
+const MEANT: &str = "meant";
+const OWN_SNAPSHOT: i64 = -1;
+const SCHEMA: &str = "s";
+
+#[derive(Debug)]
+pub struct Catalog {
+    pub statement: Statement,
+    /// Whether each namespace has the statement's token.
+    namespaces: BTreeMap<String, bool>,
+    relations: BTreeMap<Place, Entry>,
+    /// The source of UUIDs and snapshot ids.
+    serial: i64,
+    pub truth: Truth,
+}
+
+/// What has really happened, by which the checkers judge.
+#[derive(Debug, Default)]
+pub struct Truth {
+    /// How often a coordinator that is not cut off has begun a try or sent a request.
+    pub tries: usize,
+    /// The files of each request that has made the statement's change.
+    pub effects: Vec<Vec<Segment>>,
+    pub was_made_before_last_try: bool,
+    pub requests_on_their_way: usize,
+    /// Whether a rival has dropped, renamed or taken something that the statement is about.
+    pub was_disturbed: bool,
+    /// Whether a rival has expired snapshots.
+    pub was_expired: bool,
+    /// Whether a rival has made the very change that the statement asks for, and left no mark.
+    pub was_matched: bool,
+    pub was_denied: bool,
+    /// Whether a gateway has refused a request in its own words.
+    pub was_barred: bool,
+    /// Whether a gateway has sent a request twice, and passed on only the second answer.
+    pub was_repeated: bool,
+    /// The UUIDs of others' relations that the statement's requests have renamed, and not put back.
+    pub displaced: Vec<String>,
+}
+
+/// A request, with the snapshot that its sender built for it.
+#[derive(Clone, Debug)]
+pub struct Message {
+    pub request: Request,
+    /// Where `main` was in the table that the sender saw last.
+    pub main: Option<i64>,
+    /// The write's files. `None` for a snapshot that only moves `main`.
+    pub files: Option<Vec<Segment>>,
+}
+
+/// A table or a view.
+#[derive(Clone, Debug)]
+pub struct Entry {
+    pub kind: Kind,
+    uuid: String,
+    version: u32,
+    pub history: History,
+    /// Whether it has the statement's tag or, if it is new or a view, its token.
+    has_mark: bool,
+    /// Whether its manifests name the write's files.
+    pub has_files: bool,
+    signature: Option<String>,
+}
+
+impl Entry {
+    fn new(kind: Kind, uuid: &str) -> Self {
+        let (version, history, has_mark, has_files, signature) = Default::default();
+        Self { kind, uuid: uuid.to_owned(), version, history, has_mark, has_files, signature }
+    }
+
+    /// `token` is that of one of Holdfast's writes.
+    fn add_snapshot(&mut self, id: i64, token: Option<String>) {
+        let History { main, next_sequence_number, snapshots, writes } = &mut self.history;
+        snapshots.insert(id, Ancestor { previous: main.replace(id), sequence_number: *next_sequence_number });
+        *next_sequence_number = next_sequence_number.map(|number| number + 1);
+        writes.splice(..0, token);
+        self.version += 1;
+    }
+
+    fn has_receipt(&self) -> bool {
+        let History { snapshots, writes, .. } = &self.history;
+        self.has_mark || snapshots.contains_key(&OWN_SNAPSHOT) || writes.iter().any(|token| token == TOKEN)
+    }
+
+    pub fn seen_at(&self, place: Place) -> Relation {
+        Relation {
+            place,
+            uuid: self.uuid.clone(),
+            location: self.uuid.clone(),
+            metadata_file: self.version.to_string(),
+            has_receipt: self.has_receipt(),
+            signature: self.signature.clone(),
+            is_folder: false,
+        }
+    }
+}
+
+fn place(name: &str) -> Place {
+    Place { namespace: SCHEMA.to_owned(), name: name.to_owned() }
+}
+
+fn refused(code: ErrorCode) -> Answer {
+    Answer::Refused(QueryError::new(code, "the catalog has refused"))
+}
+
+/// The catalog of an `INSERT` into a table without snapshots.
+impl Default for Catalog {
+    fn default() -> Self {
+        let change = Change::Snapshot { uuid: MEANT.to_owned(), planned_on: Default::default() };
+        Self {
+            statement: Statement { token: TOKEN.to_owned(), home: place("t"), change, is_lenient: false },
+            namespaces: [(SCHEMA.to_owned(), false)].into(),
+            relations: [(place("t"), Entry::new(Kind::Table, MEANT))].into(),
+            serial: 0,
+            truth: Truth::default(),
+        }
+    }
+}
+
+impl Catalog {
+    /// Draws a statement of any kind, with the catalog on which it was planned.
+    pub fn any(random: &mut Random) -> Self {
+        let (mut catalog, kind, uuid) = (Self::default(), random.one_of([Kind::Table, Kind::View]), MEANT.to_owned());
+        let (change, relation) = match random.within(0..12) {
+            0 | 1 => (Change::Create(kind), None),
+            2 | 3 => (Change::Drop { kind, uuid }, Some(Entry::new(kind, MEANT))),
+            4 => (Change::Rename { kind, uuid, to: place("u") }, Some(Entry::new(kind, MEANT))),
+            5 => (Change::ReplaceView { uuid }, Some(Entry::new(Kind::View, MEANT))),
+            6 if random.chance(0.5) => (Change::DropSchema, None),
+            6 => {
+                catalog.namespaces.clear();
+                (Change::CreateSchema, None)
+            }
+            _ => {
+                let mut table = Entry::new(Kind::Table, MEANT);
+                table.history.next_sequence_number = random.chance(0.7).then_some(1);
+                if random.chance(0.7) {
+                    table.add_snapshot(catalog.next_serial(), random.chance(0.5).then(|| "earlier".to_owned()));
+                }
+                (Change::Snapshot { uuid, planned_on: table.history.version() }, Some(table))
+            }
+        };
+        catalog.statement.change = change;
+        catalog.relations = relation.map(|it| (place("t"), it)).into_iter().collect();
+        catalog
+    }
+
+    fn next_serial(&mut self) -> i64 {
+        self.serial += 1;
+        self.serial
+    }
+
+    pub fn load(&self, place: &Place) -> Option<&Entry> {
+        self.relations.get(place)
+    }
+
+    /// The relation that the statement means, under any name.
+    pub fn meant(&self) -> Option<(&Place, &Entry)> {
+        self.relations.iter().find(|(_, entry)| entry.uuid == MEANT)
+    }
+
+    pub fn namespace(&self, name: &str) -> Option<Namespace> {
+        self.namespaces.get(name).map(|&has_token| Namespace { has_receipt: Some(has_token), is_bare: false })
+    }
+
+    pub fn private_places(&self) -> Vec<Place> {
+        self.relations.keys().filter(|it| is_hidden(it)).cloned().collect()
+    }
+
+    /// Whether a table can be found that shows the snapshot which the statement added.
+    pub fn shows_snapshot(&self) -> bool {
+        matches!(self.statement.change, Change::Snapshot { .. })
+            && self.meant().is_some_and(|(_, table)| table.has_receipt() || table.has_files)
+    }
+
+    /// Removes the tag, and whatever of the statement's own has a private name.
+    pub fn tidy(&mut self) {
+        self.relations.retain(|place, entry| entry.uuid != MEANT || !is_hidden(place));
+        self.namespaces.retain(|name, _| !is_private(name) || self.relations.keys().any(|it| it.namespace == *name));
+        if matches!(self.statement.change, Change::Snapshot { .. }) {
+            self.relations.values_mut().for_each(|entry| entry.has_mark = false);
+        }
+    }
+
+    /// Carries out one of the statement's requests.
+    pub fn receive(&mut self, message: &Message) -> Answer {
+        let (answer, is_the_change) = match self.apply(message) {
+            Ok(outcome) => outcome,
+            Err(refusal) => return refusal,
+        };
+        if is_the_change {
+            self.truth.effects.extend(message.files.clone());
+        }
+        answer
+    }
+
+    /// Also returns whether the request has made the change that the statement is for.
+    fn apply(&mut self, Message { request, main, files }: &Message) -> Result<(Answer, bool), Answer> {
+        match request {
+            Request::Commit(place) => {
+                let (id, table) = (self.next_serial(), self.meant_at(place)?);
+                if table.history.main != *main {
+                    return Err(Answer::Overtaken);
+                }
+                if files.is_some() {
+                    table.add_snapshot(OWN_SNAPSHOT, Some(TOKEN.to_owned()));
+                    (table.has_mark, table.has_files) = (true, true);
+                    return Ok((Answer::Confirmed, true));
+                }
+                table.add_snapshot(id, Some(id.to_string()));
+            }
+            Request::Create(place) => {
+                self.check_free(place)?;
+                let Change::Create(kind) = self.statement.change else { panic!("only a CREATE creates") };
+                self.relations.insert(place.clone(), Entry { has_mark: true, ..Entry::new(kind, MEANT) });
+            }
+            Request::Rename { kind, from, to } => return Ok((Answer::Accepted, self.rename(*kind, from, to)?)),
+            Request::Sign { place, signature, .. } => self.meant_at(place)?.signature = Some(signature.clone()),
+            Request::ReplaceView(place) => {
+                // A view's versions are modelled as snapshots. To ask for the current one again changes nothing.
+                let view = self.meant_at(place)?;
+                view.has_mark = true;
+                return Ok((Answer::Confirmed, view.history.main.replace(OWN_SNAPSHOT) != Some(OWN_SNAPSHOT)));
+            }
+            Request::CreateNamespace(name) if self.namespaces.contains_key(name) => {
+                return Err(refused(ErrorCode::AlreadyExists));
+            }
+            Request::CreateNamespace(name) => {
+                self.namespaces.insert(name.clone(), true);
+                return Ok((Answer::Confirmed, name == SCHEMA));
+            }
+            Request::DropNamespace(name) if self.relations.keys().any(|it| it.namespace == *name) => {
+                return Err(refused(ErrorCode::SchemaNotEmpty));
+            }
+            Request::DropNamespace(name) => {
+                self.namespaces.remove(name).ok_or(refused(ErrorCode::SchemaNotFound))?;
+                return Ok((Answer::Accepted, name == SCHEMA));
+            }
+            Request::MarkNamespace(_) => {}
+        }
+        Ok((Answer::Accepted, false))
+    }
+
+    /// Moves whatever has the name. Returns whether that has given or taken the name of the relation that is meant.
+    fn rename(&mut self, kind: Kind, from: &Place, to: &Place) -> Result<bool, Answer> {
+        let entry = self.load(from).filter(|it| it.kind == kind).cloned().ok_or(refused(ErrorCode::TableNotFound))?;
+        self.check_free(to)?;
+        let (home, is_meant) = (&self.statement.home, entry.uuid == MEANT);
+        let was_displaced = self.truth.displaced.contains(&entry.uuid);
+        self.truth.displaced.retain(|uuid| *uuid != entry.uuid);
+        if !is_meant && !was_displaced {
+            self.truth.displaced.push(entry.uuid.clone());
+        }
+        self.relations.remove(from);
+        self.relations.insert(to.clone(), entry);
+        Ok(is_meant && (from == home || to == home))
+    }
+
+    fn meant_at(&mut self, place: &Place) -> Result<&mut Entry, Answer> {
+        let entry = self.relations.get_mut(place).ok_or(refused(ErrorCode::TableNotFound))?;
+        if entry.uuid == MEANT { Ok(entry) } else { Err(Answer::Overtaken) }
+    }
+
+    fn check_free(&self, place: &Place) -> Result<(), Answer> {
+        match (self.namespaces.contains_key(&place.namespace), self.relations.contains_key(place)) {
+            (false, _) => Err(refused(ErrorCode::SchemaNotFound)),
+            (_, true) => Err(refused(ErrorCode::AlreadyExists)),
+            _ => Ok(()),
+        }
+    }
+}
+
+fn is_hidden(place: &Place) -> bool {
+    is_private(&place.namespace) || is_private(&place.name)
+}

@@ -1,0 +1,65 @@
+//! What other engines do to a catalog while a write is committing to it, and afterwards.
+
+use holdfast_commit::{Change, Kind};
+
+use super::{Catalog, Entry, MEANT, OWN_SNAPSHOT, SCHEMA, place};
+use crate::random::Random;
+
+const NAMES: [&str; 4] = ["t", "t", "u", "v"];
+
+impl Catalog {
+    /// Adds a snapshot to the statement's table, as Holdfast or another engine would.
+    pub fn append_as_rival(&mut self, random: &mut Random) {
+        let id = self.next_serial();
+        if let Some(table) = self.relations.get_mut(&self.statement.home) {
+            table.add_snapshot(id, random.chance(0.5).then(|| id.to_string()));
+        }
+    }
+
+    /// Takes one step that can hide a receipt or get in the statement's way.
+    pub fn disturb(&mut self, random: &mut Random) {
+        // A refusal in the catalog's own words is believed unless a look contradicts it. So nothing is promised if a
+        // gateway has repeated a request and the receipt is then destroyed: see docs/limits.md.
+        if self.truth.was_repeated {
+            return;
+        }
+        let (from, to) = (place(random.one_of(NAMES)), place(random.one_of(NAMES)));
+        match random.within(0..10) {
+            0 => _ = self.relations.remove(&from),
+            1 | 2 if self.check_free(&to).is_ok() => {
+                let Some(entry) = self.relations.remove(&from) else { return };
+                let is_asked_for = matches!(&self.statement.change, Change::Rename { to: asked, .. } if *asked == to);
+                self.truth.was_matched |= is_asked_for && entry.uuid == MEANT;
+                self.relations.insert(to, entry);
+            }
+            3 | 4 if self.check_free(&to).is_ok() => {
+                let uuid = self.next_serial().to_string();
+                self.relations.insert(to, Entry::new(random.one_of([Kind::Table, Kind::View]), &uuid));
+            }
+            5 if !self.namespaces.contains_key(SCHEMA) => _ = self.namespaces.insert(SCHEMA.to_owned(), false),
+            5 if self.relations.is_empty() => {
+                self.namespaces.remove(SCHEMA);
+                self.truth.was_matched |= matches!(self.statement.change, Change::DropSchema);
+            }
+            _ => return self.maintain(random),
+        }
+        self.truth.was_disturbed = true;
+    }
+
+    /// Expires all snapshots that nothing holds, after perhaps removing the tag and the tokens and rewriting the files.
+    fn maintain(&mut self, random: &mut Random) {
+        let id = self.next_serial();
+        let (Change::Snapshot { .. }, Some(table)) = (&self.statement.change, self.relations.get_mut(&place("t")))
+        else {
+            return;
+        };
+        table.has_mark &= random.chance(0.2);
+        table.has_files &= random.chance(0.2);
+        if random.chance(0.8) {
+            table.history.writes.clear();
+        }
+        table.add_snapshot(id, None);
+        table.history.snapshots.retain(|&it, _| it == id || (it == OWN_SNAPSHOT && table.has_mark));
+        self.truth.was_expired = true;
+    }
+}

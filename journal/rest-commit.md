@@ -1,0 +1,56 @@
+# The REST commit as a state machine
+
+## The problem
+Eight of the worst open bugs were in the commit to an Iceberg REST catalog, and each entry said that no fix was possible. They had one cause:
+where the catalog could not tell what had happened, the commit chose the likelier story, so as to avoid `COMMIT_UNKNOWN`.
+
+| what it saw | what it took that for | bug |
+|---|---|---|
+| No table | "Made, and then dropped" | [complete without its rows](bugs/writes-table-dodges-every-look.md) |
+| No receipt | "Not made" | [made twice](bugs/writes-receipt-is-erased.md) |
+| No effect of a rename | "Lost, so send it again" | [the first copy strikes later](bugs/writes-07-late-rename.md), [also for views and schemas](bugs/writes-33-late-views-and-schemas.md) |
+| The same table at another URL | "The same catalog" | [made in the wrong one](bugs/writes-same-table-in-another-catalog.md) |
+| No answer to a look | "Not there" | [cancelled with its rows](bugs/writes-restored-while-its-catalog-is-down.md) |
+
+Where it could not choose, it [waited without end](bugs/writes-wait-without-end.md). Its 1,635 lines mixed decisions with HTTP and had no Rust test. The
+simulator ran a model of an `INSERT`, which could not have found any of these.
+
+## The design
+`crates/commit` decides, and has no I/O, clock or randomness. The catalog crate and the simulator both drive it, one call at a time. Its header has the five rules.
+
+**States by hand, or by the compiler.** An `enum` of states was considered and not built. A `CREATE` has about twenty places at which it waits, most with the
+same three ways out. Written as `async` functions whose only await is a call, each statement reads from top to bottom, and the wrapper that makes
+`handle_reply(reply) -> Step` of that takes 60 lines. The price is that a try cannot be cloned or stored. Nothing needs that: what must outlive a try is in its note.
+
+**Proof that a write is absent.** The first plan was to walk from `main` back to the snapshot of the planning. That has two holes. Holdfast's own replacement
+has no parent, so each would look like a gap. And a commit that is rolled back and then expired leaves none. Sequence numbers have neither hole, so the walk
+serves only format version 1, with the snapshot log for parents. There the second hole stays, and a write that was rolled back and erased is made again.
+Either proof fails under routine expiry. So the list of tokens is a third: if it still has the token that was newest at the planning, it would have ours.
+A try that ends in doubt logs the latest version that lacked the write, so the next needs only the history from there.
+
+**Sent once.** The log says `Sent` before the request goes, and `Declined` if the catalog itself turns it down. A successor therefore knows more than it did: a
+takeover alone no longer puts a rename in doubt. An owner that dies between the record and the request costs a `COMMIT_UNKNOWN`, and nothing can close that window.
+The first draft waited `--stall-seconds` for a lost request. That holds the locks on both names for five minutes, so it waits 30 s.
+
+**One bound for all catalogs.** The scheduler counts the pauses after tries that gave no verdict, and gives up at `--stall-seconds`. Tries that the ledger
+failed do not count, nor does the time for which an owner was frozen.
+
+**A restored ledger whose catalog is down.** Ending each such write at its takeover would lose writes to every restart that meets a blip. A mark in the log
+would turn every later cancel into `COMMIT_UNKNOWN`. So the write is not taken over until its catalog answers. It could not commit before that anyway.
+
+**SeaweedFS** is recognized by its answer to `/v1/config`. Without a warehouse that is `{"defaults":{},"overrides":{}}`, with no `Server` header, so a bare
+server of another make is refused too, until its operator sets the option. The opposite mistake loses tables.
+
+## What went
+The private views that guarded schemas, the private namespaces in which two drops of a schema met, the rules for when another URL is the same catalog, the
+detection of swaps during a search, and the guess from a stranger's folder name that a rename had moved it.
+
+## The simulator
+Each write gets a statement of any kind, and a catalog with rivals. Over a third of its requests meet a fault. 15,000 seeds over five mixes show no write
+that is made twice, told wrongly or lost. [docs/simulator.md](../docs/simulator.md) has how often each rule is missed when it is switched off.
+
+At first only 1 and 2 seeds of 1,000 missed the fence and the proof of absence. Denials were drawn one by one, and rivals acted at any time. Denials now
+persist, and rivals prefer the moment after a lost answer, which gives 12 and 30.
+
+The model leaves out what [docs/limits.md](../docs/limits.md#limits-of-the-rest-protocol) says cannot be prevented: a gateway's late replay of a rename, and rivals
+that erase a receipt after a gateway's repeat. It also has no restored ledger, and no rename that stops half way. The Python tests have those.
