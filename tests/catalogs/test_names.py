@@ -1,6 +1,8 @@
 """Several catalogs in one cluster: two folders, Apache's reference REST server, and one that is down."""
 
+import math
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
@@ -10,6 +12,7 @@ import trino
 
 from harness import Cluster, QueryFailed, wait_until
 from harness.cluster.up import Up
+from harness.services.gateway import Gateway
 from harness.services.iceberg_rest import IcebergRest
 from harness.system.process import free_port
 
@@ -89,6 +92,21 @@ def test_a_catalog_that_hangs_leaves_the_planning_threads_to_the_others(new_clus
         assert client.query("SELECT * FROM t").rows == [(1,)]
         server.process.signal(signal.SIGCONT)
         assert ("db",) in client.query(**body).rows
+
+
+def test_a_catalog_that_turns_slow_is_not_taken_for_one_that_is_down(new_cluster, iceberg_rest):
+    catalog = iceberg_rest.pyiceberg()
+    catalog.create_namespace("slow")
+    for n in range(6):
+        catalog.create_table(f"slow.t{n}", pa.schema({"a": pa.int64()}))
+    with Gateway(iceberg_rest.url) as gateway, ThreadPoolExecutor(6) as pool:
+        client = new_cluster(None, coordinator={"catalog": f"lake={gateway.url}"}).start(workers=1).client()
+        client.query("TABLE lake.slow.t0")
+        gateway.on(r"^GET \S*/tables/", lambda request: time.sleep(3) or request.forward(), math.inf)
+        replies = pool.map(
+            lambda n: client.request("PUT", f"/v1/queries/q{n}", {"sql": f"TABLE lake.slow.t{n}"}), range(6)
+        )
+        assert [reply.status for reply in replies] == [201] * 6
 
 
 def test_trinos_client_browses_and_uses_them(cluster):

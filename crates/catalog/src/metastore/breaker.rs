@@ -11,7 +11,12 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until};
 
-const LEAST_PATIENCE: Duration = Duration::from_secs(2);
+/// As long as it can be, if a refusal is to reach clients before they give up on a request, which ours do after 8 s.
+const LEAST_PATIENCE: Duration = Duration::from_secs(5);
+/// No single request to a metastore may take longer. A call that did has waited through an outage.
+const MOST_PATIENCE: Duration = Duration::from_secs(20);
+/// For so long, quick answers do not undo the patience that a slow one has earned.
+const SLOWNESS_REMEMBERED_FOR: Duration = Duration::from_secs(3600);
 const PATIENT_CALLS: usize = 2;
 
 #[derive(Debug)]
@@ -26,8 +31,9 @@ pub struct Breaker {
 struct State {
     /// The latest answer, or the end of the latest time in which nobody was asking.
     silent_since: Instant,
-    /// Twice what the latest answer took, so that a metastore which is always slow is waited for.
+    /// Twice what the slowest recent answer took, so that a metastore which is slow for some calls is waited for.
     patience: Duration,
+    patience_set_at: Instant,
     waiting: usize,
     /// When the latest call failed, if none has been answered since.
     failed_at: Option<Instant>,
@@ -35,7 +41,9 @@ struct State {
 
 impl Breaker {
     pub fn new(name: &str) -> Self {
-        let state = State { silent_since: Instant::now(), patience: LEAST_PATIENCE, waiting: 0, failed_at: None };
+        let now = Instant::now();
+        let state =
+            State { silent_since: now, patience: LEAST_PATIENCE, patience_set_at: now, waiting: 0, failed_at: None };
         Self { name: name.to_owned(), patient: Semaphore::new(PATIENT_CALLS), state: Mutex::new(state) }
     }
 
@@ -52,7 +60,10 @@ impl Breaker {
             state.failed_at = Some(now);
         } else {
             (state.silent_since, state.failed_at) = (now, None);
-            state.patience = LEAST_PATIENCE.max(2 * (now - started));
+            let patience = (2 * (now - started)).clamp(LEAST_PATIENCE, MOST_PATIENCE);
+            if patience >= state.patience || now - state.patience_set_at > SLOWNESS_REMEMBERED_FOR {
+                (state.patience, state.patience_set_at) = (patience, now);
+            }
         }
         outcome
     }
@@ -114,6 +125,7 @@ mod tests {
         }
         answers.add_permits(1);
         assert_eq!(calls.collect::<Vec<_>>().await, [Ok(true), Ok(true)]);
+        assert_eq!(breaker.run(call()).await, Ok(true), "a quick answer");
         assert!(breaker.state.lock().patience > LEAST_PATIENCE);
     }
 }
