@@ -35,8 +35,8 @@ POOLS = {
 }
 
 
-def helm(*words: object, values: dict) -> str:
-    command = [go.program("helm"), *words, CHART, "--kube-version", "1.35.0", "--values", "-"]
+def helm(*words: object, values: dict, version: str = "1.35.0") -> str:
+    command = [go.program("helm"), *words, CHART, "--kube-version", version, "--values", "-"]
     return subprocess.check_output(command, input=json.dumps(REQUIRED | values), text=True)
 
 
@@ -81,6 +81,30 @@ def test_the_chart_fits_the_schemas_of_kubernetes(values):
             assert "holdfast_wanted_workers{" in resource["spec"]["triggers"][0]["metadata"]["query"]
         elif resource["kind"] != "PodMonitor":
             kubernetes_validate.validate(resource, "1.35", strict=True)
+
+
+@pytest.mark.parametrize(
+    ("version", "values", "source", "seconds"),
+    [
+        ("1.35.0", {}, [], 13),
+        ("1.35.0-gke.1014001", {}, ["gcp"], 13),
+        ("1.35.0-eks-5e0fdde", {}, ["aws"], 100),
+        ("1.35.0", {"cloud": "azure"}, ["azure"], 25),
+        ("1.35.0-eks-5e0fdde", {"cloud": "none", "noticeSeconds": 40}, [], 40),
+    ],
+)
+def test_the_chart_fits_notices_to_the_cloud(version, values, source, seconds):
+    text = helm("template", "sql", values=values, version=version)
+    assert re.findall(r"--notice-source=(\w+)", text) == source
+    assert re.findall(r"--notice-seconds=(\w+)", text) == [str(seconds)] * 3
+    assert text.count(f"terminationGracePeriodSeconds: {seconds + 5}\n") == 3
+
+
+def test_nodes_work_with_the_ipv6_address_that_a_pod_is_given(new_cluster, tpch):
+    text = helm("template", "sql", values={})
+    assert set(re.findall(r"[\w=:/-]*\$\(POD_IP\):", text)) == {"--listen=$(POD_IP):"}
+    cluster = new_cluster(tpch, address="::1").start(1, 1)
+    assert cluster.client().query("SELECT count(*) FROM nation").rows == [(25,)]
 
 
 def test_each_alert_fires_for_its_trouble_and_not_otherwise():

@@ -31,8 +31,13 @@ serviceAccount:
   # To give the nodes a role in the cloud in place of keys, such as eks.amazonaws.com/role-arn.
   annotations: {}
 
-# What SIGTERM stands for. Keep it below the cloud's shortest notice.
-noticeSeconds: 25
+# aws, gcp, azure or none. Workers ask its metadata service for notices and for their zone. If it is empty, EKS and GKE
+# are recognized by Kubernetes' version, and any other counts as none.
+cloud: ""
+
+# The seconds that SIGTERM stands for. Keep it below the time that a pod has on a machine that is being reclaimed. The
+# default is 100 on aws and 25 on azure. Elsewhere it is 13, since GKE leaves a pod only 15.
+noticeSeconds: null
 
 # For every node.
 settings:

@@ -1,7 +1,7 @@
 """Plays Kubernetes for a rendered chart, as far as plain processes can.
 
 Each pod gets a loopback address and a folder of its own. Names of services and paths of volumes are replaced by those
-wherever they occur. Nothing else of a pod's command or environment is changed.
+wherever they occur, and so is 0.0.0.0 in a URL. Nothing else of a pod's command or environment is changed.
 """
 
 import contextlib
@@ -77,7 +77,7 @@ class Pods:
             [(kind, reference)] = source.items()
             env |= (self._secrets if kind == "secretRef" else maps)[reference["name"]]
 
-        places = {}
+        places = {"//0.0.0.0:": f"//{pod.address}:"}
         secrets = {it["name"]: it["secret"]["secretName"] for it in pod.spec.get("volumes", []) if "secret" in it}
         for mount in container["volumeMounts"]:
             place = places[mount["mountPath"]] = pod.folder / mount["name"]

@@ -20,6 +20,10 @@ class MetadataService:
     def __init__(self, cloud: str):
         self.polls = 0
         self.recommends_rebalance = False
+        # Beyond its hop limit, AWS's answer with a token never arrives.
+        self.gives_token = True
+        self.requires_token = True
+        self._closing = threading.Event()
         self.headers_seen: set[str] = set()
         self._answer = getattr(self, f"_{cloud}")
         self._deadline: datetime | None = None
@@ -31,6 +35,9 @@ class MetadataService:
         class Handler(BaseHTTPRequestHandler):
             def answer(self) -> None:
                 service.headers_seen.update(name.lower() for name in self.headers)
+                if self.command == "PUT" and not service.gives_token:
+                    service._closing.wait()
+                    return
                 url = urlsplit(self.path)
                 status, body = service._answer(f"{self.command} {url.path}", parse_qs(url.query), self.headers)
                 self.send_response(status)
@@ -49,6 +56,7 @@ class MetadataService:
         return self
 
     def __exit__(self, *_: object) -> None:
+        self._closing.set()
         self._server.shutdown()
         self._server.server_close()
 
@@ -62,9 +70,10 @@ class MetadataService:
                 return 400, ""
             self._token, self._token_uses = uuid.uuid4().hex, 2
             return 200, self._token
-        if headers.get("X-aws-ec2-metadata-token") != self._token or not self._token_uses:
-            return 401, ""
-        self._token_uses -= 1
+        if self.requires_token or "X-aws-ec2-metadata-token" in headers:
+            if headers.get("X-aws-ec2-metadata-token") != self._token or not self._token_uses:
+                return 401, ""
+            self._token_uses -= 1
         if request == "GET /latest/meta-data/events/recommendations/rebalance" and self.recommends_rebalance:
             return 200, json.dumps({"noticeTime": datetime.now(UTC).strftime("%Y-%m-%dT%H:%M:%SZ")})
         if request == "GET /latest/meta-data/placement/availability-zone":

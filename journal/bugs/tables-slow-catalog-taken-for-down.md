@@ -1,5 +1,5 @@
 # A slow catalog was taken for one that is down
-Kind: KIND. State: fixed.
+Kind: promise. State: fixed.
 
 **Showed.** When loading a table took 3 s after a quick answer, four of six queries got `CATALOG_UNAVAILABLE`.
 

@@ -1,5 +1,6 @@
 """A worker with a notice takes no more tasks, saves what is needed, serves reads to the end and says goodbye."""
 
+import re
 import signal
 
 import pytest
@@ -98,6 +99,38 @@ def test_a_notice_from_the_metadata_service(cloud, stalled_scan, tpch_oracle):
         remaining = float(scan.holder.process.log.read_text().partition('"remaining_s":')[2].partition(",")[0])
         assert remaining == 30 if cloud == "gcp" else 30 < remaining <= 120
         assert not any("holdfast" in header for header in metadata.headers_seen)
+
+
+def test_aws_is_asked_without_a_token_that_never_arrives_and_a_refusal_of_that_is_shown(new_cluster, tpch):
+    with MetadataService("aws") as metadata:
+        metadata.gives_token = metadata.requires_token = False
+        cluster = new_cluster(tpch, worker={"notice_source": "aws", "metadata_url": metadata.url}).start(1, 1)
+        client, worker = cluster.client(), cluster.workers[0]
+        assert client.nodes()[worker.id]["zone"] == "us-east-1b"
+
+        metadata.requires_token = True
+        wait_until(lambda: client.nodes()[worker.id]["notice_source_fails"], "the failure to be shown")
+        metadata.requires_token = False
+        wait_until(lambda: not client.nodes()[worker.id]["notice_source_fails"], "the recovery to be shown")
+        metadata.give_notice(120)
+        assert worker.process.wait() == 0
+
+
+def test_a_second_notice_from_azure_brings_the_deadline_forward(stalled_scan, tpch_oracle):
+    def notices() -> list[float]:
+        return [float(it) for it in re.findall(r'"remaining_s":([\d.]+)', scan.holder.process.log.read_text())]
+
+    with MetadataService("azure") as metadata:
+        scan = stalled_scan("drain", notice_source="azure", metadata_url=metadata.url)
+        scan.add_workers()
+        metadata.give_notice(900)
+        wait_until_draining(scan)
+        polls = metadata.polls
+        wait_until(lambda: metadata.polls >= polls + 2, "the same notice to be read again")
+        metadata.give_notice(120)
+        wait_until(lambda: notices()[-1] <= 120, "the second notice")
+        assert len(notices()) == 2
+        scan.finish(tpch_oracle)
 
 
 def test_what_a_notice_is_too_short_to_save_is_made_again_at_once(stalled_scan, tpch_oracle):

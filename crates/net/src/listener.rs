@@ -1,7 +1,7 @@
 //! A node's one port.
 
 use std::io::{self, Write};
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::panic::AssertUnwindSafe;
 use std::pin::pin;
 use std::sync::Arc;
@@ -135,6 +135,10 @@ fn advertised_url(settings: &NodeSettings, bound: SocketAddr) -> Result<String, 
     match (&settings.advertise, settings.listen.rsplit_once(':')) {
         (Some(url), _) if matches!(url.scheme(), "http" | "https") => Ok(url.origin().ascii_serialization()),
         (Some(_), _) => Err(SetupError::Advertise),
+        // Kubernetes gives a pod's IPv6 address without the brackets that a URL needs.
+        (None, Some((host, _))) if host.parse::<Ipv6Addr>().is_ok_and(|it| !it.is_unspecified()) => {
+            Ok(format!("{scheme}://{bound}"))
+        }
         // The host as it was spelled, since that is what a certificate names.
         (None, Some((host, _))) if !bound.ip().is_unspecified() => Ok(format!("{scheme}://{host}:{port}")),
         (None, _) => Ok(format!("{scheme}://{}:{port}", first_interface_address())),

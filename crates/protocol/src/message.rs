@@ -49,6 +49,8 @@ pub struct Load {
     pub warming: bool,
     /// Its cloud has said that it is likely to be reclaimed soon.
     pub warned: bool,
+    /// Its cloud's metadata service keeps failing, so it would not hear a notice from there.
+    pub notice_source_fails: bool,
     pub unsaved_bytes: u64,
     /// Bytes uploaded by drains and write-behind since the worker started.
     pub saved_bytes: u64,

@@ -6,6 +6,7 @@ use chrono::{DateTime, FixedOffset, Utc};
 use reqwest::{Client, RequestBuilder, Response, StatusCode, Url};
 use serde::Deserialize;
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 /// Of a notice of 30 s, every second counts.
@@ -15,6 +16,10 @@ const ROUNDS_PER_WARNING: u32 = 4;
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 /// Azure switches its service on at the first request, and says that this may take two minutes.
 const AZURE_ANSWER_WITHIN: Duration = Duration::from_secs(130);
+/// After so many failures in a row, the service is reported as failing.
+const FAILURES_REPORTED: u32 = 3;
+/// Deadlines are given in whole seconds, so one that is earlier by less than this is the same notice again.
+const SAME_NOTICE_WITHIN: Duration = Duration::from_secs(1);
 const ZONE_TRIES: u32 = 2;
 const REBALANCE: &str = "events/recommendations/rebalance";
 /// GCP says only that the machine is preempted, and documents how long that leaves.
@@ -30,8 +35,10 @@ pub enum Cloud {
 pub enum News {
     /// The machine is more likely than usual to be reclaimed. No notice need follow.
     EarlyWarning,
-    /// How long the machine has left.
+    /// How long the machine has left. Another follows only if it brings the deadline forward.
     Notice(Duration),
+    /// The service has begun to fail every request, or has ceased to.
+    Failing(bool),
 }
 
 pub struct Watch {
@@ -46,7 +53,7 @@ impl Watch {
         Ok(Self { news, _asking: service.map(|service| AbortOnDropHandle::new(tokio::spawn(service.watch(sender)))) })
     }
 
-    /// Each kind comes once at most. Cancelling it loses nothing.
+    /// Waits for the next news. Cancelling it loses nothing.
     pub async fn next(&mut self) -> News {
         match self.news.recv().await {
             Some(news) => news,
@@ -74,6 +81,8 @@ struct Service {
     origin: String,
     /// AWS's session token, or the name of this Azure machine.
     identity: Option<String>,
+    /// AWS has given no token when it was last asked for one.
+    lacks_token: bool,
 }
 
 #[derive(Deserialize)]
@@ -100,23 +109,34 @@ struct ScheduledEvent {
 impl Service {
     fn new(cloud: Cloud, url: &Url) -> reqwest::Result<Self> {
         let client = Client::builder().no_proxy().tls_certs_only([]).timeout(ANSWER_WITHIN).build()?;
-        Ok(Self { cloud, client, origin: url.origin().ascii_serialization(), identity: None })
+        Ok(Self { cloud, client, origin: url.origin().ascii_serialization(), identity: None, lacks_token: false })
     }
 
     async fn watch(mut self, news: mpsc::Sender<News>) {
-        let (mut failing, mut may_warn) = (false, self.cloud == Cloud::Aws);
+        let (mut failures, mut may_warn, mut deadline) = (0, self.cloud == Cloud::Aws, None::<Instant>);
         for round in (0..ROUNDS_PER_WARNING).cycle() {
+            let was_failing = failures == FAILURES_REPORTED;
             match self.ask().await {
-                Ok(Some(remaining)) => return news.send(News::Notice(remaining)).await.unwrap_or(()),
-                Ok(None) => failing = false,
-                Err(error) => {
-                    self.identity = None;
-                    if !std::mem::replace(&mut failing, true) {
-                        tracing::warn!(%error, "cannot ask the metadata service for notices");
+                Ok(notice) => {
+                    failures = 0;
+                    // On Azure, an eviction in 30 s can follow a reboot in 15 minutes.
+                    let left = deadline.map_or(Duration::MAX, |it| it.saturating_duration_since(Instant::now()));
+                    if let Some(remaining) = notice.filter(|remaining| *remaining + SAME_NOTICE_WITHIN < left) {
+                        deadline = Some(Instant::now() + remaining);
+                        news.send(News::Notice(remaining)).await.unwrap_or(());
                     }
                 }
+                Err(error) => {
+                    if failures == 0 {
+                        tracing::warn!(%error, "cannot ask the metadata service for notices");
+                    }
+                    (self.identity, failures) = (None, FAILURES_REPORTED.min(failures + 1));
+                }
             }
-            if may_warn && round == 0 && !failing && matches!(self.get_aws(REBALANCE).await, Ok(Some(_))) {
+            if was_failing != (failures == FAILURES_REPORTED) {
+                news.send(News::Failing(!was_failing)).await.unwrap_or(());
+            }
+            if may_warn && round == 0 && failures == 0 && matches!(self.get_aws(REBALANCE).await, Ok(Some(_))) {
                 may_warn = false;
                 news.send(News::EarlyWarning).await.unwrap_or(());
             }
@@ -152,19 +172,27 @@ impl Service {
         Ok(Some(until(action.json::<InstanceAction>().await?.time)))
     }
 
-    /// `None` if there is no such item yet.
+    /// Reads an item of AWS's metadata. `None` if there is no such item yet.
+    ///
+    /// On a machine whose hop limit is 1, a token never reaches a container. Like AWS's own clients, this then asks
+    /// without one, and goes on so until the service demands one.
     async fn get_aws(&mut self, item: &str) -> reqwest::Result<Option<Response>> {
-        let session = self.client.put(format!("{}/latest/api/token", self.origin));
-        let session = session.header("X-aws-ec2-metadata-token-ttl-seconds", 21_600);
-        let mut refreshed = self.identity.is_none();
+        let mut wants_token = self.identity.is_none() && !self.lacks_token;
         loop {
-            let token = self.identify(session.try_clone().expect("the request has no body")).await?;
-            let request = self.get(&format!("/latest/meta-data/{item}")).header("X-aws-ec2-metadata-token", token);
+            if wants_token {
+                let session = self.client.put(format!("{}/latest/api/token", self.origin));
+                self.identity = text(session.header("X-aws-ec2-metadata-token-ttl-seconds", 21_600)).await.ok();
+                self.lacks_token = self.identity.is_none();
+            }
+            let mut request = self.get(&format!("/latest/meta-data/{item}"));
+            if let Some(token) = &self.identity {
+                request = request.header("X-aws-ec2-metadata-token", token);
+            }
             let response = request.send().await?;
             match response.status() {
                 StatusCode::NOT_FOUND => return Ok(None),
-                // The token has expired, as it does every six hours.
-                StatusCode::UNAUTHORIZED if !refreshed => (self.identity, refreshed) = (None, true),
+                // A token is required after all, or it has expired, as it does every six hours.
+                StatusCode::UNAUTHORIZED if !wants_token => wants_token = true,
                 _ => return response.error_for_status().map(Some),
             }
         }

@@ -92,6 +92,7 @@ impl Driver {
                 remaining = notices.next() => self.on_notice(remaining),
                 news = cloud.next() => match news {
                     cloud::News::Notice(remaining) => self.on_notice(remaining),
+                    cloud::News::Failing(fails) => self.machine.set_notice_source_fails(fails),
                     cloud::News::EarlyWarning => {
                         tracing::info!("the cloud has given an early warning");
                         self.machine.handle_early_warning();

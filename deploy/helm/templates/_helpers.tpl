@@ -16,6 +16,14 @@ app.kubernetes.io/component: {{ . }}
 {{ .Values.serviceAccount.name | default .Release.Name }}
 {{- end }}
 
+{{- define "holdfast.cloud" -}}
+{{- $version := toString .Capabilities.KubeVersion.Version }}
+{{- $found := contains "-eks" $version | ternary "aws" (contains "-gke" $version | ternary "gcp" "none") }}
+{{- $cloud := .Values.cloud | default $found }}
+{{- if not (has $cloud (list "aws" "gcp" "azure" "none")) }}{{ fail "cloud must be aws, gcp, azure or none" }}{{ end }}
+{{- $cloud }}
+{{- end }}
+
 {{/* The names of etcd's pods, with spaces. */}}
 {{- define "holdfast.etcdPods" -}}
 {{- range $n := until (int .Values.etcd.replicas) }}{{ if $n }} {{ end }}{{ $.Release.Name }}-etcd-{{ $n }}{{ end }}

@@ -2,10 +2,12 @@
 {{- define "holdfast.node" -}}
 {{- $values := .root.Values -}}
 {{- $isWorker := eq .role "worker" -}}
+{{- $byCloud := get (dict "aws" 100 "azure" 25) (include "holdfast.cloud" .root) | default 13 -}}
+{{- $noticeSeconds := kindIs "invalid" $values.noticeSeconds | ternary $byCloud $values.noticeSeconds -}}
 {{- $common := dict
   "listen" "$(POD_IP):8080"
   "store" (required "set store" $values.store)
-  "notice-seconds" $values.noticeSeconds
+  "notice-seconds" $noticeSeconds
   "users" "/etc/holdfast/users/users.toml"
   "tls-cert" "/etc/holdfast/tls/tls.crt"
   "tls-key" "/etc/holdfast/tls/tls.key"
@@ -13,7 +15,7 @@
 serviceAccountName: {{ include "holdfast.serviceAccount" .root }}
 nodeSelector: {{ toJson .machines.nodeSelector }}
 tolerations: {{ toJson .machines.tolerations }}
-terminationGracePeriodSeconds: {{ add $values.noticeSeconds 5 }}
+terminationGracePeriodSeconds: {{ add $noticeSeconds 5 }}
 {{ include "holdfast.podSecurity" .root }}
 containers:
   - name: holdfast

@@ -52,8 +52,6 @@ spec:
           env: &env
             - name: POD_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
-            - name: POD_IP
-              valueFrom: {fieldRef: {fieldPath: status.podIP}}
           envFrom: &envFrom
             - configMapRef: {name: {{ $name }}}
           volumeMounts: &volumeMounts
@@ -67,8 +65,9 @@ spec:
             - --name=$(POD_NAME)
             - --data-dir=/var/lib/etcd/data
             - --pre-vote
-            - --listen-client-urls=http://$(POD_IP):2379
-            - --listen-peer-urls=http://$(POD_IP):2380
+            # To etcd, 0.0.0.0 is every address of the pod, IPv6 included.
+            - --listen-client-urls=http://0.0.0.0:2379
+            - --listen-peer-urls=http://0.0.0.0:2380
             - --advertise-client-urls=http://$(POD_NAME).{{ $name }}:2379
             - --initial-advertise-peer-urls=http://$(POD_NAME).{{ $name }}:2380
             - --initial-cluster={{ join "," $peers }}

@@ -10,6 +10,8 @@
   "data-dir" "/scratch"
   "cores" $pool.cores
   "memory" (printf "%dMiB" (mulf $pool.memoryGiB 1024 0.9 | int)) }}
+{{- $cloud := include "holdfast.cloud" $ }}
+{{- if ne $cloud "none" }}{{ $settings = set $settings "notice-source" $cloud }}{{ end }}
 ---
 apiVersion: apps/v1
 kind: Deployment

@@ -40,6 +40,7 @@ pub struct WorkerDetails {
     pub memory_bytes: u64,
     pub attempts: u32,
     pub set_aside: Option<Sickness>,
+    pub notice_source_fails: bool,
     pub unsaved_bytes: u64,
     pub saved_bytes: u64,
 }
@@ -112,7 +113,7 @@ impl QueryService {
 }
 
 fn worker_node(view: WorkerView) -> Node {
-    let WorkerView { info, state, set_aside, attempts, unsaved_bytes, saved_bytes } = view;
+    let WorkerView { info, state, set_aside, notice_source_fails, attempts, unsaved_bytes, saved_bytes } = view;
     let (slots, memory_bytes) = (info.slots, info.memory_bytes);
     let details = NodeDetails::Worker(WorkerDetails {
         pool: info.pool,
@@ -121,6 +122,7 @@ fn worker_node(view: WorkerView) -> Node {
         memory_bytes,
         attempts,
         set_aside,
+        notice_source_fails,
         unsaved_bytes,
         saved_bytes,
     });

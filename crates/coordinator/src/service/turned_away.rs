@@ -21,7 +21,18 @@ impl Default for TurnedAway {
 impl TurnedAway {
     pub fn note(&self, info: WorkerInfo, sickness: Sickness) {
         let (state, set_aside) = (NodeState::Suspect, Some(sickness));
-        self.0.insert(info.id, WorkerView { info, state, set_aside, attempts: 0, unsaved_bytes: 0, saved_bytes: 0 });
+        self.0.insert(
+            info.id,
+            WorkerView {
+                info,
+                state,
+                set_aside,
+                notice_source_fails: false,
+                attempts: 0,
+                unsaved_bytes: 0,
+                saved_bytes: 0,
+            },
+        );
     }
 
     /// Adds those that have not been let in since.

@@ -97,6 +97,7 @@ pub struct WorkerView {
     pub info: WorkerInfo,
     pub state: NodeState,
     pub set_aside: Option<Sickness>,
+    pub notice_source_fails: bool,
     /// Attempts of all coordinators, queued or running.
     pub attempts: u32,
     pub unsaved_bytes: u64,

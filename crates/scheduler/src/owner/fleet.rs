@@ -394,6 +394,7 @@ impl Fleet {
             info: member.info.clone(),
             state: self.state(member),
             set_aside: member.sickness.clone().filter(|_| member.gone_since.is_none()),
+            notice_source_fails: member.occupancy.reported.notice_source_fails,
             attempts: member.occupancy.total(),
             unsaved_bytes: member.occupancy.reported.unsaved_bytes,
             saved_bytes: member.occupancy.reported.saved_bytes,

@@ -121,6 +121,7 @@ impl Worker {
                 store_is_limit: self.store_use.1,
                 warming: self.warming,
                 warned: self.warned,
+                notice_source_fails: self.notice_source_fails,
                 unsaved_bytes: self.saver.unsaved_bytes(),
                 saved_bytes: self.saver.saved_bytes(),
             };

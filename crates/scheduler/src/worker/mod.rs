@@ -54,6 +54,7 @@ pub struct Worker {
     drain: Option<Drain>,
     warming: bool,
     warned: bool,
+    notice_source_fails: bool,
     ticked: Time,
     swept: Time,
     actions: Vec<Action>,
@@ -78,6 +79,7 @@ impl Worker {
             drain: None,
             warming: false,
             warned: false,
+            notice_source_fails: false,
             ticked: now,
             swept: now,
             actions: Vec::new(),
@@ -101,6 +103,11 @@ impl Worker {
     /// While it fills its cache, coordinators prefer other workers.
     pub fn set_warming(&mut self, warming: bool) {
         self.warming = warming;
+    }
+
+    /// Sets what heartbeats say of the cloud's metadata service. It is only shown to operators.
+    pub fn set_notice_source_fails(&mut self, fails: bool) {
+        self.notice_source_fails = fails;
     }
 
     /// `is_limit` says that requests have had to wait their turn for the store.
