@@ -31,6 +31,18 @@ after it. Waiting would have been without a bound on a bucket that has just beco
 Giving up lost records was a file with a computed name, and a chain of ledger keys that every look followed. Now `init --accept-loss` removes the heads and the ledger's keys.
 A chain that a ledger has already is followed once, at the start.
 
+## Measured
+A bucket that answers in 60 ms, 2,000 records with a head, and a new ledger for each run. Debug builds on a very busy machine, three runs each, in turn.
+
+| | `30fea0d4` | now | owed to |
+|---|---|---|---|
+| Requests up to the first answer | 2,065 to 2,089 | 60 to 72 | heads |
+| Time to that answer, with the cluster's start | 12.5 to 13.6 s | 3.5 to 4.4 s | heads |
+| `SHOW SCHEMAS` | 0.45 to 0.47 s | 0.27 to 0.31 s | a look's requests go at once |
+| `CREATE SCHEMA` | 2.10 to 2.35 s | 1.74 to 1.89 s | the same, less the head's write |
+
+We had expected less code. The branches and the check in steps went, but `init` and the heads are longer than they were.
+
 ## Compatibility
 No format changes. Earlier releases ignore heads, and read and write the same keys of the ledger, so they may run beside this one. Their commits leave the older head in place.
 
