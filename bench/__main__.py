@@ -25,6 +25,7 @@ from .cliffs import hunt
 from .cold import many_machines, one_machine, reclaimed
 from .cold_mix import many_machines as cold_mix_on_many
 from .cold_mix import one_machine as cold_mix
+from .tiles import outages, rate
 
 MODULES = (
     one_machine,
@@ -38,6 +39,8 @@ MODULES = (
     cold_mix_on_many,
     burst_faults,
     overload,
+    rate,
+    outages,
     hit,
     write,
     sick,

@@ -60,14 +60,14 @@ def run_task_rate(options: Options) -> bool:
                 nodes = {"coordinator": fleet.cluster.coordinators, "worker": fleet.cluster.workers}
                 _sum_crumbs(fleet.cluster.urls(), 1)
                 cpu_before = {role: sum(node.cpu_seconds() for node in nodes[role]) for role in nodes}
-                writes_before, started = _revision(site.etcd), time.perf_counter()
+                writes_before, started = etcd_revision(site.etcd), time.perf_counter()
                 tasks = _sum_crumbs(fleet.cluster.urls(), options.duration)
                 seconds = time.perf_counter() - started
                 figures[f"{count} coordinators: tasks a second"].append(tasks / seconds)
                 for role, before in cpu_before.items():
                     spent = sum(node.cpu_seconds() for node in nodes[role]) - before
                     figures[f"{count} coordinators: {role} CPU per task, µs"].append(1e6 * spent / tasks)
-                writes = _revision(site.etcd) - writes_before
+                writes = etcd_revision(site.etcd) - writes_before
                 figures[f"{count} coordinators: etcd writes a second"].append(writes / seconds)
     return publish_figures(options, figures, [])
 
@@ -130,10 +130,10 @@ def run_ledger_size(options: Options) -> bool:
             open_site(settings, tables.tables(options.scale, options.data_seed)) as site,
             engines.start("holdfast", settings, site) as fleet,
         ):
-            before, writes_before = _bytes_in_use(site.etcd), _revision(site.etcd)
+            before, writes_before = _bytes_in_use(site.etcd), etcd_revision(site.etcd)
             queries = _play_mix(fleet.client, options)
             figures[f"{label}: queries"].append(queries)
-            figures[f"{label}: etcd writes for each"].append((_revision(site.etcd) - writes_before) / queries)
+            figures[f"{label}: etcd writes for each"].append((etcd_revision(site.etcd) - writes_before) / queries)
             if label == "expired":
                 wait_until(lambda: not fleet.client.request("GET", "/v1/queries").json()["queries"], "expiry")
             # Two sweeps, so that one has compacted after the last write.
@@ -159,7 +159,7 @@ def _play_mix(client: Client, options: Options) -> int:
         return sum(pool.map(repeat, range(0, 16_000_000, 1_000_001)))
 
 
-def _revision(etcd: Etcd) -> int:
+def etcd_revision(etcd: Etcd) -> int:
     return int(etcd.members[0].status()["header"]["revision"])
 
 
