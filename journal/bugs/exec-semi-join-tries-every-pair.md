@@ -8,6 +8,6 @@ Kind: hang. State: fixed.
 **Cause.** Our join stopped at the first match only for keys that need no comparison. DataFusion's never does.
 
 **Fix.** Ours compares each row with the first of its chain, and then knows as much. For DataFusion's, a subquery that is expected to have each key a hundred
-times is grouped first (`optimize/repeated_keys.rs`). [Keys that repeat unexpectedly](exec-semi-join-of-unexpected-repeats.md) are left.
+times is grouped first (`optimize/repeated_keys.rs`). [Keys that repeat unexpectedly](exec-semi-join-of-unexpected-repeats.md) were mended later.
 
 **Test.** `tests/test_subqueries.py::test_a_repeated_key_is_not_paired_with_all_its_equals`

@@ -2,7 +2,6 @@
 
 import pytest
 
-from harness.clients.client import ENDED
 from harness.known_issues import happens, outcome, scene
 from tests.test_runaways import start_burning, threads_stand_still
 
@@ -39,21 +38,6 @@ def test_any_correlation_guards_the_select_list(new_cluster, tables):
         assert outcome(client, sql.format("id")) == [(10,), (5,)]
 
     assert outcome(client, sql.format("3 - id")) == [(5,), (10,)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/exec-semi-join-of-unexpected-repeats.md")
-def test_a_key_that_repeats_unexpectedly_is_not_paired_with_all_its_equals(new_cluster, tables):
-    """There are 10¹² pairs."""
-    rows = "(SELECT CAST(n % 2 AS double) AS f FROM generate_series(1, 1500000) t(n))"
-    with scene():
-        client = new_cluster(tables).start(1, 1).client()
-        assert outcome(client, f"SELECT count(*) FROM {rows} JOIN (SELECT DISTINCT f FROM {rows}) USING (f)") == [
-            (1_500_000,)
-        ]
-
-    query = client.submit(f"SELECT count(*) FROM {rows} WHERE f IN (SELECT f FROM {rows})")["id"]
-    assert happens(lambda: client.status(query)["state"] in ENDED, seconds=15)
-    assert client.result(query).rows == [(1_500_000,)]
 
 
 @pytest.mark.xfail(

@@ -2,10 +2,13 @@
 
 mod codes;
 mod exec;
+mod keys;
 mod probe;
 mod ranks;
 mod slots;
 mod table;
+mod unmatched;
 
 pub use exec::ProbeExec;
+pub use keys::is_key_type;
 pub use table::Table;

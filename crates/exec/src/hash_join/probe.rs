@@ -6,16 +6,19 @@ use datafusion::arrow::array::{
     Array, ArrayRef, AsArray, BooleanArray, RecordBatch, RecordBatchOptions, UInt32Array, new_null_array,
 };
 use datafusion::arrow::buffer::BooleanBuffer;
-use datafusion::arrow::compute::kernels::cmp::not_distinct;
 use datafusion::arrow::compute::take;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::{JoinType, Result};
 use holdfast_plan::template::Expr;
 
+use super::keys::{are_equal, key_columns};
 use super::table::{END, Link, Table};
+use super::unmatched::Unmatched;
 
 /// How many pairs are made at a time. One row may match millions.
 const BATCH_PAIRS: usize = 8192;
+/// The factor by which `Prober::pairs_per_row` grows from one pass over a batch to the next.
+const PASS_GROWTH: usize = 8;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Origin {
@@ -45,6 +48,11 @@ pub struct Spec {
 impl Spec {
     fn gives_pairs(&self) -> bool {
         matches!(self.join_type, JoinType::Inner | JoinType::Left | JoinType::Right | JoinType::Full)
+    }
+
+    /// Whether it asks only if each probing row has a match.
+    fn tests_probe_rows(&self) -> bool {
+        matches!(self.join_type, JoinType::RightSemi | JoinType::RightAnti | JoinType::RightMark)
     }
 }
 
@@ -94,13 +102,16 @@ pub struct Prober {
     table_matched: Vec<bool>,
     table_rows_finished: usize,
     batch: Option<RecordBatch>,
+    /// The batch's key columns.
+    keys: Vec<ArrayRef>,
     probe_matched: Vec<bool>,
     /// For each row of the batch, the next row of the table to pair it with.
     links: Vec<Link>,
-    /// If only matches count, and keys must be compared: for each row the first of its chain, or `END` if their keys
-    /// differ.
-    equal_heads: Vec<Link>,
-    /// The rows before this one have no more pairs.
+    /// How many pairs a row of the batch may have in this pass over it. If one match is enough, the first pass tries one
+    /// pair, and later passes more for the rows that still have no match. Otherwise there is only one pass.
+    pairs_per_row: usize,
+    unmatched: Unmatched,
+    /// The rows before this one have no more pairs in this pass.
     row: usize,
 }
 
@@ -113,9 +124,11 @@ impl Prober {
             table_matched,
             table_rows_finished: 0,
             batch: None,
+            keys: vec![],
             probe_matched: vec![],
             links: vec![],
-            equal_heads: vec![],
+            pairs_per_row: 0,
+            unmatched: Unmatched::default(),
             row: 0,
         }
     }
@@ -125,19 +138,11 @@ impl Prober {
     }
 
     pub fn start(&mut self, batch: RecordBatch) -> Result<()> {
-        let keys: Vec<_> = self.spec.probe_keys.iter().map(|key| Arc::clone(batch.column(*key))).collect();
-        self.links = self.table.find(&keys, batch.num_rows())?;
+        self.keys = key_columns(&batch, &self.spec.probe_keys);
+        self.links = self.table.find(&self.keys, batch.num_rows())?;
         self.probe_matched = Alone::of_left(self.spec.join_type.swap()).flags(batch.num_rows());
         (self.row, self.batch) = (0, Some(batch));
-        if !self.spec.gives_pairs()
-            && self.spec.condition.is_none()
-            && !self.table.is_exact()
-            && !self.table.is_unique()
-        {
-            let (heads, rows) = self.confirm(first_pairs(&self.links))?;
-            self.equal_heads = vec![END; self.links.len()];
-            rows.values().iter().zip(heads.values()).for_each(|(row, head)| self.equal_heads[*row as usize] = head + 1);
-        }
+        self.pairs_per_row = if self.spec.tests_probe_rows() { 1 } else { BATCH_PAIRS };
         Ok(())
     }
 
@@ -147,6 +152,7 @@ impl Prober {
             let (rows, marks) = Alone::of_left(self.spec.join_type.swap()).pick(&self.probe_matched, 0);
             let alone = self.output(&Picked { table: None, probe: Some(rows), marks: Some(marks) });
             self.batch = None;
+            self.keys.clear();
             return alone;
         }
         let pairs = self.candidates();
@@ -179,26 +185,24 @@ impl Prober {
     /// The next pairs with equal codes.
     fn candidates(&mut self) -> (Vec<u32>, Vec<u32>) {
         let certain = self.table.is_exact() && self.spec.condition.is_none();
-        let gives_pairs = self.spec.gives_pairs();
-        let one_is_enough = !gives_pairs && self.table_matched.is_empty();
-        if self.table.is_unique() || (certain && one_is_enough) {
+        if self.table.is_unique() || (certain && self.spec.tests_probe_rows()) {
             self.row = self.links.len();
             return first_pairs(&self.links);
         }
+        if self.spec.tests_probe_rows() {
+            return self.candidates_of_unmatched_rows();
+        }
+        let tests_table_rows = !self.spec.gives_pairs();
         let (mut table, mut probe) = (Vec::with_capacity(BATCH_PAIRS), Vec::with_capacity(BATCH_PAIRS));
         while self.row < self.links.len() && table.len() < BATCH_PAIRS {
             let mut link = self.links[self.row];
-            if one_is_enough && self.probe_matched[self.row] {
-                link = END;
-            }
-            let is_match = link != END && (certain || self.equal_heads.get(self.row) == Some(&link));
-            if is_match && one_is_enough {
-                (self.probe_matched[self.row], link) = (true, END);
-            } else if is_match && !gives_pairs && self.table_matched[link as usize - 1] {
-                // An earlier row with this key has been through the whole chain.
-                link = END;
-            }
             while link != END && table.len() < BATCH_PAIRS {
+                if tests_table_rows && self.table_matched[link as usize - 1] {
+                    // If every pair matches, an earlier row with this key has been through the whole chain.
+                    link =
+                        if certain { END } else { self.unmatched.first_from(link, &self.table, &self.table_matched) };
+                    continue;
+                }
                 table.push(link - 1);
                 probe.push(self.row as u32);
                 link = self.table.after(link);
@@ -209,12 +213,34 @@ impl Prober {
         (table, probe)
     }
 
+    /// The next few pairs of each row of the batch that has no match yet.
+    fn candidates_of_unmatched_rows(&mut self) -> (Vec<u32>, Vec<u32>) {
+        let (mut table, mut probe) = (Vec::with_capacity(BATCH_PAIRS), Vec::with_capacity(BATCH_PAIRS));
+        while self.row < self.links.len() && table.len() + self.pairs_per_row <= BATCH_PAIRS {
+            let mut link = if self.probe_matched[self.row] { END } else { self.links[self.row] };
+            let limit = table.len() + self.pairs_per_row;
+            while link != END && table.len() < limit {
+                table.push(link - 1);
+                probe.push(self.row as u32);
+                link = self.table.after(link);
+            }
+            self.links[self.row] = link;
+            self.row += 1;
+        }
+        if self.row == self.links.len()
+            && let Some(unfinished) = self.links.iter().position(|link| *link != END)
+        {
+            (self.row, self.pairs_per_row) = (unfinished, (self.pairs_per_row * PASS_GROWTH).min(BATCH_PAIRS));
+        }
+        (table, probe)
+    }
+
     /// Keeps the pairs that really match. The condition sees only those whose keys are equal.
     fn confirm(&self, (table, probe): (Vec<u32>, Vec<u32>)) -> Result<(UInt32Array, UInt32Array)> {
         let (mut table, mut probe) = (UInt32Array::from(table), UInt32Array::from(probe));
-        if let (false, Some(batch)) = (self.table.is_exact(), &self.batch) {
-            for (keys, probe_key) in self.table.keys.iter().zip(&self.spec.probe_keys) {
-                let equal = not_distinct(&take(keys, &table, None)?, &take(batch.column(*probe_key), &probe, None)?)?;
+        if !self.table.is_exact() {
+            for (keys, probe_keys) in self.table.keys.iter().zip(&self.keys) {
+                let equal = are_equal(&take(keys, &table, None)?, &take(probe_keys, &probe, None)?)?;
                 (table, probe) = (keep(table, &equal), keep(probe, &equal));
             }
         }

@@ -8,6 +8,7 @@ use datafusion::common::{Result, resources_err};
 use datafusion::execution::memory_pool::MemoryReservation;
 
 use super::codes::{Coder, NO_MATCH};
+use super::keys::key_columns;
 use super::ranks::Ranks;
 use super::slots::Slots;
 use crate::broadcast::Charged;
@@ -15,6 +16,8 @@ use crate::broadcast::Charged;
 /// A row's number plus one, or `END`.
 pub type Link = u32;
 pub const END: Link = 0;
+/// The rows with one code form a chain. One of up to this many rows is cheap to walk for every row that probes it.
+pub const SHORT_CHAIN: u8 = 16;
 
 /// An array with a slot for every possible code is used if it has at most this many for each row, or is small.
 const SLOTS_PER_ROW: u64 = 4;
@@ -64,7 +67,7 @@ impl Table {
         if count >= Link::MAX as usize {
             return resources_err!("one side of a join has over four billion rows in one task");
         }
-        let keys: Vec<_> = keys.iter().map(|key| Arc::clone(rows.value.column(*key))).collect();
+        let keys = key_columns(&rows.value, keys);
         let coder = Coder::for_table(&keys, nulls_match);
         let within = |codes: u64| coder.range().filter(|range| *range <= (count as u64 * codes).max(CACHED_SLOTS));
         let (direct, is_narrow) = (within(SLOTS_PER_ROW), coder.range().is_some_and(|range| range <= u32::MAX.into()));
@@ -107,6 +110,16 @@ impl Table {
 
     pub fn is_unique(&self) -> bool {
         self.next.is_empty()
+    }
+
+    /// Whether any chain has more than [`SHORT_CHAIN`] rows.
+    pub fn has_long_chain(&self) -> bool {
+        // By link, how many rows its chain has from there on. Chains run forwards.
+        let mut lengths = vec![0; self.next.len() + 1];
+        self.next.iter().enumerate().rev().any(|(row, next)| {
+            lengths[row + 1] = lengths[*next as usize] + 1;
+            lengths[row + 1] > SHORT_CHAIN
+        })
     }
 
     /// For each of the rows with these keys, the first that may match it.

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use datafusion::arrow::compute::SortOptions;
-use datafusion::common::Result;
+use datafusion::common::{JoinType, Result};
 use datafusion::execution::TaskContext;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::joins::{HashJoinExec, SortMergeJoinExec};
@@ -39,9 +39,26 @@ async fn start(operator: Exec, context: Arc<TaskContext>) -> Result<Batches> {
     let mut hoard = Hoard::new(left.schema(), spill::reservation("join", &context), needs_of_datafusion);
     let mut rest = left.execute(0, Arc::clone(&context))?.boxed();
     if hoard.fill(&mut rest).await?.is_ok() {
+        let asks_for_pairs = join.join_type == JoinType::Inner || join.join_type.is_outer();
+        let held = match plain_keys(join).filter(|_| !asks_for_pairs) {
+            None => leaf::from_stream(left.schema(), hoard.into_stream())?,
+            // DataFusion's semi, anti and mark joins try every pair of equal keys, and ours stop at the first match.
+            // Theirs is used only for its dynamic filter, and then only if no key has many rows.
+            Some([keys, probe_keys]) => {
+                let rows = hoard.into_rows()?;
+                let table = own_table(join, Arc::clone(&rows), &keys, &context)?;
+                if let Some(table) =
+                    table.filter(|it| join.dynamic_expressions_produced().is_empty() || it.has_long_chain())
+                {
+                    return Ok(ProbeExec::new(join, 0, table, probe_keys).execute(0, context)?.boxed());
+                }
+                // Their reservation ends as they are handed on, since DataFusion makes its own.
+                leaf::from_stream(left.schema(), stream::once(async move { Ok(rows.value.clone()) }).boxed())?
+            }
+        };
         // The very same join, since the other side's scans may have its dynamic filter. But a plain copy would also share
         // the table of any earlier execution, such as the last round of a recursion.
-        let inputs = vec![leaf::from_stream(left.schema(), hoard.into_stream())?, Arc::clone(right)];
+        let inputs = vec![held, Arc::clone(right)];
         return Ok(join.builder().reset_state().with_new_children(inputs)?.build()?.execute(0, context)?.boxed());
     }
     let bare = HashJoinExec::try_new(

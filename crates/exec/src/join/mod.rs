@@ -1,7 +1,7 @@
 //! Joins as a task runs them.
 //!
 //! A join between stages uses our own table, which a worker builds once for all its tasks if it is a broadcast.
-//! DataFusion's operators run the joins of a query that is one task, and those with unusual keys or none. Of the joins
+//! DataFusion's operators run most joins of a query that is one task, and those with unusual keys or none. Of the joins
 //! without keys, `band_join` takes some. Any hash join whose build side does not fit in memory ends up in `grace`.
 
 mod grace;
@@ -9,7 +9,6 @@ mod grace;
 use std::sync::Arc;
 
 use datafusion::arrow::array::RecordBatch;
-use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{NullEquality, Result, internal_err};
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::MemoryConsumer;
@@ -22,7 +21,7 @@ use holdfast_plan::template::{Exec, Expr, Template};
 pub use self::grace::stand_in;
 use super::assemble::Assembler;
 use super::broadcast::{Charged, unless_too_large};
-use super::hash_join::{ProbeExec, Table};
+use super::hash_join::{ProbeExec, Table, is_key_type};
 use super::leaf;
 use super::spill::{self, Hoard};
 use super::stand_in::with_inputs;
@@ -118,14 +117,13 @@ fn nulls_match(join: &HashJoinExec) -> bool {
     join.null_equality == NullEquality::NullEqualsNull
 }
 
-/// The key columns of each side, if they are of one type and are equal only when their bits are.
+/// The key columns of each side, if they are of one type, which our table takes.
 fn plain_keys(join: &HashJoinExec) -> Option<[Vec<usize>; 2]> {
     let (left, right) = (join.left().schema(), join.right().schema());
     let pair = |(a, b): &(Expr, Expr)| {
         let (a, b) = (a.downcast_ref::<Column>()?.index(), b.downcast_ref::<Column>()?.index());
         let data_type = left.field(a).data_type();
-        let is_plain = (data_type.is_primitive() && !data_type.is_floating()) || data_type.is_string();
-        (data_type == right.field(b).data_type() && (is_plain || data_type == &DataType::Boolean)).then_some((a, b))
+        (data_type == right.field(b).data_type() && is_key_type(data_type)).then_some((a, b))
     };
     let (left, right) = join.on().iter().map(pair).collect::<Option<(Vec<_>, Vec<_>)>>()?;
     Some([left, right])

@@ -14,6 +14,7 @@ mod key_conditions;
 mod large_distinct;
 mod large_windows;
 mod nested_keys;
+mod null_safe_keys;
 mod patches;
 mod plain_choices;
 mod repeated_keys;
@@ -101,9 +102,11 @@ impl Capacity {
     }
 }
 
-/// The rewrites that read some rows twice. They come last, when the sizes are best known and no rule can part the readers.
+/// The rewrites that read some rows twice, or need each join as it will run. They come last, when the sizes are best known
+/// and no rule can part the readers.
 pub fn avoid_cliffs(plan: LogicalPlan, materializer: &mut Materializer, capacity: Capacity) -> Result<LogicalPlan> {
     let plan = alternative_keys::join_by_each_alternative(plan, materializer)?;
+    let plan = null_safe_keys::rewrite(plan)?;
     // It makes groupings, which may need the next.
     let plan = large_windows::spread_large_windows(plan, materializer, capacity)?;
     large_distinct::group_by_each_value(plan, materializer)

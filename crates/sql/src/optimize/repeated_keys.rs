@@ -1,6 +1,6 @@
 //! `x IN (SELECT y ...)`, where the subquery has each value many times, groups the subquery first.
 //!
-//! DataFusion's join goes through every pair of rows with equal keys, even if only one match is asked for.
+//! Its few distinct keys can then be broadcast, where all its rows would be shuffled to as few tasks as it has keys.
 
 use std::sync::Arc;
 
