@@ -43,8 +43,8 @@ def client(tmp_path_factory) -> Iterator[Client]:
         write(encoding.lower(), columns, use_dictionary=False, column_encoding=dict.fromkeys(leaves, encoding))
 
     late = {"id": range(ROWS), "town": text([b"\xfc" if id == BAD_ROW else b"town %d" % id for id in range(ROWS)])}
-    for name in ("whole", "paged"):
-        write(name, late, write_page_index=True, use_dictionary=False)
+    write("whole", late, use_dictionary=False)
+    write("paged", late, write_page_index=True, use_dictionary=False, row_group_size=70_000, data_page_size=10_000)
     # Each row group's bounds are valid, and its middle value lies outside them once it is replaced.
     groups = [b"Ma", b"M\x80", "Mü".encode(), "N😀".encode(), b"N\xfc", b"O"]
     write("bounded", {"town": text(groups)}, row_group_size=3, write_page_index=True)

@@ -66,3 +66,17 @@ async fn cached_columns_still_answer_for_their_own_version_only() {
     assert_eq!(tables.query("SELECT n FROM t").await.unwrap(), "2");
     assert_eq!(tables.run(&before).await.unwrap(), "1");
 }
+
+/// A cluster would hide a fault here, because it retries the task and in the end fetches the whole column.
+#[tokio::test]
+async fn text_that_is_not_utf8_is_read_from_single_pages() {
+    let tables = Fixture::new();
+    tables
+        .write_groups("t/a.parquet", "SELECT value AS id, 'town ' || value AS town FROM range(900000)", 400_000)
+        .await;
+    let mut file = std::fs::read(tables.path("t/a.parquet")).unwrap();
+    let town = file.windows(11).position(|bytes| bytes == b"town 300007").unwrap();
+    file[town + 1] = 0xf6;
+    std::fs::write(tables.path("t/a.parquet"), file).unwrap();
+    assert_eq!(tables.query("SELECT town FROM t WHERE id = 300007").await.unwrap(), "t\u{fffd}wn 300007");
+}
