@@ -60,6 +60,8 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [A write happens once: prepare in the ledger, then commit by token](exactly-once-writes.md)
 - [A catalog without a server](warehouse.md)
 - [Files of a good size, at DuckDB's cost](writing-files.md)
+- [The REST commit as a state machine](rest-commit.md)
+- [A warehouse whose history cannot fork](warehouse-heads.md)
 
 ## Scale
 - [Coordinators push tasks; workers do not pull](sharing-workers.md)
@@ -134,6 +136,11 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [Two loops: `make check` and `make test`](test-loops.md)
 - [A benchmark in which churn is not free](benchmark-design.md)
 - [Measuring the peers fairly](measuring-peers.md)
+- [A kernel declares whether it can fail](declared-failures.md)
+- [Text that is not UTF-8](invalid-text.md)
+- [Telling a truncated manifest list from a complete one](truncated-manifest-lists.md)
+- [Testing upgrades on archives of what earlier builds stored](earlier-builds.md)
+- [Keeping a busy machine out of the tests' verdicts](tests-and-luck.md)
 
 ## Users and operators
 - [Trino's protocol over durable pages](trino-protocol.md)
@@ -147,3 +154,4 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [Trying it as a newcomer](first-use.md)
 - [A wheel, a client and a chart](packaging.md)
 - [The wrong store, the wrong clock, the old ledger](operator-mistakes.md)
+- [Telling a move from a copy](adopt.md)
