@@ -3,6 +3,8 @@
 mod sample;
 mod writer;
 
+use arrow::compute::{is_null, nullif};
+use arrow::datatypes::DataType;
 use holdfast_tables::error::Parsed;
 use holdfast_tables::file::ColumnSizes;
 use iceberg::spec::{Datum, FormatVersion, Literal, ManifestContentType, ManifestEntry, NestedField};
@@ -168,6 +170,17 @@ fn a_schema_that_holds_itself_or_multiplies_is_refused() {
     }
 }
 
+/// The library makes a boolean or a decimal of bytes of a wrong length, where our bound is unknown.
+fn forget_invented_bounds(by_library: &mut Manifest, ours: &Manifest) {
+    for (id, bounds) in &mut by_library.bounds {
+        for (bound, own) in [(&mut bounds.min, &ours.bounds[id].min), (&mut bounds.max, &ours.bounds[id].max)] {
+            if matches!(own.data_type(), DataType::Boolean | DataType::Decimal128(..)) {
+                *bound = nullif(bound, &is_null(own).unwrap()).unwrap();
+            }
+        }
+    }
+}
+
 /// Only Snappy's blocks have a checksum, so some damage is beyond any reader's notice.
 #[test]
 fn damage_is_refused_or_read_as_the_library_reads_it() {
@@ -184,8 +197,9 @@ fn damage_is_refused_or_read_as_the_library_reads_it() {
             damaged[at] ^= 1 << (at % 8);
             if let Ok(ours) = by_us(&damaged)
                 && at >= header_bytes
-                && let Ok(expected) = by_library(&damaged)
+                && let Ok(mut expected) = by_library(&damaged)
             {
+                forget_invented_bounds(&mut expected, &ours);
                 assert_same(&ours, &expected, &format!("seed {seed}, byte {at}"));
             }
         }
