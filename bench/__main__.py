@@ -25,6 +25,7 @@ from .cliffs import hunt
 from .cold import many_machines, one_machine, reclaimed
 from .cold_mix import many_machines as cold_mix_on_many
 from .cold_mix import one_machine as cold_mix
+from .race import race
 from .tiles import outages, rate
 
 MODULES = (
@@ -32,6 +33,7 @@ MODULES = (
     many_machines,
     reclaimed,
     suites,
+    race,
     hunt,
     wide_shuffle,
     mix,

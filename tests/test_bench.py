@@ -67,6 +67,7 @@ def test_the_checker_wants_the_right_snapshot_and_every_row_in_order():
     "command",
     [
         "tpch --scale 0.1 --runs 1 --workers 2 --secure",
+        "race cliffs --rows 24000 --runs 1 --workers 1 --peers duckdb --match path|zone|field|wide",
         f"mix --scale {SCALE} --profiles harsh,calm --seeds 1 --duration 15 --rate 4 --workers 20 --worker-cores 1",
     ],
     ids=lambda command: command.split()[0],

@@ -16,7 +16,7 @@ from harness.clients.client import rows_of
 from ..load import Sender
 from ..options import Options
 from ..site import Site
-from . import chdb, spark, trino
+from . import chdb, polars, spark, trino
 from .duckdb import start_duckdb
 from .holdfast import Holdfast, open_holdfast
 
@@ -26,7 +26,7 @@ FLEETS = {
     "trino-fte": functools.partial(trino.open_trino, retries=True),
 }
 # These start and stop as a whole, so they can be timed but not put under churn.
-WHOLES = {"duckdb": start_duckdb, "chdb": chdb.start_chdb, "spark": spark.start_spark}
+WHOLES = {"duckdb": start_duckdb, "chdb": chdb.start_chdb, "polars": polars.start_polars, "spark": spark.start_spark}
 PEERS = [name for name in FLEETS | WHOLES if name != "holdfast"]
 
 
@@ -56,7 +56,7 @@ class Fleet(Engine, Protocol):
 def install(peers: list[str]) -> None:
     """Ahead of time, because the registries are out of reach from within a closed network."""
     for peer in set(peers) - {"duckdb"}:
-        {"chdb": chdb, "spark": spark}.get(peer, trino).home()
+        {"chdb": chdb, "polars": polars, "spark": spark}.get(peer, trino).home()
 
 
 def slots(fleet: Fleet, options: Options) -> list[tuple[str, int]]:

@@ -1,6 +1,7 @@
 """ClickHouse in this process, with a thread for each of the fleet's cores. It always reads local files."""
 
 import contextlib
+import re
 import subprocess
 import sys
 import time
@@ -15,9 +16,14 @@ from ..cores import Cores, pinned
 from ..options import Options
 from ..site import Site
 
-VERSION, CORE_VERSION = "4.4.0", "26.9.0"
-# Outer joins as in SQL, and no memory of which rows passed an earlier run's filters.
-SETTINGS = {"join_use_nulls": 1, "use_query_condition_cache": 0}
+VERSION, CORE_VERSION = "4.6.0", "26.12.0"
+# Outer joins as in SQL, and no memory of which rows passed an earlier run's filters, or of how many there were.
+SETTINGS = {
+    "join_use_nulls": 1,
+    "use_query_condition_cache": 0,
+    "use_cache_for_count_from_files": 0,
+    "session_timezone": "'UTC'",
+}
 
 
 class ChDb:
@@ -32,7 +38,11 @@ class ChDb:
             self._session.query(f"CREATE TABLE {table.name} ENGINE = File(Parquet, '{table}/*.parquet')")
 
     def query(self, sql: str) -> pa.Table:
-        return self._session.query(sql, "ArrowTable")
+        # Without the suffix, these functions work on bytes.
+        return self._session.query(re.sub(r"\b(length|lower|upper)\(", r"\1UTF8(", sql), "ArrowTable")
+
+    def execute(self, sql: str) -> None:
+        self._session.query(sql)
 
     def cpu_seconds(self) -> float:
         return time.process_time()

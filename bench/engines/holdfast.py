@@ -10,6 +10,7 @@ import pyarrow as pa
 
 from harness import Client, Cluster, History, Node
 from harness.cluster.security import Security
+from harness.services.s3 import s3_env
 from harness.system.process import free_port
 
 from ..churn import pool_of
@@ -90,7 +91,9 @@ def _protect(cluster: Cluster) -> tuple[dict, dict]:
 def open_holdfast(options: Options, site: Site) -> Iterator[Holdfast]:
     """On a ledger and a store that nothing has used."""
     ledger, store = site.etcd and site.etcd.new_url(), site.s3 and site.s3.new_url()
-    places = {"ledger": ledger, "store": store, "env": site.env, "network": site.network}
+    # Without keys and an endpoint, a node would look for them at the cloud's own addresses.
+    env = site.env or s3_env(f"http://127.0.0.1:{free_port()}")
+    places = {"ledger": ledger, "store": store, "env": env, "network": site.network}
     with tempfile.TemporaryDirectory(dir=site.scratch) as folder:
         try:
             with Cluster(Path(folder), site.tables, binary=options.binary, **places) as cluster:
