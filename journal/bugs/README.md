@@ -5,8 +5,6 @@ One that names no finder came up among the first fixes, from the outside checks'
 a test that is [expected to fail](../../tests/known_issues/README.md). `make docs` writes this page from their first lines.
 
 ## Lost or damaged data
-- **Open:** [SeaweedFS's catalog can lose a table when another engine's request, or a late one, races a statement](writes-15-seaweedfs-renames-race.md)
-- **Open:** [Through REST an `INSERT` whose request is lost is `complete` without its rows, if its table swaps names with another before every look](writes-table-dodges-every-look.md)
 - [The Python client could fail over to a copy of its cluster that was made since it last asked, and write there](clients-python-fails-over-to-a-copy.md)
 - [The Python client failed over to an earlier copy of its cluster, and wrote there](clients-python-fails-over-to-an-earlier-copy.md)
 - [The Python client failed over to another cluster, read its rows and wrote to its tables](clients-python-fails-over-to-another-cluster.md)
@@ -32,6 +30,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [`DROP TABLE "a+b"` dropped and purged `"a b"`](writes-03-plus-in-a-name.md)
 - [Through REST a write was made twice, or was not what its state said, and live files were deleted](writes-04-verdicts-by-guess.md)
 - [One missing record of a warehouse's log gave old rows, and lost a complete `INSERT`](writes-10-warehouse-log-gap.md)
+- [SeaweedFS's catalog can lose a table when another engine's request, or a late one, races a statement](writes-15-seaweedfs-renames-race.md)
 - [After one `INSERT`, Trino and Spark could not read a table with two partition fields of one decimal type](writes-16-two-decimal-partition-fields.md)
 - [An `INSERT` into a table of version 1 erased the retention of `main`, and its tags could not be read](writes-17-insert-erases-retention.md)
 - [A manifest list that was cut short lost rows in silence, and an `INSERT` made that permanent](writes-21-insert-buries-a-damaged-list.md)
@@ -58,6 +57,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [With SeaweedFS's catalog a coordinator that died during a `CREATE` could leave a table without its files](writes-seaweedfs-rename-cut-in-half.md)
 - [With SeaweedFS's catalog two statements at once could lose a table or its files](writes-seaweedfs-statements-race.md)
 - [Through REST an `INSERT` was `complete` without its rows, if its table kept swapping names with another](writes-swap-hides-a-table.md)
+- [Through REST an `INSERT` whose request is lost is `complete` without its rows, if its table swaps names with another before every look](writes-table-dodges-every-look.md)
 - [Two histories of a warehouse's log were joined in silence if a checkpoint lay beyond the seam](writes-two-histories-across-a-checkpoint.md)
 - [If a warehouse's lost records were put back among later ones, a ledger that had seen neither missed a write](writes-two-histories-and-a-new-ledger.md)
 - [If a warehouse's lost records are put back, a cluster that had seen them can miss what another cluster wrote meanwhile](writes-two-histories-and-two-ledgers.md)
@@ -69,29 +69,29 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A worker that lacked a table's mount wrote to its own disk, and the `INSERT` was `complete`](writes-worker-without-the-mount.md)
 
 ## A write that is not what its client was told
-- **Open:** [Through REST a `RENAME` or `DROP` that is long delayed moves the next table of its name, and a `RENAME` that another engine undoes may be made twice](writes-07-late-rename.md)
-- **Open:** [Through REST a `CREATE OR REPLACE VIEW`, `CREATE SCHEMA` or `DROP SCHEMA` that is long delayed undoes a later statement, and a `DROP SCHEMA` that is raced or repeated may get the wrong state](writes-33-late-views-and-schemas.md)
-- **Open:** [A write ends with `COMMIT_UNKNOWN`, or with a guess, if its catalog cannot be made to tell what became of it](writes-outcome-cannot-be-told.md)
-- **Open:** [Through REST an `INSERT` is made twice if another engine erases every trace of it before Holdfast has looked again](writes-receipt-is-erased.md)
-- **Open:** [After a ledger and its store are restored together, a write that was committed since can be cancelled while its catalog is down](writes-restored-while-its-catalog-is-down.md)
-- **Open:** [A commit that is taken over by a coordinator with another REST catalog under the same name is made there, if that has the same table](writes-same-table-in-another-catalog.md)
 - [A folder ledger that was restored from a backup by hard links was not refused, and a write was made twice](faults-backup-by-hard-links.md)
 - [The shell and Python said to run a write again that went on to commit, and gave no id](promises-07-clients-invite-a-second-write.md)
+- [Through REST a `RENAME` or `DROP` that is long delayed moves the next table of its name, and a `RENAME` that another engine undoes may be made twice](writes-07-late-rename.md)
 - [A write failed with `COMMIT_UNKNOWN`, though its catalog had the receipt](writes-12-commit-unknown.md)
 - [`DROP TABLE IF EXISTS orders` was `complete`, and left another engine's `Orders`](writes-19-names-that-differ-in-case.md)
 - [A Trino client was told FAILED, and its `INSERT` then took effect](writes-22-trino-client-told-failed.md)
 - [Through REST `DROP SCHEMA` was `complete`, and the schema lived on](writes-24-drop-schema-is-not-made.md)
 - [Ctrl-C said that a write was stopped before it was accepted, and it took effect](writes-30-cancel-says-stopped.md)
 - [Trino's cancel answered 204, and the `DROP` took effect](writes-31-trino-cancel-answers-204.md)
+- [Through REST a `CREATE OR REPLACE VIEW`, `CREATE SCHEMA` or `DROP SCHEMA` that is long delayed undoes a later statement, and a `DROP SCHEMA` that is raced or repeated may get the wrong state](writes-33-late-views-and-schemas.md)
 - [Python's `attach` called its error `retryable`, though the query was a write that could commit](writes-attach-invites-a-second-run.md)
 - [After a ledger and its store were restored together, a write that was committed since could be cancelled, though its rows stayed](writes-cancelled-in-a-restored-ledger.md)
 - [Ctrl-C with `--detach` left a write to take effect unnamed, and between two statements it was ignored](writes-ctrl-c-is-lost.md)
 - [Through REST a 403 for a view was taken for its absence, so `DROP VIEW IF EXISTS` was complete and dropped nothing](writes-denied-view-counts-as-gone.md)
 - [A write through Trino's protocol took effect after it was cancelled or had failed, if the store applied one PUT late](writes-late-put-undoes-a-withdrawal.md)
 - [Through REST `DROP TABLE IF EXISTS "a%20b"` was `complete`, and left another engine's table of that name](writes-odd-name-passes-for-absent.md)
+- [A write ends with `COMMIT_UNKNOWN`, or with a guess, if its catalog cannot be made to tell what became of it](writes-outcome-cannot-be-told.md)
+- [Through REST an `INSERT` is made twice if another engine erases every trace of it before Holdfast has looked again](writes-receipt-is-erased.md)
 - [The shell and Python reported a write as refused, and a frozen coordinator then made it](writes-refused-while-on-its-way.md)
 - [A `RENAME` that was made said `TABLE_NOT_FOUND`, and moved the next table of its new name](writes-rename-moves-a-successor.md)
+- [After a ledger and its store are restored together, a write that was committed since can be cancelled while its catalog is down](writes-restored-while-its-catalog-is-down.md)
 - [After a restore, a committed `INSERT` said that nothing was written if its renamed table answered 503](writes-restored-write-and-503.md)
+- [A commit that is taken over by a coordinator with another REST catalog under the same name is made there, if that has the same table](writes-same-table-in-another-catalog.md)
 - [On Google Cloud Storage each commit waited 3 s, and then went ahead without its sequence number](writes-sequence-number-is-throttled.md)
 - [Through REST two racing `DROP SCHEMA`s were both `complete`](writes-two-drops-of-a-schema.md)
 - [After an edit of the users file, a user's own running `INSERT` was unknown to them, and took effect](writes-users-file-hides-own-write.md)
@@ -265,14 +265,13 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [The memory that commits share was counted in pages, whatever their size](writes-commits-are-counted-in-pages.md)
 
 ## A query or a node is stuck
-- **Open:** [`IN` or `EXISTS` tries every pair of equal keys if the planner expects few repeats, and the query is one task or the key a float](exec-semi-join-of-unexpected-repeats.md)
 - **Open:** [A hostile statement can keep a worker's memory, or a planning thread, for long after it was cancelled](security-loops-of-libraries.md)
 - **Open:** [A stranger with some 8,000 silent connections keeps everybody else from connecting](security-strangers-fill-the-backlog.md)
-- **Open:** [A write with a request that is unaccounted for waits without end while its catalog takes no change](writes-wait-without-end.md)
 - [Forty `LEFT JOIN`s on one id were never planned](exec-04-many-left-joins-plan-for-ever.md)
 - [Thirty-two window totals over a million rows were never planned](exec-05-many-windows-plan-for-ever.md)
 - [A range join whose held side did not fit tried every pair of rows](exec-band-join-becomes-a-nested-loop.md)
 - [Four `count(DISTINCT) OVER` in one query spun for ever, even over ten rows](exec-distinct-windows-spin.md)
+- [`IN` or `EXISTS` tried every pair of equal keys if the planner expected few repeats, and the query was one task or the key a float](exec-semi-join-of-unexpected-repeats.md)
 - [`status IN (SELECT status FROM events)` tried every pair of equal rows, and so did not end](exec-semi-join-tries-every-pair.md)
 - [One request for a later page stopped a large result for good](faults-02-later-page-hangs-a-result.md)
 - [A paused result never went on if its reader's coordinator could not call the owner](faults-03-reader-cut-off-from-the-owner.md)
@@ -310,6 +309,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [One user's requests for the profile of a long statement stopped a coordinator for everybody](security-profile-is-made-in-place.md)
 - [330 bytes of `SELECT *, *` kept a planning thread for many minutes](security-stars-double-columns.md)
 - [`trim` of a long text by many characters could not be stopped](security-trim-cannot-be-stopped.md)
+- [`ON a.tenant = b.tenant AND a.id IS NOT DISTINCT FROM b.id` tried every pair of a tenant's rows](sql-null-safe-key-beside-equality.md)
 - [A cast or arithmetic in a correlated subquery's select list made a join try every pair, or fail for a dropped outer row](sql-risky-item-costs-a-key.md)
 - [A table with 1,400 data files and 1,400 equality delete files broke its worker's link again and again](tables-00-many-delete-files.md)
 - [A scan could hang if another failed or was cancelled while it loaded their shared equality deletes](tables-equality-deletes-deadlock.md)
@@ -317,6 +317,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A committing write that its successor had no room for never ended](writes-commit-without-room-never-ends.md)
 - [A write to a warehouse that may only be read was committing for ever if one read of its log failed](writes-failed-look-after-a-denial.md)
 - [A write to a warehouse whose bucket may only be read was committing for ever](writes-read-only-warehouse.md)
+- [A write with a request that is unaccounted for waits without end while its catalog takes no change](writes-wait-without-end.md)
 
 ## Other promises
 - **Open:** [More than eight `count(DISTINCT)` in one grouping fail for memory if the planner expects few values](exec-many-underestimated-distinct-counts.md)
@@ -360,6 +361,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [One coordinator that the store refused stopped all collection, and the audit log](faults-13-one-coordinator-stops-the-sweeps.md)
 - [`up`, run again right after SIGKILL, exited with "Address already in use"](faults-14-up-finds-its-port-taken.md)
 - [While the store was full, a query with a log of over 3 KiB never expired, and its pages stayed](faults-19-full-store-keeps-results.md)
+- [The chart's notices did not fit the cloud, and its pods could not use IPv6](faults-chart-does-not-fit-the-cloud.md)
 - [A crash was not counted if its query had no owner at that moment](faults-crash-without-owner.md)
 - [A query that others had crowded out of memory could fail with the final `MEMORY_LIMIT_EXCEEDED`](faults-crowded-out-is-final.md)
 - [In a fleet of more than 32, a query could fail for good if most workers could not read its tables](faults-few-sound-in-large-fleet.md)
@@ -369,9 +371,11 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A `.DS_Store` in the ledger's folder stopped the audit log for good](faults-hidden-file-stops-the-audit-log.md)
 - [An idle worker's heartbeat could come so late that it counted as a laggard](faults-idle-worker-beats-late.md)
 - [A query whose file was overwritten failed with a sick worker's `PERMISSION_DENIED`](faults-last-witness-names-the-error.md)
+- [Without an IMDSv2 token, a worker heard no notice from AWS](faults-no-notice-without-a-token.md)
 - [A query that its owner still runs fails because a peer has no room for it](faults-query-of-a-leaving-owner-fails-for-lack-of-room.md)
 - [A worker that was refused the tables while it was alone was not set aside when others came](faults-refused-while-alone.md)
 - [A coordinator whose clock was ahead failed writes to a folder ledger, and a killed one left a file there for ten minutes](faults-scratch-files-age-by-the-wall-clock.md)
+- [On Azure, an eviction that followed the notice of a reboot was not heard](faults-second-notice-is-not-heard.md)
 - [On a busy machine, a lane with short steps got less than its share of the cores](faults-shares-on-a-busy-machine.md)
 - [A worker that could not read the tables was set aside late, and several such were not at all](faults-sick-tables-not-set-aside.md)
 - [A write took up to a minute to find the one worker that had its warehouse's mount](faults-slow-search-for-a-sound-worker.md)
@@ -442,10 +446,16 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A missing table was an outage, with Apache's REST server over a Hadoop catalog](tables-empty-answer-for-views.md)
 - [In a bucket, a folder named like `2024.parquet` or `source=a.csv` kept its table from being read](tables-folder-marker-taken-for-a-file.md)
 - [A valid file with an array of maps in Parquet's old two-level layout failed with `CORRUPT_FILE`](tables-legacy-array-of-maps.md)
+- [No Iceberg table into which DuckDB 1.4 had inserted could be read](tables-manifest-header-of-duckdb.md)
+- [An equality delete on a field of a struct was refused](tables-nested-equality-keys.md)
+- [A slow catalog was taken for one that is down](tables-slow-catalog-taken-for-down.md)
 - [One byte that is not UTF-8 made a column of text unreadable](tables-text-that-is-not-utf8.md)
 - [A table whose current manifest list was lost could not be read as of an earlier snapshot](tables-time-travel-needs-the-current-list.md)
 - [A table from which Spark had deleted a file that was listed twice failed with `CORRUPT_FILE` for good](tables-totals-that-are-too-high.md)
+- [A key with two slashes in a row stopped its table](tables-two-slashes-in-a-key.md)
+- [One bound that did not decode stopped an Iceberg table](tables-undecodable-bound.md)
 - [An Iceberg table whose totals Spark has left too high failed with `CORRUPT_FILE` after PyIceberg adds to it](tables-whole-list-taken-for-cut.md)
+- [A file whose size in its manifest was wrong gave `SNAPSHOT_GONE` for ever](tables-wrong-size-in-a-manifest.md)
 - [Ten valid statements that write failed](writes-18-valid-writes-fail.md)
 - [With vended credentials a `CREATE TABLE AS` that lost its name stalled, and then got `COMMIT_CONFLICT`](writes-32-vended-create-loses-its-name.md)
 - [Through REST, one worker that lacked the mount failed a third of all `CREATE TABLE AS`](writes-new-table-without-the-mount.md)
