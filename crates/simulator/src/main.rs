@@ -95,6 +95,9 @@ struct Setup {
     /// Some coordinators lose the store and the catalog for good.
     #[arg(long)]
     cut_off: bool,
+    /// Some workers have slow cores or links. See journal/stragglers.md.
+    #[arg(long)]
+    uneven: bool,
     /// Limits the queries that run at once, and their execution time.
     #[arg(long, value_name = "N")]
     queries_at_once: Option<u32>,
@@ -112,6 +115,7 @@ impl Setup {
             zones,
             writes,
             cut_off,
+            uneven,
             queries_at_once,
         } = self;
         fuzz::Options {
@@ -124,6 +128,7 @@ impl Setup {
             zones,
             writes,
             cut_off,
+            uneven,
             queries_at_once,
             trace,
         }

@@ -96,6 +96,7 @@ pub fn churn(world: &mut World, profile: &str, lasts: Duration, times: f64) -> O
         "calm" => {}
         "brief" => steady(world, lasts, Duration::from_secs(600).div_f64(times), seconds(30..120), seconds(45..240)),
         "harsh" => steady(world, lasts, Duration::from_secs(30).div_f64(times), seconds(2..6), seconds(2..6)),
+        "large-fleet" => large_fleet(world, lasts, Duration::from_secs(12).div_f64(times)),
         "storm" => storm(world, lasts, times),
         "dry-pool" => dry_pool(world, lasts, times),
         _ => return None,
@@ -117,6 +118,17 @@ fn steady(world: &mut World, lasts: Duration, period: Duration, warning: Range<D
             let gap = random.gap(mean);
             world.plan_fault(at, Fault::Harm { victims, harm, replaced_after: Some(refill.clone()) });
             at += gap;
+        }
+    }
+}
+
+/// What a query on 2,500 workers meets under `brief`: in each `period` one worker vanishes, and another gets a notice.
+fn large_fleet(world: &mut World, lasts: Duration, period: Duration) {
+    let warning = Duration::from_secs(30);
+    for at in (0..).map(|number| period / 2 + period * number).take_while(|&at| at < lasts) {
+        for harm in [Harm::Vanish, Harm::Notice { warning, lasts: warning }] {
+            let replaced_after = Some(seconds(2..6));
+            world.plan_fault(at, Fault::Harm { victims: Victims::AnyWorker, harm, replaced_after });
         }
     }
 }

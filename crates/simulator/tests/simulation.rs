@@ -112,6 +112,15 @@ fn the_promises_hold_when_queries_keep_to_zones() {
 }
 
 #[test]
+fn the_promises_hold_when_tasks_are_stolen_and_raced_on_workers_of_uneven_speeds() {
+    for mix in [Mix::Scattered, Mix::Coinciding] {
+        let summary = fuzz::run_seeds(0..500, Options { mix, uneven: true, ..Options::default() });
+        assert_eq!(summary.violations, []);
+        assert!(summary.counters.get(Event::TaskStolen) > 0 && summary.counters.get(Event::StragglerFound) > 0);
+    }
+}
+
+#[test]
 fn a_write_is_in_its_table_once_and_whole_exactly_if_it_is_complete() {
     for (mix, seeds) in [(Mix::Scattered, 3000), (Mix::Coinciding, 1000), (Mix::Sick, 500)] {
         let summary = fuzz::run_seeds(0..seeds, Options { mix, writes: true, ..Options::default() });

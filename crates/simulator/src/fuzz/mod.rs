@@ -7,6 +7,7 @@ mod crowded;
 mod queries;
 mod scattered;
 mod sick;
+mod uneven;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -65,6 +66,8 @@ pub struct Options {
     pub writes: bool,
     /// Some of the first coordinators lose the store and the catalog for good, beside one that does not.
     pub cut_off: bool,
+    /// Some of the first workers have slow cores or links.
+    pub uneven: bool,
     /// A limit on the queries that run at once, and with it one on their execution time that only some pass.
     pub queries_at_once: Option<u32>,
     pub trace: bool,
@@ -156,9 +159,12 @@ fn play(
     world: &mut World,
     seed: u64,
     random: &mut Random,
-    Options { mix, late_readers, cut_off, .. }: Options,
+    Options { mix, late_readers, cut_off, uneven, .. }: Options,
 ) -> Result<(), Violation> {
     world.add_workers(random.within(1..9));
+    if uneven {
+        uneven::slow_some_workers(world, random);
+    }
     (0..random.within(1..4)).for_each(|index| world.add_coordinator(index == 2));
     let span = random.seconds(4.0..40.0);
     let (healed, work) = match mix {

@@ -11,7 +11,7 @@ use super::run::RunId;
 use super::worker::Event;
 use crate::world::World;
 
-/// A scan that the store would be done with this soon is taken as one transfer, which is much cheaper to simulate.
+/// A scan that the store and the link would be done with this soon is taken as one transfer, which is much cheaper to simulate.
 const NO_QUEUE: Duration = Duration::from_millis(100);
 const PIECE_BYTES: u64 = 2 << 20;
 const MOST_PIECES: u64 = 16;
@@ -89,7 +89,8 @@ impl World {
         {
             return node.fetcher.join(flight, id, ticket);
         }
-        if node.fetcher.in_flight == 0 && self.store.time_for(self.now, bytes) < NO_QUEUE {
+        let time = self.store.time_for(self.now, bytes).max(node.host.receiving.time_for(self.now, bytes));
+        if node.fetcher.in_flight == 0 && time < NO_QUEUE {
             ticket.add_store_bytes(bytes);
             node.fetcher.fetched.1 += bytes;
             return Fetch::ArrivesAt(self.transfer_table_data(worker, bytes));

@@ -228,7 +228,9 @@ impl World {
         let Some(machine) = node.machine.as_mut() else { return };
         node.cpu.advance(self.now);
         for (&(query, attempt), run) in &node.runs {
-            machine.handle_progress(&self.queries[query].id, attempt, run.metrics(self.now), HELD_BYTES);
+            let core_wait_us = node.cpu.waited((query, attempt)).as_micros() as u64;
+            let metrics = TaskMetrics { core_wait_us, ..run.metrics(self.now) };
+            machine.handle_progress(&self.queries[query].id, attempt, metrics, HELD_BYTES);
         }
         if let Some((bytes_per_s, is_limit)) = node.fetcher.take_use(self.now) {
             machine.set_store_use(bytes_per_s, is_limit);
@@ -262,7 +264,8 @@ impl World {
         run.doing = match next {
             Step::Compute { cpu, input_arrives } => {
                 let slowdown = self.feel(worker, Illness::Slow).map_or(1, |_| SLOWDOWN);
-                self.workers[worker].cpu.start(self.now, id, cpu * slowdown, run.ticket.clone());
+                let node = &mut self.workers[worker];
+                node.cpu.start(self.now, id, cpu.mul_f64(node.slowdown) * slowdown, run.ticket.clone());
                 self.measures.cpu += cpu;
                 self.watch_cpu(worker);
                 Doing::Computing { input_arrives }

@@ -90,6 +90,8 @@ pub struct Link {
 pub struct Worker {
     pub host: Host,
     pub pool: u32,
+    /// How many times as long its cores take for the same work.
+    pub slowdown: f64,
     pub noticed: bool,
     /// When each notice came, and the deadline that it named.
     pub deadlines: Vec<(Time, Time)>,
@@ -136,6 +138,7 @@ impl World {
         self.workers.push(Worker {
             host,
             pool,
+            slowdown: 1.0,
             noticed: false,
             deadlines: Vec::new(),
             bout: None,

@@ -4,7 +4,7 @@
 //! ```text
 //! let durability lineage          # a default for $durability, which the command line can change
 //! set durability=$durability      # see `configure` for the settings
-//! workers 8                       # also bandwidth=, for these alone
+//! workers 8                       # also bandwidth= and the slowdown= of their cores, for these alone
 //! coordinators 2 stable=1
 //! stage tasks=16 partitions=4 cpu=1s scan=64MiB output=1MiB
 //! result tasks=4 reads=0 cpu=2s   # also reads=0,1:broadcast after=2 repeat=volatile ordered=true
@@ -107,7 +107,9 @@ impl Player {
             "workers" => {
                 let (count, usual) = (line.word()?, world.settings.node_bytes_per_s);
                 world.settings.node_bytes_per_s = line.or("bandwidth", usual as u64)? as f64;
+                let (first, slowdown) = (world.workers.len(), line.or("slowdown", 1.0)?);
                 world.add_workers(count);
+                world.workers[first..].iter_mut().for_each(|worker| worker.slowdown = slowdown);
                 world.settings.node_bytes_per_s = usual;
             }
             "coordinators" => {
