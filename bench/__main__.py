@@ -27,6 +27,7 @@ from .cold_mix import many_machines as cold_mix_on_many
 from .cold_mix import one_machine as cold_mix
 from .race import race
 from .tiles import outages, rate
+from .uneven import commands as uneven
 
 MODULES = (
     one_machine,
@@ -36,6 +37,7 @@ MODULES = (
     race,
     hunt,
     wide_shuffle,
+    uneven,
     mix,
     cold_mix,
     cold_mix_on_many,

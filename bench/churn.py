@@ -85,6 +85,17 @@ def _zombies(span: Span, draw: Draw) -> Iterator[Fault]:
     return _steadily(span, draw, 15, silences)
 
 
+def _large_fleet(span: Span, draw: Draw) -> Iterator[Fault]:
+    """What a query on 2,500 workers meets under `brief`: every 12 s one worker vanishes, and another gets a notice."""
+    up_from = [0.0] * span.workers
+    for at in range(6, math.ceil(span.duration), 12):
+        for kind, seconds in (("vanish", 0), ("notice", 30)):
+            if up := [slot for slot in range(span.workers) if up_from[slot] <= at]:
+                fault = Fault(kind, seconds, refill=draw.uniform(2, 6), at=at, slot=draw.choice(up))
+                up_from[fault.slot] = fault.over + 1
+                yield fault
+
+
 def _storm(span: Span, draw: Draw) -> Iterator[Fault]:
     for slot in draw.sample(range(span.workers), math.ceil(0.12 * span.workers)):
         yield Fault("notice", 30, refill=draw.uniform(45, 240), at=span.duration / 4 + draw.uniform(0, 60), slot=slot)
@@ -106,6 +117,7 @@ PROFILES = {
     "calm": _nothing,
     "brief": _brief,
     "harsh": _harsh,
+    "large-fleet": _large_fleet,
     "storm": _storm,
     "dry-pool": _dry_pool,
     # Its victims depend on where a query's outputs are, so cascade.py chooses them as the query runs.

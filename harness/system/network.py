@@ -55,6 +55,11 @@ class Host:
         _run(tool("tc"), "qdisc", "replace", "dev", self._link, *bucket)
         _run(*self.enter, tool("tc"), "qdisc", "replace", "dev", "eth0", *bucket)
 
+    def received_bytes(self) -> int:
+        """Returns how many bytes have arrived over its link."""
+        counters = Path(f"/proc/{self.holder.pid}/net/dev").read_text()
+        return int(counters.partition("eth0:")[2].split()[0])
+
     def ignore(self, addresses: Iterable[str]) -> None:
         """Drops what arrives from them. Dropping at the sender would tell it at once, as no real network does."""
         self._nft(f"add rule ip faults input ip saddr {{ {', '.join(addresses)} }} drop")

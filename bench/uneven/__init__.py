@@ -1,0 +1,1 @@
+"""Fleets whose workers have capped and uneven links, on one machine."""
