@@ -1,5 +1,5 @@
 # Small writes to tables with large metadata end their owner, and each successor
-Kind: crash. State: open.
+Kind: crash. State: fixed.
 
 **Found by** an attacker.
 
@@ -10,7 +10,9 @@ A write that is committing cannot be cancelled.
 **Cause.** A commit takes room for [its files](writes-25-commit-kills-every-coordinator.md) and for the schema in its intent, which are tiny here. It reads and parses the table's metadata, with
 every earlier schema, and its manifest list in no budget, and up to 32 commits to one catalog run at once.
 
-**Fix.** Not tried. A commit would have to take room by the size of each file before it reads it, or run in a scope with a budget. One that could never fit must be
-refused, but only once it is known that no earlier try has succeeded.
+**Fix.** Each try runs in a scope with 1/32 of `--planning-memory`. One that outgrows that is stopped, and the next runs alone with all of it. If that is too little, a last
+try only looks for the receipt, and the write fails alone. The collector's looks at a table get the same two allowances. To take room by a file's size would have needed a guess at what parsing makes of it.
 
-**Test.** `tests/known_issues/test_security.py::test_a_commit_reads_no_more_than_its_coordinator_has_room_for`, for the manifest list only.
+**Cost.** A commit to such a table takes one try more, and waits for others like it. Each catalog has its own 32 small allowances.
+
+**Test.** `tests/test_commit_memory.py`. The attacker's 28 wide tables were not tried again.

@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import os
 import resource
 import select
 import socket
@@ -13,9 +12,7 @@ import pytest
 import requests
 
 from harness import wait_until
-from harness.known_issues import Submission, scene
-
-GIB = 1 << 30
+from harness.known_issues import scene
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/security-pruning-shows-in-metrics.md")
@@ -114,29 +111,6 @@ def test_a_write_that_trinos_client_cancels_as_it_starts_has_one_line(new_cluste
             wait_until(lambda: any("elapsed_ms" in line for line in lines()), "the query's line")
 
     assert len({line["at"] for line in lines()}) == 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/security-commits-have-no-budget.md")
-def test_a_commit_reads_no_more_than_its_coordinator_has_room_for(new_cluster, tmp_path, small_machines):
-    """By one huge manifest list, which unlike many wide tables needs no commits to overlap. The file is sparse."""
-    with scene():
-        settings = {"catalog": f"w=warehouse:{tmp_path}/w", "planning_memory": "256MiB"}
-        cluster = new_cluster(None, coordinator=settings).start(1, 1)
-        client, machines = cluster.client(), small_machines(cluster)
-        client.query("CREATE TABLE w.default.t AS SELECT 1 x")
-        [listing] = tmp_path.glob("w/default/t-*/metadata/snap-*.avro")
-        os.truncate(listing, 4 * GIB)
-        assert Submission(cluster.urls()[0], "TABLE w.default.t").wait() == 400
-        assert not machines.outgrown()
-
-    def has_ended() -> bool:
-        with contextlib.suppress(Exception):
-            return cluster.client(patience=1).status(insert.id)["error"] is not None
-        return False
-
-    if (insert := Submission(cluster.urls()[0], "INSERT INTO w.default.t VALUES 2")).wait() != 400:
-        wait_until(lambda: machines.outgrown() or has_ended(), "the write or its owner to end")
-    assert not machines.outgrown()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/security-waiting-requests-hold-logs.md")

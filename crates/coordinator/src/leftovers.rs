@@ -134,10 +134,12 @@ impl Leftovers {
         let is_applied = log.state() == QueryState::Complete && !log.withdrawn;
         let is_settled = log.prepared.is_some() && (is_applied || log.withdrawn);
         let again_us = now_us.saturating_add((now_us - ended_at_us) / 2);
+        let memory = &service.commits.memory;
         // A drop that ended unknown may have hidden a relation. Its own is then purged, and any other is put back.
         let is_unknown_drop = intent.drops() && log.error().is_some_and(|it| it.code == ErrorCode::CommitUnknown);
         if (is_settled || is_unknown_drop)
-            && let Err(error) = catalog.tidy(&intent, is_applied || is_unknown_drop, &log.note).await
+            && let Err(error) =
+                memory.run_repeatable(|| catalog.tidy(&intent, is_applied || is_unknown_drop, &log.note)).await
         {
             tracing::warn!(%error, target = %intent, "what a commit left in its catalog was not collected");
             // A table may be waiting to be put back, which only the note leads to.
@@ -146,7 +148,8 @@ impl Leftovers {
             }
         }
         if !intent.drops() {
-            let removed = catalog.collect(&intent, |attempt| log.has_given_up_files_of(attempt)).await?;
+            let collect = || catalog.collect(&intent, |attempt| log.has_given_up_files_of(attempt));
+            let removed = memory.run_repeatable(collect).await?;
             (0..removed).for_each(|_| service.metrics.object_collected());
             return Ok(Some(again_us));
         }

@@ -17,6 +17,7 @@ mod audit;
 mod being_planned;
 mod bill;
 mod collector;
+mod commit_memory;
 mod confirmed;
 mod console;
 mod driver;

@@ -154,7 +154,7 @@ fn assemble(
     // For each catalog alone, for none and one to spare, and as many again for statements that name several.
     let bulkheads = 2 * (catalogs.iter().count() + 2);
     let planning = || Planning::new(settings.planning_threads.into(), bulkheads, settings.planning_queue);
-    let commits = Commits::new(catalogs.clone(), store.clone());
+    let commits = Commits::new(catalogs.clone(), store.clone(), settings.planning_memory as usize);
     let service = QueryService {
         id,
         logs: Arc::new(Logs::new(ledger.clone(), settings.log_cache_bytes)),

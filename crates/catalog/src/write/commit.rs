@@ -61,7 +61,8 @@ impl Intent {
         QueryError::new(ErrorCode::CommitUnknown, format!("it cannot be told whether '{self}' was changed: {why}"))
     }
 
-    pub(crate) fn unknown(&self, why: &str) -> Settled {
+    /// The verdict `COMMIT_UNKNOWN`.
+    pub fn unknown(&self, why: &str) -> Settled {
         Settled { verdict: Verdict::Refused(self.cannot_tell(why)), is_certain: false }
     }
 }

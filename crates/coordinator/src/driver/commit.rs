@@ -16,10 +16,12 @@ use holdfast_protocol::{
 use holdfast_retry::Backoff;
 use holdfast_scheduler::owner::{CommitOutcome, CommitProgress};
 use holdfast_shuffle::{PageLimits, PageObject, PageWriter, StoreAccess, Throttle};
+use moka::sync::Cache;
 use object_store::{ObjectStore, ObjectStoreExt};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::{Effects, Event, crash};
+use crate::commit_memory::{Allowance, CommitMemory, too_large};
 use crate::membership::calls;
 use crate::schema_room::SchemaRoom;
 use crate::service::inherited::Inherited;
@@ -34,6 +36,10 @@ const LONGEST_WAIT_FOR_NOTE: Duration = Duration::from_secs(30);
 const LONGEST_WAIT_FOR_LOCKS: Duration = Duration::from_secs(5);
 /// A try fails if the store has not taken the ledger's sequence number after this long.
 const LONGEST_WAIT_FOR_WITNESS: Duration = Duration::from_secs(30);
+/// Far longer than the pause between two tries.
+const FORGET_AFTER: Duration = Duration::from_secs(600);
+/// A write with so many files begins with the large allowance, to save it writing its manifests twice.
+const MANY_FILES: usize = 10_000;
 
 #[derive(Clone)]
 pub struct Commits {
@@ -43,6 +49,9 @@ pub struct Commits {
     room: Arc<Semaphore>,
     schema_room: SchemaRoom,
     pub inherited: Arc<Inherited>,
+    pub memory: Arc<CommitMemory>,
+    /// The largest allowance that a try has outgrown, by its write's token.
+    outgrown: Cache<String, Allowance>,
 }
 
 pub struct Try<'a> {
@@ -75,8 +84,15 @@ impl Turn<'_> {
 
     async fn try_once(&self, progress: CommitProgress) -> Result<CommitOutcome, Unsettled> {
         // A ledger that is restored to before this write must be refused, or the write's repeat would be made again.
-        self.effects.ledger.witness_now(LONGEST_WAIT_FOR_WITNESS).await?;
+        let witnessed = self.effects.ledger.witness_now(LONGEST_WAIT_FOR_WITNESS).await;
         let (commits, log) = (&self.effects.commits, self.log().await?);
+        // An earlier try has seen to that if it got as far as a note or the commit. A full store must not hide those.
+        if let Err(error) = witnessed
+            && log.note.is_empty()
+            && !(progress.in_doubt && commits.find(&log).await?.is_some())
+        {
+            return Err(error.into());
+        }
         let change = log.acceptance.change.as_ref().ok_or_else(|| internal("a query that only reads is prepared"))?;
         let _room = commits.schema_room.take(change.intent.len()).await;
         // An owner can do without a record that the store has lost, but this reading of its log cannot.
@@ -168,13 +184,15 @@ impl Effects {
 }
 
 impl Commits {
-    pub fn new(catalogs: Catalogs, store: Arc<dyn ObjectStore>) -> Self {
+    pub fn new(catalogs: Catalogs, store: Arc<dyn ObjectStore>, memory_bytes: usize) -> Self {
         Self {
             catalogs,
             store,
             room: Arc::new(Semaphore::new(MEBIBYTES_AT_ONCE)),
             schema_room: SchemaRoom::default(),
             inherited: Arc::default(),
+            memory: Arc::new(CommitMemory::new(memory_bytes)),
+            outgrown: Cache::builder().time_to_idle(FORGET_AFTER).build(),
         }
     }
 
@@ -205,14 +223,14 @@ impl Commits {
             note: log.note.clone(),
             fence,
         };
-        let Settled { verdict, is_certain } = catalog.commit(&commit).await?;
+        let Settled { verdict, is_certain } = self.commit_within_memory(catalog, &commit).await?;
         tracing::info!(query = %log.id, target = %intent, ?verdict, "committed");
         let withdrawn = is_certain && verdict != Verdict::Applied;
         let rows = match (verdict, &commit.files) {
             (Verdict::Refused(error), _) => return Ok((Err(error), withdrawn)),
             (Verdict::Skipped, _) => Some(0),
             (Verdict::Applied, Ok(files)) => Some(files.iter().map(|file| file.rows).sum()),
-            (Verdict::Applied, Err(error)) => match catalog.rows_added(&intent).await {
+            (Verdict::Applied, Err(error)) => match self.memory.run_repeatable(|| catalog.rows_added(&intent)).await {
                 Ok(Some(rows)) => Some(rows),
                 // The write is known to be made, which matters more than its count.
                 _ if is_overdue => None,
@@ -227,19 +245,38 @@ impl Commits {
         Ok((Ok(count), withdrawn))
     }
 
+    /// Makes one try. One that outgrows its allowance may have sent anything, so it ends in doubt, and the next gets more.
+    /// After the large allowance, a last try only looks for the receipt, and fails the write if that is not there.
+    async fn commit_within_memory(&self, catalog: &Catalog, commit: &Commit<'_>) -> Result<Settled, Unsettled> {
+        let (token, is_many) = (&commit.intent.token, commit.files.as_ref().is_ok_and(|it| it.len() >= MANY_FILES));
+        let outgrown = self.outgrown.get(token);
+        let allowance = if outgrown.is_some() || is_many { Allowance::Large } else { Allowance::Small };
+        let is_last = outgrown == Some(Allowance::Large);
+        let files = if is_last { Err(too_large()) } else { commit.files.clone() };
+        let commit = Commit { files, note: commit.note.clone(), ..*commit };
+        match self.memory.run(allowance, catalog.commit(&commit)).await {
+            Some(outcome) => outcome,
+            None if is_last => Ok(commit.intent.unknown(&too_large().message)),
+            None => {
+                self.outgrown.insert(token.clone(), allowance);
+                Err(Unsettled::InDoubt(QueryError::new(ErrorCode::OutOfMemory, "its commit needed more memory")))
+            }
+        }
+    }
+
     /// The page with the count, if the catalog has the write though its log has not even prepared it.
     pub async fn find(&self, log: &QueryLog) -> Result<Option<Segment>, QueryError> {
         let Some(change) = &log.acceptance.change else { return Ok(None) };
         let Some(intent) = self.intent(&log.id, change).await? else { return Ok(None) };
         let catalog = self.catalog(&intent)?;
-        if !catalog.has_made(&intent).await? {
+        if !self.memory.run_repeatable(|| catalog.has_made(&intent)).await? {
             // It is to run on, and another history's collector may have removed its folder.
             if let Err(error) = catalog.make_landmark(&intent).await {
                 tracing::warn!(query = %log.id, %error, "a write's folder was not made again");
             }
             return Ok(None);
         }
-        let rows = catalog.rows_added(&intent).await.ok().flatten();
+        let rows = self.memory.run_repeatable(|| catalog.rows_added(&intent)).await.ok().flatten();
         self.count(log, rows.map(|rows| rows as i64)).await.map(Some)
     }
 
@@ -324,7 +361,7 @@ mod tests {
 
     #[tokio::test]
     async fn commits_share_their_memory_by_bytes_and_a_small_one_never_waits() {
-        let commits = Commits::new(Catalogs::open(&[], None).unwrap(), Arc::new(InMemory::new()));
+        let commits = Commits::new(Catalogs::open(&[], None).unwrap(), Arc::new(InMemory::new()), 1 << 30);
         let (large, small) = (prepared(&commits, "large", 2, 50 << 20).await, prepared(&commits, "small", 40, 9).await);
         let (first, _second) = (commits.files(&large).await.unwrap(), commits.files(&large).await.unwrap());
 
