@@ -619,13 +619,13 @@ def test_no_commit_names_a_file_that_is_gone(lake):
 
 @pytest.mark.parametrize("catalog", ["lake", "own"])
 def test_a_write_needs_no_folder_that_the_collector_may_remove(catalog, new_cluster, iceberg_rest, tmp_path):
-    """It removes those that it has emptied: here the data of an empty table, and all of a new warehouse."""
+    """It removes those that it has emptied: here the data of an empty table, and a schema of a new warehouse."""
     other, schema = iceberg_rest.pyiceberg(), f"s{secrets.token_hex(6)}"
     other.create_namespace(schema)
     location = other.create_table((schema, "t"), pa.schema([("n", pa.int32())])).location()
     folder, sql = {
         "lake": (Path(location.removeprefix("file:"), "data"), f"INSERT INTO lake.{schema}.t VALUES 1"),
-        "own": (tmp_path / "own", "CREATE TABLE own.default.t AS SELECT 1 AS n"),
+        "own": (tmp_path / "own/default", "CREATE TABLE own.default.t AS SELECT 1 AS n"),
     }[catalog]
     catalogs = [f"lake={iceberg_rest.url}", f"own=warehouse:{tmp_path}/own"]
     cluster = new_cluster(None, coordinator={"catalog": catalogs, "stall_seconds": 60}).start(1, 0)
