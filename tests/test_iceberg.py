@@ -360,6 +360,21 @@ def test_fields_within_lists_and_maps_are_followed_by_id(lake):
     assert lake.rows(table, "SELECT m['k'] FROM {}") == [(now,)]
 
 
+def test_a_field_that_is_read_without_its_struct_is_followed_by_id(lake):
+    kind = pa.struct({"inner": pa.struct({"x": pa.int32(), "y": pa.int32()})})
+    data = numbered([1, 2, 3], s=pa.array([{"inner": {"x": 1, "y": 2}}, {"inner": None}, None], kind))
+    table = lake.create(data.schema)
+    table.append(data)
+    table.update_schema().delete_column("s.inner.y").commit()
+    table.update_schema().rename_column("s.inner.x", "y").commit()
+    table.update_schema().update_column("s.inner.y", types.LongType()).commit()
+    table.update_schema().add_column(("s", "inner", "x"), types.IntegerType()).commit()
+    table.update_schema().rename_column("s.inner", "part").rename_column("s", "t").commit()
+    assert lake.rows(table, "SELECT t.part.y, t.part.x FROM {} ORDER BY id") == [(1, None), (None, None), (None, None)]
+    assert lake.ids(table, "t.part.y = 1 AND t.part.x IS NULL") == [1]
+    assert lake.ids(table, "t.part IS NULL") == [2, 3]
+
+
 def test_position_deletes_apply_across_row_groups(lake):
     table = lake.create(numbered([]).schema)
     table.append(numbered(range(50)))

@@ -28,7 +28,7 @@ pub use holdfast_tables::schema::MetadataColumn;
 pub use iceberg::{Declaration, DeclaredColumn};
 pub use metastore::WarehouseSetup;
 pub use name::{AsOf, MetadataTable, Selection, TableName};
-pub use table::{comment_of, declaration_of, with_metadata_columns};
+pub use table::{comment_of, declaration_of, with_metadata_columns, with_subfields};
 pub use view::View;
 pub use write::{
     ColumnDefinition, Commit, Fence, IfExists, Intent, Kind, Layout, Plan, Positions, Property, Request, Settled,

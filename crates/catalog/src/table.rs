@@ -8,6 +8,7 @@ use arrow::array::{StringViewArray, UInt64Array};
 use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
 use datafusion::catalog::{Session, TableProvider};
+use datafusion::common::stats::Precision;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{ColumnStatistics, DFSchema, Statistics};
 use datafusion::error::Result as DataFusionResult;
@@ -21,6 +22,7 @@ use holdfast_tables::clustering::Clustering;
 use holdfast_tables::error::{Result, external, unsupported};
 use holdfast_tables::prune::{Bounds, Pruner};
 use holdfast_tables::schema::{MetadataColumn, TableColumn, schema_of};
+use itertools::Itertools;
 
 use crate::iceberg::TableMetadata;
 use crate::snapshot::{Origin, Pruned, Snapshot};
@@ -29,26 +31,56 @@ use crate::{Declaration, View, statistics};
 pub struct Table {
     origin: Arc<dyn Origin>,
     name: String,
-    /// The snapshot's columns, and then `metadata_columns`.
+    /// The snapshot's columns, and then `added`.
     schema: SchemaRef,
     snapshot: Arc<dyn Snapshot>,
-    metadata_columns: Vec<TableColumn>,
+    added: Vec<AddedColumn>,
+}
+
+/// A metadata column or a subfield, which a query reads beside the snapshot's own columns.
+#[derive(Clone)]
+struct AddedColumn {
+    column: TableColumn,
+    /// The position of the snapshot's column that a subfield is part of.
+    root: Option<usize>,
 }
 
 impl Table {
     pub fn new(origin: Box<dyn Origin>, name: &str, snapshot: Arc<dyn Snapshot>) -> Self {
         let schema = schema_of(snapshot.columns());
-        Self { origin: origin.into(), name: name.to_owned(), schema, snapshot, metadata_columns: Vec::new() }
+        Self { origin: origin.into(), name: name.to_owned(), schema, snapshot, added: Vec::new() }
+    }
+
+    fn with_added(&self, added: Vec<AddedColumn>) -> Arc<dyn TableProvider> {
+        let schema = schema_of(self.snapshot.columns().iter().chain(added.iter().map(|it| &it.column)));
+        let (origin, name, snapshot) = (self.origin.clone(), self.name.clone(), self.snapshot.clone());
+        Arc::new(Self { origin, name, schema, snapshot, added })
+    }
+
+    /// The snapshot's columns that these columns are, or are part of.
+    fn roots(&self, columns: &[usize]) -> Vec<usize> {
+        let root = |&column: &usize| match column.checked_sub(self.snapshot.columns().len()) {
+            Some(added) => self.added[added].root,
+            None => Some(column),
+        };
+        columns.iter().filter_map(root).unique().collect()
     }
 
     fn column(&self, position: usize) -> &TableColumn {
         let stored = self.snapshot.columns();
-        stored.get(position).unwrap_or_else(|| &self.metadata_columns[position - stored.len()])
+        stored.get(position).unwrap_or_else(|| &self.added[position - stored.len()].column)
     }
 
     fn estimates(&self) -> Statistics {
         let mut estimates = self.snapshot.statistics().clone();
-        estimates.column_statistics.resize(self.schema.fields().len(), ColumnStatistics::new_unknown());
+        for AddedColumn { column, root } in &self.added {
+            let byte_size = match (root, column.field.data_type().primitive_width()) {
+                (None, _) => Precision::Absent,
+                (Some(_), Some(width)) => estimates.num_rows.map(|rows| rows.saturating_mul(width)),
+                (Some(root), None) => estimates.column_statistics[*root].byte_size,
+            };
+            estimates.column_statistics.push(ColumnStatistics { byte_size, ..ColumnStatistics::new_unknown() });
+        }
         estimates
     }
 
@@ -67,15 +99,24 @@ impl Table {
 /// The same snapshot with these columns after its own. `None` if `pinned` is not a table of files, or if one of its own
 /// columns has such a name.
 pub fn with_metadata_columns(pinned: &dyn TableProvider, added: &[MetadataColumn]) -> Option<Arc<dyn TableProvider>> {
-    let Table { origin, name, snapshot, .. } = pinned.downcast_ref()?;
+    let table: &Table = pinned.downcast_ref()?;
     let is_namesake = |own: &TableColumn| added.iter().any(|it| own.field.name().eq_ignore_ascii_case(it.name()));
-    if snapshot.columns().iter().any(is_namesake) {
+    if table.snapshot.columns().iter().any(is_namesake) {
         return None;
     }
-    let metadata_columns: Vec<_> = added.iter().map(|it| it.column()).collect();
-    let schema = schema_of(snapshot.columns().iter().chain(&metadata_columns));
-    let (origin, name, snapshot) = (origin.clone(), name.clone(), snapshot.clone());
-    Some(Arc::new(Table { origin, name, schema, snapshot, metadata_columns }))
+    Some(table.with_added(added.iter().map(|it| AddedColumn { column: it.column(), root: None }).collect()))
+}
+
+/// The same table with a column for each of these subfields after its own. Each is given by the name of its column and
+/// [its path](TableColumn::subfield). `None` if `pinned` is not a table of files, or if two columns would have one name.
+pub fn with_subfields(pinned: &dyn TableProvider, subfields: &[(&str, &[usize])]) -> Option<Arc<dyn TableProvider>> {
+    let table: &Table = pinned.downcast_ref()?;
+    let mut added = table.added.clone();
+    for (name, path) in subfields {
+        let root = table.snapshot.columns().iter().position(|column| column.field.name() == name)?;
+        added.push(AddedColumn { column: table.column(root).subfield(path)?, root: Some(root) });
+    }
+    Some(table.with_added(added)).filter(|table| table.schema().fields().iter().map(|it| it.name()).all_unique())
 }
 
 /// Drops the files that a filter on their path rules out. `column` is the path's position in the pruner's schema.
@@ -158,7 +199,9 @@ impl TableProvider for Table {
         }
         let read: Vec<usize> = read.into_iter().collect();
         let stored = &read[..read.partition_point(|column| *column < self.snapshot.columns().len())];
-        if let Some((column, reason)) = stored.iter().find_map(|column| Some((column, self.snapshot.refusal(*column)?)))
+        // They begin with `stored`.
+        let roots = self.roots(&read);
+        if let Some((column, reason)) = roots.iter().find_map(|column| Some((column, self.snapshot.refusal(*column)?)))
         {
             let (column, table) = (self.schema.field(*column).name(), &self.name);
             let message = format!("the column {column} of {table} has {reason}, which is not supported; leave it out");
@@ -171,7 +214,8 @@ impl TableProvider for Table {
         let filters = filters.iter().map(physical).collect::<DataFusionResult<Vec<_>>>()?;
 
         let pruner = Pruner::new(&read_schema, &filters);
-        let mut pruned = self.splits(stored, &pruner.of_first_columns(stored.len())).await.map_err(external)?;
+        let mut pruned = self.splits(&roots, &pruner.of_first_columns(stored.len())).await.map_err(external)?;
+        pruned.clusterings.truncate(stored.len());
         pruned.clusterings.resize(read.len(), None);
         if let Some(path) = columns.iter().position(|column| column.metadata == Some(MetadataColumn::Path)) {
             prune_by_path(&mut pruned, &pruner, path);
@@ -189,7 +233,7 @@ impl TableProvider for Table {
                 statistics::after_filters(unfiltered, unproven, &pruned.splits).project(Some(&output)),
             ),
             clusterings: output.iter().map(|column| clusterings[*column].take()).collect(),
-            share_of_columns: stored.len() as f32 / self.snapshot.columns().len().max(1) as f32,
+            share_of_columns: roots.len() as f32 / self.snapshot.columns().len().max(1) as f32,
         };
         let spec = ScanSpec::new(&self.name, columns, estimates, output, &filters)?;
         Ok(Arc::new(TableScanExec::new(spec, filters, pruned.splits, facts)))

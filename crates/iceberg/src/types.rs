@@ -68,7 +68,15 @@ pub fn column(field: &NestedField, names: &Names) -> (TableColumn, Refusal) {
     let default = default.unwrap_or_else(|| null(&data_type));
     let column = Field::new(&field.name, data_type, !field.required);
     (
-        TableColumn { field: column, identity, key: field.id, default, metadata: None, conversion: Conversion::Exact },
+        TableColumn {
+            field: column,
+            identity,
+            parents: Vec::new(),
+            key: field.id,
+            default,
+            metadata: None,
+            conversion: Conversion::Exact,
+        },
         refusal,
     )
 }

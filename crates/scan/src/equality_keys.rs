@@ -2,13 +2,13 @@
 
 use std::iter::successors;
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch};
-use arrow::compute::{is_null, nullif};
+use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::Fields;
 use arrow::row::{RowConverter, Rows, SortField};
 use holdfast_tables::error::{Result, internal};
 use holdfast_tables::footer::Footer;
 use holdfast_tables::schema::{Identity, TableColumn, children};
+use holdfast_tables::subfields::only_field;
 
 /// The fields from the column itself down to its key.
 fn path(column: &TableColumn) -> impl Iterator<Item = &Identity> {
@@ -24,9 +24,7 @@ pub fn is_stored(column: &TableColumn, footer: &Footer) -> bool {
 /// Encodes each row's keys. A key within a NULL struct is NULL.
 pub fn encode(columns: &[TableColumn], batch: &RecordBatch) -> Result<Rows> {
     let key = |(column, values): (&TableColumn, &ArrayRef)| {
-        path(column)
-            .skip(1)
-            .try_fold(values.clone(), |parent, _| nullif(parent.as_struct().column(0), &is_null(&parent)?))
+        path(column).skip(1).try_fold(values.clone(), |parent, _| only_field(&parent))
     };
     let keys = columns.iter().zip(batch.columns()).map(key).collect::<Result<Vec<_>, _>>().map_err(internal)?;
     let fields = keys.iter().map(|key| SortField::new(key.data_type().clone())).collect();

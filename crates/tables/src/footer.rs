@@ -10,6 +10,7 @@ use bytes::Bytes;
 use datafusion::scalar::ScalarValue;
 use holdfast_protocol::{ErrorCode, codec};
 use holdfast_store::{Address, Volume};
+use itertools::Itertools;
 use moka::future::Cache;
 use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
@@ -30,6 +31,7 @@ use crate::memory::ReadMemory;
 use crate::prune::Bounds;
 use crate::schema::{MetadataColumn, TableColumn, canonical, field_id};
 use crate::storage::Storage;
+use crate::subfields::StoredField;
 
 /// Bounds take this much for each row group, even where there are none.
 const WIDEST_BOUND_BYTES: i32 = 256;
@@ -106,8 +108,8 @@ pub struct Footer {
     pub row_groups: Vec<RowGroup>,
     address: Address,
     e_tag: Option<String>,
-    /// For each top-level field, the Parquet columns that store it.
-    pub(crate) leaves: Vec<Range<usize>>,
+    /// The top-level fields, and then the subfields. A field's number is its position here.
+    stored_fields: Vec<StoredField>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -121,7 +123,7 @@ pub struct RowGroup {
 
 /// Where a file's values for a column of its table come from.
 pub enum ColumnOrigin {
-    /// A top-level field.
+    /// The field with this number.
     Stored(usize),
     Constant(ScalarValue),
     /// Each row's number in the file.
@@ -139,8 +141,9 @@ impl Footer {
         let data_bytes = size.saturating_sub((bytes.len() + FOOTER_SIZE) as u64);
         let decode = || {
             let metadata = footer_checks::decode(&bytes)?;
-            let (row_groups, leaves) = (footer_checks::row_groups(&metadata, data_bytes)?, leaves(&metadata));
-            let (reader, narrow_reader) = (reader_metadata(metadata, &leaves)?, OnceLock::new());
+            let row_groups = footer_checks::row_groups(&metadata, data_bytes)?;
+            let (reader, narrow_reader) = (reader_metadata(metadata)?, OnceLock::new());
+            let stored_fields = StoredField::all(reader.schema().fields());
             let fingerprint = xxh3_128(&codec::encode(&(&file, &e_tag)));
             Ok::<_, ParquetError>(Self {
                 file,
@@ -151,7 +154,7 @@ impl Footer {
                 row_groups,
                 address,
                 e_tag,
-                leaves,
+                stored_fields,
             })
         };
         let footer =
@@ -173,7 +176,17 @@ impl Footer {
             && (!has_all_sizes || bytes == column_sizes.bytes)
     }
 
-    /// As they are decoded.
+    /// A top-level field or a subfield, by its number.
+    pub fn field(&self, field: usize) -> &StoredField {
+        &self.stored_fields[field]
+    }
+
+    /// How many top-level fields and subfields there are.
+    pub fn field_count(&self) -> usize {
+        self.stored_fields.len()
+    }
+
+    /// The top-level fields, as they are decoded.
     pub fn fields(&self) -> &Fields {
         self.reader.schema().fields()
     }
@@ -193,9 +206,9 @@ impl Footer {
         self.fields() == other.fields() && self.reader.parquet_schema() == other.reader.parquet_schema()
     }
 
-    /// What the Parquet columns of a top-level field are decoded as.
+    /// What the Parquet columns of a field are decoded as.
     pub fn leaf_types(&self, field: usize) -> Vec<&DataType> {
-        leaf_types(&self.fields()[field..=field])
+        leaf_types(std::slice::from_ref(&self.field(field).decoded))
     }
 
     /// The name and version of the program that wrote the file, as it gives them.
@@ -212,24 +225,24 @@ impl Footer {
         self.reader.metadata().memory_size() + 4 * self.fields().size()
     }
 
-    /// The column chunks that store one top-level field of a row group.
+    /// The column chunks that store one field of a row group.
     pub fn chunks(&self, row_group: &RowGroup, field: usize) -> &[ColumnChunkMetaData] {
-        &self.reader.metadata().row_group(row_group.index).columns()[self.leaves[field].clone()]
+        &self.reader.metadata().row_group(row_group.index).columns()[self.field(field).leaves.clone()]
     }
 
     pub fn is_on_disk(&self) -> bool {
         self.address.volume == Volume::Disk
     }
 
-    /// The number of the first Parquet column that stores a top-level field.
+    /// The number of the first Parquet column that stores a field.
     pub fn first_leaf(&self, field: usize) -> usize {
-        self.leaves[field].start
+        self.field(field).leaves.start
     }
 
     /// What decodes the fields into the fewest bytes.
     pub fn narrow_reader(&self) -> &ArrowReaderMetadata {
         self.narrow_reader.get_or_init(|| {
-            let narrow = |(field, leaves): (&Arc<Field>, &Range<usize>)| {
+            let narrow = |StoredField { decoded: field, leaves, .. }: &StoredField| {
                 let stored = self.reader.parquet_schema().column(leaves.start);
                 let is_short = stored.physical_type() != Type::BYTE_ARRAY && stored.type_length() <= 8;
                 field.as_ref().clone().with_data_type(match field.data_type() {
@@ -239,7 +252,7 @@ impl Footer {
                     other => other.clone(),
                 })
             };
-            let schema = Schema::new(self.fields().iter().zip(&self.leaves).map(narrow).collect::<Fields>());
+            let schema = Schema::new(self.stored_fields[..self.fields().len()].iter().map(narrow).collect::<Fields>());
             let options = ArrowReaderOptions::new().with_schema(schema.into());
             ArrowReaderMetadata::try_new(self.reader.metadata().clone(), options)
                 .unwrap_or_else(|_| self.reader.clone())
@@ -268,9 +281,10 @@ impl Footer {
     pub fn bounds(&self, file: &DataFile, column: &TableColumn) -> Bounds {
         let data_type = column.field.data_type();
         let bounds = match self.origin(file, column) {
-            ColumnOrigin::Stored(field) => self.stored_bounds(field),
-            ColumnOrigin::Constant(value) => Some(Bounds::constant(&value, self.row_counts())),
-            ColumnOrigin::Position => Some(self.position_bounds()),
+            Ok(ColumnOrigin::Stored(field)) => self.stored_bounds(field),
+            Ok(ColumnOrigin::Constant(value)) => Some(Bounds::constant(&value, self.row_counts())),
+            Ok(ColumnOrigin::Position) => Some(self.position_bounds()),
+            Err(_) => None,
         };
         bounds
             .and_then(|bounds| bounds.convert(data_type, column.conversion))
@@ -280,25 +294,52 @@ impl Footer {
     /// Fails if `origin` would have to guess.
     pub fn check_identities(&self, columns: &[TableColumn]) -> Result<()> {
         let has_ids = self.fields().iter().any(|field| field_id(field).is_some());
-        if !has_ids && columns.iter().any(|column| column.identity.names.is_none()) {
+        if !has_ids && columns.iter().any(|column| column.parents.first().unwrap_or(&column.identity).names.is_none()) {
             let remedy = "set the table property schema.name-mapping.default";
             return Err(unsupported(format!(
                 "{} has no Iceberg field ids to find its columns by; {remedy}",
                 self.file
             )));
         }
-        let ambiguity = columns.iter().find_map(|column| column.identity.ambiguity(self.fields()));
-        ambiguity.map_or(Ok(()), |reason| Err(corrupt(&self.file, reason)))
+        columns.iter().try_for_each(|column| self.find(column).map(drop))
     }
 
-    pub fn origin(&self, file: &DataFile, column: &TableColumn) -> ColumnOrigin {
-        match (column.metadata, file.constant(column), column.identity.find(self.fields())) {
-            (Some(MetadataColumn::Path), ..) => ColumnOrigin::Constant(ScalarValue::Utf8View(Some(file.path().into()))),
-            (Some(MetadataColumn::Position), ..) => ColumnOrigin::Position,
-            (None, Some(value), _) => ColumnOrigin::Constant(value.clone()),
-            (None, None, Some(field)) => ColumnOrigin::Stored(field),
-            (None, None, None) => ColumnOrigin::Constant(column.default.clone()),
+    /// The number of the field that stores a column, if the file has one. Fails if it would have to guess.
+    fn find(&self, column: &TableColumn) -> Result<Option<usize>> {
+        let mut found = None;
+        for identity in column.parents.iter().chain([&column.identity]) {
+            let (fields, first) = match found.map(|parent| self.field(parent)) {
+                None => (self.fields(), 0),
+                Some(parent) => match parent.data_type() {
+                    DataType::Struct(fields) => (fields, parent.first_child),
+                    DataType::Null => return Ok(None),
+                    other => {
+                        let reason = format!("{} is {other} there, and not a struct", parent.decoded.name());
+                        return Err(unreadable(column.field.name(), &self.file, reason));
+                    }
+                },
+            };
+            if let Some(reason) = identity.ambiguity(fields) {
+                return Err(corrupt(&self.file, reason));
+            }
+            let Some(position) = identity.find(fields) else { return Ok(None) };
+            found = Some(first + position);
         }
+        Ok(found)
+    }
+
+    pub fn origin(&self, file: &DataFile, column: &TableColumn) -> Result<ColumnOrigin> {
+        Ok(match (column.metadata, file.constant(column)) {
+            (Some(MetadataColumn::Path), _) => ColumnOrigin::Constant(ScalarValue::Utf8View(Some(file.path().into()))),
+            (Some(MetadataColumn::Position), _) => ColumnOrigin::Position,
+            (None, Some(value)) if column.parents.is_empty() => ColumnOrigin::Constant(value.clone()),
+            // The only struct that a partition can spell is NULL.
+            (None, Some(_)) => ColumnOrigin::Constant(column.default.clone()),
+            (None, None) => match self.find(column)? {
+                Some(field) => ColumnOrigin::Stored(field),
+                None => ColumnOrigin::Constant(column.default.clone()),
+            },
+        })
     }
 
     /// A field's decoded values as the file's writer means them. Iceberg has only one calendar, whoever wrote its files.
@@ -307,7 +348,7 @@ impl Footer {
             return Ok(values.clone());
         }
         let file = self.reader.metadata().file_metadata();
-        let mut columns = file.schema_descr().columns()[self.leaves[field].clone()].iter();
+        let mut columns = file.schema_descr().columns()[self.field(field).leaves.clone()].iter();
         let mut convert = |values: &ArrayRef| {
             let is_int96 = columns.next().is_some_and(|column| column.physical_type() == Type::INT96);
             match values.data_type() {
@@ -318,7 +359,7 @@ impl Footer {
             }
         };
         map_leaf_values(values, &mut convert)
-            .map_err(|error| unreadable(self.fields()[field].name(), &self.file, error))
+            .map_err(|error| unreadable(self.field(field).decoded.name(), &self.file, error))
     }
 
     fn position_bounds(&self) -> Bounds {
@@ -333,7 +374,7 @@ impl Footer {
     }
 
     fn stored_bounds(&self, field: usize) -> Option<Bounds> {
-        let leaf = self.leaves[field].start;
+        let leaf = self.field(field).leaves.start;
         let groups = || self.row_groups.iter().map(|row_group| self.reader.metadata().row_group(row_group.index));
         let misordered: BooleanArray = groups().map(|it| Some(self.has_misordered_bounds(it.column(leaf)))).collect();
         self.convert_bounds(field, &self.row_counts(), |converter| {
@@ -362,19 +403,23 @@ impl Footer {
         rows: &UInt64Array,
         convert: impl FnOnce(&StatisticsConverter<'a>) -> Result<Bounds, ParquetError>,
     ) -> Option<Bounds> {
-        let (schema, leaf) = (self.reader.parquet_schema(), self.leaves[field].start);
+        let (schema, leaf) = (self.reader.parquet_schema(), self.field(field).leaves.start);
         let column = schema.column(leaf);
         let is_wide = column.physical_type() == Type::FIXED_LEN_BYTE_ARRAY && column.type_length() > WIDEST_BOUND_BYTES;
-        if self.fields()[field].data_type().is_nested() || column.physical_type() == Type::INT96 || is_wide {
+        if self.field(field).data_type().is_nested() || column.physical_type() == Type::INT96 || is_wide {
             return None;
         }
-        let converter = StatisticsConverter::from_column_index(leaf, &self.fields()[field], schema).ok()?;
+        let converter = StatisticsConverter::from_column_index(leaf, &self.field(field).decoded, schema).ok()?;
         let convert = || convert(&converter.with_missing_null_counts_as_zero(false));
         let is_as_meant = |bound: &ArrayRef| {
             self.as_meant(field, bound).is_ok_and(|same| Arc::ptr_eq(&same, bound) || *same == **bound)
         };
-        let bounds = decoding(&self.file, convert).ok()?;
-        (bounds.are_possible(rows) && is_as_meant(&bounds.min) && is_as_meant(&bounds.max)).then_some(bounds)
+        let mut bounds = decoding(&self.file, convert).ok().filter(|bounds| bounds.are_possible(rows))?;
+        if field >= self.fields().len() {
+            // A writer may leave the rows whose struct is NULL out of a subfield's count of NULLs.
+            bounds.nulls = UInt64Array::new_null(rows.len());
+        }
+        (is_as_meant(&bounds.min) && is_as_meant(&bounds.max)).then_some(bounds)
     }
 }
 
@@ -401,16 +446,10 @@ fn uses_dictionary(encoding: Encoding) -> bool {
     matches!(encoding, Encoding::RLE_DICTIONARY | Encoding::PLAIN_DICTIONARY)
 }
 
-fn leaves(metadata: &ParquetMetaData) -> Vec<Range<usize>> {
-    let schema = metadata.file_metadata().schema_descr();
-    let roots: Vec<usize> = (0..schema.num_columns()).map(|leaf| schema.get_column_root_idx(leaf)).collect();
-    let first_leaf = |field| roots.partition_point(|root| *root < field);
-    (0..schema.root_schema().get_fields().len()).map(|field| first_leaf(field)..first_leaf(field + 1)).collect()
-}
-
-fn reader_metadata(metadata: ParquetMetaData, leaves: &[Range<usize>]) -> Result<ArrowReaderMetadata, ParquetError> {
-    let fields = decoded_fields(metadata.file_metadata())?;
-    if leaves.iter().any(Range::is_empty) || leaves.len() != fields.len() {
+fn reader_metadata(metadata: ParquetMetaData) -> Result<ArrowReaderMetadata, ParquetError> {
+    let (schema, fields) = (metadata.file_metadata().schema_descr(), decoded_fields(metadata.file_metadata())?);
+    let with_leaves = (0..schema.num_columns()).map(|leaf| schema.get_column_root_idx(leaf)).dedup().count();
+    if with_leaves != schema.root_schema().get_fields().len() || with_leaves != fields.len() {
         return Err(ParquetError::General("its schema has a group without columns".into()));
     }
     ArrowReaderMetadata::try_new(metadata.into(), ArrowReaderOptions::new().with_schema(Schema::new(fields).into()))

@@ -22,6 +22,7 @@ use crate::leaves::{leaf_types, map_leaves};
 use crate::prune::Bounds;
 use crate::schema::TableColumn;
 use crate::stored_schema::without_text_annotations;
+use crate::subfields::StoredField;
 
 const REPLACEMENT: char = char::REPLACEMENT_CHARACTER;
 
@@ -36,9 +37,9 @@ pub fn to_text(bytes: &ArrayRef, target: &DataType) -> Result<ArrayRef, ArrowErr
 ///
 /// It is for a column that has failed to decode. The Parquet library validates a page's text in bulk, which is quicker than
 /// validating each value afterwards, so text is not read as bytes to begin with. A damaged page fails this reader too.
-pub fn bytes_reader(reader: &ArrowReaderMetadata, field: usize) -> Option<ArrowReaderMetadata> {
+pub fn bytes_reader(reader: &ArrowReaderMetadata, field: &StoredField) -> Option<ArrowReaderMetadata> {
     let (fields, file) = (reader.schema().fields(), reader.metadata().file_metadata());
-    leaf_types(&fields[field..=field]).into_iter().find(|leaf| leaf.is_string())?;
+    leaf_types(std::slice::from_ref(&field.decoded)).into_iter().find(|leaf| leaf.is_string())?;
     let schema = without_text_annotations(file.schema_descr_ptr()).ok()?;
     let metadata =
         ParquetMetaDataBuilder::new(FileMetaData::new(file.version(), file.num_rows(), None, None, schema, None))

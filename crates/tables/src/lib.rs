@@ -21,6 +21,7 @@ pub mod prune;
 pub mod schema;
 pub mod storage;
 mod stored_schema;
+pub mod subfields;
 pub mod thrift;
 pub mod vended;
 mod wire;

@@ -61,7 +61,7 @@ impl PageIndex {
             .filter(|_| !footer.has_misordered_bounds(chunk))
             .and_then(|bytes| decoding(&footer.file, || decode_column_index(bytes, chunk.column_type())).ok())
             .filter(|bounds| bounds.num_pages() == pages.len() as u64);
-        is_sound.then_some(Self { pages, row_group, field, leaf: footer.leaves[field].start, offsets, bounds })
+        is_sound.then_some(Self { pages, row_group, field, leaf: footer.first_leaf(field), offsets, bounds })
     }
 
     pub fn row_counts(&self) -> UInt64Array {

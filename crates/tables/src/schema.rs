@@ -74,6 +74,8 @@ pub struct TableColumn {
     #[serde(with = "crate::wire")]
     pub field: Field,
     pub identity: Identity,
+    /// The structs around a [subfield](crate::subfields), from the outermost on. Empty for any other column.
+    pub parents: Vec<Identity>,
     /// Stands for the column in a split's constants.
     pub key: i32,
     /// The value in files that were written without the column.
@@ -115,6 +117,7 @@ impl TableColumn {
     pub fn by_name(key: i32, field: Field) -> Self {
         Self {
             identity: Identity::by_name(&field),
+            parents: Vec::new(),
             key,
             default: null(field.data_type()),
             field,

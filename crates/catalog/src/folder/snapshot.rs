@@ -59,6 +59,7 @@ impl FolderSnapshot {
         let mut fields = merge_fields(&schemas, &spellings)?;
         add_partition_fields(&mut fields, &partitions);
         let column = |(key, field): (i32, Field)| TableColumn {
+            parents: Vec::new(),
             identity: spellings.identity(&field),
             key,
             default: null(field.data_type()),

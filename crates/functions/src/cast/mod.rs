@@ -126,6 +126,12 @@ pub fn import(column: Expr, data_type: &DataType) -> Result<Typed> {
     })
 }
 
+/// The nested column whose layout an expression of [`import`] changes.
+pub fn as_import(expr: &Expr) -> Option<&Expr> {
+    let Expr::ScalarFunction(call) = expr else { return None };
+    call.args.first().filter(|_| call.name() == IMPORT.name)
+}
+
 fn in_canonical_layout(call: &Invocation) -> Result<ArrayRef> {
     let strict = CastOptions { safe: false, ..CastOptions::default() };
     Ok(cast_with_options(&call.array(0)?, &call.returns().to_arrow(), &strict)?)

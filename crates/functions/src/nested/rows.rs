@@ -7,6 +7,7 @@ use arrow::buffer::NullBuffer;
 use arrow::compute::nullif;
 use arrow::datatypes::DataType;
 use datafusion::common::{Result, ScalarValue, internal_datafusion_err, internal_err};
+use datafusion::logical_expr::Expr;
 use itertools::Itertools;
 
 use crate::error::invalid_query;
@@ -40,6 +41,13 @@ pub fn field(row: Typed, index: usize) -> Result<Typed> {
     let ty = row.ty.children().get(index).copied().cloned();
     let ty = ty.ok_or_else(|| internal_datafusion_err!("{} has no field {index}", row.ty))?;
     Ok(FIELD.call(vec![row, Typed::bigint(index as i64)], ty, &Context::default()))
+}
+
+/// The row and the index of an expression that [`field`] has made.
+pub fn as_field(expr: &Expr) -> Option<(&Expr, usize)> {
+    let Expr::ScalarFunction(call) = expr else { return None };
+    let [row, Expr::Literal(ScalarValue::Int64(Some(index)), _)] = &call.args[..] else { return None };
+    (call.name() == FIELD.name).then_some((row, *index as usize))
 }
 
 fn field_index(args: &[Typed]) -> Result<usize> {

@@ -75,7 +75,7 @@ impl ScanReader {
         let footer = self.footers.get(&file).await?;
         let Some(disk) = self.columns.disk() else { return Ok(()) };
         let Some(group) = footer.row_groups.iter().find(|group| group.index == row_group) else { return Ok(()) };
-        fields.retain(|&field| field < footer.fields().len() && !disk.has(&(footer.fingerprint, row_group, field)));
+        fields.retain(|&field| field < footer.field_count() && !disk.has(&(footer.fingerprint, row_group, field)));
         try_join_all(self.columns.subscribe(&footer, *group, &fields).iter().map(Subscription::chunks)).await.map(drop)
     }
 }

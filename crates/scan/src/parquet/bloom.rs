@@ -13,7 +13,7 @@ use parquet::bloom_filter::Sbbf;
 pub fn location(footer: &Footer, row_group: &RowGroup, field: usize) -> Option<Range<u64>> {
     let [chunk] = footer.chunks(row_group, field) else { return None };
     let is_plain = matches!(
-        (footer.fields()[field].data_type(), chunk.column_type()),
+        (footer.field(field).data_type(), chunk.column_type()),
         (DataType::Int32, Type::INT32)
             | (DataType::Int64, Type::INT64)
             | (DataType::Utf8View | DataType::BinaryView, Type::BYTE_ARRAY)
@@ -25,7 +25,7 @@ pub fn location(footer: &Footer, row_group: &RowGroup, field: usize) -> Option<R
 /// `filter` is what lies at the field's [`location`]. The values are of the table's type, which may be wider.
 pub fn may_have_any(footer: &Footer, field: usize, filter: &[u8], values: &[&ScalarValue]) -> bool {
     let Ok(filter) = decoding(&footer.file, || Sbbf::from_bytes(filter)) else { return true };
-    let may_have = |value: &&ScalarValue| match (footer.fields()[field].data_type(), value) {
+    let may_have = |value: &&ScalarValue| match (footer.field(field).data_type(), value) {
         (DataType::Int32, ScalarValue::Int32(Some(value))) => filter.check(value),
         (DataType::Int32, ScalarValue::Int64(Some(value))) => i32::try_from(*value).is_ok_and(|it| filter.check(&it)),
         (DataType::Int64, ScalarValue::Int64(Some(value))) => filter.check(value),

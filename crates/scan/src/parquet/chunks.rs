@@ -73,7 +73,7 @@ impl Chunks {
                 None => return Ok(Self { pieces }),
             }
         }
-        let column = footer.fields()[field].name();
+        let column = footer.field(field).decoded.name();
         Err(corrupt(&footer.file, format!("the page of {column} at byte {offset} fails its checksum")))
     }
 
@@ -95,14 +95,15 @@ impl Chunks {
 
     async fn read(requester: &Requester, footer: &Footer, row_group: &RowGroup, fields: &[usize]) -> Result<Vec<Self>> {
         let wanted: Vec<_> = fields.iter().map(|&field| ranges_of(footer, row_group, field)).collect();
-        // Only a malformed file has chunks that overlap. Those that touch stay apart, so that each column has a buffer
-        // of its own and the cache can let go of it alone.
+        // Ranges overlap where a struct is read beside its own subfield. Those that only touch stay apart, and a part is
+        // copied, so that each column has a buffer of its own and the cache can let go of it alone.
         let distinct = merge(wanted.concat(), |end, start| start < end);
         let answers = requester.read(footer, &distinct).await?;
         let piece = |range: Range<u64>| {
             let place = distinct.partition_point(|other| other.start <= range.start) - 1;
             let start = distinct[place].start;
-            (range.start, answers[place].slice((range.start - start) as usize..(range.end - start) as usize))
+            let part = &answers[place][(range.start - start) as usize..(range.end - start) as usize];
+            (range.start, if range == distinct[place] { answers[place].clone() } else { Bytes::copy_from_slice(part) })
         };
         Ok(wanted.into_iter().map(|ranges| Self { pieces: ranges.into_iter().map(piece).collect() }).collect())
     }

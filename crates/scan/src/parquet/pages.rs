@@ -83,7 +83,7 @@ impl SomePages {
     pub fn block(&self, rows: Range<usize>) -> Result<Arc<Block>> {
         let present = self.rows.slice(rows.start, rows.len());
         let decode = |reader| self.decode(reader, rows.start, &present);
-        let as_bytes = |error| decode(bytes_reader(&self.reader, self.field).ok_or(error)?);
+        let as_bytes = |error| decode(bytes_reader(&self.reader, self.footer.field(self.field)).ok_or(error)?);
         let values = decoding(&self.footer.file, || decode(self.reader.clone()).or_else(as_bytes))?;
         Ok(Arc::new(Block::sparse(self.footer.as_meant(self.field, &values)?, &present)))
     }
@@ -95,10 +95,10 @@ impl SomePages {
         present: &BooleanBuffer,
     ) -> Result<ArrayRef, ParquetError> {
         let runs = present.set_slices().map(|(start, end)| first_row + start..first_row + end);
-        let count = present.count_set_bits();
+        let (field, count) = (self.footer.field(self.field), present.count_set_bits());
         let mut decoder = ParquetRecordBatchReaderBuilder::new_with_metadata(self.chunks.clone(), reader)
             .with_row_groups(vec![self.row_group.index])
-            .with_projection(ProjectionMask::roots(self.reader.parquet_schema(), [self.field]))
+            .with_projection(ProjectionMask::leaves(self.reader.parquet_schema(), field.leaves.clone()))
             .with_row_selection(RowSelection::from_consecutive_ranges(runs, self.rows.len()))
             // The other policy decodes the rows in between, whose pages may not be here.
             .with_row_selection_policy(RowSelectionPolicy::Selectors)
@@ -106,6 +106,6 @@ impl SomePages {
             .build()?;
         let batch = decoder.next().transpose()?.filter(|batch| batch.num_rows() == count);
         let batch = batch.ok_or_else(|| ParquetError::General("a page has not the rows that its index says".into()))?;
-        Ok(batch.column(0).clone())
+        Ok(field.values_in(batch.column(0))?)
     }
 }

@@ -34,7 +34,7 @@ pub struct OpenFile {
 impl OpenFile {
     pub fn new(columns: Arc<[TableColumn]>, data: Arc<DataFile>, footer: Arc<Footer>) -> Result<Arc<Self>> {
         footer.check_identities(&columns)?;
-        let origins = columns.iter().map(|column| footer.origin(&data, column)).collect();
+        let origins = columns.iter().map(|column| footer.origin(&data, column)).collect::<Result<_>>()?;
         Ok(Arc::new(Self { footer, data, columns, origins }))
     }
 

@@ -26,7 +26,7 @@ pub struct PageIndexLocation {
 
 /// Only for a field that can be decoded from some of its pages.
 pub fn page_index_location(footer: &Footer, row_group: &RowGroup, field: usize) -> Option<PageIndexLocation> {
-    let data_type = footer.fields()[field].data_type();
+    let data_type = footer.field(field).data_type();
     let [chunk] = footer.chunks(row_group, field) else { return None };
     let offsets = chunk.offset_index_range()?;
     let is_flat = !data_type.is_nested() && !dropped_parts::may_have_any(chunk);

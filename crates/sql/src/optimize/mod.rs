@@ -21,6 +21,7 @@ mod repeated_keys;
 mod risky_conditions;
 mod selectivity;
 mod single_distinct;
+mod subfields;
 mod top_n_threshold;
 mod unused_marks;
 
@@ -82,6 +83,7 @@ static RULES: LazyLock<Optimizer> = LazyLock::new(|| {
 });
 
 pub fn optimize(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let plan = subfields::rewrite(plan)?;
     let plan = single_distinct::rewrite(RULES.optimize(nested_keys::rewrite(plan)?, &context(), |_, _| {})?)?;
     let plan = top_n_threshold::rewrite(count_distinct::rewrite(with_joins_by_cost(plan)?)?)?;
     keep_column_of_series(plain_choices::rewrite(plan)?)

@@ -11,13 +11,13 @@ use parquet::errors::Result;
 
 use super::codebook::{Code, Codebook};
 use super::hybrid::{Hybrid, Values};
-use super::next_array;
 use super::source::{Once, Pages, Source};
 use crate::parquet::block::{Block, Codes, to_bits};
 
 pub struct DictionaryPages {
     pages: Pages,
-    is_optional: bool,
+    /// The definition level of a row that is not NULL.
+    max_level: u8,
     page: Option<OpenPage>,
     /// The first row that has not been read.
     row: usize,
@@ -25,8 +25,9 @@ pub struct DictionaryPages {
 
 struct OpenPage {
     rows_left: usize,
-    /// A one for each row that is not NULL. Absent if none can be.
+    /// The definition level of each row. Absent if none can be NULL.
     levels: Option<Hybrid>,
+    max_level: u32,
     indices: Hybrid,
 }
 
@@ -34,7 +35,7 @@ impl DictionaryPages {
     /// Also gives the dictionary. `None` unless there is one with some values.
     pub fn open(source: &Source, leaf: usize) -> Result<Option<(Self, ArrayRef)>> {
         let column = source.reader.parquet_schema().column(leaf);
-        let (mut pages, is_optional) = (source.pages(leaf)?, column.max_def_level() > 0);
+        let (mut pages, max_level) = (source.pages(leaf)?, u8::try_from(column.max_def_level())?);
         let Some(Page::DictionaryPage {
             buf,
             num_values: count @ 1..,
@@ -48,9 +49,9 @@ impl DictionaryPages {
             return Ok(None);
         }
         // Arrow's decoder reads it as a page of rows, and so it alone says what the bytes of any type mean.
-        let page = as_rows(&buf, count, is_optional);
+        let page = as_rows(&buf, count, max_level);
         let mut decoder = source.decoder(&|_| Ok(Box::new(Once(Some(page.clone())))), count as usize, None)?;
-        Ok(Some((Self { pages, is_optional, page: None, row: 0 }, next_array(&mut decoder, count as usize)?)))
+        Ok(Some((Self { pages, max_level, page: None, row: 0 }, source.next_array(&mut decoder, count as usize)?)))
     }
 
     /// Each block must lie after the one before. `None` once a page is met that is encoded in some other way, or is odd
@@ -97,7 +98,7 @@ impl DictionaryPages {
 
     /// Reads up to `most` rows from one page.
     fn read_some(&mut self, most: usize, valid: &mut BooleanBufferBuilder, take: impl FnMut(Values)) -> Option<()> {
-        let mut page = self.page.take().or_else(|| OpenPage::of(self.pages.next()?.ok()?, self.is_optional))?;
+        let mut page = self.page.take().or_else(|| OpenPage::of(self.pages.next()?.ok()?, self.max_level))?;
         let rows = most.min(page.rows_left);
         let present = page.read_levels(rows, valid)?;
         page.indices.read(present, take)?;
@@ -108,13 +109,13 @@ impl DictionaryPages {
 }
 
 impl OpenPage {
-    fn of(page: Page, is_optional: bool) -> Option<Self> {
+    fn of(page: Page, max_level: u8) -> Option<Self> {
         let rows_left = page.num_values() as usize;
         if !matches!(page.encoding(), Encoding::RLE_DICTIONARY | Encoding::PLAIN_DICTIONARY) {
             return None;
         }
         let (mut bytes, levels) = match page {
-            Page::DataPage { buf, .. } if !is_optional => (buf, 0),
+            Page::DataPage { buf, .. } if max_level == 0 => (buf, 0),
             Page::DataPage { mut buf, def_level_encoding: Encoding::RLE, .. } => {
                 let levels = buf.try_get_u32_le().ok()?;
                 (buf, levels as usize)
@@ -126,7 +127,8 @@ impl OpenPage {
         };
         let bits = *bytes.get(levels)?;
         let indices = Hybrid::new(bits.into(), bytes.split_off(levels).slice(1..))?;
-        Some(Self { rows_left, levels: Hybrid::new(1, bytes).filter(|_| is_optional), indices })
+        let levels = max_level.checked_ilog2().and_then(|log| Hybrid::new(log as usize + 1, bytes));
+        Some(Self { rows_left, levels, max_level: max_level.into(), indices })
     }
 
     /// Gives how many of the rows are not NULL.
@@ -135,15 +137,15 @@ impl OpenPage {
             valid.append_n(rows, true);
             return Some(rows);
         };
-        let (mut present, mut flags) = (0, Vec::new());
+        let (mut present, mut flags, max_level) = (0, Vec::new(), self.max_level);
         levels.read(rows, |levels| match levels {
             Values::Repeated(level, count) => {
-                valid.append_n(count, level != 0);
-                present += if level != 0 { count } else { 0 };
+                valid.append_n(count, level >= max_level);
+                present += if level >= max_level { count } else { 0 };
             }
             Values::Each(levels) => {
                 flags.clear();
-                flags.extend(levels.iter().map(|level| *level as u8));
+                flags.extend(levels.iter().map(|level| u8::from(*level >= max_level)));
                 for (word, start) in to_bits(&flags).zip((0..flags.len()).step_by(64)) {
                     valid.append_word(word, (flags.len() - start).min(64));
                     present += word.count_ones() as usize;
@@ -155,12 +157,12 @@ impl OpenPage {
 }
 
 /// A dictionary page as a data page without NULLs.
-fn as_rows(values: &[u8], count: u32, is_optional: bool) -> Page {
+fn as_rows(values: &[u8], count: u32, max_level: u8) -> Page {
     let mut levels = Vec::new();
-    if is_optional {
-        // One run of ones. Its length is a varint, here always of five bytes.
+    if max_level > 0 {
+        // One run of that level. Its length is a varint, here always of five bytes.
         levels.extend((0..5).map(|n| (u64::from(count) << 1 >> (7 * n)) as u8 & 0x7f | if n < 4 { 0x80 } else { 0 }));
-        levels.push(1);
+        levels.push(max_level);
     }
     Page::DataPageV2 {
         buf: Bytes::from([&levels, values].concat()),

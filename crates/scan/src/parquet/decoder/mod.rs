@@ -28,6 +28,7 @@ use source::Source;
 
 pub struct Decoder {
     footer: Arc<Footer>,
+    field: usize,
     source: Source,
     /// Until a page turns out not to use it.
     dictionary: Option<(DictionaryPages, Codebook)>,
@@ -38,8 +39,8 @@ pub struct Decoder {
 impl Decoder {
     pub fn new(footer: Arc<Footer>, row_group: &RowGroup, field: usize, chunks: Chunks) -> Result<Self> {
         let reader = dropped_parts::exact_reader(&footer, row_group, field, &chunks)?;
-        let mut source = Source { reader, row_group: row_group.index, field, chunks };
-        let is_flat = !footer.fields()[field].data_type().is_nested();
+        let mut source = Source { reader, row_group: row_group.index, field: footer.field(field).clone(), chunks };
+        let is_flat = !footer.field(field).data_type().is_nested();
         let open = |source: &Source| DictionaryPages::open(source, footer.first_leaf(field));
         let mut dictionary = None;
         if is_flat
@@ -49,7 +50,7 @@ impl Decoder {
             let values = footer.as_meant(field, &values)?;
             dictionary = Some((pages, decoding(&footer.file, || Codebook::new(values))?));
         }
-        Ok(Self { footer, source, dictionary, general: None })
+        Ok(Self { footer, field, source, dictionary, general: None })
     }
 
     /// Each run of rows must lie after the one before, and be as long as that unless it is the last. The pages between
@@ -63,7 +64,7 @@ impl Decoder {
             return Ok(block);
         }
         let values = decoding(&footer.file, || self.values(rows))?;
-        let values = footer.as_meant(self.source.field, &values)?;
+        let values = footer.as_meant(self.field, &values)?;
         Ok(Block::new(values))
     }
 
@@ -77,18 +78,11 @@ impl Decoder {
                     source.decoder(&|leaf| source.pages(leaf), rows.len(), selection)?
                 }
             };
-            let values = next_array(&mut decoder, rows.len())?;
+            let values = source.next_array(&mut decoder, rows.len())?;
             self.general = Some((decoder, rows.end));
             Ok(values)
         })
     }
-}
-
-fn next_array(decoder: &mut ParquetRecordBatchReader, rows: usize) -> Result<ArrayRef, ParquetError> {
-    let batch = decoder.next().transpose()?.filter(|batch| batch.num_rows() == rows);
-    let batch =
-        batch.ok_or_else(|| ParquetError::General("a column has not as many rows as the footer says".into()))?;
-    Ok(batch.column(0).clone())
 }
 
 /// Of up to 35 bits: seven a byte, the lowest first.

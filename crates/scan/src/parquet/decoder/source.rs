@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
+use arrow::array::ArrayRef;
 use bytes::Bytes;
 use holdfast_tables::invalid_text::bytes_reader;
+use holdfast_tables::subfields::StoredField;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReader, RowGroups, RowSelection};
 use parquet::arrow::{ProjectionMask, parquet_to_arrow_field_levels};
 use parquet::basic::Compression;
@@ -21,7 +23,7 @@ pub type Pages = Box<dyn PageReader>;
 pub struct Source {
     pub reader: ArrowReaderMetadata,
     pub row_group: usize,
-    pub field: usize,
+    pub field: StoredField,
     pub chunks: Chunks,
 }
 
@@ -37,7 +39,7 @@ impl Source {
     /// Runs `decode`. If that fails on a field with text, it runs again with the text as bytes, as all later calls do.
     pub fn as_text_or_bytes<T>(&mut self, mut decode: impl FnMut(&Self) -> Result<T>) -> Result<T> {
         decode(self).or_else(|error| {
-            self.reader = bytes_reader(&self.reader, self.field).ok_or(error)?;
+            self.reader = bytes_reader(&self.reader, &self.field).ok_or(error)?;
             decode(self)
         })
     }
@@ -59,8 +61,17 @@ impl Source {
         selection: Option<RowSelection>,
     ) -> Result<ParquetRecordBatchReader> {
         let (stored, wanted) = (self.reader.parquet_schema(), self.reader.schema().fields());
-        let levels = parquet_to_arrow_field_levels(stored, ProjectionMask::roots(stored, [self.field]), Some(wanted))?;
+        let leaves = ProjectionMask::leaves(stored, self.field.leaves.clone());
+        let levels = parquet_to_arrow_field_levels(stored, leaves, Some(wanted))?;
         ParquetRecordBatchReader::try_new_with_row_groups(&levels, &OneGroup(self, pages), batch_rows, selection)
+    }
+
+    /// The field's values in the next batch of a [`Self::decoder`], which must have so many rows.
+    pub fn next_array(&self, decoder: &mut ParquetRecordBatchReader, rows: usize) -> Result<ArrayRef> {
+        let batch = decoder.next().transpose()?.filter(|batch| batch.num_rows() == rows);
+        let batch =
+            batch.ok_or_else(|| ParquetError::General("a column has not as many rows as the footer says".into()))?;
+        Ok(self.field.values_in(batch.column(0))?)
     }
 }
 
