@@ -105,7 +105,7 @@ def open_rig(options: Options) -> Iterator[Rig]:
         store = stack.enter_context(StoreProxy(options.out / "store", s3.endpoint))
         catalog = stack.enter_context(StoreProxy(options.out / "catalog", s3.catalog_url))
         catalog.set(median_ms=options.catalog_ms, p99_ms=4 * options.catalog_ms)
-        writer, url, login = rest_catalog(s3)
+        writer, url, login = rest_catalog(s3, allows_ddl=False)
         cluster = Cluster(
             options.out,
             s3.new_url(),

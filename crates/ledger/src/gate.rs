@@ -92,6 +92,10 @@ impl Kv for Gate {
         self.screen(written)
     }
 
+    fn is_behind(&self) -> bool {
+        self.back_end.is_behind()
+    }
+
     async fn compact(&self) -> Result<(), LedgerError> {
         self.check()?;
         self.back_end.compact().await

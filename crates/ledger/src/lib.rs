@@ -103,6 +103,11 @@ impl Ledger {
         })
     }
 
+    /// Whether so many calls are waiting in this node that it should take no new queries.
+    pub fn is_behind(&self) -> bool {
+        self.kv.is_behind()
+    }
+
     pub fn clock(&self) -> &Clock {
         &self.clock
     }

@@ -94,6 +94,11 @@ pub trait Kv: Send + Sync {
 
     async fn write(&self, writes: Vec<Write>) -> Result<(), LedgerError>;
 
+    /// Whether so many calls are waiting in this node that it should take no new work.
+    fn is_behind(&self) -> bool {
+        false
+    }
+
     /// Gives back the space of overwritten and deleted values.
     async fn compact(&self) -> Result<(), LedgerError>;
 

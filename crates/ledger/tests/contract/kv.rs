@@ -86,3 +86,60 @@ async fn a_mark_never_moves_back() {
     })
     .await;
 }
+
+// In the tests below all calls are queued before the first is answered, so etcd gets them joined.
+
+#[tokio::test]
+async fn joined_calls_keep_their_own_conditions_and_outcomes() {
+    on_each_back_end(async |url| {
+        let kv = open(url).unwrap();
+        kv.write(vec![put("f/0")]).await.unwrap();
+        // Three rivals for each of 100 keys, of which the first is fenced.
+        let rival = |n: usize| Create {
+            fence: Some(format!("f/{}", n / 3)),
+            then: vec![put(&format!("won/{n}")), Write::Raise(format!("m/{n}"), 7)],
+            ..create(&format!("t/{}", n / 3), &n.to_string())
+        };
+        let outcomes = join_all((0..300).map(async |n| kv.create(rival(n)).await.unwrap())).await;
+        let winners = outcomes.chunks(3).map(|rivals| rivals.iter().filter(|it| **it == Created::Yes).count());
+        assert_eq!(Vec::from_iter(winners), [vec![0], vec![1; 99]].concat());
+        assert_eq!(join_all((0..300).map(async |n| kv.create(rival(n)).await.unwrap())).await, outcomes);
+
+        join_all(outcomes.iter().enumerate().map(async |(n, outcome)| {
+            let reads = [Read::Get(rival(n).key), Read::Get(format!("won/{n}")), Read::Mark(format!("m/{n}"))];
+            let [value, won, mark] = kv.read_each(reads).await.unwrap();
+            let found = [value.iter().any(|pair| pair.value == n.to_string()), !won.is_empty(), !mark.is_empty()];
+            assert_eq!(found, [*outcome == Created::Yes; 3]);
+        }))
+        .await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn no_key_survives_a_fence_that_is_made_at_the_same_time() {
+    on_each_back_end(async |url| {
+        let kv = open(url).unwrap();
+        join_all((0..100).map(async |n| {
+            let fence = format!("ended/{n}");
+            let retire = Create { then: vec![Write::DeletePrefix(format!("log/{n}."))], ..create(&fence, "v") };
+            let append = Create { fence: Some(fence), ..create(&format!("log/{n}.1"), "v") };
+            tokio::try_join!(kv.create(retire), kv.create(append)).unwrap();
+        }))
+        .await;
+        assert_eq!(keys(&*kv, Read::Keys("log/".into())).await, [""; 0]);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn large_and_wide_calls_are_not_joined_beyond_what_etcd_takes() {
+    on_each_back_end(async |url| {
+        let kv = open(url).unwrap();
+        let large = (0..12).map(|n| vec![Write::Hint(format!("t/{n}"), vec![0; 200 << 10].into())]);
+        let wide = (0..60).map(|n| Vec::from_iter((0..2 * n + 2).map(|key| Write::Delete(format!("u/{n}.{key}")))));
+        join_all(large.chain(wide).map(async |writes| kv.write(writes).await.unwrap())).await;
+        assert_eq!(kv.count("t/".into()).await.unwrap(), 12);
+    })
+    .await;
+}

@@ -1,29 +1,37 @@
 //! Gets an answer from whichever member of etcd can give one.
+//!
+//! Any request can be repeated, but repeating one that is merely slow adds to the load that made it slow. So a request
+//! is sent again only if it was refused or may be lost, and any repeat that etcd may have to work on needs a token from
+//! a [`Budget`].
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::atomic::{AtomicI64, AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use holdfast_retry::Backoff;
+use holdfast_retry::{Backoff, Budget};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until, timeout_at};
-use tonic::Status;
 use tonic::codegen::http::uri::PathAndQuery;
 use tonic::metadata::MetadataValue;
 use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
+use tonic::{Code, Status};
 
 use super::wire::{STATUS, StatusResponse, TXN, TxnRequest, TxnResponse};
 use crate::LedgerError;
 
-/// A member that is cut off or frozen says nothing, and one that forwarded a request to a dead leader says nothing
-/// for seven seconds. Requests can be repeated, so the next member is asked while the first may still answer.
-const ASK_NEXT_AFTER: Duration = Duration::from_millis(400);
+/// A member that has answered no request at all for this long may be cut off or frozen.
+const SILENT_AFTER: Duration = Duration::from_millis(400);
+/// How often an unanswered request is checked for being lost.
+const CHECK_EVERY: Duration = Duration::from_millis(100);
+const MOST_REPEATS_AT_ONCE: u32 = 50;
+const REPEATS_PER_SECOND: u32 = 10;
 /// Paces the requests while every member refuses at once.
 const BACKOFF: Backoff = Backoff::steady(130);
 /// Outlasts an election at etcd's default timeouts.
-const DEADLINE: Duration = Duration::from_secs(4);
+pub const DEADLINE: Duration = Duration::from_secs(4);
 const SEEK_LEADER_EVERY: Duration = Duration::from_secs(5);
 
 pub struct Members {
@@ -33,6 +41,21 @@ pub struct Members {
     leader_sought_at: Mutex<Option<Instant>>,
     /// A member that lost its disk can come back as a new, empty cluster. It must not be believed.
     cluster_id: OnceLock<u64>,
+    /// The highest revision and Raft term in any reply so far.
+    revision: AtomicI64,
+    term: AtomicU64,
+    /// When each member last answered a request.
+    answered_at: Mutex<Vec<Option<Instant>>>,
+    last_refusal: Mutex<Option<(Instant, String)>>,
+    repeats: Budget,
+}
+
+/// The latest try of a request.
+struct Try {
+    member: usize,
+    sent_at: Instant,
+    term: u64,
+    refusal: Option<Code>,
 }
 
 impl Members {
@@ -50,13 +73,27 @@ impl Members {
                 .keep_alive_timeout(DEADLINE);
             Some(endpoint.connect_lazy())
         };
-        let channels = addresses.split(',').map(connect).collect::<Option<_>>()?;
+        let channels: Vec<_> = addresses.split(',').map(connect).collect::<Option<_>>()?;
         Some(Self {
+            answered_at: Mutex::new(vec![None; channels.len()]),
             channels,
             preferred: AtomicUsize::new(0),
             leader_sought_at: Mutex::default(),
             cluster_id: OnceLock::new(),
+            revision: AtomicI64::new(0),
+            term: AtomicU64::new(0),
+            last_refusal: Mutex::default(),
+            repeats: Budget::new(MOST_REPEATS_AT_ONCE, REPEATS_PER_SECOND),
         })
+    }
+
+    /// A linearizable reply shows all that was seen before its request was sent, unless etcd has gone back in time.
+    pub async fn transact(self: &Arc<Self>, request: TxnRequest) -> Result<TxnResponse, LedgerError> {
+        // A member answers an empty transaction by itself, however far behind it is.
+        let seen = if request.success.is_empty() { 0 } else { self.revision.load(Ordering::SeqCst) };
+        let reply = self.call(TXN, request).await?;
+        self.revision.fetch_max(reply.header.revision, Ordering::SeqCst);
+        if reply.header.revision < seen { Err(LedgerError::Rewound) } else { Ok(reply) }
     }
 
     pub async fn call<M>(self: &Arc<Self>, method: &'static str, request: M) -> Result<TxnResponse, LedgerError>
@@ -66,44 +103,78 @@ impl Members {
         let cluster_id = self.cluster_id().await?;
         self.seek_leader(cluster_id);
         let first = self.preferred.load(Ordering::Relaxed);
-        let deadline = Instant::now() + DEADLINE;
-        let mut next_at = Instant::now();
-        let (mut asked, mut pauses) = (0, BACKOFF.pauses());
-        let mut under_way = FuturesUnordered::new();
-        let mut refusal = format!("no member of etcd replied within {DEADLINE:?}");
+        let began = Instant::now();
+        let (deadline, mut next_at) = (began + DEADLINE, began);
+        let (mut asked, mut exhausted, mut pauses) = (0, 0, BACKOFF.pauses());
+        let (mut under_way, mut latest) = (FuturesUnordered::new(), None);
+        self.repeats.note_first_try();
         while Instant::now() < deadline {
             if Instant::now() >= next_at {
-                let member = (first + asked) % self.channels.len();
-                let reply = self.ask::<M, TxnResponse>(member, method, request.clone());
-                under_way.push(async move { (member, reply.await) });
-                asked += 1;
-                next_at = Instant::now() + ASK_NEXT_AFTER;
+                if latest.as_ref().is_none_or(|latest| self.may_repeat(latest)) {
+                    let member = (first + asked) % self.channels.len();
+                    let reply = self.ask::<M, TxnResponse>(member, method, request.clone());
+                    asked += 1;
+                    under_way.push(async move { (asked, member, reply.await) });
+                    let term = self.term.load(Ordering::Relaxed);
+                    latest = Some(Try { member, sent_at: Instant::now(), term, refusal: None });
+                }
+                next_at = Instant::now() + CHECK_EVERY;
             }
-            let Ok(Some((member, reply))) = timeout_at(next_at.min(deadline), under_way.next()).await else {
+            let Ok(Some((number, member, reply))) = timeout_at(next_at.min(deadline), under_way.next()).await else {
                 sleep_until(next_at.min(deadline)).await;
                 continue;
             };
-            match reply {
-                Ok(response) if response.header.cluster_id != cluster_id => {
-                    next_at = Instant::now() + pauses.draw();
-                }
-                Ok(response) => {
+            let status = match reply {
+                Ok(response) if response.header.cluster_id == cluster_id => {
                     if member != first {
                         self.preferred.store(member, Ordering::Relaxed);
                     }
+                    self.answered_at.lock()[member] = Some(Instant::now());
+                    self.term.fetch_max(response.header.raft_term, Ordering::Relaxed);
                     return Ok(response);
                 }
-                Err(status) if status.code() == tonic::Code::OutOfRange => {
-                    return Err(LedgerError::Unavailable(status.message().into()));
-                }
-                Err(status) => {
-                    refusal = status.message().into();
-                    let all_asked = asked % self.channels.len() == 0;
-                    next_at = Instant::now() + if all_asked { pauses.draw() } else { Duration::ZERO };
-                }
+                Ok(_) => Status::unavailable("a member of etcd belongs to another cluster"),
+                Err(status) => status,
+            };
+            *self.last_refusal.lock() = Some((Instant::now(), status.message().into()));
+            // A request that no member will take, as when etcd is full, must not keep its place in the window.
+            exhausted += usize::from(status.code() == Code::ResourceExhausted);
+            if matches!(status.code(), Code::OutOfRange | Code::InvalidArgument) || exhausted == self.channels.len() {
+                return Err(LedgerError::Unavailable(status.message().into()));
+            }
+            if let Some(latest) = latest.as_mut().filter(|_| number == asked) {
+                latest.refusal = Some(status.code());
+                let all_asked = asked % self.channels.len() == 0;
+                next_at = Instant::now() + if all_asked { pauses.draw() } else { Duration::ZERO };
             }
         }
-        Err(LedgerError::Unavailable(refusal))
+        Err(self.failure_since(began))
+    }
+
+    /// Whether to ask the next member now. It spends a token if that takes one.
+    fn may_repeat(&self, latest: &Try) -> bool {
+        let answered_at = self.answered_at.lock()[latest.member];
+        let is_silent = answered_at.map_or(latest.sent_at, |at| at.max(latest.sent_at)).elapsed() >= SILENT_AFTER;
+        // A member that has forwarded a write to a leader that is gone says nothing of it for seven seconds.
+        let has_new_leader = self.term.load(Ordering::Relaxed) > latest.term;
+        match latest.refusal {
+            None => (is_silent || has_new_leader) && self.repeats.try_spend(Instant::now()),
+            // The member is down or has no leader, so asking it has cost etcd nothing.
+            Some(Code::Unavailable) => true,
+            Some(_) => self.repeats.try_spend(Instant::now()),
+        }
+    }
+
+    pub fn has_answered_since(&self, moment: Instant) -> bool {
+        self.answered_at.lock().iter().any(|at| *at > Some(moment))
+    }
+
+    /// The error for a call that has had no answer since this moment.
+    pub fn failure_since(&self, moment: Instant) -> LedgerError {
+        LedgerError::Unavailable(match &*self.last_refusal.lock() {
+            Some((at, refusal)) if *at >= moment => refusal.clone(),
+            _ => format!("no member of etcd replied within {DEADLINE:?}"),
+        })
     }
 
     /// The cluster that most of the members that answer belong to. It is found once, and then never doubted.
@@ -132,7 +203,7 @@ impl Members {
 
     /// Any member will do, but the others forward each request to the leader, which adds a round trip.
     fn seek_leader(self: &Arc<Self>, cluster_id: u64) {
-        let Ok(mut sought_at) = self.leader_sought_at.try_lock() else { return };
+        let Some(mut sought_at) = self.leader_sought_at.try_lock() else { return };
         if sought_at.is_some_and(|at| at.elapsed() < SEEK_LEADER_EVERY) {
             return;
         }
@@ -140,7 +211,7 @@ impl Members {
         for member in 0..self.channels.len() {
             let members = self.clone();
             tokio::spawn(async move {
-                let status = timeout_at(Instant::now() + ASK_NEXT_AFTER, members.ask(member, STATUS, ())).await;
+                let status = timeout_at(Instant::now() + SILENT_AFTER, members.ask(member, STATUS, ())).await;
                 if let Ok(Ok(StatusResponse { header, leader })) = status
                     && (header.cluster_id, header.member_id) == (cluster_id, leader)
                 {

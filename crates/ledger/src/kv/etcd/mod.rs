@@ -1,28 +1,30 @@
-//! etcd v3. Every call is one transaction; leases, watches and old revisions are not used.
+//! etcd v3. Every call is one transaction, or part of one; leases, watches and old revisions are not used.
 
+mod batch;
 mod members;
+mod queue;
 mod tls;
 mod wire;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use holdfast_retry::Priority;
 use members::Members;
+use queue::{Kind, Queue};
 pub use tls::tls;
 use tonic::transport::ClientTlsConfig;
 use wire::{CompactionRequest, Compare, DeleteRequest, Op, PutRequest, RangeRequest, RequestOp, TxnRequest};
 
 use super::{Create, Created, Kv, Pair, Read, Write, numbered};
-use crate::LedgerError;
+use crate::{LedgerError, keys};
 
 pub struct Etcd {
     members: Arc<Members>,
     /// Starts every key, so that several clusters can share one etcd.
     root: String,
-    /// The highest in any reply so far.
-    revision: AtomicI64,
+    queue: Arc<Queue>,
 }
 
 impl Etcd {
@@ -33,11 +35,8 @@ impl Etcd {
         }
         let (addresses, prefix) = location.split_once('/').unwrap_or((location, ""));
         let prefix = Some(prefix.trim_matches('/')).filter(|prefix| !prefix.is_empty()).unwrap_or("holdfast");
-        Some(Self {
-            members: Arc::new(Members::new(addresses, tls)?),
-            root: format!("/{prefix}/"),
-            revision: AtomicI64::new(0),
-        })
+        let members = Arc::new(Members::new(addresses, tls)?);
+        Some(Self { queue: Arc::new(Queue::new(members.clone())), members, root: format!("/{prefix}/") })
     }
 
     fn key(&self, key: &str) -> Bytes {
@@ -89,32 +88,44 @@ impl Etcd {
         let pair = |mut kv: wire::KeyValue| Pair { key: kv.key.split_off(self.root.len()), value: kv.value };
         response.range.into_iter().flat_map(|range| range.kvs).map(pair).collect()
     }
+}
 
-    async fn perform(&self, success: Vec<RequestOp>) -> Result<wire::TxnResponse, LedgerError> {
-        self.transact(TxnRequest { success, ..Default::default() }).await
+fn unconditional(operations: impl IntoIterator<Item = RequestOp>) -> TxnRequest {
+    TxnRequest { success: operations.into_iter().collect(), ..Default::default() }
+}
+
+fn is_lookup(read: &Read) -> bool {
+    match read {
+        Read::Get(_) | Read::Mark(_) => true,
+        Read::Sequence { prefix, .. } => prefix.starts_with(keys::LOG),
+        Read::Keys(_) | Read::Range { .. } => false,
     }
+}
 
-    /// A linearizable reply shows all that was seen before its request was sent, unless etcd has gone back in time.
-    async fn transact(&self, request: TxnRequest) -> Result<wire::TxnResponse, LedgerError> {
-        // A member answers an empty transaction by itself, however far behind it is.
-        let seen = if request.success.is_empty() { 0 } else { self.revision.load(Ordering::SeqCst) };
-        let reply = self.members.call(wire::TXN, request).await?;
-        self.revision.fetch_max(reply.header.revision, Ordering::SeqCst);
-        if reply.header.revision < seen { Err(LedgerError::Rewound) } else { Ok(reply) }
+/// The priority of a call that begins by putting this key.
+fn priority_of_put(key: &str) -> Priority {
+    match key.split_inclusive('/').next() {
+        Some(keys::HEARTBEAT) => Priority::Heartbeat,
+        Some(keys::LIVE | keys::ANNOUNCED) => Priority::New,
+        _ => Priority::Accepted,
     }
 }
 
 #[async_trait]
 impl Kv for Etcd {
     async fn read(&self, reads: Vec<Read>) -> Result<Vec<Vec<Pair>>, LedgerError> {
-        let reply = self.perform(reads.into_iter().map(|read| self.read_op(read)).collect()).await?;
+        let kind = if reads.iter().all(is_lookup) { Kind::Lookup } else { Kind::Scan };
+        let reads_heartbeats = |read: &Read| matches!(read, Read::Range { prefix, .. } if prefix == keys::HEARTBEAT);
+        let priority = if reads.iter().any(reads_heartbeats) { Priority::Heartbeat } else { Priority::Accepted };
+        let request = unconditional(reads.into_iter().map(|read| self.read_op(read)));
+        let reply = self.queue.call(kind, priority, request).await?;
         Ok(reply.responses.into_iter().map(|response| self.pairs(response)).collect())
     }
 
     async fn count(&self, prefix: String) -> Result<u64, LedgerError> {
         let (key, range_end) = (self.key(&prefix), self.end_of(&prefix));
         let request = RangeRequest { key, range_end, count_only: true, ..Default::default() };
-        let reply = self.perform(vec![Op::Range(request).into()]).await?;
+        let reply = self.queue.call(Kind::Scan, Priority::Accepted, unconditional([Op::Range(request).into()])).await?;
         Ok(reply.responses.iter().flat_map(|response| &response.range).map(|range| range.count).sum())
     }
 
@@ -127,17 +138,26 @@ impl Kv for Etcd {
             success: writes.map(|write| self.write_op(write)).collect(),
             failure: obstacles().map(|key| self.read_op(Read::Get(key.clone()))).collect(),
         };
-        let reply = self.transact(request).await?;
+        let reply = self.queue.call(Kind::Write, priority_of_put(&key), request).await?;
         let found: Vec<Pair> = reply.responses.into_iter().flat_map(|response| self.pairs(response)).collect();
         Ok(if reply.succeeded || found == [Pair { key, value }] { Created::Yes } else { Created::No })
     }
 
     async fn write(&self, writes: Vec<Write>) -> Result<(), LedgerError> {
-        self.perform(writes.into_iter().map(|write| self.write_op(write)).collect()).await.map(drop)
+        let priority = match writes.first() {
+            Some(Write::Put(key, _) | Write::Hint(key, _)) => priority_of_put(key),
+            _ => Priority::Accepted,
+        };
+        let request = unconditional(writes.into_iter().map(|write| self.write_op(write)));
+        self.queue.call(Kind::Write, priority, request).await.map(drop)
+    }
+
+    fn is_behind(&self) -> bool {
+        self.queue.is_behind()
     }
 
     async fn compact(&self) -> Result<(), LedgerError> {
-        let revision = self.perform(Vec::new()).await?.header.revision;
+        let revision = self.members.transact(TxnRequest::default()).await?.header.revision;
         match self.members.call(wire::COMPACT, CompactionRequest { revision }).await {
             Err(LedgerError::Unavailable(reason)) if reason.contains("has been compacted") => Ok(()),
             other => other.map(drop),

@@ -16,6 +16,8 @@ pub struct Header {
     pub member_id: u64,
     #[prost(int64, tag = "3")]
     pub revision: i64,
+    #[prost(uint64, tag = "4")]
+    pub raft_term: u64,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -36,6 +38,13 @@ pub struct TxnRequest {
     pub failure: Vec<RequestOp>,
 }
 
+impl TxnRequest {
+    /// The operations of both branches.
+    pub fn operations(&self) -> impl Iterator<Item = &Op> {
+        self.success.iter().chain(&self.failure).flat_map(|request| &request.op)
+    }
+}
+
 /// Also decodes the reply to a compaction, which is a header alone.
 #[derive(Clone, PartialEq, Message)]
 pub struct TxnResponse {
@@ -54,7 +63,7 @@ pub struct Compare {
     #[prost(int32, tag = "2")]
     target: i32,
     #[prost(bytes = "bytes", tag = "3")]
-    key: Bytes,
+    pub key: Bytes,
     #[prost(oneof = "Operand", tags = "5, 7")]
     operand: Option<Operand>,
 }
@@ -142,6 +151,8 @@ pub struct DeleteRequest {
 pub struct ResponseOp {
     #[prost(message, optional, tag = "1")]
     pub range: Option<RangeResponse>,
+    #[prost(message, optional, tag = "4")]
+    pub txn: Option<TxnResponse>,
 }
 
 #[derive(Clone, PartialEq, Message)]
