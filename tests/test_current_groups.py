@@ -9,7 +9,7 @@ from harness.cluster import DISTRIBUTE
 from harness.services.oidc import AUDIENCE, OidcProvider
 
 RULES = """
-group = [{ name = "EUROPE", users = ["ann", "fay"] }, { name = "contractors", users = ["f*"] }]
+group = [{ name = "EUROPE", users = ["ann", "eve", "fay"] }, { name = "contractors", users = ["f*"] }]
 rule = [{ users = ["root"], allow = ["read"] }, { catalog = "local", allow = ["read"] }]
 """
 MASKED = """
@@ -22,7 +22,8 @@ READ, GROUPS = "TABLE local.default.masked ORDER BY 1", "SELECT current_groups()
 
 @pytest.fixture
 def groups() -> dict[str, list[str]]:
-    return {"root": ["ops"], "ann": ["EUROPE", "ASIA"], "cat": ["contractors", "ASIA"], "fay": [], "superset": []}
+    people = {"ann": ["EUROPE", "ASIA"], "cat": ["contractors", "ASIA"], "eve": ["contractors"], "fay": []}
+    return people | {"root": ["ops"], "superset": []}
 
 
 @pytest.fixture
@@ -69,7 +70,6 @@ def test_views_go_by_the_groups_and_the_session_of_their_reader(start, provider)
     assert ann.query(READ).rows == [("ASIA", 2), ("EUROPE", 3)]
     assert (cat.query(READ).rows, fay.query(READ).rows) == ([("ASIA", -1)], [("EUROPE", -1)])
 
-    assert acting_for(superset, "fay", "by-file", READ) == [["EUROPE", -1]]
     assert acting_for(superset, "cat", "by-token", READ) == "PERMISSION_DENIED"
     assert acting_for(superset, "cat", "tried", "SELECT try(current_groups())") == "PERMISSION_DENIED"
 
@@ -81,10 +81,27 @@ def test_views_go_by_the_groups_and_the_session_of_their_reader(start, provider)
         assert rows == [("system", "runtime", ["EUROPE", "contractors"])]
 
 
-def test_a_service_cannot_shed_the_groups_that_tokens_must_tell(start, provider):
-    superset = start(claim="groups_claim = 'groups'").client(token=provider.token("superset"))
+@pytest.mark.parametrize("claim", ["", "groups_claim = 'groups'"], ids=["by default", "named"])
+def test_a_service_cannot_shed_the_groups_that_only_tokens_tell(start, provider, claim):
+    cluster = start(claim=claim)
+    eve, superset = (cluster.client(token=provider.token(name)) for name in ("eve", "superset"))
+    assert eve.query(READ).rows == [("EUROPE", -1)]
+    assert acting_for(superset, "eve", "masked", READ) == "PERMISSION_DENIED"
     assert acting_for(superset, "ann", "shed", GROUPS) == "PERMISSION_DENIED"
     assert acting_for(superset, "ann", "named", "SELECT current_user") == [["ann"]]
+
+
+def test_without_the_providers_groups_a_user_has_the_same_through_a_service(new_cluster, tpch, tmp_path, provider):
+    oidc = f"[oidc]\nissuer = '{provider.issuer}'\naudience = '{AUDIENCE}'\ngroups_claim = ''\n"
+    (tmp_path / "users.toml").write_text(f"{oidc}[[impersonation]]\nservice = 'superset'\nusers = ['*']\n")
+    (tmp_path / "access.toml").write_text(RULES)
+    settings = {name: tmp_path / f"{name}.toml" for name in ("users", "access")}
+    cluster = new_cluster(tpch, coordinator=settings, env={"HOLDFAST_CLUSTER_SECRET": "x" * 32})
+    cluster.start(1, 1, token=provider.token("eve"))
+    eve, superset = (cluster.client(token=provider.token(name)) for name in ("eve", "superset"))
+    assert eve.query(GROUPS).rows == [(["EUROPE"],)]
+    for user, expected in {"eve": ["EUROPE"], "fay": ["EUROPE", "contractors"], "cat": []}.items():
+        assert acting_for(superset, user, user, GROUPS) == [[expected]]
 
 
 def test_a_query_keeps_its_groups_through_a_takeover_and_from_tokens_with_others(start, provider, groups, proxy):

@@ -10,8 +10,6 @@ Kind: hole. State: fixed.
 **Fix.** The groups of the access file and of the token become a constant of the plan, so a successor needs no token. A view has a field of its own for its names.
 A result that rests on the groups is shown only to tokens with the same set, whose fingerprint joins those in the acceptance: an older build then refuses too.
 
-Without the user's token a provider's groups are unknown. To give the file's alone would let a member shed a mask through a service, and always to fail
-would shut out clusters that use a provider only to log in. So the file's are given if it has some for the user and no `groups_claim` is set, in which case a user can
-already get a token without groups. Otherwise the call fails.
+Without the user's token a provider's groups are unknown, and [the call fails](security-mask-shed-through-a-service.md).
 
 **Test.** `tests/test_current_groups.py`

@@ -190,11 +190,9 @@ impl Tables for VisibleTables<'_> {
     }
 
     fn user_groups(&self) -> Option<Vec<String>> {
-        let (of_file, of_token) = (self.rules.groups_of(&self.reader.name), &self.reader.groups);
-        // Without a token's word the provider may have the user in any group. The file alone is enough only if it has
-        // groups for this user, and tokens need not tell theirs anyway.
-        let are_known = of_token.is_some() || !of_file.is_empty() && !self.service.directory.requires_groups_claim();
-        are_known.then(|| of_file.into_iter().chain(of_token.iter().flatten()).cloned().sorted().dedup().collect())
+        // The file's groups alone would let a member of one of the provider's shed a mask by going through a service.
+        let of_token = self.reader.groups.as_ref()?;
+        Some(self.rules.groups_of(&self.reader.name).into_iter().chain(of_token).cloned().sorted().dedup().collect())
     }
 
     fn shows_column(&self, table: &TableName, column: &str) -> bool {

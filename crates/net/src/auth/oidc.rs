@@ -33,13 +33,21 @@ pub(super) struct Provider {
     issuer: String,
     audience: String,
     user_claim: Option<String>,
-    pub groups_claim: Option<String>,
+    groups_claim: Option<String>,
     admin_group: Option<String>,
 }
 
 impl Provider {
     pub fn check(&self) -> Result<(), String> {
+        if self.admin_group.is_some() && !self.gives_groups() {
+            return Err("an admin_group needs a groups_claim that is not empty".into());
+        }
         trusted_url(&self.issuer).map(drop)
+    }
+
+    /// Whether the provider's groups count. An empty `groups_claim` says that they do not.
+    pub fn gives_groups(&self) -> bool {
+        self.groups_claim.as_deref() != Some("")
     }
 
     /// The user of a token that the provider has signed.
@@ -64,6 +72,9 @@ impl Provider {
         }
         let name = claims.get(user_claim).and_then(Value::as_str).filter(|it| (1..=MAX_NAME_BYTES).contains(&it.len()));
         let name = name.ok_or_else(|| unauthenticated(&format!("the token names no user in '{user_claim}'")))?;
+        if !self.gives_groups() {
+            return Ok(User::named(name));
+        }
         let groups_claim = self.groups_claim.as_deref().unwrap_or("groups");
         let groups = texts(claims.get(groups_claim));
         let admin = self.admin_group.as_ref().is_some_and(|group| groups.contains(group));

@@ -77,7 +77,8 @@ impl Users {
 
     /// A provider tells of a user's groups only in that user's token.
     pub fn without_token(&self, name: &str) -> User {
-        User { groups: (self.provider.is_none() || self.has(name)).then(Vec::new), ..User::named(name) }
+        let are_known = self.has(name) || !self.provider.as_ref().is_some_and(Provider::gives_groups);
+        User { groups: are_known.then(Vec::new), ..User::named(name) }
     }
 
     fn has_token(&self, name: &str, admin: bool) -> bool {
@@ -108,13 +109,6 @@ impl Directory {
             }
             None => User { admin: true, ..User::named(name) },
         }
-    }
-
-    /// Whether the users file gives a `groups_claim`, which says that the provider's groups must never be missed.
-    pub fn requires_groups_claim(&self) -> bool {
-        self.0
-            .as_ref()
-            .is_some_and(|users| users.borrow().provider.as_ref().is_some_and(|it| it.groups_claim.is_some()))
     }
 
     /// Fails unless the user may see the fleet's figures where access rules are in force. They add up what every query
