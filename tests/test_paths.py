@@ -23,6 +23,7 @@ def test_a_table_has_its_paths_by_name_alone(new_cluster, tmp_path):
         f"SELECT x.* FROM t x WHERE x.\"$path\" <> '{first}' OR id = 1 ORDER BY 1": [(1, "a"), (3, "b")],
         "SELECT id FROM t WHERE \"$path\" = 'none'": [],
         'SELECT *, a."$path" FROM t a NATURAL JOIN t b WHERE id = 3': [(3, "b", second)],
+        'SELECT count(*) FROM t a JOIN t b USING ("$path")': [(5,)],
         'SELECT try(1 / 0), (SELECT min("$path") FROM t)': [(None, first)],
         'SELECT "$path", * FROM own': [("stored", "stored")],
         'SELECT "$path" FROM t x(a, b)': "COLUMN_NOT_FOUND",

@@ -113,7 +113,8 @@ impl Binder<'_> {
 }
 
 pub fn names_path(query: &ast::Query) -> bool {
-    syntax::names(query).iter().any(|name| name.last().name == MetadataColumn::Path.name())
+    let path = MetadataColumn::Path.name();
+    syntax::names(query).iter().any(|name| name.last().name == path) || syntax::joins_using(query, path)
 }
 
 pub fn with_alias(Relation { plan, mut fields }: Relation, alias: &Alias) -> Result<Relation> {

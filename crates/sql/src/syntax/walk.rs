@@ -79,18 +79,33 @@ fn relation_children(kind: &RelationKind) -> Vec<Node<'_>> {
     }
 }
 
-/// Each expression in the query, at any depth.
-fn exprs(query: &Query) -> Vec<&ExprKind> {
+/// Each node of the query, at any depth.
+fn nodes(query: &Query) -> Vec<Node<'_>> {
     let (mut found, mut waiting) = (Vec::new(), vec![Node::Query(query)]);
     while let Some(node) = waiting.pop() {
-        match node {
-            Node::Query(query) => waiting.extend(query.ctes.iter().map(|cte| Node::Query(&cte.query))),
-            Node::Expr(expr) => found.push(&expr.kind),
-            _ => {}
+        if let Node::Query(query) = node {
+            waiting.extend(query.ctes.iter().map(|cte| Node::Query(&cte.query)));
         }
         waiting.extend(node.children());
+        found.push(node);
     }
     found
+}
+
+/// Each expression in the query, at any depth.
+fn exprs(query: &Query) -> Vec<&ExprKind> {
+    nodes(query)
+        .into_iter()
+        .filter_map(|node| if let Node::Expr(expr) = node { Some(&expr.kind) } else { None })
+        .collect()
+}
+
+/// Whether any join of the query has this column in its `USING`.
+pub fn joins_using(query: &Query, column: &str) -> bool {
+    nodes(query).into_iter().any(|node| {
+        let Node::Relation(Relation { kind: RelationKind::Join(join), .. }) = node else { return false };
+        matches!(&join.condition, JoinCondition::Using(names) if names.iter().any(|it| it.name == column))
+    })
 }
 
 /// Each name of a value in the query, at any depth.
