@@ -1,6 +1,7 @@
 """Iceberg tables that pyiceberg wrote, read through a real cluster."""
 
 import datetime as dt
+import json
 import re
 import shutil
 import uuid
@@ -14,7 +15,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from pyiceberg import transforms, types
-from pyiceberg.manifest import FileFormat, ManifestFile, PartitionFieldSummary
+from pyiceberg.manifest import FileFormat, ManifestFile, ManifestWriter, PartitionFieldSummary
 from pyiceberg.table import Table
 
 from harness import Cluster, QueryFailed
@@ -419,6 +420,18 @@ def test_a_delete_without_the_partition_of_its_manifests_spec_is_read_if_it_name
     else:
         with pytest.raises(QueryFailed, match="lack the partition"):
             lake.ids(table)
+
+
+def test_a_delete_applies_although_its_manifests_header_has_a_later_spec(lake):
+    table = lake.create(numbered([0], part=[7]).schema)
+    table.append(numbered([1, 2], part=[7, 7]))
+    with table.update_spec() as spec:
+        spec.add_identity("part")
+    said = ManifestWriter._meta.fget
+    latest = {"partition-spec": json.dumps([field.model_dump() for field in table.spec().fields])}
+    with mock.patch.object(ManifestWriter, "_meta", property(lambda writer: said(writer) | latest)):
+        delete_positions(table, data_files(table)[0], [0])
+    assert lake.ids(table) == [2]
 
 
 def test_equality_deletes_apply_to_older_rows_in_their_scope(lake):

@@ -1,6 +1,7 @@
 """Planning has a budget and a deadline, so that no statement ends a coordinator or keeps others from being planned."""
 
 import json
+import time
 from urllib.request import Request, urlopen
 
 import pyarrow as pa
@@ -11,6 +12,7 @@ from harness import Cluster, wait_until
 from harness.known_issues import Submission, happens, is_computing, outcome
 from harness.services.s3 import s3_env
 from harness.services.trap import Trap
+from harness.system.process import starved_seconds
 from harness.tables.iceberg import NAMESPACE, commit_files, folder_catalog
 
 # What docs/security.md gives a statement's planning.
@@ -34,8 +36,12 @@ def assert_survives(cluster: Cluster, machines, sql: str) -> None:
 def assert_is_answered_in_time(cluster: Cluster, sql: str) -> None:
     """By the time that the coordinator computes, which a busy machine does not stretch."""
     [coordinator] = cluster.coordinators
-    before = coordinator.cpu_seconds()
-    assert Submission(cluster.urls()[0], sql).wait() in (201, 400)
+    before, began = coordinator.cpu_seconds(), time.monotonic()
+    submission, starved = Submission(cluster.urls()[0], sql), 0.0
+    while submission.wait(0.5) is None:
+        starved = max(starved, starved_seconds(coordinator.pid))
+        assert time.monotonic() - began < 2 * PLANNING_SECONDS + starved or submission.wait(0)
+    assert submission.status in (201, 400)
     answered = coordinator.cpu_seconds()
     assert answered - before < PLANNING_SECONDS + 3
     wait_until(lambda: not is_computing(coordinator.pid), "the planning to stop")

@@ -80,10 +80,10 @@ def cluster(new_cluster) -> Cluster:
     return new_cluster(tpc.tables("tpch", 0.1), worker={"cores": CORES, "memory": "1GiB"})
 
 
-def start_burning(cluster: Cluster, sql: str) -> str:
+def start_burning(cluster: Cluster, sql: str, cpu_seconds: float = 2) -> str:
     worker, client = cluster.workers[0], cluster.client()
     before, query = worker.cpu_seconds(), client.submit(sql)["id"]
-    client.wait_for(query, lambda _: worker.cpu_seconds() > before + 2, "it to be under way")
+    client.wait_for(query, lambda _: worker.cpu_seconds() > before + cpu_seconds, "it to be under way")
     return query
 
 
@@ -110,15 +110,19 @@ def assert_stops(cluster: Cluster) -> None:
 
 
 def threads_stand_still(cluster: Cluster) -> bool:
-    """A step that is only starved wakes twice a second."""
+    """Whether the compute threads all sleep for a second.
 
-    def nanoseconds_run() -> dict[str, str]:
+    A step that is only throttled wakes twice a second. On a busy machine it may then wait for a core all that time.
+    """
+
+    def nanoseconds_run_if_asleep() -> dict[str, str] | None:
         threads = Path(f"/proc/{cluster.workers[0].pid}/task").iterdir()
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            computing = (thread for thread in threads if (thread / "comm").read_text() == "compute\n")
-            return {thread.name: (thread / "schedstat").read_text().split()[0] for thread in computing}
+            computing = [thread for thread in threads if (thread / "comm").read_text() == "compute\n"]
+            if all("(compute) S " in (thread / "stat").read_text() for thread in computing):
+                return {thread.name: (thread / "schedstat").read_text().split()[0] for thread in computing}
 
-    return bool(before := nanoseconds_run()) and not time.sleep(1) and nanoseconds_run() == before
+    return bool(before := nanoseconds_run_if_asleep()) and not time.sleep(1) and nanoseconds_run_if_asleep() == before
 
 
 @pytest.mark.parametrize("sql", ENDLESS.values(), ids=ENDLESS.keys())

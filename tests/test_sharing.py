@@ -7,9 +7,10 @@ from functools import partial
 
 import pytest
 
-from harness import Client, tpc, wait_until
+from harness import Client, Cluster, tpc, wait_until
 from harness.cluster import DISTRIBUTE
 from harness.cluster.security import Security
+from harness.system.process import starved_seconds
 
 COUNT = "SELECT count(*) FROM nation WHERE n_name > 'B'"
 SMALL = "SELECT max(o_shippriority + o_custkey) FROM orders"
@@ -19,8 +20,11 @@ ENDLESS = "SELECT max(a.l_partkey + b.l_suppkey + {}) FROM lineitem a, lineitem 
 # One step of it computes for minutes.
 NEVER_YIELDS = "SELECT max(strpos(rpad(n_name, 900000, 'a'), rpad('a', 99999, 'a') || 'b', 2 + {})) FROM nation"
 NO_CACHES = {"cache_memory": "1MiB", "cache_disk": 0}
-# The waits that grow on a busy machine. Time for which the kernel keeps a task off a core counts as `stages_ms`.
-STRETCHED_BY_LOAD = ("planning_ms", "ledger_ms", "stages_ms")
+
+
+def starved_ms(cluster: Cluster) -> float:
+    """How long the kernel has kept the nodes off a core. For a task, that time counts as `stages_ms`."""
+    return 1000 * sum(starved_seconds(node.pid) for node in cluster.nodes)
 
 
 @pytest.fixture
@@ -92,7 +96,8 @@ def test_a_small_dashboard_overtakes_large_ones_on_a_slow_store_and_their_time_i
         elapsed_ms, waits = client.wait_ended(query)["elapsed_ms"], waits_of(client, query)
         assert abs(sum(waits.values()) - elapsed_ms) <= 2
         assert waits["store_ms"] + waits["slots_ms"] > age_ms / 2
-        assert waits["store_ms"] + waits["slots_ms"] > (elapsed_ms - sum(waits[it] for it in STRETCHED_BY_LOAD)) / 2
+        by_load_ms = waits["planning_ms"] + waits["ledger_ms"] + min(waits["stages_ms"], starved_ms(cluster))
+        assert waits["store_ms"] + waits["slots_ms"] > (elapsed_ms - by_load_ms) / 2
     assert waits_of(client, large[0])["store_ms"] > 0
 
 
@@ -139,7 +144,10 @@ def test_a_full_store_costs_insurance_and_only_pages_wait(new_cluster, tpch, ser
     assert client.wait_for(export, lambda status: status["waiting_for"] == "store")["pages"] == 0
     # It reads no other stage, so none of its wait may be put down to one. Time for which the kernel kept it off a core
     # while it still computed does count as that, and takes a longer wait to outweigh.
-    client.wait_for(export, lambda it: it["waits"]["store_ms"] > max(5000, 10 * it["waits"]["stages_ms"]), "its wait")
+    waits = client.wait_for(export, lambda it: it["waits"]["store_ms"] > max(5000, 10 * it["waits"]["stages_ms"]))[
+        "waits"
+    ]
+    assert waits["stages_ms"] < 500 + starved_ms(cluster)
 
     proxy.set()
     tpch_oracle.check(EXPORT, client.result(export))

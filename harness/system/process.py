@@ -126,6 +126,15 @@ def cpu_seconds(pid: int) -> float:
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
+def starved_seconds(pid: int) -> float:
+    """How long its live threads have waited for a core, in all. A bound on its wall time may allow that much more."""
+    nanoseconds = 0
+    for schedstat in Path(f"/proc/{pid}/task").glob("*/schedstat"):
+        with contextlib.suppress(OSError):
+            nanoseconds += int(schedstat.read_text().split()[1])
+    return nanoseconds / 1e9
+
+
 def memory_bytes(pid: int, field: str = "VmRSS") -> int:
     """Resident memory now, or with "VmHWM" the most that the process ever had."""
     status = dict(line.split(":", 1) for line in Path(f"/proc/{pid}/status").read_text().splitlines())

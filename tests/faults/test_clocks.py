@@ -10,6 +10,7 @@ import pytest
 
 from harness import Client, Cluster, Node, tpc, wait_until
 from harness.cluster import DISTRIBUTE
+from harness.system.process import starved_seconds
 
 SHIFT = """
 #include <stdlib.h>
@@ -89,15 +90,24 @@ def test_limits_and_expiry_still_come_when_only_a_skewed_coordinator_is_left(new
     query = client.submit("SELECT count(*) FROM nation WHERE n_name > 'B'")["id"]
     cluster.coordinators[0].kill()
     successor = add_skewed(cluster)
+    starting_seconds = time.monotonic() - began
 
     status = client.wait_ended(query)
     assert "time limit" in status["error"]["message"]
     assert 3 <= status["elapsed_ms"] / 1000 < time.monotonic() - began + CLOCK_SLACK_SECONDS
+    assert status["elapsed_ms"] / 1000 < starting_seconds + 30 + starved_seconds(successor.pid)
 
     # The retention is short only from here on, so that the status cannot expire before it has been read.
     successor.kill()
-    add_skewed(cluster, retention_seconds=5)
-    wait_until(lambda: client.request("GET", f"/v1/queries/{query}").status == 410, "its expiry")
+    last, began = add_skewed(cluster, retention_seconds=5), time.monotonic()
+
+    def has_expired() -> bool:
+        waited = time.monotonic() - began
+        is_gone = client.request("GET", f"/v1/queries/{query}").status == 410
+        assert is_gone or waited < 30 + starved_seconds(last.pid)
+        return is_gone
+
+    wait_until(has_expired, "its expiry")
 
 
 def test_the_ledgers_scratch_files_age_by_the_clock_that_dates_them(new_cluster, tpch, add_skewed):

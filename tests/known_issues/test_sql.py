@@ -58,9 +58,12 @@ def test_nine_distinct_counts_spill_though_their_rows_were_underestimated(new_cl
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/security-loops-of-libraries.md")
 def test_a_cancel_stops_a_like_on_one_huge_text_that_a_join_repeats(new_cluster, tables):
-    sql = """SELECT count(*) FROM (SELECT rpad('', 100000000 + value, 'a') s FROM range(1)), range(100000000) r(n)
+    sql = """SELECT count(*) FROM (SELECT rpad('', 100000000 + value, 'a') s FROM range(1)), range({}) r(n)
         WHERE IF(n < 0, 'x', s) LIKE '%a_b%'"""
     with scene():
         cluster = new_cluster(tables, worker={"cores": 1, "memory": "2GiB"}).start(1, 1)
-        cluster.client().cancel(start_burning(cluster, sql))
+        # One row shows what it costs to make the text. After much more than that, the LIKE has begun.
+        assert outcome(cluster.client(), sql.format(1)) == [(0,)]
+        cpu_seconds = 2 + 2 * cluster.workers[0].cpu_seconds()
+        cluster.client().cancel(start_burning(cluster, sql.format(100_000_000), cpu_seconds))
     assert happens(lambda: threads_stand_still(cluster), 20)
