@@ -34,7 +34,7 @@ Writes that had ended need nothing: both clusters agree on their garbage.
 would have stopped production. As it is, the copy's coordinator asks a running peer to raise the sequence number, and is refused.
 
 The sequence number moved into the names of objects, with the cluster's id. That also replaces the two uses of stamps that the location does not cover. A worker
-tells a busy copy's store by the id. A coordinator tells an old store at the same URL by the number that the last start confirmed in the ledger.
+tells a busy copy's store by the id. A coordinator tells an old store at the same URL by its generation: see below.
 
 ## Numbers
 The median of nine `INSERT`s, with five coordinators on a mock bucket, in dev builds:
@@ -47,7 +47,7 @@ The median of nine `INSERT`s, with five coordinators on a mock bucket, in dev bu
 A raise now costs a listing in place of a read, and a batch of deletions every twelfth time. A commit on a disk lists its files once, not twice.
 Less code was expected, and that was wrong: the crates lost 616 lines of source and gained 742, since the command and its refusals are new.
 
-## What got weaker
+## What the first version got wrong
 - The marker also guarded a clone at the very same location, for writes that were not prepared yet. Now only `adopt` does, and nothing forces it there.
-- The stamps were a compare-and-swap, and the confirmed number is a maximum. So two coordinators that start within one round trip, on two copies of a store with
-  one URL, can both pass. Copies with different URLs are refused by their location, whatever the timing.
+- The stamps were a compare-and-swap, and the number that a start confirmed in the ledger was a maximum. So two coordinators that started within one round trip, on two copies of a store with
+  one URL, could both pass. A start now [begins a generation](bugs/faults-two-starts-with-one-url.md), which is a compare-and-swap again.

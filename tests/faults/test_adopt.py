@@ -65,6 +65,17 @@ def test_adopt_changes_nothing_of_a_running_cluster_or_a_mistyped_folder(new_clu
         assert cluster.nodes[0].process.wait(60) != 0
 
 
+def test_swapped_folders_are_neither_adopted_nor_served(new_cluster, tpch):
+    cluster = new_cluster(tpch, env=NO_CLOUD).start(1, 1)
+    result = cluster.client().query("SELECT 6")
+    kill_all(cluster)
+    swapped = new_cluster(tpch, env=NO_CLOUD, ledger=cluster.store, store=cluster.ledger)
+    refused(swapped, "are not swapped")
+    with pytest.raises(RuntimeError, match="are not swapped"):
+        swapped.adopt()
+    assert cluster.start(1, 0).client().result(result.id).rows == [(6,)]
+
+
 def test_another_address_of_etcd_or_of_the_store_is_no_move_but_another_etcd_is(new_cluster, tpch, etcd, s3, tmp_path):
     ledger, store = etcd.new_url(), s3.new_url()
     first = new_cluster(tpch, ledger=ledger, store=store, env=s3.env).start(1, 1)

@@ -346,14 +346,14 @@ def test_a_worker_on_the_store_of_a_busier_copy_of_the_cluster_is_not_let_in(new
 
 def test_a_worker_is_let_in_though_the_store_has_lost_its_sequence_numbers(new_cluster, tables):
     cluster = new_cluster(tables).start(1, 0)
-    wait_until(lambda: (cluster.folder / "ledger/cluster/confirmed").exists(), "the first number")
+    wait_until(lambda: list(cluster.folder.glob("ledger/cluster/generation.*")), "the first number")
     sequences_of(cluster).rename(cluster.folder / "lost")
     assert cluster.start(0, 1).client().query("SELECT sum(n) FROM records").rows == [(6,)]
 
 
 @pytest.mark.parametrize("real_one_is", ["running", "starting"])
 def test_of_two_coordinators_on_two_copies_of_a_store_with_one_url_one_exits(real_one_is, new_cluster, tpch, s3):
-    """Two endpoints of one service stand for the copies: neither lists the numbers that were put through the other."""
+    """Two endpoints of one service stand for the copies: neither shows what was put through the other."""
 
     def hide(endpoint: Gateway, other: Gateway) -> None:
         def list_without_others(request: Request) -> Answer:
@@ -363,7 +363,12 @@ def test_of_two_coordinators_on_two_copies_of_a_store_with_one_url_one_exits(rea
                 answer.body = answer.body.replace(name, b"x" * len(name))
             return answer
 
+        def get_without_others(request: Request) -> Answer:
+            is_others = any(it.method == "PUT" and it.path == request.path for it in list(other.seen))
+            return Answer(404, b"<Error><Code>NoSuchKey</Code></Error>") if is_others else request.forward()
+
         endpoint.on(r"^GET \S*sequences", list_without_others, math.inf)
+        endpoint.on(r"^GET \S*/cluster/generations/", get_without_others, math.inf)
 
     before = new_cluster(tpch, store=s3.new_url(), env=s3.env)
     kill_all(before.start(1, 1))
@@ -375,7 +380,7 @@ def test_of_two_coordinators_on_two_copies_of_a_store_with_one_url_one_exits(rea
             cluster.start(1, 1)
             refused(astray, "the store is an old copy")
             return
-        number = trap.catch("PUT .*/cluster/sequences/", "before")
+        number = trap.catch("PUT .*/cluster/generations/", "before")
         nodes = [cluster.add_coordinator()]
         number.wait()
         # It is the one that is refused if the first has sent its number again meanwhile.

@@ -37,6 +37,8 @@ pub enum LedgerError {
          lost its object {PAIRING}, write this text there: {0}"
     )]
     OtherStore(String),
+    #[error("the folder that is given as the store is a ledger; check that --ledger and --store are not swapped")]
+    StoreIsLedger,
     #[error("the store already holds {0}, which this ledger did not write; give --store a prefix or folder of its own")]
     StoreInUse(Path),
     #[error(
@@ -78,6 +80,7 @@ impl LedgerError {
             OldFormat
                 | OtherLedger
                 | OtherStore(_)
+                | StoreIsLedger
                 | StoreInUse(_)
                 | Rewound
                 | BehindStore

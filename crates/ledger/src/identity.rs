@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use holdfast_protocol::keys::CLUSTER;
 use holdfast_protocol::{Change, QueryLog};
-use holdfast_store::{Address, SequenceNumbers};
+use holdfast_store::Address;
 use prost::Message;
 
 use crate::kv::{Read, Write};
@@ -64,7 +64,7 @@ impl Ledger {
         let pairing = self.existing_pairing().await?;
         self.check_is_stopped().await?;
         let (_, before) = self.read_marks(&pairing).await?;
-        let sequence = self.check_ledger_is_current().await?;
+        self.check_ledger_is_current().await?;
         if before.is_none() && adoption == Adoption::Move {
             self.check_earlier_stamp().await?;
         }
@@ -74,13 +74,12 @@ impl Ledger {
             None => self.first_identity(&pairing, store).await?,
         };
         match adoption {
-            Adoption::Move => self.check_store_is_current(&identity.cluster_id).await?,
+            Adoption::Move => _ = self.check_store_is_current().await?,
             Adoption::Copy => {
                 self.gate.open(pairing, identity.clone());
                 identity.cluster_id = hex::encode(rand::random::<[u8; 16]>());
                 identity.foreign_writes.extend(self.live_writes().await?.into_iter().map(|change| change.token));
-                // With this number even an old store passes for current.
-                SequenceNumbers::put(&self.store, &identity.cluster_id, sequence).await?;
+                self.accept_store().await?;
             }
         }
         self.gate.back_end.write(vec![Write::Put(keys::IDENTITY.into(), identity.encode_to_vec().into())]).await?;
@@ -125,7 +124,7 @@ impl Ledger {
         Ok(Identity { ledger_location, store_location, ..identity })
     }
 
-    /// Refuses an old copy of the store for a ledger that only earlier releases have used, and that has confirmed no number.
+    /// Refuses an old copy of the store for a ledger that only earlier releases have used, and that has no generation.
     async fn check_earlier_stamp(&self) -> Result<(), LedgerError> {
         let latest = self.read_mark(EARLIER_STAMP).await?;
         let objects = self.store.list_with_delimiter(Some(&CLUSTER.into())).await?.objects;

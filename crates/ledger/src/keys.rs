@@ -25,7 +25,7 @@ pub const ID: &str = "cluster/id";
 pub const PAIRING: &str = "cluster/pairing";
 pub const IDENTITY: &str = "cluster/identity";
 pub const SEQUENCE: &str = "cluster/sequence";
-pub const CONFIRMED: &str = "cluster/confirmed";
+pub const GENERATION: &str = "cluster/generation.";
 pub const TIME: &str = "cluster/time";
 pub const REWOUND: &str = "cluster/rewound";
 

@@ -22,7 +22,7 @@
 //! | `heartbeat/<node>` | A coordinator's sign of life. | until a peer removes it |
 //! | `cluster/id`, `cluster/pairing` | The ledger's name, and the marker of its store. | for ever |
 //! | `cluster/sequence`, `cluster/time`, `cluster/rewound` | What shows that the ledger has not gone back in time, or that it has. | for ever |
-//! | `cluster/confirmed` | A sequence number that the store has taken, and that an older copy of it lacks. | for ever |
+//! | `cluster/generation.<number>` | The id of an object that the store has taken, and that an older copy of it lacks. | until a few more coordinators have started |
 //! | `cluster/identity` | The cluster's id, where its ledger and store are, and the writes that are its original's. | until `holdfast adopt` replaces it |
 //! | `warehouse/<catalog>[.<position>...]` | The last record that a coordinator has seen in that warehouse's log, since it gave up those up to each position. With `.sample`, a late record's token. | for ever |
 //! | `cluster/swept.<duty>` | When the collector last did that. | for ever |
@@ -38,6 +38,7 @@ mod error;
 mod expiry;
 mod format;
 mod gate;
+mod generation;
 mod heartbeats;
 mod identity;
 mod keys;

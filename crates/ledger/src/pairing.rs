@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use holdfast_protocol::keys::{FOOTERS, OUTPUTS, PAGES, PAIRING, WRITES};
+use holdfast_protocol::keys::{CLUSTER, FOOTERS, OUTPUTS, PAGES, PAIRING, WRITES};
 use holdfast_store::Address;
 use object_store::{ObjectStoreExt, PutMode};
 use sha2::{Digest, Sha256};
@@ -42,7 +42,7 @@ impl Ledger {
         let [copy] = self.gate.back_end.read_each([Read::Get(keys::PAIRING.into())]).await?;
         let copy = text(copy).ok_or(LedgerError::NothingToAdopt)?;
         match self.read_text(PAIRING).await? {
-            Some(marker) if marker == copy => Ok(marker),
+            Some(marker) if marker == copy => self.check_store_is_no_ledger().await.map(|()| marker),
             Some(_) => Err(LedgerError::OtherLedger),
             None => Err(LedgerError::OtherStore(copy)),
         }
@@ -52,7 +52,9 @@ impl Ledger {
         // The ledger's copy is written last, so it is read first.
         let [copy] = self.gate.back_end.read_each([Read::Get(keys::PAIRING.into())]).await?;
         let marker = match (text(copy), self.read_text(PAIRING).await?) {
-            (Some(copy), Some(marker)) if copy == marker => return Ok(marker),
+            (Some(copy), Some(marker)) if copy == marker => {
+                return self.check_store_is_no_ledger().await.map(|()| marker);
+            }
             (Some(copy), None) => return Err(LedgerError::OtherStore(copy)),
             (_, Some(marker)) => marker,
             (None, None) => self.mark_store(store_address).await?,
@@ -63,6 +65,15 @@ impl Ledger {
         match self.create_text(keys::PAIRING, &marker).await? {
             copy if copy == marker => Ok(marker),
             copy => Err(LedgerError::OtherStore(copy)),
+        }
+    }
+
+    /// Refuses swapped folders, which would pass for a pair because both have the marker under the same name.
+    async fn check_store_is_no_ledger(&self) -> Result<(), LedgerError> {
+        let objects = self.store.list_with_delimiter(Some(&CLUSTER.into())).await?.objects;
+        match objects.iter().any(|object| object.location.as_ref() == keys::ID) {
+            true => Err(LedgerError::StoreIsLedger),
+            false => Ok(()),
         }
     }
 

@@ -1,13 +1,7 @@
-//! The sequence number, which shows that the ledger or the store is older than the other.
+//! The sequence number, which shows that the ledger is older than the store.
 //!
-//! | number | where | written |
-//! |---|---|---|
-//! | the sequence number | the ledger's `cluster/sequence` | first |
-//! | its copy | the store's [`SequenceNumbers`] | second |
-//! | the confirmed number | the ledger's `cluster/confirmed` | third, and only when a coordinator starts |
-//!
-//! So each is at least as high as the next, if they are read in the opposite order. A copy above the sequence number
-//! means an old ledger, and one below the confirmed number an old store.
+//! It is written first to the ledger's `cluster/sequence`, and then to the store's [`SequenceNumbers`]. So if the store's
+//! copy is read first and is the higher, the ledger has gone back in time.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{MutexGuard, PoisonError};
@@ -23,9 +17,6 @@ use crate::{Ledger, LedgerError, keys};
 
 /// A start raises the number by up to this much, so that two copies of a ledger which start together do not stay level.
 const LONGEST_STEP: u64 = 1024;
-/// A replica of the store may lag, so the store counts as old only after several looks.
-const LOOKS_AT_STORE: u32 = 4;
-const BETWEEN_LOOKS: Duration = Duration::from_millis(500);
 /// The object in which earlier releases kept the store's copy.
 const EARLIER_COPY: &str = "cluster/sequence";
 
@@ -38,8 +29,8 @@ pub(crate) struct SequenceWriter {
     in_store: AtomicU64,
     /// When the first write began, of those since the last that succeeded.
     trying_since: std::sync::Mutex<Option<Instant>>,
-    /// Whether this node has confirmed a number. Until then a store that is ahead may just be the wrong store.
-    has_confirmed: AtomicBool,
+    /// Whether this node has begun a generation of its store. Until then a store that is ahead may just be the wrong store.
+    is_store_proven: AtomicBool,
 }
 
 impl SequenceWriter {
@@ -81,37 +72,22 @@ impl Ledger {
         }
     }
 
-    /// Raises and confirms the number, so that every earlier copy of the ledger or of the store is seen to be old.
+    /// Raises the number and begins a generation, so that every earlier copy of the ledger or the store is seen to be old.
     pub async fn leave_copies_behind(&self) -> Result<(), LedgerError> {
         let _writing = self.sequence.last_raise.lock().await;
-        let number = self.gate.screen(self.raise(rand::random_range(1..=LONGEST_STEP)).await)?;
-        self.gate.screen(self.gate.back_end.write(vec![Write::Raise(keys::CONFIRMED.into(), number)]).await)?;
-        self.sequence.has_confirmed.store(true, Relaxed);
+        self.gate.screen(self.raise(rand::random_range(1..=LONGEST_STEP)).await)?;
+        self.gate.screen(self.begin_generation(self.sequence.is_store_proven.load(Relaxed)).await)?;
+        self.sequence.is_store_proven.store(true, Relaxed);
         Ok(())
     }
 
-    /// Brings the store's copy up to date. A node's first success also confirms a number.
+    /// Brings the store's copy up to date. A node's first success also begins a generation.
     pub(crate) async fn tell_store(&self) -> Result<(), LedgerError> {
-        if !self.sequence.has_confirmed.load(Relaxed) {
-            // A peer may confirm a number in another copy of the store, before this try or during it.
-            self.check_store_is_current(self.cluster_id()?).await?;
-            self.leave_copies_behind().await?;
-            return self.check_store_is_current(self.cluster_id()?).await;
+        if !self.sequence.is_store_proven.load(Relaxed) {
+            return self.leave_copies_behind().await;
         }
         let _writing = self.sequence.last_raise.lock().await;
         self.raise(0).await.map(drop)
-    }
-
-    /// Refuses a store that was restored from a backup, or a copy that has the same URL behind another endpoint.
-    pub(crate) async fn check_store_is_current(&self, cluster: &str) -> Result<(), LedgerError> {
-        let confirmed = self.read_mark(keys::CONFIRMED).await?;
-        for _ in 0..LOOKS_AT_STORE {
-            if SequenceNumbers::list(&self.store).await?.highest_of(cluster) >= confirmed {
-                return Ok(());
-            }
-            tokio::time::sleep(BETWEEN_LOOKS).await;
-        }
-        Err(LedgerError::OldStore)
     }
 
     /// Refuses a ledger that was restored without its store. Returns the sequence number.
@@ -123,7 +99,7 @@ impl Ledger {
     async fn sequence_of_at_least(&self, in_store: u64) -> Result<u64, LedgerError> {
         match self.read_mark(keys::SEQUENCE).await? {
             found if found >= in_store => Ok(found),
-            _ if self.sequence.has_confirmed.load(Relaxed) => Err(LedgerError::Rewound),
+            _ if self.sequence.is_store_proven.load(Relaxed) => Err(LedgerError::Rewound),
             _ => Err(LedgerError::BehindStore),
         }
     }

@@ -57,7 +57,7 @@ impl Witness {
         let mut witness =
             Self { ledger, pairing, identity, seen: Marks::default(), telling: None, told_at: asked, untold: false };
         witness.seen = witness.condemn_if_rewound(witness.read_marks().await).await?;
-        witness.ledger.check_store_is_current(&witness.identity.cluster_id).await?;
+        witness.ledger.check_store_is_current().await?;
         let [pairs] = witness.ledger.gate.back_end.read_each([Read::all(keys::HEARTBEAT)]).await?;
         witness.ledger.clock.observe(asked, latest_time(&heartbeats_in(&pairs), witness.seen.seconds));
         witness.ledger.gate.open(witness.pairing.clone(), witness.identity.clone());

@@ -22,6 +22,8 @@ pub const CLUSTER: &str = "cluster";
 pub const PAIRING: &str = "cluster/pairing";
 /// Holds empty objects whose names say how far that ledger is known to have got.
 pub const SEQUENCES: &str = "cluster/sequences";
+/// Holds an empty object that the ledger names, and that an older copy of the store lacks.
+pub const GENERATIONS: &str = "cluster/generations";
 /// Is shown by a worker that asks for vended credentials, in a cluster that has no secret.
 pub const SHARED_KEY: &str = "cluster/key";
 /// Is rewritten to learn the time by the store's own clock.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use futures::future::join_all;
 use holdfast_ledger::kv::{self, Write};
 use holdfast_ledger::{Adoption, Ledger, LedgerError};
@@ -64,6 +65,48 @@ async fn what_the_first_release_or_a_stranger_left_is_refused() {
 
         kv::open(url).unwrap().write(vec![Write::Put("ended/q".into(), "\x01\x03ada".into())]).await.unwrap();
         assert!(matches!(pair(url, &store, "").await, Err(LedgerError::OldFormat)));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn of_two_copies_of_a_store_that_are_used_at_once_one_wins_for_all_its_nodes() {
+    on_each_back_end(async |url| {
+        let mut store = Arc::new(InMemory::new());
+        pair(url, &store, "").await.unwrap();
+        for _ in 0..3 {
+            let copies = [Arc::new(store.fork()), store];
+            let ledgers = copies.iter().cycle().take(6).map(|store| Ledger::open(url, store.clone()).unwrap());
+            let passed = join_all(ledgers.map(is_let_in)).await;
+            assert!(passed == [true, false].repeat(3) || passed == [false, true].repeat(3), "{passed:?}");
+            store = copies[usize::from(passed[1])].clone();
+        }
+        assert!(kv::open(url).unwrap().count("cluster/generation.".into()).await.unwrap() < 10);
+    })
+    .await;
+}
+
+/// A node may start before it has begun its generation, and be refused later.
+async fn is_let_in(ledger: Ledger) -> bool {
+    loop {
+        match ledger.pair(&address("")).and_then(|_| ledger.leave_copies_behind()).await {
+            Err(error) if !error.is_final() => {}
+            outcome => return outcome.is_ok(),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_copy_of_the_store_stays_old_whatever_the_node_that_lost_on_it_has_put_there() {
+    on_each_back_end(async |url| {
+        let store = Arc::new(InMemory::new());
+        let id = pair(url, &store, "").await.unwrap();
+        let copy = Arc::new(store.fork());
+        pair(url, &store, "").await.unwrap();
+        SequenceNumbers::put(&copy, &id, SequenceNumbers::list(&store).await.unwrap().highest()).await.unwrap();
+
+        assert!(matches!(pair(url, &copy, "").await, Err(LedgerError::OldStore)));
+        pair(url, &store, "").await.unwrap();
     })
     .await;
 }
