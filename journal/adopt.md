@@ -44,10 +44,10 @@ The median of nine `INSERT`s, with five coordinators on a mock bucket, in dev bu
 | One object, rewritten | 0.05 s | 2.23 s | 108 |
 | The number in the name | 0.05 s | 0.06 s | 0 |
 
-A raise now costs a listing in place of a read, and a batch of deletions every twelfth time. A commit on a disk lists its files once, not twice.
+A raise now costs a listing in place of a read, and a batch of deletions every twelfth time.
 Less code was expected, and that was wrong: the crates lost 616 lines of source and gained 742, since the command and its refusals are new.
 
 ## What the first version got wrong
-- The marker also guarded a clone at the very same location, for writes that were not prepared yet. Now only `adopt` does, and nothing forces it there.
+- The marker also guarded a clone at the very same location, for writes that were not prepared yet. Nothing forces `adopt` there, so [the marker is back](bugs/writes-undeclared-clone-deletes-files.md).
 - The stamps were a compare-and-swap, and the number that a start confirmed in the ledger was a maximum. So two coordinators that started within one round trip, on two copies of a store with
   one URL, could both pass. A start now [begins a generation](bugs/faults-two-starts-with-one-url.md), which is a compare-and-swap again.

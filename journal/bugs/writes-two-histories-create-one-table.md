@@ -11,6 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** One more look at the table for a `CREATE` that is refused, and one for each private table that it leaves.
 
-**Since then** a copy [sends no request for such a write](../adopt.md).
-
-**Test.** `tests/faults/test_adopt.py::test_a_copy_leaves_alone_a_write_that_the_original_is_committing`
+**Test.** `tests/faults/test_clones.py::test_the_second_history_to_create_a_table_leaves_it_its_files`

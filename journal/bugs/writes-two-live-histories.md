@@ -18,6 +18,5 @@ What is left: [a copy of a write that was prepared already](writes-copy-of-a-com
 **Cost.** A write that failed and left files costs one more look at its table, a listing of its `metadata`, and an empty object for a moment. On a disk a commit lists its
 files twice. A manifest list's name has a coordinator's id. A retired log has a new field, `prepared_by`, which earlier releases ignore.
 
-**Since then** [`holdfast adopt`](../adopt.md) has replaced the marker and the names of lists.
-
-**Test.** `tests/faults/test_adopt.py::test_a_copy_leaves_alone_a_write_that_the_original_is_committing`
+**Test.** `tests/faults/test_clones.py::test_a_copy_keeps_the_files_that_the_original_is_committing`, `::test_the_original_commits_no_file_that_a_copy_is_deleting`;
+`tests/faults/test_warehouse.py::test_a_collector_that_may_not_delete_leaves_one_marker`

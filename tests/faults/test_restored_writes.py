@@ -105,10 +105,9 @@ def freeze_at(cluster: Cluster, gateway: Gateway, pattern: str) -> list[Request]
 
 @contextlib.contextmanager
 def held_up(cluster: Cluster, workers: int, gateway: Gateway, pattern: str) -> Iterator[Request]:
-    """Starts the cluster, which runs the write until that request."""
+    """Starts the cluster, which runs the write until that request. Without workers it cancels it."""
     kept = freeze_at(cluster.start(1, 0), gateway, pattern)
-    for _ in range(workers):
-        cluster.add_worker()
+    [cluster.add_worker() for _ in range(workers)] or cluster.client().cancel("w")
     yield wait_until(lambda: kept, "the request")[0]
     cluster.coordinators[0].thaw()
 

@@ -105,7 +105,7 @@ def test_a_look_that_fails_after_a_denial_leaves_no_doubt(clients, bucket):
     assert clients[0].status(query)["error"]["code"] == "PERMISSION_DENIED"
 
 
-def test_a_collector_that_may_not_delete_adds_no_file_and_tries_again(new_cluster, s3, bucket):
+def test_a_collector_that_may_not_delete_leaves_one_marker(new_cluster, s3, bucket):
     root, denied = s3.new_url(), []
     settings = {"catalog": f"local=warehouse:{root}", "sweep_seconds": 1}
     client = new_cluster(None, env=s3_env(bucket.url), coordinator=settings).start(1, 1).client()
@@ -114,9 +114,9 @@ def test_a_collector_that_may_not_delete_adds_no_file_and_tries_again(new_cluste
     bucket.on(r"^PUT \S*/data/", lambda it: (it.forward(), client.cancel("w"))[0])
     client.submit("INSERT INTO local.default.t VALUES 1", id="w")
     wait_until(lambda: len(denied) >= 3, "three sweeps")
-    assert sum(key.endswith(".parquet") for key in s3.objects(root)) == 1
+    assert sum("_collecting" in key for key in s3.objects(root)) == 1
     bucket.clear()
-    wait_until(lambda: not any(key.endswith(".parquet") for key in s3.objects(root)), "the file to go")
+    wait_until(lambda: not any(key.endswith(".parquet") for key in s3.objects(root)), "the file and the marker to go")
 
 
 def test_a_refusal_settles_nothing_while_an_earlier_request_may_arrive(clients, bucket):

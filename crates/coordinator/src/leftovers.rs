@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use futures::TryStreamExt;
-use holdfast_catalog::{Catalogs, Intent};
+use holdfast_catalog::{Catalogs, Intent, OwnLists};
 use holdfast_ledger::Found;
 use holdfast_protocol::{Change, ErrorCode, QueryError, QueryId, QueryLog, QueryState, keys};
 use object_store::path::Path;
@@ -148,7 +148,12 @@ impl Leftovers {
             }
         }
         if !intent.drops() {
-            let collect = || catalog.collect(&intent, |attempt| log.has_given_up_files_of(attempt));
+            let own = match (&log.prepared, log.prepared_by) {
+                (None, _) if !is_applied => OwnLists::None,
+                (_, Some(node)) if !is_applied => OwnLists::PreparedBy(node),
+                _ => OwnLists::All,
+            };
+            let collect = || catalog.collect(&intent, own, |attempt| log.has_given_up_files_of(attempt));
             let removed = memory.run_repeatable(collect).await?;
             (0..removed).for_each(|_| service.metrics.object_collected());
             return Ok(Some(again_us));

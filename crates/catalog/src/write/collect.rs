@@ -8,7 +8,8 @@ use holdfast_store::Address;
 use holdfast_tables::error::{Result, from_store};
 use object_store::path::Path;
 
-use super::{Intent, Operation, TableWrite, Whereabouts, will_pass};
+use super::clones::is_marker;
+use super::{Intent, Operation, OwnLists, TableWrite, Whereabouts, will_pass};
 use crate::Catalog;
 
 fn writer_of(path: &Path) -> Option<AttemptId> {
@@ -18,18 +19,39 @@ fn writer_of(path: &Path) -> Option<AttemptId> {
 impl Catalog {
     /// For a write that has ended. It looks only in the write's own folder, and only at names that the engine made.
     /// The ledger says which are garbage, and the table must agree. Returns how many files it removed.
-    pub async fn collect(&self, intent: &Intent, is_garbage: impl Fn(AttemptId) -> bool) -> Result<usize> {
+    pub async fn collect(
+        &self,
+        intent: &Intent,
+        own: OwnLists,
+        is_garbage: impl Fn(AttemptId) -> bool,
+    ) -> Result<usize> {
         let Operation::Write(write) = &intent.operation else { return Ok(0) };
         let folder = write.files(&self.readers.storage).address(&write.folder)?;
         let files = self.readers.storage.descendants(&folder).await?.into_iter().map(|file| file.location);
-        let garbage = files.filter(|path| writer_of(path).is_some_and(&is_garbage)).collect();
-        let removed = match self.unnamed(intent, write, garbage).await {
+        let (mut markers, mut garbage): (Vec<_>, Vec<_>) = files.partition(is_marker);
+        garbage.retain(|path| writer_of(path).is_some_and(&is_garbage));
+        let count = garbage.len();
+        let unnamed = async {
+            if self.may_clone_commit(intent, write, own, &garbage, &mut markers).await? {
+                tracing::warn!(
+                    folder = write.folder,
+                    "files are kept, as a clone of the cluster may be committing them"
+                );
+                return Ok(Vec::new());
+            }
+            self.unnamed(intent, write, garbage).await
+        };
+        let removed = match unnamed.await {
             Err(error) if !will_pass(&error) => {
                 tracing::warn!(%error, folder = write.folder, "files are kept, as their table cannot be read");
                 return Ok(0);
             }
             garbage => self.delete(&folder, garbage?).await?,
         };
+        // Until the files are gone, another collector may be relying on a marker.
+        if removed == count {
+            self.delete(&folder, markers).await?;
+        }
         self.remove_landmark(intent).await;
         // Not every service lists them, and credentials that were vended for the table are not used for this.
         let uploads = holdfast_store::UnfinishedUploads::find(&write.folder, SystemTime::now());

@@ -8,7 +8,7 @@ use bytes::Bytes;
 pub(crate) use holdfast_commit::will_pass;
 pub use holdfast_commit::{Settled, Unsettled, Verdict};
 use holdfast_plan::write::WrittenFile;
-use holdfast_protocol::{ErrorCode, Lock, QueryError, QueryId};
+use holdfast_protocol::{ErrorCode, Lock, NodeId, QueryError, QueryId};
 use holdfast_tables::error::Result;
 use tokio::sync::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
@@ -19,6 +19,8 @@ use crate::Catalog;
 pub struct Commit<'a> {
     pub query: &'a QueryId,
     pub intent: &'a Intent,
+    /// The coordinator that prepared the write, for which its manifest lists are named.
+    pub prepared_by: Option<NodeId>,
     /// An error counts only once it is known that no earlier try has succeeded.
     pub files: Result<Arc<[WrittenFile]>>,
     /// Whether an earlier try may have reached the catalog, or may yet.

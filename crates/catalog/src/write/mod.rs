@@ -6,6 +6,7 @@
 //!    effect once.
 //! 3. [`Catalog::collect`] removes the files that no snapshot will ever name.
 
+mod clones;
 mod collect;
 mod commit;
 mod definition;
@@ -33,6 +34,7 @@ use holdfast_store::Address;
 use holdfast_tables::error::{Result, unsupported};
 use holdfast_tables::storage::Storage;
 
+pub use self::clones::OwnLists;
 pub use self::commit::{Commit, Fence, Settled, Unsettled, Verdict};
 pub(crate) use self::commit::{Turns, will_pass};
 pub use self::definition::{ColumnDefinition, Property, TableDefinition};

@@ -12,6 +12,7 @@ use holdfast_tables::storage::Storage;
 use iceberg::spec::{FormatVersion, MAIN_BRANCH, ManifestFile, PartitionSpec, Transform};
 use itertools::Itertools;
 
+use super::clones::list_stem;
 use super::traces::TOKENS;
 use super::{Base, Commit, Files, TableWrite, manifest_list, manifests, replace};
 use crate::iceberg::{ManifestList, Snapshot, TableMetadata, Update, count_entries};
@@ -73,7 +74,7 @@ impl<'a> TableCommitter<'a> {
             parent_snapshot_id: parent.map(|parent| parent.snapshot_id),
             sequence_number: current.next_sequence_number(),
             timestamp_ms: 0,
-            manifest_list: manifests::path(&shaped, &format!("snap-{}", self.snapshot_id())),
+            manifest_list: manifests::path(&shaped, &list_stem(self.snapshot_id(), self.commit.prepared_by)),
             summary: self.summary(&files, parent.map(Arc::as_ref), &listed),
             schema_id: Some(shaped.current_schema_id()),
             first_row_id: current.next_row_id(),
@@ -100,8 +101,8 @@ impl<'a> TableCommitter<'a> {
         Ok(updates)
     }
 
-    /// Checks that the data files exist, which they may not if the ledger was restored. One check is enough, because
-    /// the collector spares them until the write has ended.
+    /// Checks that the data files exist, which they may not if the ledger was restored or cloned. One check is enough,
+    /// because collectors spare them from the first manifest list on.
     async fn check_files(&mut self, files: &[WrittenFile]) -> Result<()> {
         if self.has_files {
             return Ok(());

@@ -8,9 +8,11 @@ use std::sync::Arc;
 
 use holdfast_plan::write::WrittenFile;
 use holdfast_protocol::ErrorCode;
+use holdfast_store::Volume;
 use holdfast_tables::error::{Result, decoding};
 use holdfast_tables::storage::Storage;
 
+use super::clones::is_marker;
 use super::{Base, Files, Intent, TableWrite};
 use crate::iceberg::{ManifestList, Snapshot, TableMetadata, for_each_path};
 use crate::off_thread::off_thread;
@@ -44,17 +46,26 @@ impl TableWrite {
         Files { storage, grant: self.grant.as_ref() }
     }
 
-    /// Whether one of the files is gone. A folder that may not be listed is taken on trust.
+    /// Whether one of the files is gone, or is about to go. A folder that may not be listed is taken on trust.
     pub(crate) async fn lacks_any(&self, storage: &Storage, files: &[WrittenFile]) -> Result<bool> {
         if files.is_empty() {
             return Ok(false);
         }
-        let found = match storage.descendants(&self.files(storage).address(&self.folder)?).await {
-            Err(error) if error.code == ErrorCode::PermissionDenied => return Ok(false),
-            found => found?,
-        };
-        let names = HashSet::<_>::from_iter(found.iter().filter_map(|file| file.location.filename()));
-        Ok(files.iter().any(|file| !names.contains(file.name.as_str())))
+        let folder = self.files(storage).address(&self.folder)?;
+        // A marker goes after the files, so it must be looked for before them. Only a bucket lists in that order.
+        for _ in 0..if folder.volume == Volume::Disk { 2 } else { 1 } {
+            let found = match storage.descendants(&folder).await {
+                Err(error) if error.code == ErrorCode::PermissionDenied => return Ok(false),
+                found => found?,
+            };
+            let names = HashSet::<_>::from_iter(found.iter().filter_map(|file| file.location.filename()));
+            if found.iter().any(|file| is_marker(&file.location))
+                || files.iter().any(|file| !names.contains(file.name.as_str()))
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Of a table that was there before the write, the folder is known only if its files are in their usual place.

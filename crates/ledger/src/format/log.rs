@@ -336,7 +336,8 @@ pub(crate) struct RetiredLog {
     withdrawn: bool,
     #[prost(bytes = "bytes", tag = "11")]
     note: Bytes,
-    // Tag 12 is reserved: earlier releases stored a string under it.
+    #[prost(string, optional, tag = "12")]
+    prepared_by: Option<String>,
 }
 
 impl Field<RetiredLog> for live::QueryLog {
@@ -353,6 +354,7 @@ impl Field<RetiredLog> for live::QueryLog {
             prepared: self.prepared.as_ref().map(|segments| Segments { segments: segments.store() }),
             withdrawn: self.withdrawn,
             note: self.note.clone(),
+            prepared_by: self.prepared_by.store(),
         }
     }
 
@@ -382,6 +384,7 @@ impl Field<RetiredLog> for live::QueryLog {
             prepared: Field::load(stored.prepared.map(|prepared| prepared.segments))?,
             withdrawn: stored.withdrawn,
             note: stored.note,
+            prepared_by: Field::load(stored.prepared_by)?,
             stats: ending.as_ref().map(|ending| ending.stats).unwrap_or_default(),
             ending,
             has_gap: stored.has_gap,
