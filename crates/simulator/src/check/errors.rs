@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use holdfast_commit::Change;
 use holdfast_protocol::{ErrorCode, Failure, QueryContext, QueryLog, TaskId};
 use holdfast_scheduler::Time;
 
@@ -70,6 +71,7 @@ pub fn ending(log: &QueryLog, query: &Query) -> Result<(), Violation> {
     let Query { shape, history, catalog, .. } = query;
     let Some(error) = log.error() else { return Ok(()) };
     let has_flaw = |flaw| shape.stages.iter().any(|stage| stage.work.flaw == Some(flaw));
+    let adds_snapshot = matches!(catalog.statement.change, Change::Snapshot { .. });
     let justified = match error.code {
         ErrorCode::Cancelled => history.cancelled,
         ErrorCode::DivisionByZero => has_flaw(Flaw::DividesByZero),
@@ -78,11 +80,11 @@ pub fn ending(log: &QueryLog, query: &Query) -> Result<(), Violation> {
         ErrorCode::ExceededResultLimit => {
             log.acceptance.change.is_some() && outgrew_a_commit(query) && error.message.contains("one commit")
         }
-        ErrorCode::CommitConflict
-        | ErrorCode::AlreadyExists
-        | ErrorCode::TableNotFound
-        | ErrorCode::SchemaNotFound
-        | ErrorCode::SchemaNotEmpty => catalog.truth.was_disturbed,
+        ErrorCode::CommitConflict => catalog.truth.was_moved,
+        ErrorCode::TableNotFound => catalog.truth.was_moved && !adds_snapshot,
+        ErrorCode::AlreadyExists | ErrorCode::SchemaNotFound | ErrorCode::SchemaNotEmpty => {
+            catalog.truth.was_disturbed && !adds_snapshot
+        }
         ErrorCode::CommitUnknown => writes::cannot_be_told(log, catalog) || lost_its_catalog(query),
         ErrorCode::ExceededTimeLimit => ran_out_of_time(log, query),
         code if !code.retryable() => false,

@@ -41,6 +41,8 @@ pub struct Truth {
     pub requests_on_their_way: usize,
     /// Whether a rival has dropped, renamed or taken something that the statement is about.
     pub was_disturbed: bool,
+    /// Whether a rival has dropped or renamed the very relation that the statement means.
+    pub was_moved: bool,
     /// Whether a rival has expired snapshots.
     pub was_expired: bool,
     /// Whether a rival has made the very change that the statement asks for, and left no mark.

@@ -25,11 +25,12 @@ impl Catalog {
         }
         let (from, to) = (place(random.one_of(NAMES)), place(random.one_of(NAMES)));
         match random.within(0..10) {
-            0 => _ = self.relations.remove(&from),
+            0 => self.truth.was_moved |= self.relations.remove(&from).is_some_and(|entry| entry.uuid == MEANT),
             1 | 2 if self.check_free(&to).is_ok() => {
                 let Some(entry) = self.relations.remove(&from) else { return };
                 let is_asked_for = matches!(&self.statement.change, Change::Rename { to: asked, .. } if *asked == to);
                 self.truth.was_matched |= is_asked_for && entry.uuid == MEANT;
+                self.truth.was_moved |= entry.uuid == MEANT;
                 self.relations.insert(to, entry);
             }
             3 | 4 if self.check_free(&to).is_ok() => {
