@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import time
 import uuid
 from collections.abc import Iterator
 from pathlib import Path
@@ -150,6 +151,18 @@ def test_a_write_whose_rows_may_be_there_ends_unknown_while_its_catalog_is_down(
             assert cluster.client().wait_ended("w")["error"]["code"] == "COMMIT_UNKNOWN"
         gateway.clear()
         assert scene.run("TABLE t") == scene.rows
+
+
+def test_after_a_restart_a_write_is_taken_over_though_its_catalog_is_slow(iceberg_rest, tmp_path):
+    with Gateway(iceberg_rest.url) as gateway:
+        scene = Backup(tmp_path, gateway.url, "insert")
+        # That is longer than a first look waits.
+        gateway.on("^GET .*/tables/t ", lambda it: time.sleep(5.2) or it.forward(), ALWAYS)
+        with scene.cluster("real") as cluster:
+            client, log = cluster.start(1, 1).client(), cluster.coordinators[0].process.tail
+            wait_until(lambda: "taking over" in log(), "the takeover")
+            gateway.clear()
+            assert client.wait_ended("w")["state"] == "complete"
 
 
 def test_after_a_restart_a_cancel_does_not_wait_for_the_catalog_while_the_write_runs(iceberg_rest, tmp_path):

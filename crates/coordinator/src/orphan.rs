@@ -17,6 +17,7 @@ use tokio::sync::Mutex;
 use crate::driver::{Try, lock};
 use crate::live_memory::Size;
 use crate::membership::Member;
+use crate::service::inherited::BRIEF_LOOK;
 use crate::service::{QueryService, record_lost};
 
 /// Only a crashing owner's own word counts, so no reclaim does.
@@ -117,9 +118,18 @@ async fn end_foreign_write(service: &QueryService, log: &QueryLog, is_overdue: b
     Executor { service, log: Mutex::new(log.clone()) }.append(entries).await.map(drop)
 }
 
+/// Asks the catalog whether it has the orphan's write already. The first look is brief, so that a catalog which hangs
+/// holds up no other orphan. Later ones take longer and longer, or one that is only slow would never be heard.
+async fn completion(service: &QueryService, log: &QueryLog) -> Result<Option<Vec<Entry>>, QueryError> {
+    let failing_for = service.unsettled.0.get(&(log.id.clone(), log.owner)).map(|since| since.elapsed());
+    let stall = Duration::from_secs(service.settings.stall_seconds);
+    let extra = failing_for.map_or(Duration::ZERO, |it| (BRIEF_LOOK + it).min(stall.saturating_sub(it)));
+    service.completion_from_catalog(log, BRIEF_LOOK + extra).await
+}
+
 /// An orphan that does not fit is left to the peers, or until it does. After `patience` it fails.
 async fn take_over(service: &QueryService, log: Arc<QueryLog>, patience: Duration) -> Result<(), LedgerError> {
-    if let Some(ending) = service.completion_from_catalog(&log).await.transpose() {
+    if let Some(ending) = completion(service, &log).await.transpose() {
         return Executor { service, log: Mutex::new(QueryLog::clone(&log)) }.end(ending).await;
     }
     let (query, user, size) = (&log.id, &log.acceptance.context.user, Size::of(&log, &[]));
@@ -165,7 +175,7 @@ async fn fail(service: &QueryService, log: &QueryLog, error: QueryError) -> Resu
     let entries = match log.is_committing() {
         true => executor.settle_write(error).await,
         false => {
-            let completion = service.completion_from_catalog(log).await;
+            let completion = completion(service, log).await;
             completion.map(|it| it.unwrap_or_else(|| vec![Entry::Ended(service.ending(log, Outcome::Failed(error)))]))
         }
     };

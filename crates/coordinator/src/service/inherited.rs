@@ -14,7 +14,7 @@ use holdfast_protocol::{Entry, ErrorCode, Outcome, QueryError, QueryId, QueryLog
 use super::QueryService;
 
 /// A cancel must stop the work while a catalog is down.
-const LONGEST_LOOK: Duration = Duration::from_secs(5);
+pub const BRIEF_LOOK: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
@@ -44,7 +44,7 @@ impl QueryService {
             }
         };
         tokio::select! {
-            completion = self.completion_from_catalog(log) => {
+            completion = self.completion_from_catalog(log, BRIEF_LOOK) => {
                 completion.unwrap_or_else(|error| Some(self.unknown_ending(log, &error)))
             }
             none = moves_on => none,
@@ -52,12 +52,16 @@ impl QueryService {
     }
 
     /// The entries that complete a write, if another history of its log has committed it. Fails if the catalog cannot tell.
-    pub async fn completion_from_catalog(&self, log: &QueryLog) -> Result<Option<Vec<Entry>>, QueryError> {
+    pub async fn completion_from_catalog(
+        &self,
+        log: &QueryLog,
+        patience: Duration,
+    ) -> Result<Option<Vec<Entry>>, QueryError> {
         if !log.can_be_cancelled() || !self.commits.inherited.may_contain(&log.id) {
             return Ok(None);
         }
         let silent = |_| QueryError::new(ErrorCode::CatalogUnavailable, "it did not answer");
-        let found = tokio::time::timeout(LONGEST_LOOK, self.commits.find(log)).await.map_err(silent)??;
+        let found = tokio::time::timeout(patience, self.commits.find(log)).await.map_err(silent)??;
         Ok(found.map(|count| {
             tracing::warn!(query = %log.id, "the catalog has this write already, so the ledger was restored or copied");
             vec![Entry::Published(vec![count]), Entry::Ended(self.ending(log, Outcome::Complete))]
