@@ -5,6 +5,7 @@ The replacement is stopped between its read and its commit: it also reads a tabl
 
 from concurrent.futures import ThreadPoolExecutor
 
+import pyarrow as pa
 import pytest
 
 from harness import Client
@@ -61,6 +62,19 @@ def test_a_replacement_conflicts_if_rows_that_it_read_as_current_have_changed(cl
         proxy.release()
         assert outcome(place.client, query) == expected, (sql, meanwhile)
         assert [n for (n,) in place.run("SELECT n FROM t ORDER BY n")] == rows, (sql, meanwhile)
+
+
+@pytest.mark.parametrize("url", ["rest"], indirect=True)
+def test_another_engines_append_conflicts_only_if_it_has_rows(cluster, url, proxy, iceberg_rest):
+    for appended, expected, rows in [([], "complete", [10]), ([2], CONFLICT, [1, 2])]:
+        place = Place(cluster.client(), "lake", url)
+        place.run("CREATE TABLE t AS SELECT 1 AS n")
+        proxy.hold("/nation/")
+        query = place.submit(f"CREATE OR REPLACE TABLE t AS SELECT n * 10 AS n FROM t WHERE {HELD}")["id"]
+        iceberg_rest.pyiceberg().load_table((place.schema, "t")).append(pa.table({"n": pa.array(appended, pa.int32())}))
+        proxy.release()
+        assert outcome(place.client, query) == expected
+        assert [n for (n,) in place.run("SELECT n FROM t ORDER BY n")] == rows
 
 
 def test_a_replacement_beside_a_feed_loses_no_acknowledged_row(cluster, url):

@@ -48,15 +48,21 @@ fn has_rows_of(table: &TableMetadata, read: Option<i64>) -> bool {
     };
     let ancestors = successors(table.current_snapshot(), |it| table.snapshot_by_id(it.parent_snapshot_id?));
     // The bound is for damaged metadata whose parents form a cycle.
-    let mut harmless = ancestors.take(table.snapshots().len()).take_while(|it| keeps_rows(it));
+    let mut harmless = ancestors.take(table.snapshots().len()).take_while(|it| keeps_rows(table, it));
     table.current_snapshot_id() == Some(read) || harmless.any(|it| it.parent_snapshot_id == Some(read))
 }
 
 /// Whether a snapshot has the rows of its parent: it is a compaction, which Iceberg calls `replace`, or appends no file.
-fn keeps_rows(snapshot: &Snapshot) -> bool {
+fn keeps_rows(table: &TableMetadata, snapshot: &Snapshot) -> bool {
     match snapshot.summary.get("operation").map(String::as_str) {
         Some("replace") => true,
-        Some("append") => snapshot.count("added-data-files") == Some(0),
+        Some("append") if let Some(added) = snapshot.count("added-data-files") => added == 0,
+        // Other engines leave out a count of zero, but so may a writer that counts nothing.
+        Some("append") => {
+            let parent = snapshot.parent_snapshot_id.and_then(|id| table.snapshot_by_id(id));
+            let before = parent.and_then(|parent| parent.count("total-data-files"));
+            before.is_some() && before == snapshot.count("total-data-files")
+        }
         _ => false,
     }
 }
