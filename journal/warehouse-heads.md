@@ -25,7 +25,7 @@ Only the last was built. The others were judged on paper.
 Version control systems without locks keep their heads this way. A head also vouches for all before it, so a first look leaps there by checkpoints. And it shows a lost
 last record to a ledger that never saw it.
 
-A head that the storage refuses does not hold up the answer. The write is made and visible by then, the ledger has it, and the older head stays, which leads every look to a seam
+A head that the storage denies does not hold up the answer, though [one that fails in another way does](bugs/writes-acknowledged-without-a-head.md). The write is made and visible by then, the ledger has it, and the older head stays, which leads every look to a seam
 after it. Waiting would have been without a bound on a bucket that has just become read-only.
 
 Giving up lost records was a file with a computed name, and a chain of ledger keys that every look followed. Now `init --accept-loss` removes the heads and the ledger's keys.

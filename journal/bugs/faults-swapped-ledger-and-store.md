@@ -1,5 +1,5 @@
 # A ledger and a store in folders passed for a pair when they were swapped
-Kind: outcome. State: fixed.
+Kind: promise. State: fixed.
 
 **Found by** giving `holdfast adopt` its two URLs in the wrong order.
 

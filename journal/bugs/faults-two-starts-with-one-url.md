@@ -1,5 +1,5 @@
 # Two coordinators that started at once, on two copies of a store with one URL, could both pass
-Kind: outcome. State: fixed.
+Kind: promise. State: fixed.
 
 **Found by** a review of [`holdfast adopt`](../adopt.md), which had brought back [this bug](faults-two-starts-on-two-copies.md) and deleted its test.
 

@@ -105,6 +105,22 @@ def test_a_look_that_fails_after_a_denial_leaves_no_doubt(clients, bucket):
     assert clients[0].status(query)["error"]["code"] == "PERMISSION_DENIED"
 
 
+@pytest.mark.parametrize("recovers", [True, False])
+def test_a_write_waits_for_its_head_until_it_is_overdue(recovers, new_cluster, s3, bucket):
+    root = s3.new_url()
+    settings = {"catalog": f"local=warehouse:{root}", "stall_seconds": 3600 if recovers else 2}
+    cluster = new_cluster(None, env=s3_env(bucket.url), coordinator=settings).start(1, 0)
+    client, log = cluster.client(), cluster.coordinators[0].process.tail
+    bucket.on(r"^PUT \S*/head-", lambda _: Answer(400, b"<Error><Code>QuotaExceeded</Code></Error>"), math.inf)
+    client.submit("CREATE SCHEMA local.s", id="w")
+    if recovers:
+        status = client.wait_for("w", lambda it: it["state"] == "complete" or "QuotaExceeded" in log())
+        assert status["state"] != "complete"
+        bucket.clear()
+    assert client.wait_ended("w")["state"] == "complete"
+    assert any(f"head-{2:020}" in key for key in s3.objects(root)) == recovers
+
+
 def test_a_collector_that_may_not_delete_leaves_one_marker(new_cluster, s3, bucket):
     root, denied = s3.new_url(), []
     settings = {"catalog": f"local=warehouse:{root}", "sweep_seconds": 1}

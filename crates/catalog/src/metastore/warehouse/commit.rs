@@ -63,8 +63,12 @@ impl<'a> Committer<'a> {
             }
             let receipt = log.receipt(token, searched + 1..=state.position).await;
             if let Some(receipt) = log.check_hold(&hold).await.and(receipt).map_err(unsettled)? {
-                tokio::join!(log.advance_head(&state), self.tidy_up(&receipt.edits));
-                return Ok(receipt.verdict().into());
+                // A change without a head could be lost unnoticed. But it is made, so in the end it is acknowledged anyway.
+                let needs_head = !receipt.edits.is_empty() && !self.commit.is_overdue;
+                return match tokio::join!(log.advance_head(&state), self.tidy_up(&receipt.edits)).0 {
+                    Err(error) if needs_head => Err(Unsettled::InDoubt(error)),
+                    _ => Ok(receipt.verdict().into()),
+                };
             }
             if let Some(root) = self.other_root() {
                 return self.leave_to(root);

@@ -46,7 +46,7 @@ impl WarehouseSetup {
         let first = Receipt::new(&token, "init".to_owned(), Ok(Vec::new()));
         log.offer(&State::empty(), first).await.map_err(Unsettled::into_error)?;
         let state = log.state().await?;
-        log.advance_head(&state).await;
+        log.advance_head(&state).await?;
         Ok(log.receipt(&token, 1..=1).await?.is_some())
     }
 

@@ -214,15 +214,17 @@ impl Log {
 
     /// Gives the last record of `state` a head, before a receipt in it is acknowledged.
     ///
-    /// The newest of the earlier heads stays, so the removals need not wait. It also leads every look to a fork after it
-    /// if the storage refuses the new head. A refusal therefore does not hold up a write that has been made.
-    pub async fn advance_head(&self, state: &State) {
-        let Some(head) = state.last_record().filter(|last| !state.heads.contains(last)) else { return };
+    /// The newest of the earlier heads stays, so the removals need not wait. A failure that may pass is an error. A denial
+    /// is not, since a bucket's policy may allow only records: that older head then leads to any fork after it.
+    pub async fn advance_head(&self, state: &State) -> Result<()> {
+        let Some(head) = state.last_record().filter(|last| !state.heads.contains(last)) else { return Ok(()) };
         let outdated = state.heads.iter().rev().skip(1).collect();
-        let (added, removed) = tokio::join!(self.objects.add_head(&head), self.objects.remove_heads(outdated));
-        if let Err(error) = added.and(removed) {
-            tracing::warn!(%error, "could not advance the head of a warehouse");
+        match tokio::join!(self.objects.add_head(&head), self.objects.remove_heads(outdated)) {
+            (Err(error), _) if error.code != ErrorCode::PermissionDenied => return Err(error),
+            (Err(error), _) | (_, Err(error)) => tracing::warn!(%error, "could not advance the head of a warehouse"),
+            (Ok(()), Ok(())) => {}
         }
+        Ok(())
     }
 
     /// Reads as far as the first position that seems free.

@@ -241,8 +241,9 @@ impl Writable for Warehouse {
         let receipt = self.log.receipt(&intent.token, positions).await;
         self.log.check_hold(&hold).await?;
         let is_made = receipt?.is_some_and(|receipt| receipt.verdict() == Verdict::Applied);
-        if is_made {
-            self.log.advance_head(&state).await;
+        // Another history of the ledger has made the write, and has waited for its head.
+        if is_made && let Err(error) = self.log.advance_head(&state).await {
+            tracing::warn!(%error, "could not advance the head of a warehouse");
         }
         Ok(is_made)
     }
