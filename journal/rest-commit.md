@@ -54,3 +54,17 @@ persist, and rivals prefer the moment after a lost answer, which gives 12 and 30
 
 The model leaves out what [docs/limits.md](../docs/limits.md#limits-of-the-rest-protocol) says cannot be prevented: a gateway's late replay of a rename, and rivals
 that erase a receipt after a gateway's repeat. It also has no restored ledger, and no rename that stops half way. The Python tests have those.
+
+## What it costs
+`COMMIT_UNKNOWN` in one harsh run of the independent check for each build: seed 1, 180 s of faults and then the sieges, with dev builds.
+
+| build | writes through REST | of those, renames | writes to a warehouse | `COMMIT_UNKNOWN` |
+|---|---|---|---|---|
+| `30fea0d4` | 1,315 | 231 | 865 | 0 |
+| `ccee3254` | 1,049 | 175 | 767 | 4 |
+
+One was an `INSERT` in doubt whose table a rival had dropped, which the old commit would have guessed. Three were cancels of a write without an owner, whose
+catalog did not answer within 5 s. That is the price of allowing for a restore that nobody declared. No rename was lost on its way, though a longer run will lose some.
+The machine was heavily overloaded, and both runs failed the check's limits on time: with 23 and 59 violations, none of them a wrong row or state.
+
+The code did not shrink, as was hoped. The catalog crate and the new one have about 700 lines more than before: the calls and replies, their driver, and comments.
