@@ -65,6 +65,7 @@ that erase a receipt after a gateway's repeat. It also has no restored ledger, a
 
 One was an `INSERT` in doubt whose table a rival had dropped, which the old commit would have guessed. Three were cancels of a write without an owner, whose
 catalog did not answer within 5 s. That is the price of allowing for a restore that nobody declared. No rename was lost on its way, though a longer run will lose some.
-The machine was heavily overloaded, and both runs failed the check's limits on time: with 23 and 59 violations, none of them a wrong row or state.
+The machine was heavily overloaded, and both runs failed, with 23 and 59 violations. None was a wrong row or state. In each, one was a missed reading of the audit log,
+and the rest were of limits on time, except that the judge did not yet allow that `INSERT` its `COMMIT_UNKNOWN`. It does now.
 
 The code did not shrink, as was hoped. The catalog crate and the new one have about 700 lines more than before: the calls and replies, their driver, and comments.

@@ -95,8 +95,10 @@ class Story:
 
     @property
     def may_end_unknown(self) -> bool:
-        """Whether it is a rename through REST, whose one request can neither be repeated nor stopped."""
-        return self.template.verb == "rename" and self.about["values"]["table"].startswith(statements.REST_CATALOG)
+        """Whether it is, through REST, a rename, which is sent only once, or an insert whose table may be dropped."""
+        values, verb = self.about["values"], self.template.verb
+        is_such = verb == "rename" or (verb == "add" and "race" in values)
+        return is_such and values["table"].startswith(statements.REST_CATALOG)
 
     @property
     def is_unknown(self) -> bool:

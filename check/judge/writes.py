@@ -125,6 +125,9 @@ class Contents:
                 seen[read.about["values"]["name"]] = sorted(rows)
         first, *rivals = table.writes
         known, unknown = [s for s in rivals if not s.is_unknown], [s for s in rivals if s.is_unknown]
+        was_moved = any(s.template.verb in ("drop", "rename") and s.outcome == "complete" for s in rivals)
+        if not was_moved and (inserts := [s.id for s in unknown if s.template.verb == "add"]):
+            yield f"{inserts} ended unknown, though the table was neither dropped nor renamed"
         landings = (landed for n in range(len(unknown) + 1) for landed in itertools.combinations(unknown, n))
         explained: set[str] = set()
         for order in (order for landed in landings for order in itertools.permutations([*known, *landed])):
