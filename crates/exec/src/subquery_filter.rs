@@ -25,7 +25,7 @@ pub fn push_into_scan(operator: Exec) -> Result<Exec> {
     for conjunct in split_conjunction(filter.predicate()).into_iter().take_while(|it| !is_volatile(it)) {
         let known = Arc::clone(conjunct).transform_up(with_value)?.data;
         let simplified = PhysicalExprSimplifier::new(&schema).simplify(Arc::clone(&known));
-        scan = scan.with_filter(simplified.unwrap_or(known), None)?;
+        scan = scan.with_filter(simplified.unwrap_or(known))?;
     }
     with_inputs(operator, vec![Arc::new(scan)])
 }

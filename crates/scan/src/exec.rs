@@ -19,6 +19,7 @@ use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
+use holdfast_functions::failure::{Fallibility, physical_fallibility};
 use holdfast_plan::scan::{ColumnEstimate, ScanSpec};
 use holdfast_plan::split::Split;
 use holdfast_tables::file::Format;
@@ -35,6 +36,8 @@ pub struct ScanExec {
     pub(crate) splits: Arc<[Split]>,
     /// Over the spec's columns. No row that fails one is given.
     pub(crate) filters: Vec<Arc<dyn PhysicalExpr>>,
+    /// For each of the filters, whether some row may make it fail.
+    pub(crate) may_fail: Vec<bool>,
     /// Over the spec's columns. An operator above will discard the rows that fail one, so the scan may do so first.
     pub(crate) hints: Vec<Arc<dyn PhysicalExpr>>,
     /// How many of the filters, at the end, are not the spec's own.
@@ -59,6 +62,7 @@ impl ScanExec {
             reader,
             spec: Arc::new(spec),
             splits: splits.into(),
+            may_fail: filters.iter().map(may_fail).collect(),
             filters,
             hints,
             added_filters: 0,
@@ -78,13 +82,26 @@ impl ScanExec {
         Self { head_start: HeadStart::of(&self), ..self }
     }
 
-    /// Adds a filter over the scan's output, which is applied to every row. `share` is a guess at how many pass.
-    pub fn with_filter(mut self, filter: Arc<dyn PhysicalExpr>, share: Option<f64>) -> Result<Self> {
-        let filter = self.over_columns_read(filter)?;
-        let conjuncts = split_conjunction(&filter);
-        self.added_filters += conjuncts.len();
-        self.filters.extend(conjuncts.into_iter().cloned());
-        self.known_share = self.known_share.zip(share).map(|(known, share)| known * share);
+    /// Adds a filter over the scan's output, which is applied to every row.
+    pub fn with_filter(self, filter: Arc<dyn PhysicalExpr>) -> Result<Self> {
+        Self { known_share: None, ..self }.with_conjuncts(filter, may_fail)
+    }
+
+    /// Likewise for a test of a join's key, which must never fail. `share` is a guess at how many rows pass.
+    pub fn with_runtime_filter(self, filter: Arc<dyn PhysicalExpr>, share: f64) -> Result<Self> {
+        Self { known_share: self.known_share.map(|known| known * share), ..self }.with_conjuncts(filter, |_| false)
+    }
+
+    fn with_conjuncts(
+        mut self,
+        filter: Arc<dyn PhysicalExpr>,
+        may_fail: fn(&Arc<dyn PhysicalExpr>) -> bool,
+    ) -> Result<Self> {
+        for conjunct in split_conjunction(&self.over_columns_read(filter)?) {
+            self.added_filters += 1;
+            self.filters.push(conjunct.clone());
+            self.may_fail.push(may_fail(conjunct));
+        }
         Ok(self)
     }
 
@@ -115,6 +132,10 @@ impl ScanExec {
         };
         expr.transform_up(remap).data()
     }
+}
+
+fn may_fail(filter: &Arc<dyn PhysicalExpr>) -> bool {
+    physical_fallibility(filter.as_ref()) != Fallibility::Never
 }
 
 /// Whether it changes as a join or a top-k in the same task learns more.

@@ -58,7 +58,7 @@ impl Scan {
         let (dynamic, fixed): (Vec<_>, Vec<_>) = exec.hints.iter().cloned().partition(is_dynamic);
         Arc::new(Self {
             output: exec.spec.schema(),
-            filters: Filters::new(&exec.filters, &dynamic, &read),
+            filters: Filters::new(&exec.filters, &exec.may_fail, &dynamic, &read),
             strategist: Strategist::new(&exec, &read, Pruner::new(&read, exec.filters.iter().chain(&fixed))),
             read,
             dynamic,
@@ -230,6 +230,7 @@ impl Batches {
                 None => self.selected.insert((scan.select(&mut self.reader, &self.rows)?, 0)),
             };
             if *given < selection.len() {
+                self.reader.decode(&scan.exec.spec.output, &selection.rows()).map_err(external)?;
                 let rows = selection.window(*given, scan.batch_rows);
                 *given += rows.len();
                 scan.output_rows.add(rows.len());

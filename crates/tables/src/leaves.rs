@@ -30,12 +30,25 @@ pub fn decoded_fields(file: &FileMetaData) -> Result<Fields, ParquetError> {
         Some((column, hint)) => decoded_type(column, plain, Some(hint).filter(|_| has_arrow_schema(file))),
         None => plain.clone(),
     };
-    // The decoder can make the table's views directly, which saves a cast.
-    let as_view = |field: Field| match canonical(field.data_type()) {
-        view @ (DataType::Utf8View | DataType::BinaryView) => field.with_data_type(view),
-        _ => field,
+    Ok(plain.fields().iter().map(|field| with_views(&map_leaves(field, &mut decoded))).collect())
+}
+
+/// The decoder can make the table's views of text and bytes directly, which saves a cast. A map's keys are no views there.
+fn with_views(field: &Field) -> Field {
+    let data_type = match field.data_type() {
+        DataType::Struct(fields) => DataType::Struct(fields.iter().map(|field| with_views(field)).collect()),
+        DataType::List(item) => DataType::List(with_views(item).into()),
+        DataType::Map(entries, sorted) => {
+            let [key, value] = children(entries.data_type()) else { return field.clone() };
+            let pair = DataType::Struct([key.clone(), with_views(value).into()].into());
+            DataType::Map(entries.as_ref().clone().with_data_type(pair).into(), *sorted)
+        }
+        leaf => match canonical(leaf) {
+            view @ (DataType::Utf8View | DataType::BinaryView) => view,
+            _ => leaf.clone(),
+        },
     };
-    Ok(plain.fields().iter().map(|field| as_view(map_leaves(field, &mut decoded))).collect())
+    field.clone().with_data_type(data_type)
 }
 
 pub fn has_arrow_schema(file: &FileMetaData) -> bool {

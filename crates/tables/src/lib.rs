@@ -12,7 +12,7 @@ mod footer_checks;
 pub mod footer_reader;
 mod hedge;
 pub mod invalid_text;
-mod leaves;
+pub mod leaves;
 pub mod memory;
 pub mod off_thread;
 mod pace;

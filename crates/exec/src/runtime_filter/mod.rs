@@ -94,7 +94,7 @@ fn matching(input: Exec, filter: &KeyFilter, set: Arc<KeySet>) -> Result<Exec> {
 /// `share` is a guess at how many rows pass.
 fn keep(input: Exec, test: Expr, share: f64) -> Result<Exec> {
     Ok(match input.downcast_ref::<ScanExec>() {
-        Some(scan) => Arc::new(scan.clone().with_filter(test, Some(share))?),
+        Some(scan) => Arc::new(scan.clone().with_runtime_filter(test, share)?),
         None => Arc::new(FilterExec::try_new(test, input)?),
     })
 }

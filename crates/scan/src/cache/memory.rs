@@ -1,5 +1,6 @@
 //! One column of one row group: found in the cache or fetched, and decoded a block at a time, only if it is wanted.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use futures::FutureExt;
@@ -15,7 +16,7 @@ use crate::cache::stash::Stash;
 use crate::fetch::convoys::Member;
 use crate::fetch::flights::{Flights, Subscription};
 use crate::fetch::{Fetcher, Requester};
-use crate::parquet::block::Block;
+use crate::parquet::block::{Block, Rows};
 use crate::parquet::chunks::{Chunks, Key};
 use crate::parquet::decoder::Decoder;
 
@@ -215,26 +216,57 @@ pub struct Column {
     cache: ColumnCache,
     contents: Contents,
     decoder: Option<Decoder>,
-    /// The blocks so far, for the cache. `None` once one was skipped or they grew too large.
+    /// The blocks so far, for the cache. `None` if one was skipped, or if they are too large.
     decoded: Option<Vec<Arc<Block>>>,
+    /// Whether an earlier scan has left the column in the cache.
+    is_cached: bool,
 }
 
 impl Column {
     pub fn new(footer: Arc<Footer>, row_group: RowGroup, field: usize, cache: ColumnCache, contents: Contents) -> Self {
-        Self { footer, row_group, field, cache, contents, decoder: None, decoded: Some(Vec::new()) }
+        // Decoded values take a byte for each row, and hardly ever less than half of their compressed size.
+        let least_bytes = (row_group.rows as usize).max(contents.memory_bytes() / 2);
+        let decoded = (least_bytes <= cache.largest_bytes).then(Vec::new);
+        let is_cached = cache.entries.contains_key(&(footer.fingerprint, row_group.index, field));
+        Self { footer, row_group, field, cache, contents, decoder: None, decoded, is_cached }
+    }
+
+    fn rows_of(&self, number: usize) -> Range<usize> {
+        number * BLOCK_ROWS..((number + 1) * BLOCK_ROWS).min(self.row_group.rows as usize)
+    }
+
+    /// Whether the column may still be cached decoded, if this block and all later ones are decoded.
+    fn is_for_cache(&self, number: usize) -> bool {
+        self.decoded.as_ref().is_some_and(|blocks| blocks.len() == number)
+    }
+
+    fn decoder(&mut self, chunks: Chunks) -> Result<&mut Decoder> {
+        match &mut self.decoder {
+            Some(decoder) => Ok(decoder),
+            none => Ok(none.insert(Decoder::new(self.footer.clone(), &self.row_group, self.field, chunks)?)),
+        }
+    }
+
+    /// A block in which only the `needed` rows have their values. `None` if the whole block serves better. That is so for
+    /// a column that is read a second time and fits the cache, since later queries then decode nothing.
+    pub fn partial_block(&mut self, number: usize, needed: &Rows) -> Result<Option<Block>> {
+        let (rows, is_worth_caching) = (self.rows_of(number), self.is_cached && self.is_for_cache(number));
+        match (&self.contents, needed) {
+            (Contents::Encoded(chunks), Rows::Picked(picked)) if !is_worth_caching => {
+                self.decoder(chunks.clone())?.partial_block(rows, picked)
+            }
+            _ => Ok(None),
+        }
     }
 
     /// Each may be asked for once, in order.
     pub fn block(&mut self, number: usize) -> Result<Arc<Block>> {
-        let decoder = match (&self.contents, &mut self.decoder) {
-            (Contents::Decoded(blocks), _) => return Ok(blocks[number].clone()),
-            (_, Some(decoder)) => decoder,
-            (Contents::Encoded(chunks), none) => {
-                none.insert(Decoder::new(self.footer.clone(), &self.row_group, self.field, chunks.clone())?)
-            }
+        let (rows, is_for_cache) = (self.rows_of(number), self.is_for_cache(number));
+        let block = match &self.contents {
+            Contents::Decoded(blocks) => return Ok(blocks[number].clone()),
+            Contents::Encoded(chunks) => self.decoder(chunks.clone())?.block(rows)?,
         };
-        let rows = number * BLOCK_ROWS..((number + 1) * BLOCK_ROWS).min(self.row_group.rows as usize);
-        let block = Arc::new(decoder.block(rows)?);
+        let block = Arc::new(if is_for_cache { block.packed() } else { block.packed_if_narrow() });
         let fits = |blocks: &Vec<Arc<Block>>| {
             blocks.iter().map(|block| block.memory_bytes()).sum::<usize>() < self.cache.largest_bytes
         };

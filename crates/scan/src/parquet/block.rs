@@ -7,11 +7,12 @@ use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayData, ArrayRef, AsArray, UInt32Array, make_array};
+use arrow::array::{Array, ArrayData, ArrayRef, AsArray, MutableArrayData, UInt32Array, make_array};
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::compute::take;
 use arrow::datatypes::{ArrowNativeType, DataType};
 use arrow::error::ArrowError;
+use holdfast_tables::leaves::map_leaf_values;
 use holdfast_tables::schema::canonical;
 
 /// Some rows of a block, in order.
@@ -77,6 +78,24 @@ impl Block {
         packed.unwrap_or(Self::Plain(array))
     }
 
+    /// The same values in as few bytes as possible.
+    pub fn packed(self) -> Self {
+        if let Self::Plain(array) = self { Self::new(array) } else { self }
+    }
+
+    /// Like `packed`, for a block that is used only once. Integers that lie too far apart to have a useful `domain` are
+    /// left as they are, since they would only be widened again.
+    pub fn packed_if_narrow(self) -> Self {
+        const SAMPLE_ROWS: usize = 64;
+        let Self::Plain(array) = &self else { return self };
+        let is_wide = match Self::new(array.slice(0, array.len().min(SAMPLE_ROWS))) {
+            Self::Coded(_, Meaning::Offset { greatest, .. }) => greatest as usize > array.len(),
+            _ => array.slice(0, array.len().min(SAMPLE_ROWS)).null_count() < SAMPLE_ROWS,
+        };
+        // A decimal has to be widened in any case, which is quickest from codes.
+        if is_wide && !matches!(array.data_type(), DataType::Decimal64(..)) { self } else { self.packed() }
+    }
+
     /// `value` is an array of one.
     pub fn constant(value: ArrayRef, rows: usize) -> Self {
         Self::Coded(Codes::One(vec![0; rows].into()), Meaning::Entry(value))
@@ -90,9 +109,9 @@ impl Block {
     }
 
     /// `values` are those of the rows that are `present`, of which there is at least one. Others get the first.
-    pub fn sparse(values: ArrayRef, present: &BooleanBuffer) -> Self {
-        let mut codes = vec![0; present.len()];
-        present.set_indices().zip(0..).for_each(|(row, code)| codes[row] = code);
+    pub fn sparse(values: ArrayRef, rows: usize, present: impl Iterator<Item = usize>) -> Self {
+        let mut codes = vec![0; rows];
+        present.zip(0..).for_each(|(row, code)| codes[row] = code);
         Self::Coded(Codes::Four(codes.into()), Meaning::Entry(values))
     }
 
@@ -125,16 +144,21 @@ impl Block {
     pub fn take_owned(&self, rows: &Rows) -> Result<ArrayRef, ArrowError> {
         let array = match (self, rows) {
             (Self::Plain(array), Rows::Run(run)) => {
-                take(array, &UInt32Array::from_iter_values(run.start as u32..run.end as u32), None)?
+                let data = array.to_data();
+                let mut copy = MutableArrayData::new(vec![&data], false, run.len());
+                copy.try_extend(0, run.start, run.end)?;
+                make_array(copy.freeze())
             }
             _ => self.take(rows)?,
         };
         const NEGLIGIBLE_BYTES: usize = 64 << 10;
         let held = |buffers: &[Buffer]| buffers.iter().map(Buffer::len).sum::<usize>();
-        Ok(match (array.as_string_view_opt(), array.as_binary_view_opt()) {
-            (Some(strings), _) if held(strings.data_buffers()) > NEGLIGIBLE_BYTES => Arc::new(strings.gc()),
-            (_, Some(bytes)) if held(bytes.data_buffers()) > NEGLIGIBLE_BYTES => Arc::new(bytes.gc()),
-            _ => array,
+        map_leaf_values(&array, &mut |array| {
+            Ok(match (array.as_string_view_opt(), array.as_binary_view_opt()) {
+                (Some(strings), _) if held(strings.data_buffers()) > NEGLIGIBLE_BYTES => Arc::new(strings.gc()),
+                (_, Some(bytes)) if held(bytes.data_buffers()) > NEGLIGIBLE_BYTES => Arc::new(bytes.gc()),
+                _ => array.clone(),
+            })
         })
     }
 
@@ -153,6 +177,19 @@ impl Block {
     pub fn extremes(&self) -> Option<ArrayRef> {
         let Self::Coded(_, meaning @ Meaning::Offset { greatest, has_nulls: false, .. }) = self else { return None };
         meaning.of([0, *greatest].into_iter()).ok()
+    }
+
+    /// Removes from `rows` those whose value is not `wanted`, which goes by `domain`.
+    pub fn retain_wanted(&self, wanted: &BooleanBuffer, rows: &mut Vec<u32>) {
+        let Self::Coded(codes, _) = self else { unreachable!("a plain block has no domain") };
+        // Unlike `Vec::retain`, this has no branch that depends on the row.
+        let mut kept = 0;
+        with_codes!(codes, codes => for place in 0..rows.len() {
+            let row = rows[place];
+            rows[kept] = row;
+            kept += usize::from(wanted.value(codes[row as usize] as usize));
+        });
+        rows.truncate(kept);
     }
 
     /// Clears `keep`, which has a 0 or a 1 for each row, where the row's value is not `wanted`, which goes by `domain`.
@@ -316,6 +353,9 @@ mod tests {
                 let mut keep = vec![1; array.len()];
                 block.keep_wanted(&BooleanBuffer::collect_bool(domain.len(), wanted), &mut keep);
                 assert!(rows.iter().all(|(row, code)| (keep[*row] == 1) == wanted(*code)));
+                let mut listed = Vec::from_iter(0..array.len() as u32);
+                block.retain_wanted(&BooleanBuffer::collect_bool(domain.len(), wanted), &mut listed);
+                assert!(listed.into_iter().eq((0..array.len() as u32).filter(|row| keep[*row as usize] == 1)));
             }
         }
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, ListArray, MapArray, StructArray, new_null_array};
+use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::{DataType, Fields};
 use arrow::error::ArrowError;
 use holdfast_tables::convert::{Conversion, cast_exactly};
@@ -26,21 +27,31 @@ pub fn conform(
         }
         (List(_), List(item), [child]) => {
             let list = array.as_list::<i32>();
-            let items = conform(list.values(), item.data_type(), child, conversion)?;
-            Arc::new(ListArray::try_new(item.clone(), list.offsets().clone(), items, list.nulls().cloned())?)
+            let (offsets, used) = from_zero(list.offsets());
+            let items = conform(&used(list.values()), item.data_type(), child, conversion)?;
+            Arc::new(ListArray::try_new(item.clone(), offsets, items, list.nulls().cloned())?)
         }
         (Map(..), Map(entry, _), [child]) => {
             let (map, Struct(fields), [key, value]) = (array.as_map(), entry.data_type(), child.children.as_slice())
             else {
                 return cast_exactly(array, target);
             };
-            let keys = conform(map.keys(), fields[0].data_type(), key, conversion)?;
-            let values = conform(map.values(), fields[1].data_type(), value, conversion)?;
+            let (offsets, used) = from_zero(map.offsets());
+            let keys = conform(&used(map.keys()), fields[0].data_type(), key, conversion)?;
+            let values = conform(&used(map.values()), fields[1].data_type(), value, conversion)?;
             let entries = StructArray::try_new(fields.clone(), vec![keys, values], None)?;
-            Arc::new(MapArray::try_new(entry.clone(), map.offsets().clone(), entries, map.nulls().cloned(), false)?)
+            Arc::new(MapArray::try_new(entry.clone(), offsets, entries, map.nulls().cloned(), false)?)
         }
         _ => conversion.apply(array, target)?,
     })
+}
+
+/// A slice of a list or a map still has the elements of the whole. This gives its offsets as they are without the others,
+/// and a function that cuts those off.
+fn from_zero(offsets: &OffsetBuffer<i32>) -> (OffsetBuffer<i32>, impl Fn(&ArrayRef) -> ArrayRef) {
+    let (first, end) = (offsets[0] as usize, offsets[offsets.len() - 1] as usize);
+    let moved = if first == 0 { offsets.clone() } else { OffsetBuffer::from_lengths(offsets.lengths()) };
+    (moved, move |elements: &ArrayRef| elements.slice(first, end - first))
 }
 
 fn conform_struct(

@@ -184,6 +184,7 @@ impl Wanted {
         RowGroupReader {
             columns: self.held.iter().enumerate().map(open).collect(),
             blocks: vec![None; self.held.len()],
+            partial: Vec::new(),
             file: self.file.clone(),
             first_row: self.row_group.first_row,
             rows: self.row_group.rows as usize,
@@ -214,6 +215,8 @@ pub struct RowGroupReader {
     number: usize,
     /// Those of the current rows that have been asked for.
     blocks: Vec<Option<Arc<Block>>>,
+    /// The columns whose blocks have only the rows that were needed.
+    partial: Vec<usize>,
     /// While these last, other scans find the columns without fetching them.
     _subscriptions: Vec<Subscription>,
 }
@@ -227,6 +230,7 @@ impl RowGroupReader {
     pub fn advance(&mut self) {
         self.number += 1;
         self.blocks.fill(None);
+        self.partial.clear();
         if self.current().is_empty() {
             for stored in self.columns.drain(..) {
                 if let Some(Stored::Whole(column)) = stored {
@@ -236,13 +240,30 @@ impl RowGroupReader {
         }
     }
 
-    pub fn block(&mut self, column: usize) -> Result<Arc<Block>> {
+    /// Decodes the current block of some columns, unless no row is `needed`. See [`Self::block`].
+    pub fn decode(&mut self, columns: &[usize], needed: &Rows) -> Result<()> {
+        columns.iter().filter(|_| needed.len() > 0).try_for_each(|column| self.block(*column, needed).map(drop))
+    }
+
+    /// Allows any rows of the current block to be needed again.
+    pub fn forget_partial_blocks(&mut self) {
+        self.partial.drain(..).for_each(|column| self.blocks[column] = None);
+    }
+
+    /// The current block of a column. Rows that the first call has not `needed` may have arbitrary values.
+    pub fn block(&mut self, column: usize, needed: &Rows) -> Result<Arc<Block>> {
         if let Some(block) = &self.blocks[column] {
             return Ok(block.clone());
         }
         let rows = self.current();
         let block = match (&mut self.columns[column], &self.file.origins[column]) {
-            (Some(Stored::Whole(stored)), _) => stored.block(self.number)?,
+            (Some(Stored::Whole(stored)), _) => match stored.partial_block(self.number, needed)? {
+                Some(block) => {
+                    self.partial.push(column);
+                    Arc::new(block)
+                }
+                None => stored.block(self.number)?,
+            },
             (Some(Stored::Pages(pages)), _) => pages.block(rows)?,
             (None, ColumnOrigin::Constant(value)) => {
                 let value = value.to_array().map_err(|error| corrupt(&self.file.footer.file, error))?;
@@ -268,10 +289,10 @@ impl RowGroupReader {
         })
     }
 
-    /// Some rows of the current block. `schema` has the fields of `columns`.
+    /// Some rows of the current block. `schema` has the fields of `columns`. If more rows will be wanted, `decode` comes first.
     pub fn batch(&mut self, columns: &[usize], schema: &SchemaRef, rows: &Rows) -> Result<RecordBatch> {
         let array = |column: &usize| {
-            let block = self.block(*column)?;
+            let block = self.block(*column, rows)?;
             self.conform(*column, || block.take_owned(rows))
         };
         let arrays = columns.iter().map(array).collect::<Result<_>>()?;

@@ -4,14 +4,13 @@ use std::ops::Range;
 
 use arrow::array::{ArrayRef, BooleanBufferBuilder};
 use arrow::buffer::BooleanBuffer;
-use bytes::{Buf, Bytes};
-use parquet::basic::Encoding;
 use parquet::column::page::Page;
 use parquet::errors::Result;
 
 use super::codebook::{Code, Codebook};
 use super::hybrid::{Hybrid, Values};
-use super::source::{Once, Pages, Source};
+use super::page::{dictionary_of, indices_of, split_levels};
+use super::source::{Pages, Source};
 use crate::parquet::block::{Block, Codes, to_bits};
 
 pub struct DictionaryPages {
@@ -36,22 +35,8 @@ impl DictionaryPages {
     pub fn open(source: &Source, leaf: usize) -> Result<Option<(Self, ArrayRef)>> {
         let column = source.reader.parquet_schema().column(leaf);
         let (mut pages, max_level) = (source.pages(leaf)?, u8::try_from(column.max_def_level())?);
-        let Some(Page::DictionaryPage {
-            buf,
-            num_values: count @ 1..,
-            encoding: Encoding::PLAIN | Encoding::PLAIN_DICTIONARY | Encoding::RLE_DICTIONARY,
-            ..
-        }) = pages.get_next_page()?
-        else {
-            return Ok(None);
-        };
-        if count as usize > buf.len() {
-            return Ok(None);
-        }
-        // Arrow's decoder reads it as a page of rows, and so it alone says what the bytes of any type mean.
-        let page = as_rows(&buf, count, max_level);
-        let mut decoder = source.decoder(&|_| Ok(Box::new(Once(Some(page.clone())))), count as usize, None)?;
-        Ok(Some((Self { pages, max_level, page: None, row: 0 }, source.next_array(&mut decoder, count as usize)?)))
+        let Some((entries, count)) = pages.get_next_page()?.and_then(dictionary_of) else { return Ok(None) };
+        Ok(Some((Self { pages, max_level, page: None, row: 0 }, source.decode_plain(&entries, count)?)))
     }
 
     /// Each block must lie after the one before. `None` once a page is met that is encoded in some other way, or is odd
@@ -110,25 +95,9 @@ impl DictionaryPages {
 
 impl OpenPage {
     fn of(page: Page, max_level: u8) -> Option<Self> {
-        let rows_left = page.num_values() as usize;
-        if !matches!(page.encoding(), Encoding::RLE_DICTIONARY | Encoding::PLAIN_DICTIONARY) {
-            return None;
-        }
-        let (mut bytes, levels) = match page {
-            Page::DataPage { buf, .. } if max_level == 0 => (buf, 0),
-            Page::DataPage { mut buf, def_level_encoding: Encoding::RLE, .. } => {
-                let levels = buf.try_get_u32_le().ok()?;
-                (buf, levels as usize)
-            }
-            Page::DataPageV2 { buf, def_levels_byte_len, rep_levels_byte_len: 0, .. } => {
-                (buf, def_levels_byte_len as usize)
-            }
-            _ => return None,
-        };
-        let bits = *bytes.get(levels)?;
-        let indices = Hybrid::new(bits.into(), bytes.split_off(levels).slice(1..))?;
-        let levels = max_level.checked_ilog2().and_then(|log| Hybrid::new(log as usize + 1, bytes));
-        Some(Self { rows_left, levels, max_level: max_level.into(), indices })
+        let (rows_left, encoding) = (page.num_values() as usize, page.encoding());
+        let (levels, values) = split_levels(page, max_level)?;
+        Some(Self { rows_left, levels, max_level: max_level.into(), indices: indices_of(encoding, values)? })
     }
 
     /// Gives how many of the rows are not NULL.
@@ -138,42 +107,24 @@ impl OpenPage {
             return Some(rows);
         };
         let (mut present, mut flags, max_level) = (0, Vec::new(), self.max_level);
+        let mut greatest = 0;
         levels.read(rows, |levels| match levels {
             Values::Repeated(level, count) => {
-                valid.append_n(count, level >= max_level);
-                present += if level >= max_level { count } else { 0 };
+                greatest = greatest.max(level);
+                valid.append_n(count, level == max_level);
+                present += if level == max_level { count } else { 0 };
             }
             Values::Each(levels) => {
+                greatest = levels.iter().copied().fold(greatest, u32::max);
                 flags.clear();
-                flags.extend(levels.iter().map(|level| u8::from(*level >= max_level)));
+                flags.extend(levels.iter().map(|level| u8::from(*level == max_level)));
                 for (word, start) in to_bits(&flags).zip((0..flags.len()).step_by(64)) {
                     valid.append_word(word, (flags.len() - start).min(64));
                     present += word.count_ones() as usize;
                 }
             }
         })?;
-        Some(present)
-    }
-}
-
-/// A dictionary page as a data page without NULLs.
-fn as_rows(values: &[u8], count: u32, max_level: u8) -> Page {
-    let mut levels = Vec::new();
-    if max_level > 0 {
-        // One run of that level. Its length is a varint, here always of five bytes.
-        levels.extend((0..5).map(|n| (u64::from(count) << 1 >> (7 * n)) as u8 & 0x7f | if n < 4 { 0x80 } else { 0 }));
-        levels.push(max_level);
-    }
-    Page::DataPageV2 {
-        buf: Bytes::from([&levels, values].concat()),
-        num_values: count,
-        encoding: Encoding::PLAIN,
-        num_nulls: 0,
-        num_rows: count,
-        def_levels_byte_len: levels.len() as u32,
-        rep_levels_byte_len: 0,
-        is_compressed: false,
-        statistics: None,
+        (greatest <= max_level).then_some(present)
     }
 }
 

@@ -1,5 +1,6 @@
 //! Parquet's mixture of repeated values and bit-packed ones, in which dictionary indices and NULLs are stored.
 
+use arrow::util::bit_chunk_iterator::UnalignedBitChunk;
 use bytes::Bytes;
 
 /// Values are unpacked this many at a time, so that they are still in the nearest cache when they are used.
@@ -54,6 +55,65 @@ impl Hybrid {
             (count, self.values_left) = (count - step, self.values_left - step);
         }
         Some(())
+    }
+
+    /// Steps over the next `count` values without unpacking them. `None` if there are not so many.
+    pub fn skip(&mut self, count: usize) -> Option<()> {
+        self.advance(count, |_, _| ())
+    }
+
+    pub fn next_value(&mut self) -> Option<u32> {
+        let mut value = 0;
+        self.advance(1, |this, _| value = this.peek(0))?;
+        Some(value)
+    }
+
+    /// Steps over the next `count` values, and gives how many of them are `max`. `None` if one is greater.
+    pub fn count_max(&mut self, count: usize, max: u32) -> Option<usize> {
+        let (mut found, mut greatest) = (0, 0);
+        let mut note = |value: u32, times: usize| {
+            (found, greatest) = (found + times * usize::from(value == max), greatest.max(value));
+        };
+        self.advance(count, |this, step| match this.run {
+            Run::Repeated(value) => note(value, step),
+            Run::Packed(start, skipped) if (this.bits, max) == (1, 1) => {
+                note(1, UnalignedBitChunk::new(&this.bytes[start..], skipped, step).count_ones());
+            }
+            Run::Packed(..) => (0..step).for_each(|ahead| note(this.peek(ahead), 1)),
+        })?;
+        (greatest <= max).then_some(found)
+    }
+
+    /// Before each step, `visit` is told how many values of the current run it covers.
+    fn advance(&mut self, mut count: usize, mut visit: impl FnMut(&Self, usize)) -> Option<()> {
+        while count > 0 {
+            while self.values_left == 0 {
+                self.begin_run()?;
+            }
+            let step = count.min(self.values_left);
+            visit(self, step);
+            if let Run::Packed(start, skipped) = &mut self.run {
+                (*start, *skipped) = (*start + (*skipped + step) / 8 * self.bits, (*skipped + step) % 8);
+            }
+            (count, self.values_left) = (count - step, self.values_left - step);
+        }
+        Some(())
+    }
+
+    /// The value of the current run that lies so many `ahead` of the next.
+    fn peek(&self, ahead: usize) -> u32 {
+        match self.run {
+            Run::Repeated(value) => value,
+            Run::Packed(start, skipped) => {
+                let bit = (skipped + ahead) * self.bits;
+                let bytes = &self.bytes[start + bit / 8..];
+                let word = match bytes.first_chunk() {
+                    Some(word) => u64::from_le_bytes(*word),
+                    None => bytes.iter().rfold(0, |word, byte| word << 8 | u64::from(*byte)),
+                };
+                (word >> (bit % 8) & ((1 << self.bits) - 1)) as u32
+            }
+        }
     }
 
     fn begin_run(&mut self) -> Option<()> {

@@ -1,10 +1,13 @@
 //! From the pages of one field of a row group to blocks.
 //!
 //! Most columns have a dictionary, and are decoded here. Arrow's decoder takes the others, and every dictionary itself.
+//! Where only a few rows of a block are needed, the `picker` takes them out of their pages.
 
 mod codebook;
 mod dictionary;
 mod hybrid;
+mod page;
+mod picker;
 mod snappy;
 mod source;
 #[cfg(test)]
@@ -24,14 +27,25 @@ use super::chunks::Chunks;
 use super::dropped_parts;
 use codebook::Codebook;
 use dictionary::DictionaryPages;
+use picker::Picker;
 use source::Source;
+
+/// Rows are picked one by one if at most one in this many is needed. A whole block of text without a dictionary costs more
+/// for each row than any other does.
+const ROWS_PER_PICKED_VALUE: usize = 32;
+const ROWS_PER_PICKED_TEXT: usize = 8;
 
 pub struct Decoder {
     footer: Arc<Footer>,
     field: usize,
     source: Source,
+    /// Whether the footer says that every page uses the dictionary.
+    is_dictionary_encoded: bool,
+    has_read_dictionary: bool,
     /// Until a page turns out not to use it.
     dictionary: Option<(DictionaryPages, Codebook)>,
+    /// Until a page turns out to be one that it cannot read.
+    picker: Option<Picker>,
     /// With the row that it gives next.
     general: Option<(ParquetRecordBatchReader, usize)>,
 }
@@ -39,24 +53,57 @@ pub struct Decoder {
 impl Decoder {
     pub fn new(footer: Arc<Footer>, row_group: &RowGroup, field: usize, chunks: Chunks) -> Result<Self> {
         let reader = dropped_parts::exact_reader(&footer, row_group, field, &chunks)?;
-        let mut source = Source { reader, row_group: row_group.index, field: footer.field(field).clone(), chunks };
-        let is_flat = !footer.field(field).data_type().is_nested();
-        let open = |source: &Source| DictionaryPages::open(source, footer.first_leaf(field));
-        let mut dictionary = None;
-        if is_flat
-            && footer.chunks(row_group, field).iter().all(is_dictionary_encoded)
-            && let Some((pages, values)) = decoding(&footer.file, || source.as_text_or_bytes(open))?
-        {
-            let values = footer.as_meant(field, &values)?;
-            dictionary = Some((pages, decoding(&footer.file, || Codebook::new(values))?));
+        let source = Source { reader, row_group: row_group.index, field: footer.field(field).clone(), chunks };
+        let is_flat = !source.field.data_type().is_nested();
+        Ok(Self {
+            is_dictionary_encoded: is_flat && footer.chunks(row_group, field).iter().all(is_dictionary_encoded),
+            has_read_dictionary: false,
+            dictionary: None,
+            picker: is_flat.then(|| Picker::new(&source)).flatten(),
+            general: None,
+            footer,
+            field,
+            source,
+        })
+    }
+
+    fn read_dictionary(&mut self) -> Result<()> {
+        let (file, open) =
+            (&self.footer.file, |source: &Source| DictionaryPages::open(source, source.field.leaves.start));
+        if let Some((pages, values)) = decoding(file, || self.source.as_text_or_bytes(open))? {
+            let values = self.footer.as_meant(self.field, &values)?;
+            self.dictionary = Some((pages, decoding(file, || Codebook::new(values))?));
         }
-        Ok(Self { footer, field, source, dictionary, general: None })
+        self.has_read_dictionary = true;
+        Ok(())
+    }
+
+    /// Like `block`, but only the `picked` rows get their values. They count from the first of `rows`, and there is at least
+    /// one. `None` if the whole block has to be decoded, or if that is quicker.
+    pub fn partial_block(&mut self, rows: Range<usize>, picked: &[u32]) -> Result<Option<Block>> {
+        let is_plain_text = self.source.field.data_type().is_string() && !self.is_dictionary_encoded;
+        let pays =
+            picked.len() <= rows.len() / if is_plain_text { ROWS_PER_PICKED_TEXT } else { ROWS_PER_PICKED_VALUE };
+        if pays { self.pick(rows, picked) } else { Ok(None) }
+    }
+
+    fn pick(&mut self, rows: Range<usize>, picked: &[u32]) -> Result<Option<Block>> {
+        let (file, picked) = (&self.footer.file, picked.iter().map(|row| *row as usize));
+        let Some(mut picker) = self.picker.take() else { return Ok(None) };
+        let pick = || Ok::<_, ParquetError>(picker.pick(&self.source, picked.clone().map(|row| rows.start + row)));
+        let Some(stored) = decoding(file, pick)? else { return Ok(None) };
+        self.picker = Some(picker);
+        let values = decoding(file, || self.source.as_text_or_bytes(|source| stored.decode(source)))?;
+        Ok(Some(Block::sparse(self.footer.as_meant(self.field, &values)?, rows.len(), picked)))
     }
 
     /// Each run of rows must lie after the one before, and be as long as that unless it is the last. The pages between
     /// two are stepped over without being decompressed.
     pub fn block(&mut self, rows: Range<usize>) -> Result<Block> {
         let footer = Arc::clone(&self.footer);
+        if self.is_dictionary_encoded && !self.has_read_dictionary {
+            self.read_dictionary()?;
+        }
         if let Some((mut pages, codebook)) = self.dictionary.take()
             && let Some(block) = decoding(&footer.file, || Ok::<_, ParquetError>(pages.block(rows.clone(), &codebook)))?
         {
@@ -65,7 +112,7 @@ impl Decoder {
         }
         let values = decoding(&footer.file, || self.values(rows))?;
         let values = footer.as_meant(self.field, &values)?;
-        Ok(Block::new(values))
+        Ok(Block::Plain(values))
     }
 
     fn values(&mut self, rows: Range<usize>) -> Result<ArrayRef, ParquetError> {

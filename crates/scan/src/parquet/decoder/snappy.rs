@@ -5,12 +5,26 @@
 //! crate, which branches, is the oracle of the tests.
 
 use std::hint::select_unpredictable as select;
+use std::mem::MaybeUninit;
 
 const STRIDE: usize = 16;
 /// Where the input does not look like numbers, this much is read before it is given another look.
 const STRETCH: usize = 512;
 /// An element of three bytes makes at most 64.
 const MOST_GROWTH: usize = 22;
+
+/// The memory that a page is decompressed into, which is not zeroed first.
+///
+/// Every function here keeps the bytes before `written` initialized. It advances `written` only over bytes that it has
+/// taken from the input, or from before their element's start: a short copy needs an offset of at least its length, and a
+/// long one goes in such steps. A move of a fixed size may carry other bytes along, but only to places beyond `written`.
+type Output = [MaybeUninit<u8>];
+
+#[allow(unsafe_code)]
+fn as_output(bytes: &[u8; STRIDE]) -> &[MaybeUninit<u8>; STRIDE] {
+    // SAFETY: `MaybeUninit<u8>` has the layout of `u8`, and nothing can be written through a shared reference.
+    unsafe { &*std::ptr::from_ref(bytes).cast() }
+}
 
 /// What an element's first byte says of it, if it is short.
 #[derive(Clone, Copy)]
@@ -41,11 +55,12 @@ const TAGS: [Tag; 256] = {
 };
 
 /// Gives `prefix`, followed by what `input` stands for. `None` if that is malformed.
+#[allow(unsafe_code)]
 pub fn decompress(prefix: &[u8], mut input: &[u8]) -> Option<Vec<u8>> {
     let length = super::varint(&mut input).filter(|length| *length <= input.len() * MOST_GROWTH)?;
-    let mut all = vec![0; prefix.len() + length];
-    let (start, output) = all.split_at_mut(prefix.len());
-    start.copy_from_slice(prefix);
+    let mut all = Vec::with_capacity(prefix.len() + length);
+    all.extend_from_slice(prefix);
+    let output = &mut all.spare_capacity_mut()[..length];
     let (mut read, mut written) = (0, 0);
     loop {
         let start = read;
@@ -54,6 +69,9 @@ pub fn decompress(prefix: &[u8], mut input: &[u8]) -> Option<Vec<u8>> {
             (read, written) = short_elements(&input[..input.len().min(read + STRETCH)], read, output, written);
         }
         if read == input.len() {
+            // SAFETY: The first `written` bytes of `output` are initialized, as `Output` explains, and they follow the
+            // prefix within the vector's capacity.
+            unsafe { all.set_len(prefix.len() + written) };
             return (written == length).then_some(all);
         }
         (read, written) = any_element(input, read, output, written)?;
@@ -62,7 +80,7 @@ pub fn decompress(prefix: &[u8], mut input: &[u8]) -> Option<Vec<u8>> {
 
 /// A number of 64 bits mostly becomes a literal of its low bytes and a copy of the rest. This goes on while such pairs
 /// come, and finds both elements in one load.
-fn numbers(input: &[u8], mut read: usize, output: &mut [u8], mut written: usize) -> (usize, usize) {
+fn numbers(input: &[u8], mut read: usize, output: &mut Output, mut written: usize) -> (usize, usize) {
     while let Some(word) = input[read..].first_chunk().copied().map(u64::from_le_bytes)
         && let first @ (0 | 4 | 8 | 12) = word as u8
         && written + STRIDE <= output.len()
@@ -73,7 +91,7 @@ fn numbers(input: &[u8], mut read: usize, output: &mut [u8], mut written: usize)
         if tag.length > 8 || offset < 8 || offset > middle {
             break;
         }
-        output[written..written + 8].copy_from_slice(&(word >> 8).to_le_bytes());
+        output[written..written + 8].write_copy_of_slice(&(word >> 8).to_le_bytes());
         output.copy_within(middle - offset..middle - offset + 8, middle);
         (read, written) = (read + literal + 2 + copy as usize % 4, middle + usize::from(tag.length));
     }
@@ -81,7 +99,7 @@ fn numbers(input: &[u8], mut read: usize, output: &mut [u8], mut written: usize)
 }
 
 /// Goes on until an element is long, odd or near either end. What it writes beyond one is overwritten by the next.
-fn short_elements(input: &[u8], mut read: usize, output: &mut [u8], mut written: usize) -> (usize, usize) {
+fn short_elements(input: &[u8], mut read: usize, output: &mut Output, mut written: usize) -> (usize, usize) {
     while let Some(&[byte, ref rest @ ..]) = input[read..].first_chunk::<{ STRIDE + 1 }>()
         && written + STRIDE <= output.len()
     {
@@ -91,7 +109,7 @@ fn short_elements(input: &[u8], mut read: usize, output: &mut [u8], mut written:
             break;
         }
         let Some(earlier) = output[written - offset..].first_chunk() else { break };
-        let bytes = *select(byte % 4 == 0, rest, earlier);
+        let bytes = *select(byte % 4 == 0, as_output(rest), earlier);
         output[written..written + STRIDE].copy_from_slice(&bytes);
         written += usize::from(tag.length);
         // Each element waits for this sum, so it does not go through the table.
@@ -101,7 +119,7 @@ fn short_elements(input: &[u8], mut read: usize, output: &mut [u8], mut written:
 }
 
 #[inline(never)]
-fn any_element(input: &[u8], read: usize, output: &mut [u8], written: usize) -> Option<(usize, usize)> {
+fn any_element(input: &[u8], read: usize, output: &mut Output, written: usize) -> Option<(usize, usize)> {
     let (byte, mut rest) = (usize::from(input[read]), &input[read + 1..]);
     let mut number = |bytes| Some(rest.split_off(..bytes)?.iter().rfold(0, |all, byte| all << 8 | usize::from(*byte)));
     let (length, offset) = match byte % 4 {
@@ -113,7 +131,7 @@ fn any_element(input: &[u8], read: usize, output: &mut [u8], written: usize) -> 
     };
     let output = output.get_mut(..written + length)?;
     match offset {
-        None => output[written..].copy_from_slice(rest.split_off(..length)?),
+        None => _ = output[written..].write_copy_of_slice(rest.split_off(..length)?),
         Some(offset) => {
             let (start, mut end) = (written.checked_sub(offset).filter(|_| offset > 0)?, written);
             // A copy that overlaps itself repeats a pattern, which doubles with each step.

@@ -14,6 +14,7 @@ use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
 use parquet::file::serialized_reader::SerializedPageReader;
 
+use super::page::plain_page;
 use super::snappy;
 use crate::parquet::chunks::Chunks;
 
@@ -66,6 +67,14 @@ impl Source {
         ParquetRecordBatchReader::try_new_with_row_groups(&levels, &OneGroup(self, pages), batch_rows, selection)
     }
 
+    /// Decodes so many values of a flat field from the `PLAIN` encoding. Arrow's decoder reads them as a page of rows, and
+    /// so it alone says what the bytes of any type mean.
+    pub fn decode_plain(&self, values: &[u8], count: usize) -> Result<ArrayRef> {
+        let max_level = self.reader.parquet_schema().column(self.field.leaves.start).max_def_level();
+        let page = plain_page(values, count.try_into()?, max_level.try_into()?);
+        self.next_array(&mut self.decoder(&|_| Ok(Box::new(Once(Some(page.clone())))), count, None)?, count)
+    }
+
     /// The field's values in the next batch of a [`Self::decoder`], which must have so many rows.
     pub fn next_array(&self, decoder: &mut ParquetRecordBatchReader, rows: usize) -> Result<ArrayRef> {
         let batch = decoder.next().transpose()?.filter(|batch| batch.num_rows() == rows);
@@ -96,7 +105,7 @@ impl RowGroups for OneGroup<'_> {
 }
 
 /// The only column chunk, or the only page.
-pub struct Once<T>(pub Option<T>);
+struct Once<T>(Option<T>);
 
 impl<T> Iterator for Once<T> {
     type Item = Result<T>;

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use arrow::array::{Array, Int64Array, ListArray, RecordBatch};
-use arrow::buffer::OffsetBuffer;
-use arrow::compute::cast;
+use arrow::array::{Array, Int64Array, ListArray, RecordBatch, StructArray, UInt32Array};
+use arrow::buffer::{NullBuffer, OffsetBuffer};
+use arrow::compute::{cast, is_null, nullif, take};
 use arrow::datatypes::{DataType, Field, TimeUnit};
 use bytes::Bytes;
 use holdfast_tables::file::{PinnedFile, Version};
@@ -60,6 +60,25 @@ fn column(random: &mut ChaCha8Rng) -> ArrayRef {
     }
 }
 
+/// Puts up to two structs around a column. Also gives the column with a NULL wherever one of those is NULL.
+fn within_structs(column: ArrayRef, random: &mut ChaCha8Rng) -> (ArrayRef, ArrayRef) {
+    let (mut stored, mut seen) = (Arc::clone(&column), column);
+    for _ in 0..*[0, 0, 1, 2].choose(random).unwrap() {
+        let field = Field::new("x", stored.data_type().clone(), stored.logical_null_count() > 0 || random.random());
+        let share = *[1., 0.9].choose(random).unwrap();
+        let nulls: NullBuffer = (0..stored.len()).map(|_| random.random_bool(share)).collect();
+        stored = Arc::new(StructArray::new(vec![field].into(), vec![stored], Some(nulls)));
+        seen = nullif(&seen, &is_null(&stored).unwrap()).unwrap();
+    }
+    (stored, seen)
+}
+
+/// At least one of so many rows.
+fn some_rows(rows: usize, random: &mut ChaCha8Rng) -> Vec<u32> {
+    let (share, certain) = (*[0., 0.001, 0.05, 0.5, 1.].choose(random).unwrap(), random.random_range(0..rows as u32));
+    (0..rows as u32).filter(|row| *row == certain || random.random_bool(share)).collect()
+}
+
 fn file(column: &ArrayRef, random: &mut ChaCha8Rng) -> Bytes {
     let page_rows = *[13, 1000, 1 << 20].choose(random).unwrap();
     let properties = WriterProperties::builder()
@@ -81,7 +100,13 @@ async fn decoder(bytes: Bytes) -> Decoder {
     let (url, size) = (stored.path().display().to_string(), bytes.len());
     let file = PinnedFile { url, size: size as u64, version: Version::Commit(0, Default::default()), grant: None };
     let footer = Footers::new(Storage::new(Duration::ZERO), 1 << 20).get(&file).await.unwrap();
-    Decoder::new(Arc::clone(&footer), &footer.row_groups[0], 0, Chunks::cut(bytes, &[(0, size)]).unwrap()).unwrap()
+    Decoder::new(
+        Arc::clone(&footer),
+        &footer.row_groups[0],
+        footer.field_count() - 1,
+        Chunks::cut(bytes, &[(0, size)]).unwrap(),
+    )
+    .unwrap()
 }
 
 #[tokio::test]
@@ -89,14 +114,18 @@ async fn any_blocks_of_any_column_come_back() {
     let mut by_dictionary = 0;
     for seed in 0..400 {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let column = column(&mut random);
-        let mut decoder = decoder(file(&column, &mut random)).await;
+        let (stored, column) = within_structs(column(&mut random), &mut random);
+        let mut decoder = decoder(file(&stored, &mut random)).await;
+        if decoder.is_dictionary_encoded {
+            decoder.read_dictionary().unwrap();
+        }
         let had_dictionary = decoder.dictionary.is_some();
         let plain = |array: &ArrayRef| cast(array, &canonical(column.data_type())).unwrap();
         let (block_rows, wanted) = (random.random_range(1..=column.len().div_ceil(3)), random.random_range(0.3..1.3));
         for start in (0..column.len()).step_by(block_rows).filter(|_| random.random::<f64>() < wanted) {
             let rows = block_rows.min(column.len() - start);
-            let values = decoder.block(start..start + rows).unwrap().take(&Rows::Run(0..rows)).unwrap();
+            let values =
+                decoder.block(start..start + rows).unwrap().packed_if_narrow().take_owned(&Rows::Run(0..rows)).unwrap();
             assert_eq!(&plain(&values), &plain(&column.slice(start, rows)), "seed {seed}, from row {start}");
         }
         // This writer's footers say whether all pages use the dictionary.
@@ -106,7 +135,78 @@ async fn any_blocks_of_any_column_come_back() {
     assert!(by_dictionary > 150, "{by_dictionary}");
 }
 
-/// The footers of other writers do not.
+#[tokio::test]
+async fn any_picked_rows_come_back_between_whole_blocks() {
+    let mut picks = 0;
+    for seed in 0..300 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let (stored, column) = within_structs(column(&mut random), &mut random);
+        let mut decoder = decoder(file(&stored, &mut random)).await;
+        let plain = |array: &ArrayRef| cast(array, &canonical(column.data_type())).unwrap();
+        let block_rows = column.len().div_ceil(random.random_range(1..8));
+        for start in (0..column.len()).step_by(block_rows) {
+            let rows = start..column.len().min(start + block_rows);
+            let picked = some_rows(rows.len(), &mut random);
+            let partial = random.random_bool(0.7).then(|| decoder.pick(rows.clone(), &picked).unwrap()).flatten();
+            picks += usize::from(partial.is_some());
+            // A block whose filters fail is asked for again, whole.
+            let whole = (partial.is_none() || random.random_bool(0.2)).then(|| decoder.block(rows.clone()).unwrap());
+            let expected = take(&column.slice(start, rows.len()), &UInt32Array::from(picked.clone()), None).unwrap();
+            for block in partial.into_iter().chain(whole) {
+                assert_eq!(&plain(&block.take(&Rows::Picked(&picked)).unwrap()), &plain(&expected), "seed {seed}");
+            }
+        }
+    }
+    assert!(picks > 300, "{picks}");
+}
+
+/// Damage that leaves a valid page cannot be noticed without a checksum. But our decoders must make of it what Arrow's does.
+#[tokio::test]
+async fn a_damaged_page_gives_an_error_or_the_values_that_arrow_reads() {
+    let (mut errors, mut agreements) = (0, 0);
+    for seed in 0..150 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let column = column(&mut random);
+        let (stored, column) = within_structs(column.slice(0, column.len().min(300)), &mut random);
+        let (bytes, rows) = (file(&stored, &mut random), 0..column.len());
+        let Decoder { footer, field, .. } = decoder(bytes.clone()).await;
+        let pages = holdfast_tables::footer::byte_range(&footer.chunks(&footer.row_groups[0], field)[0]);
+        for _ in 0..30 {
+            let mut damaged = bytes.to_vec();
+            damaged[random.random_range(pages.clone()) as usize] = random.random();
+            // A fetch refuses pages whose counts of values do not add up.
+            let count = crate::parquet::checksum::count_values(&damaged[pages.start as usize..pages.end as usize]);
+            if count.is_ok_and(|count| count.is_some_and(|count| count != rows.len() as i64)) {
+                continue;
+            }
+            let chunks = Chunks::cut(damaged.into(), &[(0, bytes.len())]).unwrap();
+            let open = || Decoder::new(Arc::clone(&footer), &footer.row_groups[0], field, chunks.clone()).unwrap();
+            let picked = some_rows(rows.len(), &mut random);
+            let values = |block: Block| {
+                let values = block.take(&Rows::Picked(&picked)).unwrap();
+                let is_text = values.data_type().is_string();
+                cast(&values, &if is_text { DataType::BinaryView } else { canonical(values.data_type()) }).unwrap()
+            };
+            let by_arrow = decoding("", || open().values(rows.clone())).map(|all| values(Block::Plain(all)));
+            for ours in open().pick(rows.clone(), &picked).transpose().into_iter().chain([open().block(rows.clone())]) {
+                match (ours.map(values), &by_arrow) {
+                    (Ok(ours), Ok(by_arrow)) => {
+                        assert_eq!(&ours, by_arrow, "seed {seed}");
+                        agreements += 1;
+                    }
+                    (Ok(ours), Err(_)) => assert_eq!(ours.len(), picked.len()),
+                    (Err(error), _) => {
+                        assert_eq!(error.code, holdfast_protocol::ErrorCode::CorruptFile, "seed {seed}");
+                        errors += 1;
+                    }
+                }
+            }
+        }
+    }
+    assert!(errors > 500 && agreements > 500, "{errors} errors, {agreements} agreements");
+}
+
+/// The footers of some writers do not say whether all pages use the dictionary.
 #[tokio::test]
 async fn a_dictionary_that_is_given_up_in_mid_chunk_is_left_there() {
     let column: ArrayRef = Arc::new(Int64Array::from_iter_values(0..5000));
@@ -115,8 +215,7 @@ async fn a_dictionary_that_is_given_up_in_mid_chunk_is_left_there() {
     let mut writer = ArrowWriter::try_new(Vec::new(), rows.schema(), Some(properties.build())).unwrap();
     writer.write(&rows).unwrap();
     let mut decoder = decoder(writer.into_inner().unwrap().into()).await;
-    let (pages, values) = DictionaryPages::open(&decoder.source, 0).unwrap().unwrap();
-    decoder.dictionary = Some((pages, Codebook::new(values).unwrap()));
+    decoder.read_dictionary().unwrap();
     for start in (0..4900).step_by(700) {
         let values = decoder.block(start..start + 700).unwrap().take(&Rows::Run(0..700)).unwrap();
         assert_eq!((&values, decoder.dictionary.is_some()), (&column.slice(start, 700), start < 1400));

@@ -1,0 +1,117 @@
+//! Evaluates one predicate on the rows of a block that are left.
+//!
+//! A predicate on one column with few values, such as a date or a status, is evaluated once for each of those values, and
+//! rows are then tested by their codes alone.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, NullArray, RecordBatch, RecordBatchOptions};
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use datafusion::error::Result;
+use datafusion::logical_expr::Operator::{Gt, GtEq, Lt, LtEq};
+use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_expr::expressions::{BinaryExpr, Column, Literal};
+use datafusion::physical_expr::utils::collect_columns;
+use holdfast_tables::error::external;
+
+use super::selection::{Remaining, Selection};
+use crate::parquet::block::{Block, Rows};
+use crate::parquet::row_group::RowGroupReader;
+
+/// Small enough that the values which a filter works on stay in the processor's cache.
+const WINDOW_ROWS: usize = 8192;
+
+/// A domain is worth evaluating if it has at most one value for this many rows.
+pub const ROWS_PER_VALUE: usize = 4;
+
+pub struct Predicate {
+    pub expr: Arc<dyn PhysicalExpr>,
+    columns: Vec<usize>,
+    /// The scan's, with the columns that the filter does not use turned into NULLs, which cost nothing to make.
+    schema: SchemaRef,
+}
+
+impl Predicate {
+    pub fn new(expr: &Arc<dyn PhysicalExpr>, read: &Schema) -> Self {
+        let mut columns: Vec<usize> = collect_columns(expr).iter().map(|column| column.index()).collect();
+        columns.sort_unstable();
+        columns.dedup();
+        let field = |(position, field): (usize, &Arc<Field>)| {
+            Field::new(
+                field.name(),
+                if columns.contains(&position) { field.data_type().clone() } else { DataType::Null },
+                true,
+            )
+        };
+        let schema = Arc::new(Schema::new(read.fields().iter().enumerate().map(field).collect::<Vec<_>>()));
+        Self { expr: expr.clone(), columns, schema }
+    }
+
+    pub fn columns(&self) -> &[usize] {
+        &self.columns
+    }
+
+    /// `values` has an array for each of the filter's columns.
+    fn passes(&self, values: Vec<ArrayRef>, rows: usize) -> Result<BooleanBuffer> {
+        let mut arrays = vec![Arc::new(NullArray::new(rows)) as ArrayRef; self.schema.fields().len()];
+        self.columns.iter().zip(values).for_each(|(column, values)| arrays[*column] = values);
+        let options = RecordBatchOptions::new().with_row_count(Some(rows));
+        let batch = RecordBatch::try_new_with_options(self.schema.clone(), arrays, &options)?;
+        let verdicts = cast(&self.expr.evaluate(&batch)?.into_array(rows)?, &DataType::Boolean)?;
+        let (passed, known) = verdicts.as_boolean().clone().into_parts();
+        Ok(known.map_or_else(|| passed.clone(), |known| &passed & known.inner()))
+    }
+
+    /// Applies the predicate by way of its column's domain, if that is small for so many `rows`. False if it does not.
+    pub fn apply_to_codes(&self, reader: &mut RowGroupReader, remaining: &mut Remaining, rows: usize) -> Result<bool> {
+        if remaining.len() == 0 {
+            return Ok(true);
+        }
+        let [column] = self.columns[..] else { return Ok(false) };
+        let block = reader.block(column, &remaining.needed_rows()).map_err(external)?;
+        if self.passes_all(reader, column, &block) {
+            return Ok(true);
+        }
+        let Some(domain) = block.domain(rows / ROWS_PER_VALUE) else { return Ok(false) };
+        // A value that makes the filter fail may be in no row, or only in rows that another filter drops first.
+        let values = domain.len();
+        let wanted =
+            reader.conform(column, || Ok(domain)).ok().and_then(|domain| self.passes(vec![domain], values).ok());
+        Ok(wanted.map(|wanted| remaining.keep_wanted(&block, &wanted)).is_some())
+    }
+
+    /// A bound that the least and the greatest value meet is met by all.
+    fn passes_all(&self, reader: &RowGroupReader, column: usize, block: &Block) -> bool {
+        let is_bound = self.expr.downcast_ref::<BinaryExpr>().is_some_and(|it| {
+            matches!(it.op(), Lt | LtEq | Gt | GtEq) && it.left().is::<Column>() && it.right().is::<Literal>()
+        });
+        let extremes = is_bound.then(|| block.extremes()).flatten();
+        let extremes = extremes.and_then(|extremes| reader.conform(column, || Ok(extremes)).ok());
+        extremes.and_then(|it| self.passes(vec![it], 2).ok()).is_some_and(|passed| passed.count_set_bits() == 2)
+    }
+
+    /// Drops the rows that do not pass. If it fails, it has dropped none.
+    pub fn apply_to_rows(&self, reader: &mut RowGroupReader, selection: &mut Selection) -> Result<()> {
+        let mut kept = Vec::with_capacity(selection.len());
+        for start in (0..selection.len()).step_by(WINDOW_ROWS) {
+            holdfast_interrupt::check();
+            let rows = selection.window(start, WINDOW_ROWS);
+            let values = |column: &usize| {
+                let block = reader.block(*column, &selection.rows())?;
+                reader.conform(*column, || block.take(&rows))
+            };
+            let values = self.columns.iter().map(values).collect::<Result<_, _>>().map_err(external)?;
+            let passed = self.passes(values, rows.len())?;
+            match rows {
+                Rows::Run(run) => kept.extend(passed.set_indices_u32().map(|row| row + run.start as u32)),
+                Rows::Picked(rows) => kept.extend(passed.set_indices().map(|row| rows[row])),
+            }
+        }
+        if kept.len() < selection.len() {
+            *selection = Selection::Only(kept);
+        }
+        Ok(())
+    }
+}
