@@ -100,6 +100,11 @@ def test_a_wide_column_is_fetched_only_where_a_row_passes(table, share, bytes_re
     assert bytes_read(f"SELECT id, note FROM {table} WHERE customer = {a_customer(lake)}") < share
 
 
+def test_and_so_for_a_narrow_range_of_a_column_in_no_order(bytes_read, lake):
+    first = a_customer(lake)
+    assert bytes_read(f"SELECT id, note FROM indexed WHERE customer BETWEEN {first} AND {first + 9}") < 0.15
+
+
 @pytest.mark.parametrize("order", ["weight DESC", "weight", "customer DESC, id"])
 def test_and_only_for_the_rows_within_a_limit(order, bytes_read):
     assert bytes_read(f"SELECT id, note FROM indexed ORDER BY {order} LIMIT 3") < 0.4

@@ -42,19 +42,36 @@ impl Filter {
     /// Applies the filter and measures it. Decoding does not count, since most of that is needed in any order.
     fn apply(&self, reader: &mut RowGroupReader, remaining: &mut Remaining) -> Result<()> {
         reader.decode(self.predicate.columns(), &remaining.needed_rows()).map_err(external)?;
-        let (rows, start) = (remaining.len(), Instant::now());
-        if !self.predicate.apply_to_codes(reader, remaining, rows)? {
-            self.predicate.apply_to_rows(reader, remaining.selection())?;
+        if !self.apply_to_codes(reader, remaining)? {
+            self.apply_to_rows(reader, remaining.selection())?;
         }
-        Cost::observe(&mut self.cost.lock(), rows, remaining.len(), start.elapsed());
         Ok(())
     }
 
-    /// Its place among the filters around it. One whose cost is not known goes last.
-    fn rank(&self, reader: &mut RowGroupReader, remaining: &mut Remaining) -> Result<f64> {
+    fn apply_to_codes(&self, reader: &mut RowGroupReader, remaining: &mut Remaining) -> Result<bool> {
+        let (rows, start) = (remaining.len(), Instant::now());
+        let is_applied = self.predicate.apply_to_codes(reader, remaining, rows)?;
+        if is_applied {
+            Cost::observe(&mut self.cost.lock(), rows, remaining.len(), start.elapsed());
+        }
+        Ok(is_applied)
+    }
+
+    fn apply_to_rows(&self, reader: &mut RowGroupReader, selection: &mut Selection) -> Result<()> {
+        let (rows, start) = (selection.len(), Instant::now());
+        self.predicate.apply_to_rows(reader, selection)?;
+        Cost::observe(&mut self.cost.lock(), rows, selection.len(), start.elapsed());
+        Ok(())
+    }
+
+    /// Its place among the filters around it, which may take a trial. One whose cost stays unknown goes last.
+    fn rank(&self, reader: &mut RowGroupReader, remaining: &Remaining) -> Result<f64> {
         if self.cost.lock().is_none() && remaining.len() >= 4 * SAMPLE_ROWS {
             reader.decode(self.predicate.columns(), &remaining.needed_rows()).map_err(external)?;
-            self.apply(reader, &mut Remaining::Rows(remaining.selection().sample(SAMPLE_ROWS)))?;
+            let mut trial = remaining.clone();
+            if !self.apply_to_codes(reader, &mut trial)? {
+                self.apply_to_rows(reader, &mut trial.selection().sample(SAMPLE_ROWS))?;
+            }
         }
         Ok(self.cost.lock().map_or(f64::INFINITY, Cost::rank))
     }

@@ -9,6 +9,7 @@ use crate::parquet::block::{Block, Rows, to_bits};
 const SPARSE_FLAGS: usize = 16;
 
 /// Rows of a block.
+#[derive(Clone)]
 pub enum Selection {
     All(usize),
     Only(Vec<u32>),
@@ -70,6 +71,7 @@ impl Selection {
 }
 
 /// The rows that are left while a block is being filtered.
+#[derive(Clone)]
 pub enum Remaining {
     /// A 0 or a 1 for each row, and how many are 1. Codes are tested for many rows at once in this form.
     Flags(Vec<u8>, usize),

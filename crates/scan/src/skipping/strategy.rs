@@ -1,5 +1,6 @@
 //! Decides for each row group whether a look at part of it is likely to save more than the round trip that it costs.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -7,6 +8,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use arrow::array::UInt64Array;
 use arrow::compute::concat;
 use arrow::datatypes::SchemaRef;
+use datafusion::logical_expr::Operator::{Gt, GtEq, Lt, LtEq};
+use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_expr::expressions::{BinaryExpr, Column, Literal};
 use datafusion::physical_expr::utils::collect_columns;
 use holdfast_plan::scan::ScanSpec;
 use holdfast_tables::prune::{Bounds, Pruner};
@@ -50,6 +54,8 @@ pub struct Strategist {
     /// A guess at the share of rows that pass the runtime filters.
     known_share: f64,
     has_unknown_predicate: bool,
+    /// The ranges that comparisons with constants allow, each with its column.
+    ranges: Vec<(usize, RangeInclusive<f64>)>,
     /// What the scan has seen so far, which counts for more than any guess.
     rows_seen: AtomicU64,
     rows_passed: AtomicU64,
@@ -71,6 +77,7 @@ impl Strategist {
             known_share: exec.known_share.unwrap_or(1.),
             has_unknown_predicate: exec.known_share.is_none()
                 || own.iter().any(|filter| Pruner::new(read, [filter]).is_empty()),
+            ranges: exec.filters.iter().filter_map(allowed_range).collect(),
             rows_seen: AtomicU64::new(0),
             rows_passed: AtomicU64::new(0),
         }
@@ -92,7 +99,9 @@ impl Strategist {
         let stored: Vec<_> = stored.map(|(column, field)| (column, field, file.bounds(column).of(position))).collect();
         let share = self.observed_share().unwrap_or_else(|| {
             let is_hopeful = self.has_unknown_predicate && missing - early >= WIDE * early;
-            let shares = stored.iter().map(|(column, _, bounds)| self.share_by_equality(*column, bounds));
+            let shares = stored.iter().map(|(column, _, bounds)| {
+                self.share_by_equality(*column, bounds).min(self.share_by_range(*column, bounds))
+            });
             if is_hopeful { 0. } else { self.known_share * shares.product::<f64>() }
         });
         let passing = share * row_group.rows as f64;
@@ -136,8 +145,22 @@ impl Strategist {
 
     /// Of the row group's rows, judging only by the values that the column must have.
     fn share_by_equality(&self, column: usize, bounds: &Bounds) -> f64 {
-        let distinct = self.spec.estimates[column].distinct * self.span_share(column, bounds).unwrap_or(1.);
-        self.pruner.required_values(column).map(|values| values.len() as f64 / distinct.max(1.)).fold(1., f64::min)
+        let distinct = self.distinct_in(column, bounds);
+        self.pruner.required_values(column).map(|values| values.len() as f64 / distinct).fold(1., f64::min)
+    }
+
+    /// Likewise by the range that the column must be in, if its values are spread evenly between their bounds.
+    fn share_by_range(&self, column: usize, bounds: &Bounds) -> f64 {
+        let Some((least, greatest)) = bounds.ends(0).filter(|(least, greatest)| least < greatest) else { return 1. };
+        let ranges = self.ranges.iter().filter(|(other, _)| *other == column);
+        let (low, high) =
+            ranges.fold((least, greatest), |(low, high), (_, it)| (low.max(*it.start()), high.min(*it.end())));
+        // A range without width may still have a value, and all the rows of that value.
+        (high - low).max(0.) / (greatest - least) + 1. / self.distinct_in(column, bounds)
+    }
+
+    fn distinct_in(&self, column: usize, bounds: &Bounds) -> f64 {
+        (self.spec.estimates[column].distinct * self.span_share(column, bounds).unwrap_or(1.)).max(1.)
     }
 
     fn span_share(&self, column: usize, bounds: &Bounds) -> Option<f64> {
@@ -150,5 +173,17 @@ impl Strategist {
         let Ok(ends) = concat(&[&bounds.min, &bounds.max]) else { return true };
         let ends = Bounds { min: ends.clone(), max: ends, nulls: UInt64Array::from_value(0, 2) };
         self.pruner.keep_by_column(&UInt64Array::from_value(1, 2), column, &ends) == [true, true]
+    }
+}
+
+/// The column of a filter such as `x > 3`, and the numbers that it allows.
+fn allowed_range(filter: &Arc<dyn PhysicalExpr>) -> Option<(usize, RangeInclusive<f64>)> {
+    let comparison = filter.downcast_ref::<BinaryExpr>()?;
+    let (column, limit) = (comparison.left().downcast_ref::<Column>()?, comparison.right().downcast_ref::<Literal>()?);
+    let (limit, _) = Bounds::constant(limit.value(), UInt64Array::from_value(1, 1)).ends(0)?;
+    match comparison.op() {
+        Gt | GtEq => Some((column.index(), limit..=f64::INFINITY)),
+        Lt | LtEq => Some((column.index(), f64::NEG_INFINITY..=limit)),
+        _ => None,
     }
 }
