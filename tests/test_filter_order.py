@@ -1,4 +1,4 @@
-"""A scan orders its conditions by cost and decodes only the rows that are left. Neither changes an answer or an error."""
+"""Ordering conditions by cost, and decoding only the rows that are left, changes no answer and no error."""
 
 import random
 from pathlib import Path
