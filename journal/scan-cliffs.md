@@ -51,6 +51,7 @@ A narrow range now also makes a scan fetch its other columns late. That took a t
 ## What gained nothing that could be measured
 Snappy's output is no longer zeroed, and wide integers that no cache will keep are not packed. In profiles of TPC-H q6 and q12,
 packing lost about 110 of 5,000 samples and `memset` 20, but `memmove` gained 100. Five queries of TPC-H together took 0.97 of the
-CPU before, within the noise: q17 and q19 took 0.85, and q6 and q12 1.15. That was before filters were tried on their dictionaries.
+CPU before, within the noise: q17 and q19 took 0.85, and q6 and q12 1.15. Seven more runs gave 1.04 for q6 and 0.99 for q12.
+All figures here are from before a filter's first trial used its dictionary.
 
 Arrow's decoder already checks UTF-8 in bulk, breaking only at values of 128 bytes or more, so that was left alone.

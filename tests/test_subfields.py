@@ -96,6 +96,7 @@ def share_read(lake, clients):
         "SELECT client.os, count(*), sum(client.paid), max(client.since) FROM visits GROUP BY 1",
         "SELECT id, client.place.city, client.place.zip, client.place.tags FROM visits WHERE client.os = 3",
         "SELECT count(*) FROM visits WHERE client.place.zip IS NULL",
+        "SELECT count(*), count(client.place.zip), min(client.os), max(client.serial) FROM visits",
         "SELECT count(*), count(client.place.city) FROM visits WHERE client.place IS NOT NULL",
         "SELECT client.os, client.place.zip, count(*) FROM visits GROUP BY ROLLUP (client.os, client.place.zip)",
         "SELECT a.client.os, b.client.place.city, count(*)"
