@@ -1,9 +1,11 @@
 //! Scalar functions of our own: a plain `fn` over a batch, which knows the SQL types of its call.
 
 mod compiled;
+mod distinct;
 mod input;
 mod invocation;
 mod output;
+mod per_value;
 mod size;
 
 use std::any::Any;
@@ -21,11 +23,13 @@ use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
+pub use distinct::Distinct;
 use holdfast_protocol::{ErrorCode, QueryError};
 pub use input::{Column, Input};
 pub use invocation::Invocation;
 use itertools::Itertools;
 pub use output::{Output, check_size, map_array};
+use per_value::PerValue;
 use serde::{Deserialize, Serialize};
 pub use size::{bytes_of_rows, total_bytes};
 
@@ -154,7 +158,8 @@ impl Kernel {
 
     pub(crate) fn bind(self, binding: Binding) -> Arc<ScalarUDF> {
         let data_type = binding.returns.to_arrow();
-        Arc::new(ScalarUDF::from(BoundKernel { kernel: self, binding, data_type, prepared: OnceLock::new() }))
+        let (prepared, per_value) = Default::default();
+        Arc::new(ScalarUDF::from(BoundKernel { kernel: self, binding, data_type, prepared, per_value }))
     }
 }
 
@@ -173,6 +178,7 @@ pub struct BoundKernel {
     binding: Binding,
     data_type: DataType,
     prepared: OnceLock<Box<dyn Any + Send + Sync>>,
+    per_value: PerValue,
 }
 
 impl BoundKernel {
@@ -279,7 +285,8 @@ impl ScalarUDFImpl for BoundKernel {
         }
         let is_constant = !self.is_volatile() && call.args.iter().all(is_scalar);
         let rows = if is_constant { 1 } else { call.number_rows };
-        let result = (self.kernel.run)(&Invocation::new(call.args, rows, &self.binding, &self.prepared)?);
+        let run = |args, rows| (self.kernel.run)(&Invocation::new(args, rows, &self.binding, &self.prepared)?);
+        let result = if self.is_volatile() { run(call.args, rows) } else { self.per_value.run(call.args, rows, run) };
         let result = result.map_err(|failure| self.binding.explain(failure))?;
         if result.len() != rows || *result.data_type() != self.data_type {
             return internal_err!(
