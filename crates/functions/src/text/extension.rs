@@ -8,7 +8,7 @@ use sha2::{Digest, Sha224, Sha384};
 
 use super::encoding::Base;
 use super::slice::{after, first};
-use super::{char_count, compose, hash, require, search, size, transform};
+use super::{case, char_count, compose, hash, require, search, size};
 use crate::cast::cast;
 use crate::error::{invalid_value, quoted};
 use crate::failure::rules::never;
@@ -111,8 +111,8 @@ const OTHERS: [Definition; 14] = [
     ("initcap", "With a capital at the start of each word, and nowhere else.", "varchar(x) -> varchar(x)", |call| {
         call.write1(|out, text: &str| {
             for word in text.split_inclusive(|symbol: char| !symbol.is_alphanumeric()) {
-                transform::upper(out, first(word, 1));
-                transform::lower(out, after(word, 1));
+                case::upper(out, first(word, 1));
+                case::lower(out, after(word, 1));
             }
         })
     }),

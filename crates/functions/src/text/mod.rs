@@ -3,6 +3,7 @@
 //! A string is counted in code points. A `char` is stored with its padding.
 
 mod binary;
+mod case;
 mod color;
 mod compose;
 mod encoding;

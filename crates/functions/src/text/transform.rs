@@ -8,6 +8,7 @@ use datafusion::common::Result;
 use icu_normalizer::{ComposingNormalizerBorrowed, DecomposingNormalizerBorrowed};
 use rust_stemmers::{Algorithm, Stemmer};
 
+use super::case::{lower, upper};
 use super::require;
 use crate::error::{invalid_value, not_supported, quoted};
 use crate::failure::rules::never;
@@ -42,31 +43,6 @@ pub fn register(registry: &mut Registry) {
     (registry.scalar("word_stem", "The stem of a word, in English or the language with a given code."))
         .kernel("varchar(x) -> varchar(x)", |call| call.map1(|word| stem(word, "en")))
         .kernel("varchar(x), varchar(2) -> varchar(x)", |call| call.map2(stem));
-}
-
-/// One character always stays one, so that the length in the type holds.
-pub fn lower(out: &mut String, text: &str) {
-    if text.is_ascii() {
-        let start = out.len();
-        out.push_str(text);
-        return out[start..].make_ascii_lowercase();
-    }
-    out.extend(text.chars().filter_map(|symbol| symbol.to_lowercase().next()));
-}
-
-pub fn upper(out: &mut String, text: &str) {
-    if text.is_ascii() {
-        let start = out.len();
-        out.push_str(text);
-        return out[start..].make_ascii_uppercase();
-    }
-    out.extend(text.chars().filter_map(|symbol| match u32::from(symbol) {
-        _ if symbol.to_uppercase().len() == 1 => symbol.to_uppercase().next(),
-        // Greek letters with an iota beneath have capitals of one character too.
-        code @ (0x1f80..=0x1f87 | 0x1f90..=0x1f97 | 0x1fa0..=0x1fa7) => char::from_u32(code + 8),
-        code @ (0x1fb3 | 0x1fc3 | 0x1ff3) => char::from_u32(code + 9),
-        _ => Some(symbol),
-    }));
 }
 
 pub fn character(code: i64) -> Result<char> {
