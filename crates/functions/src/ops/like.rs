@@ -1,16 +1,19 @@
 //! `LIKE`. SQL's has no escape character unless it names one, while Arrow's always has the backslash.
 //!
 //! Arrow's matches a whole batch without a pause, so it gets only the patterns that take a fixed time for each byte.
+//! Those that only look for parts of a text go to [`Parts`], which is quicker.
 
 use std::borrow::Cow;
+use std::sync::Arc;
 
-use arrow::array::ArrayRef;
+use arrow::array::{ArrayRef, AsArray};
 use datafusion::common::Result;
 use datafusion::logical_expr::{Expr, Like};
 use itertools::Itertools;
 use regex_syntax::hir::{ClassUnicode, ClassUnicodeRange};
 
 use super::constant::fold;
+use super::like_search::Parts;
 use super::logic::boolean;
 use crate::cast::cast;
 use crate::error::{invalid_query, invalid_value};
@@ -19,8 +22,7 @@ use crate::{Context, Invocation, Kernel, Registry, Type, Typed};
 
 const PATTERN: Kernel = Kernel::new("$like_pattern", with_backslashes)
     .fails(|call| if call.binding.args.len() == 1 { Failures::NEVER } else { Failures::CAUGHT });
-const LIKE: Kernel =
-    Kernel::new("$like", |call| call.map2(|text, pattern| Ok(matches(text, pattern, |a, b| a == b)))).fails(never);
+const LIKE: Kernel = Kernel::new("$like", match_case).fails(never);
 const ILIKE: Kernel =
     Kernel::new("$ilike", |call| call.map2(|text, pattern| Ok(matches(text, pattern, fold_alike)))).fails(never);
 
@@ -45,10 +47,25 @@ pub fn like(
     };
     let (value, parts) = (text(value)?, std::iter::once(pattern).chain(escape).map(text).try_collect()?);
     let pattern = fold(PATTERN.call(parts, Type::VARCHAR, context));
-    if !pattern.expr.as_literal().is_some_and(|pattern| pattern.try_as_str().flatten().is_none_or(is_plain)) {
+    let suits_arrow = |pattern: &str| is_plain(pattern) && (ignore_case || Parts::of(pattern).is_none());
+    if !pattern.expr.as_literal().is_some_and(|pattern| pattern.try_as_str().flatten().is_none_or(suits_arrow)) {
         return Ok(if ignore_case { ILIKE } else { LIKE }.call(vec![value, pattern], Type::Boolean, context));
     }
     Ok(boolean(Expr::Like(Like::new(false, Box::new(value.expr), Box::new(pattern.expr), None, ignore_case))))
+}
+
+/// Whether the expression is a `LIKE` or an `ILIKE` that one of our kernels matches.
+pub fn is_like_call(expr: &Expr) -> bool {
+    matches!(expr, Expr::ScalarFunction(call) if [LIKE.name, ILIKE.name].contains(&call.name()))
+}
+
+fn match_case(call: &Invocation) -> Result<ArrayRef> {
+    if let Some(pattern) = call.constant::<&str>(1)?.filter(|pattern| is_plain(pattern))
+        && let Some(parts) = &*call.prepared(pattern, || Ok(Parts::of(pattern)))?
+    {
+        return Ok(Arc::new(parts.are_in_each(call.array(0)?.as_string_view())));
+    }
+    call.map2(|text, pattern| Ok(matches(text, pattern, |a, b| a == b)))
 }
 
 fn is_plain(pattern: &str) -> bool {

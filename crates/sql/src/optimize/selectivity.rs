@@ -56,6 +56,7 @@ impl Estimate {
                 self.keep(&list.expr, schema, negated_if(list.negated, share))
             }
             Expr::Like(like) | Expr::SimilarTo(like) => negated_if(like.negated, PATTERN_SHARE),
+            _ if holdfast_functions::ops::is_like_call(conjunct) => PATTERN_SHARE,
             Expr::Not(inner) => (1. - self.share(inner, schema)).max(PATTERN_SHARE),
             // An outer join adds NULLs that the statistics know nothing of.
             Expr::IsNull(inner) => self.values(inner, schema).null_share.max(PATTERN_SHARE),
