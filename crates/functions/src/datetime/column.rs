@@ -1,25 +1,26 @@
 //! Arrays of every date and time type, read and built as moments.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Int16Array, StringViewArray, StringViewBuilder, StructArray};
+use arrow::array::{Array, ArrayRef, AsArray, Int16Array, StringViewArray, StructArray};
 use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::{DataFusionError, Result, internal_err};
+use foldhash::HashMap;
 
 use super::calendar::{DAY, MINUTE};
 use super::moment::{Moment, NANOS_PER_MILLI};
 use crate::error::{invalid_value, not_supported};
-use crate::kernel::{Input, Output};
+use crate::kernel::{Distinct, Input, Output};
 use crate::types::time_unit;
 use crate::{Type, Zone};
 
 pub enum Moments<'a> {
     Dates(ScalarBuffer<i32>),
     Ticks(ScalarBuffer<i64>, TimeUnit, Zone),
-    /// With the zone last read, which the next row most likely has too.
-    Zoned(ScalarBuffer<i64>, TimeUnit, &'a StringViewArray, Cell<Zone>),
+    /// Instants, and the name of the zone of each.
+    Zoned(ScalarBuffer<i64>, TimeUnit, &'a StringViewArray, RefCell<KnownZones>),
     /// Local times, and their offsets in minutes.
     Offset(ScalarBuffer<i64>, ScalarBuffer<i16>),
 }
@@ -60,7 +61,7 @@ impl<'a> Input<'a> for Moment {
                 Moments::Ticks(ticks(array)?, time_unit(precision), zone)
             }
             Type::TimestampTz { precision, zone: None } => {
-                Moments::Zoned(ticks(part(0))?, time_unit(precision), part(1).as_string_view(), Cell::default())
+                Moments::Zoned(ticks(part(0))?, time_unit(precision), part(1).as_string_view(), RefCell::default())
             }
             _ => return internal_err!("a kernel reads {ty} as a date or time"),
         })
@@ -71,7 +72,9 @@ impl<'a> Input<'a> for Moment {
         match values {
             Moments::Dates(days) => Self::utc(i64::from(days[row]) * DAY),
             Moments::Ticks(ticks, unit, zone) => from_ticks(ticks[row], *unit, *zone),
-            Moments::Zoned(ticks, unit, names, last) => from_ticks(ticks[row], *unit, zone_of(names.value(row), last)),
+            Moments::Zoned(ticks, unit, names, known) => {
+                from_ticks(ticks[row], *unit, known.borrow_mut().of_row(names, row))
+            }
             Moments::Offset(times, offsets) => {
                 let zone = Zone::from_offset(offsets[row].into()).unwrap_or_default();
                 from_ticks(times[row] - i64::from(offsets[row]) * MINUTE * NANOS_PER_MILLI, TimeUnit::Nanosecond, zone)
@@ -80,11 +83,30 @@ impl<'a> Input<'a> for Moment {
     }
 }
 
-fn zone_of(name: &str, last: &Cell<Zone>) -> Zone {
-    if last.get().name() != name {
-        last.set(Zone::parse(name).expect("a zone is stored under its own name, and the database drops none"));
+/// The zones that have been read from one array of names.
+#[derive(Default)]
+pub struct KnownZones {
+    by_view: HashMap<u128, Zone>,
+    last: Zone,
+}
+
+impl KnownZones {
+    fn of_row(&mut self, names: &StringViewArray, row: usize) -> Zone {
+        // Once a shuffle has copied the names, each row has a view of its own, and remembering more would gain nothing.
+        const MOST_VIEWS: usize = 448;
+        let view = names.views()[row];
+        if let Some(zone) = self.by_view.get(&view) {
+            return *zone;
+        }
+        if self.last.name() != names.value(row) {
+            self.last = Zone::parse(names.value(row))
+                .expect("a zone is stored under its own name, and the database drops none");
+        }
+        if self.by_view.len() < MOST_VIEWS {
+            self.by_view.insert(view, self.last);
+        }
+        self.last
     }
-    last.get()
 }
 
 pub struct MomentBuilder {
@@ -143,9 +165,10 @@ impl Output for Moment {
                 (i64::finish(ticks, &Type::Time(precision))?, Arc::new(Int16Array::from_iter_values(offsets)))
             }
             Type::TimestampTz { precision, zone: None } => {
-                let mut names = StringViewBuilder::with_capacity(zones.len()).with_deduplicate_strings();
-                zones.iter().for_each(|zone| names.append_value(zone.name()));
-                (i64::finish(ticks, &Type::TimestampTz { precision, zone: Some(Zone::UTC) })?, Arc::new(names.finish()))
+                let distinct = Distinct::by_key(zones.len(), |row| zones[row]);
+                let names =
+                    StringViewArray::from_iter_values(distinct.firsts.iter().map(|row| zones[*row as usize].name()));
+                (i64::finish(ticks, &Type::TimestampTz { precision, zone: Some(Zone::UTC) })?, distinct.expand(&names)?)
             }
             _ => return i64::finish(ticks, ty),
         };

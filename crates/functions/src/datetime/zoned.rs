@@ -2,6 +2,7 @@
 
 use arrow::array::ArrayRef;
 use datafusion::common::{Result, ScalarValue};
+use foldhash::HashMap;
 
 use super::calendar::MINUTE;
 use super::cast::present_offset;
@@ -101,12 +102,14 @@ fn in_named_zone(args: &[Typed], _: &Context) -> Result<Type> {
     Ok(Type::TimestampTz { precision, zone })
 }
 
-/// Looks zones up by name, unless it is the name of the row before.
+/// Looks zones up by name. Each name is parsed once for a batch.
 fn zones<'a>(call: &Invocation) -> impl FnMut(&'a str) -> Result<Zone> + use<'a> {
-    let (mut last, is_tried) = (("UTC", Zone::UTC), call.context().is_tried);
+    let (mut last, mut known, is_tried) = (("UTC", Zone::UTC), HashMap::default(), call.context().is_tried);
     move |name| {
-        if last.0 != name {
-            let zone = Zone::of_trinos_argument(name).or_else(|| Zone::parse(name).filter(|_| !is_tried));
+        // A constant is at the same address in every row.
+        if !std::ptr::eq(last.0, name) {
+            let parse = || Zone::of_trinos_argument(name).or_else(|| Zone::parse(name).filter(|_| !is_tried));
+            let zone = *known.entry(name).or_insert_with(parse);
             last = (name, zone.ok_or_else(|| invalid_value(format!("{} is not a time zone", quoted(name))))?);
         }
         Ok(last.1)

@@ -2,6 +2,7 @@
 
 mod coercion;
 mod layout;
+mod offsets;
 pub(crate) mod pattern;
 mod zone;
 

@@ -5,9 +5,11 @@
 use std::fmt;
 use std::sync::{LazyLock, OnceLock};
 
+use foldhash::HashMap;
 use jiff::Timestamp;
 use jiff::tz::{TimeZone, TimeZoneDatabase};
 
+use super::offsets::Offsets;
 use crate::cast::text::with_ascii_digits;
 use crate::datetime::calendar::{DAY, DAYS_IN_400_YEARS, MINUTE, SECOND};
 
@@ -35,13 +37,25 @@ pub struct Zone(i16);
 struct Region {
     name: String,
     rules: OnceLock<TimeZone>,
+    offsets: OnceLock<Offsets>,
+}
+
+impl Region {
+    fn rules(&self) -> &TimeZone {
+        let load = || TimeZoneDatabase::bundled().get(&self.name).expect("the database has each zone that it lists");
+        self.rules.get_or_init(load)
+    }
 }
 
 static REGIONS: LazyLock<Vec<Region>> = LazyLock::new(|| {
     let mut names: Vec<String> = TimeZoneDatabase::bundled().available().map(|name| name.as_str().into()).collect();
     names.sort_by_key(|name| name.to_ascii_lowercase());
-    names.into_iter().map(|name| Region { name, rules: OnceLock::new() }).collect()
+    names.into_iter().map(|name| Region { name, rules: OnceLock::new(), offsets: OnceLock::new() }).collect()
 });
+
+/// The position of each region, by its name in the database's own capitals.
+static POSITIONS: LazyLock<HashMap<&str, usize>> =
+    LazyLock::new(|| REGIONS.iter().map(|region| region.name.as_str()).zip(0..).collect());
 
 static OFFSET_NAMES: LazyLock<Vec<String>> =
     LazyLock::new(|| (-MAX_OFFSET_MINUTES..=MAX_OFFSET_MINUTES).map(|minutes| offset_text(minutes.into())).collect());
@@ -107,7 +121,7 @@ impl Zone {
 
     /// Whether the database has the name, in just these capitals.
     pub(crate) fn is_region(name: &str) -> bool {
-        position_of_region(name).is_some_and(|position| REGIONS[position].name == name)
+        POSITIONS.contains_key(name)
     }
 
     /// Whether Java takes the name, which is all that Trino asks of a zone that it then drops.
@@ -140,9 +154,7 @@ impl Zone {
     }
 
     fn rules(self) -> Option<&'static TimeZone> {
-        let region = self.region()?;
-        let load = || TimeZoneDatabase::bundled().get(&region.name).expect("the database has each zone that it lists");
-        Some(region.rules.get_or_init(load))
+        self.region().map(Region::rules)
     }
 
     /// By how many milliseconds the clocks are ahead of UTC at an instant.
@@ -155,7 +167,9 @@ impl Zone {
     }
 
     fn offset_by_rules(self, instant_ms: i64) -> i64 {
-        self.rules().map_or(0, |rules| i64::from(rules.to_offset(within_rules(instant_ms)).seconds()) * SECOND)
+        let Some(region) = self.region() else { return 0 };
+        let indexed = region.offsets.get_or_init(|| Offsets::new(region.rules())).at(instant_ms.div_euclid(SECOND));
+        i64::from(indexed.unwrap_or_else(|| region.rules().to_offset(within_rules(instant_ms)).seconds())) * SECOND
     }
 
     /// What a region's clocks are called at an instant, such as `EST`.
@@ -190,7 +204,8 @@ impl Zone {
 }
 
 fn position_of_region(name: &str) -> Option<usize> {
-    REGIONS.binary_search_by(|region| in_lower_case(&region.name).cmp(in_lower_case(name))).ok()
+    let search = || REGIONS.binary_search_by(|region| in_lower_case(&region.name).cmp(in_lower_case(name))).ok();
+    POSITIONS.get(name).copied().or_else(search)
 }
 
 /// `UTC` and `+3` for `UTC+3`. The word may be empty.
