@@ -14,7 +14,7 @@ from ..cold.tables import Tables
 from ..options import Options
 from . import web_log
 
-WORKLOADS = ["web-log", "cliffs", *tpc.QUERY_NAMES]
+WORKLOADS = ["web-log", "cliffs", "functions", *tpc.QUERY_NAMES]
 
 
 @dataclass
