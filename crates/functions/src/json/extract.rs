@@ -35,9 +35,9 @@ fn on_a_bad_path(call: &CallSite) -> Failures {
 }
 
 /// Finds a member of an object, or, if it is a number, an element of an array.
-struct Segment {
-    name: String,
-    index: Option<usize>,
+pub(super) struct Segment {
+    pub name: String,
+    pub index: Option<usize>,
 }
 
 fn extract(call: &Invocation) -> Result<ArrayRef> {
@@ -70,7 +70,7 @@ fn locator<'a>(call: &'a Invocation<'a>) -> Result<impl FnMut(usize) -> Result<L
     })
 }
 
-fn follow<'a>(document: &'a str, path: &[Segment]) -> Read<Located<'a>> {
+pub(super) fn follow<'a>(document: &'a str, path: &[Segment]) -> Read<Located<'a>> {
     let (mut reader, mut token) = Reader::open(document)?;
     for segment in path {
         let mut index = 0;
@@ -91,7 +91,7 @@ fn follow<'a>(document: &'a str, path: &[Segment]) -> Read<Located<'a>> {
     Ok(Some((reader, token)))
 }
 
-fn parse_path(text: &str) -> Option<Vec<Segment>> {
+pub(super) fn parse_path(text: &str) -> Option<Vec<Segment>> {
     let is_word = |character: char| character.is_alphanumeric() || character == '_';
     let (mut rest, mut segments) = (text.strip_prefix('$')?, Vec::new());
     while !rest.is_empty() {

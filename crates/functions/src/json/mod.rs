@@ -12,18 +12,20 @@ mod path;
 mod reader;
 mod scalars;
 pub mod search;
+mod several_paths;
 pub mod table;
 mod transport;
 mod value;
 mod writer;
 
 pub use cast::{can_cast, cast, cast_from_text};
+pub use several_paths::{MOST_PATHS, PathCall};
 pub use transport::{Format, Input, Output};
 
 use crate::Registry;
 
 pub fn register(registry: &mut Registry) {
-    registry.kernels(&[cast::CAST_TEXT]);
+    registry.kernels(&[cast::CAST_TEXT, several_paths::KERNEL]);
     functions::register(registry);
     extract::register(registry);
     search::register(registry);

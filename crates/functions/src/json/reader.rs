@@ -2,6 +2,8 @@
 //!
 //! It checks only as much as it reads. That is Trino's behaviour too: a value is found in a document that is broken
 //! further on.
+//!
+//! The steps are inlined by force, so that a caller's loop keeps the position and each token in registers.
 
 use std::borrow::Cow;
 
@@ -27,6 +29,7 @@ pub enum Token<'a> {
 
 impl<'a> Token<'a> {
     /// A string's content, or a number or boolean as it was written.
+    #[inline]
     pub fn scalar_text(self) -> Option<Cow<'a, str>> {
         match self {
             Self::Boolean(value) => Some(if value { "true" } else { "false" }.into()),
@@ -76,11 +79,13 @@ impl<'a> Quoted<'a> {
         decoded.into()
     }
 
+    #[inline(always)]
     pub fn is(self, text: &str) -> bool {
         if self.has_escapes { self.decode() == text } else { self.raw == text }
     }
 }
 
+#[derive(Clone, Debug)]
 pub struct Reader<'a> {
     text: &'a str,
     at: usize,
@@ -92,6 +97,7 @@ pub struct Reader<'a> {
 
 impl<'a> Reader<'a> {
     /// The reader, and the token with which the document begins.
+    #[inline]
     pub fn open(text: &'a str) -> Read<(Self, Token<'a>)> {
         let mut reader = Self { text, at: 0, token_at: 0, just_opened: false };
         let token = reader.token()?;
@@ -108,11 +114,13 @@ impl<'a> Reader<'a> {
     }
 
     /// The next element of the array that is being read.
+    #[inline(always)]
     pub fn element(&mut self) -> Read<Option<Token<'a>>> {
         if self.has_next(b']')? { self.token().map(Some) } else { Ok(None) }
     }
 
     /// The next name and value of the object that is being read.
+    #[inline(always)]
     pub fn member(&mut self) -> Read<Option<(Quoted<'a>, Token<'a>)>> {
         if !self.has_next(b'}')? {
             return Ok(None);
@@ -164,6 +172,7 @@ impl<'a> Reader<'a> {
         Ok(())
     }
 
+    #[inline(always)]
     fn has_next(&mut self, close: u8) -> Read<bool> {
         let is_first = std::mem::take(&mut self.just_opened);
         if self.skip_space() == Some(close) {
@@ -176,6 +185,7 @@ impl<'a> Reader<'a> {
         Ok(true)
     }
 
+    #[inline(always)]
     fn token(&mut self) -> Read<Token<'a>> {
         let first = self.skip_space().ok_or(Malformed)?;
         self.token_at = self.at;
@@ -202,24 +212,26 @@ impl<'a> Reader<'a> {
         if rest.starts_with(|next: char| next.is_alphanumeric() || next == '_') { Err(Malformed) } else { Ok(token) }
     }
 
+    #[inline(always)]
     fn number(&mut self) -> Read<Token<'a>> {
-        self.eat(b"-");
+        self.eat(|byte| byte == b'-');
         let leading_zero = self.peek() == Some(b'0');
         if self.digits()? > 1 && leading_zero {
             return Err(Malformed);
         }
         let integer_end = self.at;
-        if self.eat(b".") {
+        if self.eat(|byte| byte == b'.') {
             self.digits()?;
         }
-        if self.eat(b"eE") {
-            self.eat(b"+-");
+        if self.eat(|byte| matches!(byte, b'e' | b'E')) {
+            self.eat(|byte| matches!(byte, b'+' | b'-'));
             self.digits()?;
         }
         let text = &self.text[self.token_at..self.at];
         Ok(if self.at == integer_end { Token::Integer(text) } else { Token::Float(text) })
     }
 
+    #[inline(always)]
     fn digits(&mut self) -> Read<usize> {
         let count = self.text.as_bytes()[self.at..].iter().take_while(|byte| byte.is_ascii_digit()).count();
         self.at += count;
@@ -227,6 +239,7 @@ impl<'a> Reader<'a> {
     }
 
     /// From after an opening quote to after the closing one.
+    #[inline(always)]
     fn string(&mut self) -> Read<Quoted<'a>> {
         let (bytes, start, mut has_escapes) = (self.text.as_bytes(), self.at, false);
         loop {
@@ -243,6 +256,7 @@ impl<'a> Reader<'a> {
         Ok(Quoted { raw: &self.text[start..self.at - 1], has_escapes })
     }
 
+    #[inline(always)]
     fn expect(&mut self, wanted: u8) -> Read<()> {
         if self.skip_space() != Some(wanted) {
             return Err(Malformed);
@@ -251,12 +265,14 @@ impl<'a> Reader<'a> {
         Ok(())
     }
 
-    fn eat(&mut self, any_of: &[u8]) -> bool {
-        let found = self.peek().is_some_and(|byte| any_of.contains(&byte));
+    #[inline(always)]
+    fn eat(&mut self, is_wanted: impl Fn(u8) -> bool) -> bool {
+        let found = self.peek().is_some_and(is_wanted);
         self.at += usize::from(found);
         found
     }
 
+    #[inline(always)]
     fn skip_space(&mut self) -> Option<u8> {
         while self.peek().is_some_and(is_space) {
             self.at += 1;
@@ -264,16 +280,19 @@ impl<'a> Reader<'a> {
         self.peek()
     }
 
+    #[inline(always)]
     fn peek(&self) -> Option<u8> {
         self.text.as_bytes().get(self.at).copied()
     }
 }
 
+#[inline(always)]
 fn is_space(byte: u8) -> bool {
     matches!(byte, b' ' | b'\t' | b'\n' | b'\r')
 }
 
 /// How many bytes come before the first quote, backslash or control character. Looks at eight at a time.
+#[inline(always)]
 fn plain_prefix(bytes: &[u8]) -> usize {
     const ONES: u64 = u64::MAX / 255;
     // The top bit of the first byte below `limit` is set, and of none before it.

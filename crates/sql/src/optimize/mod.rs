@@ -10,6 +10,7 @@ mod count_distinct;
 mod eager_aggregation;
 mod empty_scans;
 mod joins;
+mod json_paths;
 mod key_conditions;
 mod large_distinct;
 mod large_windows;
@@ -86,7 +87,7 @@ pub fn optimize(plan: LogicalPlan) -> Result<LogicalPlan> {
     let plan = subfields::rewrite(plan)?;
     let plan = single_distinct::rewrite(RULES.optimize(nested_keys::rewrite(plan)?, &context(), |_, _| {})?)?;
     let plan = top_n_threshold::rewrite(count_distinct::rewrite(with_joins_by_cost(plan)?)?)?;
-    keep_column_of_series(plain_choices::rewrite(plan)?)
+    keep_column_of_series(plain_choices::rewrite(json_paths::rewrite(plan)?)?)
 }
 
 /// How widely work can be divided, for the rewrites that pay only if it is.

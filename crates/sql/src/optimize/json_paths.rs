@@ -1,0 +1,89 @@
+//! Reads all the JSON paths that an operator wants of one column with one pass over each document.
+//!
+//! ```text
+//! Aggregate: max(json_extract_scalar(doc, '$.a')),       Aggregate: max($field(p, 0)), sum($field(p, 1))
+//!            sum(json_size(doc, '$.b'))             =>     Projection: $json_paths(doc, .. '$.a', .. '$.b') AS p
+//!   Scan                                                     Scan
+//! ```
+//!
+//! The calls cannot fail, so one may move out of a `CASE`. That is done only if another call reads every row's document
+//! anyway: for `CASE WHEN rare THEN json_extract(doc, '$.a') ...` alone, it would parse documents that nothing needs.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, Result};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::{Expr, LogicalPlan, Projection};
+use holdfast_functions::json::{MOST_PATHS, PathCall};
+use itertools::Itertools;
+
+use super::prune_columns;
+
+pub fn rewrite(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let mut columns_made = 0;
+    let plan = plan.transform_up_with_subqueries(|node| merge_calls(node, &mut columns_made))?;
+    if plan.transformed { prune_columns(plan.data) } else { Ok(plan.data) }
+}
+
+fn merge_calls(node: LogicalPlan, columns_made: &mut usize) -> Result<Transformed<LogicalPlan>> {
+    let calls = find_calls(&node)?;
+    let (mut merged, mut replacements) = (Vec::new(), HashMap::new());
+    for document in calls.iter().filter(|call| call.is_for_every_row).map(|call| &call.document).unique() {
+        let own = calls.iter().filter(|call| call.document == *document).map(|call| &call.expr).unique().collect_vec();
+        for group in own.chunks(MOST_PATHS).filter(|group| group.len() > 1) {
+            *columns_made += 1;
+            let column = Column::from_name(format!("__json_paths_{columns_made}"));
+            let (row, reads) = PathCall::merge(&group.iter().copied().filter_map(PathCall::of).collect_vec(), &column)?;
+            merged.push(row.alias(column.name));
+            replacements.extend(group.iter().copied().zip(reads));
+        }
+    }
+    if merged.is_empty() {
+        return Ok(Transformed::no(node));
+    }
+    let names = NamePreserver::new(&node);
+    let replace = |part: Expr| {
+        let read = PathCall::of(&part).and_then(|_| replacements.get(&part).cloned());
+        Ok(read.map_or(Transformed::no(part), Transformed::yes))
+    };
+    let node = node.map_children(|input| {
+        let columns = input.schema().columns().into_iter().map(Expr::Column).chain(merged.drain(..)).collect();
+        Ok(Transformed::yes(LogicalPlan::Projection(Projection::try_new(columns, Arc::new(input))?)))
+    })?;
+    node.data.map_expressions(|expr| {
+        let name = names.save(&expr);
+        Ok(expr.transform_down(replace)?.update_data(|expr| name.restore(expr)))
+    })
+}
+
+struct Call {
+    expr: Expr,
+    document: Column,
+    is_for_every_row: bool,
+}
+
+fn find_calls(node: &LogicalPlan) -> Result<Vec<Call>> {
+    let roots = match node {
+        LogicalPlan::Projection(projection) => projection.expr.iter().collect_vec(),
+        // The keys of grouping sets could not keep their names.
+        LogicalPlan::Aggregate(aggregate) if !matches!(aggregate.group_expr[..], [Expr::GroupingSet(_)]) => {
+            aggregate.group_expr.iter().chain(&aggregate.aggr_expr).collect()
+        }
+        _ => Vec::new(),
+    };
+    let (mut pending, mut calls) = (VecDeque::from_iter(roots.into_iter().map(|root| (root, true))), Vec::new());
+    while let Some((expr, mut is_for_every_row)) = pending.pop_front() {
+        if let Some(call) = PathCall::of(expr) {
+            calls.push(Call { expr: expr.clone(), document: call.document.clone(), is_for_every_row });
+        }
+        expr.apply_children(|child| {
+            pending.push_back((child, is_for_every_row));
+            // Of a CASE, an AND or an OR, only the first operand is sure to be computed.
+            is_for_every_row &= !expr.short_circuits();
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+    }
+    Ok(calls)
+}
