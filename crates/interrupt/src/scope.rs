@@ -117,8 +117,8 @@ impl Scope {
     fn interruption(&self) -> Option<Interrupted> {
         // SAFETY: the pointer is set only within `run_nested`, which has this scope to itself, and which a `run` of the
         // outer scope on the same thread outlasts.
-        let outer = || unsafe { self.outer.load(Relaxed).as_ref() };
-        self.interrupted.get().copied().or_else(|| outer()?.interruption())
+        std::iter::successors(Some(self), |scope| unsafe { scope.outer.load(Relaxed).as_ref() })
+            .find_map(|scope| scope.interrupted.get().copied())
     }
 
     /// From any thread.
