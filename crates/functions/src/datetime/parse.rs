@@ -34,10 +34,12 @@ impl Written {
 pub struct Cursor<'a>(pub &'a str);
 
 impl<'a> Cursor<'a> {
+    #[inline(always)]
     pub fn eat(&mut self, symbol: char) -> bool {
         self.0.strip_prefix(symbol).map(|rest| self.0 = rest).is_some()
     }
 
+    #[inline(always)]
     pub fn expect(&mut self, symbol: char) -> Option<()> {
         self.eat(symbol).then_some(())
     }
@@ -49,10 +51,17 @@ impl<'a> Cursor<'a> {
         digits
     }
 
+    #[inline(always)]
     pub fn number(&mut self, most: usize) -> Option<i64> {
-        self.digits(most).parse().ok()
+        let (mut value, mut length) = (0_i64, 0);
+        while let Some(digit @ b'0'..=b'9') = self.0.as_bytes().get(length).filter(|_| length < most) {
+            (value, length) = (value.checked_mul(10)?.checked_add((digit - b'0').into())?, length + 1);
+        }
+        self.0 = &self.0[length..];
+        (length > 0).then_some(value)
     }
 
+    #[inline(always)]
     pub fn sign(&mut self) -> i64 {
         if self.eat('-') {
             return -1;

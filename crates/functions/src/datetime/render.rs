@@ -7,14 +7,22 @@ use super::moment::{Moment, NANOS_PER_MILLI};
 use crate::types::offset_text;
 
 /// Appends a number with at least `width` digits.
-#[inline]
+#[inline(always)]
 pub fn number(out: &mut String, value: i64, width: usize) {
-    let mut two_digits = |n: i64| out.extend([n / 10, n % 10].map(|digit| char::from(b'0' + (digit as u8 & 15))));
     match (value, width) {
-        (0..100, 2) => two_digits(value),
-        (0..10_000, 4) => [value / 100, value % 100].into_iter().for_each(two_digits),
+        (0..100, 2) => two_digits(out, value as u8),
+        (0..10_000, 4) => {
+            two_digits(out, (value / 100) as u8);
+            two_digits(out, (value % 100) as u8);
+        }
         _ => any_number(out, value, width),
     }
+}
+
+#[inline(always)]
+fn two_digits(out: &mut String, value: u8) {
+    out.push(char::from(b'0' + value / 10));
+    out.push(char::from(b'0' + value % 10));
 }
 
 fn any_number(out: &mut String, value: i64, width: usize) {

@@ -1,13 +1,19 @@
 //! Patterns that dates and times are written and read by. Several notations compile to one list of items.
 
+mod fixed;
 mod notation;
 mod read;
 mod write;
 
+use fixed::FixedWidth;
+
 use super::field::Field;
 use crate::locale::Convention;
 
-pub struct Pattern(Vec<Item>);
+pub struct Pattern {
+    items: Vec<Item>,
+    fixed_width: Option<FixedWidth>,
+}
 
 #[derive(Clone)]
 enum Item {
@@ -77,6 +83,10 @@ fn shortened(name: &str) -> &str {
 }
 
 impl Pattern {
+    fn of(items: Vec<Item>) -> Self {
+        Self { fixed_width: FixedWidth::of(&items), items }
+    }
+
     /// What writing by it takes from the locale. Its digits are the same in all.
     pub(crate) fn conventions(&self) -> Vec<Convention> {
         let convention = |item: &Item| match item {
@@ -86,7 +96,7 @@ impl Pattern {
             Item::Name { .. } | Item::ZoneName { .. } => Some(Convention::All),
             _ => None,
         };
-        self.0.iter().filter_map(convention).collect()
+        self.items.iter().filter_map(convention).collect()
     }
 
     /// A name is read in its short form too, whichever the pattern has.
@@ -95,6 +105,6 @@ impl Pattern {
     }
 
     pub fn has_zone(&self) -> bool {
-        self.0.iter().any(|item| matches!(item, Item::Offset { .. } | Item::ZoneId | Item::ZoneName { .. }))
+        self.items.iter().any(|item| matches!(item, Item::Offset { .. } | Item::ZoneId | Item::ZoneName { .. }))
     }
 }

@@ -24,7 +24,7 @@ impl Pattern {
         if items.is_empty() {
             Err(invalid_value("the format of a date or time cannot be empty"))
         } else {
-            Ok(Self(items))
+            Ok(Self::of(items))
         }
     }
 
@@ -37,8 +37,8 @@ impl Pattern {
                 continue;
             }
             match symbols.next() {
-                Some('r') => items.extend(Self::mysql("%h:%i:%s %p")?.0),
-                Some('T') => items.extend(Self::mysql("%H:%i:%s")?.0),
+                Some('r') => items.extend(Self::mysql("%h:%i:%s %p")?.items),
+                Some('T') => items.extend(Self::mysql("%H:%i:%s")?.items),
                 Some(specifier) => items.push(mysql_item(specifier)?),
                 None => {}
             }
@@ -93,7 +93,7 @@ impl Pattern {
             outer
         };
         let year = |field| vec![number(field, 4, 9)];
-        Self(vec![Item::Longest(vec![
+        Self::of(vec![Item::Longest(vec![
             nested(year(Field::Year), nested(part("-", Field::Month, 2), part("-", Field::Day, 2))),
             [year(Field::YearOfWeek), nested(part("-W", Field::Week, 2), part("-", Field::DayOfWeek, 1))].concat(),
             [year(Field::Year), part("-", Field::DayOfYear, 3)].concat(),
@@ -112,8 +112,8 @@ impl Pattern {
         let time = vec![number(Field::Hour, 2, 2), finer(minutes, HOUR)];
         let offset = optional(vec![Item::Offset { colon: true }]);
         let time_alone = [vec![literal("T")], time.clone(), vec![offset.clone()]].concat();
-        let with_date = [Self::iso_date().0, vec![optional(vec![literal("T"), optional(time), offset])]].concat();
-        Self(vec![Item::Longest(vec![time_alone, with_date])])
+        let with_date = [Self::iso_date().items, vec![optional(vec![literal("T"), optional(time), offset])]].concat();
+        Self::of(vec![Item::Longest(vec![time_alone, with_date])])
     }
 }
 

@@ -6,6 +6,7 @@ use super::super::calendar::{HOUR, MINUTE, SECOND};
 use super::super::field::Field;
 use super::super::moment::Moment;
 use super::super::parse::{Cursor, scaled};
+use super::fixed::{PLAIN_FIELDS, local_of};
 use super::{Item, Pattern, names, shortened};
 use crate::Zone;
 
@@ -34,15 +35,33 @@ struct Reading {
 impl Pattern {
     /// `None` unless the whole text fits, and names a time that the clocks of its zone, or else of `session`, show.
     pub fn read(&self, text: &str, session: Zone, is_tried: bool) -> Option<Moment> {
+        if let Some(local) = self.fixed_width.as_ref().and_then(|fixed| fixed.read(text)) {
+            return Some(Moment { millis: session.first_instant(local)?, nanos: 0, zone: session });
+        }
         let (mut reading, mut cursor) = (Reading { is_tried, ..Reading::default() }, Cursor(text));
-        reading.items(&self.0, &mut cursor).filter(|()| cursor.0.is_empty())?;
+        reading.items(&self.items, &mut cursor).filter(|()| cursor.0.is_empty())?;
         let zone = reading.offset.or(reading.zone).unwrap_or(session);
         Some(Moment { millis: zone.first_instant(reading.local()?)?, nanos: 0, zone })
     }
 }
 
 impl Reading {
-    fn local(mut self) -> Option<i64> {
+    fn local(self) -> Option<i64> {
+        self.local_of_plain_fields().or_else(|| self.local_field_by_field())
+    }
+
+    /// `None` unless the fields are a whole, valid date and perhaps a time of day, with none given twice.
+    fn local_of_plain_fields(&self) -> Option<i64> {
+        let mut values = [None; PLAIN_FIELDS.len()];
+        for (field, value) in &self.fields {
+            let position = PLAIN_FIELDS.iter().position(|plain| plain == field)?;
+            values[position].replace(*value).is_none().then_some(())?;
+        }
+        let [Some(_year), ..] = values else { return None };
+        Some(local_of(values.map(Option::unwrap_or_default))? + self.fraction_ms.unwrap_or(0))
+    }
+
+    fn local_field_by_field(mut self) -> Option<i64> {
         self.fields.sort_by_key(|(field, _)| field.significance());
         // The era before the year 1 has no first year to stand in for one that is not given.
         if self.fields.iter().rfind(|(field, _)| field.significance() <= Field::Year) == Some(&(Field::Era, 0)) {
@@ -149,4 +168,31 @@ fn offset(cursor: &mut Cursor) -> Option<Zone> {
         millis += two_digits(cursor).filter(|count| *count < 60)? * unit;
     }
     Zone::from_offset(sign * millis / MINUTE).filter(|_| millis % MINUTE == 0)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn plain_fields_give_the_time_that_setting_each_gives() {
+        let (random, mut compared) = (&mut ChaCha8Rng::seed_from_u64(1), 0);
+        for _ in 0..20_000 {
+            let mut reading = Reading { fraction_ms: random.random_bool(0.5).then_some(7), ..Reading::default() };
+            for (field, values) in PLAIN_FIELDS.into_iter().zip([-500..3000, 0..14, 0..33, 0..26, 0..62, 0..62]) {
+                for _ in 0..*[0, 1, 1, 1, 1, 1, 1, 2].choose(random).unwrap() {
+                    reading.fields.push((field, random.random_range(values.clone())));
+                }
+            }
+            reading.fields.shuffle(random);
+            if let Some(local) = reading.local_of_plain_fields() {
+                assert_eq!(reading.local_field_by_field(), Some(local));
+                compared += 1;
+            }
+        }
+        assert!(compared > 1000, "{compared}");
+    }
 }

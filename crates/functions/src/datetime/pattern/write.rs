@@ -25,8 +25,11 @@ const ZONE_NAMES: [(&str, i64, &str); 8] = [
 impl Pattern {
     pub fn write(&self, out: &mut String, moment: Moment) -> Result<()> {
         let local = moment.local();
+        if self.fixed_width.as_ref().is_some_and(|fixed| fixed.write(out, local)) {
+            return Ok(());
+        }
         let date = Civil::from_millis(local);
-        for item in &self.0 {
+        for item in &self.items {
             match item {
                 Item::Literal(text) if let [byte] = text.as_bytes() => out.push(char::from(byte & 0x7f)),
                 Item::Number { field: Field::Year, least, .. } => number(out, date.year, *least),
