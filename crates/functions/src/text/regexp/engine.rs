@@ -7,10 +7,13 @@ use std::ops::Range;
 use std::sync::OnceLock;
 
 use datafusion::common::{DataFusionError, Result};
-use fancy_regex::{Captures, CompileError, Error, ParseError, Regex};
+use fancy_regex::{CompileError, Error, ParseError, Regex};
+use regex_automata::util::primitives::NonMaxUsize;
+use regex_automata::{Input, meta};
+use smallvec::{SmallVec, smallvec};
 
 use super::backtrack::{Backtracker, may_repeat_nothing};
-use super::long_search::{LongSearch, Slots, longest_usual_text};
+use super::long_search::{LongSearch, Slots, in_plain_syntax, longest_usual_text};
 use super::syntax::{Anchors, translate};
 use crate::error::{invalid_value, not_supported, quoted};
 
@@ -25,6 +28,8 @@ pub struct Regexp {
 
 struct Engine {
     usual: Regex,
+    /// The engine beneath the usual one, for the groups of a regular pattern. It allocates nothing for a match.
+    grouping: OnceLock<Option<meta::Regex>>,
     longest_usual_text: usize,
     long: OnceLock<Option<LongSearch>>,
     /// If the pattern is not regular, since the usual engine could not be stopped then. And if it may repeat the empty
@@ -34,15 +39,15 @@ struct Engine {
 }
 
 /// Of one match. The first is the whole.
-pub enum Groups<'t> {
-    Usual(Captures<'t>),
+pub enum Groups {
+    Usual(SmallVec<[Option<NonMaxUsize>; 8]>),
     Long(Slots),
 }
 
-impl Groups<'_> {
+impl Groups {
     pub fn count(&self) -> usize {
         match self {
-            Self::Usual(captures) => captures.len(),
+            Self::Usual(slots) => slots.len() / 2,
             Self::Long(slots) => slots.len() / 2,
         }
     }
@@ -50,7 +55,7 @@ impl Groups<'_> {
     /// `None` if the group took no part.
     pub fn get(&self, group: usize) -> Option<Range<usize>> {
         match self {
-            Self::Usual(captures) => captures.get(group).map(|found| found.range()),
+            Self::Usual(slots) => Some((*slots.get(2 * group)?)?.get()..slots[2 * group + 1]?.get()),
             Self::Long(slots) => Some((*slots.get(2 * group)?)?..slots[2 * group + 1]?),
         }
     }
@@ -90,7 +95,7 @@ impl Engine {
         }
     }
 
-    fn groups<'t>(&self, text: &'t str, from: usize) -> Option<Option<Groups<'t>>> {
+    fn groups(&self, text: &str, from: usize) -> Option<Option<Groups>> {
         match self.long(text) {
             _ if let Some(backtracker) = &self.backtracker => {
                 let start =
@@ -98,7 +103,12 @@ impl Engine {
                 start.map_or(Some(None), |start| Some(backtracker.groups(text, start).ok()?.map(Groups::Long)))
             }
             Some(long) => Some(long.groups(text, from).map(Groups::Long)),
-            None => Some(self.usual.captures_from_pos(text, from).ok()?.map(Groups::Usual)),
+            None => {
+                let compile = || meta::Regex::new(&in_plain_syntax(self.usual.as_str())?).ok();
+                let engine = self.grouping.get_or_init(compile).as_ref()?;
+                let mut slots = smallvec![None; engine.group_info().slot_len()];
+                Some(engine.search_slots(&Input::new(text).range(from..), &mut slots).map(|_| Groups::Usual(slots)))
+            }
         }
     }
 }
@@ -134,7 +144,14 @@ fn compile(pattern: &str, anchors: Anchors) -> Result<Engine> {
     let backtracker = || Backtracker::new(&translated, usual.captures_len()).ok_or_else(|| invalid("unknown syntax"));
     let is_regular = longest_usual_text.is_some();
     let backtracker = (!is_regular || may_repeat_nothing(&translated)).then(backtracker).transpose()?;
-    Ok(Engine { longest_usual_text: longest_usual_text.unwrap_or(usize::MAX), usual, long, backtracker, is_regular })
+    Ok(Engine {
+        longest_usual_text: longest_usual_text.unwrap_or(usize::MAX),
+        usual,
+        grouping: OnceLock::new(),
+        long,
+        backtracker,
+        is_regular,
+    })
 }
 
 impl Regexp {
@@ -189,7 +206,7 @@ impl Regexp {
         })
     }
 
-    pub fn captures_of_all<'a>(&'a self, text: &'a str) -> impl Iterator<Item = Result<Groups<'a>>> + 'a {
+    pub fn captures_of_all<'a>(&'a self, text: &'a str) -> impl Iterator<Item = Result<Groups>> + 'a {
         self.successive(text, 0, move |engine, from| {
             Some(engine.groups(text, from)?.and_then(|groups| groups.get(0).map(|place| (groups, place))))
         })

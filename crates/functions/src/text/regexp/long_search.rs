@@ -44,6 +44,13 @@ fn positions(expr: &Expr) -> Option<usize> {
     }
 }
 
+/// A pattern that does not backtrack, in the syntax of `regex_automata`.
+pub fn in_plain_syntax(pattern: &str) -> Option<String> {
+    let mut plain = String::new();
+    Expr::parse_tree(pattern).ok()?.expr.to_str(&mut plain, 0);
+    Some(plain)
+}
+
 pub struct LongSearch {
     nfa: NFA,
     /// `None` if the pattern is too large for it.
@@ -55,8 +62,7 @@ pub struct LongSearch {
 impl LongSearch {
     /// For a pattern that does not backtrack.
     pub fn new(pattern: &str) -> Option<Self> {
-        let (mut plain, tree) = (String::new(), Expr::parse_tree(pattern).ok()?);
-        tree.expr.to_str(&mut plain, 0);
+        let plain = in_plain_syntax(pattern)?;
         let nfa = NFA::new(&plain).ok()?;
         let config = Config::new()
             .unicode_word_boundary(true)
