@@ -123,7 +123,7 @@ pub fn pad<const LEFT: bool>(out: &mut String, text: &str, target: i64, filling:
 fn replace(call: &Invocation) -> Result<ArrayRef> {
     let new = if call.arg_count() == 2 { Some("") } else { call.constant(2)? };
     if let Some((old, new)) = call.constant::<&str>(1)?.filter(|old| !old.is_empty()).zip(new) {
-        return replace_in_batch(call.raw(0).as_string_view(), old.as_bytes(), new.as_bytes());
+        return replace_in_batch(call.raw(0).as_string_view(), old, new);
     }
     let constant = call.constant::<&str>(1)?.map(Finder::new);
     let replace = |out: &mut String, mut text: &str, old: &str, new: &str| {
@@ -142,7 +142,9 @@ fn replace(call: &Invocation) -> Result<ArrayRef> {
 }
 
 /// Searches all texts as one, which saves starting the search again for each.
-fn replace_in_batch(texts: &StringViewArray, old: &[u8], new: &[u8]) -> Result<ArrayRef> {
+#[allow(unsafe_code)]
+fn replace_in_batch(texts: &StringViewArray, old: &str, new: &str) -> Result<ArrayRef> {
+    let (old, new) = (old.as_bytes(), new.as_bytes());
     let length = texts.lengths().map(|length| length as usize).sum();
     check_size(length)?;
     let mut bytes = Vec::with_capacity(length);
@@ -169,5 +171,9 @@ fn replace_in_batch(texts: &StringViewArray, old: &[u8], new: &[u8]) -> Result<A
         out.extend_from_slice(&bytes[copied..]);
         (bytes, offsets) = (out, OffsetBuffer::new(ends.into()));
     }
-    Ok(Arc::new(StringViewArray::from(&StringArray::try_new(offsets, bytes.into(), texts.nulls().cloned())?)))
+    // SAFETY: There is an offset for the end of each row's text, within `bytes`. Each text was UTF-8, in which other UTF-8
+    // matches only whole characters, and those were replaced by UTF-8.
+    let replaced = unsafe { StringArray::new_unchecked(offsets, bytes.into(), texts.nulls().cloned()) };
+    debug_assert!(replaced.to_data().validate_full().is_ok());
+    Ok(Arc::new(StringViewArray::from(&replaced)))
 }

@@ -48,8 +48,8 @@ pub fn register(registry: &mut Registry) {
     (registry
         .scalar("split", "Splits at a delimiter, into at most as many parts as a third argument says.")
         .fails(|call| if call.has_literals(&[1, 2]) { Failures::RARE_AND_CAUGHT } else { Failures::CAUGHT }))
-    .kernel("varchar(x), varchar -> array(varchar(x))", |call| call.map2(|text, at| split(text, at, i32::MAX.into())))
-    .kernel("varchar(x), varchar, bigint -> array(varchar(x))", |call| call.map3(split));
+    .kernel("varchar(x), varchar -> array(varchar(x))", split)
+    .kernel("varchar(x), varchar, bigint -> array(varchar(x))", split);
     (registry.scalar("split_to_map", "Splits into entries at one delimiter, and into keys and values at another."))
         .kernel("varchar, varchar, varchar -> map(varchar, varchar)", split_to_map);
     (registry.scalar("split_to_multimap", "Like split_to_map, but with an array of the values of each key."))
@@ -121,10 +121,24 @@ fn split_part(call: &Invocation) -> Result<ArrayRef> {
     })
 }
 
-fn split<'a>(text: &'a str, delimiter: &str, limit: i64) -> Result<Vec<&'a str>> {
+fn split(call: &Invocation) -> Result<ArrayRef> {
+    let constant = call.constant::<&str>(1)?.map(Finder::new);
+    let split = |text, delimiter, limit| parts(text, delimiter, constant.as_ref(), limit);
+    if call.arg_count() == 2 { call.map2(|text, at| split(text, at, i32::MAX.into())) } else { call.map3(split) }
+}
+
+fn parts<'a>(mut text: &'a str, delimiter: &str, constant: Option<&Finder>, limit: i64) -> Result<Vec<&'a str>> {
     require((1..=i32::MAX.into()).contains(&limit), "the limit of split must be a positive integer")?;
     require(!delimiter.is_empty(), "the delimiter of split cannot be empty")?;
-    Ok(text.splitn(size(limit), delimiter).collect())
+    let (needle, mut parts) = (Needle::new(delimiter, constant), Vec::with_capacity(16));
+    while parts.len() + 1 < size(limit)
+        && let Some(end) = needle.find(text)
+    {
+        parts.push(&text[..end]);
+        text = &text[end + delimiter.len()..];
+    }
+    parts.push(text);
+    Ok(parts)
 }
 
 /// The keys in the order of their first entries, each with its values.
