@@ -83,3 +83,12 @@ SELECT json_format(CAST(x AS json)), format('%s %.2f', x, x), map(ARRAY[least(x,
 --> varchar, varchar, map(double, integer), json, json | [["9.278755125677362E13", "9.278755125677362E13 92787551256773.62", {"0.0": 1}, "{\"9.278755125677362E13\":1}", "9.278755125677362E13"], ["-1048576.0004882812", "-1048576.0004882812 -1048576.00", {"-1048576.0004882812": 1}, "{\"-1048576.0004882812\":1}", "9.278755125677362E13"]]
 SELECT json_format(CAST(x AS json)), format('%s %.1f', x, x) FROM (VALUES REAL '2097152.25', REAL '0.001', REAL '-0', REAL '100', REAL '1e7', REAL '0.0123') t(x);
 --> varchar, varchar | [["2097152.2", "2097152.2 2097152.3"], ["0.001", "0.001 0.0"], ["-0.0", "-0.0 -0.0"], ["100.0", "100.0 100.0"], ["1.0E7", "1.0E7 10000000.0"], ["0.0123", "0.0123 0.0"]]
+
+-- Several paths of one column are read in one pass.
+SELECT json_extract_scalar(x, '$.a'), json_extract(x, '$.b'), json_size(x, '$.b'), json_extract_scalar(x, '$.b[1]'), length(x) FROM (VALUES '{"a":1,"b":[2,"c"]}', '{"a":true,"b":[2,3', '', NULL) t(x);
+--> varchar(19), json, bigint, varchar(19), bigint | [["1", "[2,\"c\"]", 2, "c", 19], ["true", null, null, "3", 18], [null, null, null, null, 0], [null, null, null, null, null]]
+SELECT json_extract_scalar(x, '$.a'), count(DISTINCT json_extract_scalar(x, '$.b')), sum(CASE WHEN json_extract_scalar(x, '$.a') = '1' THEN CAST(json_extract_scalar(x, '$.b') AS bigint) END)
+FROM (VALUES '{"a":1,"b":2}', '{"b":3,"a":1}', '{"a":2,"b":"c"}') t(x) GROUP BY 1;
+--> varchar(15), bigint, bigint | [["1", 2, 5], ["2", 1, null]]
+SELECT a, b, max(json_size(x, '$')) FROM (SELECT json_extract_scalar(x, '$.a') a, json_extract_scalar(x, '$.b') b, x FROM (VALUES JSON '{"a":1,"b":2}', JSON '{"a":1}') t(x)) GROUP BY ROLLUP (a, b);
+--> varchar, varchar, bigint | [["1", "2", 2], ["1", null, 1], ["1", null, 2], [null, null, 2]]
