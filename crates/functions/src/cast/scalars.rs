@@ -12,7 +12,7 @@ use super::numbers::*;
 use super::text::*;
 use crate::Type;
 use crate::error::{error, quoted};
-use crate::kernel::{Column, Input, Output};
+use crate::kernel::{Input, Output, map_array};
 
 pub fn can_cast(from: &Type, to: &Type) -> bool {
     let is_value = |ty: &Type| ty.is_numeric() || ty.is_text() || *ty == Type::Boolean;
@@ -74,10 +74,7 @@ struct Rows<'a> {
 
 impl<'a> Rows<'a> {
     fn map<A: Input<'a>, R: Output>(self, convert: impl Fn(A) -> Option<R>) -> Result<ArrayRef> {
-        let values = Column::<A>::new(self.values, self.from, false)?;
-        let mut converted = R::builder(self.to, self.values.len());
-        (0..self.values.len()).try_for_each(|row| R::push(&mut converted, values.get(row).and_then(&convert)))?;
-        R::finish(converted, self.to)
+        map_array(self.values, self.from, self.to, |value| Ok(convert(value)))
     }
 
     /// To an integer or a decimal, from the digits at its scale.

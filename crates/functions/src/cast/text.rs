@@ -11,7 +11,7 @@ use super::numbers::POWERS_OF_TEN;
 pub fn decimal_text(digits: i128, scale: u8) -> String {
     let (sign, scale) = (if digits < 0 { "-" } else { "" }, usize::from(scale));
     if scale == 0 {
-        return digits.to_string();
+        return itoa::Buffer::new().format(digits).to_owned();
     }
     let (magnitude, one) = (digits.unsigned_abs(), POWERS_OF_TEN[scale].unsigned_abs());
     format!("{sign}{}.{:0scale$}", magnitude / one, magnitude % one)

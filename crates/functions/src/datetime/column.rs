@@ -26,7 +26,7 @@ pub enum Moments<'a> {
 }
 
 /// What a value beyond every calendar reads as is refused as a result, so it cannot pass for another.
-#[inline]
+#[inline(always)]
 fn from_ticks(ticks: i64, unit: TimeUnit, zone: Zone) -> Moment {
     let (millis, nanos) = match unit {
         TimeUnit::Nanosecond => (ticks.div_euclid(1_000_000), ticks.rem_euclid(1_000_000)),
@@ -36,7 +36,7 @@ fn from_ticks(ticks: i64, unit: TimeUnit, zone: Zone) -> Moment {
     Moment { millis, nanos: nanos as i32, zone }
 }
 
-#[inline]
+#[inline(always)]
 fn to_ticks(moment: Moment, precision: u8) -> Option<i64> {
     let Moment { millis, nanos, .. } = moment.round(precision);
     match precision {
@@ -48,6 +48,8 @@ fn to_ticks(moment: Moment, precision: u8) -> Option<i64> {
 
 impl<'a> Input<'a> for Moment {
     type Values = Moments<'a>;
+
+    const IS_FIXED_SIZE: bool = true;
 
     fn values(array: &'a ArrayRef, ty: &Type) -> Result<Moments<'a>> {
         let ticks = |array| i64::values(array, ty);

@@ -1,29 +1,21 @@
 //! The functions that give one field of a date, time or interval. `EXTRACT` calls them under other names.
 
-use arrow::array::ArrayRef;
-use datafusion::common::Result;
-
 use super::calendar::{DAY, HOUR, MINUTE, SECOND};
 use super::field::Field;
 use super::moment::Moment;
 use super::{TIMES, TIMESTAMPS};
 use crate::failure::rules::never;
 use crate::kernel::Run;
-use crate::{Invocation, Registry, Type};
+use crate::{Registry, Type};
 
 /// A kernel for each field, so that the choice of field is not made again for each row.
 macro_rules! reader {
     ($field:ident) => {
-        |call| read(call, Field::$field)
+        |call| match call.arg_type(0) {
+            Type::Date => call.map1(|days: i32| Ok(Field::$field.of_day(days.into(), 0))),
+            _ => call.map1(|moment: Moment| Ok(Field::$field.of(moment.local()))),
+        }
     };
-}
-
-#[inline(always)]
-fn read(call: &Invocation, field: Field) -> Result<ArrayRef> {
-    match call.arg_type(0) {
-        Type::Date => call.map1(|days: i32| Ok(field.of_day(days.into(), 0))),
-        _ => call.map1(|moment: Moment| Ok(field.of(moment.local()))),
-    }
 }
 
 pub fn register(registry: &mut Registry) {

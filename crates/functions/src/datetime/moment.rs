@@ -78,7 +78,7 @@ impl Moment {
     /// To so many digits of a second. A half goes to the later time, also before 1970.
     #[inline]
     pub fn round(self, precision: u8) -> Self {
-        if precision >= 9 || (precision >= 3 && self.nanos == 0) {
+        if precision >= 9 || (precision >= 3 && self.nanos == 0) || (precision >= 6 && self.nanos % 1000 == 0) {
             return self;
         }
         let step = 10_i64.pow(9 - u32::from(precision));

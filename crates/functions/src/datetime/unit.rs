@@ -43,7 +43,7 @@ impl Unit {
         NAMES.iter().find(|(known, _)| known.eq_ignore_ascii_case(singular)).map(|(_, unit)| *unit)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn length(self) -> Length {
         match self {
             Self::Millisecond => Length::Millis(1),
@@ -64,7 +64,7 @@ impl Unit {
     }
 
     /// The start of the unit that holds a local time.
-    #[inline]
+    #[inline(always)]
     pub(super) fn floor(self, local_ms: i64) -> i64 {
         match self {
             Self::Millisecond => local_ms,
@@ -82,7 +82,7 @@ impl Unit {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn on_clocks(self, moment: Moment, change: impl FnOnce(i64) -> Option<i64>) -> Option<Moment> {
         let offset = moment.offset();
         let local = change(moment.millis + offset).filter(|local| Moment::RANGE.contains(local))?;
@@ -90,12 +90,12 @@ impl Unit {
         Some(Moment { millis, ..moment })
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn truncate(self, moment: Moment) -> Option<Moment> {
         self.on_clocks(Moment { nanos: 0, ..moment }, |local| Some(self.floor(local)))
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn add(self, moment: Moment, count: i64) -> Option<Moment> {
         self.on_clocks(moment, |local| match self.length() {
             Length::Millis(length) => local.checked_add(count.checked_mul(length)?),
@@ -104,7 +104,7 @@ impl Unit {
     }
 
     /// The whole units between two instants, on the clocks of the first one's zone.
-    #[inline]
+    #[inline(always)]
     pub(super) fn between(self, from: Moment, to_ms: i64) -> i64 {
         let (start, end) =
             if self.follows_clocks() { (from.local(), to_ms + from.zone.offset(to_ms)) } else { (from.millis, to_ms) };

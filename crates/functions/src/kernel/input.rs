@@ -9,6 +9,9 @@ use crate::Type;
 pub trait Input<'a>: Sized {
     type Values;
 
+    /// Whether a value has a fixed size, so that the work on it is too short to need a check for a cancel of its own.
+    const IS_FIXED_SIZE: bool = false;
+
     fn values(array: &'a ArrayRef, ty: &Type) -> Result<Self::Values>;
 
     /// Of a row that is not NULL.
@@ -36,13 +39,31 @@ impl<'a, T: Input<'a>> Column<'a, T> {
         Ok(Self { values, nulls, stride: usize::from(!is_constant) })
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, row: usize) -> Option<T> {
         let row = row * self.stride;
         match &self.values {
             Some(values) if self.nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)) => Some(T::read(values, row)),
             _ => T::null(),
         }
+    }
+
+    /// The rows, of so many, for which [`Self::get`] gives `None`.
+    pub(super) fn missing(&self, rows: usize) -> Option<NullBuffer> {
+        match &self.nulls {
+            _ if T::null().is_some() => None,
+            Some(_) if self.stride == 0 => Some(NullBuffer::new_null(rows)),
+            nulls => nulls.clone(),
+        }
+    }
+
+    /// The value of a row that is not [missing](Self::missing).
+    #[inline(always)]
+    pub(super) fn present(&self, row: usize) -> T {
+        if T::null().is_some() {
+            return self.get(row).expect("a NULL reads as a value");
+        }
+        T::read(self.values.as_ref().expect("the row is not missing"), row * self.stride)
     }
 }
 
@@ -57,7 +78,7 @@ impl<'a, T: Input<'a>> Input<'a> for Option<T> {
         T::values(array, ty)
     }
 
-    #[inline]
+    #[inline(always)]
     fn read(values: &Self::Values, row: usize) -> Self {
         Some(T::read(values, row))
     }
@@ -73,6 +94,8 @@ macro_rules! primitive_input {
         impl Input<'_> for $native {
             type Values = ScalarBuffer<Self>;
 
+            const IS_FIXED_SIZE: bool = true;
+
             fn values(array: &ArrayRef, _: &Type) -> Result<Self::Values> {
                 let data_type = array.data_type();
                 if data_type.primitive_width() != Some(size_of::<Self>()) || data_type.is_floating() != $is_float {
@@ -82,7 +105,7 @@ macro_rules! primitive_input {
                 Ok(ScalarBuffer::new(data.buffers()[0].clone(), data.offset(), data.len()))
             }
 
-            #[inline]
+            #[inline(always)]
             fn read(values: &Self::Values, row: usize) -> Self {
                 values[row]
             }
@@ -99,7 +122,7 @@ impl<'a> Input<'a> for bool {
         array.as_boolean_opt().ok_or_else(|| mismatch::<Self>(array))
     }
 
-    #[inline]
+    #[inline(always)]
     fn read(values: &Self::Values, row: usize) -> Self {
         values.value(row)
     }
@@ -112,7 +135,7 @@ impl<'a> Input<'a> for &'a str {
         array.as_string_view_opt().ok_or_else(|| mismatch::<Self>(array))
     }
 
-    #[inline]
+    #[inline(always)]
     fn read(values: &Self::Values, row: usize) -> Self {
         values.value(row)
     }
@@ -125,7 +148,7 @@ impl<'a> Input<'a> for &'a [u8] {
         array.as_binary_view_opt().ok_or_else(|| mismatch::<Self>(array))
     }
 
-    #[inline]
+    #[inline(always)]
     fn read(values: &Self::Values, row: usize) -> Self {
         values.value(row)
     }
@@ -140,7 +163,7 @@ impl<'a> Input<'a> for [u8; 16] {
         array_of_16.ok_or_else(|| mismatch::<Self>(array))
     }
 
-    #[inline]
+    #[inline(always)]
     fn read(values: &Self::Values, row: usize) -> Self {
         let bytes = values.value(row);
         std::array::from_fn(|n| bytes[n])

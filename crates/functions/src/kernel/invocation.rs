@@ -4,11 +4,13 @@ use std::any::Any;
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::{Array, ArrayRef, UInt32Array};
+use arrow::buffer::NullBuffer;
 use arrow::compute::take;
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::logical_expr::ColumnarValue;
 use itertools::Itertools;
 
+use super::output::collect_present;
 use super::{Binding, Column, Input, Output};
 use crate::lambda::Callable;
 use crate::{Context, Type, Zone};
@@ -29,9 +31,13 @@ macro_rules! map_over {
             mut f: impl FnMut($($input),+) -> Result<R>,
         ) -> Result<ArrayRef> {
             $(let $value = self.column::<$input>($position)?;)+
-            self.collect(|row| {
-                $(let Some($value) = $value.get(row) else { return Ok(None) };)+
-                f($($value),+).map(Some)
+            let mut missing = None;
+            $(missing = NullBuffer::union(missing.as_ref(), $value.missing(self.rows).as_ref());)+
+            collect_present(self.returns(), self.rows, missing, #[inline(always)] |row| {
+                if !($($input::IS_FIXED_SIZE)&&+) {
+                    holdfast_interrupt::check();
+                }
+                f($($value.present(row)),+)
             })
         }
     };
@@ -198,4 +204,42 @@ impl<'a> Invocation<'a> {
     map_over!(map2: A a 0, B b 1);
     map_over!(map3: A a 0, B b 1, C c 2);
     map_over!(map4: A a 0, B b 1, C c 2, D d 3);
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{Int64Array, NullArray};
+    use datafusion::common::ScalarValue;
+    use rand::prelude::*;
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+    use crate::error::invalid_value;
+
+    #[test]
+    fn mapping_by_runs_gives_the_values_and_the_error_of_mapping_by_rows() {
+        let random = &mut ChaCha8Rng::seed_from_u64(1);
+        let (binding, prepared) =
+            (Binding::new(vec![Type::Bigint; 3], Type::Bigint, &Context::default()), OnceLock::new());
+        let sum = |a: i64, b: i64, c: Option<i64>| match a + b + c.unwrap_or(-1) {
+            sum if sum % 500 == 0 => Err(invalid_value(format!("{a} {b}"))),
+            sum => Ok(sum),
+        };
+        for rows in 1..600 {
+            let argument = |_| {
+                let (kind, valid_share) = (random.random_range(0..10), *[1., 1., 0.99, 0.6].choose(random).unwrap());
+                let mut value = |_| random.random_bool(valid_share).then(|| random.random_range(0..1000));
+                match kind {
+                    0 => ColumnarValue::Array(Arc::new(NullArray::new(rows))),
+                    1 | 2 => ColumnarValue::Scalar(ScalarValue::Int64(value(0))),
+                    _ => ColumnarValue::Array(Arc::new(Int64Array::from_iter((0..rows + 3).map(value)).slice(3, rows))),
+                }
+            };
+            let call = Invocation::new((0..3).map(argument).collect(), rows, &binding, &prepared).unwrap();
+            let [a, b, c] = [0, 1, 2].map(|position| call.column::<i64>(position).unwrap());
+            let by_rows =
+                call.collect(|row| a.get(row).zip(b.get(row)).map(|(a, b)| sum(a, b, c.get(row))).transpose());
+            assert_eq!(call.map3(sum).map_err(|error| error.to_string()), by_rows.map_err(|error| error.to_string()));
+        }
+    }
 }

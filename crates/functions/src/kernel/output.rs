@@ -1,13 +1,14 @@
 //! The Rust values that a kernel can give as its result.
 
 use std::borrow::Cow;
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{
     Array, ArrayData, ArrayRef, BinaryViewBuilder, BooleanBuilder, FixedSizeBinaryBuilder, ListArray,
     NullBufferBuilder, StringViewBuilder, make_array,
 };
-use arrow::buffer::{Buffer, OffsetBuffer};
+use arrow::buffer::{Buffer, NullBuffer, OffsetBuffer};
 use arrow::datatypes::Field;
 use datafusion::common::{Result, internal_err};
 
@@ -25,9 +26,23 @@ pub trait Output: Sized {
 
     fn push(builder: &mut Self::Builder, value: Option<Self>) -> Result<()>;
 
+    /// Pushes a value for each of the rows.
+    #[inline(always)]
+    fn extend(
+        builder: &mut Self::Builder,
+        rows: Range<usize>,
+        mut value: impl FnMut(usize) -> Result<Self>,
+    ) -> Result<()> {
+        for row in rows {
+            Self::push(builder, Some(value(row)?))?;
+        }
+        Ok(())
+    }
+
     fn finish(builder: Self::Builder, ty: &Type) -> Result<ArrayRef>;
 }
 
+#[inline]
 pub fn check_size(bytes: usize) -> Result<()> {
     if bytes > MAX_BATCH_BYTES {
         return Err(invalid_value("a function's results take more than 1 GiB for one batch of rows"));
@@ -42,7 +57,7 @@ impl<T: Output> Output for Option<T> {
         T::builder(ty, rows)
     }
 
-    #[inline]
+    #[inline(always)]
     fn push(builder: &mut Self::Builder, value: Option<Self>) -> Result<()> {
         T::push(builder, value.flatten())
     }
@@ -62,10 +77,25 @@ macro_rules! primitive_output {
                 (Vec::with_capacity(rows), NullBufferBuilder::new(rows))
             }
 
-            #[inline]
+            #[inline(always)]
             fn push((values, nulls): &mut Self::Builder, value: Option<Self>) -> Result<()> {
                 nulls.append(value.is_some());
                 values.push(value.unwrap_or_default());
+                Ok(())
+            }
+
+            #[inline(always)]
+            fn extend(
+                (values, nulls): &mut Self::Builder,
+                rows: Range<usize>,
+                mut value: impl FnMut(usize) -> Result<Self>,
+            ) -> Result<()> {
+                let start = values.len();
+                values.resize(start + rows.len(), Self::default());
+                nulls.append_n_non_nulls(rows.len());
+                for (slot, row) in values[start..].iter_mut().zip(rows) {
+                    *slot = value(row)?;
+                }
                 Ok(())
             }
 
@@ -90,7 +120,7 @@ impl Output for bool {
         BooleanBuilder::with_capacity(rows)
     }
 
-    #[inline]
+    #[inline(always)]
     fn push(builder: &mut Self::Builder, value: Option<Self>) -> Result<()> {
         builder.append_option(value);
         Ok(())
@@ -187,9 +217,52 @@ pub fn map_array<'a, A: Input<'a>, R: Output>(
     to: &Type,
     mut f: impl FnMut(A) -> Result<R>,
 ) -> Result<ArrayRef> {
-    let (values, mut builder) = (Column::new(array, from, false)?, R::builder(to, array.len()));
-    for row in 0..array.len() {
-        R::push(&mut builder, values.get(row).map(&mut f).transpose()?)?;
+    let values = Column::new(array, from, false)?;
+    collect_present(to, array.len(), values.missing(array.len()), |row| f(values.present(row)))
+}
+
+/// An array with NULL for each row that is `missing`, and `value` of its number for each other.
+///
+/// It goes by runs of rows that are present, so the inner loop tests no NULL, and does not check for a cancel.
+#[inline]
+pub(super) fn collect_present<R: Output>(
+    ty: &Type,
+    rows: usize,
+    missing: Option<NullBuffer>,
+    mut value: impl FnMut(usize) -> Result<R>,
+) -> Result<ArrayRef> {
+    let (mut builder, mut done) = (R::builder(ty, rows), 0);
+    for run in present_runs(rows, missing) {
+        holdfast_interrupt::check();
+        for _ in done..run.start {
+            R::push(&mut builder, None)?;
+        }
+        done = run.end;
+        #[allow(clippy::redundant_closure, reason = "a call through `&mut value` is not inlined")]
+        R::extend(
+            &mut builder,
+            run,
+            #[inline(always)]
+            |row| value(row),
+        )?;
     }
-    R::finish(builder, to)
+    R::finish(builder, ty)
+}
+
+/// The runs of rows that are not missing, each of a bounded length, and then an empty one at the end.
+fn present_runs(rows: usize, missing: Option<NullBuffer>) -> Vec<Range<usize>> {
+    const MOST_ROWS: usize = 128;
+    let mut runs = Vec::new();
+    let mut add = |(mut start, end): (usize, usize)| {
+        while start < end {
+            runs.push(start..end.min(start + MOST_ROWS));
+            start += MOST_ROWS;
+        }
+    };
+    match missing {
+        Some(missing) => missing.valid_slices().for_each(add),
+        None => add((0, rows)),
+    }
+    runs.push(rows..rows);
+    runs
 }
