@@ -73,20 +73,16 @@ fn locator<'a>(call: &'a Invocation<'a>) -> Result<impl FnMut(usize) -> Result<L
 pub(super) fn follow<'a>(document: &'a str, path: &[Segment]) -> Read<Located<'a>> {
     let (mut reader, mut token) = Reader::open(document)?;
     for segment in path {
-        let mut index = 0;
-        token = loop {
-            let child = match token {
-                Token::Object => reader.member()?.map(|(name, value)| (name.is(&segment.name), value)),
-                Token::Array => reader.element()?.map(|element| (segment.index == Some(index), element)),
-                _ => None,
-            };
-            match child {
-                Some((true, child)) => break child,
-                Some((false, child)) => reader.skip(child)?,
-                None => return Ok(None),
+        let child = match token {
+            Token::Object => reader.find_member(|name| name.is(&segment.name))?,
+            Token::Array => {
+                let mut indices = 0..;
+                reader.find_element(|| indices.next() == segment.index)?
             }
-            index += 1;
+            _ => None,
         };
+        let Some(child) = child else { return Ok(None) };
+        token = child;
     }
     Ok(Some((reader, token)))
 }

@@ -15,7 +15,10 @@ pub struct Malformed;
 pub type Read<T> = Result<T, Malformed>;
 
 /// A scalar, or the opening of an array or an object.
+///
+/// It is laid out in whole words. With single bytes among them, each move of a token stalled on store forwarding.
 #[derive(Clone, Copy, Debug)]
+#[repr(u64)]
 pub enum Token<'a> {
     Null,
     Boolean(bool),
@@ -44,12 +47,12 @@ impl<'a> Token<'a> {
 #[derive(Clone, Copy, Debug)]
 pub struct Quoted<'a> {
     raw: &'a str,
-    has_escapes: bool,
+    escapes: usize,
 }
 
 impl<'a> Quoted<'a> {
     pub fn decode(self) -> Cow<'a, str> {
-        if !self.has_escapes {
+        if self.escapes == 0 {
             return self.raw.into();
         }
         let (mut decoded, mut rest) = (String::with_capacity(self.raw.len()), self.raw);
@@ -81,7 +84,7 @@ impl<'a> Quoted<'a> {
 
     #[inline(always)]
     pub fn is(self, text: &str) -> bool {
-        if self.has_escapes { self.decode() == text } else { self.raw == text }
+        if self.escapes > 0 { self.decode() == text } else { self.raw == text }
     }
 }
 
@@ -119,22 +122,57 @@ impl<'a> Reader<'a> {
         if self.has_next(b']')? { self.token().map(Some) } else { Ok(None) }
     }
 
+    /// Reads on in an array to the first element that is wanted. `is_wanted` is asked once for each.
+    #[inline(always)]
+    pub fn find_element(&mut self, mut is_wanted: impl FnMut() -> bool) -> Read<Option<Token<'a>>> {
+        while let Some(element) = self.element()? {
+            if is_wanted() {
+                return Ok(Some(element));
+            }
+            self.skip(element)?;
+        }
+        Ok(None)
+    }
+
     /// The next name and value of the object that is being read.
     #[inline(always)]
     pub fn member(&mut self) -> Read<Option<(Quoted<'a>, Token<'a>)>> {
+        let Some(name) = self.name()? else { return Ok(None) };
+        Ok(Some((name, self.token()?)))
+    }
+
+    /// Reads on in an object to the first member whose name is wanted, and gives that one's value.
+    #[inline(always)]
+    pub fn find_member(&mut self, mut is_wanted: impl FnMut(Quoted<'a>) -> bool) -> Read<Option<Token<'a>>> {
+        while let Some(name) = self.name()? {
+            if is_wanted(name) {
+                return self.token().map(Some);
+            }
+            let value = self.token()?;
+            self.skip(value)?;
+        }
+        Ok(None)
+    }
+
+    /// The next name of the object that is being read. Its value comes next.
+    #[inline(always)]
+    fn name(&mut self) -> Read<Option<Quoted<'a>>> {
         if !self.has_next(b'}')? {
             return Ok(None);
         }
         self.expect(b'"')?;
         let name = self.string()?;
         self.expect(b':')?;
-        Ok(Some((name, self.token()?)))
+        Ok(Some(name))
     }
 
     /// Moves past the value that `token` began.
-    #[inline]
+    #[inline(always)]
     pub fn skip(&mut self, token: Token<'a>) -> Read<()> {
-        if matches!(token, Token::Array | Token::Object) { self.skip_container(token) } else { Ok(()) }
+        match token {
+            Token::Array | Token::Object => self.skip_container(matches!(token, Token::Array)),
+            _ => Ok(()),
+        }
     }
 
     /// Moves past the value that `token`, the last one read, began, and gives its text.
@@ -158,9 +196,9 @@ impl<'a> Reader<'a> {
         Ok(count)
     }
 
-    fn skip_container(&mut self, token: Token<'a>) -> Read<()> {
+    fn skip_container(&mut self, starts_in_array: bool) -> Read<()> {
         let mut is_array = SmallVec::<[bool; 16]>::new();
-        is_array.push(matches!(token, Token::Array));
+        is_array.push(starts_in_array);
         while let Some(&in_array) = is_array.last() {
             match if in_array { self.element()? } else { self.member()?.map(|(_, value)| value) } {
                 Some(Token::Array) => is_array.push(true),
@@ -241,7 +279,7 @@ impl<'a> Reader<'a> {
     /// From after an opening quote to after the closing one.
     #[inline(always)]
     fn string(&mut self) -> Read<Quoted<'a>> {
-        let (bytes, start, mut has_escapes) = (self.text.as_bytes(), self.at, false);
+        let (bytes, start, mut escapes) = (self.text.as_bytes(), self.at, 0);
         loop {
             self.at += plain_prefix(&bytes[self.at..]);
             self.at += match bytes[self.at..] {
@@ -250,10 +288,10 @@ impl<'a> Reader<'a> {
                 [b'\\', b'u', a, b, c, d, ..] if [a, b, c, d].iter().all(u8::is_ascii_hexdigit) => 6,
                 _ => return Err(Malformed),
             };
-            has_escapes = true;
+            escapes += 1;
         }
         self.at += 1;
-        Ok(Quoted { raw: &self.text[start..self.at - 1], has_escapes })
+        Ok(Quoted { raw: &self.text[start..self.at - 1], escapes })
     }
 
     #[inline(always)]

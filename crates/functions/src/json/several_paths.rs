@@ -156,27 +156,27 @@ fn descend<'a>(
     let ended = those(wanted, |path| paths[path].len() == depth);
     positions(ended).for_each(|path| found(path, &reader, token));
     wanted &= !ended;
-    let mut index = 0;
+    let (mut indices, mut matching) = (0.., 0);
     while wanted != 0 {
         let child = match token {
-            Token::Object => {
-                reader.member()?.map(|(name, value)| (those(wanted, |path| name.is(&paths[path][depth].name)), value))
-            }
-            Token::Array => {
-                reader.element()?.map(|value| (those(wanted, |path| paths[path][depth].index == Some(index)), value))
-            }
+            Token::Object => reader.find_member(|name| {
+                matching = those(wanted, |path| name.is(&paths[path][depth].name));
+                matching != 0
+            })?,
+            Token::Array => reader.find_element(|| {
+                let index = indices.next();
+                matching = those(wanted, |path| paths[path][depth].index == index);
+                matching != 0
+            })?,
             _ => None,
         };
-        let Some((matching, child)) = child else { break };
-        if matching != 0 {
-            // Of several members with one name, only the first counts.
-            wanted &= !matching;
-            descend(reader.clone(), child, paths, matching, depth + 1, found)?;
-        }
+        let Some(child) = child else { break };
+        descend(reader.clone(), child, paths, matching, depth + 1, found)?;
+        // Of several members with one name, only the first counts.
+        wanted &= !matching;
         if wanted != 0 {
             reader.skip(child)?;
         }
-        index += 1;
     }
     Ok(())
 }
