@@ -11,7 +11,8 @@ use super::numbers::POWERS_OF_TEN;
 pub fn decimal_text(digits: i128, scale: u8) -> String {
     let (sign, scale) = (if digits < 0 { "-" } else { "" }, usize::from(scale));
     if scale == 0 {
-        return itoa::Buffer::new().format(digits).to_owned();
+        return i64::try_from(digits)
+            .map_or_else(|_| digits.to_string(), |short| itoa::Buffer::new().format(short).into());
     }
     let (magnitude, one) = (digits.unsigned_abs(), POWERS_OF_TEN[scale].unsigned_abs());
     format!("{sign}{}.{:0scale$}", magnitude / one, magnitude % one)
@@ -95,7 +96,7 @@ pub fn with_ascii_digits(text: &str, radix: u32) -> Cow<'_, str> {
 }
 
 pub fn parse_integer(text: &str) -> Option<i64> {
-    with_ascii_digits(trimmed(text), 10).parse().ok()
+    text.parse().or_else(|_| with_ascii_digits(trimmed(text), 10).parse()).ok()
 }
 
 pub fn parse_float<F: FromStr>(text: &str) -> Option<F> {

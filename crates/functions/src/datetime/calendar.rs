@@ -29,18 +29,21 @@ impl Civil {
         exists.then_some(Self { year, month, day })
     }
 
+    /// For any day that 64 bits of milliseconds can hold. It uses Neri and Schneider's affine forms, which divide little.
     #[inline]
     pub fn from_days(days: i64) -> Self {
-        let shifted = days + DAYS_BEFORE_EPOCH;
-        let (era, day_of_era) = (shifted.div_euclid(DAYS_IN_400_YEARS), shifted.rem_euclid(DAYS_IN_400_YEARS) as u32);
-        let year_of_era = (day_of_era - day_of_era / 1460 + day_of_era / 36_524 - day_of_era / 146_096) / 365;
-        let day_of_year = day_of_era - (365 * year_of_era + year_of_era / 4 - year_of_era / 100);
-        let months_since_march = (5 * day_of_year + 2) / 153;
-        let month = if months_since_march < 10 { months_since_march + 3 } else { months_since_march - 9 };
+        // Counting from so many times 400 years earlier keeps every number positive.
+        const ERAS: i64 = 1 << 30;
+        let quarter_days = 4 * (days + DAYS_BEFORE_EPOCH + ERAS * DAYS_IN_400_YEARS) as u64 + 3;
+        let century = (quarter_days / DAYS_IN_400_YEARS as u64) as i64;
+        let quarter_days = (quarter_days % DAYS_IN_400_YEARS as u64) as u32 | 3;
+        let (year_of_century, days_since_march) = (quarter_days / 1461, quarter_days % 1461 / 4);
+        // The high half is the month, from 3 to 14, and the low half counts days in steps of 2,141.
+        let (month_and_day, is_next_year) = (2141 * days_since_march + 197_913, days_since_march >= 306);
         Self {
-            year: era * 400 + i64::from(year_of_era) + i64::from(month <= 2),
-            month: month.into(),
-            day: (day_of_year - (153 * months_since_march + 2) / 5 + 1).into(),
+            year: century * 100 + i64::from(year_of_century) + i64::from(is_next_year) - ERAS * 400,
+            month: i64::from(month_and_day >> 16) - if is_next_year { 12 } else { 0 },
+            day: ((month_and_day & 0xffff) / 2141 + 1).into(),
         }
     }
 
@@ -126,6 +129,15 @@ mod tests {
     use chrono::{Datelike, NaiveDate};
 
     use super::*;
+
+    #[test]
+    fn the_remotest_days_come_back_from_their_dates() {
+        for days in [i64::MIN / DAY, i64::MAX / DAY].into_iter().flat_map(|end| end - 800..end + 800) {
+            let Civil { year, month, day } = Civil::from_days(days);
+            assert!((1..=12).contains(&month) && (1..=days_in_month(year, month)).contains(&day));
+            assert_eq!(Civil { year, month, day }.days(), days);
+        }
+    }
 
     #[test]
     fn the_calendar_agrees_with_chrono() {
