@@ -231,3 +231,8 @@ SELECT h, count(*) FROM (SELECT histogram(x) h FROM t GROUP BY k) GROUP BY h HAV
 WITH t(k, x) AS (VALUES (1, 9e0), (1, -1e0), (2, 3e0), (2, 2e0), (3, 1e0))
 SELECT x, count(*) FROM (SELECT x, sum(6 / (k - 3)) FROM t GROUP BY x, k) GROUP BY x HAVING abs(x) > 2;
 --> double, bigint | [[3.0, 1], [9.0, 1]]
+
+-- A function that is computed once for each distinct value sees only the values of the rows that reach it.
+SELECT sum(CASE WHEN t <> 'x' THEN CAST(t AS bigint) END), count(try(chr(CAST(t AS bigint)))), count_if(upper(t) = 'X')
+FROM (SELECT ARRAY['1', 'x', NULL, '20'][1 + (a + b) % 4] t FROM UNNEST(sequence(1, 4000)) p(a), UNNEST(sequence(1, 12)) q(b));
+--> bigint, bigint, bigint | [[252000, 24000, 12000]]

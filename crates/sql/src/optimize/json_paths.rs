@@ -87,3 +87,35 @@ fn find_calls(node: &LogicalPlan) -> Result<Vec<Call>> {
     }
     Ok(calls)
 }
+
+#[cfg(test)]
+mod tests {
+    use datafusion::logical_expr::{LogicalPlanBuilder, col, when};
+    use holdfast_functions::{Context, Type, Typed, call};
+
+    use super::*;
+
+    fn path(text: &str) -> Expr {
+        let args = vec![Typed::new(col("column1"), Type::VARCHAR), Typed::text(text)];
+        call("json_extract_scalar", args, &Context::default()).unwrap().expr
+    }
+
+    /// How many merged calls and single calls the rewritten projection has.
+    fn calls_left(exprs: Vec<Expr>) -> [usize; 2] {
+        let rows = LogicalPlanBuilder::values(vec![vec![Typed::text("{}").expr]]).unwrap();
+        let named = exprs.into_iter().zip(["a", "b"]).map(|(expr, name)| expr.alias(name));
+        let plan = rows.project(named).unwrap().build().unwrap();
+        let text = super::super::optimize(plan).unwrap().display_indent().to_string();
+        ["$json_paths(", "json_extract_scalar("].map(|name| text.matches(name).count())
+    }
+
+    #[test]
+    fn paths_are_merged_only_if_every_document_is_read_anyway() {
+        let choice =
+            |condition: Expr| when(condition.eq(Typed::text("x").expr), path("$.a")).otherwise(path("$.b")).unwrap();
+        assert_eq!(calls_left(vec![path("$.a"), path("$.b")]), [1, 0]);
+        assert_eq!(calls_left(vec![choice(path("$.c"))]), [1, 0]);
+        assert_eq!(calls_left(vec![choice(col("column1"))]), [0, 2]);
+        assert_eq!(calls_left(vec![path("$.a")]), [0, 1]);
+    }
+}
