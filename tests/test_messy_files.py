@@ -527,3 +527,23 @@ def test_arrays_of_maps_in_two_levels_are_read_at_any_depth(new_cluster, tmp_pat
         assert client.query(f"SELECT g[1][1], in_array[1][1][1] FROM {table} WHERE id = 1").rows == [(2, 2)]
         for sql in ("DESCRIBE {}", "SELECT * FROM {} ORDER BY id"):
             assert client.query(sql.format(table)).rows == client.query(sql.format("modern")).rows
+
+
+def test_the_statistics_that_an_old_pyarrow_gives_categories_lose_no_row(new_cluster, tmp_path):
+    """They cover only an array's first chunk, which here holds only `m`."""
+    texts = pa.array(["m", "a", None] * 34_000)
+    categories = texts.dictionary_encode()
+    file = File({"s": pa.StructArray.from_arrays([categories], ["v"]), "v": categories, "plain": texts})
+    for chunk in file.row_groups[0][1][1][1][:2]:
+        chunk[3][1][12] = [STRUCT, {3: [I64, 0], 5: [BINARY, b"m"], 6: [BINARY, b"m"]}]
+    writers = {"v3": b"parquet-cpp version 1.5.1-SNAPSHOT", "v10": b"parquet-cpp-arrow version 10.0.1"}
+    for table, writer in writers.items():
+        file.footer[6][1] = writer
+        (folder := tmp_path / "tables" / table).mkdir(parents=True)
+        (folder / "0.parquet").write_bytes(bytes(file))
+    client = new_cluster(tmp_path / "tables").start(1, 1).client()
+    for table in writers:
+        assert client.query(f"SELECT count(v) FROM {table}").rows == [(68_000,)]
+        for condition in ("v IS NULL", "v = 'a'", "s.v = 'a'"):
+            assert client.query(f"SELECT count(*) FROM {table} WHERE {condition}").rows == [(34_000,)], condition
+        assert "files=0" in str(client.query(f"EXPLAIN SELECT v FROM {table} WHERE plain = 'z'").rows)

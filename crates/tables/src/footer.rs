@@ -21,6 +21,7 @@ use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::calendar;
+use crate::categories;
 use crate::convert::unsigned_intervals;
 use crate::error::{Result, corrupt, decoding, unreadable, unsupported};
 use crate::file::{DataFile, Metrics, PinnedFile, Version};
@@ -110,6 +111,8 @@ pub struct Footer {
     e_tag: Option<String>,
     /// The top-level fields, and then the subfields. A field's number is its position here.
     stored_fields: Vec<StoredField>,
+    /// The Parquet columns whose statistics their writer is known to get wrong.
+    misdescribed: Vec<usize>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -142,6 +145,7 @@ impl Footer {
         let decode = || {
             let metadata = footer_checks::decode(&bytes)?;
             let row_groups = footer_checks::row_groups(&metadata, data_bytes)?;
+            let misdescribed = categories::with_wrong_statistics(metadata.file_metadata());
             let (reader, narrow_reader) = (reader_metadata(metadata)?, OnceLock::new());
             let stored_fields = StoredField::all(reader.schema().fields());
             let fingerprint = xxh3_128(&codec::encode(&(&file, &e_tag)));
@@ -155,6 +159,7 @@ impl Footer {
                 address,
                 e_tag,
                 stored_fields,
+                misdescribed,
             })
         };
         let footer =
@@ -406,7 +411,11 @@ impl Footer {
         let (schema, leaf) = (self.reader.parquet_schema(), self.field(field).leaves.start);
         let column = schema.column(leaf);
         let is_wide = column.physical_type() == Type::FIXED_LEN_BYTE_ARRAY && column.type_length() > WIDEST_BOUND_BYTES;
-        if self.field(field).data_type().is_nested() || column.physical_type() == Type::INT96 || is_wide {
+        if self.field(field).data_type().is_nested()
+            || column.physical_type() == Type::INT96
+            || is_wide
+            || self.misdescribed.contains(&leaf)
+        {
             return None;
         }
         let converter = StatisticsConverter::from_column_index(leaf, &self.field(field).decoded, schema).ok()?;

@@ -3,6 +3,7 @@
 //! The crate knows nothing of table names, snapshots, stages or tasks.
 
 mod calendar;
+mod categories;
 pub mod clustering;
 pub mod convert;
 pub mod error;
