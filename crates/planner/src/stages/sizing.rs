@@ -23,6 +23,9 @@ const FREE_WIDTH: u64 = 32;
 /// A scan with enough data gives each slot this many tasks, so that a fast worker can take more than a slow one.
 const SCAN_ROUNDS: u64 = 4;
 
+/// On a small fleet it gets further rounds, up to this many tasks, so that workers that join meanwhile find some left.
+const SCAN_TASKS_FOR_GROWTH: u64 = 64;
+
 /// A scan has at most this many cells for each slot.
 const CELLS_PER_SLOT: u64 = 16;
 
@@ -58,15 +61,16 @@ impl Sizing {
     pub fn new(settings: &PlannerSettings, fleet: Fleet) -> Self {
         // A hash table takes about twice its rows, and a task may hold several.
         let fits = if fleet.slot_memory_bytes == 0 { u64::MAX } else { fleet.slot_memory_bytes / 8 };
+        let slots = u64::from(if fleet.slots == 0 { ASSUMED_SLOTS } else { fleet.slots });
         Self {
             split_bytes: settings.split_bytes.max(1),
             partition_bytes: settings.partition_bytes.min(fits).max(1),
             broadcast_bytes: settings.broadcast_bytes.min(fits),
             filter_bytes: settings.filter_bytes.min(fits),
             single_task_bytes: settings.single_task_bytes,
-            slots: u64::from(if fleet.slots == 0 { ASSUMED_SLOTS } else { fleet.slots }),
+            slots,
             workers: fleet.workers.max(1).into(),
-            scan_rounds: SCAN_ROUNDS,
+            scan_rounds: SCAN_ROUNDS.max(SCAN_TASKS_FOR_GROWTH / slots),
             shares_scans: fleet.store_is_contended,
         }
     }
@@ -255,6 +259,13 @@ mod tests {
         let (table, week) = (Size { rows: 1_000_000, bytes: 40 << 20 }, Size { rows: 20_000_000, bytes: 400 << 20 });
         assert!(!sizing.broadcasts(table, week));
         assert!(sizing.broadcasts(table, Size { rows: week.rows << 10, bytes: week.bytes << 10 }));
+    }
+
+    #[test]
+    fn on_one_slot_a_large_scan_has_tasks_for_workers_that_join_and_a_small_one_stays_whole() {
+        let fleet = Fleet { workers: 1, slots: 1, slot_memory_bytes: 4 << 30, ..Fleet::default() };
+        let sizing = Sizing::new(&PlannerSettings::default(), fleet);
+        assert_eq!([30 << 20, 1 << 30, 8 << 30].map(|bytes| sizing.scan_tasks(bytes, bytes >> 20)), [1, 32, 64]);
     }
 
     #[test]
