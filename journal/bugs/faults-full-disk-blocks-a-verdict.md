@@ -11,6 +11,9 @@ Kind: promise. State: fixed.
 if that is less. A few failures are not enough: a neighbour's spill may fill a disk for a moment. Nor does it count while all the witnesses
 are set aside, as they are when a probe shows that it can read what they cannot.
 
+The verdict still took over 30 s on 3 seeds of 40, and on 7 after a change to stealing had moved them: the pauses between its twenty tries
+grew to 3.2 s. A task that has been refused a file now pauses 0.8 s at most, and none of 100 seeds is late.
+
 **Cost.** If the only workers that may write a table have full disks for that long, the write fails with the others' `PERMISSION_DENIED`,
 where it used to wait. It [still waits](faults-file-blamed-by-part-of-the-fleet.md) if its owner has lately seen them do what the others were refused.
 Without that, [nothing tells this](faults-denial-while-the-only-writer-is-sick.md) from a table that nobody may write.

@@ -31,6 +31,8 @@ const FAILED_BACKOFF: Backoff = Backoff::from_millis(50, 3200);
 const SEARCH_PAUSE: Duration = Duration::from_millis(100);
 /// for so many tries for each worker. In a large fleet they are drawn at random.
 const SEARCH_TRIES_PER_WORKER: usize = 4;
+/// A task that was refused a file waits less, since the verdict on the file needs many tries, one after another.
+const REFUSED_BACKOFF: Backoff = Backoff::from_millis(50, 800);
 /// A task that was handed back waits 0.4 s at most, which only keeps it from bouncing between full workers.
 const RETURNED_BACKOFF: Backoff = Backoff::from_millis(50, 400);
 /// A notice or a full queue is no fault of the task, so it is handed back this often before it waits at all.
@@ -106,7 +108,7 @@ impl Retries {
     pub(super) fn cannot_witness(&self, shared: &Shared, worker: NodeId) -> bool {
         let is_lasting = |it: &Mishap| {
             it.worker == worker
-                && matches!(it.code, ErrorCode::DiskFull | ErrorCode::DiskFailed)
+                && is_disk_fault(it.code)
                 && it.repeated.is_some()
                 && it.latest - it.at >= patience_with_store(shared)
         };
@@ -146,8 +148,11 @@ impl Retries {
             Failure::Returned if self.setbacks <= FREE_RETURNS => self.not_before,
             Failure::Returned => now + RETURNED_BACKOFF.ceiling(self.setbacks - 1),
             // The store has answered, and a bad file should not take minutes to fail its query.
-            Failure::Unreadable(_) => now + FAILED_BACKOFF.ceiling(self.rounds.into()),
+            Failure::Unreadable(_) => now + REFUSED_BACKOFF.ceiling(self.rounds.into()),
             Failure::Transient(_) if self.is_searching(shared) => now + SEARCH_PAUSE,
+            Failure::Transient(error) if is_disk_fault(error.code) && self.witnesses().next().is_some() => {
+                now + REFUSED_BACKOFF.ceiling(self.rounds.into())
+            }
             _ => now + FAILED_BACKOFF.ceiling(self.setbacks - 1),
         };
         match failure {
@@ -201,6 +206,10 @@ impl Retries {
             && (witnesses().count() >= MOST_WITNESSES
                 || witnesses().filter(|it| fleet.is_active(it.worker)).count() >= workers.max(1))
     }
+}
+
+fn is_disk_fault(code: ErrorCode) -> bool {
+    matches!(code, ErrorCode::DiskFull | ErrorCode::DiskFailed)
 }
 
 #[cfg(test)]
