@@ -26,8 +26,8 @@ and the simulator's rule holds unchanged. To the rest of the scheduler a stolen 
 **Cutting a running task was not built.** It needs outputs that cover parts of a task, and a rule for every reader and successor about mixing them.
 What it could still gain is the gap between the median worker's end and the stage's: 0.1 to 0.7 s on a large scan. Under churn it would gain [next to nothing](short-notices.md#cutting-running-tasks-bounded-and-not-built).
 
-## The rule
-`scheduler/src/owner/query/stragglers.rs`. Once a stage has nothing left to launch, the owner estimates when each attempt would end from how many tasks its worker has
+## The first rule
+[Measured speeds](measured-speeds.md) have since replaced it. Once a stage has nothing left to launch, the owner estimates when each attempt would end from how many tasks its worker has
 finished, and when an idle worker would end one more. It steals if that is 1.5 times sooner, and by 100 ms.
 
 - A task is stolen once at most, and never once half of its bytes are known to have come.

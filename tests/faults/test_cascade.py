@@ -53,8 +53,13 @@ def test_each_output_is_rebuilt_once_and_no_reader_starts_over(
     profile = client.profile(query)
     rebuilt = Counter(attempt.task for attempt in profile.where(stage=producers["id"], rerun=True, end="won"))
     assert (len(rebuilt), set(rebuilt.values())) == (producers["tasks"], {1})
-    # A worker that lived finished every attempt that it was given, so all other reruns make up for the victims'.
-    assert {attempt.end for attempt in profile.attempts if attempt.worker not in victims} == {"won"}
+    # A worker that lived won every attempt that it was given, except rebuilds that moved to a faster worker. So all
+    # other reruns make up for the victims'.
+    moved = [attempt for attempt in profile.attempts if attempt.worker not in victims and attempt.end != "won"]
+    assert {attempt.stage for attempt in moved} <= {producers["id"]}
+    events = cluster.coordinators[0].events
+    decided = Counter(returned=events("task_stolen"), discarded=events("straggler_found"))
+    assert Counter(attempt.end for attempt in moved) <= decided
     finished = sum(worker.metric('attempts_total{end="finished"}') for worker in cluster.workers)
-    assert finished <= producers["tasks"] + readers["tasks"]
+    assert finished <= producers["tasks"] + readers["tasks"] + len(moved)
     assert profile.stages[-1]["tasks_rerun"] <= len(victims) * 2 * CORES

@@ -95,7 +95,7 @@ struct Setup {
     /// Some coordinators lose the store and the catalog for good.
     #[arg(long)]
     cut_off: bool,
-    /// Some workers have slow cores or links. See journal/stragglers.md.
+    /// Some workers have slow cores or links. See journal/measured-speeds.md.
     #[arg(long)]
     uneven: bool,
     /// Limits the queries that run at once, and their execution time.

@@ -59,9 +59,10 @@ fn a_bad_file_fails_its_query_though_no_owner_lasts() {
 
 /// `journal/bugs/faults-rare-needless-reruns.md`
 #[test]
-#[should_panic(expected = "was in the store")]
-fn no_successor_runs_a_task_again_whose_output_is_saved() {
-    assert_eq!(fuzz::run_seeds(1_083_604_399..1_083_604_400, Options::default()).violations, []);
+#[should_panic(expected = "in spite of")]
+fn no_task_runs_again_while_its_output_would_do() {
+    let options = Options { unread_bytes: Some(2 << 20), late_readers: true, ..Options::default() };
+    assert_eq!(fuzz::run_seeds(1_088_700_737..1_088_700_738, options).violations, []);
 }
 
 /// `journal/bugs/faults-cut-off-owner-keeps-a-waiting-query.md`

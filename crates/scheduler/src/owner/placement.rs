@@ -196,6 +196,16 @@ impl Placement {
         self.sound(id).map(|it| ((it.attempts.iter().sum::<u32>() + more).saturating_sub(1) / it.slots).into())
     }
 
+    /// Whether it takes tasks, and is neither at risk nor slow to answer.
+    pub fn is_sound(&self, id: NodeId) -> bool {
+        self.sound(id).is_some()
+    }
+
+    /// Returns its attempts of all lanes and coordinators.
+    pub fn attempts_on(&self, id: NodeId) -> u32 {
+        self.candidates.get(&id).map_or(0, |it| it.attempts.iter().sum())
+    }
+
     fn sound(&self, id: NodeId) -> Option<&Candidate> {
         self.candidates.get(&id).filter(|it| !it.at_risk && !it.warming)
     }
@@ -227,6 +237,17 @@ impl Placement {
         others
     }
 
+    /// Returns the least busy workers of that zone, or else of each, without those that are at risk.
+    pub fn least_busy_few(&self, zone: Option<ZoneId>, lane: Lane) -> impl Iterator<Item = NodeId> {
+        let ranks =
+            self.zone_or_all(zone).iter().flat_map(move |it| it.ranked[lane as usize].iter().take(SEARCH_LIMIT));
+        ranks.filter(|(at_risk, ..)| !at_risk).map(|&(.., id)| id)
+    }
+
+    fn zone_or_all(&self, zone: Option<ZoneId>) -> &[Zone] {
+        zone.map_or(&self.zones[..], |zone| &self.zones[zone.0..=zone.0])
+    }
+
     /// Of that zone, or else of all.
     pub fn least_busy(
         &self,
@@ -235,7 +256,7 @@ impl Placement {
         shuns_risk: bool,
         allowed: impl Fn(NodeId) -> bool,
     ) -> Option<NodeId> {
-        let zones = zone.map_or(&self.zones[..], |zone| &self.zones[zone.0..=zone.0]);
+        let zones = self.zone_or_all(zone);
         let shuns_risk = shuns_risk && zones.iter().any(|zone| zone.safe_workers > 0);
         let will_do = |&&(at_risk, .., id): &&Rank| !(at_risk && shuns_risk) && allowed(id);
         let best = zones.iter().filter_map(|zone| zone.ranked[lane as usize].iter().take(SEARCH_LIMIT).find(will_do));

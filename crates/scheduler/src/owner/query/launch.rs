@@ -74,6 +74,8 @@ impl Query {
             stage,
             homes: self.homes.of(&shared.fleet.placement, zone, stage),
             attempts: &self.attempts,
+            estimator: self.speeds.estimator(stage),
+            thief: self.stealing.thief_of(stage.task_id(stage.need().pending()[0])),
             used: self.orders.workers(),
             zone,
             lane,
@@ -121,6 +123,7 @@ impl Query {
     ) -> AttemptId {
         let id = self.attempts.name(task, self.epoch());
         self.poison.note_launch(shared.now, self.has_finished(task));
+        self.stealing.note_launch(task);
         self.send_locations(shared, task.stage, worker);
         self.flow.note_launch(id, allowed_result_bytes);
         let launch = Launch { allowed_result_bytes, ..self.describe(shared, id, worker, rebuild) };

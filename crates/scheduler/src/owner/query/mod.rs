@@ -12,6 +12,7 @@
 //! | `attempts` | What is running, and where |
 //! | `homes` | Which worker has the data of each scan's task, or is fetching it |
 //! | `breadths` | Which workers a stage of small tasks keeps to |
+//! | `speeds` | How fast each worker runs each stage |
 //! | `restores` | Who is about to serve a saved output whose holder has gone |
 //! | `search` | What the store has that nobody has told of |
 //! | `planning` | When more stages are defined |
@@ -34,7 +35,8 @@
 //! | `outcomes` | What happens when an attempt ends? |
 //! | `blame` | May a file be blamed, or may there be workers that have not tried it? |
 //! | `limits` | Has it used more than it may? |
-//! | `stragglers` | Which tasks are taken from a slow worker, or run a second time beside it? |
+//! | `stealing` | Which tasks are taken from a slow worker, or run a second time beside it? |
+//! | `stragglers` | Which attempts may never end, and need a speculative one? |
 //! | `loss` | What is lost when a worker or an output goes? |
 //! | `releases` | Which saved outputs may be deleted already? |
 //! | `volatile` | How do stages that cannot be repeated keep to one history? |
@@ -67,7 +69,9 @@ mod releases;
 mod restores;
 mod riding;
 mod search;
+mod speeds;
 mod stall;
+mod stealing;
 mod stragglers;
 mod takeover;
 mod usage;
@@ -106,8 +110,9 @@ use self::poison::PoisonBackoff;
 use self::recorder::ProfileRecorder;
 use self::restores::Restores;
 use self::search::Search;
+use self::speeds::Speeds;
 use self::stall::{Circumstance, Stall};
-use self::stragglers::Paces;
+use self::stealing::Stealing;
 use self::takeover::Adoption;
 use self::usage::Usages;
 use self::workload::Workload;
@@ -141,7 +146,8 @@ pub(super) struct Query {
     graph: Graph,
     attempts: Attempts,
     homes: Homes,
-    paces: Paces,
+    speeds: Speeds,
+    stealing: Stealing,
     breadths: Breadths,
     /// The last stage whose tasks the convoys have been told of.
     offered: Option<StageId>,
@@ -186,7 +192,8 @@ impl Query {
             restores: Restores::default(),
             search: Search::default(),
             homes: Homes::default(),
-            paces: Paces::default(),
+            speeds: Speeds::default(),
+            stealing: Stealing::default(),
             breadths: Breadths::default(),
             offered: None,
             planning: Planning::default(),

@@ -58,6 +58,8 @@ impl Query {
         let metrics = self.believable(shared, id, metrics);
         if let Some(before) = self.attempts.note_metrics(shared, id, worker, metrics) {
             self.workload.note(id.task.stage, before.metrics, metrics);
+            self.speeds.note_progress(shared.now, id.task.stage, worker, metrics.minus(before.metrics));
+            self.stealing.note_news();
             self.recorder.bill(metrics.minus(before.metrics));
             self.latency.note(metrics.minus(before.metrics), before.rerun);
         }
@@ -146,10 +148,10 @@ impl Query {
             }
             shared.triage.note_lone_failure(shared.now, &mut shared.fleet, mishap);
         }
+        holder.into_iter().for_each(|worker| self.speeds.note_winner(stage.id(), worker, output.metrics));
         if let Some(replaced) = stage.crown(output, holder, self.recorder.age_ms(shared.now)) {
             self.orders.discard_copies(&mut shared.fleet, &replaced);
         }
-        holder.into_iter().for_each(|worker| self.paces.note_winner(stage, worker));
         if stage.is_result() {
             self.publication.note_finished(shared.now);
             self.flow.note_finished(id.task.index);

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use holdfast_protocol::{Lane, NodeId};
+use holdfast_protocol::{Lane, NodeId, TaskMetrics};
 
 use super::attempts::Attempts;
 use super::graph::StageState;
 use super::homes::{self, StageHomes};
+use super::speeds::Estimator;
 use crate::hash;
 use crate::owner::placement::{Placement, ZoneId};
 use crate::policy::WAITING_TASKS_PER_SLOT;
@@ -25,15 +26,15 @@ const OTHERS_TRIED: usize = 4;
 const DRAW_AFTER: usize = 8;
 const MOST_DRAWS: usize = 256;
 
-/// Rebuilds are dealt out evenly up to this many a worker. Each round is a search.
-const MOST_REBUILDS_SPREAD: u32 = 4;
-
 pub(super) struct Placing<'a> {
     pub placement: &'a Placement,
     /// It has a pending task.
     pub stage: &'a StageState,
     pub homes: &'a StageHomes,
     pub attempts: &'a Attempts,
+    pub estimator: Option<Estimator<'a>>,
+    /// The worker that the first pending task was stolen for, if any.
+    pub thief: Option<NodeId>,
     /// The workers that the query has used.
     pub used: &'a BTreeSet<NodeId>,
     /// The zone that the stage keeps to, if any.
@@ -53,7 +54,8 @@ impl Placing<'_> {
     pub fn place(&self) -> Option<(u32, NodeId)> {
         let pending = self.stage.need().pending();
         let first = pending[0];
-        if let Some(worker) = self.drawn(first) {
+        let thief = self.thief.filter(|&thief| self.placement.is_sound(thief) && self.suits(first, thief));
+        if let Some(worker) = thief.or_else(|| self.drawn(first)) {
             return Some((first, worker));
         }
         let Some(fallback) = self.least_busy(first) else {
@@ -62,7 +64,7 @@ impl Placing<'_> {
             return others.find_map(|&index| Some((index, self.least_busy(index)?)));
         };
         if self.stage.task(first).has_finished() {
-            return Some((first, self.alone(first).unwrap_or(fallback)));
+            return Some((first, self.soonest(first).unwrap_or(fallback)));
         }
         // The stage's end may be waiting for it, which matters more than a warm cache.
         if self.stage.task(first).was_launched() && !self.stage.task(first).has_finished() {
@@ -118,13 +120,18 @@ impl Placing<'_> {
         Some((first, *able.min_by_key(|&&worker| self.attempts.count_on(worker, self.stage.id()))?))
     }
 
-    /// Every reader waits for the last of a lost worker's outputs, so no link or core should have more of them to make
-    /// than another. How busy a worker is says little, since its other attempts are among those that wait.
-    fn alone(&self, index: u32) -> Option<NodeId> {
-        (0..MOST_REBUILDS_SPREAD).find_map(|most| {
-            let will_do = |worker| self.attempts.count_on(worker, self.stage.id()) <= most && self.suits(index, worker);
-            self.placement.least_busy(self.zone, self.lane, self.rebuild, will_do)
-        })
+    /// Returns the worker that would end a rebuild first, since every reader waits for the last of them. Attempts of later
+    /// stages do not count, as they are among those that wait.
+    fn soonest(&self, index: u32) -> Option<NodeId> {
+        let rank = |&worker: &NodeId| {
+            let ahead = self.attempts.count_on(worker, self.stage.id());
+            let end_s = self.estimator.map_or(0.0, |estimator| {
+                let mut backlog = estimator.backlog(worker, self.placement.slots_of(worker));
+                (0..=ahead).map(|_| backlog.push(TaskMetrics::default())).fold(0.0, f64::max)
+            });
+            (!self.placement.is_sound(worker), (end_s * 1e3) as u64, ahead)
+        };
+        self.placement.least_busy_few(self.zone, self.lane).filter(|&it| self.suits(index, it)).min_by_key(rank)
     }
 
     fn least_busy(&self, index: u32) -> Option<NodeId> {
