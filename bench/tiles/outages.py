@@ -91,6 +91,7 @@ def add_commands(commands: Commands) -> None:
     parser.add_argument("--rate", type=float, default=100, help="tiles a second")
     parser.add_argument("--outage", type=float, default=60, help="seconds; a leader or a zone is lost for good")
     parser.add_argument("--after", type=float, default=25, help="seconds of load after the repair")
+    parser.add_argument("--usual", type=float, default=1, help="the longest p95, in seconds, that counts as usual")
     add_rig_options(parser, protocols="trino,native", patience=120, stable=3, coordinators=3, workers=6)
     parser.set_defaults(worker_cores=1, worker_memory="2GiB")
 
@@ -110,7 +111,7 @@ def run(options: Options) -> bool:
         tiles = load.result()
         before = summary([tile for tile in tiles if tile.due < began - 1])
         after = summary([tile for tile in tiles if tile.due >= began - 1])
-        recovery = _last_slow_moment(tiles, max(1, 2 * before["p95"])) - repaired
+        recovery = _last_slow_moment(tiles, options.usual) - repaired
         line = (
             f"{options.fault}: usual waits {max(0, recovery):.1f} s after the repair; p95 {after['p95']:.2f} s, "
             f"{after['failed']} of {after['tiles']} failed; the export is {'right' if export.result() else 'WRONG'}"

@@ -22,6 +22,8 @@ class Relay:
         self.delay = 0.0
         # Each runs once, before the first request that has those bytes goes on.
         self.before: dict[bytes, Callable[[], object]] = {}
+        # If this is set, it collects all that is sent to the target.
+        self.sent: bytearray | None = None
 
     def __enter__(self) -> Self:
         self.release()
@@ -56,6 +58,8 @@ class Relay:
             while data := source.recv(1 << 16):
                 for mark in [mark for mark in self.before if mark in data and not is_reply]:
                     self.before.pop(mark)()
+                if self.sent is not None and not is_reply:
+                    self.sent.extend(data)
                 under_way.put((time.monotonic() + self.delay * is_reply, data))
         finally:
             under_way.put(None)

@@ -17,6 +17,9 @@ use tokio::sync::watch;
 /// Far shorter than a tombstone lasts, so that a log is never mistaken for that of a later query with the same id.
 const CACHED_FOR: Duration = Duration::from_secs(3600);
 const MOST_UNREADABLE: u64 = 100_000;
+/// How long polls of a live query may go on trusting its owner, without a look at the ledger.
+const UNCHECKED_FOR: Duration = Duration::from_secs(10);
+const MOST_POLLED: u64 = 100_000;
 const LARGE_BYTES: usize = 1 << 20;
 
 pub struct Logs {
@@ -26,6 +29,8 @@ pub struct Logs {
     in_use: Mutex<HashMap<QueryId, Weak<QueryLog>>>,
     /// Since when every read has found a record unreadable.
     unreadable: Cache<QueryId, Instant>,
+    /// The live queries that have been read from the ledger within [`UNCHECKED_FOR`].
+    read_lately: Cache<QueryId, ()>,
     watched: Mutex<HashMap<QueryId, watch::Sender<u32>>>,
 }
 
@@ -38,11 +43,16 @@ impl Logs {
             .time_to_live(CACHED_FOR)
             .build();
         let unreadable = Cache::builder().max_capacity(MOST_UNREADABLE).time_to_idle(CACHED_FOR).build();
-        Self { ledger, cache, in_use: Mutex::default(), unreadable, watched: Mutex::default() }
+        let read_lately = Cache::builder().max_capacity(MOST_POLLED).time_to_live(UNCHECKED_FOR).build();
+        Self { ledger, cache, in_use: Mutex::default(), unreadable, read_lately, watched: Mutex::default() }
     }
 
     pub fn cached(&self, query: &QueryId) -> Option<Arc<QueryLog>> {
         self.cache.get(query)
+    }
+
+    pub fn was_read_lately(&self, query: &QueryId) -> bool {
+        self.read_lately.contains_key(query)
     }
 
     /// Asks the ledger for what the cache lacks.
@@ -59,6 +69,9 @@ impl Logs {
             Found::Query(reading) => {
                 self.share(&mut reading.log);
                 self.remember(reading.log.clone());
+                if reading.log.ending.is_none() {
+                    self.read_lately.insert(query.clone(), ());
+                }
             }
             Found::Expired { .. } => self.cache.invalidate(query),
             Found::Nothing => {}

@@ -176,6 +176,7 @@ fn assemble(
         held_writes: HeldWrites(store.clone()),
         store: store.clone(),
         commits,
+        retry_queues: Default::default(),
         held_quota: HeldQuota::default(),
         leftovers: Leftovers::new(store),
         metrics: Arc::new(Metrics::default()),

@@ -43,7 +43,7 @@ use crate::membership::Membership;
 use crate::metrics::Metrics;
 use crate::planning::Planning;
 use crate::query_locks::QueryLocks;
-use crate::trino::{HeldQuota, HeldWrites};
+use crate::trino::{HeldQuota, HeldWrites, RetryQueues};
 
 pub struct QueryService {
     pub id: NodeId,
@@ -72,6 +72,7 @@ pub struct QueryService {
     pub held_writes: HeldWrites,
     pub commits: crate::driver::Commits,
     pub held_quota: HeldQuota,
+    pub retry_queues: RetryQueues,
     pub leftovers: Leftovers,
     pub pages: Arc<PageReader>,
     pub metrics: Arc<Metrics>,

@@ -81,6 +81,19 @@ impl QueryService {
         }
     }
 
+    /// Waits for a page without asking the ledger. True if after a second the owner still has the query, and no new record.
+    ///
+    /// That does not prove that the page is missing: the owner may just have been deposed, or another coordinator may
+    /// have cancelled the query. So it serves only a protocol in which "ask again" promises nothing. A deposed owner stops
+    /// vouching within 1.5 s, and the ledger is still read every few polls, in case the owner's cache has missed a record.
+    pub async fn owner_has_no_news(&self, user: &User, query: &QueryId, page: u64) -> bool {
+        let Some(log) = self.cached(user, query) else { return false };
+        if log.page(page) != PageLookup::NotYet || !self.logs.was_read_lately(query) {
+            return false;
+        }
+        self.closing.run_until_cancelled(self.owner_vouches(&log, page)).await == Some(Some(true))
+    }
+
     fn has_failed_otherwise(&self, user: &User, query: &QueryId, page: u64) -> bool {
         self.cached(user, query).is_some_and(|log| {
             log.page(page) == PageLookup::Never && log.error().is_some_and(|it| it.code != ErrorCode::OutputLost)
@@ -143,25 +156,16 @@ impl QueryService {
 
     /// Returns when the log may have grown, and by the deadline at the latest.
     async fn await_growth(&self, log: &QueryLog, page: u64, deadline: Instant) {
-        let owner_vouches = async || {
-            if log.owner == self.id {
-                return Some(self.stays_as_it_is(&log.id, log.next_position, page).await);
-            }
-            let answer = self.membership.call(log.owner, calls::WAIT, &(&log.id, log.next_position, page)).await;
-            if answer.is_none() {
-                sleep(POLL_INTERVAL).await;
-            }
-            answer
-        };
         let quiet = async {
             loop {
-                // A little longer than the owner waits, so that the connection to it is kept.
-                match timeout(LONGEST_WAIT + POLL_INTERVAL, owner_vouches()).await {
-                    Ok(Some(true)) => {}
-                    Ok(Some(false)) => return,
-                    Ok(None) | Err(_) => return self.tell_owner_of_reader(log, page).await,
+                match self.owner_vouches(log, page).await {
+                    Some(true) => {}
+                    Some(false) => return,
+                    None => break,
                 }
             }
+            self.tell_owner_of_reader(log, page).await;
+            sleep(POLL_INTERVAL).await;
         };
         let either = async {
             tokio::select! {
@@ -170,6 +174,18 @@ impl QueryService {
             }
         };
         self.closing.run_until_cancelled(timeout_at(deadline, either)).await;
+    }
+
+    /// The owner's answer to [`Self::stays_as_it_is`], if it gives one.
+    async fn owner_vouches(&self, log: &QueryLog, page: u64) -> Option<bool> {
+        let asking = async {
+            match log.owner == self.id {
+                true => Some(self.stays_as_it_is(&log.id, log.next_position, page).await),
+                false => self.membership.call(log.owner, calls::WAIT, &(&log.id, log.next_position, page)).await,
+            }
+        };
+        // A little longer than the owner waits, so that the connection to it is kept.
+        timeout(LONGEST_WAIT + POLL_INTERVAL, asking).await.ok()?
     }
 
     /// Waits a while. True if the log has not grown beyond `length` and the query is still this node's.

@@ -134,6 +134,14 @@ impl QueryService {
         Ok(self.status_of(user, self.read_at_least_outline(user, query).await?).await)
     }
 
+    /// A status for showing progress. It comes from the cached log if there is one, so it may be out of date.
+    pub async fn progress(&self, user: &User, query: &QueryId) -> Result<Status, QueryError> {
+        match self.cached(user, query) {
+            Some(log) => Ok(Status::new(user, &log, None, self.view(&log).await, &self.settings.prices)),
+            None => self.status(user, query).await,
+        }
+    }
+
     pub(super) async fn status_of(&self, user: &User, reading: Reading) -> Status {
         let Reading { mut log, acknowledged, .. } = reading;
         let live = self.view(&log).await;

@@ -20,6 +20,7 @@ use holdfast_sql::statement::session::may_write;
 use serde::{Deserialize, Serialize};
 
 use super::forward::Forwarded;
+use super::in_doubt::IdSource;
 use super::{QueryService, Status, expired, is_own_write, out_of_reach};
 use crate::access::VisibleTables;
 use crate::driver::fleet;
@@ -113,6 +114,26 @@ impl QueryService {
         query: QueryId,
         submission: Submission,
     ) -> Result<Submitted, QueryError> {
+        self.submit_as(sender, query, submission, IdSource::Client).await
+    }
+
+    /// Like `submit`, under an id that this node has made up and told to no client. Refusing it costs the ledger nothing.
+    pub async fn submit_under_own_id(
+        self: &Arc<Self>,
+        sender: &Sender,
+        query: QueryId,
+        submission: Submission,
+    ) -> Result<Submitted, QueryError> {
+        self.submit_as(sender, query, submission, IdSource::ThisNode).await
+    }
+
+    async fn submit_as(
+        self: &Arc<Self>,
+        sender: &Sender,
+        query: QueryId,
+        submission: Submission,
+        source: IdSource,
+    ) -> Result<Submitted, QueryError> {
         let user = sender.permitted()?;
         if submission.page_rows == Some(0) {
             return Err(QueryError::new(ErrorCode::BadRequest, "page_rows must be at least 1"));
@@ -122,7 +143,7 @@ impl QueryService {
         let submitted = match may_write(&request.submission.sql) {
             // A task of its own, so that a client that hangs up leaves no announcement behind.
             true => tokio::spawn(self.clone().submit_write(request)).await.unwrap_or_else(|panic| Err(crashed(&panic))),
-            false => self.submit_read(&request).await,
+            false => self.submit_read(&request, source).await,
         };
         self.metrics.submitted(submitted.as_ref().map(|submitted| submitted.created), started.elapsed());
         submitted
@@ -177,6 +198,10 @@ impl QueryService {
             },
         };
         drop(guard);
+        // `submit_read` looks for the id before such a refusal reaches a client.
+        if refusal.code == ErrorCode::Overloaded && !may_write(&request.submission.sql) {
+            return Err(refusal);
+        }
         self.find(request, refusal).await
     }
 
@@ -260,6 +285,9 @@ impl QueryService {
     async fn plan(self: &Arc<Self>, request: &Request) -> Result<Planned, QueryError> {
         // Until then the ledger's clock has not been read.
         self.ledger.pairing()?;
+        if self.ledger.is_behind() {
+            return Err(QueryError::new(ErrorCode::Overloaded, "the ledger is behind; try again shortly"));
+        }
         if !self.quota.has_room(&request.user.name) {
             return Err(QueryError::new(ErrorCode::Overloaded, SHARE_IS_FULL));
         }

@@ -2,12 +2,13 @@
 //!
 //! A `nextUri` names a query and a page and nothing else, so any coordinator can answer it, any number of times.
 //! Trino's clients retry little (Python's for under a second) and never elsewhere. So trouble that will pass is never
-//! reported to them: they get a document without rows that points at the same page again.
+//! reported at a link: they get a document without rows that points at the same page again.
 
 mod document;
 mod held;
 mod held_quota;
 mod outcome;
+mod retry_queue;
 mod session;
 mod statement;
 mod types;
@@ -25,12 +26,13 @@ use holdfast_net::{ApiError, Paid, TextBody, User};
 use holdfast_protocol::{ErrorCode, QueryError, QueryId, QueryLog, QueryState, QueryStats, keys};
 use holdfast_retry::Backoff;
 use serde_json::{Value, json};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use self::document::Document;
 pub use self::held::HeldWrites;
 pub use self::held_quota::HeldQuota;
 use self::outcome::Outcome;
+pub use self::retry_queue::RetryQueues;
 use self::session::Session;
 pub use self::statement::release;
 use self::statement::{Fate, Started, not_started, withdraw};
@@ -79,6 +81,7 @@ async fn start(State(service): State<Service>, session: Session, body: Result<Te
     match statement::start(&service, &session, &id, text).await {
         Ok(Started::Query(status)) => with_status(document, &status).continued_at(0).into_response(),
         Ok(Started::Held) => document.followed_by_start().into_response(),
+        Ok(Started::TurnedAway(error)) => ApiError::from(error).into_response(),
         Ok(Started::Use { catalog, schema }) => {
             let outcome = Outcome::Used { catalog: catalog.clone(), schema: schema.clone() };
             used(catalog, schema, document.followed_by_outcome(&outcome))
@@ -176,7 +179,14 @@ async fn next(
     let user = session.sender.permitted()?;
     let document = || Document::new(&session, &id);
     let try_again = || document().continued_at(number);
-    let Ok(reply) = timeout(GIVE_UP_AFTER, service.page(user, &id, number, WAIT)).await else {
+    let deadline = Instant::now() + WAIT;
+    let page = async {
+        match service.owner_has_no_news(user, &id, number).await {
+            true => Ok(PageReply::NotYet),
+            false => service.page(user, &id, number, deadline - Instant::now()).await,
+        }
+    };
+    let Ok(reply) = timeout(GIVE_UP_AFTER, page).await else {
         return Ok(try_again().into_response());
     };
     let without_rows = match reply {
@@ -192,7 +202,7 @@ async fn next(
                 Err(error) => document().failed(&error),
             }
         }
-        Ok(PageReply::NotYet) => match timeout(WAIT, service.status(user, &id)).await {
+        Ok(PageReply::NotYet) => match timeout(WAIT, service.progress(user, &id)).await {
             Ok(Ok(status)) => with_status(document(), &status).continued_at(number),
             _ => try_again(),
         },

@@ -9,12 +9,12 @@ use holdfast_protocol::{Class, ErrorCode, QueryError, QueryId, keys};
 use holdfast_sql::statement::session::{Command, TIME_ZONE, interpret, may_concern_session, writes};
 use holdfast_sql::{CATALOG, check_schema};
 use object_store::path::Path;
-use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::held::{Held, Kept};
+use super::retry_queue::TurnedAway;
 use super::session::{Session, check_property, encode};
-use super::{BACKOFF, GIVE_UP_AFTER, Service, will_pass};
+use super::{Service, will_pass};
 use crate::access::VisibleTables;
 use crate::audit::Statement;
 use crate::leftovers::unavailable;
@@ -25,6 +25,8 @@ pub enum Started {
     Query(Box<Status>),
     /// A write, which waits for [`start_held`].
     Held,
+    /// Refused at once for trouble that will pass, because too many statements are waiting for that already.
+    TurnedAway(QueryError),
     Use {
         catalog: String,
         schema: String,
@@ -50,7 +52,8 @@ pub async fn start(service: &Service, session: &Session, id: &QueryId, text: Str
             }
             try_to_start(&service, &session, &id, command, sent_at_us).await
         };
-        let outcome = insist(&hung_up, attempt).await;
+        let outcome = service.retry_queues.insist(session.sender.acts_as(), &hung_up, attempt).await;
+        let outcome = outcome.unwrap_or_else(|TurnedAway(error)| Ok(Started::TurnedAway(error)));
         let sql = executed.get().unwrap_or(&text);
         let [catalog, schema] = ["x-trino-catalog", "x-trino-schema"].map(|name| session.header(name));
         let (catalog, schema) = (catalog.as_deref(), schema.as_deref());
@@ -59,7 +62,9 @@ pub async fn start(service: &Service, session: &Session, id: &QueryId, text: Str
         match &outcome {
             Ok(Started::Query(_) | Started::Held) => {}
             Ok(Started::Use { .. } | Started::Update { .. }) => service.audit.changed_session(statement).await,
-            Err(error) => service.audit.refused(&service.ledger, statement, error).await?,
+            Ok(Started::TurnedAway(error)) | Err(error) => {
+                service.audit.refused(&service.ledger, statement, error).await?
+            }
         }
         outcome
     })
@@ -99,7 +104,10 @@ async fn submit_held(
     };
     let (mut sender, submission) = (sender.clone(), held.submission);
     sender.origin = held.origin;
-    let outcome = insist(hung_up, || service.submit(&sender, id.clone(), submission.clone())).await;
+    let attempt = || service.submit(&sender, id.clone(), submission.clone());
+    let Ok(outcome) = service.retry_queues.insist(&user.name, hung_up, attempt).await else {
+        return Ok(Fate::Unsettled);
+    };
     if !outcome.as_ref().is_err_and(|error| error.code.retryable()) {
         service.held_writes.settle(mark).await;
     }
@@ -180,20 +188,6 @@ pub async fn withdraw(service: &Service, user: &User, id: &QueryId, error: Query
     }
 }
 
-async fn insist<T, F: Future<Output = Result<T, QueryError>>>(
-    hung_up: &CancellationToken,
-    attempt: impl Fn() -> F,
-) -> Result<T, QueryError> {
-    let (deadline, mut pauses) = (Instant::now() + GIVE_UP_AFTER, BACKOFF.pauses());
-    loop {
-        match attempt().await {
-            Err(error) if will_pass(&error) && Instant::now() < deadline && !hung_up.is_cancelled() => {}
-            outcome => return outcome,
-        }
-        sleep(pauses.draw()).await;
-    }
-}
-
 async fn try_to_start(
     service: &Service,
     session: &Session,
@@ -215,7 +209,7 @@ async fn try_to_start(
             return Ok(Started::Held);
         }
         Command::Query(sql) => {
-            let submitted = service.submit(&session.sender, id.clone(), session.submission(sql)?).await?;
+            let submitted = service.submit_under_own_id(&session.sender, id.clone(), session.submission(sql)?).await?;
             return Ok(Started::Query(Box::new(submitted.status)));
         }
         Command::Prepare { name, sql } => {

@@ -1,0 +1,118 @@
+"""A backlog, a flood of refusals and waiting clients cost etcd few requests. The tests count them, and time nothing."""
+
+import json
+import re
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import urlsplit
+
+import pytest
+
+from harness import Client, wait_until
+from harness.known_issues import Submission
+from harness.services.etcd import Etcd
+from harness.system.relay import Relay
+from harness.system.wire import Connections
+
+SQL = "SELECT count(*) FROM nation WHERE n_name > 'B'"
+
+
+@pytest.fixture
+def own_etcd(tmp_path) -> Iterator[Etcd]:
+    with Etcd(tmp_path, members=1) as etcd:
+        yield etcd
+
+
+@pytest.fixture
+def relay(own_etcd) -> Iterator[Relay]:
+    with Relay(own_etcd.members[0].endpoint) as relay:
+        relay.sent = bytearray()
+        yield relay
+
+
+@pytest.fixture
+def cluster(new_cluster, tpch, relay):
+    return new_cluster(tpch, ledger=f"etcd://{relay.endpoint}", coordinator={"takeover_after_ms": 60_000})
+
+
+def test_acceptances_that_wait_for_etcd_share_transactions(cluster, own_etcd, relay):
+    client = cluster.start(1, 0).client()
+    relay.delay = 0.3
+    submissions = [Submission(cluster.urls()[0], f"SELECT {number}") for number in range(300)]
+    statuses = [submission.wait() for submission in submissions]
+    relay.delay = 0
+
+    live = json.loads(own_etcd.control("get", "--prefix", "/holdfast/live/", "--keys-only", "-w", "json"))["kvs"]
+    assert len(live) >= statuses.count(201) > 100
+    assert len({key["create_revision"] for key in live}) <= len(live) / 2
+    cluster.add_worker()
+    for number, submission in enumerate(submissions):
+        if submission.status == 201:
+            assert client.result(submission.id).rows == [(number,)]
+
+
+def test_a_full_etcd_refuses_joined_acceptances_too(cluster, own_etcd, relay):
+    """etcd's quota overlooks the puts in a nested transaction."""
+    client, member = cluster.start(1, 1).client(), own_etcd.members[0]
+    alarm = {"action": "ACTIVATE", "alarm": "NOSPACE", "memberID": member.status()["header"]["member_id"]}
+    assert Connections().request("POST", member.url, "/v3/maintenance/alarm", alarm).status == 200
+    relay.delay = 0.3
+    submissions = [Submission(cluster.urls()[0], "SELECT 1") for _ in range(30)]
+    assert {submission.wait() for submission in submissions} == {503}
+
+    relay.delay = 0
+    wait_until(lambda: own_etcd.control("alarm", "disarm") is not None, "the alarm to be disarmed")
+    assert client.query(SQL).rows == [(23,)]
+
+
+def test_a_flood_of_refusals_is_answered_from_memory_and_no_429_is_false(cluster, relay):
+    client = Client([cluster.add_coordinator(max_running_adhoc=0, max_queued=1).url])
+
+    def put(query: str):
+        return client.request("PUT", f"/v1/queries/{query}", {"sql": SQL})
+
+    accepted = client.submit(SQL)["id"]
+    assert 429 in [put(f"filler-{number}").status for number in range(20)]
+    statuses = []
+    with ThreadPoolExecutor(16) as pool:
+
+        def flood() -> bool:
+            for response in pool.map(put, [f"flood-{len(statuses) + number}" for number in range(200)]):
+                assert response.status in (429, 503) and int(response.headers["Retry-After"]) > 0
+                statuses.append(response.status)
+            return statuses.count(503) >= 100
+
+        wait_until(flood, "refusals without a proof")
+
+    assert len(set(re.findall(rb"/ended/flood-\d+", bytes(relay.sent)))) < len(statuses)
+    assert put(accepted).status == 200
+    assert put(f"flood-{statuses.index(503)}").status == 503
+
+
+def test_trinos_polls_seldom_read_the_ledger_and_still_learn_of_a_takeover(cluster, relay):
+    owner, other = cluster.start(2, 0).coordinators
+    connections = Connections()
+
+    def ask(node, method: str, path: str, body: bytes | None = None) -> dict:
+        return connections.request(method, node.url, path, body, {"X-Trino-User": "ann"}, timeout=60).json()
+
+    def poll(node, link: str) -> None:
+        for _ in range(8):
+            assert urlsplit(ask(node, "GET", link)["nextUri"]).path == link
+
+    documents = [ask(owner, "POST", "/v1/statement", SQL.encode()) for _ in range(2)]
+    links = [urlsplit(document["nextUri"]).path for document in documents]
+
+    def reads_in_eight_polls() -> list[int]:
+        relay.sent.clear()
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(poll, (owner, other), links))
+        return [relay.sent.count(f"/ended/{document['id']}".encode()) for document in documents]
+
+    # An owner that a busy machine has held up does not vouch for its queries, and then the ledger is rightly read.
+    wait_until(lambda: max(reads_in_eight_polls()) <= 4, "polls that are answered from memory")
+
+    owner.notice(60)
+    cluster.add_worker(join=other.url)
+    for link in links:
+        assert wait_until(lambda link=link: ask(other, "GET", link).get("data"), "the result") == [[23]]
