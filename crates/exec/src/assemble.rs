@@ -147,6 +147,11 @@ impl Assembler {
                     let decoded = if operator.scalars.is_empty() { decoded } else { push_into_scan(decoded)? };
                     with_required_sorts(decoded).map(without_order)
                 }
+                Action::AnyGroups { template, groups } => {
+                    let inputs = self.operators(&operator.inputs).await?;
+                    let partial = without_constant_keys(self.decode(template, operator, inputs).await?)?;
+                    Ok(without_order(aggregate::any_groups(partial, *groups as usize)))
+                }
                 Action::Barrier => Ok(Arc::new(BarrierExec::new(self.operator(&operator.inputs[0]).await?)) as Exec),
                 Action::Filter(filter) => self.filter(operator, filter).await,
                 Action::PartialTopN(top) => Ok(top_n::of(self.operator(&operator.inputs[0]).await?, top)),

@@ -28,11 +28,16 @@ pub type Offer = fn(&Exec) -> Option<Run>;
 pub fn take_over(plan: Exec, offers: &[Offer]) -> Result<Exec> {
     let replace = |original: Exec| {
         Ok(match offers.iter().find_map(|offer| offer(&original)) {
-            Some(run) => Transformed::yes(Arc::new(StandIn { original, run }) as Exec),
+            Some(run) => Transformed::yes(in_place_of(original, run)),
             None => Transformed::no(original),
         })
     };
     plan.transform_up(replace).data()
+}
+
+/// Runs this one operator in our own way.
+pub fn in_place_of(original: Exec, run: Run) -> Exec {
+    Arc::new(StandIn { original, run })
 }
 
 /// A step of our own over `input`, which keeps its columns.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use serde::{Deserialize, Serialize};
 
-use crate::graph::{Kind, NodeIndex, SortKey, TopRows};
+use crate::graph::{Kind, NodeIndex, Shrink, SortKey, TopRows};
 use crate::scan::ScanSpec;
 use crate::split::Splits;
 use crate::template::{EncodedSchema, Template};
@@ -96,6 +96,11 @@ pub enum Action {
     },
     /// A row for each line.
     Text(Vec<String>),
+    /// A partial grouping that stops reading its input once it holds `groups` groups.
+    AnyGroups {
+        template: Template,
+        groups: u64,
+    },
 }
 
 /// Where a task finds the splits of a scan.
@@ -171,6 +176,9 @@ impl Action {
     /// For the kinds that need to know nothing of their stage.
     pub fn of(kind: &Kind) -> Self {
         match kind {
+            Kind::Partial(template, Shrink::AnyGroups(groups)) => {
+                Self::AnyGroups { template: template.clone(), groups: *groups }
+            }
             Kind::RowWise(template)
             | Kind::Partial(template, _)
             | Kind::Grouped { template, .. }

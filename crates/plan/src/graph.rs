@@ -117,6 +117,8 @@ pub enum Shrink {
     Any(u64),
     /// To the first so many rows in some order.
     First(u64),
+    /// To a row for each of any so many groups, or of all if there are fewer. A group may have several rows.
+    AnyGroups(u64),
 }
 
 /// The left input is the one that is held in memory, unless the join is swapped.
@@ -211,7 +213,7 @@ impl Shrink {
         match self {
             Self::Groups => f64::INFINITY,
             Self::Totals => 1.0,
-            Self::Any(rows) | Self::First(rows) => rows as f64,
+            Self::Any(rows) | Self::First(rows) | Self::AnyGroups(rows) => rows as f64,
         }
     }
 }

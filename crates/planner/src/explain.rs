@@ -122,6 +122,9 @@ impl Outline<'_> {
             Action::NotNull(column) => format!("NotNull: {}", column_name(schema, *column)),
             Action::KeyRange { column, .. } => format!("KeyRange: {}", column_name(schema, *column)),
             Action::PartialTopN(top) => format!("PartialTopN: the first {} of each partition", top.rows),
+            Action::AnyGroups { groups, .. } => {
+                format!("{}, stops at {groups} groups", self.graph.nodes[operator.node].description)
+            }
             Action::Union { .. } => "Union".to_owned(),
             Action::Sample { stride } => format!("Sample: one row in {stride}"),
             Action::Bounds { ranges, .. } => format!("Bounds: {ranges} ranges"),

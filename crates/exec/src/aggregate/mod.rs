@@ -35,14 +35,25 @@ pub fn stand_in(operator: &Exec) -> Option<stand_in::Run> {
     if !is_ours(aggregate) {
         return Some(Arc::new(|operator, context| Ok(operator.execute(0, context)?.boxed())));
     }
-    Some(Arc::new(|operator, context| {
+    Some(run(usize::MAX))
+}
+
+/// Runs a partial aggregate until it holds `groups` groups, and gives those. It is ours whatever its keys, so that it
+/// tells groups apart exactly as the final aggregate does.
+pub fn any_groups(partial: Exec, groups: usize) -> Exec {
+    stand_in::in_place_of(partial, run(groups))
+}
+
+fn run(enough_groups: usize) -> stand_in::Run {
+    Arc::new(move |operator, context| {
         let aggregate = operator.downcast_ref::<AggregateExec>().expect("it stands in only for an aggregate");
-        let steps = stream::try_unfold(Some(Run::new(Arc::new(aggregate.clone()), context)?), async |run| match run {
+        let run = Run::new(Arc::new(aggregate.clone()), enough_groups, context)?;
+        let steps = stream::try_unfold(Some(run), async |run| match run {
             Some(run) => run.step().await.map(Some),
             None => Ok(None),
         });
         Ok(steps.map_ok(|batches| stream::iter(batches).map(Ok)).try_flatten().boxed())
-    }))
+    })
 }
 
 fn is_ours(aggregate: &AggregateExec) -> bool {
@@ -65,6 +76,8 @@ struct Run {
     input: Batches,
     arguments: Vec<Vec<Expr>>,
     grouping: Grouping,
+    /// Once the table holds this many groups, the rest of the input is not read.
+    enough_groups: usize,
     sets: Option<Sets>,
     overflow: Overflow,
     saw_rows: bool,
@@ -74,7 +87,7 @@ struct Run {
 }
 
 impl Run {
-    fn new(aggregate: Arc<AggregateExec>, context: Arc<TaskContext>) -> Result<Self> {
+    fn new(aggregate: Arc<AggregateExec>, enough_groups: usize, context: Arc<TaskContext>) -> Result<Self> {
         let (groups, mode, schema) = (aggregate.group_expr(), *aggregate.mode(), aggregate.schema());
         let keys = schema.fields()[..groups.expr().len()].to_vec();
         let partial = mode == AggregateMode::Partial;
@@ -84,6 +97,7 @@ impl Run {
             input: coalesced(aggregate.input().execute(0, Arc::clone(&context))?),
             arguments: aggregate_expressions(aggregate.aggr_expr(), &mode, keys.len())?,
             grouping: Grouping::new(keys, aggregate.aggr_expr().to_vec(), partial, reservation)?,
+            enough_groups,
             sets,
             overflow: Overflow::default(),
             saw_rows: false,
@@ -104,6 +118,11 @@ impl Run {
                 None if sets.has_ended() => return Ok((Vec::new(), None)),
                 None => {}
             }
+        }
+        if self.grouping.groups() >= self.enough_groups
+            && let Some(rows) = self.grouping.drain()?
+        {
+            return Ok((self.batches(rows.slice(0, self.enough_groups))?, None));
         }
         if self.may_divide && self.grouping.has_outgrown_cache() && !self.overflow.is_in_use() {
             self.divide().await?;

@@ -14,6 +14,7 @@ use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::expr::{AggregateFunction, ScalarFunction};
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator, lit};
+use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 
 use super::constant::fold;
 use crate::aggregate::function;
@@ -95,6 +96,19 @@ pub fn value_of_rows(shown: &Expr, aggregate: impl Fn(&Expr) -> Option<Aggregate
         },
         _ => None,
     }
+}
+
+/// Whether an aggregate is one that [`value_of_group`] makes for one of `keys`. Any rows of a group give it a right result.
+pub fn is_sample_of_key(aggregate: &str, argument: &Arc<dyn PhysicalExpr>, keys: &[Arc<dyn PhysicalExpr>]) -> bool {
+    fn argument_of<'a>(kernel: &Kernel, expr: &'a Arc<dyn PhysicalExpr>) -> Option<&'a Arc<dyn PhysicalExpr>> {
+        expr.downcast_ref::<ScalarFunctionExpr>().filter(|call| call.name() == kernel.name)?.args().first()
+    }
+    let value = match aggregate {
+        "min" => argument_of(&MINUS_ZERO, argument),
+        "greatest_bits" | "arbitrary" => Some(argument),
+        _ => None,
+    };
+    value.is_some() && keys.iter().any(|key| argument_of(&KEY, key) == value)
 }
 
 /// The condition, with a group's key in place of its [value](value_of_group) wherever the sign of zero cannot matter. It then

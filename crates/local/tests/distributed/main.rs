@@ -1,6 +1,7 @@
 //! Queries spread over many tasks must answer as single-node DataFusion does.
 
 mod colocated;
+mod distinct_limit;
 mod harness;
 mod queries;
 mod range_partitioned;

@@ -1,6 +1,7 @@
 //! From DataFusion's plan for one partition to our [`Graph`].
 
 mod columns;
+mod distinct_limit;
 mod initial;
 mod join;
 mod operators;
@@ -23,7 +24,7 @@ use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::DisplayFormatType;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::scalar_subquery::ScalarSubqueryExec;
-use holdfast_plan::graph::{Graph, Kind, Node, NodeIndex, Origin, TopRows};
+use holdfast_plan::graph::{Graph, Kind, Node, NodeIndex, Origin, Shrink, TopRows};
 use holdfast_plan::template::{Encoded, EncodedSchema, Exec, Expr, Template};
 use holdfast_protocol::{Column, codec};
 use holdfast_sql::{Analyzed, Mode};
@@ -135,6 +136,8 @@ struct Lowering {
     work_tables: Vec<(String, SchemaRef)>,
     /// Windows that are yet to be lowered, of whose input only the first few rows of each partition matter.
     tops: Vec<(Exec, TopRows)>,
+    /// Partial groupings that are yet to be lowered, and how many of their groups are enough.
+    limited: Vec<(Exec, u64)>,
     depth: usize,
 }
 
@@ -219,6 +222,10 @@ impl Lowering {
         match template {
             Some((template, _)) => (template, discriminant(&node.kind)).hash(&mut hasher),
             None => codec::encode(&node.kind).hash(&mut hasher),
+        }
+        if let Kind::Partial(_, Shrink::AnyGroups(groups)) = node.kind {
+            // Its template is that of the grouping without a limit.
+            groups.hash(&mut hasher);
         }
         schema.fields().iter().for_each(|field| (field.data_type(), field.is_nullable()).hash(&mut hasher));
         fingerprints.hash(&mut hasher);

@@ -26,7 +26,7 @@ use holdfast_plan::template::{EncodedSchema, Exec};
 use holdfast_sql::SharedScanExec;
 
 use super::columns::{column_index, columns_of};
-use super::{Draft, Lowering, Position, join, repeatable, top_rows};
+use super::{Draft, Lowering, Position, distinct_limit, join, repeatable, top_rows};
 
 impl Lowering {
     pub(super) fn operator(&mut self, operator: &Exec, position: Position) -> Result<NodeIndex> {
@@ -43,6 +43,8 @@ impl Lowering {
         let keeps_order = operator.is::<ProjectionExec>() || operator.is::<FilterExec>();
         self.tops.extend(top_rows::under(operator));
         let top = self.tops.pop_if(|(window, _)| Arc::ptr_eq(window, operator));
+        self.limited.extend(distinct_limit::under(operator));
+        let limited = self.limited.pop_if(|(partial, _)| Arc::ptr_eq(partial, operator));
         let mut inputs = self.lower_inputs(operator, if keeps_order { position } else { Position::Inner })?;
         if only_renames(operator) {
             return Ok(inputs[0]);
@@ -60,7 +62,14 @@ impl Lowering {
         } else if let Some(table) = operator.downcast_ref::<WorkTableExec>() {
             self.add(operator, self.work_table(table)?)
         } else {
-            self.add(operator, draft(operator, inputs)?)
+            let reads_any_groups =
+                |input: &NodeIndex| matches!(self.nodes[*input].kind, Kind::Partial(_, Shrink::AnyGroups(_)));
+            let mut draft = draft(operator, inputs)?;
+            draft.order_dependent |= draft.inputs.iter().any(reads_any_groups);
+            if let (Kind::Partial(_, shrink), Some((_, groups))) = (&mut draft.kind, limited) {
+                *shrink = Shrink::AnyGroups(groups);
+            }
+            self.add(operator, draft)
         }
     }
 

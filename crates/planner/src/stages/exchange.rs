@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use holdfast_plan::body::{Action, Body, Operator, Port, Routing};
-use holdfast_plan::graph::{Kind, NodeIndex};
+use holdfast_plan::graph::{Kind, NodeIndex, Shrink};
 use holdfast_plan::template::EncodedSchema;
 use holdfast_protocol::{Repeatability, Sink, Stage, StageId, StageSizes, codec};
 use itertools::Itertools;
@@ -118,8 +118,12 @@ impl Walk<'_> {
     }
 
     pub(super) fn cut_as(&mut self, index: NodeIndex, fragment: Fragment, how: (Routing, Layout, u32)) -> StageId {
-        let partial = matches!(self.graph.nodes[index].kind, Kind::Partial(..) | Kind::PartialTopN(_));
-        let at_best = if partial { Repeatability::Equivalent } else { Repeatability::Exact };
+        let at_best = match self.graph.nodes[index].kind {
+            // Each attempt has enough groups in all. Some partitions of one and the others of another may not.
+            Kind::Partial(_, Shrink::AnyGroups(_)) if how.2 > 1 => Repeatability::Volatile,
+            Kind::Partial(..) | Kind::PartialTopN(_) => Repeatability::Equivalent,
+            _ => Repeatability::Exact,
+        };
         self.materialize(index, fragment, how, at_best)
     }
 

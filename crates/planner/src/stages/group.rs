@@ -33,25 +33,45 @@ impl Walk<'_> {
     fn is_better_in_cells(&self, index: NodeIndex, keys: &[usize]) -> bool {
         let groups = || keys.iter().try_fold(1_u64, |groups, key| groups.checked_mul(self.most_values(index, *key)?));
         self.sizing.shares_scans()
-            && matches!(self.graph.nodes[index].kind, Kind::Partial(_, Shrink::Groups))
+            && matches!(self.graph.nodes[index].kind, Kind::Partial(_, Shrink::Groups | Shrink::AnyGroups(_)))
             && groups().is_some_and(|groups| self.sizing.is_small(self.bytes(index, groups as f64)))
     }
 
     /// If a shuffle is needed to bring equal `keys` together, it is by `hashed`, which are some of them.
     fn shuffle(&mut self, index: NodeIndex, keys: &[usize], hashed: &[usize]) -> Decided<Fragment> {
         self.narrow(index, hashed, true);
-        let mut fragment = self.distribute(index, hashed)?;
+        let fragment = self.distribute(index, hashed)?;
+        self.bring_together(index, fragment, keys, hashed)
+    }
+
+    /// As `shuffle`, for a fragment that makes the node's rows.
+    pub(super) fn bring_together(
+        &mut self,
+        index: NodeIndex,
+        mut fragment: Fragment,
+        keys: &[usize],
+        hashed: &[usize],
+    ) -> Decided<Fragment> {
         if fragment.is_single() || fragment.hash_keys().is_some_and(|own| own.within(keys)) {
             return Ok(fragment);
         }
-        if matches!(self.graph.nodes[index].kind, Kind::Partial(_, Shrink::Groups)) {
-            let values =
-                keys.iter().map(|key| self.most_values(index, *key).map_or(f64::INFINITY, |n| n.max(1) as f64));
-            fragment.rows = fragment.rows.min(values.product::<f64>() * self.sizing.slots());
+        let kind = &self.graph.nodes[index].kind;
+        if matches!(kind, Kind::Partial(_, Shrink::Groups | Shrink::AnyGroups(_))) {
+            fragment.rows = fragment.rows.min(self.most_groups(index, keys) * self.sizing.slots());
         }
-        let partitions = self.sizing.partitions(self.guess_bytes(index, &fragment));
+        let bytes = self.guess_bytes(index, &fragment);
+        let partitions = match kind {
+            // With more partitions, the stage would be volatile.
+            Kind::Partial(_, Shrink::AnyGroups(_)) if self.sizing.is_small(bytes) => 1,
+            _ => self.sizing.partitions(bytes),
+        };
         let stage = self.cut(index, fragment, hashed, partitions);
         self.read(stage)
+    }
+
+    /// A guess at the most combinations of values that these columns of the node can have.
+    pub(super) fn most_groups(&self, index: NodeIndex, keys: &[usize]) -> f64 {
+        keys.iter().map(|key| self.most_values(index, *key).map_or(f64::INFINITY, |n| n.max(1) as f64)).product()
     }
 
     fn shuffle_narrowly(&mut self, index: NodeIndex, keys: &[usize], narrowed: &Narrowed) -> Decided<Fragment> {

@@ -217,6 +217,9 @@ impl<'a> Walk<'a> {
                 input.rows = input.rows.min(shrink.rows_per_task() * self.sizing.slots());
                 Ok(input.apply(index, node))
             }
+            Kind::Grouped { keys, .. } if let Some(enough) = self.enough_groups(index, keys) => {
+                self.group_in_waves(index, keys, enough)
+            }
             Kind::Grouped { keys, .. } if !keys.is_empty() => Ok(self.group(index, keys)?.apply(index, node)),
             Kind::Grouped { .. } => {
                 let inputs = self.each_input(index, Self::gather)?;
@@ -230,18 +233,23 @@ impl<'a> Walk<'a> {
     }
 
     fn union(&mut self, index: NodeIndex) -> Decided<Fragment> {
-        let mut branches = self.each_input(index, |walk, input| walk.distribute(input, &[]))?;
+        let branches = self.each_input(index, |walk, input| walk.distribute(input, &[]))?;
+        Ok(self.union_of(index, branches))
+    }
+
+    /// The rows of all `branches`, which have the node's columns.
+    fn union_of(&mut self, index: NodeIndex, mut branches: Vec<Fragment>) -> Fragment {
         let port = self.port(PortKind::Union);
         let action = Action::Union { port, schema: self.graph.nodes[index].schema.clone() };
         let rows: f64 = branches.iter().map(|branch| branch.rows).sum();
         if branches.iter().all(Fragment::is_single) && self.sizing.is_small(self.bytes(index, rows)) {
-            return Ok(Fragment { rows, ..Fragment::combine(index, action, branches) });
+            return Fragment { rows, ..Fragment::combine(index, action, branches) };
         }
         let spreads = branches.iter_mut().map(|branch| {
             (std::mem::replace(&mut branch.partitioning, Partitioning::Single), std::mem::take(&mut branch.whole))
         });
         let partitioning = Partitioning::Branches(port, spreads.collect());
-        Ok(Fragment { rows, partitioning, ..Fragment::combine(index, action, branches) })
+        Fragment { rows, partitioning, ..Fragment::combine(index, action, branches) }
     }
 
     /// The node and all beneath it, in one task.
