@@ -9,6 +9,7 @@
 mod aliases;
 mod catalog;
 mod catalogs;
+mod exact;
 mod folder;
 mod hive;
 mod iceberg;
@@ -23,12 +24,13 @@ mod write;
 pub use aliases::{Alias, Location, Matters};
 pub use catalog::Catalog;
 pub use catalogs::{CatalogUrl, Catalogs};
+pub use exact::ExactStatistic;
 use holdfast_tables::off_thread;
 pub use holdfast_tables::schema::MetadataColumn;
 pub use iceberg::{Declaration, DeclaredColumn};
 pub use metastore::WarehouseSetup;
 pub use name::{AsOf, MetadataTable, Selection, TableName};
-pub use table::{comment_of, declaration_of, with_metadata_columns, with_subfields};
+pub use table::{comment_of, declaration_of, exact_statistic, with_metadata_columns, with_subfields};
 pub use view::View;
 pub use write::{
     ColumnDefinition, Commit, Fence, IfExists, Intent, Kind, Layout, OwnLists, Plan, Positions, Property, Request,

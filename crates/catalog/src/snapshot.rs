@@ -4,13 +4,14 @@ use std::fmt::Debug;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use datafusion::common::Statistics;
+use datafusion::common::{ScalarValue, Statistics};
 use holdfast_plan::split::Split;
 use holdfast_tables::clustering::Clustering;
 use holdfast_tables::error::Result;
 use holdfast_tables::prune::Pruner;
 use holdfast_tables::schema::TableColumn;
 
+use crate::ExactStatistic;
 use crate::iceberg::IcebergSnapshot;
 
 /// One state of a table, which later writes do not change.
@@ -20,6 +21,11 @@ pub trait Snapshot: Debug + Send + Sync {
 
     /// Estimates only. Nothing is marked exact, so the optimizer can never answer a query from them.
     fn statistics(&self) -> &Statistics;
+
+    /// `None` unless the figure is certain, and known without a read.
+    fn exact_statistic(&self, _statistic: ExactStatistic) -> Option<ScalarValue> {
+        None
+    }
 
     /// The splits that `pruner` cannot rule out. Its schema has the table's columns at the positions in `read`.
     async fn splits(&self, read: &[usize], pruner: &Pruner) -> Result<Pruned>;

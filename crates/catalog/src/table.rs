@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::stats::Precision;
 use datafusion::common::tree_node::TreeNode;
-use datafusion::common::{ColumnStatistics, DFSchema, Statistics};
+use datafusion::common::{ColumnStatistics, DFSchema, ScalarValue, Statistics};
 use datafusion::error::Result as DataFusionResult;
 use datafusion::logical_expr::expr_rewriter::unnormalize_col;
 use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
@@ -26,7 +26,7 @@ use itertools::Itertools;
 
 use crate::iceberg::TableMetadata;
 use crate::snapshot::{Origin, Pruned, Snapshot};
-use crate::{Declaration, View, statistics};
+use crate::{Declaration, ExactStatistic, View, statistics};
 
 pub struct Table {
     origin: Arc<dyn Origin>,
@@ -144,6 +144,11 @@ pub fn comment_of(pinned: &dyn TableProvider) -> Option<&str> {
 pub fn declaration_of(pinned: &dyn TableProvider) -> Option<Declaration> {
     let table = pinned.downcast_ref::<Table>()?.snapshot.as_iceberg()?.metadata();
     Some(Declaration::of(&table.iceberg, &table.schema))
+}
+
+/// A figure of a table that was pinned, if its metadata gives that for certain.
+pub fn exact_statistic(pinned: &dyn TableProvider, statistic: ExactStatistic) -> Option<ScalarValue> {
+    pinned.downcast_ref::<Table>()?.snapshot.exact_statistic(statistic)
 }
 
 /// The metadata in which an Iceberg table was pinned.

@@ -10,7 +10,7 @@ use itertools::Itertools;
 
 use crate::bind::{Bound, PinnedTables, bind, bind_write, mentions, output_columns, reading_of};
 use crate::limits::Memory;
-use crate::optimize::{Capacity, avoid_cliffs, guard_risky_conditions, optimize};
+use crate::optimize::{Capacity, avoid_cliffs, guard_risky_conditions, optimize, share_scans};
 use crate::pin::{pin, reached};
 use crate::plan::{Plans, SharedPlan};
 use crate::statement::{self, Description, Mode, Request};
@@ -259,7 +259,8 @@ fn answer(
 
 fn optimized(Bound { plans, columns }: Bound, mode: Mode, capacity: Capacity) -> Result<Analyzed, SqlError> {
     plans.iter().try_for_each(limits::check_plan)?;
-    let plans = plans.optimize(optimize)?.rewrite(|plan, materializer| avoid_cliffs(plan, materializer, capacity))?;
+    let plans = share_scans(plans.optimize(optimize)?)?;
+    let plans = plans.rewrite(|plan, materializer| avoid_cliffs(plan, materializer, capacity))?;
     let Plans { root, shared, .. } = plans.rewrite(|plan, _| guard_risky_conditions(plan))?;
     let all = || shared.iter().map(|shared| &shared.plan).chain([&root]);
     limits::check_constants(all())?;

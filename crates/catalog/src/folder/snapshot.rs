@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::UInt64Array;
 use arrow::datatypes::{DataType, Field, Fields};
 use async_trait::async_trait;
-use datafusion::common::Statistics;
+use datafusion::common::{ScalarValue, Statistics};
 use holdfast_plan::split::{Extent, Split};
 use holdfast_tables::clustering::Clustering;
 use holdfast_tables::convert::Conversion;
@@ -18,6 +18,7 @@ use itertools::Itertools;
 
 use super::spelling::Spellings;
 use super::{hive, spark};
+use crate::exact::{self, ExactStatistic};
 use crate::snapshot::{Pruned, Snapshot};
 use crate::statistics;
 
@@ -110,6 +111,10 @@ impl Snapshot for FolderSnapshot {
 
     fn statistics(&self) -> &Statistics {
         &self.statistics
+    }
+
+    fn exact_statistic(&self, statistic: ExactStatistic) -> Option<ScalarValue> {
+        exact::from_footers(statistic, self.footers().map(AsRef::as_ref), &self.rows, &self.bounds)
     }
 
     async fn splits(&self, read: &[usize], pruner: &Pruner) -> Result<Pruned> {

@@ -8,6 +8,8 @@ use super::exchange::Size;
 
 /// One task computes a shared subplan once for each mention, unless that has more operators than this when written out.
 const MOST_REPEATED_OPERATORS: u64 = 500;
+/// A shared aggregate without keys is worth a stage once its mentions would scan this many rows in all.
+const LEAST_ROWS_OF_SHARED_TOTAL: u64 = 100_000;
 
 pub struct Analysis {
     mentions: Vec<u32>,
@@ -83,7 +85,11 @@ impl Analysis {
         let (mut operators, mut computed_once): (Vec<u64>, Vec<bool>) = (Vec::new(), Vec::new());
         for (index, node) in graph.nodes.iter().enumerate() {
             let written_out = node.children().map(|child| operators[child]).fold(1, u64::saturating_add);
-            let is_dear = volatile[index] || written_out > MOST_REPEATED_OPERATORS;
+            let is_partial_total =
+                |input: &NodeIndex| matches!(graph.nodes[*input].kind, Kind::Partial(_, Shrink::Totals));
+            let is_large_total = node.inputs.iter().any(is_partial_total)
+                && scanned[index].rows.saturating_mul(mentions[index].into()) >= LEAST_ROWS_OF_SHARED_TOTAL;
+            let is_dear = volatile[index] || is_large_total || written_out > MOST_REPEATED_OPERATORS;
             computed_once.push(mentions[index] > 1 && is_dear && !in_each_round[index]);
             operators.push(written_out);
         }

@@ -14,6 +14,7 @@ mod json_paths;
 mod key_conditions;
 mod large_distinct;
 mod large_windows;
+mod metadata_aggregates;
 mod nested_keys;
 mod null_safe_keys;
 mod patches;
@@ -21,6 +22,7 @@ mod plain_choices;
 mod repeated_keys;
 mod risky_conditions;
 mod selectivity;
+mod shared_scans;
 mod single_distinct;
 mod subfields;
 mod top_n_threshold;
@@ -54,6 +56,7 @@ use patches::{
     keep_column_of_series,
 };
 pub use risky_conditions::{early_check, finish as guard_risky_conditions, may_be_key};
+pub use shared_scans::rewrite as share_scans;
 use unused_marks::EliminateUnusedMarks;
 
 use crate::plan::Materializer;
@@ -86,6 +89,7 @@ static RULES: LazyLock<Optimizer> = LazyLock::new(|| {
 pub fn optimize(plan: LogicalPlan) -> Result<LogicalPlan> {
     let plan = subfields::rewrite(plan)?;
     let plan = single_distinct::rewrite(RULES.optimize(nested_keys::rewrite(plan)?, &context(), |_, _| {})?)?;
+    let plan = metadata_aggregates::rewrite(plan)?;
     let plan = top_n_threshold::rewrite(count_distinct::rewrite(with_joins_by_cost(plan)?)?)?;
     keep_column_of_series(plain_choices::rewrite(json_paths::rewrite(plan)?)?)
 }

@@ -83,6 +83,10 @@ impl SharedPlan {
     pub fn is_barrier(&self) -> bool {
         SharedTable::of(&self.scan).is_some_and(|table| table.is_barrier)
     }
+
+    pub fn is_scalar_subquery(&self) -> bool {
+        SharedTable::of(&self.scan).is_some_and(|table| table.is_in_expression)
+    }
 }
 
 /// Turns a bound query into plans of DataFusion's own operators.
