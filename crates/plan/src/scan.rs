@@ -71,6 +71,10 @@ impl ScanSpec {
         &self.table
     }
 
+    pub fn has_filters(&self) -> bool {
+        !self.filters.is_empty()
+    }
+
     /// Of the rows that the scan gives.
     pub fn schema(&self) -> SchemaRef {
         schema_of(self.output.iter().map(|&column| &self.columns[column]))

@@ -16,6 +16,9 @@ use super::{Decided, Waiting, Walk};
 pub(super) const LEFT: usize = 0;
 pub(super) const RIGHT: usize = 1;
 
+/// What a hash table adds for each row that it holds: its hash, its link and its share of the slots.
+const TABLE_BYTES_PER_ROW: f64 = 24.;
+
 impl<'a> Walk<'a> {
     pub(super) fn join(&mut self, index: NodeIndex, join: &'a Join) -> Decided<Fragment> {
         if let Some(fragment) = self.colocated_join(index, join)? {
@@ -138,7 +141,9 @@ impl<'a> Walk<'a> {
         let right = self.partition(node.inputs[RIGHT], right, &join.keys_of(RIGHT), bytes);
         let mut sides = [left?, right?];
 
-        let side_bytes = [LEFT, RIGHT].map(|side| self.guess_bytes(node.inputs[side], &sides[side]));
+        let side_bytes = [LEFT, RIGHT].map(|side| {
+            self.guess_bytes(node.inputs[side], &sides[side]) as f64 + sides[side].rows * TABLE_BYTES_PER_ROW
+        });
         let build = if side_bytes[LEFT] <= side_bytes[RIGHT] { LEFT } else { RIGHT };
         let skewed = self.skewed(join, &sides);
         let spreads = [LEFT, RIGHT]

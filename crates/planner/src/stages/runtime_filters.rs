@@ -54,6 +54,9 @@ impl Pushed {
 const MIN_NULLS: f32 = 0.05;
 /// A filter that passes less than this share leaves most pages without a row, however they are ordered.
 const SPARSE: f64 = 5e-5;
+/// Distinct keys are guessed from their range, which overstates them several times if they have gaps. So a guess that
+/// this share of rows passes, or more, is no evidence that any is dropped.
+const DOUBTED_SELECTIVITY: f64 = 0.1;
 
 #[derive(Clone, Copy, Debug)]
 struct BuildKeys {
@@ -96,7 +99,10 @@ impl Walk<'_> {
             }
             let keys = left.map(|(stage, size)| {
                 let keys = self.most_values(left_input, key).unwrap_or(u64::MAX);
-                let selectivity = (keys as f64 / reach.distinct.max(1) as f64).min(1.0);
+                let guess = (keys as f64 / reach.distinct.max(1) as f64).min(1.0);
+                let has_all_keys =
+                    guess >= DOUBTED_SELECTIVITY && self.is_whole_table_spanning(left_input, key, size, reach);
+                let selectivity = if has_all_keys { 1.0 } else { guess };
                 let apart = self.size_of_keys_apart(left_input, key, join, size);
                 let (is_apart, nulls_match) = (apart.is_some(), join.nulls_match);
                 (BuildKeys { stage, key, is_apart, nulls_match, reach, selectivity }, apart.unwrap_or(size))
@@ -108,6 +114,18 @@ impl Walk<'_> {
             };
             self.pushed[right].extend(test.map(|test| Pushed::new(column, test)));
         }
+    }
+
+    /// Whether the side has every row of a table whose `key` spans all values of the other side's. Such a join is almost
+    /// always along a foreign key, so a filter would drop nothing.
+    fn is_whole_table_spanning(&self, side: NodeIndex, key: usize, size: Size, other: Reach) -> bool {
+        let mut node = &self.graph.nodes[side];
+        while node.is_projection {
+            node = &self.graph.nodes[node.inputs[0]];
+        }
+        let ends = self.columns[side][key].reach.ends.zip(other.ends);
+        matches!(&node.kind, Kind::Scan(scan) if !scan.spec.has_filters() && size.rows >= scan.rows)
+            && ends.is_some_and(|(own, other)| own.0 <= other.0 && other.1 <= own.1)
     }
 
     /// `None` unless that saves every worker more than the stage costs. A side that is broadcast is fetched whole anyway.

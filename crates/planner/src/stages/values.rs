@@ -17,6 +17,8 @@ pub(super) struct Reach {
     pub rows: u64,
     pub distinct: u64,
     pub nulls: f32,
+    /// The least and the greatest value in their tables, for numbers and times.
+    pub ends: Option<(f64, f64)>,
 }
 
 impl Values {
@@ -31,7 +33,8 @@ impl Values {
                 let (most, reach) = match &node.kind {
                     Kind::Scan(scan) => {
                         let ScanColumn { distinct, nulls, .. } = scan.columns[column];
-                        (Some(distinct), Reach { rows: scan.rows, distinct, nulls })
+                        let ends = scan.spec.estimates[scan.spec.output[column]].ends;
+                        (Some(distinct), Reach { rows: scan.rows, distinct, nulls, ends })
                     }
                     Kind::Union => (each.reduce(|a, b| Some(a?.saturating_add(b?))).flatten(), reach),
                     _ => (each.flatten().min(), reach),
@@ -50,6 +53,7 @@ impl Reach {
             rows: self.rows.saturating_add(other.rows),
             distinct: self.distinct.max(other.distinct),
             nulls: self.nulls.max(other.nulls),
+            ends: self.ends.zip(other.ends).map(|(a, b)| (a.0.min(b.0), a.1.max(b.1))),
         }
     }
 }
