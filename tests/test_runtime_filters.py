@@ -31,3 +31,28 @@ def test_no_expression_meets_a_part_of_a_group(keys, rows, settings, new_cluster
 
     sql = f"SELECT count(*), sum(r) FROM {keys} JOIN (SELECT k, sum(a) / sum(b) AS r FROM {rows} GROUP BY k) USING (k)"
     Oracle(tables).check(sql.replace("/", "//"), client.query(sql))
+
+
+def test_no_filter_is_made_of_a_whole_table_that_has_every_key(new_cluster, tmp_path):
+    """The keys have gaps, so their range suggests that `lines` has many which `orders` lacks."""
+    made = {
+        "orders": "SELECT i * 5 AS k FROM range(20000) t(i) ORDER BY hash(i)",
+        "recent": "SELECT i * 5 AS k FROM range(10000, 20000) t(i) ORDER BY hash(i)",
+        "lines": "SELECT i // 10 * 5 AS k, i, md5(i::text) AS s FROM range(200000) t(i) ORDER BY hash(i)",
+    }
+    tables = tmp_path / "tables"
+    for name, sql in made.items():
+        (tables / name).mkdir(parents=True)
+        duckdb.connect().sql(sql).write_parquet(str(tables / name / "0.parquet"), row_group_size=20480)
+    settings = {"single_task_bytes": 0, "broadcast_bytes": 0}
+    client, oracle = new_cluster(tables, coordinator=settings).start(workers=1).client(), Oracle(tables)
+
+    def plan(sql: str) -> str:
+        oracle.check(sql, client.query(sql))
+        return "".join(f"{line}\n" for (line,) in client.query(f"EXPLAIN ANALYZE {sql}").rows)
+
+    for side, filters in {"orders": False, "recent": True, "(SELECT * FROM orders WHERE k % 2 = 0)": True}.items():
+        assert ("RuntimeFilter" in plan(f"SELECT count(*) FROM {side} JOIN lines USING (k)")) == filters, side
+    # These lines have more bytes than the orders, but so few rows that their hash table is the smaller.
+    joined = plan("SELECT max(s) FROM orders JOIN lines USING (k) WHERE sign(i % 50) <> 1")
+    assert "Stage 0 (scan orders)" in joined and "[build] Read: stage 1\n" in joined, joined

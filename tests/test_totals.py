@@ -2,6 +2,7 @@
 
 import datetime
 import math
+import random
 from decimal import Decimal
 
 import pyarrow as pa
@@ -55,9 +56,14 @@ def tables(tmp_path_factory):
     return folder
 
 
-@pytest.fixture(scope="module", params=[pytest.param(it, marks=pytest.mark.xdist_group(f"totals-{it}")) for it in SIZES])
+@pytest.fixture(
+    scope="module", params=[pytest.param(it, marks=pytest.mark.xdist_group(f"totals-{it}")) for it in SIZES]
+)
 def client(request, tables, tmp_path_factory):
-    settings = {"coordinator": {"single_task_bytes": SIZES[request.param]}, "env": s3_env(f"http://127.0.0.1:{free_port()}")}
+    settings = {
+        "coordinator": {"single_task_bytes": SIZES[request.param]},
+        "env": s3_env(f"http://127.0.0.1:{free_port()}"),
+    }
     with Cluster(tmp_path_factory.mktemp("cluster"), tables, **settings) as cluster:
         yield cluster.start(1, 1).client()
 
@@ -142,3 +148,20 @@ def test_a_shared_sum_of_doubles_is_volatile(client):
     for column, is_volatile in {"f": True, "id": False}.items():
         plan = client.query("EXPLAIN " + each(*(f"sum({column}) FROM t WHERE k > {n}" for n in (1, 2)))).rows
         assert any("volatile" in line for (line,) in plan) == is_volatile
+
+
+def test_random_totals_agree_with_their_plain_plans(client):
+    conditions = ["k > 0", "k IS NULL", "k < -45", "k > 999", "NOT k > 7", "k <> 3", "coalesce(k, 0) < 1", "true"]
+    calls = ["count(id)", "sum(id)", "min(id)", "avg(id)", "max(id + k)", "bool_and(id > k)", "count(DISTINCT id)"]
+    calls += ["sum(id) FILTER (WHERE k > 2)", "approx_distinct(id)", "sum(if(k > 5, id, 0))", "min_by(k, id)"]
+    shapes = [
+        "SELECT ({}), ({}), ({})",
+        "SELECT * FROM ({}), ({}), ({})",
+        "SELECT id, ({}) FROM t, ({}) WHERE id < 2 AND ({}) IS NOT NULL",
+        "SELECT CAST(x AS varchar) FROM ({}) a(x) UNION ALL SELECT CAST(y AS varchar) FROM ({}) b(y), ({})",
+    ]
+    for seed in range(12):
+        draw = random.Random(seed)
+        also = draw.choice(["", " AND flag", " AND part > 0"])
+        parts = [f"SELECT {draw.choice(calls)} FROM t WHERE {draw.choice(conditions)}{also}" for _ in range(3)]
+        check(client, draw.choice(shapes).format(*parts))

@@ -35,6 +35,15 @@ SHAPES = {
         "SELECT count(*) FROM (SELECT l_comment FROM lineitem WHERE l_quantity = 1 LIMIT 3000)",
         lambda stages: sum("scan lineitem" in stage["label"] for stage in stages) > 1,
     ),
+    "distinct in waves": (
+        "SELECT count(*), count(DISTINCT k) FROM (SELECT DISTINCT l_partkey + 1 AS k FROM lineitem LIMIT 19900)",
+        lambda stages: sum("scan lineitem" in stage["label"] for stage in stages) > 1,
+    ),
+    "shared scan": (
+        """SELECT (SELECT sum(l_tax) FROM lineitem WHERE l_quantity < 9),
+        (SELECT max(l_tax) FROM lineitem WHERE l_quantity > 40)""",
+        lambda stages: sum("scan lineitem" in stage["label"] for stage in stages) == 1,
+    ),
     "sort by ranges": (
         "SELECT o_totalprice, o_orderkey FROM orders ORDER BY 1, 2",
         lambda stages: any(stage["label"] == "choose ranges" for stage in stages),
