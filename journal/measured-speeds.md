@@ -25,12 +25,12 @@ three times at most for one task. Otherwise it is raced, once it is 5 s old. Reb
 A scan on a small fleet now has up to 64 tasks, still of 32 MiB or more each.
 
 ## What it gains
-Real processes, on a machine that was overloaded by other work. These are single runs, and some of the old build's were optimized while the new build's were not.
+Real processes, on a machine that was overloaded by other work. Each figure is one run of an unoptimized build, except that the old build of `late-workers` was optimized.
 
 | | `30fea0d4` | now | which change |
 |---|---|---|---|
-| `scan-tail`, s (floor 10.6, without packet headers) | 14.2, 14.4 | 12.7 | The rule alone: the tasks are the same. |
-| `late-workers`, s (ideal 10.6) | 38.4, on 2 workers of 8 | 12.3, on all | The cut alone: nothing was stolen. |
+| `scan-tail`, s (floor 10.6, without packet headers) | 14.4, 14.1, 23.1 | 12.7, 12.2, 12.0 | The rule alone: the tasks are the same. |
+| `late-workers`, s (ideal 10.6) | 38.4, on 2 workers of 8 | 12.0, on all | The cut alone: nothing was stolen. |
 | `shuffle-churn`, both unoptimized: calm; churned, s | 26.7; 58.1 | 25.6; 56.9 | No gain beyond noise. |
 | Its longest standstill, s | 13.9 | 7.3 | An optimized old build had 8.6, and took 40.4 s. |
 
