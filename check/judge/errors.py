@@ -87,12 +87,14 @@ def errors_are_deserved(story: Story) -> Iterator[str]:
         deserved |= {"PERMISSION_DENIED"}
     if not (story.template.rule == "snapshot" and story.about["values"]["table"].startswith("overwritten")):
         deserved -= {"SNAPSHOT_GONE"}
+    was_committing = any(request["body"].get("committing") for request in story.statuses)
+    cancel_could_win = story.template.verb and story.sent("cancel", "trino cancel") and not was_committing
     for request in story.requests:
         if error := request["body"].get("error"):
             code = error_code(error)
             # A cancel has found the write without an owner, and its catalog down. It must still make no snapshot.
             is_orphan = code == "COMMIT_UNKNOWN" and "has lost its coordinator" in error["message"]
-            if code not in deserved and not (is_orphan and story.sent("cancel", "trino cancel")):
+            if code not in deserved and not (is_orphan and cancel_could_win):
                 yield f"{request['op']} got {code}: {error['message']}"
 
 

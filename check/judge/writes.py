@@ -83,16 +83,27 @@ class Contents:
         names: dict[str, tuple] = {}
         # Each read, its rows, and all that its name may have had when it was accepted.
         reads: list[tuple[Story, rules.Rows, list]] = []
-        # The names of the renames that ended unknown. The client changes them no more.
-        unknown: set[str] = set()
+        # The two names of each rename that ended unknown, with its row. The client changes them no more.
+        unknown: dict[str, tuple | None] = {}
+        # For each such rename, the old name by the new one; and which of those names were not found.
+        old_names: dict[str, str] = {}
+        missing: set[str] = set()
         for story in table.stories:
             values, verb = story.about["values"], story.template.verb
             if "name" not in values or "race" in values:
                 break
             name = values["name"]
             if story.is_unknown:
-                unknown |= {name, values["other"]}
+                unknown |= dict.fromkeys((name, values["other"]), names.get(name))
+                old_names[values["other"]] = name
             if name in unknown:
+                # The rename may land at any time, but it neither loses its table or view nor changes its rows.
+                if story.error == "TABLE_NOT_FOUND":
+                    missing.add(name)
+                    if old_names.get(name) in missing:
+                        yield f"{story.id} did not find {name}, after {old_names[name]} had gone too"
+                elif not verb and (rows := self._result(story)) is not None:
+                    reads.append((story, rows, [unknown[name]]))
                 continue
             if story.error == ("TABLE_NOT_FOUND" if name in names else "ALREADY_EXISTS") or (
                 verb and story.error in story.template.errors
