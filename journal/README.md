@@ -77,6 +77,7 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [A result that waits for its reader](paused-results.md)
 - [What real machines showed](real-machines.md)
 - [Where the speed-up went](speed-up.md)
+- [A backlog at etcd must not feed itself](ledger-overload.md)
 
 ## Speed
 - [What the first quiet timings showed](first-quiet-timings.md)
@@ -112,6 +113,10 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [Dashboards beside long queries](class-isolation.md)
 - [Long queries run in the background](background.md)
 - [Exports: a coordinator's memory should not follow the result's size](exports.md)
+- [Tasks go to workers by their measured speed](measured-speeds.md)
+- [Ordinary scans did many times the work that was needed](scan-cliffs.md)
+- [The cliffs of scalar functions](scalar-function-cliffs.md)
+- [Cliffs that were the plan's](cliffs-of-plans.md)
 
 ## Right answers, and how we know
 - [Arithmetic that is exact or fails](exact-arithmetic.md)

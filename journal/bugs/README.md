@@ -5,6 +5,7 @@ One that names no finder came up among the first fixes, from the outside checks'
 a test that is [expected to fail](../../tests/known_issues/README.md). `make docs` writes this page from their first lines.
 
 ## Lost or damaged data
+- **Open:** [A clone that was never declared to `holdfast adopt`, and alone is refused a commit that both share, can delete that commit's files](writes-clone-of-a-prepared-write.md)
 - [The Python client could fail over to a copy of its cluster that was made since it last asked, and write there](clients-python-fails-over-to-a-copy.md)
 - [The Python client failed over to an earlier copy of its cluster, and wrote there](clients-python-fails-over-to-an-earlier-copy.md)
 - [The Python client failed over to another cluster, read its rows and wrote to its tables](clients-python-fails-over-to-another-cluster.md)
@@ -38,6 +39,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A warehouse lost complete writes on a bucket that ignores `If-None-Match`, and hid them behind a gateway's 404](writes-27-bucket-trusted-blindly.md)
 - [A copy of a warehouse wrote into the original, whose `DROP` then deleted the copy's table](writes-29-copy-of-a-warehouse.md)
 - [A warehouse whose disk was not mounted was taken for a new one](writes-absent-warehouse.md)
+- [A write to a warehouse was acknowledged without its head, if the storage failed for a moment](writes-acknowledged-without-a-head.md)
 - [A coordinator with another REST catalog under the same name took over a commit, and made up its verdict](writes-another-rest-catalog-of-one-name.md)
 - [A coordinator with another warehouse under the same name failed a committed `INSERT`, and its files were deleted](writes-another-warehouse-of-one-name.md)
 - [Through REST, a coordinator that lacked a table's mount committed to its own disk, and left the table unreadable](writes-coordinator-without-the-mount.md)
@@ -63,6 +65,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [If a warehouse's lost records are put back, a cluster that had seen them can miss what another cluster wrote meanwhile](writes-two-histories-and-two-ledgers.md)
 - [Through REST, of two histories that created one table, the second purged files of the first](writes-two-histories-create-one-table.md)
 - [A copy of a ledger that ran beside its original deleted the files that the original was committing](writes-two-live-histories.md)
+- [A clone with its original's paths, or one that was adopted as a move, deleted files that the original was committing](writes-undeclared-clone-deletes-files.md)
 - [Through REST a commit whose state was unknown counted as refused if its status was 400, and left its table unreadable](writes-unknown-state-as-a-refusal.md)
 - [Through REST a table whose metadata the server could not read was taken for absent, and a new one was deleted](writes-unreadable-is-taken-for-absent.md)
 - [A write to a warehouse on a disk could be reported complete before its record would survive a power cut](writes-unsynced-record.md)
@@ -93,6 +96,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [After a restore, a committed `INSERT` said that nothing was written if its renamed table answered 503](writes-restored-write-and-503.md)
 - [A commit that is taken over by a coordinator with another REST catalog under the same name is made there, if that has the same table](writes-same-table-in-another-catalog.md)
 - [On Google Cloud Storage each commit waited 3 s, and then went ahead without its sequence number](writes-sequence-number-is-throttled.md)
+- [After a restart, a write whose catalog was slow ended with `COMMIT_UNKNOWN`, though it had sent nothing](writes-slow-catalog-after-a-restart.md)
 - [Through REST two racing `DROP SCHEMA`s were both `complete`](writes-two-drops-of-a-schema.md)
 - [After an edit of the users file, a user's own running `INSERT` was unknown to them, and took effect](writes-users-file-hides-own-write.md)
 - [Through REST no query found a view whose namespace or name had a capital](writes-views-and-capitals.md)
@@ -185,6 +189,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [The partition folders `zip=00501` and `zip=501` were one value, and `k=1e-7` was text](tables-partition-values.md)
 - [Three kinds of Spark's tables in a Hive Metastore were misread](tables-spark-describes-it-otherwise.md)
 - [Spark's intervals in a folder of Parquet files were read as integers](tables-spark-intervals.md)
+- [Conditions lost rows in categories of text that pyarrow wrote before version 11](tables-statistics-of-old-categories.md)
 - [A listing that was cut short without a token was taken for complete](tables-truncated-listing.md)
 - [Spark's `min` and `max` gave strings that were in no row](writes-20-cut-bounds.md)
 - [A `complete` `INSERT` gave NULL for its count](writes-26-count-of-rows-is-null.md)
@@ -217,6 +222,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [The error of a broken view named tables and columns that its reader is denied](security-hints-within-views.md)
 - [The reader's own error gave the greatest key among a view's hidden rows](security-key-ranges-leave-the-barrier.md)
 - [A link into a denied table was not seen if it led on from there](security-link-into-a-table-of-links.md)
+- [A user shed a view's mask by reading through a service](security-mask-shed-through-a-service.md)
 - [Errors and a plan named hidden columns, their values and denied tables](security-names-of-hidden-things.md)
 - [A `NATURAL JOIN` named a hidden column in its error](security-natural-join-names-a-hidden-column.md)
 - [During an upgrade, an old coordinator showed a barrier's errors](security-old-coordinator-shows-errors.md)
@@ -234,7 +240,6 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [`current_groups()` was always empty, and `current_schema` within a view was the view's](sql-current-groups-is-empty.md)
 
 ## A node ends
-- **Open:** [Small writes to tables with large metadata end their owner, and each successor](security-commits-have-no-budget.md)
 - **Open:** [A query that has its owners killed for memory ends every coordinator that takes it over](security-query-has-its-owners-killed.md)
 - **Open:** [One user's requests for pages of many queries with long texts end a coordinator](security-waiting-requests-hold-logs.md)
 - [One query can take a worker a fifth past `--memory`](exec-06-worker-passes-its-memory.md)
@@ -248,6 +253,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [Unfinished bodies, statements under one id and unread pages each filled a coordinator's memory](security-15-requests-pile-up.md)
 - [A few hundred live queries with long comments end their owner, and then its successors](security-18-texts-of-live-queries.md)
 - [A short query that names many large views ends a coordinator](security-23-each-view-has-a-budget.md)
+- [Small writes to tables with large metadata end their owner, and each successor](security-commits-have-no-budget.md)
 - [A huge metadata file on a disk, or a maze of links, ended each coordinator that looked at its table](security-disk-is-read-outside-any-budget.md)
 - [`CREATE TABLE`s of 45 KB ended their owner and each successor](security-long-name-over-many-fields.md)
 - [A query that made its owner abort, or overflow a stack, ended every coordinator that took it over](security-query-aborts-its-owners.md)
@@ -341,6 +347,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - **Open:** [A subquery's select list can fail for a row that its correlation drops, unless that is a plain equality with one column](sql-correlation-does-not-guard-every-item.md)
 - **Open:** [A subquery's condition fails for a row that its correlation drops](sql-correlation-does-not-guard.md)
 - **Open:** [An Iceberg table whose totals Spark has left too high fails with `CORRUPT_FILE` once only PyIceberg's snapshots are left](tables-high-totals-after-expiry.md)
+- **Open:** [An Iceberg file that is overwritten under a query is read if it still has the figures that its manifest records](tables-overwrite-that-fits-the-manifest.md)
 - **Open:** [The files of lost attempts stay if their table cannot be read, or through REST is gone and has left a metadata file and a manifest](writes-garbage-beside-stray-metadata.md)
 - **Open:** [Through REST a `RENAME` that is in doubt ends with `COMMIT_UNKNOWN` if another engine renames or drops its table first](writes-overtaken-rename-is-unknown.md)
 - **Open:** [After an outage, a write can wait minutes on coordinators that are still cut off, beside a sound one](writes-slow-round-after-an-outage.md)
@@ -380,7 +387,9 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A worker that could not read the tables was set aside late, and several such were not at all](faults-sick-tables-not-set-aside.md)
 - [A write took up to a minute to find the one worker that had its warehouse's mount](faults-slow-search-for-a-sound-worker.md)
 - [A slow worker that had been set aside was given tasks again while it was still slow](faults-slow-worker-taken-back.md)
+- [A ledger and a store in folders passed for a pair when they were swapped](faults-swapped-ledger-and-store.md)
 - [Two coordinators that started at once on two copies of the store were both let in](faults-two-starts-on-two-copies.md)
+- [Two coordinators that started at once, on two copies of a store with one URL, could both pass](faults-two-starts-with-one-url.md)
 - [A condition failed on a dropped row in a join without keys, in an outer join's `ON`, or by an overflow](known-04-guarded-condition-fails.md)
 - [One worker's absurd CPU clock failed queries for good, and filled their bills](known-06-absurd-cpu-time.md)
 - [Each takeover gave a query its whole `query_max_execution_time` again](known-13-takeover-resets-execution-time.md)
@@ -433,6 +442,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A guard with arithmetic in it, such as `n - 1 <> 0`, stopped guarding](sql-guard-with-arithmetic.md)
 - [The bound of a range that joins fails for a row that a comparison to its left drops](sql-guarded-bound-fails.md)
 - [A cast to `timestamp(9)` of a date after 2261 failed the query, though a join drops its row](sql-limit-fails-for-a-dropped-row.md)
+- [`JOIN ... USING ("$path")` failed with `COLUMN_NOT_FOUND`](sql-path-in-using.md)
 - [The regular expression `(?:(?i)$)+` was called invalid](sql-regex-repeats-flags-and-an-anchor.md)
 - [`t ANTI JOIN u` without `LEFT` or an alias was refused if `t` was named only outside its `ON`, or was not the first table](sql-semi-join-without-alias.md)
 - [`UNNEST` above a correlated subquery failed with "Non-unnested column must exist in output schema"](sql-unnest-over-renamed-column.md)
@@ -458,6 +468,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A file whose size in its manifest was wrong gave `SNAPSHOT_GONE` for ever](tables-wrong-size-in-a-manifest.md)
 - [Ten valid statements that write failed](writes-18-valid-writes-fail.md)
 - [With vended credentials a `CREATE TABLE AS` that lost its name stalled, and then got `COMMIT_CONFLICT`](writes-32-vended-create-loses-its-name.md)
+- [Another engine's append of no rows made a replacement fail with `COMMIT_CONFLICT`](writes-empty-append-fails-a-replacement.md)
 - [Through REST, one worker that lacked the mount failed a third of all `CREATE TABLE AS`](writes-new-table-without-the-mount.md)
 - [Through REST a `RENAME` in doubt ended with `COMMIT_UNKNOWN` if the cluster's own next statement moved or dropped its table](writes-own-statement-overtakes-a-rename.md)
 - [After `CREATE OR REPLACE TABLE`, Spark could not set a table's properties](writes-replace-leaves-a-metrics-mode.md)
