@@ -54,3 +54,6 @@ CPU seconds of **unoptimized builds** on a very busy machine, in turn, medians o
 | Three counts of one value of `os` each | Shared scan | 4.75 | 2.28 |
 | Three averages over bands of `os` | Shared scan | 11.02 | 5.29 |
 | `DISTINCT os + 1 ... LIMIT 1000`, with 89 values: the worst case | Waves | 2.93 | 3.50 |
+
+By `EXPLAIN ANALYZE`, `distinct_limit` now scans 28 MB, in one file of twelve. On two workers, q9 has 7 stages for 9, and no longer moves
+the 116 MB of keys or 226 MB of lines.
