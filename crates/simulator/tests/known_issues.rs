@@ -65,14 +65,6 @@ fn no_task_runs_again_while_its_output_would_do() {
     assert_eq!(fuzz::run_seeds(1_088_700_737..1_088_700_738, options).violations, []);
 }
 
-/// `journal/bugs/faults-cut-off-owner-keeps-a-waiting-query.md`
-#[test]
-#[should_panic(expected = "has had nothing for 60s")]
-fn a_query_does_not_wait_on_an_owner_that_has_lost_the_store() {
-    let options = Options { writes: true, cut_off: true, ..Options::default() };
-    assert_eq!(fuzz::run_seeds(1_117_800_971..1_117_800_972, options).violations, []);
-}
-
 /// A change to the scheduler may spare one seed by luck.
 fn play(text: &str) {
     for seed in 0..5 {

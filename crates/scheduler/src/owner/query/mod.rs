@@ -393,6 +393,7 @@ impl Query {
         for id in self.attempts.select(|id, _| !self.graph[id.task.stage].need().is_missing(id.task.index)) {
             self.cancel(shared, id, AttemptEnd::Discarded);
         }
+        self.review_deferred_attempts();
         for stage in self.graph.ids() {
             let under_way = self.attempts.reliable(&self.graph[stage], &shared.fleet);
             self.graph.queue_missing(shared.now, stage, &under_way);

@@ -34,8 +34,10 @@ pub(super) struct Adoption {
     inherited: Vec<Output>,
     /// Workers whose link broke, each with the round of the request whose answer will say what they still have.
     awaited: BTreeMap<NodeId, u64>,
-    /// Stages with adopted attempts on a worker that has had no shuffle locations from this owner.
+    /// Stages with attempts on a worker that may lack their shuffle locations, since they were adopted or deferred.
     uninformed: BTreeSet<(StageId, NodeId)>,
+    /// Attempts whose tasks were deferred for a search of the store when lineage was last traced.
+    deferred: BTreeSet<AttemptId>,
     /// The round in which all workers were asked after the takeover.
     round: Option<u64>,
     /// Earlier owners launched more tasks than there is any trace of, so any task may have run before.
@@ -257,6 +259,16 @@ impl Query {
         }
         self.graph.open_inputs(id.task.stage);
         self.adoption.uninformed.insert((id.task.stage, worker));
+    }
+
+    /// Queues shuffle locations for the attempts whose tasks are no longer deferred. A deferred task wants no input, and
+    /// a stage that is not wanted may forget its readers, so such an attempt could otherwise wait for a patch for ever.
+    pub(super) fn review_deferred_attempts(&mut self) {
+        let deferred = self.attempts.select(|id, _| self.graph[id.task.stage].need().is_deferred(id.task.index));
+        let before = std::mem::replace(&mut self.adoption.deferred, BTreeSet::from_iter(deferred));
+        for &id in before.difference(&self.adoption.deferred) {
+            self.adoption.uninformed.extend(self.attempts.get(id).map(|attempt| (id.task.stage, attempt.worker)));
+        }
     }
 
     /// Shuffle locations wait until adoption is over, or they would tell readers that most of their inputs are missing.

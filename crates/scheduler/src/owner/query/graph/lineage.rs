@@ -58,7 +58,7 @@ impl Need {
         self.lacks[index as usize] != Lack::None
     }
 
-    pub(super) fn is_deferred(&self, index: u32) -> bool {
+    pub fn is_deferred(&self, index: u32) -> bool {
         self.lacks[index as usize] == Lack::Deferred
     }
 
