@@ -329,7 +329,6 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - **Open:** [More than eight `count(DISTINCT)` in one grouping fail for memory if the planner expects few values](exec-many-underestimated-distinct-counts.md)
 - **Open:** [A query on a file that is gone, damaged or forbidden can take minutes to fail while its owners keep being lost](faults-bad-file-fails-late-under-takeovers.md)
 - **Open:** [A task can crash more than three times if its query changes owners](faults-crash-that-nobody-hears-of.md)
-- **Open:** [Very rarely, a query gets nothing for minutes from an owner that has lost the store](faults-cut-off-owner-keeps-a-waiting-query.md)
 - **Open:** [A query fails with `PERMISSION_DENIED` if the only workers that may use its table are sick in another way](faults-denial-while-the-only-writer-is-sick.md)
 - **Open:** [A worker that was declared dead keeps useless outputs for a while if its first new link breaks at once](faults-expulsion-is-told-only-once.md)
 - **Open:** [Very rarely, a task is run again though its output is saved or still held](faults-rare-needless-reruns.md)
@@ -371,6 +370,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [The chart's notices did not fit the cloud, and its pods could not use IPv6](faults-chart-does-not-fit-the-cloud.md)
 - [A crash was not counted if its query had no owner at that moment](faults-crash-without-owner.md)
 - [A query that others had crowded out of memory could fail with the final `MEMORY_LIMIT_EXCEEDED`](faults-crowded-out-is-final.md)
+- [Very rarely, a query gets nothing for minutes from an owner that has lost the store](faults-cut-off-owner-keeps-a-waiting-query.md)
 - [In a fleet of more than 32, a query could fail for good if most workers could not read its tables](faults-few-sound-in-large-fleet.md)
 - [An owner that reached only sick workers failed queries for good](faults-file-blamed-by-part-of-the-fleet.md)
 - [A file was blamed for good without asking the workers that were set aside](faults-file-blamed-past-a-resting-worker.md)
