@@ -88,6 +88,10 @@ mod tests {
                 if !was_refused.replace(true) {
                     return Err(QueryError::new(ErrorCode::Overloaded, "full"));
                 }
+                // Each user has turns of their own, so only the flood's are counted.
+                if user != "bi" {
+                    return Ok(());
+                }
                 repeating.update(|count| count + 1);
                 most_repeating.update(|most| repeating.get().max(most));
                 sleep(std::time::Duration::from_millis(20)).await;
