@@ -22,3 +22,9 @@ showing anything, and nothing outside a node can hold its clock.
 ## Failure detectors
 Most tests now suspect a worker after 9 s, and replace an owner after 30 s. A killed node is noticed by its connections, so those tests take no longer.
 Timeouts of hours would hang a new test that freezes a node, where these only slow it. Tests that make nodes silent keep the defaults, because those are what they test.
+
+## An owner with nothing to leave behind
+`test_nodes_go_in_every_way_under_load` once gave twelve coordinators in a row a notice without a takeover. Their logs show why: seven ended no query
+after the notice, and five ended theirs within 70 ms of it. In three of those a peer had begun to claim the query, and lost to its ending. The test assumed
+that three losses in four leave a query behind. It still demands a takeover within twelve losses, but from the fifth on it freezes the workers for 0.6 s
+around the fault, so that the owner cannot finish first. That change has had no independent review yet.
