@@ -117,6 +117,7 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [Ordinary scans did many times the work that was needed](scan-cliffs.md)
 - [The cliffs of scalar functions](scalar-function-cliffs.md)
 - [Cliffs that were the plan's](cliffs-of-plans.md)
+- [The cliffs, the scans' tails and the ledger's window, timed together](cliffs-tails-and-overload-timed.md)
 
 ## Right answers, and how we know
 - [Arithmetic that is exact or fails](exact-arithmetic.md)
