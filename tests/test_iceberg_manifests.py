@@ -13,7 +13,8 @@ from pyiceberg import types
 from pyiceberg.io.pyarrow import schema_to_pyarrow
 from pyiceberg.manifest import ManifestWriterV2
 
-from harness.tables.iceberg import append_files, commit_files, delete_equal, delete_positions
+from harness import QueryFailed
+from harness.tables.iceberg import NAMESPACE, append_files, commit_files, delete_equal, delete_positions, folder_catalog
 from tests import test_iceberg
 
 lake = test_iceberg.lake
@@ -102,3 +103,31 @@ def test_a_file_that_has_another_size_because_it_changed_is_an_error(lake, damag
     failure = lake.failure(table)
     assert failure.code == "SNAPSHOT_GONE"
     assert f"{path.stat().st_size} bytes, and its manifest says {file.file_size_in_bytes}" in str(failure)
+
+
+def test_an_overwrite_that_keeps_the_figures_of_a_manifest_fails_only_earlier_queries(new_cluster, tmp_path):
+    catalog, tables = folder_catalog(tmp_path)
+    overwritten = {}
+    for name in ("data", "positions", "keys"):
+        table = catalog.create_table(f"{NAMESPACE}.{name}", pa.schema({"id": pa.int64()}))
+        (data,) = append_files(table, [((), [{"id": 0}, {"id": 1}])], "full", column_sizes={})
+        if name == "data":
+            overwritten[name] = data
+        elif name == "positions":
+            overwritten[name] = delete_positions(table, data, [0])
+        else:
+            overwritten[name] = delete_equal(table, {"id": [0]})
+    cluster = new_cluster(tables).start(1, 0)
+    client = cluster.client()
+    before = [client.submit(f"TABLE {name}")["id"] for name in overwritten]
+    for file in overwritten.values():
+        old = pq.read_table(path := file.file_path.removeprefix("file://"))
+        pq.write_table(pa.table([*old.columns[:-1], [1] * len(old)], schema=old.schema), path, compression="gzip")
+    cluster.add_worker()
+
+    for query in before:
+        with pytest.raises(QueryFailed, match="and its manifest says") as failure:
+            client.result(query)
+        assert failure.value.code == "SNAPSHOT_GONE"
+    after = [client.result(client.submit(f"TABLE {name}")["id"]).rows for name in overwritten]
+    assert after == [[(1,), (1,)], [(0,)], [(0,)]]

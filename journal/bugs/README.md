@@ -346,7 +346,6 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - **Open:** [A subquery's select list can fail for a row that its correlation drops, unless that is a plain equality with one column](sql-correlation-does-not-guard-every-item.md)
 - **Open:** [A subquery's condition fails for a row that its correlation drops](sql-correlation-does-not-guard.md)
 - **Open:** [An Iceberg table whose totals Spark has left too high fails with `CORRUPT_FILE` once only PyIceberg's snapshots are left](tables-high-totals-after-expiry.md)
-- **Open:** [An Iceberg file that is overwritten under a query is read if it still has the figures that its manifest records](tables-overwrite-that-fits-the-manifest.md)
 - **Open:** [The files of lost attempts stay if their table cannot be read, or through REST is gone and has left a metadata file and a manifest](writes-garbage-beside-stray-metadata.md)
 - **Open:** [Through REST a `RENAME` that is in doubt ends with `COMMIT_UNKNOWN` if another engine renames or drops its table first](writes-overtaken-rename-is-unknown.md)
 - **Open:** [After an outage, a write can wait minutes on coordinators that are still cut off, beside a sound one](writes-slow-round-after-an-outage.md)
@@ -458,6 +457,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A valid file with an array of maps in Parquet's old two-level layout failed with `CORRUPT_FILE`](tables-legacy-array-of-maps.md)
 - [No Iceberg table into which DuckDB 1.4 had inserted could be read](tables-manifest-header-of-duckdb.md)
 - [An equality delete on a field of a struct was refused](tables-nested-equality-keys.md)
+- [An Iceberg file that is overwritten under a query is read if it still has the figures that its manifest records](tables-overwrite-that-fits-the-manifest.md)
 - [A slow catalog was taken for one that is down](tables-slow-catalog-taken-for-down.md)
 - [One byte that is not UTF-8 made a column of text unreadable](tables-text-that-is-not-utf8.md)
 - [A table whose current manifest list was lost could not be read as of an earlier snapshot](tables-time-travel-needs-the-current-list.md)

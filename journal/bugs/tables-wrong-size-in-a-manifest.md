@@ -7,7 +7,6 @@ Kind: promise. State: fixed.
 
 **Fix.** The file is read to its real end if its footer has the manifest's number of rows and, where all are recorded, its sizes of columns. Position
 deletes are held only to their rows, since that procedure changes their paths. Any other file was overwritten, and the error gives both sizes.
-The price is that an overwrite which keeps those figures is not seen, as one that keeps the size never was. Comparing the file's time with the
-query's would see it, but would make an answer depend on clocks.
+An overwrite that keeps those figures is [told by its time](tables-overwrite-that-fits-the-manifest.md).
 
 **Test.** `tests/test_iceberg_manifests.py::test_files_are_read_to_their_real_end_whatever_size_the_manifest_records`

@@ -14,6 +14,7 @@ use holdfast_tables::file::{DataFile, DeleteKind, Deletes, Format, PinnedFile};
 use holdfast_tables::footer::{Footers, RowGroup};
 use holdfast_tables::invalid_text::bytes_column;
 use holdfast_tables::memory::{ReadMemory, Reading};
+use holdfast_tables::resized::Resized;
 use holdfast_tables::schema::{TableColumn, schema_of};
 use moka::future::Cache;
 use roaring::RoaringTreemap;
@@ -33,8 +34,14 @@ const FETCHED_BYTES: u32 = 8 << 20;
 /// Enough for every other row of a file with 500 million.
 const LARGEST_VECTOR_BYTES: u64 = 64 << 20;
 
-/// Row numbers by the path of their data file.
-type Positions = HashMap<String, Arc<RoaringTreemap>>;
+/// What was read from a position delete file.
+#[derive(Debug)]
+struct Positions {
+    /// Row numbers by the path of their data file.
+    by_path: HashMap<String, Arc<RoaringTreemap>>,
+    resized: Vec<Arc<Resized>>,
+}
+
 /// A table, and its size when it last grew.
 type Keys = (Arc<RwLock<DeletedKeys>>, usize);
 
@@ -48,19 +55,33 @@ pub struct DeleteFiles {
     vectors: Cache<(Arc<PinnedFile>, u64), Arc<RoaringTreemap>>,
     /// By their newest file, which has other keys once a column's type has been promoted.
     keys: Cache<(Arc<PinnedFile>, Vec<DataType>), Keys>,
+    /// When the query was accepted. The caches are shared by all queries, so each checks what it takes from them.
+    accepted_at_us: i64,
 }
 
 impl DeleteFiles {
     pub fn new(footers: Footers, columns: ColumnCache, memory: ReadMemory, capacity_bytes: u64) -> Self {
         let weight = |bytes: usize| bytes.try_into().unwrap_or(u32::MAX);
         let positions = Cache::builder().max_capacity(capacity_bytes / 4).weigher(move |_, files: &Arc<Positions>| {
-            weight(files.iter().map(|(path, rows)| path.len() + rows.serialized_size() + 128).sum())
+            weight(files.by_path.iter().map(|(path, rows)| path.len() + rows.serialized_size() + 128).sum())
         });
         let vectors = Cache::builder().max_capacity(capacity_bytes / 4);
         let vectors = vectors.weigher(move |_, rows: &Arc<RoaringTreemap>| weight(rows.serialized_size() + 256));
         let keys = Cache::builder().max_capacity(capacity_bytes / 2);
         let keys = keys.weigher(move |_, (_, bytes): &Keys| weight(*bytes));
-        Self { footers, columns, memory, positions: positions.build(), vectors: vectors.build(), keys: keys.build() }
+        Self {
+            footers,
+            columns,
+            memory,
+            positions: positions.build(),
+            vectors: vectors.build(),
+            keys: keys.build(),
+            accepted_at_us: i64::MAX,
+        }
+    }
+
+    pub fn accepted_at(self, accepted_at_us: i64) -> Self {
+        Self { accepted_at_us, ..self }
     }
 
     /// `None` if no delete file applies.
@@ -103,7 +124,10 @@ impl DeleteFiles {
                 .map(Some),
             _ => {
                 let positions = self.positions.try_get_with_by_ref(file, self.read_positions(file)).await;
-                positions.map(|by_path| by_path.get(&*deletes.path).cloned())
+                positions.and_then(|positions| {
+                    positions.resized.iter().try_for_each(|resized| resized.check(self.accepted_at_us))?;
+                    Ok(positions.by_path.get(&*deletes.path).cloned())
+                })
             }
         };
         found.map_err(Arc::unwrap_or_clone)
@@ -137,8 +161,9 @@ impl DeleteFiles {
             }
             Ok(())
         };
-        let positions = self.fold_files(std::slice::from_ref(file), &columns, HashMap::new(), add).await?;
-        Ok(Arc::new(positions.into_iter().map(|(path, rows)| (path, Arc::new(rows))).collect()))
+        let (positions, resized) = self.fold_files(std::slice::from_ref(file), &columns, HashMap::new(), add).await?;
+        let by_path = positions.into_iter().map(|(path, rows)| (path, Arc::new(rows))).collect();
+        Ok(Arc::new(Positions { by_path, resized }))
     }
 
     async fn spared_by_equality(
@@ -174,7 +199,15 @@ impl DeleteFiles {
         while !deletes.is_empty() {
             let table = self.keys(deletes, columns).await?.read_owned().await;
             let covered = table.covers(deletes);
-            deletes = &deletes[..deletes.len() - covered];
+            let (older, held) = deletes.split_at(deletes.len() - covered);
+            for resized in &table.resized {
+                if let Err(error) = resized.check(self.accepted_at_us)
+                    && held.iter().any(|file| **file == resized.file)
+                {
+                    return Err(error);
+                }
+            }
+            deletes = older;
             // Another read may have left it empty. Its lock must then be free, for it to be filled again.
             tables.extend((covered > 0).then_some((table, covered)));
         }
@@ -197,7 +230,8 @@ impl DeleteFiles {
         let add = move |keys: &mut DeletedKeys, file, batch: &RecordBatch| {
             encode(&key_columns, batch).map(|it| keys.add_keys(file, &it))
         };
-        let mut keys = self.fold_files(&older, columns, keys, add).await?;
+        let (mut keys, resized) = self.fold_files(&older, columns, keys, add).await?;
+        keys.resized.extend(resized);
         keys.add_files(older);
         let bytes = keys.bytes();
         *growing = keys;
@@ -207,14 +241,15 @@ impl DeleteFiles {
     }
 
     /// Gives `add` all the rows of some delete files, in any order, each batch with the position of its file.
+    /// Also returns the files whose size is not their manifest's.
     async fn fold_files<T: Send + 'static>(
         &self,
         files: &[Arc<PinnedFile>],
         columns: &Arc<[TableColumn]>,
         mut state: T,
         add: impl Fn(&mut T, usize, &RecordBatch) -> Result<()> + Clone + Send + 'static,
-    ) -> Result<T> {
-        let Some(first) = files.first() else { return Ok(state) };
+    ) -> Result<(T, Vec<Arc<Resized>>)> {
+        let Some(first) = files.first() else { return Ok((state, Vec::new())) };
         let (reading, room) = (self.memory.reading(first), &Semaphore::new(FETCHED_BYTES as usize));
         let opened = stream::iter(0..files.len()).map(|number| self.open(&files[number], columns));
         let opened: Vec<_> = opened.buffered(CONCURRENT_READS).try_collect().await?;
@@ -235,7 +270,7 @@ impl DeleteFiles {
             state =
                 fold(&reading, &opened[number], reader, state, move |state, batch| add(state, number, batch)).await?;
         }
-        Ok(state)
+        Ok((state, opened.iter().filter_map(|file| file.footer.resized.clone()).collect()))
     }
 
     async fn open(&self, pinned: &PinnedFile, columns: &Arc<[TableColumn]>) -> Result<Arc<OpenFile>> {

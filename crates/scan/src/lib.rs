@@ -68,6 +68,8 @@ pub struct ScanReader {
     convoys: Arc<Convoys>,
     serving: Arc<Semaphore>,
     io: Handle,
+    /// When the query was accepted, in microseconds since 1970.
+    accepted_at_us: i64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -130,12 +132,18 @@ impl ScanReader {
             convoys: Arc::default(),
             serving: Arc::new(Semaphore::new(SERVING_BYTES)),
             io: Handle::current(),
+            accepted_at_us: i64::MAX,
         }
     }
 
     /// The same reader, which takes its turns at the store by this attempt's priority, and notes there what it has read.
     pub fn with_ticket(&self, ticket: Ticket) -> Self {
         Self { columns: self.columns.with_ticket(ticket), ..self.clone() }
+    }
+
+    /// The same reader, for a query that was accepted at this time. It refuses Iceberg files that were resized later.
+    pub fn accepted_at(self, accepted_at_us: i64) -> Self {
+        Self { accepted_at_us, deletes: self.deletes.accepted_at(accepted_at_us), ..self }
     }
 
     /// For one query, for as long as that has anything on this worker.

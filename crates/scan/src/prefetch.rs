@@ -105,12 +105,14 @@ impl Scan {
         let known = self.early.lock().footer(&data.pinned).or_else(stashed);
         let is_cached = known.is_some() || footers.has(&data.pinned);
         let waiting = (!is_cached).then(|| self.exec.reader.columns.ticket().awaits_store());
+        let accepted_at_us = self.exec.reader.accepted_at_us;
         let open = async move {
             let footer = match known {
                 Some(footer) => footer,
                 None => footers.get(&data.pinned).await?,
             };
             drop(waiting);
+            footer.resized.iter().try_for_each(|resized| resized.check(accepted_at_us))?;
             OpenFile::new(columns, data, footer)
         };
         self.exec.reader.start(is_cached, open).map_err(external)

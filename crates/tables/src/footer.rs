@@ -26,10 +26,11 @@ use crate::convert::unsigned_intervals;
 use crate::error::{Result, corrupt, decoding, unreadable, unsupported};
 use crate::file::{DataFile, Metrics, PinnedFile, Version};
 use crate::footer_checks;
-use crate::footer_reader::{EncodedFooter, FooterReader, resized};
+use crate::footer_reader::{EncodedFooter, FooterReader};
 use crate::leaves::{decoded_fields, has_arrow_schema, leaf_types, map_leaf_values, map_leaves, table_type};
 use crate::memory::ReadMemory;
 use crate::prune::Bounds;
+use crate::resized::{Resized, resized};
 use crate::schema::{MetadataColumn, TableColumn, canonical, field_id};
 use crate::storage::Storage;
 use crate::subfields::StoredField;
@@ -100,6 +101,8 @@ pub struct Footer {
     pub file: PinnedFile,
     /// The file's size in the store. An Iceberg manifest, and so `file`, may have it wrong.
     pub size: u64,
+    /// Present if `file` has another size.
+    pub resized: Option<Arc<Resized>>,
     /// Stands for these contents of the file in the keys of a cache.
     pub fingerprint: u128,
     pub(crate) reader: ArrowReaderMetadata,
@@ -139,7 +142,7 @@ impl Footer {
     }
 
     fn decode_within(encoded: &EncodedFooter, memory: &ReadMemory) -> Result<Self> {
-        let EncodedFooter { file, size, e_tag, bytes } = encoded.clone();
+        let EncodedFooter { file, size, modified, e_tag, bytes } = encoded.clone();
         let address = file.address()?;
         let data_bytes = size.saturating_sub((bytes.len() + FOOTER_SIZE) as u64);
         let decode = || {
@@ -150,6 +153,7 @@ impl Footer {
             let stored_fields = StoredField::all(reader.schema().fields());
             let fingerprint = xxh3_128(&codec::encode(&(&file, &e_tag)));
             Ok::<_, ParquetError>(Self {
+                resized: (size != file.size).then(|| Arc::new(Resized::new(file.clone(), size, modified))),
                 file,
                 size,
                 fingerprint,

@@ -5,8 +5,8 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
+use chrono::{DateTime, Utc};
 use holdfast_interrupt::Charge;
-use holdfast_protocol::QueryError;
 use holdfast_store::{Volume, disk};
 use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::FooterTail;
@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{Result, corrupt, decoding, overwritten, unsupported};
 use crate::file::{PinnedFile, Version};
+use crate::resized::resized;
 use crate::storage::{Storage, same_e_tag};
 
 /// Fewer bytes would not make a request any quicker.
@@ -28,6 +29,7 @@ pub struct EncodedFooter {
     pub file: PinnedFile,
     /// The file's size in the store.
     pub(crate) size: u64,
+    pub(crate) modified: DateTime<Utc>,
     /// As the store spells it in a reply.
     pub(crate) e_tag: Option<String>,
     pub(crate) bytes: Bytes,
@@ -95,20 +97,11 @@ impl FooterReader {
                 self.storage.read_range(&address, e_tag.as_deref(), start..end).await?
             }
         };
-        Ok(EncodedFooter { file: file.clone(), size, e_tag, bytes })
+        Ok(EncodedFooter { file: file.clone(), size, modified: found.last_modified, e_tag, bytes })
     }
 
     fn learn(&self, footer_bytes: u64) {
         let (guess, wanted) = (self.guess_bytes.load(Relaxed), footer_bytes + footer_bytes / 4);
         self.guess_bytes.store(wanted.max(guess - guess / 64).clamp(LEAST_GUESS_BYTES, LARGEST_GUESS_BYTES), Relaxed);
-    }
-}
-
-/// The error for an Iceberg file that has neither the size nor the contents that its manifest records.
-pub(crate) fn resized(file: &PinnedFile, size: u64) -> QueryError {
-    let error = overwritten(file);
-    QueryError {
-        message: format!("{}: it has {size} bytes, and its manifest says {}", error.message, file.size),
-        ..error
     }
 }

@@ -19,6 +19,7 @@ pub mod off_thread;
 mod pace;
 pub mod page_index;
 pub mod prune;
+pub mod resized;
 pub mod schema;
 pub mod storage;
 mod stored_schema;

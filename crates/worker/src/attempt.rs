@@ -221,7 +221,8 @@ impl Runner {
         let store = self.store_for(&ticket);
         let inputs = inputs.into_iter().map(|input| Arc::new(PlanInput(input)) as _).collect();
         let cache_peers = self.peer_cache.cache_peers(launch.context.class, &launch.cache_peers);
-        let scans = Arc::new(scans.with_cache_peers(cache_peers).with_stash(stash).with_ticket(ticket));
+        let scans = scans.with_cache_peers(cache_peers).with_stash(stash).with_ticket(ticket);
+        let scans = Arc::new(scans.accepted_at(launch.context.accepted_at_us));
         let spill_folder = self.spill_folder.clone();
         let mut plan = build_task(&launch, inputs, &TaskEnv { scans, runtime, spill_folder, shared })?;
         let profiler = plan.metrics.profiler().clone();
