@@ -22,7 +22,7 @@ from . import (
     write,
 )
 from .cliffs import hunt
-from .cold import many_machines, one_machine, reclaimed
+from .cold import many_machines, meter, one_machine, reclaimed
 from .cold_mix import many_machines as cold_mix_on_many
 from .cold_mix import one_machine as cold_mix
 from .race import race
@@ -33,6 +33,7 @@ MODULES = (
     one_machine,
     many_machines,
     reclaimed,
+    meter,
     suites,
     race,
     hunt,

@@ -38,6 +38,7 @@ def add_commands(commands: Commands) -> None:
     add("--index", type=int, required=True, help="this machine's place in --hosts")
     add("--dir", type=absolute, required=True, help="for its data")
     add("--one-copy", action="store_true", help="of each object in S3, as on the cold rig")
+    add("--filers", type=int, default=1, help="how many of S3's machines name its objects; each bears 500 GETs a core")
 
     parser = add_command(commands, "data", run_data)
     add_data_options(parser)
@@ -91,7 +92,9 @@ def run_service(options: Options) -> bool:
             members[options.index].start(",".join(f"{m.name}={m.peer_url}" for m in members), "new")
             signal.pause()
         else:
-            with S3Part(options.dir, options.hosts, options.index, replicated=not options.one_copy):
+            with S3Part(
+                options.dir, options.hosts, options.index, replicated=not options.one_copy, filers=options.filers
+            ):
                 signal.pause()
     return True
 

@@ -5,6 +5,7 @@ import math
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -12,12 +13,15 @@ import pytest
 
 from bench import churn, load
 from bench.cold import queries as cold_queries
+from bench.cold import tpch_answers
+from bench.cold.exchange import Exchange
 from bench.cold.tables import LAYOUTS, Tables
 from bench.figures import percentile
 from bench.freight import tables
 from bench.freight.answers import Answer, Checker
 from bench.freight.queries import Templates
 from harness import Oracle, paths
+from harness.system.process import free_port
 
 SCALE = 0.02
 
@@ -90,3 +94,20 @@ def test_the_cold_layouts_have_tpch_s_rows_out_of_key_order_and_the_floor_counts
     files = list(folder.rglob("*.parquet"))
     needed = cold_queries.needed_bytes("q06", map(pq.read_metadata, files))
     assert 0.05 < needed / sum(file.stat().st_size for file in files) < 0.2
+
+
+def test_the_answers_that_several_machines_share_out_are_those_of_one_duckdb(tmp_path):
+    tables, hosts = Tables(0.01, "random"), [f"127.0.0.1:{free_port()}" for _ in range(3)]
+
+    def machine(index):
+        with Exchange(hosts, index, tmp_path / str(index)) as exchange:
+            return tpch_answers.answers(exchange, Oracle(threads=1), tables.scale)
+
+    with ThreadPoolExecutor(len(hosts)) as pool:
+        answers, *_ = pool.map(machine, range(len(hosts)))
+    whole = Oracle()
+    for table in tables.all:
+        whole.register(table, (tables.on_this_machine() / table).iterdir())
+    assert len(answers) == 23
+    for name, expected in answers.items():
+        expected.check(whole.db.sql(cold_queries.text(name, tables.scale)).fetchall())

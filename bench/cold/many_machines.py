@@ -3,12 +3,12 @@
 Every command wants the AWS_* variables, which should give each machine a gateway of its own.
 """
 
+import argparse
 import contextlib
 import functools
 import json
 import os
 import pickle
-import shutil
 import signal
 import socket
 import tempfile
@@ -26,7 +26,8 @@ from harness.trino import server as trino_server
 
 from ..engines import trino
 from ..options import Commands, Options, absolute, add_command, names
-from . import ceiling, measure, queries
+from . import ceiling, measure, queries, tpch_answers
+from .exchange import Exchange
 from .one_machine import add_query_options, add_table_options, query_names, tables_of
 from .s3_files import S3Files
 from .store import Store
@@ -39,7 +40,7 @@ TRINO_PORT = 8090
 def add_commands(commands: Commands) -> None:
     def command(name: str, run):
         parser = add_command(commands, name, run)
-        parser.add_argument("--leader", required=True, help="the first of the store's machines")
+        add_store_options(parser)
         return parser
 
     command("cold-bucket", run_bucket).add_argument("buckets", nargs="+")
@@ -47,9 +48,9 @@ def add_commands(commands: Commands) -> None:
     parser = command("cold-prepare", run_prepare)
     add_table_options(parser, scale=100)
     add = parser.add_argument
-    add("step", choices=STEPS, help="in this order, each on all workers' machines at once; answer on any two or more")
-    add("--index", type=int, required=True, help="this machine's number")
-    add("--count", type=int, required=True, help="of machines")
+    add("step", choices=STEPS, help="in this order, each on all workers' machines at once")
+    add("--index", type=int, required=True, help="this machine's place in --hosts")
+    add("--hosts", type=names, required=True, help="all machines that run this step, each as NAME or NAME:PORT")
     add("--start-at", type=float, help="the Unix time at which all begin to measure the ceiling")
 
     add = add_command(commands, "cold-trino", run_trino).add_argument
@@ -68,6 +69,13 @@ def add_commands(commands: Commands) -> None:
     add("--earlier", type=absolute, nargs="*", default=[], help="folders of other runs, to set beside this one")
 
 
+def add_store_options(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    add("--leader", required=True, help="the first of the store's machines")
+    add("--filer", help="the store's machine through which to write tables, if not the first")
+    add("--answers", type=absolute, help="a folder that holds DuckDB's answers, in place of the store")
+
+
 def run_bucket(options: Options) -> bool:
     """Makes empty buckets that are spread over all of the store's machines."""
     for bucket in options.buckets:
@@ -82,53 +90,44 @@ def run_prepare(options: Options) -> bool:
     return True
 
 
-def _deal(options: Options, tables: Tables, store: Store, folder: Path) -> None:
+def _tables(options: Options, tables: Tables, store: Store, folder: Path) -> None:
+    index, count, pieces = options.index, len(options.hosts), tables.pieces()
+
     def deal(piece: tuple[str, int]) -> None:
         table, part = piece
-        dealt = folder / f"{table}-{part}"
-        tables.deal(table, part, options.count, dealt)
-        for n, file in enumerate(dealt.rglob("*.parquet")):
-            store.put(f"{tables.name}/{table}/{file.parent.name}/{part}-{n}.parquet", file.read_bytes(), SCRATCH)
-        shutil.rmtree(dealt)
+        tables.deal(table, part, count, exchange.outgoing("dealt") / f"{table}-{part}")
 
-    with ThreadPoolExecutor(3) as pool:
-        list(pool.map(deal, tables.pieces()[options.index :: options.count]))
-
-
-def _gather(options: Options, tables: Tables, store: Store, folder: Path) -> None:
-    def download(key: str) -> None:
-        (folder / "dealt" / Path(key).name).write_bytes(store.get(key, SCRATCH))
-
-    def gather(table: str, number: int) -> None:
-        tables.gather(table, number, f"{folder}/dealt/*", file := folder / f"{number:04}.parquet")
+    def gather(piece: tuple[str, int]) -> None:
+        table, number = piece
+        (file := folder / table / f"{number:04}.parquet").parent.mkdir(exist_ok=True)
+        tables.gather(table, number, f"{dealt}/*/{table}-*/*/*", file)
         store.put_table_file(file, f"{tables.name}/{table}/{file.name}")
         file.unlink()
 
-    for table in tables.all:
-        (folder / "dealt").mkdir()
-        with ThreadPoolExecutor(8) as pool:
-            list(pool.map(download, store.sizes(f"{tables.name}/{table}/bucket={options.index}/", SCRATCH)))
-        with ThreadPoolExecutor(2) as pool:
-            list(pool.map(functools.partial(gather, table), range(options.index, tables.files(table), options.count)))
-        shutil.rmtree(folder / "dealt")
+    with ThreadPoolExecutor(3) as pool, Exchange(options.hosts, index, folder) as exchange:
+        list(pool.map(deal, pieces[index::count]))
+        exchange.publish("dealt")
+        dealt = exchange.collect("dealt")
+        list(pool.map(gather, [piece for piece in pieces if piece[1] % count == index]))
 
 
 def _answer(options: Options, tables: Tables, store: Store, folder: Path) -> None:
-    oracle = _oracle(tables)
-    oracle.db.execute(f"SET temp_directory = '{folder}'")
+    oracle = Oracle(threads=len(os.sched_getaffinity(0))) if tables.suite == "tpch" else _oracle(tables)
+    oracle.db.execute(f"SET temp_directory = '{folder}/spill'; SET preserve_insertion_order = false")
     # The machine may be one of the store's.
     oracle.db.execute(f"SET memory_limit = '{os.sysconf('SC_PHYS_PAGES') * os.sysconf('SC_PAGE_SIZE') * 6 // 10}B'")
-    sqls = {name: queries.text(name, tables.scale, tables.suite) for name in tpc.QUERY_NAMES[tables.suite]}
-    # Each part of the wide query reads nearly all of two tables, so only a quarter of the machines take one.
-    wide = max(options.count // 4, 1) if tables.suite == "tpch" else 0
-    if options.index < wide:
-        first, stop = (queries.WIDE_ROWS * n // wide for n in (options.index, options.index + 1))
-        own = {f"wide/{first:02}": queries.wide_rows(range(first, stop))}
+    if tables.suite == "tpch":
+        with Exchange(options.hosts, options.index, folder) as exchange:
+            own = tpch_answers.answers(exchange, oracle, tables.scale)
     else:
-        longest_first = sorted(sqls, key=lambda name: -sqls[name].count("lineitem"))
-        own = {name: sqls[name] for name in longest_first[options.index - wide :: options.count - wide]}
-    for name, sql in own.items():
-        store.put(f"answers/{tables.suite}-sf{tables.scale:g}/{name}", pickle.dumps(oracle.expected(sql)))
+        mine = tpc.QUERY_NAMES[tables.suite][options.index :: len(options.hosts)]
+        own = {name: oracle.expected(queries.text(name, tables.scale, tables.suite)) for name in mine}
+    for name, expected in own.items():
+        if options.answers:
+            (file := options.answers / _answer_key(options, name)).parent.mkdir(parents=True, exist_ok=True)
+            file.write_bytes(pickle.dumps(expected))
+        else:
+            store.put(_answer_key(options, name), pickle.dumps(expected))
 
 
 def _ceiling(options: Options, tables: Tables, store: Store, _: Path) -> None:
@@ -136,7 +135,7 @@ def _ceiling(options: Options, tables: Tables, store: Store, _: Path) -> None:
     store.put(f"ceiling/{options.index}", json.dumps(rates).encode())
 
 
-STEPS = {"deal": _deal, "gather": _gather, "answer": _answer, "ceiling": _ceiling}
+STEPS = {"tables": _tables, "answer": _answer, "ceiling": _ceiling}
 
 
 def run_trino(options: Options) -> bool:
@@ -183,14 +182,16 @@ def run_queries(options: Options) -> bool:
 
 
 def stored_answer(options: Options, name: str) -> Expected:
-    store = _store(options)
-    parts = sorted(store.sizes(f"answers/{options.suite}-sf{options.scale:g}/{name}"))
-    assert parts, f"there is no answer to {name}: run cold-prepare"
-    return Expected([run for key in parts for run in pickle.loads(store.get(key)).runs])
+    key = _answer_key(options, name)
+    return pickle.loads((options.answers / key).read_bytes() if options.answers else _store(options).get(key))
+
+
+def _answer_key(options: Options, name: str) -> str:
+    return f"answers/{options.suite}-sf{options.scale:g}/{name}"
 
 
 def _store(options: Options) -> Store:
-    return Store(os.environ, f"http://{options.leader}:{S3Part.FILER_PORT}")
+    return Store(os.environ, f"http://{options.filer or options.leader}:{S3Part.FILER_PORT}")
 
 
 def _oracle(tables: Tables) -> Oracle:

@@ -17,7 +17,7 @@ SELECT o_custkey % 64 AS bucket, count(*) AS lines, sum(n * l_linenumber) AS pla
        sum((l_partkey + l_suppkey + n) % 1000) AS keys
 FROM (SELECT o_custkey, o_comment, o_clerk, l_comment, l_linenumber, l_extendedprice, l_shipinstruct, l_shipmode,
              l_partkey, l_suppkey, row_number() OVER w AS n, lag(l_comment) OVER w AS previous
-      FROM lineitem JOIN orders ON l_orderkey = o_orderkey {where}
+      FROM lineitem JOIN orders ON l_orderkey = o_orderkey
       WINDOW w AS (PARTITION BY o_custkey ORDER BY l_shipdate, l_orderkey, l_linenumber)) t
 GROUP BY 1 ORDER BY 1"""
 WIDE_ROWS = 64
@@ -45,16 +45,11 @@ def text(name: str, scale: float, suite: str = "tpch") -> str:
     if suite == "tpcds":
         return tpc.queries(suite)[name]
     if name == "wide":
-        return WIDE.format(where="")
+        return WIDE
     # The specification scales the fraction of query 11.
     sql = tpc.queries("tpch")[name].replace("0.0001000000", f"{0.0001 / scale:.10f}")
     # Query 22 compares with a mean, which Trino's dialect would round to cents and DuckDB's would not.
     return sql.replace("avg(c_acctbal)", "avg(CAST(c_acctbal AS double))")
-
-
-def wide_rows(rows: range) -> str:
-    """Some rows of the wide query, for a machine that could not compute them all."""
-    return WIDE.format(where=f"WHERE o_custkey % {WIDE_ROWS} BETWEEN {rows.start} AND {rows.stop - 1}")
 
 
 def needed_bytes(name: str, footers: Iterable[FileMetaData], suite: str = "tpch") -> int:

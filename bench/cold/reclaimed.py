@@ -36,8 +36,8 @@ def add_commands(commands: Commands) -> None:
     parser = add_command(commands, "cold-churn", run_client)
     _add_churn_options(parser)
     add_table_options(parser, scale=100)
+    many_machines.add_store_options(parser)
     add = parser.add_argument
-    add("--leader", required=True, help="the first of the store's machines")
     add("--query", default="wide")
     add("--calm-runs", type=int, default=3, help="at most, before --start-at")
 

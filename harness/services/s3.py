@@ -1,9 +1,11 @@
 """A real S3 service: SeaweedFS, with every object on two of its volume servers."""
 
 import base64
+import functools
 import json
 import os
 import shutil
+import socket
 import uuid
 from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
@@ -16,7 +18,8 @@ import botocore.config
 import botocore.exceptions
 
 from ..paths import tool
-from ..system.process import Process, free_port
+from ..system.process import Process, free_port, wait_until
+from .etcd import Member
 
 BUCKET = "holdfast"
 CREDENTIALS = {"AWS_ACCESS_KEY_ID": "holdfast", "AWS_SECRET_ACCESS_KEY": "not-a-secret"}
@@ -56,6 +59,7 @@ class _Seaweed:
     def __init__(self, folder: Path, address: str, port: int, leader: str, master: Ports, filer: Ports):
         self._folder, self._address, self._port = folder, address, port
         self._leader, self._master, self._filer = leader, master, filer
+        self._filer_host = leader
         self._processes: list[Process] = []
         self._replication = "001"
         self.endpoint = f"http://{address}:{port}"
@@ -70,10 +74,13 @@ class _Seaweed:
             process.kill()
             shutil.rmtree(process.log.parent, ignore_errors=True)
 
-    def _start_master_and_filer(self) -> None:
+    def _start_master(self) -> None:
         placement = [f"-defaultReplication={self._replication}", "-volumeSizeLimitMB=4096"]
         self._start("master", self._master, "-mdir=.", "-peers=none", "-telemetry=false", *placement)
-        self._start("filer", self._filer, self._find("master"), "-defaultStoreDir=.", "-localSocket=filer.sock")
+
+    def _start_filer(self, env: Mapping[str, str] = {}) -> Process:
+        options = [self._find("master"), "-defaultStoreDir=.", "-localSocket=filer.sock"]
+        return self._start("filer", self._filer, *options, env=env)
 
     def _start_volume(self) -> Process:
         room = ["-dir=.", "-max=64", "-minFreeSpace=64MiB"]
@@ -85,13 +92,14 @@ class _Seaweed:
         self._gateway.wait_for(self._takes_writes, "S3 took a write")
 
     def _find(self, role: str) -> str:
-        http, grpc = self._master if role == "master" else self._filer
-        return f"-{role}={self._leader}:{http}.{grpc}"
+        host, (http, grpc) = (self._leader, self._master) if role == "master" else (self._filer_host, self._filer)
+        return f"-{role}={host}:{http}.{grpc}"
 
-    def _start(self, role: str, ports: Ports, *options: str) -> Process:
+    def _start(self, role: str, ports: Ports, *options: str, env: Mapping[str, str] = {}) -> Process:
         listen = [f"-ip={self._address}", f"-port={ports[0]}", f"-port.grpc={ports[1]}"]
         log = self._folder / f"{role}-{ports[0]}" / "weed.log"
-        self._processes.append(Process([tool("weed"), "-logtostderr", role, *listen, *options], log, env=CREDENTIALS))
+        command = [tool("weed"), "-logtostderr", role, *listen, *options]
+        self._processes.append(Process(command, log, env={**CREDENTIALS, **env}))
         return self._processes[-1]
 
     def _takes_writes(self) -> bool:
@@ -112,7 +120,8 @@ class S3(_Seaweed):
         self.volumes: list[Process] = []
 
     def __enter__(self) -> Self:
-        self._start_master_and_filer()
+        self._start_master()
+        self._start_filer()
         self.volumes = [self._start_volume() for _ in range(3)]
         self._start_gateway()
         return self
@@ -156,15 +165,43 @@ class S3Part(_Seaweed):
     """One machine's share of a service on two or more. Each holds replicas and is an endpoint, on port 8333."""
 
     MASTER_PORT, FILER_PORT = 9333, 8888
+    # Several filers keep their names in an etcd on the first machine, apart from any ledger.
+    ETCD_PORTS = (2479, 2480)
 
-    def __init__(self, folder: Path, hosts: list[str], index: int, *, replicated: bool = True):
+    def __init__(self, folder: Path, hosts: list[str], index: int, *, replicated: bool = True, filers: int = 1):
         master, filer = (self.MASTER_PORT, self.MASTER_PORT + 1), (self.FILER_PORT, self.FILER_PORT + 1)
         super().__init__(folder, hosts[index], 8333, hosts[0], master, filer)
         self._replication = self._replication if replicated else "000"
+        self._filers, self._filer_host = filers, hosts[index % filers]
 
     def __enter__(self) -> Self:
         if self._address == self._leader:
-            self._start_master_and_filer()
+            self._start_master()
+        if self._address == self._filer_host:
+            self._start_shared_filer() if self._filers > 1 else self._start_filer()
         self._start_volume()
         self._start_gateway()
         return self
+
+    def _start_shared_filer(self) -> None:
+        etcd = Member(self._folder / "etcd", "names", socket.gethostbyname(self._leader), None, self.ETCD_PORTS)
+        if self._address == self._leader:
+            etcd.start(f"{etcd.name}={etcd.peer_url}", "new")
+            self._processes.append(etcd.process)
+        for port in (self.MASTER_PORT, self.ETCD_PORTS[0]):
+            wait_until(functools.partial(_listens, self._leader, port), "the store's first machine came up")
+        settings = {"LEVELDB2_ENABLED": "false", "ETCD_ENABLED": "true", "ETCD_KEY_PREFIX": "w.", "ETCD_TIMEOUT": "10s"}
+        settings["ETCD_SERVERS"] = f"{self._leader}:{self.ETCD_PORTS[0]}"
+
+        def has_started() -> bool:
+            filer = self._start_filer({f"WEED_{name}": value for name, value in settings.items()})
+            wait_until(lambda: not filer.alive or _listens(self._address, self.FILER_PORT), "a filer listened")
+            return filer.alive
+
+        # A filer can die while it catches up with a peer.
+        wait_until(has_started, "a filer stayed up")
+
+
+def _listens(host: str, port: int) -> bool:
+    with socket.socket() as probe:
+        return probe.connect_ex((host, port)) == 0
