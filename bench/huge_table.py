@@ -15,12 +15,11 @@ from pyiceberg.conversions import to_bytes
 from pyiceberg.io.pyarrow import PyArrowFileIO, schema_to_pyarrow
 from pyiceberg.partitioning import PartitionField, PartitionSpec
 from pyiceberg.schema import Schema
-from pyiceberg.table.metadata import new_table_metadata
-from pyiceberg.table.snapshots import Snapshot
-from pyiceberg.table.sorting import UNSORTED_SORT_ORDER
 from pyiceberg.transforms import DayTransform
 from pyiceberg.typedef import Record
 from pyiceberg.types import DoubleType, LongType, NestedField, StringType, TimestampType
+
+from harness.tables.iceberg import write_only_snapshot
 
 DAYS = 1460
 LAST_DAY = dt.date(2026, 12, 31)
@@ -50,15 +49,7 @@ def write(folder: Path, files: int, days_per_manifest: int) -> None:
     with ProcessPoolExecutor(4) as pool:
         manifests = list(pool.map(partial(_write_manifest, folder, files_per_day(files)), runs))
 
-    listing = PyArrowFileIO().new_output(str(folder / "metadata/snap.avro"))
-    with m.write_manifest_list(2, listing, SNAPSHOT, None, 1, "deflate") as writer:
-        writer.add_manifests([m.ManifestFile(*fields) for fields in manifests])
-    current = Snapshot(snapshot_id=SNAPSHOT, sequence_number=1, manifest_list=f"{LOCATION}/metadata/snap.avro")
-    current = current.model_dump() | {"summary": {"operation": "append"}}
-    state = {"snapshots": [current], "current-snapshot-id": SNAPSHOT, "last-sequence-number": 1}
-    metadata = new_table_metadata(SCHEMA, SPEC, UNSORTED_SORT_ORDER, LOCATION)
-    metadata = type(metadata).model_validate(metadata.model_dump() | state)
-    (folder / "metadata/v1.metadata.json").write_text(metadata.model_dump_json())
+    write_only_snapshot(folder, LOCATION, SCHEMA, SPEC, [m.ManifestFile(*fields) for fields in manifests])
     _write_data(folder, last, files_per_day(files))
 
 

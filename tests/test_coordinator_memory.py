@@ -121,7 +121,8 @@ def test_the_files_of_all_plans_together_fit_a_coordinator(new_cluster, tables, 
     days = 5
     monkeypatch.setattr(huge_table, "DAYS", days)
     huge_table.write(tables / "events", FILES_A_DAY * days, 1)
-    cluster = new_cluster(tables, coordinator={"planning_memory": "256MiB", "live_query_memory": "256MiB"}).start(1, 0)
+    settings = {"planning_memory": "256MiB", "live_query_memory": "256MiB", "listed_files": FILES_A_DAY * days}
+    cluster = new_cluster(tables, coordinator=settings).start(1, 0)
     url, machines = cluster.urls()[0], small_machines(cluster)
     control = Submission(url, last_days(days))
     assert control.wait() == 201
@@ -161,14 +162,14 @@ def test_the_footers_of_one_plan_fit_a_coordinator_together(new_cluster, tables,
     assert not machines.outgrown()
 
 
-def test_a_scan_of_as_many_files_as_are_allowed_is_accepted_and_taken_over(
+def test_a_scan_of_half_a_million_listed_files_is_accepted_and_taken_over(
     new_cluster, tables, small_machines, monkeypatch
 ):
-    """At default settings, on the machines that docs/operations.md asks for. Only the last day's files exist."""
+    """On the machines that docs/operations.md asks for. Only the last day's files exist."""
     days = 45
     monkeypatch.setattr(huge_table, "DAYS", days)
     huge_table.write(tables / "events", 500_000 // days * days, 1)
-    cluster = new_cluster(tables).start(2, 0)
+    cluster = new_cluster(tables, coordinator={"listed_files": 500_000}).start(2, 0)
     client, machines = cluster.client(), small_machines(cluster, 8 << 30)
 
     sent = Submission(cluster.urls()[0], last_days(days))

@@ -35,6 +35,8 @@ SMALL_ROW_GROUPS = {"write.parquet.row-group-limit": "10"}
 
 
 class Lake:
+    code_of_missing_manifest = "CORRUPT_FILE"
+
     def __init__(self, catalog, folder: Path, client):
         self.catalog, self.folder, self.client = catalog, folder, client
 
@@ -59,12 +61,29 @@ class Lake:
         return failure.value
 
 
-@pytest.fixture(scope="module")
-def lake(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("iceberg")
+class LakePlannedByWorkers(Lake):
+    # A worker cannot ask the catalog whether the snapshot has expired, as for a missing data file.
+    code_of_missing_manifest = "SNAPSHOT_GONE"
+
+    def files_scanned(self, table: Table, where: str) -> int:
+        """The stage that reads manifests makes a row for each run of splits, and each of these files is one."""
+        plan = str(self.rows(table, f"EXPLAIN ANALYZE SELECT id FROM {{}} WHERE {where}"))
+        return 0 if "files=0" in plan else int(re.search(r"\(read manifests\).*?makes (\d+) rows", plan)[1])
+
+
+PLANNERS = {
+    "coordinator": (Lake, {"split_bytes": 1}),
+    "workers": (LakePlannedByWorkers, {"split_bytes": "4MiB", "listed_files": 0}),
+}
+
+
+@pytest.fixture(scope="module", params=PLANNERS)
+def lake(tmp_path_factory, request):
+    """Once for each kind of node that may read a scan's manifests."""
+    folder, (kind, settings) = tmp_path_factory.mktemp("iceberg"), PLANNERS[request.param]
     catalog, tables = folder_catalog(folder)
-    with Cluster(folder / "cluster", tables, coordinator=DISTRIBUTE | {"split_bytes": 1}) as cluster:
-        yield Lake(catalog, tables, cluster.start(workers=2).client())
+    with Cluster(folder / "cluster", tables, coordinator=DISTRIBUTE | settings) as cluster:
+        yield kind(catalog, tables, cluster.start(workers=2).client())
 
 
 def numbered(ids, **columns) -> pa.Table:
@@ -175,7 +194,7 @@ def test_statistics_prune_and_ruled_out_manifests_are_not_read(lake):
     assert lake.files_scanned(table, "part < 2 AND id < 5") == 1
     assert lake.ids(table, "part < 2") == [0, 1, 10]
     error = lake.failure(table)
-    assert error.code == "CORRUPT_FILE" and Path(newest.manifest_path).name in error.message
+    assert error.code == lake.code_of_missing_manifest and Path(newest.manifest_path).name in error.message
 
 
 def test_a_partition_that_wrapped_round_is_not_ruled_out_with_its_manifest(lake):
@@ -553,6 +572,7 @@ def test_tables_in_the_order_of_their_key_are_joined_without_a_shuffle(lake, new
     assert stage["tasks"] > 1
 
 
+@pytest.mark.parametrize("lake", ["coordinator"], indirect=True)
 def test_a_scan_of_a_few_large_files_is_planned_by_their_row_groups(lake):
     noise = np.random.default_rng(1).random(600_000)
     table = lake.create(numbered([0], noise=[0.0]).schema, **{"write.parquet.row-group-limit": "20000"})

@@ -12,18 +12,36 @@ from pyiceberg.catalog import Catalog
 from pyiceberg.catalog.rest import RestCatalog
 from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.io.pyarrow import (
+    PyArrowFileIO,
     compute_statistics_plan,
     data_file_statistics_from_parquet_metadata,
     parquet_path_to_id_mapping,
     schema_to_pyarrow,
 )
-from pyiceberg.manifest import DataFile, DataFileContent, FileFormat, ManifestContent, ManifestWriterV2
+from pyiceberg.manifest import (
+    DataFile,
+    DataFileContent,
+    FileFormat,
+    ManifestContent,
+    ManifestFile,
+    ManifestWriterV2,
+    write_manifest_list,
+)
+from pyiceberg.partitioning import PartitionSpec
+from pyiceberg.schema import Schema
 from pyiceberg.table import Table
+from pyiceberg.table.metadata import new_table_metadata
+from pyiceberg.table.snapshots import Snapshot
+from pyiceberg.table.sorting import UNSORTED_SORT_ORDER
 from pyiceberg.typedef import Record
 
 from ..services.s3 import CREDENTIALS, S3
 
 NAMESPACE = "tables"
+POSITION_DELETES = pa.schema(
+    pa.field(name, kind, False, {"PARQUET:field_id": id})
+    for name, kind, id in [("file_path", pa.string(), "2147483546"), ("pos", pa.int64(), "2147483545")]
+)
 
 
 def folder_catalog(folder: Path) -> tuple[Catalog, Path]:
@@ -79,9 +97,7 @@ def append_files(
 
 
 def delete_positions(table: Table, file: DataFile, positions: Sequence[int], **description: object) -> DataFile:
-    fields = [("file_path", pa.string(), "2147483546"), ("pos", pa.int64(), "2147483545")]
-    schema = pa.schema(pa.field(name, kind, False, {"PARQUET:field_id": id}) for name, kind, id in fields)
-    rows = pa.table({"file_path": [file.file_path] * len(positions), "pos": sorted(positions)}, schema)
+    rows = pa.table({"file_path": [file.file_path] * len(positions), "pos": sorted(positions)}, POSITION_DELETES)
     content = DataFileContent.POSITION_DELETES
     return _commit_deletes(table, rows, file.spec_id, content=content, partition=file.partition, **description)
 
@@ -106,13 +122,28 @@ def commit_files(table: Table, files: Sequence[bytes], folder: str = "data", **d
         sizes = {"file_path": output.location, "file_size_in_bytes": len(contents), "partition": Record()}
         added.append(DataFile.from_args(**sizes | description))
         added[-1].spec_id = table.spec().spec_id
-    writer = ManifestWriterV2 if description["content"] == DataFileContent.DATA else _DeleteManifestWriter
+    writer = ManifestWriterV2 if description["content"] == DataFileContent.DATA else DeleteManifestWriter
     with mock.patch("pyiceberg.manifest.ManifestWriterV2", writer):
         _commit(table, added)
     return added
 
 
-class _DeleteManifestWriter(ManifestWriterV2):
+def write_only_snapshot(
+    folder: Path, location: str, schema: Schema, spec: PartitionSpec, manifests: list[ManifestFile]
+) -> None:
+    """Makes a table in `folder` of manifests that were written for snapshot 1, with paths below `location`."""
+    listing = PyArrowFileIO().new_output(str(folder / "metadata/snap.avro"))
+    with write_manifest_list(2, listing, 1, None, 1, "deflate") as writer:
+        writer.add_manifests(manifests)
+    current = Snapshot(snapshot_id=1, sequence_number=1, manifest_list=f"{location}/metadata/snap.avro")
+    snapshots = [current.model_dump() | {"summary": {"operation": "append"}}]
+    state = {"snapshots": snapshots, "current-snapshot-id": 1, "last-sequence-number": 1}
+    metadata = new_table_metadata(schema, spec, UNSORTED_SORT_ORDER, location)
+    metadata = type(metadata).model_validate(metadata.model_dump() | state)
+    (folder / "metadata/v1.metadata.json").write_text(metadata.model_dump_json())
+
+
+class DeleteManifestWriter(ManifestWriterV2):
     def content(self) -> ManifestContent:
         return ManifestContent.DELETES
 
@@ -125,7 +156,7 @@ def _commit_deletes(table: Table, rows: pa.Table, spec_id: int, **description: o
     """pyiceberg deletes only by rewriting data files, so its append is made to write a manifest of deletes."""
     file = DataFile.from_args(**_write(table, "deletes", rows) | description)
     file.spec_id = spec_id
-    with mock.patch("pyiceberg.manifest.ManifestWriterV2", _DeleteManifestWriter):
+    with mock.patch("pyiceberg.manifest.ManifestWriterV2", DeleteManifestWriter):
         _commit(table, [file])
     return file
 

@@ -10,7 +10,9 @@ from pyiceberg.table import Table
 
 from harness import wait_until
 from harness.cluster import DISTRIBUTE
+from harness.services.s3 import BUCKET
 from harness.tables.iceberg import NAMESPACE, append_files, delete_equal, delete_positions, rest_catalog
+from harness.tables.small_files import SmallFiles
 
 PARTS, ROWS_PER_PART = 12, 30
 QUERIES = {
@@ -62,3 +64,30 @@ def test_the_owner_and_every_worker_die_in_mid_scan(held, query, new_cluster, s3
     assert sorted(client.result(id).rows) == answer
     assert client.wait_ended(id)["stats"]["takeovers"] == 1
     assert sorted(client.query(QUERIES[query]).rows) == [row for row in answer if row[1] < PARTS - 1]
+
+
+@pytest.mark.parametrize("held", ["metadata/deletes-9.avro", "data/9/3.parquet"], ids=["planning", "scanning"])
+def test_the_owner_and_every_worker_die_in_a_scan_whose_manifests_the_workers_read(
+    held, new_cluster, s3, services, proxy, history, tables
+):
+    table = SmallFiles(parts=12, files_in_part=10)
+    table.write(tables / "t")
+    url, settings = s3.upload(tables), DISTRIBUTE | {"split_bytes": "4MiB", "listed_files": 0}
+    cluster = new_cluster(url, **services, coordinator=settings, worker_env=proxy.env).start(2, 3)
+    client = cluster.client(history=history)
+    proxy.hold(held)
+    id = client.submit("SELECT id, part FROM t")["id"]
+    wait_until(lambda: proxy.count("held"), "the query to reach the held file")
+    if held.startswith("data/"):
+        # The splits were saved before the scan began, so the manifests may expire.
+        for name in s3.objects(f"{url}/t/metadata"):
+            s3.client.delete_object(Bucket=BUCKET, Key=f"{url.rsplit('/', 1)[1]}/t/metadata/{name}")
+
+    owner = client.status(id)["owner"]
+    for node in [cluster.node(owner), *cluster.workers]:
+        node.kill()
+    cluster.add_worker()
+    client.wait_for(id, lambda status: status["owner"] != owner, "a takeover")
+    proxy.release()
+
+    assert sorted(client.result(id).rows) == sorted(table.rows())

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use datafusion::common::{ScalarValue, Statistics};
+use holdfast_plan::files::{ManifestScan, MostListedFiles};
 use holdfast_plan::split::Split;
 use holdfast_tables::clustering::Clustering;
 use holdfast_tables::error::Result;
@@ -27,8 +28,8 @@ pub trait Snapshot: Debug + Send + Sync {
         None
     }
 
-    /// The splits that `pruner` cannot rule out. Its schema has the table's columns at the positions in `read`.
-    async fn splits(&self, read: &[usize], pruner: &Pruner) -> Result<Pruned>;
+    /// The files that `pruner` cannot rule out. Its schema has the table's columns at the positions in `read`.
+    async fn files(&self, read: &[usize], pruner: &Pruner, most: MostListedFiles) -> Result<Found>;
 
     /// Why a query may not read this column, if it may not. Its type is then only a stand-in.
     fn refusal(&self, _column: usize) -> Option<&str> {
@@ -42,6 +43,12 @@ pub trait Snapshot: Debug + Send + Sync {
     fn as_iceberg(&self) -> Option<&IcebergSnapshot> {
         None
     }
+}
+
+pub enum Found {
+    Listed(Pruned),
+    /// The files are too many to list here.
+    Manifests(ManifestScan),
 }
 
 pub struct Pruned {

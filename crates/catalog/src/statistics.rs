@@ -8,7 +8,6 @@ use datafusion::functions_aggregate::min_max::{MaxAccumulator, MinAccumulator};
 use datafusion::logical_expr::Accumulator;
 use datafusion::scalar::ScalarValue;
 use holdfast_plan::scan::ColumnEstimate;
-use holdfast_plan::split::Split;
 use holdfast_tables::footer::{Footer, is_dictionary_encoded};
 use holdfast_tables::prune::Bounds;
 use holdfast_tables::schema::TableColumn;
@@ -65,10 +64,9 @@ pub fn of_column(
     }
 }
 
-pub fn after_filters(table: Statistics, filters: usize, splits: &[Split]) -> Statistics {
+pub fn after_filters(table: Statistics, filters: usize, unpruned_rows: u64) -> Statistics {
     let all = table.num_rows.get_value().copied().unwrap_or(0).max(1) as f64;
-    let unpruned = splits.iter().map(Split::rows).sum::<u64>() as f64;
-    let rows = unpruned.min(all * FILTER_SELECTIVITY.powi(filters.min(4) as i32)).ceil();
+    let rows = (unpruned_rows as f64).min(all * FILTER_SELECTIVITY.powi(filters.min(4) as i32)).ceil();
     let scale = |count: Precision<usize>| count.map(|count| (count as f64 * rows / all).ceil() as usize);
     let shrink = |column: ColumnStatistics| ColumnStatistics {
         null_count: scale(column.null_count),

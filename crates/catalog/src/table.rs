@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::fmt::Debug;
 use std::sync::Arc;
 
-use arrow::array::{StringViewArray, UInt64Array};
 use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
 use datafusion::catalog::{Session, TableProvider};
@@ -16,16 +15,18 @@ use datafusion::logical_expr::expr_rewriter::unnormalize_col;
 use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
 use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_plan::ExecutionPlan;
+use holdfast_plan::files::{Files, MostListedFiles};
 use holdfast_plan::scan::{ScanFacts, ScanSpec, TableScanExec};
+use holdfast_plan::split::{Splits, keep_by_path};
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_tables::clustering::Clustering;
 use holdfast_tables::error::{Result, external, unsupported};
-use holdfast_tables::prune::{Bounds, Pruner};
+use holdfast_tables::prune::Pruner;
 use holdfast_tables::schema::{MetadataColumn, TableColumn, schema_of};
 use itertools::Itertools;
 
 use crate::iceberg::TableMetadata;
-use crate::snapshot::{Origin, Pruned, Snapshot};
+use crate::snapshot::{Found, Origin, Pruned, Snapshot};
 use crate::{Declaration, ExactStatistic, View, statistics};
 
 pub struct Table {
@@ -86,8 +87,8 @@ impl Table {
 
     /// Metadata that is missing from an outdated snapshot has expired. From the current one, it is damage, and trying
     /// again will not help.
-    async fn splits(&self, read: &[usize], pruner: &Pruner) -> Result<Pruned> {
-        match self.snapshot.splits(read, pruner).await {
+    async fn files(&self, read: &[usize], pruner: &Pruner, most: MostListedFiles) -> Result<Found> {
+        match self.snapshot.files(read, pruner, most).await {
             Err(error) if error.code == ErrorCode::SnapshotGone && self.origin.is_current(&self.snapshot).await => {
                 Err(QueryError { code: ErrorCode::CorruptFile, ..error })
             }
@@ -119,11 +120,9 @@ pub fn with_subfields(pinned: &dyn TableProvider, subfields: &[(&str, &[usize])]
     Some(table.with_added(added)).filter(|table| table.schema().fields().iter().map(|it| it.name()).all_unique())
 }
 
-/// Drops the files that a filter on their path rules out. `column` is the path's position in the pruner's schema.
-fn prune_by_path(pruned: &mut Pruned, pruner: &Pruner, column: usize) {
-    let paths = Arc::new(StringViewArray::from_iter_values(pruned.splits.iter().map(|split| split.file.path())));
-    let bounds = Bounds { min: paths.clone(), max: paths, nulls: UInt64Array::from_value(0, pruned.splits.len()) };
-    let keep = pruner.keep_by_column(&UInt64Array::new_null(pruned.splits.len()), column, &bounds);
+/// Drops the files that a filter on their path rules out. `columns` are those of the pruner's schema.
+fn prune_by_path(pruned: &mut Pruned, pruner: &Pruner, columns: &[TableColumn]) {
+    let keep = keep_by_path(&pruned.splits, columns, pruner);
     if keep.contains(&false) {
         let mut keep = keep.into_iter();
         pruned.splits.retain(|_| keep.next() == Some(true));
@@ -219,13 +218,17 @@ impl TableProvider for Table {
         let filters = filters.iter().map(physical).collect::<DataFusionResult<Vec<_>>>()?;
 
         let pruner = Pruner::new(&read_schema, &filters);
-        let mut pruned = self.splits(&roots, &pruner.of_first_columns(stored.len())).await.map_err(external)?;
-        pruned.clusterings.truncate(stored.len());
-        pruned.clusterings.resize(read.len(), None);
-        if let Some(path) = columns.iter().position(|column| column.metadata == Some(MetadataColumn::Path)) {
-            prune_by_path(&mut pruned, &pruner, path);
-        }
-        let mut clusterings = pruned.clusterings;
+        let most = state.config().get_extension().map_or(MostListedFiles(u64::MAX), |most| *most);
+        let found = self.files(&roots, &pruner.of_first_columns(stored.len()), most).await.map_err(external)?;
+        let (files, mut clusterings) = match found {
+            Found::Listed(mut pruned) => {
+                prune_by_path(&mut pruned, &pruner, &columns);
+                (Files::Listed(Splits(pruned.splits)), pruned.clusterings)
+            }
+            Found::Manifests(manifests) => (Files::Manifests(manifests), Vec::new()),
+        };
+        clusterings.truncate(stored.len());
+        clusterings.resize(read.len(), None);
         clusterings.iter_mut().for_each(|found| *found = found.take().filter(Clustering::is_marked));
         // Pruning has already shown what a filter on a clustered column leaves.
         let is_unproven = |filter: &&_| collect_columns(filter).iter().any(|it| clusterings[it.index()].is_none());
@@ -234,13 +237,11 @@ impl TableProvider for Table {
         let unfiltered = self.estimates().project(Some(&read));
         let estimates = unfiltered.column_statistics.iter().map(statistics::for_workers).collect();
         let facts = ScanFacts {
-            statistics: Arc::new(
-                statistics::after_filters(unfiltered, unproven, &pruned.splits).project(Some(&output)),
-            ),
+            statistics: Arc::new(statistics::after_filters(unfiltered, unproven, files.rows()).project(Some(&output))),
             clusterings: output.iter().map(|column| clusterings[*column].take()).collect(),
             share_of_columns: roots.len() as f32 / self.snapshot.columns().len().max(1) as f32,
         };
         let spec = ScanSpec::new(&self.name, columns, estimates, output, &filters)?;
-        Ok(Arc::new(TableScanExec::new(spec, filters, pruned.splits, facts)))
+        Ok(Arc::new(TableScanExec::new(spec, filters, files, facts)))
     }
 }

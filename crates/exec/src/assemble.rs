@@ -136,6 +136,10 @@ impl Assembler {
                     let Splits(splits) = Splits::from_rows(&self.collect(&operator.inputs[0]).await?)?;
                     Ok(Arc::new(self.env.scans.scan(spec, splits, &DECODING)?) as Exec)
                 }
+                Action::Scan { splits: SplitSource::Empty, spec } => {
+                    Ok(Arc::new(self.env.scans.scan(spec, Vec::new(), &DECODING)?) as Exec)
+                }
+                Action::ReadManifests(action) => self.read_manifests(operator, action).await,
                 Action::Read { port, schema } => {
                     let input = self.inputs.get(port).ok_or_else(|| internal_datafusion_err!("a read has no input"))?;
                     let (input, schema) = (Arc::clone(input), schema.decode()?);

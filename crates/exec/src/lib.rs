@@ -14,6 +14,7 @@ mod hash_join;
 mod integers;
 mod join;
 mod leaf;
+mod manifests;
 mod profiler;
 mod range_partition;
 mod runtime_filter;
@@ -177,6 +178,7 @@ async fn start(body: Body, schema: SchemaRef, mut assembler: Assembler) -> Resul
 
 enum Router {
     Single,
+    Splits,
     Hash { keys: Vec<usize>, partitions: u32 },
     Range(Ranges),
     KeyRanges { key: usize, boundaries: Vec<i64> },
@@ -186,6 +188,7 @@ impl Router {
     async fn new(routing: Routing, assembler: &mut Assembler) -> Result<Self> {
         Ok(match routing {
             Routing::Single => Self::Single,
+            Routing::Splits => Self::Splits,
             Routing::Hash { keys, partitions } => Self::Hash { keys, partitions },
             Routing::KeyRanges { key, boundaries } => Self::KeyRanges { key, boundaries },
             Routing::Range { keys, bounds } => Self::Range(Ranges::new(keys, &assembler.collect(&bounds).await?)?),
@@ -195,6 +198,7 @@ impl Router {
     fn route(&self, batch: &RecordBatch) -> Result<Route> {
         Ok(match self {
             Self::Single => Route::Partition(0),
+            Self::Splits => Route::PerRow(Splits::partitions_of(batch)),
             Self::Hash { keys, partitions } => {
                 let keys: Vec<_> = keys.iter().map(|key| Arc::clone(batch.column(*key))).collect();
                 Route::by_hash(&keys, batch.num_rows(), 0..*partitions)?

@@ -49,6 +49,7 @@ pub struct DeleteFiles {
     columns_by_ids: HashMap<Vec<i32>, Arc<[TableColumn]>>,
 }
 
+#[derive(Default)]
 pub struct DeleteIndex(HashMap<Scope, Vec<Committed>>);
 
 /// The delete files of one kind in one scope. Those that apply to a data file are the last few, so that data files can

@@ -18,6 +18,7 @@ mod scan;
 mod snapshot;
 pub mod types;
 mod update;
+mod wire;
 
 pub use deletes::{DeleteFiles, DeleteIndex};
 pub use locator::Locator;

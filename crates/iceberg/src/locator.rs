@@ -5,12 +5,13 @@ use std::sync::Arc;
 use holdfast_store::{Address, Volume};
 use holdfast_tables::error::{Result, unsupported};
 use holdfast_tables::storage::parse_address;
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::TableMetadata;
 
 /// Turns the absolute paths in a table's metadata into places to read.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Locator {
     /// Where the table was written and where it is now, if it was moved or copied as a whole.
     moved: Option<(String, String)>,

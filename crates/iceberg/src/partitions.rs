@@ -61,6 +61,29 @@ pub fn range_of_manifest(
     range().unwrap_or_default()
 }
 
+/// Whether two manifests of one spec, with these summaries of their partitions, may have a partition in common.
+pub fn may_overlap(spec: &PartitionSpec, schema: &Schema, [one, other]: [&[FieldSummary]; 2]) -> bool {
+    use PrimitiveLiteral::{Int, Int128, Long, String};
+    // Java writes a null for any value once its column is dropped, and such deletes reach all files of the spec.
+    if spec.fields().iter().any(|field| is_orphan(field, schema)) {
+        return true;
+    }
+    let is_before = |field: &PartitionField, first: &FieldSummary, second: &FieldSummary| {
+        let stored = field.transform.result_type(&schema.field_by_id(field.source_id)?.field_type).ok()?;
+        let end = types::bound(first.upper_bound.as_ref()?, stored.as_primitive_type()?)?;
+        let start = types::bound(second.lower_bound.as_ref()?, stored.as_primitive_type()?)?;
+        // The bounds of floats leave NaN out, and writers disagree on the order of UUIDs.
+        Some(matches!(end, Int(_) | Long(_) | Int128(_) | String(_)) && end < start)
+    };
+    let are_apart = |(field, (one, other)): (&PartitionField, (&FieldSummary, &FieldSummary))| {
+        let is_before = |first, second| is_before(field, first, second);
+        !(one.contains_null && other.contains_null)
+            && [one, other].into_iter().all(|it| is_before(it, it) == Some(false))
+            && (is_before(one, other) == Some(true) || is_before(other, one) == Some(true))
+    };
+    !spec.fields().iter().zip(one.iter().zip(other)).any(are_apart)
+}
+
 /// Bounds on the values that `transform` maps to `value`.
 fn sources(
     transform: Transform,

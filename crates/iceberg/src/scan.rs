@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::array::UInt64Array;
-use holdfast_plan::split::{Extent, Split};
+use holdfast_plan::split::Split;
 use holdfast_tables::clustering::Clustering;
 use holdfast_tables::error::{Result, corrupt};
 use holdfast_tables::file::{Constant, DataFile, Format};
@@ -34,14 +34,12 @@ impl Scan {
         clusterings: &mut [Option<Clustering>],
     ) -> Result<Vec<Split>> {
         let spec = self.table.spec(listed)?;
-        let by_statistics = self.pruner.keep(&manifest.rows, |position| self.bounds(manifest, position));
-        let partitions = self.partitions(spec, manifest);
-        let numbered = manifest.entries.iter().enumerate();
-        let kept = numbered.filter(|(n, entry)| by_statistics[*n] && partitions.contains(&entry.partition));
+        let keep = self.keep(listed, manifest)?;
+        let kept = manifest.entries.iter().enumerate().filter(|(number, _)| keep[*number]);
         // A manifest has bounds only for whole files, so a file's extents all get the same.
         let (mut splits, mut entries) = (Vec::new(), Vec::new());
         for (number, entry) in kept {
-            let split = self.split(spec, entry)?;
+            let split = self.split(spec, entry, &self.deletes)?;
             entries.extend(split.extents.iter().map(|_| number));
             splits.push(split);
         }
@@ -51,6 +49,14 @@ impl Scan {
                 .and_then(|found| found.extended(self.bounds(manifest, position), &manifest.rows, &entries));
         }
         Ok(splits)
+    }
+
+    /// For each of the manifest's files, whether it may hold a passing row.
+    pub fn keep(&self, listed: &ManifestFile, manifest: &Manifest) -> Result<Vec<bool>> {
+        let by_statistics = self.pruner.keep(&manifest.rows, |position| self.bounds(manifest, position));
+        let partitions = self.partitions(self.table.spec(listed)?, manifest);
+        let files = manifest.entries.iter().zip(by_statistics);
+        Ok(files.map(|(entry, keep)| keep && partitions.contains(&entry.partition)).collect())
     }
 
     /// Those of a manifest that may hold a passing row. Each is judged once, however many files it has.
@@ -92,7 +98,8 @@ impl Scan {
         &self.table.columns[self.read[position]]
     }
 
-    fn split(&self, spec: &PartitionSpec, entry: &Entry) -> Result<Split> {
+    /// The whole of one data file, with those of `deletes` that apply to it.
+    pub fn split(&self, spec: &PartitionSpec, entry: &Entry, deletes: &DeleteIndex) -> Result<Split> {
         if entry.content != DataContentType::Data || entry.blob.is_some() {
             return Err(corrupt(&entry.path, "it is a delete file in a manifest of data"));
         }
@@ -106,20 +113,10 @@ impl Scan {
                 .ok_or_else(|| corrupt(&entry.path, format!("its partition {} does not fit the column", field.name)))?;
             constants.push(Constant { column: column.key, value });
         }
-        let deletes = self.deletes.applying_to(spec, entry)?;
+        let deletes = deletes.applying_to(spec, entry)?;
         let pinned = entry.pin(&self.table.locator)?;
         let listed_path = (*entry.path != *pinned.url).then(|| entry.path.to_string());
         let file = Arc::new(DataFile { pinned, format: Format::Parquet, listed_path, constants, deletes });
-        Ok(Split { file, extents: extents(entry) })
+        Ok(Split { file, extents: entry.extents() })
     }
-}
-
-/// They cover the file from end to end, so offsets that are wrong or missing cost balance but never a row.
-fn extents(entry: &Entry) -> Vec<Extent> {
-    let inner = entry.split_offsets.iter().skip(1).filter_map(|offset| u64::try_from(*offset).ok());
-    let mut cuts: Vec<u64> = inner.filter(|offset| *offset < entry.size).chain([0, entry.size.max(1)]).collect();
-    cuts.sort_unstable();
-    cuts.dedup();
-    let rows = entry.rows.div_ceil(cuts.len() as u64 - 1);
-    cuts.windows(2).map(|pair| Extent { bytes: pair[0]..pair[1], rows }).collect()
 }

@@ -4,8 +4,10 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use holdfast_tables::file::PinnedFile;
 use serde::{Deserialize, Serialize};
 
+use crate::files::ManifestRef;
 use crate::graph::{Kind, NodeIndex, Shrink, SortKey, TopRows};
 use crate::scan::ScanSpec;
 use crate::split::Splits;
@@ -48,6 +50,9 @@ pub enum Action {
         port: Port,
         schema: EncodedSchema,
     },
+    /// Gives the splits that its input has to read of the task's manifests. The input is a scan without splits beneath its
+    /// runtime filters, and does not run.
+    ReadManifests(ReadManifests),
     Apply(Template),
     /// Passes its input's rows on, and nothing else in either direction.
     Barrier,
@@ -110,6 +115,17 @@ pub enum SplitSource {
     List(Port),
     /// The rows of the scan's one input, which reads another stage's output. See [`Splits::from_rows`].
     Input,
+    /// Nowhere, because the scan is beneath [`Action::ReadManifests`].
+    Empty,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadManifests {
+    /// As in [`ManifestScan`](crate::files::ManifestScan).
+    pub table: bytes::Bytes,
+    /// Neighbouring splits stay together until they are about this much work, in stored bytes.
+    pub run_bytes: u64,
+    pub partitions: u32,
 }
 
 /// How the rows of a join's sides came to be in one task.
@@ -124,7 +140,7 @@ pub enum JoinDistribution {
     Broadcast,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyFilter {
     pub column: usize,
     /// The column of the broadcast.
@@ -140,6 +156,8 @@ pub struct KeyFilter {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Routing {
     Single,
+    /// The rows hold splits, and each names its partition. See [`Splits::partitions_of`].
+    Splits,
     Hash {
         keys: Vec<usize>,
         partitions: u32,
@@ -165,6 +183,10 @@ pub struct Assignment {
     pub key_ranges: Vec<(Port, RangeInclusive<i64>)>,
     /// The one input that the task runs of a union. Of a union not listed, it runs them all.
     pub branches: Vec<(Port, usize)>,
+    /// What [`Action::ReadManifests`] reads.
+    pub manifests: Vec<ManifestRef>,
+    /// A file of the table, if the task gets its splits from an input. Probes of a worker's health read it.
+    pub probed_file: Option<PinnedFile>,
 }
 
 /// Of the rows that [`Action::Text`] makes.

@@ -5,8 +5,9 @@ use datafusion::common::JoinType;
 use holdfast_tables::clustering::Clustering;
 use serde::{Deserialize, Serialize};
 
+use crate::files::Files;
 use crate::scan::ScanSpec;
-use crate::split::{Split, Splits};
+use crate::split::Split;
 use crate::template::{EncodedSchema, Template};
 use crate::write::WriteSpec;
 
@@ -90,7 +91,7 @@ pub enum Kind {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Scan {
     pub spec: ScanSpec,
-    pub splits: Splits,
+    pub files: Files,
     /// A guess at the rows that pass its filters.
     pub rows: u64,
     pub columns: Vec<ScanColumn>,
@@ -187,13 +188,21 @@ impl Node {
 }
 
 impl Scan {
+    /// The splits of a scan whose files are listed. It panics for any other.
+    pub fn splits(&self) -> &[Split] {
+        match &self.files {
+            Files::Listed(splits) => splits,
+            Files::Manifests(_) => unreachable!("the files of {} are not listed", self.spec.table()),
+        }
+    }
+
     /// Whether its files come over a link.
     pub fn is_remote(&self) -> bool {
-        self.splits.first().is_some_and(|split| !split.file.pinned.url.starts_with("file:"))
+        self.files.are_remote()
     }
 
     pub fn stored_bytes(&self) -> u64 {
-        self.splits.iter().map(Split::bytes).sum()
+        self.files.stored_bytes()
     }
 
     /// A guess at the stored bytes that it reads. However few columns those are, the rows must be worked on.

@@ -6,6 +6,7 @@
 
 mod anonymous;
 pub mod body;
+pub mod files;
 pub mod graph;
 pub mod inspect;
 pub mod scan;

@@ -22,7 +22,7 @@ use holdfast_tables::schema::{TableColumn, schema_of};
 use prost::Message;
 use serde::{Deserialize, Serialize};
 
-use crate::split::Split;
+use crate::files::Files;
 
 /// What to read from each split of a table.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -98,7 +98,7 @@ impl ScanSpec {
     pub fn describe(
         &self,
         filters: &[Arc<dyn PhysicalExpr>],
-        splits: &[Split],
+        files: impl fmt::Display,
         f: &mut fmt::Formatter<'_>,
     ) -> fmt::Result {
         let names: Vec<_> = self.output.iter().map(|&column| self.columns[column].field.name().as_str()).collect();
@@ -107,7 +107,7 @@ impl ScanSpec {
             let filters: Vec<_> = filters.iter().map(|filter| fmt_sql(filter.as_ref()).to_string()).collect();
             write!(f, ", filters=[{}]", filters.join(", "))?;
         }
-        write!(f, ", files={}, bytes={}", splits.len(), splits.iter().map(Split::bytes).sum::<u64>())
+        write!(f, ", {files}")
     }
 }
 
@@ -127,14 +127,14 @@ pub struct ScanFacts {
 pub struct TableScanExec {
     spec: ScanSpec,
     filters: Vec<Arc<dyn PhysicalExpr>>,
-    splits: Vec<Split>,
+    files: Files,
     facts: ScanFacts,
     properties: Arc<PlanProperties>,
 }
 
 impl TableScanExec {
-    pub fn new(spec: ScanSpec, filters: Vec<Arc<dyn PhysicalExpr>>, splits: Vec<Split>, facts: ScanFacts) -> Self {
-        Self { properties: spec.properties(), spec, filters, splits, facts }
+    pub fn new(spec: ScanSpec, filters: Vec<Arc<dyn PhysicalExpr>>, files: Files, facts: ScanFacts) -> Self {
+        Self { properties: spec.properties(), spec, filters, files, facts }
     }
 
     pub fn spec(&self) -> &ScanSpec {
@@ -145,16 +145,15 @@ impl TableScanExec {
         &self.facts
     }
 
-    /// One for each file that the filters could not rule out.
-    pub fn splits(&self) -> &[Split] {
-        &self.splits
+    pub fn files(&self) -> &Files {
+        &self.files
     }
 }
 
 impl DisplayAs for TableScanExec {
     fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("TableScanExec: ")?;
-        self.spec.describe(&self.filters, &self.splits, f)
+        self.spec.describe(&self.filters, &self.files, f)
     }
 }
 

@@ -5,13 +5,18 @@ use std::collections::HashMap;
 use std::ops::{Deref, Range};
 use std::sync::Arc;
 
-use arrow::array::{AsArray, BinaryViewArray, RecordBatch};
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::array::{AsArray, BinaryViewArray, RecordBatch, StringViewArray, UInt32Array, UInt64Array};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef, UInt32Type};
 use datafusion::common::{Result, internal_datafusion_err};
 use holdfast_protocol::codec;
 use holdfast_tables::file::{Constant, DataFile, DeleteList, Deletes, Format, PinnedFile};
+use holdfast_tables::prune::{Bounds, Pruner};
+use holdfast_tables::schema::{MetadataColumn, TableColumn};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// Opening a file takes a task about as long as scanning this many stored bytes.
+pub const OPEN_COST_BYTES: u64 = 256 << 10;
 
 /// Stands for the row groups that start within `bytes`, so extents that do not overlap never share a row.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,6 +94,16 @@ impl Split {
     }
 }
 
+/// For each split, whether its path may pass the filters. `columns` are those of the pruner's schema.
+pub fn keep_by_path(splits: &[Split], columns: &[TableColumn], pruner: &Pruner) -> Vec<bool> {
+    let Some(column) = columns.iter().position(|column| column.metadata == Some(MetadataColumn::Path)) else {
+        return vec![true; splits.len()];
+    };
+    let paths = Arc::new(StringViewArray::from_iter_values(splits.iter().map(|split| split.file.path())));
+    let bounds = Bounds { min: paths.clone(), max: paths, nulls: UInt64Array::from_value(0, splits.len()) };
+    pruner.keep_by_column(&UInt64Array::new_null(splits.len()), column, &bounds)
+}
+
 /// The form in which splits travel. It names each delete file once, however many of their files it applies to.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Splits(pub Vec<Split>);
@@ -107,16 +122,24 @@ struct EncodedSplit<'a> {
 impl Splits {
     /// The schema of a stage's output that holds splits. Each row is one encoded list.
     pub fn schema() -> SchemaRef {
-        Arc::new(Schema::new(vec![Field::new("splits", DataType::BinaryView, false)]))
+        let lists = Field::new("splits", DataType::BinaryView, false);
+        Arc::new(Schema::new(vec![lists, Field::new("partition", DataType::UInt32, false)]))
     }
 
-    /// Encodes each list as one row.
-    pub fn to_rows(lists: &[Self]) -> Result<RecordBatch> {
+    /// Encodes each list, with its partition, as one row.
+    pub fn to_rows(lists: impl IntoIterator<Item = (u32, Self)>) -> RecordBatch {
+        let (partitions, lists): (Vec<_>, Vec<_>) = lists.into_iter().unzip();
         let encoded = BinaryViewArray::from_iter_values(lists.iter().map(codec::encode));
-        Ok(RecordBatch::try_new(Self::schema(), vec![Arc::new(encoded)])?)
+        RecordBatch::try_new(Self::schema(), vec![Arc::new(encoded), Arc::new(UInt32Array::from(partitions))])
+            .expect("the columns are those of the schema")
     }
 
-    /// Decodes the lists in the first column. Further columns, such as a key for routing, are ignored.
+    /// The partition of its stage's output that each of these rows goes to.
+    pub fn partitions_of(rows: &RecordBatch) -> Vec<u32> {
+        rows.column(1).as_primitive::<UInt32Type>().values().to_vec()
+    }
+
+    /// Decodes the lists of all rows.
     ///
     /// The splits are sorted by file and offset. The rows of a read arrive in any order, and every attempt of a task must
     /// scan in the same one.

@@ -43,6 +43,7 @@ impl Account {
         outline.add(&body.root, 1, "");
         let routing = match &body.routing {
             Routing::Single => "in one partition".to_owned(),
+            Routing::Splits => "as runs of splits".to_owned(),
             Routing::Range { .. } => "in ranges of the sort keys".to_owned(),
             Routing::KeyRanges { key, boundaries } => {
                 format!("in {} key ranges of {}", boundaries.len() + 1, column_name(&body.schema, *key))
@@ -125,6 +126,7 @@ impl Outline<'_> {
             Action::AnyGroups { groups, .. } => {
                 format!("{}, stops at {groups} groups", self.graph.nodes[operator.node].description)
             }
+            Action::ReadManifests(_) => "ReadManifests".to_owned(),
             Action::Union { .. } => "Union".to_owned(),
             Action::Sample { stride } => format!("Sample: one row in {stride}"),
             Action::Bounds { ranges, .. } => format!("Bounds: {ranges} ranges"),

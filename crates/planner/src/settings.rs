@@ -22,6 +22,9 @@ pub struct PlannerSettings {
     /// A query, or a part of one, that reads no more table data than this runs as one task.
     #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value_t = Self::default().single_task_bytes)]
     pub single_task_bytes: u64,
+    /// The most files of an Iceberg table that a coordinator lists for one scan. For more, workers read the manifests.
+    #[arg(long, value_name = "COUNT", default_value_t = Self::default().listed_files)]
+    pub listed_files: u64,
 }
 
 impl Default for PlannerSettings {
@@ -32,6 +35,7 @@ impl Default for PlannerSettings {
             broadcast_bytes: 64 * MIB,
             filter_bytes: 128 * MIB,
             single_task_bytes: 8 * MIB,
+            listed_files: 10_000,
         }
     }
 }

@@ -62,6 +62,8 @@ pub struct Stage {
     pub scan_bytes: u64,
     pub repeatability: Repeatability,
     pub sink: Sink,
+    /// Whether each output is saved before it is reported, because what it was made from may not last.
+    pub always_saved: bool,
 }
 
 /// A scan whose stage has to wait for others, as the planner expects to cut it. It only says what is worth fetching early,

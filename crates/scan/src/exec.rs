@@ -146,7 +146,7 @@ pub fn is_dynamic(filter: &Arc<dyn PhysicalExpr>) -> bool {
 impl DisplayAs for ScanExec {
     fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("ScanExec: ")?;
-        self.spec.describe(&self.filters, &self.splits, f)
+        self.spec.describe(&self.filters, format_args!("files={}", self.splits.len()), f)
     }
 }
 

@@ -12,6 +12,7 @@ mod exec;
 mod fetch;
 mod filter;
 mod head_start;
+mod manifests;
 mod parquet;
 mod prefetch;
 mod read_ahead;
@@ -193,8 +194,10 @@ impl ScanReader {
     /// Makes a whole plan runnable in this process.
     pub fn bind(&self, plan: Arc<dyn ExecutionPlan>, context: &TaskContext) -> Result<Arc<dyn ExecutionPlan>> {
         let bind = |node: Arc<dyn ExecutionPlan>| match node.downcast_ref::<TableScanExec>() {
-            Some(scan) => Ok(Transformed::yes(Arc::new(self.scan(scan.spec(), scan.splits().to_vec(), context)?) as _)),
-            None => Ok(Transformed::no(node)),
+            Some(scan) if let Some(splits) = scan.files().listed() => {
+                Ok(Transformed::yes(Arc::new(self.scan(scan.spec(), splits.to_vec(), context)?) as _))
+            }
+            _ => Ok(Transformed::no(node)),
         };
         plan.transform_up(bind).data()
     }

@@ -6,6 +6,7 @@ use arrow::array::UInt64Array;
 use arrow::datatypes::{DataType, Field, Fields};
 use async_trait::async_trait;
 use datafusion::common::{ScalarValue, Statistics};
+use holdfast_plan::files::MostListedFiles;
 use holdfast_plan::split::{Extent, Split};
 use holdfast_tables::clustering::Clustering;
 use holdfast_tables::convert::Conversion;
@@ -19,7 +20,7 @@ use itertools::Itertools;
 use super::spelling::Spellings;
 use super::{hive, spark};
 use crate::exact::{self, ExactStatistic};
-use crate::snapshot::{Pruned, Snapshot};
+use crate::snapshot::{Found, Pruned, Snapshot};
 use crate::statistics;
 
 type Partitions = Vec<(String, Option<String>)>;
@@ -94,6 +95,21 @@ impl FolderSnapshot {
         Self { files, columns, rows, bounds, statistics }
     }
 
+    /// The row groups that `pruner` cannot rule out. Its schema has the columns at the positions in `read`.
+    pub fn splits(&self, read: &[usize], pruner: &Pruner) -> Pruned {
+        let keep = pruner.keep(&self.rows, |column| self.bounds[read[column]].clone());
+        let kept: Vec<usize> = (0..keep.len()).filter(|row_group| keep[*row_group]).collect();
+        let clustering =
+            |column: &usize| Clustering::default().extended(self.bounds[*column].clone(), &self.rows, &kept);
+        let mut keep = keep.into_iter();
+        let split = |file: &File| {
+            let extents: Vec<_> = file.extents().filter(|_| keep.next() != Some(false)).collect();
+            (!extents.is_empty()).then(|| Split { file: file.data.clone(), extents })
+        };
+        let splits = self.files.iter().filter_map(split).collect();
+        Pruned { splits, clusterings: read.iter().map(clustering).collect() }
+    }
+
     pub fn footers(&self) -> impl Iterator<Item = &Arc<Footer>> {
         self.files.iter().map(|file| &file.footer)
     }
@@ -117,18 +133,8 @@ impl Snapshot for FolderSnapshot {
         exact::from_footers(statistic, self.footers().map(AsRef::as_ref), &self.rows, &self.bounds)
     }
 
-    async fn splits(&self, read: &[usize], pruner: &Pruner) -> Result<Pruned> {
-        let keep = pruner.keep(&self.rows, |column| self.bounds[read[column]].clone());
-        let kept: Vec<usize> = (0..keep.len()).filter(|row_group| keep[*row_group]).collect();
-        let clustering =
-            |column: &usize| Clustering::default().extended(self.bounds[*column].clone(), &self.rows, &kept);
-        let mut keep = keep.into_iter();
-        let split = |file: &File| {
-            let extents: Vec<_> = file.extents().filter(|_| keep.next() != Some(false)).collect();
-            (!extents.is_empty()).then(|| Split { file: file.data.clone(), extents })
-        };
-        let splits = self.files.iter().filter_map(split).collect();
-        Ok(Pruned { splits, clusterings: read.iter().map(clustering).collect() })
+    async fn files(&self, read: &[usize], pruner: &Pruner, _: MostListedFiles) -> Result<Found> {
+        Ok(Found::Listed(self.splits(read, pruner)))
     }
 }
 

@@ -10,6 +10,7 @@ use arrow::datatypes::{DataType, Field, Fields, TimeUnit};
 use async_trait::async_trait;
 use datafusion::common::Statistics;
 use futures::{StreamExt, TryStreamExt, stream};
+use holdfast_plan::files::MostListedFiles;
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_store::{Address, Volume};
 use holdfast_tables::convert::Conversion;
@@ -27,7 +28,7 @@ use super::{CONCURRENT_READS, Column, Folder, Hive, HiveTable, Partition, types}
 use crate::folder::{self, FolderSnapshot, SinkLog};
 use crate::metastore::refuse_overlap;
 use crate::off_thread::off_thread;
-use crate::snapshot::{Pruned, Snapshot};
+use crate::snapshot::{Found, Snapshot};
 use crate::statistics;
 
 /// Bounds the memory that planning one scan takes, since it holds every file's footer.
@@ -124,7 +125,7 @@ impl HiveSnapshot {
     async fn estimate(&self) -> Statistics {
         let (count, picks) = (self.partitions.len(), self.partitions.len().min(SAMPLED_PARTITIONS));
         let sampled = (0..picks).map(|pick| pick * (count - 1) / (picks - 1).max(1)).collect_vec();
-        let files = self.files(&sampled).await.unwrap_or_default();
+        let files = self.data_files(&sampled).await.unwrap_or_default();
         let bytes = files.iter().map(|file| file.pinned.size as f64).sum::<f64>() * count as f64 / picks.max(1) as f64;
         let step = files.len().div_ceil(SAMPLED_FOOTERS).max(1);
         let sample = self.with_footers(files.into_iter().step_by(step).collect()).await.unwrap_or_default();
@@ -154,7 +155,7 @@ impl HiveSnapshot {
         (!data_type.is_floating()).then(|| Bounds::from_scalars(data_type, ranges.collect()))
     }
 
-    async fn files(&self, partitions: &[usize]) -> Result<Vec<DataFile>> {
+    async fn data_files(&self, partitions: &[usize]) -> Result<Vec<DataFile>> {
         let (listed, parents) = &mut *self.listed.lock().await;
         let missing = partitions.iter().copied().filter(|position| !listed.contains_key(position)).collect_vec();
         let wanted = missing.iter().map(|position| &self.partitions[*position]).collect_vec();
@@ -271,14 +272,14 @@ impl Snapshot for HiveSnapshot {
         self.table.description.parameters.get("comment").map(String::as_str)
     }
 
-    async fn splits(&self, read: &[usize], pruner: &Pruner) -> Result<Pruned> {
+    async fn files(&self, read: &[usize], pruner: &Pruner, _: MostListedFiles) -> Result<Found> {
         let (columns, count) = (read.iter().map(|it| self.columns[*it].clone()).collect_vec(), self.partitions.len());
         let keep = pruner.keep(&UInt64Array::from_value(1, count), |position| {
             let column = &columns[position];
             self.partition_bounds(column).unwrap_or_else(|| Bounds::unknown(column.field.data_type(), count))
         });
         let files =
-            self.with_footers(self.files(&keep.into_iter().positions(|keep| keep).collect_vec()).await?).await?;
+            self.with_footers(self.data_files(&keep.into_iter().positions(|keep| keep).collect_vec()).await?).await?;
         let build = move || {
             let schemas = files.iter().dedup_by(|(_, a), (_, b)| a.has_schema_of(b));
             for (file, footer) in schemas {
@@ -288,7 +289,7 @@ impl Snapshot for HiveSnapshot {
             Ok::<_, QueryError>(FolderSnapshot::of_files(columns, files))
         };
         let scanned = off_thread(build).await?;
-        scanned.splits(&(0..read.len()).collect_vec(), pruner).await
+        Ok(Found::Listed(scanned.splits(&(0..read.len()).collect_vec(), pruner)))
     }
 }
 

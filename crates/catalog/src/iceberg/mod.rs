@@ -4,6 +4,7 @@
 
 mod declaration;
 mod history;
+mod large_scans;
 mod location;
 pub mod metadata_tables;
 mod row_groups;

@@ -12,7 +12,7 @@ use itertools::Itertools;
 
 use crate::folder::FolderSnapshot;
 use crate::off_thread::off_thread;
-use crate::snapshot::{Pruned, Snapshot};
+use crate::snapshot::Pruned;
 
 /// Their footers come in one round trip, and from then on from the cache.
 const MOST_FILES: usize = 16;
@@ -42,5 +42,5 @@ async fn by_row_groups(
     found.iter().try_for_each(|footer| footer.check_identities(&columns))?;
     let (files, all) = (pruned.splits.iter().map(|split| split.file.clone()).zip(found).collect(), 0..columns.len());
     let snapshot = off_thread(|| Ok(FolderSnapshot::of_files(columns, files))).await?;
-    snapshot.splits(&all.collect_vec(), pruner).await.map(Some)
+    Ok(Some(snapshot.splits(&all.collect_vec(), pruner)))
 }

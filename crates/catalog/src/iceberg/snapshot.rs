@@ -1,32 +1,29 @@
 //! One Iceberg snapshot. Pinning it reads the list of its manifests; a scan reads only those that it cannot rule out.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use datafusion::common::Statistics;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use holdfast_iceberg::{DeleteFiles, Locator, Manifest, Manifests, Metadata, Scan};
+use holdfast_plan::files::MostListedFiles;
 use holdfast_tables::clustering::Clustering;
 use holdfast_tables::error::{Result, corrupt, unsupported};
 use holdfast_tables::footer::Footers;
 use holdfast_tables::prune::Pruner;
 use holdfast_tables::schema::TableColumn;
-use iceberg::spec::{ManifestContentType, SchemaRef};
+use iceberg::spec::SchemaRef;
 use tokio::sync::Semaphore;
 
 use super::{Iceberg, Key, ManifestList, TableMetadata, Wanted, row_groups, statistics};
 use crate::off_thread::off_thread;
-use crate::snapshot::{Pruned, Snapshot};
+use crate::snapshot::{Found, Pruned, Snapshot};
 
 /// For each scan. Fetches hide the store's latency; parsers are few, so that a huge scan leaves the cores to others.
 const CONCURRENT_FETCHES: usize = 16;
 pub const CONCURRENT_PARSERS: usize = 4;
 /// Of the manifests that one scan has under way. Decoded, they take some fifteen times as much.
 const FETCHING_BYTES: i64 = 16 << 20;
-
-/// Bounds the memory that planning one scan takes. At 256 MiB a file this is 128 TiB.
-const MOST_FILES_IN_A_SCAN: usize = 500_000;
 
 /// One of a table's snapshots, and the schema to read it by.
 struct State {
@@ -149,17 +146,21 @@ impl Snapshot for IcebergSnapshot {
         Some(self)
     }
 
-    async fn splits(&self, read: &[usize], pruner: &Pruner) -> Result<Pruned> {
+    async fn files(&self, read: &[usize], pruner: &Pruner, most: MostListedFiles) -> Result<Found> {
+        self.find_files(read, pruner, most).await
+    }
+}
+
+impl IcebergSnapshot {
+    /// The splits in the manifests of data at these positions, with their deletes. `None` if there are over `most_files`.
+    pub(super) async fn list(
+        &self,
+        (of_data, of_deletes): (Vec<usize>, Vec<usize>),
+        read: &[usize],
+        pruner: &Pruner,
+        most_files: u64,
+    ) -> Result<Option<Pruned>> {
         let table = &self.table;
-        let keep = pruner.keep(&table.rows, |column| table.bounds[read[column]].clone());
-        let (mut of_data, mut of_deletes): (Vec<_>, Vec<_>) =
-            (0..table.listed.len()).partition(|position| table.listed[*position].content == ManifestContentType::Data);
-        of_data.retain(|position| keep[*position]);
-        // A delete file reaches no further than its partition. But DuckDB files it under the table's latest spec,
-        // whichever its data file has.
-        let spec_of = |position: &usize| table.listed[*position].partition_spec_id;
-        let specs = HashSet::<_>::from_iter(of_data.iter().map(spec_of));
-        of_deletes.retain(|position| keep[*position] || specs.iter().any(|spec| *spec != spec_of(position)));
         let parsers = Semaphore::new(CONCURRENT_PARSERS);
 
         let mut deletes = DeleteFiles::default();
@@ -180,14 +181,11 @@ impl Snapshot for IcebergSnapshot {
                 Ok(pruned)
             })
             .await?;
-            if pruned.splits.len() > MOST_FILES_IN_A_SCAN {
-                let (location, remedy) = (table.iceberg.location(), "filter on its partition columns");
-                return Err(unsupported(format!(
-                    "a scan may read at most {MOST_FILES_IN_A_SCAN} files of {location}; {remedy}"
-                )));
+            if pruned.splits.len() as u64 > most_files {
+                return Ok(None);
             }
         }
         let columns = read.iter().map(|column| table.columns[*column].clone()).collect();
-        Ok(row_groups::narrow(pruned, columns, pruner, &self.footers).await)
+        Ok(Some(row_groups::narrow(pruned, columns, pruner, &self.footers).await))
     }
 }

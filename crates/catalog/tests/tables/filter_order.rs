@@ -40,7 +40,10 @@ async fn a_filter_that_drops_nothing_goes_last_unless_it_may_fail() {
     let plan = fixture.plan("SELECT n FROM t").await.unwrap();
     let planned = plan.downcast_ref::<TableScanExec>().or_else(|| plan.children()[0].downcast_ref()).unwrap();
     for may_fail in [false, true] {
-        let scan = fixture.reader.scan(planned.spec(), planned.splits().to_vec(), &Default::default()).unwrap();
+        let scan = fixture
+            .reader
+            .scan(planned.spec(), planned.files().listed().unwrap().to_vec(), &Default::default())
+            .unwrap();
         let ((useless, seen), (selective, _)) = (multiples_of(1, &plan.schema()), multiples_of(100, &plan.schema()));
         let scan = if may_fail { scan.with_filter(useless) } else { scan.with_runtime_filter(useless, 1.) };
         let scan = scan.unwrap().with_runtime_filter(selective, 1.).unwrap();

@@ -107,7 +107,7 @@ impl Fixture {
 pub fn row_groups(plan: &Arc<dyn ExecutionPlan>) -> Vec<Split> {
     let mut splits = Vec::new();
     let gather = |node: &Arc<dyn ExecutionPlan>| {
-        let whole = node.downcast_ref::<TableScanExec>().map_or(&[][..], TableScanExec::splits);
+        let whole = node.downcast_ref::<TableScanExec>().and_then(|scan| scan.files().listed()).unwrap_or_default();
         splits.extend(whole.iter().flat_map(|split| split.extents()));
         Ok(TreeNodeRecursion::Continue)
     };

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use holdfast_plan::split::Extent;
 use holdfast_tables::error::{Result, unsupported};
 use holdfast_tables::file::{ColumnSizes, Metrics, PinnedFile, Version};
 use iceberg::spec::{DataContentType, DataFileFormat, PrimitiveLiteral};
@@ -50,6 +51,21 @@ impl Entry {
                 grant: locator.grant.clone(),
             }),
         }
+    }
+
+    /// The extents cover the file from end to end, so offsets that are wrong or missing cost balance but never a row.
+    pub fn extents(&self) -> Vec<Extent> {
+        let inner = self.split_offsets.iter().skip(1).filter_map(|offset| u64::try_from(*offset).ok());
+        let mut cuts: Vec<u64> = inner.filter(|offset| *offset < self.size).chain([0, self.size.max(1)]).collect();
+        cuts.sort_unstable();
+        cuts.dedup();
+        let rows = self.rows.div_ceil(cuts.len() as u64 - 1);
+        cuts.windows(2).map(|pair| Extent { bytes: pair[0]..pair[1], rows }).collect()
+    }
+
+    /// The path of the one data file that a delete file applies to, if it applies to no other.
+    pub fn only_data_file(&self) -> Option<&str> {
+        self.target.as_deref().filter(|_| self.content == DataContentType::PositionDeletes)
     }
 
     fn metrics(&self) -> Metrics {

@@ -10,6 +10,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::UInt64Array;
+use bytes::Bytes;
 use futures::future::try_join_all;
 use iceberg::spec::ManifestFile;
 use moka::future::Cache;
@@ -21,7 +22,7 @@ pub use self::entry::{Entry, Partition};
 use super::avro::Block;
 use super::snapshot::Metadata;
 use super::types;
-use holdfast_tables::error::{Result, corrupt, decoding, internal, unsupported};
+use holdfast_tables::error::{Result, corrupt, decoding, internal};
 use holdfast_tables::off_thread::off_thread_for_a_while;
 use holdfast_tables::prune::Bounds;
 use holdfast_tables::schema::TableColumn;
@@ -40,6 +41,28 @@ pub struct Manifest {
 }
 
 impl Manifest {
+    /// Decodes a manifest on the caller's thread, and yields between its parts.
+    pub async fn decode(file: &Bytes, listed: &ManifestFile, table: &Metadata) -> Result<Self> {
+        let (url, types) = (table.manifest_url(listed)?, table_types(listed, table)?);
+        let (decoder, parts) = decoding(&url, || Decoder::open(file, listed, &types, PART_BYTES))?;
+        let mut decoded = Vec::new();
+        for part in parts {
+            decoded.push(decoding(&url, || decoder.decode(&part))?);
+            tokio::task::yield_now().await;
+        }
+        Self::concat(decoded).if_complete(listed, &url)
+    }
+
+    /// Avro that is cut off between two blocks still parses, as a manifest with fewer files.
+    fn if_complete(self, listed: &ManifestFile, url: &str) -> Result<Self> {
+        let expected =
+            listed.added_files_count.unwrap_or(0) as usize + listed.existing_files_count.unwrap_or(0) as usize;
+        match self.entries.len() {
+            found if found < expected => Err(corrupt(url, format!("it has {found} of {expected} files"))),
+            _ => Ok(self),
+        }
+    }
+
     /// From the parts of one file, which all have the same fields.
     fn concat(parts: Vec<Decoded>) -> Self {
         let of_field = |(id, first): (&i32, &Bounds)| {
@@ -68,6 +91,11 @@ impl Manifest {
     }
 }
 
+fn table_types(listed: &ManifestFile, table: &Metadata) -> Result<TableTypes> {
+    let schemas = Vec::from_iter(table.iceberg.schemas().cloned());
+    Ok(TableTypes { spec: table.spec(listed)?.clone(), read_schema: table.schema.clone(), schemas })
+}
+
 #[derive(Clone, Debug)]
 pub struct Manifests {
     storage: Storage,
@@ -92,18 +120,14 @@ impl Manifests {
     /// `parsers` is the share of the machine that the caller's query may use.
     pub async fn get(&self, listed: &ManifestFile, table: &Metadata, parsers: &Semaphore) -> Result<Arc<Manifest>> {
         let locator = &table.locator;
-        let url = locator.url(&listed.manifest_path)?;
-        if listed.key_metadata.as_ref().is_some_and(|key| !key.is_empty()) {
-            return Err(unsupported(format!("{url} is an encrypted Iceberg manifest, which is not supported")));
-        }
+        let url = table.manifest_url(listed)?;
         let commit = locator.commit(listed.added_snapshot_id);
         let key =
             Key { url: url.clone(), commit, bytes: listed.manifest_length, sequence_number: listed.sequence_number };
         let load = async {
             let file = self.storage.read(&locator.address(&listed.manifest_path)?).await?;
             let (name, described) = (url.clone(), listed.clone());
-            let schemas = Vec::from_iter(table.iceberg.schemas().cloned());
-            let types = TableTypes { spec: table.spec(listed)?.clone(), read_schema: table.schema.clone(), schemas };
+            let types = table_types(listed, table)?;
             let open = move || decoding(name, || Decoder::open(&file, &described, &types, PART_BYTES));
             // Once the manifest is whole it is the cache's, and a scan does not keep it.
             let ((decoder, parts), _opened) = off_thread_for_a_while(open).await?;
@@ -116,13 +140,7 @@ impl Manifests {
             let (parts, _parsed): (Vec<_>, Vec<_>) =
                 try_join_all(parts.into_iter().map(parse)).await?.into_iter().unzip();
             let (manifest, _) = off_thread_for_a_while(move || Ok(Manifest::concat(parts))).await?;
-            // Avro that is cut off between two blocks still parses, as a manifest with fewer files.
-            let expected =
-                listed.added_files_count.unwrap_or(0) as usize + listed.existing_files_count.unwrap_or(0) as usize;
-            match manifest.entries.len() {
-                found if found < expected => Err(corrupt(&url, format!("it has {found} of {expected} files"))),
-                _ => Ok(Arc::new(manifest)),
-            }
+            manifest.if_complete(listed, &url).map(Arc::new)
         };
         self.cache.try_get_with(key, load).await.map_err(Arc::unwrap_or_clone)
     }

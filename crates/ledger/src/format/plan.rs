@@ -26,6 +26,7 @@ message!(Stage for live::Stage {
     repeatability: u32 = (uint32, tag = "6"),
     sink: Sink = (message, required, tag = "7"),
     scan_bytes: u64 = (uint64, tag = "8"),
+    always_saved: bool = (bool, tag = "20"),
 });
 
 enumeration!(live::Repeatability { Exact = 1, Equivalent = 2, Volatile = 3, } unknown: Volatile);

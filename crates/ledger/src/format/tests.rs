@@ -117,7 +117,7 @@ fn records_read_as_they_were_written() {
             Task::default(),
         ];
         let (id, label, body, inputs) = (StageId(6), "scan".into(), "body".into(), vec![StageId(7)]);
-        Arc::new(Stage { id, label, body, inputs, tasks, scan_bytes: 0, repeatability, sink })
+        Arc::new(Stage { id, label, body, inputs, tasks, scan_bytes: 0, repeatability, sink, always_saved: false })
     };
     let stages = vec![
         stage(Repeatability::Exact, Sink::Shuffle { partitions: 8 }),

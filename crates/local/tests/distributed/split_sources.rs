@@ -42,8 +42,8 @@ async fn splits_from_an_input_give_the_same_rows_in_the_same_order() {
     let assignment: Assignment = codec::decode(&stage.tasks[0].splits).unwrap();
     let mut extents: Vec<Split> = assignment.splits[0].1.iter().flat_map(Split::extents).collect();
     extents.reverse();
-    let lists: Vec<_> = extents.chunks(2).map(|some| Splits(some.to_vec())).collect();
-    let rows: Vec<_> = lists.chunks(2).map(|some| Splits::to_rows(some).unwrap()).collect();
+    let lists: Vec<_> = extents.chunks(2).map(|some| (0, Splits(some.to_vec()))).collect();
+    let rows: Vec<_> = lists.chunks(2).map(|some| Splits::to_rows(some.to_vec())).collect();
     assert!(rows.len() > 1);
     assert_eq!(scan_from_input(stage, rows).await.unwrap(), expected);
 

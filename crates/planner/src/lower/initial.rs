@@ -3,8 +3,9 @@
 //! For one partition and without DataFusion's rules, a plan has no exchanges and leans on no order or partitioning,
 //! so it can be cut anywhere.
 
+use std::collections::HashMap;
 use std::fmt;
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, Mutex, PoisonError};
 
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Result, internal_datafusion_err, internal_err};
@@ -14,23 +15,29 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
+use holdfast_plan::files::MostListedFiles;
 use holdfast_plan::template::{Exec, Expr};
 
 use super::projections::PushDownProjections;
 
-pub async fn plan(logical: &LogicalPlan) -> Result<Exec> {
-    // `now()` has been folded into a literal by now, so one state serves all queries.
-    static STATE: LazyLock<SessionState> = LazyLock::new(|| {
-        let session = holdfast_functions::session();
-        SessionStateBuilder::new_from_existing(session.clone())
-            .with_config(session.config().clone().with_target_partitions(1))
-            .with_physical_optimizer_rules(vec![Arc::new(PushDownProjections), Arc::new(Conceal)])
-            .build()
-    });
-    let opaque = DefaultPhysicalPlanner::default().create_physical_plan(logical, &*STATE).await?;
+pub async fn plan(logical: &LogicalPlan, most: MostListedFiles) -> Result<Exec> {
+    let opaque = DefaultPhysicalPlanner::default().create_physical_plan(logical, &*state(most)).await?;
     let opaque =
         opaque.downcast_ref::<OpaqueExec>().ok_or_else(|| internal_datafusion_err!("the plan is not concealed"))?;
     Ok(Arc::clone(&opaque.0))
+}
+
+/// `now()` has been folded into a literal by now, so one state serves all queries with the same limit.
+fn state(most: MostListedFiles) -> Arc<SessionState> {
+    static STATES: LazyLock<Mutex<HashMap<MostListedFiles, Arc<SessionState>>>> = LazyLock::new(Mutex::default);
+    let new = || {
+        let session = holdfast_functions::session();
+        let state = SessionStateBuilder::new_from_existing(session.clone())
+            .with_config(session.config().clone().with_target_partitions(1).with_extension(Arc::new(most)))
+            .with_physical_optimizer_rules(vec![Arc::new(PushDownProjections), Arc::new(Conceal)]);
+        Arc::new(state.build())
+    };
+    STATES.lock().unwrap_or_else(PoisonError::into_inner).entry(most).or_insert_with(new).clone()
 }
 
 /// DataFusion's planner ends by checking that windows have their sorts, and so on. Those are added in each task, so

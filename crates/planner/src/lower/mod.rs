@@ -24,6 +24,7 @@ use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::DisplayFormatType;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::scalar_subquery::ScalarSubqueryExec;
+use holdfast_plan::files::MostListedFiles;
 use holdfast_plan::graph::{Graph, Kind, Node, NodeIndex, Origin, Shrink, TopRows};
 use holdfast_plan::template::{Encoded, EncodedSchema, Exec, Expr, Template};
 use holdfast_protocol::{Column, codec};
@@ -35,13 +36,14 @@ use xxhash_rust::xxh3::Xxh3;
 const MAX_DEPTH: usize = 400;
 
 /// Gives the graph and the schema of the query's rows.
-pub async fn lower(analyzed: &Analyzed) -> Result<(Graph, SchemaRef)> {
+pub async fn lower(analyzed: &Analyzed, listed_files: u64) -> Result<(Graph, SchemaRef)> {
+    let most = MostListedFiles(listed_files);
     let explain = !matches!(analyzed.mode, Mode::Run);
     let mut lowering = Lowering { explain, ..Lowering::default() };
     for shared in &analyzed.shared {
-        lowering.materialize(shared, initial::plan(&shared.plan).await?)?;
+        lowering.materialize(shared, initial::plan(&shared.plan, most).await?)?;
     }
-    let plan = initial::plan(&analyzed.plan).await?;
+    let plan = initial::plan(&analyzed.plan, most).await?;
     let root = lowering.lower(&plan, Position::Result)?;
     readers::count(&mut lowering.nodes, root);
     let schema = result_schema(&plan.schema(), &analyzed.columns);

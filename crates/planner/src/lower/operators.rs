@@ -21,7 +21,6 @@ use datafusion::physical_plan::work_table::WorkTableExec;
 use datafusion::physical_plan::{ExecutionPlan, WindowExpr};
 use holdfast_plan::graph::{Kind, NodeIndex, Origin, Scan, ScanColumn, Shrink, SortKey};
 use holdfast_plan::scan::{ScanFacts, TableScanExec};
-use holdfast_plan::split::{Split, Splits};
 use holdfast_plan::template::{EncodedSchema, Exec};
 use holdfast_sql::SharedScanExec;
 
@@ -215,8 +214,7 @@ fn unknown(operator: &Exec, inputs: Vec<NodeIndex>) -> Result<Draft> {
 
 fn table_scan(scan: &TableScanExec) -> Result<Draft> {
     let ScanFacts { statistics, clusterings, share_of_columns } = scan.facts();
-    let rows =
-        statistics.num_rows.get_value().map_or_else(|| scan.splits().iter().map(Split::rows).sum(), |n| *n as u64);
+    let rows = statistics.num_rows.get_value().map_or_else(|| scan.files().rows(), |n| *n as u64);
     let columns = statistics.column_statistics.iter().zip(clusterings).map(|(column, clustering)| ScanColumn {
         distinct: column.distinct_count.get_value().map_or(rows, |n| *n as u64),
         nulls: column.null_count.get_value().map_or(0.0, |n| (*n as f32 / rows.max(1) as f32).min(1.0)),
@@ -224,7 +222,7 @@ fn table_scan(scan: &TableScanExec) -> Result<Draft> {
     });
     let kind = Kind::Scan(Scan {
         spec: scan.spec().clone(),
-        splits: Splits(scan.splits().to_vec()),
+        files: scan.files().clone(),
         rows,
         columns: columns.collect(),
         share_of_columns: *share_of_columns,

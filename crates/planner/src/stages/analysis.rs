@@ -1,7 +1,6 @@
 //! What can be said of each node before any stage runs.
 
 use holdfast_plan::graph::{Graph, Kind, NodeIndex, Shrink};
-use holdfast_plan::split::Split;
 
 use super::Sizing;
 use super::exchange::Size;
@@ -51,7 +50,7 @@ impl Analysis {
         let mut shares: Vec<bool> = Vec::with_capacity(graph.nodes.len());
         for node in &graph.nodes {
             let own = if let Kind::Scan(scan) = &node.kind {
-                Size { rows: scan.splits.iter().map(Split::rows).sum(), bytes: scan.read_bytes() }
+                Size { rows: scan.files.rows(), bytes: scan.read_bytes() }
             } else {
                 Size { rows: 0, bytes: 0 }
             };

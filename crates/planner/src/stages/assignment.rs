@@ -6,11 +6,13 @@ use holdfast_plan::body::{Assignment, Port};
 use holdfast_plan::graph::{Kind, NodeIndex, Scan};
 use holdfast_plan::split::{Split, Splits};
 use holdfast_protocol::{Read, Task, codec};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Walk;
 use super::cells::{self, Cell};
 use super::fragment::{Partitioning, PortKind};
 use super::key_ranges::RangeTask;
+use super::manifests::Resolved;
 use super::progress::Materialized;
 use super::weights::{even_runs, in_turn};
 
@@ -21,6 +23,8 @@ struct Share {
     reads: Vec<(Port, Read)>,
     affinity: Option<u64>,
     scan_key: Option<u64>,
+    /// A guess at the stored bytes that it reads of splits which are not in its assignment.
+    unlisted_bytes: u64,
 }
 
 impl Share {
@@ -51,7 +55,8 @@ impl<'a> Walk<'a> {
         let own = shares.iter().enumerate().flat_map(|(index, share)| {
             share.assignment.splits.iter().filter(move |(port, _)| index == 0 || !whole.contains(port))
         });
-        let scan_bytes = own.map(|(port, splits)| self.bytes_read(*port, splits)).sum();
+        let unlisted = shares.iter().map(|share| share.unlisted_bytes);
+        let scan_bytes = own.map(|(port, splits)| self.bytes_read(*port, splits)).chain(unlisted).sum();
         (shares.into_iter().map(task).collect(), scan_bytes)
     }
 
@@ -72,6 +77,9 @@ impl<'a> Walk<'a> {
         let mut shares = match partitioning {
             Partitioning::Single => vec![Share { affinity: self.neighbourhood(whole), ..Share::default() }],
             Partitioning::Splits(port, splits) => self.assign_splits(*port, splits.clone()),
+            Partitioning::Manifests(scan, manifests) => self.assign_manifests(*scan, manifests.clone()),
+            Partitioning::Resolved(resolved) => self.assign_runs(resolved),
+            Partitioning::Unresolved(_) => unreachable!("a fragment is resolved before it becomes a stage"),
             Partitioning::KeyRanges { scans, range_inputs, range_tasks } => {
                 range_tasks.iter().map(|range_task| self.assign_key_range(scans, range_inputs, range_task)).collect()
             }
@@ -99,7 +107,7 @@ impl<'a> Walk<'a> {
         for share in &mut shares {
             for port in whole {
                 match self.ports[*port] {
-                    PortKind::Scan(index) => share.add_splits(*port, self.scan(index).splits.to_vec()),
+                    PortKind::Scan(index) => share.add_splits(*port, self.scan(index).splits().to_vec()),
                     _ => share.reads.push((*port, self.stage_at(*port).everything())),
                 }
             }
@@ -113,7 +121,7 @@ impl<'a> Walk<'a> {
             PortKind::Scan(index) => Some(self.scan(index)),
             _ => None,
         });
-        scans.max_by_key(|scan| scan.stored_bytes())?.splits.first().map(Split::neighbourhood)
+        scans.max_by_key(|scan| scan.stored_bytes())?.splits().first().map(Split::neighbourhood)
     }
 
     pub(super) fn scan(&self, index: NodeIndex) -> &'a Scan {
@@ -140,7 +148,7 @@ impl<'a> Walk<'a> {
 
     /// The splits of each task. There is always one.
     pub(super) fn cut_splits(&self, index: NodeIndex, splits: Range<usize>) -> Vec<Vec<Split>> {
-        let pieces: Vec<Split> = self.scan(index).splits[splits].iter().flat_map(Split::extents).collect();
+        let pieces: Vec<Split> = self.scan(index).splits()[splits].iter().flat_map(Split::extents).collect();
         let weights: Vec<u64> = pieces.iter().map(Split::bytes).collect();
         let tasks = self.sizing.scan_tasks(weights.iter().sum(), weights.len() as u64);
         // Workers have been fetching for the tasks that were forecast, and a few that came or went since are no reason to waste that.
@@ -155,6 +163,29 @@ impl<'a> Walk<'a> {
             even_runs(&weights, tasks).into_iter().map(Vec::from_iter).collect()
         };
         runs.into_iter().map(|run| Split::joined(run.into_iter().map(|piece| &pieces[piece]))).collect()
+    }
+
+    fn assign_manifests(&self, scan: NodeIndex, manifests: Range<usize>) -> Vec<Share> {
+        let assignment = |own: &[_]| Assignment { manifests: own.to_vec(), ..Assignment::default() };
+        let share = |own| Share { assignment: assignment(own), ..Share::default() };
+        self.cut_manifests(scan, manifests).into_iter().map(share).collect()
+    }
+
+    fn assign_runs(&self, &Resolved { port, ref tasks, stored_bytes }: &Resolved) -> Vec<Share> {
+        let (splits, scan) = (self.stage_at(port), self.stage_at(port).node);
+        let bytes = stored_bytes as f64 * f64::from(self.scan(scan).share_of_columns);
+        let probed_file = self.manifest_scan(scan).manifests.first().map(|manifest| &manifest.file);
+        let share = |partitions: &Range<u32>| {
+            // A run is at the same share of the way through the partitions, however many those are.
+            let place = (u64::from(partitions.start) << 32) / u64::from(splits.partitions);
+            Share {
+                assignment: Assignment { probed_file: probed_file.cloned(), ..Assignment::default() },
+                affinity: Some(xxh3_64_with_seed(self.scan(scan).spec.table().as_bytes(), place)),
+                unlisted_bytes: bytes as u64 / tasks.len() as u64,
+                ..Share::reading([(port, Read { partitions: partitions.clone(), ..splits.everything() })])
+            }
+        };
+        tasks.iter().map(share).collect()
     }
 
     fn assign_key_range(&self, scans: &[Port], range_inputs: &[Port], range_task: &RangeTask) -> Share {

@@ -21,7 +21,7 @@ pub(super) struct Cell {
 /// `None` if scans are not being shared, or the cells would be too many or too empty.
 pub(super) fn cut(scan: &Scan, splits: Range<usize>, sizing: Sizing) -> Option<Vec<Cell>> {
     let extents: Vec<Split> =
-        sizing.shares_scans().then(|| scan.splits[splits].iter().flat_map(Split::extents).collect())?;
+        sizing.shares_scans().then(|| scan.splits()[splits].iter().flat_map(Split::extents).collect())?;
     let stored_bytes: u64 = extents.iter().map(Split::bytes).sum();
     sizing.cell_sizes(scan.share_of_columns).find_map(|cell_bytes| {
         let cells = || extents.chunk_by(|a, b| place(a, cell_bytes) == place(b, cell_bytes));

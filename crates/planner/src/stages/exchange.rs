@@ -20,13 +20,16 @@ impl Walk<'_> {
             let stage = self.keep(index, &[])?;
             return Ok(self.read_whole(stage));
         }
-        let fragment = self.compute(index)?;
+        let fragment = self.compute_unresolved(index)?;
         if fragment.is_single() {
             return Ok(fragment);
         }
-        if let (Some(enough), Partitioning::Splits(..)) = (self.enough_rows(index), &fragment.partitioning) {
+        if let (Some(enough), Partitioning::Splits(..) | Partitioning::Unresolved(_)) =
+            (self.enough_rows(index), &fragment.partitioning)
+        {
             return self.gather_in_waves(index, fragment, enough);
         }
+        let fragment = self.resolve(fragment)?;
         let stage = self.cut(index, fragment, &[], 1);
         Ok(self.read_whole(stage))
     }
@@ -153,6 +156,7 @@ impl Walk<'_> {
         let schema = &self.graph.nodes[node].schema;
         match layout {
             Layout::Keys(column) => schema.project(*column).expect("a part of a schema that was encoded can be"),
+            Layout::Splits { .. } => Layout::schema_of_splits(),
             _ => schema.clone(),
         }
     }
@@ -174,6 +178,7 @@ impl Walk<'_> {
             Action::Read { port, .. } => ports.push(*port),
             Action::Filter(_) | Action::NotNull(_) | Action::KeyRange { .. } => {}
             Action::Keys(_) => labels.push("keys of a filter"),
+            Action::ReadManifests(_) => labels = vec!["read manifests"],
             Action::Sample { .. } => labels.push("sample"),
             Action::Bounds { .. } => labels.push("choose ranges"),
             Action::Text(_) => labels.push("explain"),
@@ -193,6 +198,8 @@ impl Walk<'_> {
             scan_bytes,
             repeatability: if fragment.volatile { Repeatability::Volatile } else { at_best },
             sink,
+            // Every task of the scan rests on these splits, and their manifests may expire while it runs.
+            always_saved: matches!(body.routing, Routing::Splits),
         });
         self.progress.stages += 1;
         if self.graph.explain {

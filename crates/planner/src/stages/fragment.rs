@@ -7,6 +7,7 @@ use holdfast_plan::graph::{Node, NodeIndex, Origin};
 use holdfast_protocol::StageId;
 
 use super::key_ranges::RangeTask;
+use super::manifests::{Resolved, Unresolved};
 
 #[derive(Clone, Copy, Debug)]
 pub enum PortKind {
@@ -32,6 +33,12 @@ pub enum Partitioning {
     Single,
     /// Each task gets some of these splits of a scan.
     Splits(Port, Range<usize>),
+    /// The fragment has a scan whose manifests are yet to be read, and cannot become a stage until then.
+    Unresolved(Unresolved),
+    /// Each task gets some of these manifests of a scan.
+    Manifests(NodeIndex, Range<usize>),
+    /// Each task scans the splits in some partitions of the stage that has read the manifests.
+    Resolved(Resolved),
     /// Each task gets one key range from each of the scans, and what is in that key range from each of `range_inputs`.
     KeyRanges {
         scans: Vec<Port>,

@@ -31,13 +31,14 @@ impl<'a> Walk<'a> {
             return Err(Waiting);
         }
         self.offer_filters(index, join, left);
-        let right = self.distribute(inputs[RIGHT], &join.keys_of(RIGHT));
+        let right = self.distribute_unresolved(inputs[RIGHT], &join.keys_of(RIGHT));
         let ((left, size), right) = (left?, right?);
 
         let both_small = right.is_single() && self.sizing.is_small(size.bytes);
         if both_small || (join.sides[LEFT].replicable && self.broadcasts(size, &right)) {
             return Ok(self.broadcast(index, join, LEFT, left, right));
         }
+        let right = self.resolve(right)?;
         if join.keys.is_empty() {
             return self.join_without_keys(index, join, left, right);
         }

@@ -103,6 +103,6 @@ impl Member<'_> {
     /// Those that may have wanted rows, each with the keys that it may have.
     fn extents(&self) -> Vec<(KeyRange, Split)> {
         let spans = self.clustering.spans.iter().map(|span| common(span, &self.wanted));
-        spans.zip(self.scan.splits.iter().flat_map(Split::extents)).filter(|(span, _)| !span.is_empty()).collect()
+        spans.zip(self.scan.splits().iter().flat_map(Split::extents)).filter(|(span, _)| !span.is_empty()).collect()
     }
 }

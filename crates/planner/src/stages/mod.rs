@@ -17,6 +17,7 @@ mod fragment;
 mod group;
 mod join;
 mod key_ranges;
+mod manifests;
 mod order;
 mod progress;
 mod range_partitioned;
@@ -40,7 +41,8 @@ use analysis::Analysis;
 use fragment::{Fragment, Partitioning, PortKind};
 use group::Narrowed;
 use holdfast_plan::body::{Action, JoinDistribution, Operator, Port, Routing, SplitSource};
-use holdfast_plan::graph::{Graph, Kind, NodeIndex, Shrink};
+use holdfast_plan::files::Files;
+use holdfast_plan::graph::{Graph, Kind, NodeIndex, Scan, Shrink};
 use runtime_filters::Pushed;
 use values::Values;
 
@@ -160,14 +162,25 @@ impl<'a> Walk<'a> {
     /// A fragment that makes the node's rows. If several stages hold them, one partitioned by `preferred_keys` is
     /// preferred.
     fn distribute(&mut self, index: NodeIndex, preferred_keys: &[usize]) -> Decided<Fragment> {
+        let fragment = self.distribute_unresolved(index, preferred_keys)?;
+        self.resolve(fragment)
+    }
+
+    /// The same, but it leaves the manifests of a scan in the fragment unread. See [`manifests`].
+    fn distribute_unresolved(&mut self, index: NodeIndex, preferred_keys: &[usize]) -> Decided<Fragment> {
         if self.analysis.is_shared(index) || self.progress.materialized_for(index, preferred_keys).is_some() {
             let stage = self.keep(index, preferred_keys)?;
             return self.read(stage);
         }
-        self.compute(index)
+        self.compute_unresolved(index)
     }
 
     fn compute(&mut self, index: NodeIndex) -> Decided<Fragment> {
+        let fragment = self.compute_unresolved(index)?;
+        self.resolve(fragment)
+    }
+
+    fn compute_unresolved(&mut self, index: NodeIndex) -> Decided<Fragment> {
         let filters = self.push_filters(index);
         let fragment =
             if self.analysis.is_local(index) { self.local(index)? } else { self.fragment_with_subqueries(index)? };
@@ -192,6 +205,7 @@ impl<'a> Walk<'a> {
     fn build_fragment(&mut self, index: NodeIndex) -> Decided<Fragment> {
         let node = &self.graph.nodes[index];
         match &node.kind {
+            Kind::Scan(Scan { files: Files::Manifests(_), .. }) => Ok(self.unresolved_scan(index)),
             Kind::Scan(scan) => {
                 self.undefined.push(index);
                 let port = self.port(PortKind::Scan(index));
@@ -201,15 +215,15 @@ impl<'a> Walk<'a> {
                     Vec::new(),
                 );
                 Ok(Fragment {
-                    partitioning: Partitioning::Splits(port, 0..scan.splits.len()),
+                    partitioning: Partitioning::Splits(port, 0..scan.splits().len()),
                     ..Fragment::single(root, Vec::new(), scan.rows as f64)
                 })
             }
             Kind::RowWise(_) | Kind::Barrier | Kind::PartialTopN(_) => {
-                Ok(self.distribute(node.inputs[0], &[])?.apply(index, node))
+                Ok(self.distribute_unresolved(node.inputs[0], &[])?.apply(index, node))
             }
             Kind::Partial(_, shrink) => {
-                let mut input = self.distribute(node.inputs[0], &[])?;
+                let mut input = self.distribute_unresolved(node.inputs[0], &[])?;
                 if input.is_single() && node.scalars.is_empty() && matches!(shrink, Shrink::Any(_) | Shrink::First(_)) {
                     // The limit above will be in the same task.
                     return Ok(input);
@@ -255,6 +269,9 @@ impl<'a> Walk<'a> {
     /// The node and all beneath it, in one task.
     fn local(&mut self, index: NodeIndex) -> Decided<Fragment> {
         let node = &self.graph.nodes[index];
+        if let Kind::Scan(Scan { files: Files::Manifests(_), .. }) = node.kind {
+            return self.scan_manifests_locally(index);
+        }
         let inputs = self.each_input(index, Self::local_input)?;
         let mut port = None;
         let action = match &node.kind {

@@ -1,8 +1,12 @@
 //! What one step hands to the next.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
+use holdfast_plan::body::KeyFilter;
 use holdfast_plan::graph::{Graph, NodeIndex};
+use holdfast_plan::split::Splits;
+use holdfast_plan::template::EncodedSchema;
 use holdfast_protocol::{StageId, StageSizes};
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +23,8 @@ pub struct Progress {
     pub(super) rows: BTreeMap<NodeIndex, u64>,
     /// Into how many tasks each scan that was forecast is to be cut.
     pub(super) forecast_tasks: BTreeMap<NodeIndex, u64>,
+    /// The size of the runs into which manifests are cut. It must not change between the waves of a scan.
+    pub(super) run_bytes: Option<u64>,
     /// Of every stage, if the query is being explained.
     pub(super) accounts: Vec<Account>,
 }
@@ -55,11 +61,22 @@ pub(super) enum Layout {
     Keys(usize),
     /// Not the node's rows, but something drawn from them, such as a sample.
     Aside,
+    /// Not the scan's rows, but the splits of these manifests that the runtime filters do not rule out.
+    Splits {
+        manifests: Range<usize>,
+        filters: Vec<(KeyFilter, StageId)>,
+    },
+}
+
+impl Layout {
+    pub fn schema_of_splits() -> EncodedSchema {
+        EncodedSchema::encode(&Splits::schema()).expect("bytes and numbers encode")
+    }
 }
 
 impl Materialized {
     fn has_node_rows(&self) -> bool {
-        !matches!(self.layout, Layout::Aside | Layout::Keys(_) | Layout::Wave { .. })
+        !matches!(self.layout, Layout::Aside | Layout::Keys(_) | Layout::Wave { .. } | Layout::Splits { .. })
     }
 
     pub fn is_hashed_by(&self, keys: &[usize]) -> bool {

@@ -9,7 +9,7 @@ use holdfast_plan::graph::{Join, Kind, NodeIndex, Origin, ScanColumn};
 use holdfast_protocol::{Repeatability, StageId};
 
 use super::exchange::Size;
-use super::fragment::Fragment;
+use super::fragment::{Fragment, Partitioning};
 use super::progress::Layout;
 use super::values::Reach;
 use super::{Decided, Waiting, Walk};
@@ -208,6 +208,11 @@ impl Walk<'_> {
             let keys = self.read_whole(source);
             fragment.whole.extend(keys.whole);
             let filter = KeyFilter { column, key, nulls_match, distinct: reach.distinct, is_optional: !is_copied };
+            if let Partitioning::Unresolved(unresolved) = &mut fragment.partitioning
+                && unresolved.scan == index
+            {
+                unresolved.filters.push((filter.clone(), source));
+            }
             fragment.root = Operator::new(index, Action::Filter(filter), vec![fragment.root, keys.root]);
             // Two filters on one column, or from one join, mostly drop the same rows.
             if !seen.iter().any(|(other_column, other_stage)| *other_column == column || *other_stage == stage) {

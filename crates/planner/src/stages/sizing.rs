@@ -26,6 +26,11 @@ const SCAN_ROUNDS: u64 = 4;
 /// On a small fleet it gets further rounds, up to this many tasks, so that workers that join meanwhile find some left.
 const SCAN_TASKS_FOR_GROWTH: u64 = 64;
 
+/// A coordinator's memory grows with tasks. So a scan whose files are not listed has at most this many, or on a large
+/// fleet `MOST_SCAN_ROUNDS` for each slot. Its tasks grow instead.
+const MOST_SCAN_TASKS: u64 = 4096;
+const MOST_SCAN_ROUNDS: u64 = 16;
+
 /// A scan has at most this many cells for each slot.
 const CELLS_PER_SLOT: u64 = 16;
 
@@ -121,6 +126,22 @@ impl Sizing {
         let rounds = (stored_bytes / self.slots / (self.split_bytes / 8).max(1)).min(self.scan_rounds);
         self.tasks(stored_bytes, self.single_task_bytes / 2, self.split_bytes)
             .max((rounds * self.slots).min(extents / 2))
+    }
+
+    /// How many tasks read manifests with so many entries.
+    pub fn manifest_tasks(self, entries: u64) -> u64 {
+        self.tasks(entries, 1 << 13, 1 << 18)
+    }
+
+    /// A task scans several runs of splits, so that tasks are about even.
+    pub fn run_bytes(self) -> u64 {
+        self.split_bytes / 16
+    }
+
+    /// How many tasks scan these runs of splits. It is a power of two, so that the tasks of any two scans nest.
+    pub fn tasks_for_runs(self, stored_bytes: u64, runs: u64) -> u32 {
+        let most = MOST_SCAN_TASKS.max(MOST_SCAN_ROUNDS * self.slots).min(runs).min(1 << 20);
+        self.scan_tasks(stored_bytes, runs).min(most).next_power_of_two() as u32
     }
 
     pub fn shares_scans(self) -> bool {

@@ -1,6 +1,6 @@
 //! A LIMIT without an order scans its table in growing waves, and stops once it has enough rows, or enough distinct ones.
 
-use holdfast_plan::body::{Action, Port, Routing};
+use holdfast_plan::body::{Action, Routing};
 use holdfast_plan::graph::{Kind, NodeIndex, Shrink};
 use holdfast_protocol::{Repeatability, StageId};
 
@@ -9,7 +9,7 @@ use super::progress::Layout;
 use super::{Decided, Waiting, Walk};
 
 /// Each wave ends this many times as far into the table as the last.
-const GROWTH: usize = 4;
+pub(super) const GROWTH: usize = 4;
 /// One task merges a wave's groups, and each split may repeat all that are known.
 const MOST_MERGED_ROWS: u64 = 1_000_000;
 
@@ -32,13 +32,11 @@ impl Walk<'_> {
         mut fragment: Fragment,
         enough: u64,
     ) -> Decided<Fragment> {
-        let Partitioning::Splits(port, _) = fragment.partitioning else { unreachable!("only a scan is read in waves") };
-        let (scan, splits) = self.scan_at(port);
+        let (scan, splits) = self.scan_of(&fragment).expect("only a scan is read in waves");
         let mut waves = self.waves(index, scan);
         let start = waves.last().map_or(0, |(_, end)| *end);
         if waves.is_empty() || (start < splits && self.rows_of(&waves)? < enough) {
-            let end = (start * GROWTH).max(1).min(splits);
-            fragment.partitioning = Partitioning::Splits(port, start..end);
+            let (end, _) = self.narrow_to_wave(&mut fragment, start)?;
             waves.push((self.cut_wave(index, fragment, scan, end), end));
             if end < splits {
                 self.rows_of(&waves)?;
@@ -64,37 +62,59 @@ impl Walk<'_> {
     pub(super) fn group_in_waves(&mut self, index: NodeIndex, keys: &[usize], enough: u64) -> Decided<Fragment> {
         let node = &self.graph.nodes[index];
         let partial = node.inputs[0];
-        let mut fragment = self.distribute(partial, keys)?;
-        if let Partitioning::Splits(port, _) = fragment.partitioning {
-            let (scan, splits) = self.scan_at(port);
+        let mut fragment = self.distribute_unresolved(partial, keys)?;
+        if let Some((scan, splits)) = self.scan_of(&fragment) {
             let merges = self.waves(index, scan);
             let counts = merges.iter().map(|(stage, _)| Ok(self.sizes(*stage)?.rows)).collect::<Decided<Vec<_>>>()?;
             let (merged, start) = merges.last().map_or((None, 0), |(stage, end)| (Some(*stage), *end));
             if let Some(merged) = merged.filter(|_| counts.last() >= Some(&enough)) {
                 return Ok(self.read_whole(merged));
             }
-            let end = (start * GROWTH).max(1);
-            if end < splits && is_worth_a_wave(&counts, end - start) {
-                fragment.partitioning = Partitioning::Splits(port, start..end);
+            let all_rows = fragment.rows;
+            let (end, all) = self.narrow_to_wave(&mut fragment, start)?;
+            let width =
+                if let Partitioning::Resolved(wave) = &fragment.partitioning { wave.tasks.len() } else { end - start };
+            if end < splits && is_worth_a_wave(&counts, width) {
                 self.cut_wave(partial, fragment, scan, end);
                 let merge = self.read_waves(partial, scan).apply(index, node);
                 let merge = self.cut_wave(index, merge, scan, end);
                 self.awaited.insert(merge);
                 return Err(Waiting);
             }
-            if start > 0 {
-                fragment.partitioning = Partitioning::Splits(port, start..splits);
+            (fragment.partitioning, fragment.rows) = (all, all_rows);
+            // The rest of a list is scanned beside the waves. A scan of manifests starts again without them.
+            if let (Partitioning::Splits(port, _), 1..) = (&fragment.partitioning, start) {
+                fragment.partitioning = Partitioning::Splits(*port, start..splits);
                 let branches = vec![fragment, self.read_waves(partial, scan)];
                 fragment = self.union_of(partial, branches);
             }
         }
+        let fragment = self.resolve(fragment)?;
         Ok(self.bring_together(partial, fragment, keys, keys)?.apply(index, node))
     }
 
-    /// The scan's node, and how many splits it has.
-    fn scan_at(&self, port: Port) -> (NodeIndex, usize) {
-        let PortKind::Scan(scan) = self.ports[port] else { unreachable!("port {port} is not a scan") };
-        (scan, self.scan(scan).splits.len())
+    /// The scan by which the fragment is divided among tasks, and the position at which its last wave would end.
+    fn scan_of(&self, fragment: &Fragment) -> Option<(NodeIndex, usize)> {
+        match &fragment.partitioning {
+            Partitioning::Splits(port, all) if let PortKind::Scan(scan) = self.ports[*port] => Some((scan, all.end)),
+            Partitioning::Unresolved(unresolved) => Some((unresolved.scan, self.end_of_waves(unresolved.scan))),
+            _ => None,
+        }
+    }
+
+    /// Narrows the fragment to the wave that begins at `start`. Returns where that ends, and the former partitioning.
+    fn narrow_to_wave(&mut self, fragment: &mut Fragment, start: usize) -> Decided<(usize, Partitioning)> {
+        let all = std::mem::replace(&mut fragment.partitioning, Partitioning::Single);
+        let end = match &all {
+            Partitioning::Splits(port, splits) => {
+                let end = (start * GROWTH).max(1).min(splits.end);
+                fragment.partitioning = Partitioning::Splits(*port, start..end);
+                end
+            }
+            Partitioning::Unresolved(unresolved) => self.resolve_wave(fragment, unresolved, start)?,
+            _ => unreachable!("only a scan is read in waves"),
+        };
+        Ok((end, all))
     }
 
     /// The node's waves over the scan so far, and where each ends.

@@ -5,7 +5,6 @@
 
 use holdfast_plan::body::Port;
 use holdfast_plan::graph::{Kind, NodeIndex};
-use holdfast_plan::split::Split;
 use holdfast_plan::write::WriteSpec;
 use holdfast_protocol::Read;
 
@@ -40,7 +39,7 @@ impl Walk<'_> {
     fn has_known_rows(&self, index: NodeIndex) -> bool {
         let node = &self.graph.nodes[index];
         match &node.kind {
-            Kind::Scan(scan) => scan.rows >= scan.splits.iter().map(Split::rows).sum::<u64>() / 10 * 9,
+            Kind::Scan(scan) => scan.rows >= scan.files.rows() / 10 * 9,
             _ => node.is_projection && self.has_known_rows(node.inputs[0]),
         }
     }

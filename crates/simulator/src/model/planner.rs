@@ -155,6 +155,7 @@ impl Shape {
             scan_key: (scans && shape.work.shares_scan).then(|| mix(shape.work.scan_bytes, task.into())),
         };
         Stage {
+            always_saved: false,
             id: StageId(index as u32),
             label: format!("stage {index}"),
             body,

@@ -62,8 +62,10 @@ impl TableProbe {
 
 fn choose_files(sample: &Bytes) -> Option<Vec<File>> {
     let assignment: Assignment = codec::decode(sample).ok()?;
-    let splits: Vec<_> = assignment.splits.iter().flat_map(|(_, splits)| splits.iter()).collect();
-    let chosen = splits.iter().step_by(splits.len().div_ceil(MOST_FILES).max(1)).map(|split| &split.file.pinned);
+    let of_splits = assignment.splits.iter().flat_map(|(_, splits)| splits.iter()).map(|split| &split.file.pinned);
+    let manifests = assignment.manifests.iter().map(|manifest| &manifest.file);
+    let files: Vec<_> = of_splits.chain(manifests).chain(&assignment.probed_file).collect();
+    let chosen = files.iter().step_by(files.len().div_ceil(MOST_FILES).max(1));
     chosen.map(|file| Some((file.address().ok()?, file.version.clone()))).collect()
 }
 

@@ -34,7 +34,7 @@ pub struct StageState {
     pub(super) released_before: Option<Attempt>,
     /// Its consumers have been let go. From then on they start even while some of it is being rebuilt.
     pub(super) opened: bool,
-    /// Readers could not reach a live holder, so new outputs go through the store.
+    /// New outputs go through the store, because the planner asks for that or readers could not reach a live holder.
     pub(super) save_first: bool,
     pub(super) readers: Readers,
     pub(super) tally: Tally,
@@ -49,6 +49,7 @@ impl StageState {
             retries: definition.tasks.iter().map(|_| Retries::default()).collect(),
             need: Need::new(definition.tasks.len()),
             tally: Tally::new(&definition),
+            save_first: definition.always_saved,
             definition,
             defined_at,
             depth,
@@ -60,7 +61,6 @@ impl StageState {
             hold: Hold::Needed,
             released_before: None,
             opened: false,
-            save_first: false,
             readers: Readers::default(),
             stale: true,
         }

@@ -1,0 +1,59 @@
+//! Chooses who reads a scan's manifests: this coordinator before it accepts the query, or else the workers afterwards.
+
+use std::sync::Arc;
+
+use futures::StreamExt;
+use holdfast_iceberg::Manifest;
+use holdfast_plan::files::{ManifestScan, MostListedFiles};
+use holdfast_tables::error::Result;
+use holdfast_tables::prune::Pruner;
+use tokio::sync::Semaphore;
+
+use super::IcebergSnapshot;
+use super::snapshot::CONCURRENT_PARSERS;
+use crate::snapshot::Found;
+
+/// A filter may leave few of many files. So with one, the coordinator looks through this many times the files that it
+/// would list.
+const SEARCHED_PER_LISTED_FILE: u64 = 10;
+const SAMPLED_MANIFESTS: usize = 8;
+const SAMPLED_FILES: u64 = 1000;
+/// A larger manifest would hold up the acceptance for too long.
+const LARGEST_SAMPLED_BYTES: i64 = 16 << 20;
+/// The stored size of a row if no manifest tells it.
+const GUESSED_ROW_BYTES: f64 = 64.;
+
+impl IcebergSnapshot {
+    pub(super) async fn find_files(&self, read: &[usize], pruner: &Pruner, most: MostListedFiles) -> Result<Found> {
+        let (table, MostListedFiles(most)) = (self.metadata(), most);
+        let (of_data, of_deletes) = table.manifests_to_read(read, pruner);
+        let files: u64 = of_data.iter().map(|position| table.files_in(*position)).sum();
+        let searched = if pruner.is_empty() { most } else { most.saturating_mul(SEARCHED_PER_LISTED_FILE) };
+        if files <= searched
+            && let Some(pruned) = self.list((of_data.clone(), of_deletes.clone()), read, pruner, most).await?
+        {
+            return Ok(Found::Listed(pruned));
+        }
+        let sample = self.sample(&of_data).await;
+        let entries = sample.iter().flat_map(|manifest| &manifest.entries);
+        let (bytes, rows) = entries.fold((0., 0.), |sum, it| (sum.0 + it.size as f64, sum.1 + it.rows as f64));
+        Ok(Found::Manifests(ManifestScan {
+            table: table.encode(&of_deletes)?,
+            manifests: of_data.iter().map(|position| table.manifest_ref(*position)).collect::<Result<_>>()?,
+            row_bytes: if rows > 0. { bytes / rows } else { GUESSED_ROW_BYTES },
+        }))
+    }
+
+    /// The first few of these manifests. One that cannot be read is left for its task to report.
+    async fn sample(&self, positions: &[usize]) -> Vec<Arc<Manifest>> {
+        let (table, mut files) = (self.metadata(), 0);
+        let small = positions.iter().copied().filter(|it| table.listed[*it].manifest_length <= LARGEST_SAMPLED_BYTES);
+        let chosen = Vec::from_iter(small.take(SAMPLED_MANIFESTS).take_while(|position| {
+            let lacks_files = files < SAMPLED_FILES;
+            files += table.files_in(*position);
+            lacks_files
+        }));
+        let manifests: Vec<_> = self.read(chosen, &Semaphore::new(CONCURRENT_PARSERS)).collect().await;
+        manifests.into_iter().flatten().map(|(_, manifest)| manifest).collect()
+    }
+}
