@@ -19,4 +19,4 @@ others would have to queue for a thread while they wait for it.
 
 **Test.** `tests/test_planning_limits.py::test_submissions_for_a_catalog_that_is_down_keep_no_others_waiting`,
 `::test_submissions_for_a_catalog_that_is_down_hold_up_no_other_of_their_user`,
-`crates/coordinator/src/planning.rs::a_catalog_that_is_down_holds_up_only_the_statements_that_name_it`
+`crates/coordinator/src/planning/mod.rs::statements_for_a_catalog_that_is_down_hold_no_thread_and_fill_no_queue_but_its_own`

@@ -7,8 +7,8 @@ Kind: promise. State: fixed.
 
 **Cause.** Catalogs had threads of their own, but one queue.
 
-**Fix.** A statement that has to wait for a catalog's threads moves to that catalog's queue. Those of several catalogs [share one](promises-stuck-joins-hold-up-other-joins.md).
+**Fix.** A statement that names a catalog moves to that catalog's queue. Those of several catalogs [share one](promises-stuck-joins-hold-up-other-joins.md).
 
 **Cost.** `--planning-queue` statements may wait for each catalog.
 
-**Test.** `crates/coordinator/src/planning.rs::statements_for_a_catalog_that_is_down_fill_no_queue_but_its_own`
+**Test.** `crates/coordinator/src/planning/mod.rs::statements_for_a_catalog_that_is_down_hold_no_thread_and_fill_no_queue_but_its_own`

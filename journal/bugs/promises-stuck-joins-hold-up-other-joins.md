@@ -1,5 +1,5 @@
 # A flood of joins with a catalog that hangs holds up the joins of other catalogs
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Showed.** While statements that name a hanging catalog in many different combinations wait for it, one that joins two sound catalogs waits too.
 
@@ -7,7 +7,6 @@ Kind: promise. State: open.
 
 **Cause.** A statement keeps its thread while it waits for a catalog, and the sets of several catalogs [share theirs](promises-stuck-joins-take-all-threads.md).
 
-**Fix.** Only statements of one catalog or none are safe so far. A statement should have a catalog's place only while it waits for that
-catalog, and must then not be planned anew without end between two busy ones.
+**Fix.** A statement [holds no thread while it waits](../planning-in-steps.md).
 
-**Test.** `tests/known_issues/test_planning.py::test_joins_with_a_catalog_that_hangs_hold_up_no_join_of_others`
+**Test.** `tests/catalogs/test_hanging.py::test_joins_with_a_catalog_that_hangs_hold_up_no_join_of_others`

@@ -7,9 +7,6 @@ Kind: promise. State: fixed.
 
 **Cause.** Each set of catalogs has threads of its own, and there are far more sets than there are threads for.
 
-**Fix.** The sets of several catalogs share half of the threads, so a statement that names one or none is never held up.
-[Other joins can be](promises-stuck-joins-hold-up-other-joins.md).
+**Fix.** A statement [holds no thread while it waits](../planning-in-steps.md).
 
-**Cost.** There may be twice as many planning threads.
-
-**Test.** `crates/coordinator/src/planning.rs::joins_with_a_catalog_that_is_down_hold_up_no_statement_of_one_catalog_or_none`
+**Test.** `crates/coordinator/src/planning/mod.rs::statements_for_a_catalog_that_is_down_hold_no_thread_and_fill_no_queue_but_its_own`

@@ -9,6 +9,7 @@ use holdfast_retry::Backoff;
 use holdfast_store::Address;
 use holdfast_tables::error::{Result, internal, unsupported};
 use holdfast_tables::footer::Footers;
+use holdfast_tables::shared_looks::SharedLooks;
 use holdfast_tables::storage::Storage;
 use itertools::Itertools;
 use object_store::ObjectStore;
@@ -58,11 +59,14 @@ pub struct Catalog {
     pub(crate) metastore: Arc<dyn Metastore>,
     pub(crate) readers: Readers,
     pub(crate) turns: Turns,
+    /// By schema and name. A metastore is asked with the cluster's own credentials, so its answer is the same for all
+    /// users. Each caller checks its own user's rights.
+    definitions: SharedLooks<(String, String), Option<Definition>>,
 }
 
 impl Catalog {
     pub(crate) fn new(metastore: Arc<dyn Metastore>, readers: Readers) -> Self {
-        Self { metastore, readers, turns: Turns::default() }
+        Self { metastore, readers, turns: Turns::default(), definitions: SharedLooks::default() }
     }
 
     pub(crate) fn packing_footers_in(mut self, store: Arc<dyn ObjectStore>) -> Self {
@@ -208,7 +212,11 @@ impl Catalog {
         location: &mut Option<Location>,
     ) -> Result<Option<Arc<dyn Snapshot>>> {
         let Readers { storage, folders, hive, iceberg, store } = &self.readers;
-        let definition = self.metastore.load(schema, name).await?;
+        let look = |key: &(String, String)| {
+            let (metastore, (schema, name)) = (self.metastore.clone(), key.clone());
+            async move { metastore.load(&schema, &name).await }
+        };
+        let definition = self.definitions.get((schema.to_owned(), name.to_owned()), look).await?;
         *location = definition.as_ref().and_then(Definition::location);
         let Some(definition) = definition else { return Ok(None) };
         let snapshot: Arc<dyn Snapshot> = match definition {

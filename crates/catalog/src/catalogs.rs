@@ -87,7 +87,7 @@ impl Catalogs {
     /// `store` is where the engine writes and deletes, and so where no table may be. A folder of tables that overlaps it
     /// is refused now, and any other table when it is pinned.
     pub fn open(urls: &[CatalogUrl], store: Option<&Address>) -> Result<Self> {
-        let (storage, mut metastores) = (Storage::new(RETRY_FOR), BTreeMap::new());
+        let (storage, mut metastores) = (Storage::new(RETRY_FOR).throttled(), BTreeMap::new());
         for given in urls {
             let metastore = metastore::open(given, urls, &storage, store).map_err(|error| given.blame(error))?;
             if metastores.insert(given.name.clone(), metastore).is_some() {

@@ -27,6 +27,7 @@ pub use catalogs::{CatalogUrl, Catalogs};
 pub use exact::ExactStatistic;
 use holdfast_tables::off_thread;
 pub use holdfast_tables::schema::MetadataColumn;
+pub use holdfast_tables::throttle::with_priority;
 pub use iceberg::{Declaration, DeclaredColumn};
 pub use metastore::WarehouseSetup;
 pub use name::{AsOf, MetadataTable, Selection, TableName};

@@ -1,7 +1,8 @@
 //! The queries that this coordinator is planning just now. Each stops on a cancel. All that is done for a submission
 //! is also under one deadline, and one budget of memory that all submissions share.
 
-use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, HashMap};
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -19,11 +20,11 @@ const MAX_SECONDS: u32 = 30;
 /// The part of that for waiting. Otherwise, behind a long queue, each would get its thread too late to finish.
 const MAX_WAITED_SECONDS: u32 = 20;
 /// Ample for an ordinary query, which is never refused for what others hold.
-const FLOOR_BYTES: usize = 16 << 20;
+pub const FLOOR_BYTES: usize = 16 << 20;
 
 #[derive(Clone)]
 pub struct BeingPlanned {
-    jobs: Arc<Mutex<Vec<Arc<Job>>>>,
+    jobs: Arc<Mutex<HashMap<QueryId, Vec<Arc<Job>>>>>,
     memory: Arc<Memory>,
 }
 
@@ -72,7 +73,7 @@ struct Job {
     stopped: CancellationToken,
     /// How often a step has begun or ended, so it is odd during one.
     steps: AtomicU64,
-    has_thread: AtomicBool,
+    waits_for_thread: AtomicBool,
 }
 
 /// The job is listed until this is dropped.
@@ -97,24 +98,24 @@ impl BeingPlanned {
         let alone = || Budget::fixed(0, self.memory.limit_bytes.max(FLOOR_BYTES), usize::MAX);
         let scope = Scope::shared(if submitter.is_some() { self.part_of_memory() } else { alone() });
         let (submitter, stopped) = (submitter.map(Into::into), CancellationToken::new());
-        let (steps, has_thread) = Default::default();
-        let job = Arc::new(Job { query: query.clone(), submitter, scope, stopped, steps, has_thread });
-        self.jobs.lock().push(job.clone());
+        let (steps, waits_for_thread) = Default::default();
+        let job = Arc::new(Job { query: query.clone(), submitter, scope, stopped, steps, waits_for_thread });
+        self.jobs.lock().entry(query.clone()).or_default().push(job.clone());
         Listed { all: self.clone(), job }
     }
 
     /// Stops the planning of a query's next stages.
     pub fn stop_steps(&self, query: &QueryId) {
-        self.stop(|job| job.query == *query && job.submitter.is_none());
+        self.stop(query, |job| job.submitter.is_none());
     }
 
     /// Stops the planning of a query that is not accepted yet, if its submitter passes the test.
     pub fn stop_submission(&self, query: &QueryId, may_stop: impl Fn(&str) -> bool) {
-        self.stop(|job| job.query == *query && job.submitter.as_deref().is_some_and(&may_stop));
+        self.stop(query, |job| job.submitter.as_deref().is_some_and(&may_stop));
     }
 
-    fn stop(&self, pick: impl Fn(&Job) -> bool) {
-        self.jobs.lock().iter().filter(|job| pick(job)).for_each(|job| job.stop());
+    fn stop(&self, query: &QueryId, pick: impl Fn(&Job) -> bool) {
+        self.jobs.lock().get(query).into_iter().flatten().filter(|job| pick(job)).for_each(|job| job.stop());
     }
 
     fn refusal(&self, why: Interrupted) -> QueryError {
@@ -142,7 +143,7 @@ impl Job {
         while waited < MAX_WAITED_SECONDS && waited + computed < MAX_SECONDS {
             let before = self.steps.load(Relaxed);
             tokio::time::sleep(second).await;
-            waited += u32::from(!self.has_thread.load(Relaxed));
+            waited += u32::from(self.waits_for_thread.load(Relaxed));
             computed += u32::from(before % 2 == 1 && before == self.steps.load(Relaxed));
         }
         if waited > 0 {
@@ -175,8 +176,18 @@ impl Listed {
         }
     }
 
+    pub fn held_bytes(&self) -> usize {
+        self.job.scope.held_bytes()
+    }
+
+    /// Counts the wait against the deadline.
+    pub async fn wait_for_thread<T>(&self, thread: impl Future<Output = T>) -> T {
+        let _waits = Raised::new(&self.job.waits_for_thread);
+        thread.await
+    }
+
     pub async fn run<T>(&self, work: impl Future<Output = Result<T, QueryError>>) -> Result<T, QueryError> {
-        let (mut work, _has_thread) = (pin!(work), Raised::new(&self.job.has_thread));
+        let mut work = pin!(work);
         let steps = std::future::poll_fn(|context| {
             self.job.steps.fetch_add(1, Relaxed);
             let step = self.job.scope.run(|| work.as_mut().poll(context));
@@ -206,7 +217,12 @@ impl Drop for Raised<'_> {
 
 impl Drop for Listed {
     fn drop(&mut self) {
-        self.all.jobs.lock().retain(|job| !Arc::ptr_eq(job, &self.job));
+        if let Entry::Occupied(mut jobs) = self.all.jobs.lock().entry(self.job.query.clone()) {
+            jobs.get_mut().retain(|job| !Arc::ptr_eq(job, &self.job));
+            if jobs.get().is_empty() {
+                jobs.remove();
+            }
+        }
     }
 }
 
@@ -242,7 +258,7 @@ mod tests {
             planned = listed.run(catalog) => planned.unwrap(),
             refusal = listed.job.overdue(second) => panic!("{refusal}"),
         }
-        let refusal = listed.job.overdue(second).await;
+        let refusal = listed.wait_for_thread(listed.job.overdue(second)).await;
         assert_eq!(refusal.code, ErrorCode::Overloaded);
         assert!(refusal.message.contains("waited 20 s"), "{refusal}");
     }

@@ -88,7 +88,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     let effects = Arc::new(Effects {
         id: service.id,
         settings: service.settings.clone(),
-        steps: Planning::new(service.settings.planning_threads.into(), 1, 0)?,
+        steps: Planning::new(service.settings.planning_threads.into(), 0, 0)?,
         step_memory: StepMemory::new(service.settings.planning_memory),
         ledger: service.ledger.clone(),
         membership: service.membership.clone(),
@@ -151,9 +151,8 @@ fn assemble(
         workers: 0,
         state: NodeState::Active,
     };
-    // For each catalog alone, for none and one to spare, and as many again for statements that name several.
-    let bulkheads = 2 * (catalogs.iter().count() + 2);
-    let planning = || Planning::new(settings.planning_threads.into(), bulkheads, settings.planning_queue);
+    let floor_bytes = settings.planning_memory as usize / 2;
+    let planning = || Planning::new(settings.planning_threads.into(), settings.planning_queue, floor_bytes);
     let commits = Commits::new(catalogs.clone(), store.clone(), settings.planning_memory as usize);
     let service = QueryService {
         id,

@@ -158,7 +158,7 @@ pub struct Settings {
     #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value_t = defaults().inline_result_bytes.into())]
     pub inline_result_bytes: u64,
 
-    /// Queries of each class that are planned at once, for each catalog. One user gets three quarters of these, and of the queue.
+    /// Threads that plan the queries of each class. A query that waits for a catalog holds none. One user gets three quarters of these, and of the queue.
     #[arg(long, value_name = "N", default_value_t = 16, value_parser = value_parser!(u16).range(1..))]
     pub planning_threads: u16,
 

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::fs::File;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -23,7 +23,12 @@ use tokio::time::Instant;
 use crate::error::{Result, from_listing, from_store, internal, overwritten, unsupported};
 use crate::hedge::Hedge;
 use crate::pace::{PERIOD, Pace};
+use crate::shared_looks::SharedLooks;
+use crate::throttle::Throttle;
 use crate::vended::{Leases, Vendor};
+
+/// How many requests a throttled storage has under way to one bucket.
+const REQUESTS_AT_ONCE: RangeInclusive<usize> = 512..=2048;
 
 static RESUMED: AtomicU64 = AtomicU64::new(0);
 
@@ -45,12 +50,32 @@ pub struct Storage {
     reads: Arc<Hedge>,
     listings: Arc<Hedge>,
     pace: Arc<Pace>,
+    shared_listings: SharedLooks<Address, Arc<ListResult>>,
+    throttles: Option<Arc<Mutex<HashMap<Volume, Throttle>>>>,
 }
 
 impl Storage {
     pub fn new(retry_for: Duration) -> Self {
-        let (volumes, reads, listings, pace) = Default::default();
-        Self { volumes, leases: None, retry_for, reads, listings, pace }
+        let (volumes, reads, listings, pace, shared_listings) = Default::default();
+        Self { volumes, leases: None, retry_for, reads, listings, pace, shared_listings, throttles: None }
+    }
+
+    /// The same, with a bound on the requests under way to each bucket. It is for a caller that has no bound of its own.
+    pub fn throttled(self) -> Self {
+        Self { throttles: Some(Arc::default()), ..self }
+    }
+
+    async fn in_turn<T, F: Future<Output = Result<T>>>(
+        &self,
+        address: &Address,
+        request: impl FnOnce() -> F,
+    ) -> Result<T> {
+        let Some(throttles) = self.throttles.as_ref().filter(|_| address.volume != Volume::Disk) else {
+            return request().await;
+        };
+        let new = || Throttle::new(REQUESTS_AT_ONCE);
+        let throttle = throttles.lock().entry(address.volume.clone()).or_insert_with(new).clone();
+        throttle.run(Box::pin(request())).await
     }
 
     /// The same, but able to reach addresses that have a grant.
@@ -107,6 +132,19 @@ impl Storage {
     }
 
     async fn list(&self, folder: &Address) -> Result<ListResult> {
+        let look = |folder: &Address| {
+            let (storage, folder) = (self.clone(), folder.clone());
+            async move { storage.in_turn(&folder, || storage.list_alone(&folder)).await.map(Arc::new) }
+        };
+        let shared = self.shared_listings.get(folder.clone(), look).await?;
+        Ok(ListResult {
+            common_prefixes: shared.common_prefixes.clone(),
+            objects: shared.objects.clone(),
+            extensions: Default::default(),
+        })
+    }
+
+    async fn list_alone(&self, folder: &Address) -> Result<ListResult> {
         let store = self.store(folder).await?;
         let listing = match folder.volume {
             Volume::Disk => disk::children(folder.path.clone()).await,
@@ -144,19 +182,24 @@ impl Storage {
 
     /// All of a file that is never changed once it is written.
     pub async fn read(&self, file: &Address) -> Result<Bytes> {
-        self.body(file, self.get(file, None, None).await?, false).await
+        self.in_turn(file, || async { self.body(file, self.get(file, None, None).await?, false).await }).await
     }
 
     /// The last `bytes` of whichever version is there now, and which version that is.
     pub async fn read_tail(&self, file: &Address, bytes: u64) -> Result<(Bytes, ObjectMeta)> {
-        let response = self.get(file, Some(GetRange::Suffix(bytes)), None).await?;
-        let meta = response.meta.clone();
-        Ok((self.body(file, response, false).await?, meta))
+        let read = || async {
+            let response = self.get(file, Some(GetRange::Suffix(bytes)), None).await?;
+            let meta = response.meta.clone();
+            Ok((self.body(file, response, false).await?, meta))
+        };
+        self.in_turn(file, read).await
     }
 
     /// Reads a range of the version with this ETag.
     pub async fn read_range(&self, file: &Address, e_tag: Option<&str>, range: Range<u64>) -> Result<Bytes> {
-        self.body(file, self.get(file, Some(range.into()), e_tag).await?, e_tag.is_some()).await
+        let read =
+            || async { self.body(file, self.get(file, Some(range.into()), e_tag).await?, e_tag.is_some()).await };
+        self.in_turn(file, read).await
     }
 
     /// The same for a file in a bucket, handing over its bytes in order as they come. `is_busy` says

@@ -35,6 +35,7 @@ pub struct Folder {
     pub serde_parameters: HashMap<String, String>,
 }
 
+#[derive(Clone)]
 pub struct Description {
     /// With its schema, for errors.
     pub name: String,
@@ -45,6 +46,7 @@ pub struct Description {
     pub folder: Folder,
 }
 
+#[derive(Clone)]
 pub struct HiveTable {
     pub description: Description,
     pub partitions: Arc<dyn Partitions>,

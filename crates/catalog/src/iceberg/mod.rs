@@ -35,17 +35,31 @@ use crate::AsOf;
 use crate::off_thread::off_thread;
 use holdfast_tables::error::{Result, decoding};
 use holdfast_tables::footer::Footers;
+use holdfast_tables::shared_looks::SharedLooks;
 use holdfast_tables::storage::{Storage, parse_address};
 
 const SNAPSHOT_CACHE_BYTES: u64 = 128 << 20;
 
 /// A table's current metadata, as its metastore names it.
+#[derive(Clone)]
 pub struct IcebergTable {
     pub metadata_location: String,
     /// That file's contents, if the metastore sent them along. They may be megabytes, and are parsed only when new.
-    pub metadata: Option<Box<RawValue>>,
+    pub metadata: Option<Arc<SentMetadata>>,
     /// Under which name its catalog vends the credentials for its files, if it does.
     pub grant: Option<Arc<str>>,
+}
+
+/// It is hashed once, for all the queries that share the look.
+pub struct SentMetadata {
+    json: Box<RawValue>,
+    hash: u128,
+}
+
+impl SentMetadata {
+    pub fn new(json: Box<RawValue>) -> Arc<Self> {
+        Arc::new(Self { hash: xxh3_128(json.get().as_bytes()), json })
+    }
 }
 
 impl IcebergTable {
@@ -64,6 +78,7 @@ pub struct Iceberg {
     unverified: Unverified,
     /// Which metadata file is current is asked anew for each query.
     snapshots: Cache<Key, Arc<IcebergSnapshot>>,
+    versions: SharedLooks<Address, u128>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -90,7 +105,14 @@ impl Iceberg {
     pub fn new(storage: Storage, footers: Footers) -> Self {
         let weigh = |_: &_, snapshot: &Arc<IcebergSnapshot>| snapshot.memory_bytes().try_into().unwrap_or(u32::MAX);
         let snapshots = Cache::builder().max_capacity(SNAPSHOT_CACHE_BYTES).weigher(weigh).build();
-        Self { manifests: Manifests::new(storage.clone()), storage, footers, snapshots, unverified: Unverified::Refuse }
+        Self {
+            manifests: Manifests::new(storage.clone()),
+            storage,
+            footers,
+            snapshots,
+            versions: SharedLooks::default(),
+            unverified: Unverified::Refuse,
+        }
     }
 
     pub fn trust_manifest_lists(&mut self) {
@@ -124,19 +146,30 @@ impl Iceberg {
         let IcebergTable { metadata_location: file, metadata, grant } = table;
         let address = Address { grant: grant.clone(), ..parse_address(&file)? };
         let contents = match &metadata {
-            Some(json) => xxh3_128(json.get().as_bytes()),
-            None => location::digest([&self.storage.read_tail(&address, 1).await?.1]),
+            Some(sent) => sent.hash,
+            None => self.version_of(&address).await?,
         };
         let key = Key { metadata_file: file.clone(), contents, grant, wanted, unverified: self.unverified };
         let load = async {
             let metadata = match metadata {
-                Some(json) => off_thread(move || decoding(&file, || TableMetadata::try_from(json))).await?,
+                Some(sent) => {
+                    off_thread(move || decoding(&file, || TableMetadata::try_from(sent.json.clone()))).await?
+                }
                 None => read_metadata(&self.storage, &address).await?,
             };
             let locator = Locator::catalogued_at(&address, metadata.uuid());
             IcebergSnapshot::load(self, key.clone(), locator, Arc::new(metadata)).await
         };
         self.cached(key.clone(), load).await
+    }
+
+    /// A hash of what the store says of the file now.
+    async fn version_of(&self, file: &Address) -> Result<u128> {
+        let look = |file: &Address| {
+            let (storage, file) = (self.storage.clone(), file.clone());
+            async move { Ok(location::digest([&storage.read_tail(&file, 1).await?.1])) }
+        };
+        self.versions.get(file.clone(), look).await
     }
 
     /// Another snapshot in the same metadata, with the columns that the table had then.

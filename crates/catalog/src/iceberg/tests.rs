@@ -60,6 +60,7 @@ async fn a_metadata_file_whose_name_is_used_again_is_read_again() {
         let file = folder.path().join("v1.metadata.json");
         let pin = async |json: &Value| {
             let metadata = is_sent.then(|| serde_json::value::to_raw_value(json).unwrap());
+            let metadata = metadata.map(super::SentMetadata::new);
             let table = IcebergTable { metadata_location: file.display().to_string(), metadata, grant: None };
             readers.pin_catalogued(table, Wanted::Current).await.unwrap()
         };

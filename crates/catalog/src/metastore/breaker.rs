@@ -1,12 +1,15 @@
-//! A circuit breaker for a metastore that has stopped answering.
+//! What stands in front of a metastore: a window of calls, a retry budget and a circuit breaker.
 //!
-//! A query waits for its pins on one of its catalog's few planning threads, and others queue behind it. So once a metastore has been
-//! silent for a while, only a few calls go on waiting for it, and the others fail at once.
+//! A query that waits for its pins holds a place in its catalog's queue, and its client will soon give up. So once a
+//! metastore has been silent for a while, only a few calls go on waiting for it, and the others fail at once.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use holdfast_protocol::{ErrorCode, QueryError};
+use holdfast_retry::Budget;
 use holdfast_tables::error::Result;
+use holdfast_tables::throttle::Throttle;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until};
@@ -18,11 +21,16 @@ const MOST_PATIENCE: Duration = Duration::from_secs(20);
 /// For so long, quick answers do not undo the patience that a slow one has earned.
 const SLOWNESS_REMEMBERED_FOR: Duration = Duration::from_secs(3600);
 const PATIENT_CALLS: usize = 2;
+const CALLS_AT_ONCE: RangeInclusive<usize> = 64..=256;
+const MOST_RETRIES_AT_ONCE: u32 = 100;
+const RETRIES_PER_SECOND: u32 = 10;
 
 #[derive(Debug)]
 pub struct Breaker {
     /// The catalog's, for errors.
     name: String,
+    window: Throttle,
+    retries: Budget,
     patient: Semaphore,
     state: Mutex<State>,
 }
@@ -44,16 +52,28 @@ impl Breaker {
         let now = Instant::now();
         let state =
             State { silent_since: now, patience: LEAST_PATIENCE, patience_set_at: now, waiting: 0, failed_at: None };
-        Self { name: name.to_owned(), patient: Semaphore::new(PATIENT_CALLS), state: Mutex::new(state) }
+        Self {
+            name: name.to_owned(),
+            window: Throttle::new(CALLS_AT_ONCE),
+            retries: Budget::new(MOST_RETRIES_AT_ONCE, RETRIES_PER_SECOND),
+            patient: Semaphore::new(PATIENT_CALLS),
+            state: Mutex::new(state),
+        }
+    }
+
+    /// Whether a call that has failed may be sent again. If so, that is taken from the budget.
+    pub fn may_retry(&self) -> bool {
+        self.retries.try_spend(Instant::now())
     }
 
     /// The call may be dropped half way, so it must be one that only reads.
     pub async fn run<T>(&self, call: impl Future<Output = Result<T>>) -> Result<T> {
         let (started, _waiting) = (Instant::now(), Waiting::begin(&self.state));
+        self.retries.note_first_try();
         let outcome = tokio::select! {
             biased;
             refusal = self.give_up() => return Err(refusal),
-            outcome = call => outcome,
+            outcome = self.window.run(Box::pin(call)) => outcome,
         };
         let (mut state, now) = (self.state.lock(), Instant::now());
         if outcome.as_ref().is_err_and(|error| error.code == ErrorCode::CatalogUnavailable) {

@@ -173,7 +173,9 @@ impl Client {
         let mut pauses = BACKOFF.pauses().take(RETRIES);
         loop {
             match (self.send(action, request).await, pauses.next()) {
-                (Err(error), Some(pause)) if error.code.retryable() => tokio::time::sleep(pause).await,
+                (Err(error), Some(pause)) if error.code.retryable() && self.breaker.may_retry() => {
+                    tokio::time::sleep(pause).await
+                }
                 (outcome, _) => return outcome,
             }
         }

@@ -76,6 +76,7 @@ pub trait Metastore: Debug + Send + Sync {
     }
 }
 
+#[derive(Clone)]
 pub enum Definition {
     /// Whatever is in this folder: Parquet files, an Iceberg table, or nothing at all.
     Folder(Address),

@@ -49,11 +49,11 @@ impl<'a> VisibleTables<'a> {
     }
 
     /// For a call to that catalog.
-    async fn reach(&self, catalog: &str) -> &'a Catalogs {
+    fn reach(&self, catalog: &str) -> Result<&'a Catalogs, QueryError> {
         if let Some(seat) = self.seat.filter(|_| self.service.catalogs.get(catalog).is_some()) {
-            seat.reach(catalog).await;
+            seat.reach(catalog)?;
         }
-        &self.service.catalogs
+        Ok(&self.service.catalogs)
     }
 
     /// Those that are known so far.
@@ -105,7 +105,7 @@ impl<'a> VisibleTables<'a> {
             return Ok(true);
         }
         let lists = |names: Vec<String>, name: &str| names.iter().any(|listed| listed.to_lowercase() == name);
-        let all = self.reach(catalog).await;
+        let all = self.reach(catalog)?;
         Ok((is_plain(schema) || lists(all.schemas(catalog).await?, schema))
             && (lists(all.table_names(catalog, schema).await?, table)
                 || lists(all.view_names(catalog, schema).await?, table)))
@@ -126,7 +126,7 @@ impl Tables for VisibleTables<'_> {
         if !self.rights.shows_catalog(catalog) {
             return Ok(Vec::new());
         }
-        let mut names = self.reach(catalog).await.schemas(catalog).await?;
+        let mut names = self.reach(catalog)?.schemas(catalog).await?;
         names.retain(|schema| self.rights.shows_schema(catalog, schema));
         Ok(names)
     }
@@ -135,7 +135,7 @@ impl Tables for VisibleTables<'_> {
         if !self.rights.shows_schema(catalog, schema) {
             return Ok(Vec::new());
         }
-        let catalogs = self.reach(catalog).await;
+        let catalogs = self.reach(catalog)?;
         let mut names = catalogs.table_names(catalog, schema).await?;
         // Only a rule for all of the schema fits this.
         let any = TableName::new(catalog, schema, "");
@@ -152,18 +152,18 @@ impl Tables for VisibleTables<'_> {
         if !self.rights.shows_schema(catalog, schema) {
             return Ok(Vec::new());
         }
-        let mut names = self.reach(catalog).await.view_names(catalog, schema).await?;
+        let mut names = self.reach(catalog)?.view_names(catalog, schema).await?;
         names.retain(|view| self.shows_table(&TableName::new(catalog, schema, view), &[]));
         Ok(names)
     }
 
     async fn plan_write(&self, name: &TableName, request: Request) -> Result<Plan, QueryError> {
-        self.reach(&name.catalog).await.plan_write(name, request).await
+        self.reach(&name.catalog)?.plan_write(name, request).await
     }
 
     async fn pin(&self, name: &TableName, selection: &Selection) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {
         self.check_read(name, selection)?;
-        let catalogs = self.reach(&name.catalog).await;
+        let catalogs = self.reach(&name.catalog)?;
         let (true, Some(catalog)) = (self.is_spelled_as_listed(name).await?, catalogs.get(&name.catalog)) else {
             return Ok(None);
         };
@@ -185,7 +185,7 @@ impl Tables for VisibleTables<'_> {
 
     async fn find_aliases(&self, table: &TableName) -> Result<(), QueryError> {
         let matters = |alias: &Alias| self.rights.may_lose(Right::Write, table, alias);
-        self.add_aliases(table, self.reach(&table.catalog).await.aliases_by_name(table, &matters).await?);
+        self.add_aliases(table, self.reach(&table.catalog)?.aliases_by_name(table, &matters).await?);
         Ok(())
     }
 

@@ -312,28 +312,24 @@ impl QueryService {
             limits,
         });
         let planning = |seat: Arc<Seat>| {
-            let (service, request, context) = (self.clone(), request.clone(), context.clone());
+            let (service, request) = (self.clone(), request.clone());
             async move { service.plan_at(&seat, request, context, fleet).await }
         };
         self.within_budget(&request.user, &request.query, class, sql.len(), planning).await
     }
 
-    /// Does some of a submission's planning: on a thread for that, within its memory and deadline, and until a cancel.
+    /// Does some of a submission's planning: on the threads for that, within its memory and deadline, and until a cancel.
     pub async fn within_budget<T: Send + 'static, F: Future<Output = Result<T, QueryError>> + Send + 'static>(
         &self,
         user: &User,
         query: &QueryId,
         class: Class,
         sql_bytes: usize,
-        work: impl Fn(Arc<Seat>) -> F,
+        work: impl FnOnce(Arc<Seat>) -> F,
     ) -> Result<T, QueryError> {
         let listed = Arc::new(self.being_planned.list(query, Some(&user.name)));
-        let budgeted = |seat| {
-            let (listed, work) = (listed.clone(), work(seat));
-            async move { listed.run(work).await }
-        };
         tokio::select! {
-            done = self.planning[class as usize].run(&user.name, sql_bytes, budgeted) => done,
+            done = self.planning[class as usize].run(&listed, &user.name, sql_bytes, work) => done,
             error = listed.given_up() => Err(error),
         }
     }

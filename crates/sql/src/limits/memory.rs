@@ -5,7 +5,7 @@
 
 use std::sync::{Arc, LazyLock, Mutex, PoisonError};
 
-use holdfast_interrupt::{Budget, Interrupted, Scope};
+use holdfast_interrupt::{Budget, Charge, Interrupted, Scope};
 use holdfast_protocol::{ErrorCode, QueryError};
 
 /// It costs only address space until used, and fits the deepest tree that the parser builds.
@@ -18,16 +18,23 @@ const FLOOR_BYTES: usize = 16 << 20;
 static BUDGET: LazyLock<Arc<Budget>> = LazyLock::new(|| Budget::fixed(FLOOR_BYTES, BYTES_OF_ONE, BYTES_OF_ALL));
 
 /// Of one statement. What a step leaves behind counts against the next.
-pub struct Memory(Mutex<Scope>);
+pub struct Memory {
+    scope: Mutex<Scope>,
+    /// This budget does not bound the sum of the floors, and thousands of statements may wait for a catalog with theirs.
+    /// So the caller's scope is charged for it.
+    floor: Arc<Charge>,
+}
 
 impl Memory {
     pub fn new() -> Self {
-        Self(Mutex::new(Scope::new(BUDGET.clone())))
+        Self { scope: Mutex::new(Scope::new(BUDGET.clone())), floor: Charge::here() }
     }
 
     pub fn run<T>(&self, step: impl FnOnce() -> Result<T, QueryError>) -> Result<T, QueryError> {
-        let mut scope = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        stacker::maybe_grow(STACK_BYTES, STACK_BYTES, || scope.run_nested(step)).unwrap_or_else(|why| Err(refusal(why)))
+        let mut scope = self.scope.lock().unwrap_or_else(PoisonError::into_inner);
+        let outcome = stacker::maybe_grow(STACK_BYTES, STACK_BYTES, || scope.run_nested(step));
+        self.floor.set(scope.held_bytes().min(FLOOR_BYTES));
+        outcome.unwrap_or_else(|why| Err(refusal(why)))
     }
 }
 

@@ -229,7 +229,7 @@ impl Client {
                     self.check_absence(segments, &reply).await.map(|()| answer)
                 };
                 match (one_try.await, pauses.next()) {
-                    (Err(_), Some(pause)) => tokio::time::sleep(pause).await,
+                    (Err(_), Some(pause)) if self.breaker.may_retry() => tokio::time::sleep(pause).await,
                     (answer, _) => return answer,
                 }
             }

@@ -30,7 +30,7 @@ use self::vending::{Access, StorageCredential, Vending};
 use super::aws::SigV4;
 use super::options::{Options, parse_url};
 use super::{Definition, Metastore, vends_nothing};
-use crate::iceberg::IcebergTable;
+use crate::iceberg::{IcebergTable, SentMetadata};
 use crate::write::Writable;
 use crate::{CatalogUrl, DEFAULT_CATALOG, DEFAULT_SCHEMA, View};
 
@@ -160,7 +160,7 @@ impl RestCatalog {
     /// name while a query still reads it.
     fn receive(&self, schema: &str, name: &str, loaded: LoadedTable) -> (IcebergTable, Option<Vended>) {
         let LoadedTable { metadata_location, metadata, config, storage_credentials } = loaded;
-        let table = IcebergTable { metadata_location, metadata: Some(metadata), grant: None };
+        let table = IcebergTable { metadata_location, metadata: Some(SentMetadata::new(metadata)), grant: None };
         let Some(vending) = &self.vending else { return (table, None) };
         let folder = xxh3_64(table.location().map(|folder| folder.to_string()).unwrap_or_default().as_bytes());
         let grant: Arc<str> = format!("{}/{schema}/{name}/{folder:x}", self.client.name()).into();

@@ -1,9 +1,7 @@
-"""Statements that wait for one catalog hold up some that do not name it."""
+"""Statements that wait for one catalog hold up none that do not name it."""
 
 import itertools
 import threading
-
-import pytest
 
 from harness import wait_until
 from harness.known_issues import Submission, scene
@@ -12,9 +10,6 @@ from harness.services.s3 import s3_env
 from harness.workloads.lake import ALWAYS
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/promises-stuck-joins-hold-up-other-joins.md"
-)
 def test_joins_with_a_catalog_that_hangs_hold_up_no_join_of_others(new_cluster, s3):
     def join(*catalogs: str) -> str:
         return "SELECT 1 FROM " + ", ".join(f"{it}.default.t {it}" for it in catalogs)
