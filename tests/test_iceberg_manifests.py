@@ -131,3 +131,20 @@ def test_an_overwrite_that_keeps_the_figures_of_a_manifest_fails_only_earlier_qu
         assert failure.value.code == "SNAPSHOT_GONE"
     after = [client.result(client.submit(f"TABLE {name}")["id"]).rows for name in overwritten]
     assert after == [[(1,), (1,)], [(0,)], [(0,)]]
+
+
+def test_many_small_manifests_are_pruned_by_file_as_their_table_changes(lake):
+    table = lake.create(pa.schema({"id": pa.int32(), "shop": pa.string()}))
+    for id in range(12):
+        if id == 4:
+            with table.update_schema() as schema:
+                schema.update_column("id", types.LongType())
+            delete_equal(table, {"id": [2]})
+        if id == 8:
+            with table.update_spec() as spec:
+                spec.add_identity("shop")
+        shop = "ab"[id % 2]
+        append_files(table, [((shop,) if id >= 8 else (), [{"id": id, "shop": shop}])], "full")
+        assert lake.ids(table, "id > 0") == [n for n in range(1, id + 1) if n != 2 or id < 4]
+    for where, ids in {"id IN (1, 6, 9)": [1, 6, 9], "shop = 'b'": [1, 3, 5, 7, 9, 11]}.items():
+        assert (lake.ids(table, where), lake.files_scanned(table, where)) == (ids, len(ids))

@@ -35,6 +35,7 @@ def add_rig_options(parser: argparse.ArgumentParser, *, protocols: str, patience
     add("--client-processes", type=int, default=4, help="each sends about 1,500 tiles a second at most")
     add("--store-ms", type=float, default=25, help="the store's median latency; its p99 is eight times that")
     add("--catalog-ms", type=float, default=50, help="the catalog's median latency; its p99 is four times that")
+    add("--appends", type=int, default=0, help="the appends that the table has had before the load")
     add("--etcd-cores", type=int, default=0, help="etcd gets only so many cores, which nothing else uses")
 
 
@@ -121,7 +122,7 @@ def open_rig(options: Options) -> Iterator[Rig]:
         doors = [cluster.add_coordinator(stable=True) for _ in range(options.stable)]
         cluster.start(options.coordinators, options.workers)
         traffic = stack.enter_context(Traffic(options.client_processes, options.patience))
-        rig = Rig(options, etcd, store, cluster, Table(writer), traffic)
+        rig = Rig(options, etcd, store, cluster, Table(writer, options.appends), traffic)
         rig.throttle_store(0)
         rig.use_doors(doors or cluster.coordinators)
         traffic.paced(100, 3, options.protocols)

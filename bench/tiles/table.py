@@ -42,20 +42,25 @@ def _batch(number: int) -> pa.Table:
 class Table(Background):
     """Creates `events` and `lanes`, and appends to `events` for the length of a `with` block."""
 
-    def __init__(self, catalog: Catalog):
+    def __init__(self, catalog: Catalog, earlier_appends: int = 0):
         catalog.create_table(f"{NAMESPACE}.lanes", LANES.schema).append(LANES)
         self._events = catalog.create_table(f"{NAMESPACE}.events", _batch(0).schema)
         self._events.append(_batch(0))
         # When each later append was begun, and when it was known to be committed.
         self._begun: list[float] = []
         self._committed: list[float] = []
+        for _ in range(earlier_appends):
+            self._append()
+
+    def _append(self) -> None:
+        self._begun.append(time.monotonic())
+        self._events.append(_batch(len(self._begun)))
+        self._committed.append(time.monotonic())
 
     def _run(self) -> None:
         due = time.monotonic()
         while not self._stopped.wait(max(0, due - time.monotonic())):
-            self._begun.append(time.monotonic())
-            self._events.append(_batch(len(self._begun)))
-            self._committed.append(time.monotonic())
+            self._append()
             due = self._begun[-1] + APPEND_EVERY_S
 
     def wrong_answers(self, tiles: Iterable[Tile]) -> list[str]:

@@ -4,6 +4,7 @@
 
 mod declaration;
 mod history;
+mod index;
 mod large_scans;
 mod location;
 pub mod metadata_tables;
@@ -75,6 +76,7 @@ pub struct Iceberg {
     storage: Storage,
     footers: Footers,
     manifests: Manifests,
+    merged_runs: index::MergedRuns,
     unverified: Unverified,
     /// Which metadata file is current is asked anew for each query.
     snapshots: Cache<Key, Arc<IcebergSnapshot>>,
@@ -107,6 +109,7 @@ impl Iceberg {
         let snapshots = Cache::builder().max_capacity(SNAPSHOT_CACHE_BYTES).weigher(weigh).build();
         Self {
             manifests: Manifests::new(storage.clone()),
+            merged_runs: Default::default(),
             storage,
             footers,
             snapshots,

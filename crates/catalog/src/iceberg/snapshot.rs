@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use datafusion::common::Statistics;
+use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use holdfast_iceberg::{DeleteFiles, Locator, Manifest, Manifests, Metadata, Scan};
 use holdfast_plan::files::MostListedFiles;
@@ -15,6 +16,7 @@ use holdfast_tables::schema::TableColumn;
 use iceberg::spec::SchemaRef;
 use tokio::sync::Semaphore;
 
+use super::index::{FileIndex, Part};
 use super::{Iceberg, Key, ManifestList, TableMetadata, Wanted, row_groups, statistics};
 use crate::off_thread::off_thread;
 use crate::snapshot::{Found, Pruned, Snapshot};
@@ -24,6 +26,8 @@ const CONCURRENT_FETCHES: usize = 16;
 pub const CONCURRENT_PARSERS: usize = 4;
 /// Of the manifests that one scan has under way. Decoded, they take some fifteen times as much.
 const FETCHING_BYTES: i64 = 16 << 20;
+/// After pruning so many, which takes some milliseconds, a scan lets other statements have its planning thread.
+const FILES_PER_STEP: usize = 5_000;
 
 /// One of a table's snapshots, and the schema to read it by.
 struct State {
@@ -53,6 +57,7 @@ pub struct IcebergSnapshot {
     key: Key,
     table: Arc<Metadata>,
     manifests: Manifests,
+    index: FileIndex,
     footers: Footers,
     statistics: Statistics,
 }
@@ -80,7 +85,15 @@ impl IcebergSnapshot {
             off_thread(move || Metadata::new(file, state.iceberg, state.schema, locator, list.manifests).map(Arc::new))
                 .await?;
         let statistics = statistics::estimate(readers, &table).await;
-        Ok(Self { key, table, manifests: readers.manifests.clone(), footers: readers.footers.clone(), statistics })
+        let index = FileIndex::new(&table, readers.merged_runs.clone());
+        Ok(Self {
+            key,
+            table,
+            index,
+            manifests: readers.manifests.clone(),
+            footers: readers.footers.clone(),
+            statistics,
+        })
     }
 
     pub(super) fn key(&self) -> &Key {
@@ -121,6 +134,24 @@ impl IcebergSnapshot {
             batches.last_mut().expect("one was begun").push(position);
         }
         stream::iter(batches).flat_map(move |batch| stream::iter(batch).map(get).buffered(CONCURRENT_FETCHES))
+    }
+
+    /// Like [`Self::read`], but a run of small manifests comes as one, at the position of its first.
+    pub(super) fn read_merged<'a>(
+        &'a self,
+        chosen: &[usize],
+        parsers: &'a Semaphore,
+    ) -> BoxStream<'a, Result<(usize, Arc<Manifest>)>> {
+        let read = |part: Part<'a>| match part {
+            Part::Single(positions) => self.read(positions, parsers).boxed(),
+            Part::Merged(run) => stream::once(async move {
+                let members =
+                    async { self.read(run.positions.clone().collect(), parsers).map_ok(|it| it.1).try_collect().await };
+                Ok((run.positions.start, self.index.merged(run, &self.table, members).await?))
+            })
+            .boxed(),
+        };
+        stream::iter(Vec::from_iter(self.index.parts(chosen).into_iter().map(read))).flatten().boxed()
     }
 }
 
@@ -171,16 +202,16 @@ impl IcebergSnapshot {
         }
         let deletes = deletes.into_index();
 
-        let scan = Arc::new(Scan { table: table.clone(), read: read.to_vec(), pruner: pruner.clone(), deletes });
+        let scan = Scan { table: table.clone(), read: read.to_vec(), pruner: pruner.clone(), deletes };
         let mut pruned = Pruned { splits: Vec::new(), clusterings: vec![Some(Clustering::default()); read.len()] };
-        let mut manifests = self.read(of_data, &parsers);
+        let (mut manifests, mut files_in_step) = (self.read_merged(&of_data, &parsers), 0);
         while let Some((position, manifest)) = manifests.try_next().await? {
-            let scan = scan.clone();
-            pruned = off_thread(move || {
-                pruned.splits.extend(scan.splits(&scan.table.listed[position], &manifest, &mut pruned.clusterings)?);
-                Ok(pruned)
-            })
-            .await?;
+            pruned.splits.extend(scan.splits(&table.listed[position], &manifest, &mut pruned.clusterings)?);
+            files_in_step += manifest.entries.len();
+            if files_in_step > FILES_PER_STEP {
+                files_in_step = 0;
+                tokio::task::yield_now().await;
+            }
             if pruned.splits.len() as u64 > most_files {
                 return Ok(None);
             }

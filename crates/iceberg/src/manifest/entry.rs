@@ -13,7 +13,7 @@ use crate::Locator;
 pub type Partition = Vec<Option<PrimitiveLiteral>>;
 
 /// A live data file or delete file.
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Entry {
     pub path: String,
     pub content: DataContentType,

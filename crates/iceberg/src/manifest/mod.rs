@@ -75,6 +75,23 @@ impl Manifest {
         Self { rows: entries.iter().map(|entry| entry.rows).collect(), entries, bounds }
     }
 
+    /// The entries of several manifests of one partition spec, in order, with their bounds for these columns.
+    pub fn merge(parts: &[Arc<Self>], columns: &[TableColumn]) -> Self {
+        let is_recorded = |column: &&TableColumn| parts.iter().any(|part| part.bounds.contains_key(&column.key));
+        let of_column = |column: &TableColumn| {
+            let all: Vec<_> = parts.iter().map(|part| part.bounds(column)).collect();
+            (column.key, Bounds::concat(column.field.data_type(), &all))
+        };
+        let bounds = columns.iter().filter(is_recorded).map(of_column).collect();
+        let entries: Vec<_> = parts.iter().flat_map(|part| &part.entries).cloned().collect();
+        Self { rows: entries.iter().map(|entry| entry.rows).collect(), entries, bounds }
+    }
+
+    /// What tells a listed manifest from every other, even of a table that is made again under the same names.
+    pub fn identity(listed: &ManifestFile, table: &Metadata) -> Result<impl std::hash::Hash> {
+        Key::of(listed, table)
+    }
+
     /// What the writer recorded about a column for each entry.
     pub fn bounds(&self, column: &TableColumn) -> Bounds {
         let data_type = column.field.data_type();
@@ -83,7 +100,7 @@ impl Manifest {
         recorded.unwrap_or_else(|| Bounds::unknown(data_type, self.entries.len()))
     }
 
-    fn memory_bytes(&self) -> usize {
+    pub fn memory_bytes(&self) -> usize {
         let entry_bytes = |entry: &Entry| {
             size_of::<Entry>() + entry.path.len() + size_of_val(&*entry.partition) + size_of_val(&*entry.split_offsets)
         };
@@ -111,6 +128,13 @@ struct Key {
     sequence_number: i64,
 }
 
+impl Key {
+    fn of(listed: &ManifestFile, table: &Metadata) -> Result<Self> {
+        let (url, commit) = (table.manifest_url(listed)?, table.locator.commit(listed.added_snapshot_id));
+        Ok(Self { url, commit, bytes: listed.manifest_length, sequence_number: listed.sequence_number })
+    }
+}
+
 impl Manifests {
     pub fn new(storage: Storage) -> Self {
         let weigh = |_: &_, manifest: &Arc<Manifest>| manifest.memory_bytes().try_into().unwrap_or(u32::MAX);
@@ -119,11 +143,8 @@ impl Manifests {
 
     /// `parsers` is the share of the machine that the caller's query may use.
     pub async fn get(&self, listed: &ManifestFile, table: &Metadata, parsers: &Semaphore) -> Result<Arc<Manifest>> {
-        let locator = &table.locator;
-        let url = table.manifest_url(listed)?;
-        let commit = locator.commit(listed.added_snapshot_id);
-        let key =
-            Key { url: url.clone(), commit, bytes: listed.manifest_length, sequence_number: listed.sequence_number };
+        let (locator, key) = (&table.locator, Key::of(listed, table)?);
+        let url = key.url.clone();
         let load = async {
             let file = self.storage.read(&locator.address(&listed.manifest_path)?).await?;
             let (name, described) = (url.clone(), listed.clone());
