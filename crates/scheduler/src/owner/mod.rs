@@ -49,6 +49,7 @@ use self::pressure::Pressure;
 pub use self::query::Round;
 use self::query::{Query, Standing};
 use self::relay::Relay;
+use self::scaling::Scaling;
 pub use self::settings::Settings;
 use self::store_rate::StoreRate;
 use self::triage::Triage;
@@ -110,6 +111,7 @@ pub struct Scheduler {
     just_claimed: Vec<QueryId>,
     inquiries: Inquiries,
     relay: Relay,
+    scaling: Scaling,
     /// Numbers the claims and the requests for inventories, so that an answer can be matched to its request.
     round: u64,
     reviewed: Time,
@@ -148,6 +150,7 @@ impl Scheduler {
             just_claimed: Vec::new(),
             inquiries: Inquiries::default(),
             relay: Relay::default(),
+            scaling: Scaling::default(),
             round: 0,
             reviewed: now,
             first_to_tick: 0,
@@ -278,6 +281,7 @@ impl Scheduler {
             self.shared.fleet.review_pools(now, &self.shared.losses);
             self.shared.store_rate.observe(self.shared.fleet.store_use());
             self.review_pressure();
+            self.review_scaling();
             self.shared.losses.advance(now, self.shared.fleet.placement.workers());
             self.inquiries.forget_old(now);
             self.relay.forget_old(now);
