@@ -64,6 +64,7 @@ events! {
     AppendUnknown = "append_unknown",
     AppendConflict = "append_conflict",
     ZoneLeft = "zone_left",
+    ZonesSpanned = "zones_spanned",
     Takeover = "takeover",
     OutputAdopted = "output_adopted",
     SavedOutputAdopted = "saved_output_adopted",

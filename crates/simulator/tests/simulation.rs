@@ -24,6 +24,7 @@ fn ten_thousand_seeds_keep_every_promise_and_reach_every_rare_path() {
         Event::Evicted,
         Event::WorkerCrashed,
         Event::ZoneLeft,
+        Event::ZonesSpanned,
         Event::RiderLaunched,
     ];
     // The test of writes requires these.
@@ -107,7 +108,7 @@ fn the_promises_hold_when_queries_keep_to_zones() {
     for mix in [Mix::Scattered, Mix::Coinciding, Mix::Sick] {
         let summary = fuzz::run_seeds(0..1000, Options { mix, zones: true, ..Options::default() });
         assert_eq!(summary.violations, []);
-        assert!(summary.counters.get(Event::ZoneLeft) > 0);
+        assert!(summary.counters.get(Event::ZoneLeft) > 0 && summary.counters.get(Event::ZonesSpanned) > 0);
     }
 }
 

@@ -24,7 +24,7 @@ pub struct Settings {
     pub max_queued: usize,
     /// For drains, rebuilds and write-behind together, over the whole fleet.
     pub recovery_bytes_per_s: u64,
-    /// A query that is more work than its zone does in this time may use all zones.
+    /// A query that is more work than its zone does in this time may use the others, if they are idle.
     pub span_zones_after: Duration,
     /// A saved output without a holder is given a new one if it has at least this many readers left.
     pub restore_for_readers: u32,
@@ -53,7 +53,7 @@ impl Default for Settings {
             longest_wait: [60, 120, 3600].map(Duration::from_secs),
             max_queued: 4096,
             recovery_bytes_per_s: 128 << 30,
-            span_zones_after: Duration::from_secs(3600),
+            span_zones_after: Duration::from_secs(60),
             restore_for_readers: 64,
             inline_result_bytes: 16 << 10,
             sabotage: None,

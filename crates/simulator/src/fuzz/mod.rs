@@ -146,6 +146,9 @@ fn settings(
     settings.worker.write_behind_after = random.seconds(0.1..5.0);
     settings.worker.unsaved_cap_bytes = random.one_of([4 << 20, 1 << 30]);
     (settings.owner.sabotage, settings.worker.sabotage) = (sabotage, sabotage);
+    if zones {
+        settings.owner.span_zones_after = Duration::from_millis(random.one_of([100, 1000, 60_000]));
+    }
     if mix == Mix::Coinciding {
         coinciding::adjust(&mut settings, random);
     }

@@ -65,7 +65,7 @@ impl Query {
                 return true;
             }
         }
-        let (zone, lane) = (self.zone_for(shared, stage), self.lane());
+        let (zone, lane) = (self.zone_for(stage), self.lane());
         for (worker, scans) in self.homes.take_forecasts(&shared.fleet.placement, zone) {
             self.orders.read_ahead(&mut shared.fleet, worker, self.acceptance.context.clone(), scans);
         }

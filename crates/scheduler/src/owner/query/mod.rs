@@ -118,6 +118,7 @@ use self::usage::Usages;
 use self::workload::Workload;
 pub(super) use self::writer::Standing;
 use self::writer::Writer;
+use self::zone::Spread;
 use super::placement::ZoneId;
 use super::{Action, AppendOutcome, Shared};
 use crate::{Event, Time};
@@ -168,6 +169,7 @@ pub(super) struct Query {
     poison: PoisonBackoff,
     workload: Workload,
     zone: Option<ZoneId>,
+    spread: Spread,
     latency: Latency,
     recorder: ProfileRecorder,
 }
@@ -209,6 +211,7 @@ impl Query {
             poison: PoisonBackoff::new(&log.crashes),
             workload: Workload::new(&log.acceptance),
             zone: None,
+            spread: Spread::default(),
             latency: Latency::new(
                 recorder.accepted(),
                 if epoch == Epoch::FIRST { Wait::Planning } else { Wait::Takeover },
@@ -250,9 +253,13 @@ impl Query {
 
     /// What it has yet to do, unless it is paused, and what it has done since this was last asked.
     pub fn take_work_us(&mut self, shared: &Shared) -> (u64, u64) {
-        let done_us = self.sum(|stage| stage.metrics.work_us()) + self.attempts.counted().work_us();
-        let left_us = if self.is_paused(shared) { 0 } else { self.workload.work_us().saturating_sub(done_us) };
+        let left_us = if self.is_paused(shared) { 0 } else { self.work_left_us() };
         (left_us, self.workload.take_served_us())
+    }
+
+    fn work_left_us(&self) -> u64 {
+        let done_us = self.sum(|stage| stage.metrics.work_us()) + self.attempts.counted().work_us();
+        self.workload.work_us().saturating_sub(done_us)
     }
 
     pub fn has_used(&self, worker: NodeId) -> bool {

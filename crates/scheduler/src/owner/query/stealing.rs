@@ -207,7 +207,7 @@ impl Query {
         estimator: Estimator<'_>,
         mut backlogs: BTreeMap<NodeId, Backlog>,
     ) -> BTreeMap<(u64, NodeId), Thief> {
-        let (placement, zone) = (&shared.fleet.placement, self.zone_for(shared, stage));
+        let (placement, zone) = (&shared.fleet.placement, self.zone_for(stage));
         let mut workers: BTreeSet<_> = estimator.measured_workers().collect();
         if self.breadths.enough(stage, self.workload.cpu_us(shared, stage), placement).is_none() {
             workers.extend(placement.least_busy_few(zone, self.lane()));

@@ -3,6 +3,9 @@
 //! A gigabyte between zones costs more than an hour of a spot core, so a query has a *home zone* and its shuffles stay
 //! there. That is only ever a matter of placement: nothing is recorded, any reader may fetch from any holder, and a query
 //! whose zone has gone moves to another and rebuilds there what it has lost.
+//!
+//! A query that is too large for its zone *spans* them all, and its bill has the traffic. That buys time only where
+//! cores are idle, so on a busy fleet it takes a much larger query.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,9 +14,9 @@ use holdfast_protocol::StageId;
 
 use super::Query;
 use super::graph::StageState;
-use crate::Event;
 use crate::owner::Shared;
 use crate::owner::placement::{Placement, ZoneId};
+use crate::{Event, Time};
 
 /// A zone takes no new query unless it has this part of the largest one's slots,
 const LEAST_PARTS_TO_COME: u32 = 2;
@@ -23,10 +26,46 @@ const LEAST_PARTS_TO_STAY: u32 = 4;
 const WORK_US_PER_FREE_BYTE: u64 = 20;
 /// A query goes to where its data is cached, unless that zone has so many more attempts for each slot than another.
 const MOST_EXTRA_LOAD: f64 = 0.25;
+/// A zone counts as idle with up to so many attempts for each slot.
+const MOST_IDLE_LOAD: f64 = 0.25;
+/// To span zones that are not idle, a query must be this many times as large as `span_zones_after` says.
+const TIMES_AS_LARGE_IF_BUSY: u32 = 60;
+/// A query with less than this part of `span_zones_after` left to do finishes where it is.
+const LEAST_PARTS_LEFT: u32 = 4;
+/// The other zones must have been idle for this part of `span_zones_after`, since a busy fleet has idle moments too.
+const IDLE_FOR_PARTS: u32 = 20;
+
+/// How near a query is to spanning the zones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Spread {
+    #[default]
+    OthersBusy,
+    OthersIdleSince(Time),
+    /// It has no home zone any more. There is no way back, since its outputs would have to cross once more.
+    Spanning,
+}
 
 impl Query {
-    /// Finds the query a home zone, if it has none that will do. `next` is the stage that is about to be launched.
+    /// Decides which zones the query may use. `next` is the stage that is about to be launched.
     pub(super) fn settle_in_zone(&mut self, shared: &mut Shared, next: StageId) {
+        if self.spread == Spread::Spanning {
+            return;
+        }
+        self.find_home_zone(shared, next);
+        let Some(home) = self.zone else { return };
+        self.spread = match self.spread {
+            _ if !is_idle_beside(&shared.fleet.placement, home) => Spread::OthersBusy,
+            Spread::OthersBusy => Spread::OthersIdleSince(shared.now),
+            unchanged => unchanged,
+        };
+        if self.has_outgrown(shared, home) {
+            shared.counters.count(Event::ZonesSpanned);
+            (self.zone, self.spread) = (None, Spread::Spanning);
+        }
+    }
+
+    /// Finds the query a home zone, if it has none that will do.
+    fn find_home_zone(&mut self, shared: &mut Shared, next: StageId) {
         let placement = &shared.fleet.placement;
         if self.zone.is_some_and(|zone| is_sizeable(placement, zone, LEAST_PARTS_TO_STAY)) {
             return;
@@ -38,12 +77,21 @@ impl Query {
         }
     }
 
+    /// Whether the query is large enough to pay for traffic between zones.
+    fn has_outgrown(&self, shared: &Shared, home: ZoneId) -> bool {
+        let (placement, limit) = (&shared.fleet.placement, shared.settings.span_zones_after);
+        let at_home = |work_us: u64| Duration::from_micros(work_us / u64::from(placement.slots_in(home).max(1)));
+        let is_idle =
+            matches!(self.spread, Spread::OthersIdleSince(since) if shared.now - since >= limit / IDLE_FOR_PARTS);
+        placement.slots() > placement.slots_in(home)
+            && at_home(self.workload.work_us())
+                >= limit.saturating_mul(if is_idle { 1 } else { TIMES_AS_LARGE_IF_BUSY })
+            && at_home(self.work_left_us()) >= limit / LEAST_PARTS_LEFT
+    }
+
     /// `None` if the stage's tasks may run anywhere.
-    pub(super) fn zone_for(&self, shared: &Shared, stage: &StageState) -> Option<ZoneId> {
-        let zone = self.zone?;
-        let slots = u64::from(shared.fleet.placement.slots_in(zone).max(1));
-        let fits = Duration::from_micros(self.workload.work_us() / slots) < shared.settings.span_zones_after;
-        (fits && !moves_little(stage)).then_some(zone)
+    pub(super) fn zone_for(&self, stage: &StageState) -> Option<ZoneId> {
+        self.zone.filter(|_| !moves_little(stage))
     }
 
     /// A successor stays where its predecessor was.
@@ -55,6 +103,12 @@ impl Query {
         counts.retain(|&zone, _| is_sizeable(placement, zone, LEAST_PARTS_TO_COME));
         counts.into_iter().max_by_key(|&(_, count)| count).map(|(zone, _)| zone)
     }
+}
+
+/// Whether the other zones are all idle, and would add at least half to this one's cores.
+fn is_idle_beside(placement: &Placement, home: ZoneId) -> bool {
+    2 * placement.slots() >= 3 * placement.slots_in(home)
+        && placement.zones().all(|zone| zone == home || placement.load_in(zone) <= MOST_IDLE_LOAD)
 }
 
 fn is_sizeable(placement: &Placement, zone: ZoneId, parts: u32) -> bool {
