@@ -1,6 +1,7 @@
 """A query stopped in its first stage, while one worker holds all that it has made so far."""
 
 import re
+from pathlib import Path
 from typing import Any
 
 from ..answers.oracle import Oracle
@@ -21,6 +22,14 @@ WIDE_SHUFFLE = """
 """
 
 
+def tasks_in_bundle(bundle: bytes) -> list[Task]:
+    """Reads the directory: a count, and then five numbers for each output, which begin with its stage and its task."""
+    directory = bundle[-12 - int.from_bytes(bundle[-12:-8], "little") : -12]
+    varints = re.findall(rb"[\x80-\xff]*[\x00-\x7f]", directory)
+    numbers = [sum((byte & 0x7F) << 7 * at for at, byte in enumerate(varint)) for varint in varints]
+    return list(zip(numbers[1::5], numbers[2::5], strict=True))
+
+
 class StalledScan:
     """`cluster` has TPC-H on S3 behind the proxy, and no nodes yet.
 
@@ -35,8 +44,10 @@ class StalledScan:
         history: History,
         durability: str,
         coordinator: dict[str, Any] | None = None,
+        binary: Path | None = None,
         **holder: Any,
     ):
+        cluster.binary = binary or cluster.binary
         self.cluster, self._s3, self._proxy = cluster, s3, proxy
         cluster.add_coordinator(**DISTRIBUTE, **coordinator or {}, durability=durability)
         # With slots to spare for the tasks that the store keeps waiting.
@@ -53,12 +64,20 @@ class StalledScan:
         self.cluster.wait_ready()
 
     def saved(self) -> dict[Task, str]:
-        """The path within the store of each of the query's outputs that is there."""
-        paths = [path for path in self._s3.objects(self.cluster.store) if path.startswith(f"outputs/{self.query}/")]
-        return {tuple(map(int, re.findall(r"/s(\d+)-t(\d+)-", path)[0])): path for path in paths}
+        """The path within the store of each of the query's outputs that is there. Those of a bundle share theirs."""
+        return {task: path for path in self.saved_objects() for task in self._tasks_in(path)}
+
+    def saved_objects(self) -> list[str]:
+        return [path for path in self._s3.objects(self.cluster.store) if path.startswith(f"outputs/{self.query}/")]
+
+    def _tasks_in(self, path: str) -> list[Task]:
+        if not path.endswith(".bundle"):
+            return [(int(stage), int(index)) for stage, index in re.findall(r"/s(\d+)-t(\d+)-", path)]
+        bucket, key = f"{self.cluster.store}/{path}".removeprefix("s3://").split("/", 1)
+        return tasks_in_bundle(self._s3.client.get_object(Bucket=bucket, Key=key)["Body"].read())
 
     def wait_until_saved(self) -> None:
-        """Until the holder knows of at least as many saves as there are objects, and `won` is among those."""
+        """Until the holder knows of at least as many saves as the store has, and `won` is among those."""
 
         def all_saved() -> bool:
             saved = self.saved()

@@ -1,5 +1,5 @@
-//! Where things live in the store. Every key can be derived from ids alone, so a reader never lists a folder. An
-//! owner does, to find saves that it has not heard of.
+//! Where things live in the store. Every key can be derived from the ids that a reader is told, so it never lists a
+//! folder. An owner does, to find saves that it has not heard of.
 
 use crate::{AttemptId, QueryId};
 
@@ -31,6 +31,16 @@ pub const CLOCK: &str = "cluster/clock";
 
 pub fn output(query: &QueryId, id: AttemptId) -> String {
     format!("{OUTPUTS}/{query}/{id}")
+}
+
+pub fn bundle(query: &QueryId, bundle: u64) -> String {
+    format!("{OUTPUTS}/{query}/{bundle:016x}.bundle")
+}
+
+/// The bundle for which [`bundle`] made a key with this last part, if it did.
+pub fn bundle_named(name: &str) -> Option<u64> {
+    let digits = name.strip_suffix(".bundle")?;
+    u64::from_str_radix(digits, 16).ok().filter(|bundle| format!("{bundle:016x}") == digits)
 }
 
 /// An empty object, by which any later owner learns that this attempt has crashed its worker.

@@ -34,7 +34,7 @@ pub use message::{
     Envelope, Failure, Hold, Holder, Holding, Launch, Load, Miss, MissReason, OutputLocation, Risk, Saving,
     ShuffleLocations, ToCoordinator, ToWorker, WorkerInfo,
 };
-pub use output::{Generation, Listing, Output, Pages, TaskMetrics};
+pub use output::{Bundled, Generation, Listing, Output, Pages, Save, TaskMetrics};
 pub use profile::{
     AttemptEnd, AttemptSpan, Mark, MarkKind, OperatorProfile, Profile, QueryStats, StageProfile, Wait, Waits,
 };

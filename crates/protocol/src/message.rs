@@ -10,8 +10,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, AttemptId, Epoch, Examination, Findings, Forecast, Generation, NodeId, Output, QueryContext, QueryError,
-    QueryId, Repeatability, Sink, StageId, Standing, Task, TaskMetrics,
+    Attempt, AttemptId, Bundled, Epoch, Examination, Findings, Forecast, Generation, NodeId, Output, QueryContext,
+    QueryError, QueryId, Repeatability, Save, Sink, StageId, Standing, Task, TaskMetrics,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,10 +84,10 @@ pub enum ToCoordinator {
         attempt: AttemptId,
         failure: Failure,
     },
-    /// The output is now in the store too.
+    /// These outputs are now in the store too, all in one object.
     Saved {
         query: QueryId,
-        output: AttemptId,
+        outputs: Vec<Save>,
     },
     /// The worker's notice is too short to save these outputs. It serves them until it goes.
     Doomed {
@@ -360,4 +360,6 @@ pub struct OutputLocation {
     pub holder: Option<u32>,
     /// Whether it is known to be in the store. It may have been saved since.
     pub saved: bool,
+    /// Present if it is known to be in a bundle.
+    pub bundled: Option<Bundled>,
 }

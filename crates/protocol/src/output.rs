@@ -5,10 +5,38 @@ use serde::{Deserialize, Serialize};
 
 use crate::{AttemptId, OperatorProfile, work_us};
 
+/// An output's place in a *bundle*, which is one object of the store with several outputs of one query and worker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bundled {
+    pub bundle: u64,
+    /// The output's first byte within the bundle, and the byte after its last.
+    pub start: u64,
+    pub end: u64,
+}
+
+/// A copy of an output in the store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Save {
+    pub id: AttemptId,
+    /// `None` if the copy is an object of its own, under the attempt's name.
+    pub bundled: Option<Bundled>,
+}
+
+impl Save {
+    pub fn alone(id: AttemptId) -> Self {
+        Self { id, bundled: None }
+    }
+
+    pub fn shares_object_with(&self, other: &Self) -> bool {
+        self.bundled.zip(other.bundled).is_some_and(|(own, other)| own.bundle == other.bundle)
+    }
+}
+
 /// What the store has of a query's attempts.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Listing {
-    pub outputs: Vec<AttemptId>,
+    /// Those of one bundle come together.
+    pub outputs: Vec<Save>,
     /// Those that have crashed their workers.
     pub crashes: Vec<AttemptId>,
 }
@@ -131,6 +159,8 @@ pub struct Output {
     pub pages: Option<Pages>,
     /// Whether it outlives its worker.
     pub saved: bool,
+    /// Present if it was saved in a bundle.
+    pub bundled: Option<Bundled>,
     pub metrics: TaskMetrics,
     pub operators: Vec<OperatorProfile>,
 }

@@ -83,6 +83,7 @@ events! {
     SavedBehind = "saved_behind",
     SavedForPremium = "saved_for_premium",
     SavedOnRequest = "saved_on_request",
+    SavedInBundle = "saved_in_bundle",
     SaveFailed = "save_failed",
     UnsavedCapReached = "unsaved_cap_reached",
 }

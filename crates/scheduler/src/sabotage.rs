@@ -18,6 +18,8 @@ pub enum Sabotage {
     Waiting,
     /// Saved outputs are deleted as soon as they have been read.
     Release,
+    /// Every output of a bundle is said to be at the place of the first.
+    Bundle,
     /// A commit that got no answer counts as failed.
     Doubt,
     /// A write that is committing still fails for its time limit.
@@ -43,9 +45,10 @@ impl FromStr for Sabotage {
             "search" => Ok(Self::Search),
             "waiting" => Ok(Self::Waiting),
             "release" => Ok(Self::Release),
+            "bundle" => Ok(Self::Bundle),
             "doubt" => Ok(Self::Doubt),
             "limit" => Ok(Self::Limit),
-            _ => Err("expected fencing, winner, volatile, orphans, search, waiting, release, doubt or limit"),
+            _ => Err("expected fencing, winner, volatile, orphans, search, waiting, release, bundle, doubt or limit"),
         }
     }
 }

@@ -63,6 +63,7 @@ fn output(id: AttemptId, report_bytes: usize) -> Output {
         partition_bytes,
         pages,
         saved,
+        bundled: None,
         metrics,
         operators: vec![operator],
     }

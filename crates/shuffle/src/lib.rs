@@ -3,6 +3,7 @@
 //! The crate knows Arrow but not DataFusion, and decides nothing: which attempt won, and when an output is saved or
 //! dropped, is the scheduler's business.
 
+mod bundle;
 mod compact;
 mod digest;
 mod error;
@@ -23,6 +24,7 @@ mod upload_window;
 mod wire;
 mod writer;
 
+pub use bundle::{SaveError, read_directory, save_together};
 pub use compact::{compact, without_slack};
 pub use error::{Corrupt, ShuffleError};
 pub use format::{Body, Draft, Layout, Staging};
@@ -31,7 +33,7 @@ pub use held::{HeldOutput, Outputs};
 pub use pages::{Page, PageLimits, PageObject, PageWriter, WrittenPages};
 pub use read::{Fetcher, Input, Locations, Observer, Reply, Transport};
 pub use route::{Route, Routed};
-pub use saved::{list_saved, read_report, save_report};
+pub use saved::{list_saved, read_report};
 pub use throttle::Throttle;
 pub use upload::{StoreAccess, Upload};
 pub use upload_window::UploadWindow;

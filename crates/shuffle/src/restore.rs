@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
-use holdfast_protocol::{AttemptId, QueryId, keys};
-use object_store::ObjectStoreExt;
+use holdfast_protocol::{Output, QueryId, Save};
+use object_store::GetOptions;
 use tokio::time::timeout;
 
 use crate::format::Name;
@@ -21,12 +21,12 @@ const STEP_BYTES: usize = 4 << 20;
 
 impl Fetcher {
     /// One request, checked as it comes. [`ShuffleError::is_loss`] tells whether the store has no good copy.
-    pub async fn restore(&self, query: &QueryId, id: AttemptId, partitions: u32) -> Result<HeldOutput, ShuffleError> {
-        let (name, path) = (Name::new(query, id), keys::output(query, id).into());
-        let body = patiently(self.store.get(&path)).await?.into_stream();
+    pub async fn restore(&self, query: &QueryId, save: Save, partitions: u32) -> Result<HeldOutput, ShuffleError> {
+        let (name, (path, within)) = (Name::new(query, save.id), saved::place(query, save));
+        let body = patiently(self.store.get_opts(&path, GetOptions::new().with_range(within))).await?.into_stream();
         let mut download = Download { body, buffer: BytesMut::new(), receiving: &self.receiving };
         let index = index::decode(name, 0, &download.take(partitions as usize * ENTRY_BYTES).await?)?;
-        let mut blocks = self.outputs.new_blocks(query, id);
+        let mut blocks = self.outputs.new_blocks(query, save.id);
         let (mut step, mut step_bytes) = (Vec::new(), 0);
         for (partition, entry) in (0..).zip(&index) {
             let (mut offset, mut rows) = (0, 0);
@@ -46,7 +46,7 @@ impl Fetcher {
                 return Err(Corrupt("a partition does not add up to its index entry").into());
             }
         }
-        saved::decode_footer(name, &download.take_rest().await?)?;
+        saved::decode_footer::<Output>(name, &download.take_rest().await?)?;
         Ok(HeldOutput::new(name, partitions, put_away(blocks, step).await?))
     }
 }

@@ -26,6 +26,7 @@ use crate::random::{Random, Stream, mix};
 pub const START: Time = Time::from_micros(1_000_000_000_000);
 
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "most events are messages")]
 pub(crate) enum Event {
     Worker(usize, worker::Event),
     Coordinator(usize, coordinator::Event),

@@ -356,6 +356,7 @@ fn report(launch: &Launch, rows: u64) -> Output {
         partition_bytes: Vec::new(),
         pages: None,
         saved: false,
+        bundled: None,
         metrics: TaskMetrics::default(),
         operators: Vec::new(),
     }

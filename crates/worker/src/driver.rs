@@ -8,9 +8,9 @@ use datafusion::common::human_readable_size;
 use futures::FutureExt;
 use holdfast_net::Notices;
 use holdfast_net::clock::Clock;
-use holdfast_protocol::{AttemptId, ErrorCode, Failure, NodeId, QueryError, QueryId, WorkerInfo, keys};
+use holdfast_protocol::{AttemptId, ErrorCode, Failure, NodeId, QueryError, QueryId, Save, WorkerInfo, keys};
 use holdfast_scheduler::worker::{Action, Worker};
-use holdfast_shuffle::{HeldOutput, ShuffleError};
+use holdfast_shuffle::{HeldOutput, SaveError, ShuffleError};
 use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, JoinSet};
@@ -150,7 +150,7 @@ impl Driver {
                 }
             }
             EventKind::Ended(attempt, Err(failure)) => self.fail(query, attempt, failure),
-            EventKind::Saved(output, outcome) => self.on_saved(query, output, outcome),
+            EventKind::Saved(outputs, outcome) => self.on_saved(query, outputs, outcome),
             EventKind::Restored(output, outcome) => self.on_restored(query, output, outcome),
             EventKind::Missing(misses) => {
                 tracing::info!(%query, count = misses.len(), first = ?misses.first(), "inputs are missing");
@@ -164,18 +164,19 @@ impl Driver {
         }
     }
 
-    fn on_saved(&mut self, query: &QueryId, output: AttemptId, outcome: Result<(), ShuffleError>) {
-        if !self.queries.end_transfer(query, output) {
-            return;
-        }
+    fn on_saved(&mut self, query: &QueryId, mut outputs: Vec<AttemptId>, outcome: Result<Vec<Save>, SaveError>) {
+        outputs.retain(|&output| self.queries.end_transfer(query, output));
         let now = self.clock.now();
-        let Err(error) = outcome else {
-            self.metrics.saves.inc();
-            return self.machine.handle_saved(now, query, output);
+        let SaveError { error, damaged } = match outcome {
+            Ok(saves) => {
+                self.metrics.saves.inc_by(outputs.len() as u64);
+                return self.machine.handle_saved(now, query, saves);
+            }
+            Err(failure) => failure,
         };
-        tracing::warn!(%query, %output, %error, "cannot save an output");
-        self.machine.handle_save_failed(now, query, output);
-        if !matches!(error, ShuffleError::Store(_)) {
+        tracing::warn!(%query, count = outputs.len(), first = ?outputs.first(), %error, "cannot save outputs");
+        self.machine.handle_save_failed(now, query, &outputs);
+        if let Some(output) = damaged.filter(|output| outputs.contains(output)) {
             self.queries.discard(query, output);
             self.machine.handle_dropped(now, query, output);
         }
@@ -321,13 +322,7 @@ impl Driver {
             Action::Allow { query, attempt, result_bytes } => self.queries.allow(&query, attempt, result_bytes),
             Action::Discard { query, attempt } => self.queries.discard(&query, attempt),
             Action::Locations { query, locations } => self.queries.patch(&query, &locations),
-            Action::Save { query, output: report } => {
-                let output = report.id;
-                if !self.queries.save(&query, *report) {
-                    self.machine.handle_save_failed(self.clock.now(), &query, output);
-                    self.machine.handle_dropped(self.clock.now(), &query, output);
-                }
-            }
+            Action::Save { query, outputs } => self.queries.save(&query, outputs),
             Action::RecordCrash { query, attempt } => self.record_crash(&query, attempt),
             Action::Restore { query, output, partitions } => self.queries.restore(&query, output, partitions),
             Action::Cool { query, stage } => self.queries.cool(&query, stage),

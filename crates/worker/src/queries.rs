@@ -8,11 +8,11 @@ use std::time::{Duration, Instant};
 use holdfast_exec::{SharedBuilds, read_ahead};
 use holdfast_protocol::{
     AttemptId, ExpectedTask, Failure, Forecast, Generation, Holder, Lane, Launch, Miss, Output, QueryContext, QueryId,
-    Read, ShuffleLocations, StageId, TaskMetrics,
+    Read, Save, ShuffleLocations, StageId, TaskMetrics,
 };
 use holdfast_scan::{ReadAhead, Stash};
 use holdfast_sharing::{Priority, Ticket};
-use holdfast_shuffle::{HeldOutput, Input, Locations, Observer, ShuffleError, save_report};
+use holdfast_shuffle::{HeldOutput, Input, Locations, Observer, SaveError, ShuffleError, save_together};
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -36,7 +36,7 @@ pub struct Event {
 
 pub enum EventKind {
     Ended(AttemptId, Result<Box<Finished>, Failure>),
-    Saved(AttemptId, Result<(), ShuffleError>),
+    Saved(Vec<AttemptId>, Result<Vec<Save>, SaveError>),
     Restored(AttemptId, Result<HeldOutput, ShuffleError>),
     Missing(Vec<Miss>),
     Blocked(Wait, bool),
@@ -66,8 +66,8 @@ struct Query {
     stash: Arc<Stash>,
     read_ahead: Option<ReadAhead>,
     running: HashMap<AttemptId, Running>,
-    /// Saves and restores.
-    transfers: HashMap<AttemptId, AbortOnDropHandle<()>>,
+    /// Saves and restores. The outputs of a bundle share theirs.
+    transfers: HashMap<AttemptId, Arc<AbortOnDropHandle<()>>>,
     /// One for each reader that is blocked.
     waits: Vec<Wait>,
 }
@@ -247,30 +247,23 @@ impl Queries {
         self.runner.outputs.cool(id, stage);
     }
 
-    /// Returns false if there is no such output.
-    pub fn save(&mut self, id: &QueryId, report: Output) -> bool {
-        let (attempt, held) = (report.id, self.runner.outputs.get(id, report.id));
-        if held.is_none() && report.pages.is_none() {
-            return false;
-        }
-        let (store, reporter) = (self.runner.store.clone(), self.reporter(id));
-        let task = tokio::spawn(async move {
-            let outcome = match held {
-                Some(held) => held.save(store, &reporter.query, &report).await,
-                None => save_report(store, &reporter.query, &report).await,
-            };
-            reporter.report(EventKind::Saved(attempt, outcome));
-        });
-        self.query(id).transfers.insert(attempt, AbortOnDropHandle::new(task));
-        true
+    pub fn save(&mut self, id: &QueryId, reports: Vec<Output>) {
+        let attempts: Vec<_> = reports.iter().map(|report| report.id).collect();
+        let held = attempts.iter().map(|&attempt| self.runner.outputs.get(id, attempt));
+        let outputs = reports.into_iter().zip(held).collect();
+        let (store, reporter, saved) = (self.runner.store.clone(), self.reporter(id), attempts.clone());
+        let task = Arc::new(AbortOnDropHandle::new(tokio::spawn(async move {
+            reporter.report(EventKind::Saved(saved, save_together(store, &reporter.query, outputs).await));
+        })));
+        self.query(id).transfers.extend(attempts.into_iter().map(|attempt| (attempt, task.clone())));
     }
 
-    pub fn restore(&mut self, id: &QueryId, attempt: AttemptId, partitions: u32) {
+    pub fn restore(&mut self, id: &QueryId, save: Save, partitions: u32) {
         let (fetcher, reporter) = (self.runner.fetcher.clone(), self.reporter(id));
         let task = tokio::spawn(async move {
-            reporter.report(EventKind::Restored(attempt, fetcher.restore(&reporter.query, attempt, partitions).await));
+            reporter.report(EventKind::Restored(save.id, fetcher.restore(&reporter.query, save, partitions).await));
         });
-        self.query(id).transfers.insert(attempt, AbortOnDropHandle::new(task));
+        self.query(id).transfers.insert(save.id, Arc::new(AbortOnDropHandle::new(task)));
     }
 
     pub fn hold(&self, id: &QueryId, attempt: AttemptId, output: HeldOutput) {

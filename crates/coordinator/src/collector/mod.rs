@@ -179,14 +179,23 @@ impl Collector {
     async fn sweep_released(&self, folder: &Path, log: &QueryLog) -> Result<(), LedgerError> {
         let latest = log.released.values().max().copied();
         if self.released.lock().get(folder).copied() != latest {
-            let is_released = |object: &ObjectMeta| {
-                let output = object.location.filename().and_then(|name| name.parse().ok());
-                std::future::ready(is_ours(&object.location) && output.is_some_and(|it| log.has_released(it)))
-            };
-            self.delete(self.store.list(Some(folder)).try_filter(is_released).try_collect().await?).await?;
+            let objects = self
+                .store
+                .list(Some(folder))
+                .map_ok(async |object| Ok(self.is_released(&object.location, log).await.then_some(object)));
+            let objects: Vec<_> = objects.try_buffer_unordered(QUERIES_AT_ONCE).try_collect().await?;
+            self.delete(objects.into_iter().flatten().collect()).await?;
             self.released.lock().extend(latest.map(|latest| (folder.clone(), latest)));
         }
         Ok(())
+    }
+
+    /// A bundle is released once all of its outputs are. One that cannot be read is left for later.
+    async fn is_released(&self, key: &Path, log: &QueryLog) -> bool {
+        let Some(name) = key.filename().filter(|_| is_ours(key)) else { return false };
+        let Some(bundle) = keys::bundle_named(name) else { return name.parse().is_ok_and(|it| log.has_released(it)) };
+        let saves = holdfast_shuffle::read_directory(&*self.store, &log.id, bundle).await.unwrap_or_default();
+        !saves.is_empty() && saves.iter().all(|save| log.has_released(save.id))
     }
 
     /// The oldest go first. They are the ones that have expired, so a sweep that is cut short has made headway.
@@ -314,7 +323,9 @@ fn query_of(key: &Path) -> Option<QueryId> {
 /// Whether the engine could have made this key.
 fn is_ours(key: &Path) -> bool {
     match key.as_ref().split('/').collect::<Vec<_>>()[..] {
-        [OUTPUTS, query, name] if keys::crashed_attempt(name).is_some() => query.parse::<QueryId>().is_ok(),
+        [OUTPUTS, query, name] if keys::crashed_attempt(name).is_some() || keys::bundle_named(name).is_some() => {
+            query.parse::<QueryId>().is_ok()
+        }
         [OUTPUTS | PAGES, query, name] => query.parse::<QueryId>().is_ok() && names_an_attempt(name),
         [RECORDS, query, name] => query.parse::<QueryId>().is_ok() && names_a_record(name),
         [STATEMENTS, query, name] => names_a_statement(query, name),

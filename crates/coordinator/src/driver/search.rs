@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use holdfast_protocol::{AttemptId, QueryId};
+use holdfast_protocol::{QueryId, Save};
 use holdfast_shuffle::{ShuffleError, list_saved, read_report};
 use object_store::ObjectStore;
 use tokio::sync::Semaphore;
@@ -38,12 +38,12 @@ impl Effects {
         self.answer(&query, list).await;
     }
 
-    pub(super) async fn read_saved(self: Arc<Self>, query: QueryId, outputs: Vec<AttemptId>) {
-        let read = async |id| {
+    pub(super) async fn read_saved(self: Arc<Self>, query: QueryId, outputs: Vec<Save>) {
+        let read = async |save: Save| {
             let _turn = self.search.turns.acquire().await;
-            match read_report(&*self.search.store, &query, id).await {
-                Ok(report) => Ok((id, Some(report))),
-                Err(error) if error.is_loss() => Ok((id, None)),
+            match read_report(&*self.search.store, &query, save).await {
+                Ok(report) => Ok((save.id, Some(report))),
+                Err(error) if error.is_loss() => Ok((save.id, None)),
                 Err(error) => Err(error),
             }
         };

@@ -89,6 +89,13 @@ message!(Output for live::Output {
     saved: bool = (bool, tag = "9"),
     metrics: TaskMetrics = (message, required, tag = "10"),
     operators: Vec<super::profile::OperatorProfile> = (message, repeated, tag = "15"),
+    bundled: Option<Bundled> = (message, optional, tag = "24"),
+});
+
+message!(Bundled for live::Bundled {
+    bundle: u64 = (fixed64, tag = "1"),
+    start: u64 = (uint64, tag = "2"),
+    end: u64 = (uint64, tag = "3"),
 });
 
 message!(Pages for live::Pages {

@@ -137,6 +137,7 @@ fn records_read_as_they_were_written() {
         partition_bytes: vec![6, 7],
         pages: Some(Pages { count: 8, inline: Some("rows".into()) }),
         saved: true,
+        bundled: None,
         metrics: metrics(),
         operators: Vec::new(),
     };

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use holdfast_protocol::{
-    AttemptId, Envelope, Epoch, Lane, NodeId, Profile, QueryError, QueryId, QueryState, QueryStats, Record, Segment,
+    Envelope, Epoch, Lane, NodeId, Profile, QueryError, QueryId, QueryState, QueryStats, Record, Save, Segment,
     Sickness, StageSizes, ToWorker, Wait, Waits, WorkerInfo,
 };
 use serde::Serialize;
@@ -23,7 +23,7 @@ pub enum Action {
     /// List the query's saved outputs in the store, and answer with `handle_listed` or `handle_search_failed`.
     ListSaved { query: QueryId },
     /// Read the reports of these saved outputs, and answer with `handle_read` or `handle_search_failed`.
-    ReadSaved { query: QueryId, outputs: Vec<AttemptId> },
+    ReadSaved { query: QueryId, outputs: Vec<Save> },
     /// Ask the planner for the next step, and answer with `handle_planned`, passing `step` back.
     /// `finished` covers every open stage that has finished.
     Plan { query: QueryId, step: u32, plan: Bytes, progress: Bytes, finished: Vec<StageSizes> },

@@ -61,8 +61,8 @@ impl Scheduler {
             ToCoordinator::Failed { query, attempt, failure } => {
                 self.with_query(&query, |query, shared| query.handle_failed(shared, worker, attempt, failure));
             }
-            ToCoordinator::Saved { query, output } => {
-                self.with_query(&query, |query, shared| query.handle_saved(shared, output));
+            ToCoordinator::Saved { query, outputs } => {
+                self.with_query(&query, |query, shared| query.handle_saved(shared, &outputs));
             }
             ToCoordinator::Doomed { query, outputs } => {
                 self.with_query(&query, |query, shared| query.handle_doomed(shared, worker, outputs));

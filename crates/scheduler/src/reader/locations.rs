@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use holdfast_protocol::{Attempt, Holder, OutputLocation, ShuffleLocations};
+use holdfast_protocol::{Attempt, Bundled, Holder, OutputLocation, ShuffleLocations};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Location {
     pub attempt: Attempt,
     pub holder: Option<Holder>,
     pub saved: bool,
+    pub bundled: Option<Bundled>,
 }
 
 /// The sum of the patches for one stage and one history of it. A task without a location is being rebuilt.
@@ -42,7 +43,7 @@ impl Locations {
 }
 
 fn resolve(locations: &ShuffleLocations, location: Option<OutputLocation>) -> Option<Location> {
-    let OutputLocation { attempt, holder, saved } = location?;
+    let OutputLocation { attempt, holder, saved, bundled } = location?;
     let holder = holder.and_then(|index| locations.holders.get(index as usize));
-    Some(Location { attempt, holder: holder.cloned(), saved })
+    Some(Location { attempt, holder: holder.cloned(), saved, bundled })
 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use holdfast_protocol::{AttemptId, Holder, Miss, MissReason, NodeId, Read, StageId, TaskId};
+use holdfast_protocol::{AttemptId, Bundled, Holder, Miss, MissReason, NodeId, Read, StageId, TaskId};
 
 use super::Want;
 use super::locations::{Location, Locations};
@@ -29,6 +29,8 @@ pub struct Fetch {
     /// `None` for the store.
     pub holder: Option<Holder>,
     pub wants: Vec<Want>,
+    /// Where the store has the first want's output, if that is in a bundle.
+    pub bundled: Option<Bundled>,
     pub timeout: Duration,
     /// Whether everything that it asks for has failed a round before.
     pub again: bool,
@@ -250,7 +252,8 @@ impl Progress {
         let saved = |task: &u32| self.producers[task].location.as_ref().is_some_and(|location| location.saved);
         let timeout = if holder.is_some() && tasks.iter().all(saved) { FIRST_PATIENCE / 4 } else { FIRST_PATIENCE };
         let wants = tasks.iter().filter_map(want).collect();
-        Fetch { holder, wants, timeout: doubled(timeout, rounds), again: rounds > 0 }
+        let bundled = tasks.first().and_then(|task| self.producers[task].location.as_ref()?.bundled);
+        Fetch { holder, wants, bundled, timeout: doubled(timeout, rounds), again: rounds > 0 }
     }
 
     fn want(&self, task: u32, location: &Location) -> Want {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use holdfast_protocol::{
-    AttemptId, Envelope, Examination, Forecast, Launch, NodeId, Output, QueryContext, QueryId, ShuffleLocations,
+    AttemptId, Envelope, Examination, Forecast, Launch, NodeId, Output, QueryContext, QueryId, Save, ShuffleLocations,
     StageId, ToCoordinator,
 };
 
@@ -29,14 +29,14 @@ pub enum Action {
     Discard { query: QueryId, attempt: AttemptId },
     /// Apply to the query's shuffle locations of this stage and history, and wake its readers.
     Locations { query: QueryId, locations: Arc<ShuffleLocations> },
-    /// Upload the output with this report, and answer with `handle_saved` or `handle_save_failed`. Of a result task,
-    /// upload only the report.
-    Save { query: QueryId, output: Box<Output> },
+    /// Upload the outputs with these reports as one object, and answer with `handle_saved` or `handle_save_failed`. Of a
+    /// result task, which comes alone, upload only the report. The upload goes on until all of them are discarded.
+    Save { query: QueryId, outputs: Vec<Output> },
     /// Put word in the store that the attempt has crashed, if need be before the process ends. No answer is needed.
     RecordCrash { query: QueryId, attempt: AttemptId },
     /// Download the saved output and hold it, and answer with `handle_restored` or `handle_restore_failed`. A `Discard`
     /// or `Forget` calls that off.
-    Restore { query: QueryId, output: AttemptId, partitions: u32 },
+    Restore { query: QueryId, output: Save, partitions: u32 },
     /// The stage's outputs are unlikely to be read again, so they should be the first to leave memory.
     Cool { query: QueryId, stage: StageId },
     /// Stop and drop everything of the query, its shuffle locations too. The query may be launched here again later.

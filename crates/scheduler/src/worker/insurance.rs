@@ -22,6 +22,8 @@ use crate::Time;
 use crate::policy::UPLOAD_BYTES_PER_US;
 
 const PREMIUM_PERCENT: u64 = 4;
+/// The store charges as much for one write as a spot core costs in this time.
+const REQUEST_US: f64 = 1.2e6;
 /// Paid by the clock besides, so that what a waiting query holds is saved in the end.
 const PREMIUM_BYTES_PER_US: u64 = 1;
 /// An hour of short queries must not buy a long one a burst of uploads.
@@ -96,10 +98,10 @@ impl Insurance {
         self.uploaded_bytes += bytes as f64 + BYTES_PER_REQUEST;
     }
 
-    /// The upload itself may be had on credit, but not what it costs others.
-    pub fn covers(&self, bytes: u64) -> bool {
-        let beyond = (bytes as f64 * (self.surcharge() - 1.0)) as i64;
-        self.credit_bytes > beyond
+    /// Whether the premium covers `bytes` after `before_bytes`. The upload itself may be had on credit, but not what it
+    /// costs others.
+    pub fn covers(&self, before_bytes: u64, bytes: u64) -> bool {
+        self.credit_bytes > ((before_bytes + bytes) as f64 * self.surcharge() - bytes as f64) as i64
     }
 
     /// What pays is charged too, so the premium adds nothing where much is being saved anyway.
@@ -126,11 +128,8 @@ impl Insurance {
         self.price(held) <= DEAR_TO_MAKE
     }
 
-    /// An output is taken to be kept for as long again as it has been. Its loss would also hold up each other worker of
-    /// its stage for one task, which is like being exposed for that much longer.
     pub fn pays(&self, held: &Held, age: Duration, life: Duration) -> bool {
-        let waiting = Duration::from_micros(held.work_us()).saturating_mul(held.breadth);
-        age + waiting >= life.mul_f64(self.price(held) * self.surcharge())
+        held.exposure(age) >= life.mul_f64(self.price(held) * self.surcharge())
     }
 
     /// One that is only kept in case its readers' outputs are lost is a candidate too, but only if it is cheap.
@@ -163,6 +162,18 @@ impl Held {
     /// Microseconds to make a mebibyte of it again.
     pub fn worth(&self) -> u64 {
         (self.remake_us() << 20) / self.upload_bytes().max(1)
+    }
+
+    /// The part of a request's price that saving it justifies, by the premium or else by the loss that is to be expected.
+    pub fn worth_in_requests(&self, age: Duration, life: Duration) -> f64 {
+        let chance = self.exposure(age).div_duration_f64(life).clamp(PREMIUM_PERCENT as f64 / 100.0, 1.0);
+        self.work_us() as f64 * chance / REQUEST_US
+    }
+
+    /// An output is taken to be kept for as long again as it has been. Its loss would also hold up each other worker of
+    /// its stage for one task, which is like being exposed for that much longer.
+    fn exposure(&self, age: Duration) -> Duration {
+        age + Duration::from_micros(self.work_us()).saturating_mul(self.breadth)
     }
 
     pub fn upload_bytes(&self) -> u64 {

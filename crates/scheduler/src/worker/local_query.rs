@@ -71,6 +71,8 @@ pub(super) struct Held {
     pub breadth: u32,
     /// The owner asked for it to be saved.
     pub requested: bool,
+    /// It was saved before, and the store has lost it.
+    pub was_saved: bool,
     pub not_before: Time,
     /// The owner has been told that it will not be saved.
     pub doomed: bool,

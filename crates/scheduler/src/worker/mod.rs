@@ -3,6 +3,7 @@
 //! Feed it any number of events, then call [`Worker::poll`] once and carry out the actions in order.
 
 mod action;
+mod bundling;
 mod doomed;
 mod drain;
 mod health;

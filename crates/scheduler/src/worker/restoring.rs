@@ -1,6 +1,6 @@
 //! Downloading an output that another worker saved, in order to serve it instead of that worker.
 
-use holdfast_protocol::{AttemptId, Durability, Output, QueryId, ToCoordinator};
+use holdfast_protocol::{AttemptId, Durability, Output, QueryId, Save, ToCoordinator};
 
 use super::local_query::Held;
 use super::{Action, Worker};
@@ -9,12 +9,12 @@ use crate::Time;
 impl Worker {
     pub(super) fn restore(&mut self, query: QueryId, output: Output, partitions: u32) {
         let Some(local) = self.queries.get_mut(&query) else { return };
-        let id = output.id;
+        let Output { id, bundled, .. } = output;
         local.spare.remove(&id.task.stage);
         if local.outputs.contains_key(&id) {
             self.report(&query, |query| ToCoordinator::Restored { query, output: id });
         } else if local.restoring.insert(id, output).is_none() {
-            self.actions.push(Action::Restore { query, output: id, partitions });
+            self.actions.push(Action::Restore { query, output: Save { id, bundled }, partitions });
         }
     }
 
@@ -31,6 +31,7 @@ impl Worker {
             depth: 0,
             breadth: 0,
             requested: false,
+            was_saved: false,
             not_before: now,
             doomed: false,
         };

@@ -2,7 +2,7 @@
 //!
 //! Most outputs are read within a second and never saved. One that is still needed after a few seconds belongs to a
 //! query with something to lose, and is saved in the background if `insurance` finds that worth its price. An operator
-//! can also set a cap on what is unsaved, at which tasks wait for uploads.
+//! can also set a cap on what is unsaved, at which tasks wait for uploads. `bundling` says which outputs go together.
 //!
 //! Pages are durable from the start, and their owner records them. A worker that drains without an owner saves their
 //! reports too, or nobody would ever hear of them.
@@ -11,14 +11,14 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use holdfast_protocol::{AttemptId, Durability, QueryId, ToCoordinator};
+use holdfast_protocol::{AttemptId, Durability, QueryId, Save, ToCoordinator};
 
 use super::insurance::Insurance;
 use super::local_query::Held;
 use super::{Action, Settings, Worker};
 use crate::budget::Pacer;
 use crate::policy::upload_part_bytes;
-use crate::{Event, Time};
+use crate::{Event, Sabotage, Time};
 
 const UPLOADS_AT_ONCE: usize = 4;
 const UPLOADS_AT_ONCE_IN_A_HURRY: usize = 32;
@@ -31,7 +31,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(500);
 /// With no upload finishing for this long, the store is in trouble, and tasks no longer wait for it.
 const STORE_PATIENCE: Duration = Duration::from_secs(5);
 /// An owner is heard from every second, so after this long it may well be gone.
-const OWNER_SILENCE: Duration = Duration::from_secs(2);
+pub(super) const OWNER_SILENCE: Duration = Duration::from_secs(2);
 
 /// From three quarters of the cap on, all that is needed is saved, so that tasks are seldom held back by the cap itself.
 fn near_cap_bytes(settings: &Settings) -> u64 {
@@ -50,14 +50,24 @@ pub(super) enum Reason {
     Bargain,
 }
 
+impl Reason {
+    pub fn is_urgent(self) -> bool {
+        self < Self::WriteBehind
+    }
+}
+
 #[derive(Debug)]
 pub(super) struct Saver {
-    /// Each with the memory that it may take.
+    /// The outputs that are on their way, each with the number of its upload.
     uploading: BTreeMap<(QueryId, AttemptId), (Reason, u64)>,
+    /// The memory that each upload may take, by its number.
+    uploads: BTreeMap<u64, u64>,
+    /// When each query's latest upload began.
+    pub last_requests: BTreeMap<QueryId, Time>,
     /// The most pressing last.
     pub backlog: Vec<(Reason, QueryId, AttemptId)>,
     review_at: Time,
-    insurance: Insurance,
+    pub insurance: Insurance,
     pacer: Pacer,
     bytes_per_s: u64,
     /// That rate is from before a notice, and a drain is about to get a larger share.
@@ -76,6 +86,8 @@ impl Saver {
     pub fn new(now: Time) -> Self {
         Self {
             uploading: BTreeMap::new(),
+            uploads: BTreeMap::new(),
+            last_requests: BTreeMap::new(),
             backlog: Vec::new(),
             review_at: now,
             insurance: Insurance::new(now),
@@ -144,9 +156,18 @@ impl Saver {
     /// The output, or all of the query's, is gone, so no answer about its upload is waited for.
     pub fn forget(&mut self, query: &QueryId, output: Option<AttemptId>) {
         self.uploading.retain(|(of, id), _| of != query || output.is_some_and(|output| output != *id));
+        self.close_uploads();
+        if output.is_none() {
+            self.last_requests.remove(query);
+        }
         if !self.held_back.is_empty() {
             self.review();
         }
+    }
+
+    /// Stops counting the uploads of which no output is waited for any more.
+    fn close_uploads(&mut self) {
+        self.uploads.retain(|number, _| self.uploading.values().any(|(_, upload)| upload == number));
     }
 }
 
@@ -160,7 +181,10 @@ impl Worker {
     pub(super) fn request_saves(&mut self, query: &QueryId, outputs: Vec<AttemptId>) {
         for output in outputs {
             match self.queries.get_mut(query).and_then(|local| local.outputs.get_mut(&output)) {
-                Some(held) if held.output.saved => self.report(query, |query| ToCoordinator::Saved { query, output }),
+                Some(held) if held.output.saved => {
+                    let outputs = vec![Save { id: output, bundled: held.output.bundled }];
+                    self.report(query, |query| ToCoordinator::Saved { query, outputs });
+                }
                 Some(held) => held.requested = true,
                 None => self.report(query, |query| ToCoordinator::Dropped { query, output }),
             }
@@ -170,7 +194,7 @@ impl Worker {
 
     pub(super) fn save_again(&mut self, query: &QueryId, output: AttemptId) {
         if let Some(held) = self.queries.get_mut(query).and_then(|local| local.outputs.get_mut(&output)) {
-            (held.output.saved, held.findable) = (false, false);
+            (held.output.saved, held.output.bundled, held.findable, held.was_saved) = (false, None, false, true);
         }
         self.request_saves(query, vec![output]);
     }
@@ -184,27 +208,35 @@ impl Worker {
         saver.insurance.advance(self.now, !saver.uploading.is_empty());
         saver.pacer.advance(self.now, saver.bytes_per_s);
         let part_bytes = upload_part_bytes(self.info.memory_bytes);
-        while let Some(&(reason, ref query, output)) = saver.backlog.last() {
-            let held = self.queries.get(query).and_then(|local| local.outputs.get(&output));
-            let at_once = if reason >= Reason::WriteBehind { UPLOADS_AT_ONCE } else { UPLOADS_AT_ONCE_IN_A_HURRY };
-            let is_covered = reason != Reason::Bargain || saver.insurance.covers(held.map_or(0, Held::upload_bytes));
-            let in_hand_bytes: u64 = saver.uploading.values().map(|(_, bytes)| bytes).sum();
-            let has_room = saver.uploading.len() < at_once && in_hand_bytes < PARTS_AT_ONCE * part_bytes;
+        while let Some(&(reason, ref query, output)) = self.saver.backlog.last() {
+            let (saver, bytes) = (&self.saver, self.held(query, output).map_or(0, Held::upload_bytes));
+            let at_once = if reason.is_urgent() { UPLOADS_AT_ONCE_IN_A_HURRY } else { UPLOADS_AT_ONCE };
+            let is_covered = reason != Reason::Bargain || saver.insurance.covers(0, bytes);
+            let in_hand_bytes: u64 = saver.uploads.values().sum();
+            let has_room = saver.uploads.len() < at_once && in_hand_bytes < PARTS_AT_ONCE * part_bytes;
             if !has_room || !is_covered || !saver.pacer.allows(saver.bytes_per_s) {
                 break;
             }
-            let Some((_, query, output)) = saver.backlog.pop() else { break };
-            let Some(held) = held else { continue };
-            if saver.uploading.is_empty() {
-                saver.last_success = self.now;
+            if let Some((query, bundle)) = self.take_bundle(at_once - saver.uploads.len()) {
+                self.start_upload(query, bundle);
             }
-            saver.pacer.spend(held.upload_bytes());
-            saver.insurance.spend(held.upload_bytes());
-            saver
-                .uploading
-                .insert((query.clone(), output), (reason, held.upload_bytes().min(PARTS_PER_UPLOAD * part_bytes)));
-            self.actions.push(Action::Save { query, output: Box::new(held.output.clone()) });
         }
+    }
+
+    fn start_upload(&mut self, query: QueryId, bundle: Vec<(Reason, AttemptId)>) {
+        let held = || bundle.iter().filter_map(|&(_, id)| self.held(&query, id));
+        let (outputs, bytes) = (held().map(|held| held.output.clone()).collect(), held().map(Held::upload_bytes).sum());
+        let saver = &mut self.saver;
+        if saver.uploading.is_empty() {
+            saver.last_success = self.now;
+        }
+        saver.pacer.spend(bytes);
+        saver.insurance.spend(bytes);
+        saver.last_requests.insert(query.clone(), self.now);
+        let number = saver.uploads.last_key_value().map_or(0, |(last, _)| last + 1);
+        saver.uploads.insert(number, bytes.min(PARTS_PER_UPLOAD * upload_part_bytes(self.info.memory_bytes)));
+        saver.uploading.extend(bundle.into_iter().map(|(reason, id)| ((query.clone(), id), (reason, number))));
+        self.actions.push(Action::Save { query, outputs });
     }
 
     fn review_backlog(&mut self) {
@@ -260,38 +292,60 @@ impl Worker {
         let share = self.settings.unsaved_cap_bytes / by_query.len().max(1) as u64;
         let heavy = by_query.into_iter().filter(|&(_, bytes)| over_cap && bytes > share);
         saver.held_back = heavy.map(|(query, _)| query.clone()).collect();
+        if !near_cap {
+            self.put_off_small_saves(life);
+        }
     }
 
-    pub fn handle_saved(&mut self, now: Time, query: &QueryId, output: AttemptId) {
+    /// The outputs of one upload are in the store.
+    pub fn handle_saved(&mut self, now: Time, query: &QueryId, mut saves: Vec<Save>) {
         self.set_time(now);
         self.saver.insurance.advance(self.now, !self.saver.uploading.is_empty());
-        let Some((reason, _)) = self.saver.uploading.remove(&(query.clone(), output)) else { return };
-        let Some(held) = self.queries.get_mut(query).and_then(|local| local.outputs.get_mut(&output)) else { return };
-        (held.output.saved, held.findable) = (true, true);
-        self.counters.count(match reason {
-            Reason::Requested => Event::SavedOnRequest,
-            Reason::Drain | Reason::DrainSpare => Event::SavedByDrain,
-            Reason::WriteBehind => Event::SavedBehind,
-            Reason::Bargain => Event::SavedForPremium,
-        });
-        self.saver.insurance.note_uploaded(held.upload_bytes());
-        self.saver.saved_bytes += held.upload_bytes();
+        if let Some(&Save { bundled, .. }) = saves.first().filter(|_| Sabotage::Bundle.is_on(self.settings.sabotage)) {
+            saves.iter_mut().for_each(|save| save.bundled = bundled);
+        }
+        let (mut outputs, mut bytes) = (Vec::new(), 0);
+        for save in saves {
+            let Some((reason, _)) = self.saver.uploading.remove(&(query.clone(), save.id)) else { continue };
+            let Some(held) = self.queries.get_mut(query).and_then(|it| it.outputs.get_mut(&save.id)) else { continue };
+            (held.output.saved, held.output.bundled, held.findable) = (true, save.bundled, true);
+            self.counters.count(match reason {
+                Reason::Requested => Event::SavedOnRequest,
+                Reason::Drain | Reason::DrainSpare => Event::SavedByDrain,
+                Reason::WriteBehind => Event::SavedBehind,
+                Reason::Bargain => Event::SavedForPremium,
+            });
+            if save.bundled.is_some() {
+                self.counters.count(Event::SavedInBundle);
+            }
+            bytes += held.upload_bytes();
+            outputs.push(save);
+        }
+        self.saver.close_uploads();
+        if outputs.is_empty() {
+            return;
+        }
+        self.saver.insurance.note_uploaded(bytes);
+        self.saver.saved_bytes += bytes;
         (self.saver.last_success, self.saver.failing) = (now, false);
         if !self.saver.held_back.is_empty() {
             self.saver.review();
         }
-        self.report(query, |query| ToCoordinator::Saved { query, output });
+        self.report(query, |query| ToCoordinator::Saved { query, outputs });
     }
 
-    pub fn handle_save_failed(&mut self, now: Time, query: &QueryId, output: AttemptId) {
+    pub fn handle_save_failed(&mut self, now: Time, query: &QueryId, outputs: &[AttemptId]) {
         self.set_time(now);
-        if self.saver.uploading.remove(&(query.clone(), output)).is_none() {
-            return;
+        for &output in outputs {
+            if self.saver.uploading.remove(&(query.clone(), output)).is_none() {
+                continue;
+            }
+            self.counters.count(Event::SaveFailed);
+            self.saver.failing = true;
+            if let Some(held) = self.queries.get_mut(query).and_then(|local| local.outputs.get_mut(&output)) {
+                held.not_before = now + RETRY_AFTER;
+            }
         }
-        self.counters.count(Event::SaveFailed);
-        self.saver.failing = true;
-        if let Some(held) = self.queries.get_mut(query).and_then(|local| local.outputs.get_mut(&output)) {
-            held.not_before = now + RETRY_AFTER;
-        }
+        self.saver.close_uploads();
     }
 }

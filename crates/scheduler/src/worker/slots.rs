@@ -103,6 +103,7 @@ impl Worker {
             depth,
             breadth,
             requested: false,
+            was_saved: false,
             not_before: now,
             doomed: false,
         };

@@ -17,6 +17,11 @@ impl Name {
         Self(xxh3_64_with_seed(numbers.as_flattened(), of_query))
     }
 
+    /// Names a bundle's directory. The outputs in the bundle keep their own names.
+    pub fn of_bundle(query: &QueryId, bundle: u64) -> Self {
+        Self(xxh3_64_with_seed(keys::bundle(query, bundle).as_bytes(), ENGINE_VERSION.into()))
+    }
+
     /// Pages outlive an upgrade and any coordinator serves them, so their name holds no version.
     pub fn of_pages(query: &QueryId, attempt: AttemptId) -> Self {
         Self(xxh3_64_with_seed(keys::pages(query, attempt).as_bytes(), 0))

@@ -125,7 +125,7 @@ impl Directory {
         search_near(&self.placed, guess as usize, |block| block.partition < partition)
     }
 
-    fn index_bytes(&self) -> u64 {
+    pub fn index_bytes(&self) -> u64 {
         u64::from(self.partitions) * ENTRY_BYTES as u64
     }
 

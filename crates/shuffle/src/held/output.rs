@@ -57,12 +57,22 @@ impl HeldOutput {
         self.directory.bytes()
     }
 
-    /// Uploads the output and its report under the key that readers derive. Every block is checked on the way, so that
-    /// a bad disk cannot turn into a saved output that is no use.
+    /// Uploads the output and its report under the key that readers derive.
     pub async fn save(&self, store: StoreAccess, query: &QueryId, report: &Output) -> Result<(), ShuffleError> {
-        let id = report.id;
-        let mut upload = Upload::new(store, keys::output(query, id)).in_large_parts();
-        let mut want = Want::new(id, 0..self.directory.partitions());
+        let mut upload = Upload::new(store, keys::output(query, report.id)).in_large_parts();
+        self.write_to(&mut upload, report).await?;
+        Ok(upload.finish().await?)
+    }
+
+    /// How much `write_to` writes.
+    pub(crate) fn saved_bytes(&self, report: &Output) -> u64 {
+        self.directory.index_bytes() + self.directory.bytes() + saved::footer(self.name, report).len() as u64
+    }
+
+    /// Writes the output and its report. Every block is checked on the way, so that a bad disk cannot turn into a saved
+    /// output that is no use.
+    pub(crate) async fn write_to(&self, upload: &mut Upload, report: &Output) -> Result<(), ShuffleError> {
+        let mut want = Want::new(report.id, 0..self.directory.partitions());
         upload
             .write(index::encode(self.name, 0, &Vec::from_iter(self.directory.entries(want.partitions.clone()))))
             .await?;
@@ -76,8 +86,7 @@ impl HeldOutput {
                 upload.write(chunk).await?;
             }
         }
-        upload.write(saved::footer(query, report)).await?;
-        Ok(upload.finish().await?)
+        Ok(upload.write(saved::footer(self.name, report)).await?)
     }
 
     pub(super) fn locate(&self, want: &Want, limits: Limits) -> io::Result<Located> {

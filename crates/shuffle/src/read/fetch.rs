@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt};
-use holdfast_protocol::{Holder, NodeId, codec, keys};
+use holdfast_protocol::{Bundled, Holder, NodeId, Save, codec};
 use holdfast_retry::SilentPeers;
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore};
@@ -22,7 +22,7 @@ use crate::format::index::{self, ENTRY_BYTES};
 use crate::format::{Name, block};
 use crate::piece::{Answer, Limits, Piece, Request};
 use crate::wire::{self, MAX_PIECE_BYTES};
-use crate::{Outputs, Throttle};
+use crate::{Outputs, Throttle, saved};
 
 /// Carries a request to the peer at `url`, which answers it with [`serve`](crate::serve).
 #[async_trait]
@@ -87,33 +87,45 @@ impl Fetcher {
         Ok(wire::decode_reply(reply).unwrap_or_else(|_| vec![Answer::Lost]))
     }
 
-    /// Answers the first want.
-    pub(super) async fn ask_store(&self, request: &Request, patience: Duration) -> Result<Answer, NoAnswer> {
-        match self.read_saved(request, patience).await {
+    /// Answers the first want, whose output is in a bundle if `bundled` says so.
+    pub(super) async fn ask_store(
+        &self,
+        request: &Request,
+        bundled: Option<Bundled>,
+        patience: Duration,
+    ) -> Result<Answer, NoAnswer> {
+        let mut outcome = self.read_saved(request, bundled, patience).await;
+        // If a bundle is lost, what cannot be made again is saved once more under its own name.
+        if outcome.is_err() && bundled.is_some() {
+            outcome = match self.read_saved(request, None, patience).await {
+                Err(error) if is_loss(&error) => outcome,
+                second => second,
+            };
+        }
+        match outcome {
             Ok(piece) => Ok(Answer::Piece(piece)),
-            Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData) => {
-                Ok(Answer::Lost)
-            }
+            Err(error) if is_loss(&error) => Ok(Answer::Lost),
             Err(error) => Err(no_answer("the store", &error)),
         }
     }
 
-    async fn read_saved(&self, request: &Request, patience: Duration) -> io::Result<Piece> {
+    async fn read_saved(&self, request: &Request, bundled: Option<Bundled>, patience: Duration) -> io::Result<Piece> {
         let (query, want) = (&request.query, &request.wants[0]);
-        let path = Path::from(keys::output(query, want.output));
-        let entry_at = |partition: u32| u64::from(partition) * ENTRY_BYTES as u64;
+        let (path, within) = saved::place(query, Save { id: want.output, bundled });
+        let base = within.map_or(0, |within| within.start);
+        let entry_at = |partition: u32| base + u64::from(partition) * ENTRY_BYTES as u64;
         let index = self.get(&path, entry_at(want.partitions.start)..entry_at(want.partitions.end), patience).await?;
         let entries = index::decode(Name::new(query, want.output), want.partitions.start, &index);
         let entries = entries.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
         // A request to the store costs too much to stop at what is enough from a peer.
         let limits = Limits { enough_bytes: request.limits.most_bytes, ..request.limits };
         let (entries, bytes) = limits.extent(entries.into_iter(), want.offset);
-        let start = entries[0].start + want.offset;
+        let (start, end) = (base + entries[0].start + want.offset, base + entries[0].end());
         let mut blocks = self.get(&path, start..start + bytes, patience).await?;
         match whole_blocks(&blocks) {
             0 if bytes > 0 => {
                 let first = block::declared_bytes(&blocks).ok_or(io::ErrorKind::InvalidData)?;
-                blocks = self.get(&path, start..entries[0].end().min(start.saturating_add(first)), patience).await?;
+                blocks = self.get(&path, start..end.min(start.saturating_add(first)), patience).await?;
             }
             whole => blocks.truncate(whole),
         }
@@ -161,6 +173,10 @@ impl Fetcher {
         }
         if whole.len() as u64 == length { Ok(whole.into()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
     }
+}
+
+fn is_loss(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData)
 }
 
 fn no_answer(place: &str, error: &io::Error) -> NoAnswer {

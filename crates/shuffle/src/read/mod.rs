@@ -211,13 +211,13 @@ impl Reader {
     fn launch(&mut self, fetch: Fetch, limits: Limits) {
         let (fetcher, holder, timeout) = (self.input.fetcher.clone(), fetch.holder.clone(), fetch.timeout);
         let request = Request { query: self.input.query.clone(), wants: fetch.wants.clone(), limits };
-        let (again, is_urgent) = (fetch.again, self.input.is_urgent);
+        let (again, bundled, is_urgent) = (fetch.again, fetch.bundled, self.input.is_urgent);
         let outcome = self.input.fetcher.io.spawn(async move {
             match holder {
                 // The store and the owner come first. A later round asks the holder, and finds out if it is back.
                 Some(holder) if !again && fetcher.silent.contains(&holder.id, Instant::now()) => Err(NoAnswer),
                 Some(holder) => fetcher.ask_holder(&holder, &request, timeout, is_urgent && !again).await,
-                None => Ok(vec![fetcher.ask_store(&request, timeout).await?]),
+                None => Ok(vec![fetcher.ask_store(&request, bundled, timeout).await?]),
             }
         });
         self.flights.push(Flight { fetch, outcome: AbortOnDropHandle::new(outcome) });

@@ -1,5 +1,7 @@
 //! A reader against a few holders and a store, each of which can fail.
 
+mod bundles;
+
 use std::collections::HashMap;
 use std::io;
 use std::ops::Range;
@@ -9,7 +11,9 @@ use arrow::array::{ArrayRef, AsArray, Int64Array};
 use arrow::datatypes::Int64Type;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
-use holdfast_protocol::{Generation, Holder, MissReason, NodeId, Output, OutputLocation, Role, ShuffleLocations, keys};
+use holdfast_protocol::{
+    Generation, Holder, MissReason, NodeId, Output, OutputLocation, Role, Save, ShuffleLocations, keys,
+};
 use object_store::ObjectStoreExt;
 use parking_lot::Mutex;
 use tempfile::TempDir;
@@ -124,10 +128,13 @@ impl Fleet {
     }
 
     fn name(&self, task: u32, number: u32, holder: Option<usize>, saved: bool) {
+        let attempt = attempt(task, number).attempt;
+        self.locate(task, OutputLocation { attempt, holder: holder.map(|at| at as u32), saved, bundled: None });
+    }
+
+    fn locate(&self, task: u32, source: OutputLocation) {
         let holders =
             (0..3).map(|holder| Holder { id: node(holder), url: holder.to_string().into(), zone: "".into() }).collect();
-        let source =
-            OutputLocation { attempt: attempt(task, number).attempt, holder: holder.map(|at| at as u32), saved };
         let patch = ShuffleLocations {
             stage: StageId(0),
             history: Generation(0),
@@ -323,7 +330,13 @@ async fn a_saved_output_that_is_missing_or_damaged_never_reads_as_empty() {
         }
         assert!(fleet.available(&mut pin!(fleet.open(0..1, 0..4))).await.unwrap().is_empty());
         assert_eq!(fleet.reasons(), [(0, MissReason::StoreLostIt)]);
-        assert!(fleet.fetcher().restore(&query(), attempt(0, 0), PARTITIONS + 1).await.is_err_and(|it| it.is_loss()));
+        assert!(
+            fleet
+                .fetcher()
+                .restore(&query(), Save::alone(attempt(0, 0)), PARTITIONS + 1)
+                .await
+                .is_err_and(|it| it.is_loss())
+        );
     }
 }
 
@@ -404,7 +417,7 @@ async fn a_restored_output_is_served_like_the_original() {
         let fleet = Fleet::new(rows, memory_bytes);
         fleet.produce(0, 0, 1);
         fleet.save(0, 1).await.unwrap();
-        let restored = fleet.fetcher().restore(&query(), attempt(0, 0), PARTITIONS + 1).await.unwrap();
+        let restored = fleet.fetcher().restore(&query(), Save::alone(attempt(0, 0)), PARTITIONS + 1).await.unwrap();
         fleet.store.store.delete(&keys::output(&query(), attempt(0, 0)).into()).await.unwrap();
         fleet.network.holders[2].hold(&query(), attempt(0, 0), restored);
         fleet.name(0, 0, Some(2), false);
@@ -414,9 +427,22 @@ async fn a_restored_output_is_served_like_the_original() {
 
 /// Task 1's is too long for the first request.
 fn report(task: u32) -> Output {
-    let (basis, digest, pages, saved, metrics, operators) = Default::default();
+    let (basis, digest, pages, saved, bundled, metrics, operators) = Default::default();
     let (id, partition_bytes) = (attempt(task, 0), vec![1 << 20; task as usize * 4096]);
-    Output { id, basis, rows: 1, bytes: 2, stored_bytes: 3, digest, partition_bytes, pages, saved, metrics, operators }
+    Output {
+        id,
+        basis,
+        rows: 1,
+        bytes: 2,
+        stored_bytes: 3,
+        digest,
+        partition_bytes,
+        pages,
+        saved,
+        bundled,
+        metrics,
+        operators,
+    }
 }
 
 #[tokio::test]
@@ -427,10 +453,10 @@ async fn a_saved_output_is_found_with_its_report_and_a_damaged_report_is_a_loss(
         fleet.produce(task, 0, 1);
         fleet.save(task, 1).await.unwrap();
     }
-    save_report(fleet.store.clone(), &query(), &report(2)).await.unwrap();
-    assert_eq!(list_saved(store, &query()).await.unwrap().outputs, [0, 1, 2].map(|task| attempt(task, 0)));
+    saved::save_report(fleet.store.clone(), &query(), &report(2)).await.unwrap();
+    assert_eq!(list_saved(store, &query()).await.unwrap().outputs, [0, 1, 2].map(|task| Save::alone(attempt(task, 0))));
     for task in 0..3 {
-        assert_eq!(read_report(store, &query(), attempt(task, 0)).await.unwrap(), report(task));
+        assert_eq!(read_report(store, &query(), Save::alone(attempt(task, 0))).await.unwrap(), report(task));
     }
 
     let path = |task| keys::output(&query(), attempt(task, 0)).into();
@@ -442,11 +468,11 @@ async fn a_saved_output_is_found_with_its_report_and_a_damaged_report_is_a_loss(
     };
     for damaged in (1..24).map(flipped).chain([intact.slice(..0), intact.slice(..intact.len() - 1)]) {
         store.put(&path(0), damaged.into()).await.unwrap();
-        assert!(read_report(store, &query(), attempt(0, 0)).await.is_err_and(|error| error.is_loss()));
+        assert!(read_report(store, &query(), Save::alone(attempt(0, 0))).await.is_err_and(|error| error.is_loss()));
     }
     store.put(&path(1), intact.into()).await.unwrap();
     for under_another_name_or_absent in [1, 3] {
-        let read = read_report(store, &query(), attempt(under_another_name_or_absent, 0)).await;
+        let read = read_report(store, &query(), Save::alone(attempt(under_another_name_or_absent, 0))).await;
         assert!(read.is_err_and(|error| error.is_loss()));
     }
 }

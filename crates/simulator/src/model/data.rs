@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use holdfast_protocol::{Attempt, AttemptId, Choice, Generation, Output, StageId, TaskId};
+use holdfast_protocol::{Attempt, AttemptId, Bundled, Choice, Generation, Output, StageId, TaskId};
 use holdfast_scheduler::Time;
 use smallvec::SmallVec;
 
@@ -92,6 +92,8 @@ pub struct Execution {
     pub copies: Vec<usize>,
     /// Since when the store has the output.
     pub stored: Option<Time>,
+    /// Its place, if it was last stored in a bundle. Nobody who is not told of that place finds it.
+    pub bundled: Option<Bundled>,
     /// The store has lost it, and answers for it with an error that does not say so.
     pub spoiled: bool,
     /// The store still lists it, but its bytes are of no use.
@@ -114,6 +116,11 @@ impl Execution {
     /// The report that a search of the store would find.
     pub fn find(&self) -> Option<&Output> {
         self.report.as_deref().filter(|report| self.stored.is_some() && (self.report_stored || report.pages.is_none()))
+    }
+
+    /// Whether the store has the output for a reader that is told of this place. A reader tries its own key too.
+    pub fn is_stored_for(&self, told: Option<Bundled>) -> bool {
+        self.stored.is_some() && (self.bundled.is_none() || self.bundled == told)
     }
 
     /// Whether its output is anywhere, even on a worker that is paused or cut off.
@@ -139,6 +146,7 @@ impl Execution {
             dropped: None,
             copies,
             stored,
+            bundled: None,
             spoiled: false,
             damaged: false,
             given_up: false,

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use holdfast_protocol::{Generation, Miss, Read, ShuffleLocations, StageId};
+use holdfast_protocol::{Bundled, Generation, Miss, Read, ShuffleLocations, StageId};
 use holdfast_scheduler::Time;
 use holdfast_scheduler::reader::{Fetch, Locations, Progress, Vanished, Want};
 
@@ -158,7 +158,10 @@ impl World {
                 let gives_up = self.now + fetch.timeout;
                 self.ask_holder(turn, window, fetch, gives_up);
             } else if let Some(fetch) = window.progress.next_store_fetch() {
-                fetch.wants.into_iter().try_for_each(|want| self.ask_store(turn, &mut window.progress, want))?;
+                fetch
+                    .wants
+                    .into_iter()
+                    .try_for_each(|want| self.ask_store(turn, &mut window.progress, want, fetch.bundled))?;
             } else {
                 break;
             }
@@ -198,10 +201,16 @@ impl World {
         }
     }
 
-    fn ask_store(&mut self, turn: &mut Turn<'_>, progress: &mut Progress, mut want: Want) -> Result<(), Vanished> {
+    fn ask_store(
+        &mut self,
+        turn: &mut Turn<'_>,
+        progress: &mut Progress,
+        mut want: Want,
+        told: Option<Bundled>,
+    ) -> Result<(), Vanished> {
         let answers = self.reaches_store(turn.worker);
         let execution = self.queries[turn.query].executions.get(want.output).expect("locations name what has run");
-        if !answers || execution.stored.is_none() {
+        if !answers || !execution.is_stored_for(told) {
             turn.haul.store_requests += u64::from(answers);
             return progress.store_failed(want.output.task.index, answers && !execution.spoiled, self.now);
         }

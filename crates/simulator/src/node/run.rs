@@ -423,7 +423,7 @@ impl World {
             Sink::Result { .. } => data::page_count(execution.value) > 0 && !is_inline(run),
             Sink::Shuffle { .. } => run.launch.saving == Saving::BeforeReport,
         };
-        if must_upload { self.upload(worker, id.0, id.1) } else { self.conclude_run(worker, id, true) }
+        if must_upload { self.upload(worker, id.0, vec![id.1]) } else { self.conclude_run(worker, id, true) }
     }
 
     /// The run has made its output and has uploaded it, or failed to, if it had to.
@@ -514,6 +514,7 @@ fn describe(run: &Run, execution: &Execution, now: Time) -> Output {
         partition_bytes: vec![bytes / u64::from(partitions.max(1)); partitions as usize],
         pages,
         saved: execution.stored.is_some(),
+        bundled: None,
         metrics: run.metrics(now),
     }
 }

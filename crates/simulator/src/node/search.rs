@@ -1,6 +1,6 @@
 //! A coordinator's requests to the store, for outputs that were saved without its hearing of it.
 
-use holdfast_protocol::{AttemptId, Listing};
+use holdfast_protocol::{Listing, Output, Save};
 
 use super::coordinator::Event;
 use crate::model::network::Endpoint;
@@ -12,20 +12,30 @@ use crate::world::{QueryIndex, World};
 const KEYS_PER_LISTING: usize = 1000;
 /// As in the real coordinator.
 const READS_AT_ONCE: u64 = 128;
+const DIRECTORIES_AT_ONCE: usize = 64;
 
 impl World {
     pub(super) fn list_saved(&mut self, index: usize, query: QueryIndex) {
         self.reach(Moment::StoreSearched, Endpoint::Coordinator(index));
         let listed = self.queries[query].executions.all().filter(|it| it.find().is_some() || it.damaged);
-        let outputs: Vec<_> = listed.filter_map(|it| Some(it.report.as_ref()?.id)).collect();
+        let mut outputs: Vec<_> =
+            listed.filter_map(|it| Some(Save { id: it.report.as_ref()?.id, bundled: it.bundled })).collect();
+        outputs.sort_by_key(|save| save.bundled.map(|it| it.bundle));
+        let objects = || outputs.chunk_by(Save::shares_object_with);
+        // The directories of the bundles are read after the listing, many at a time.
+        let rounds = objects().filter(|saves| saves[0].bundled.is_some()).count().div_ceil(DIRECTORIES_AT_ONCE);
         let crashes = self.queries[query].recorded_crashes.clone();
-        let gets = Gets { requests: (outputs.len() / KEYS_PER_LISTING) as u64 + 1, bytes: 0, at_once: 1 };
+        let gets = Gets { requests: (objects().count() / KEYS_PER_LISTING + rounds) as u64 + 1, bytes: 0, at_once: 1 };
         self.answer_search(index, query, gets, Event::Listed(query, Listing { outputs, crashes }));
     }
 
-    pub(super) fn read_saved(&mut self, index: usize, query: QueryIndex, outputs: Vec<AttemptId>) {
+    pub(super) fn read_saved(&mut self, index: usize, query: QueryIndex, outputs: Vec<Save>) {
         let gets = Gets { requests: outputs.len() as u64, bytes: 0, at_once: READS_AT_ONCE };
-        let read = |id| (id, self.queries[query].executions.get(id).and_then(|it| it.find().cloned()));
+        let read = |Save { id, bundled }| {
+            let report =
+                self.queries[query].executions.get(id).filter(|it| it.bundled == bundled).and_then(|it| it.find());
+            (id, report.map(|report| Output { bundled, ..report.clone() }))
+        };
         self.answer_search(index, query, gets, Event::Read(query, outputs.into_iter().map(read).collect()));
     }
 

@@ -51,7 +51,7 @@ pub enum Event {
     Carry(Transfer),
     Uploaded {
         query: QueryIndex,
-        output: AttemptId,
+        outputs: Vec<AttemptId>,
         succeeded: bool,
     },
     Downloaded {
@@ -208,7 +208,7 @@ impl World {
             Event::CpuAlarm => self.collect_cpu(index),
             Event::Wake { run, alarm } => self.wake(index, run, alarm),
             Event::Carry(transfer) => self.carry(index, transfer),
-            Event::Uploaded { query, output, succeeded } => self.uploaded(index, query, output, succeeded),
+            Event::Uploaded { query, outputs, succeeded } => self.uploaded(index, query, &outputs, succeeded),
             Event::Downloaded { query, output, succeeded } => self.downloaded(index, (query, output), succeeded),
             Event::Examined(coordinator, findings) => {
                 let asker = self.coordinators[coordinator].id;
@@ -261,7 +261,9 @@ impl World {
             Action::Start { query, launch } => self.start_run(index, QueryIndex::of(&query), *launch),
             Action::Discard { query, attempt } => self.discard(index, (QueryIndex::of(&query), attempt)),
             Action::Locations { query, locations } => self.apply_locations(index, QueryIndex::of(&query), &locations),
-            Action::Save { query, output } => self.upload(index, QueryIndex::of(&query), output.id),
+            Action::Save { query, outputs } => {
+                self.upload(index, QueryIndex::of(&query), outputs.iter().map(|it| it.id).collect())
+            }
             Action::RecordCrash { query, attempt } => {
                 let is_recorded = self.reaches_store(index);
                 self.queries[QueryIndex::of(&query)].recorded_crashes.extend(is_recorded.then_some(attempt));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use holdfast_protocol::{
-    AttemptEnd, AttemptId, Entry, ErrorCode, Failure, Lane, NodeId, Output, QueryError, TaskId, TaskMetrics,
+    AttemptEnd, AttemptId, Entry, ErrorCode, Failure, Lane, NodeId, Output, QueryError, Save, TaskId, TaskMetrics,
 };
 
 use super::attempts::Running;
@@ -128,7 +128,7 @@ impl Query {
     fn crown(&mut self, shared: &mut Shared, holder: Option<NodeId>, output: Output) {
         shared.counters.count(Event::AttemptWon);
         self.stall.note_progress(shared.now);
-        let id = output.id;
+        let Output { id, bundled, .. } = output;
         self.acquit(id.task);
         let stage = &mut self.graph[id.task.stage];
         if stage.task(id.task.index).has_finished() {
@@ -158,7 +158,7 @@ impl Query {
             self.checkpoints.note_news();
         }
         if stage.task(id.task.index).is_saved() {
-            self.handle_saved(shared, id);
+            self.handle_saved(shared, &[Save { id, bundled }]);
         }
         for (rival, attempt) in self.attempts.of(id.task).map(|(&id, &it)| (id, it)).collect::<Vec<_>>() {
             if let Some(since) = attempt.hung_since.filter(|&since| shared.now - since >= patience_with_store(shared)) {
@@ -168,18 +168,22 @@ impl Query {
         }
     }
 
-    pub fn handle_saved(&mut self, shared: &Shared, id: AttemptId) {
-        let Some(winner) = self.graph.winner(id) else { return };
-        if let Some(holder) = winner.holder().and_then(|it| shared.fleet.info(it)).filter(|_| !winner.is_saved()) {
-            // An upload in parts has to be opened and closed.
-            let parts = winner.output().stored_bytes.div_ceil(upload_part_bytes(holder.memory_bytes));
-            self.recorder
-                .bill(TaskMetrics { store_puts: if parts > 1 { parts + 2 } else { 1 }, ..TaskMetrics::default() });
+    /// The outputs are all in one object of the store.
+    pub fn handle_saved(&mut self, shared: &Shared, saves: &[Save]) {
+        let mut store_puts = 0;
+        for &save in saves {
+            let Some(winner) = self.graph.winner(save.id) else { continue };
+            if let Some(holder) = winner.holder().and_then(|it| shared.fleet.info(it)).filter(|_| !winner.is_saved()) {
+                // An upload in parts has to be opened and closed. A bundle is never as large as that.
+                let parts = winner.output().stored_bytes.div_ceil(upload_part_bytes(holder.memory_bytes));
+                store_puts = if parts > 1 { parts + 2 } else { 1 };
+            }
+            if winner.holder().is_some_and(|holder| shared.fleet.is_draining(holder)) {
+                self.checkpoints.note_news();
+            }
+            self.graph.note_saved(shared.now, save);
         }
-        if winner.holder().is_some_and(|holder| shared.fleet.is_draining(holder)) {
-            self.checkpoints.note_news();
-        }
-        self.graph.note_saved(shared.now, id);
+        self.recorder.bill(TaskMetrics { store_puts, ..TaskMetrics::default() });
     }
 
     pub fn handle_failed(&mut self, shared: &mut Shared, worker: NodeId, id: AttemptId, failure: Failure) {

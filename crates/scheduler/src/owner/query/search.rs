@@ -5,10 +5,10 @@
 //! a *lead*: its report is read if lineage finds its task missing, and meanwhile the task neither runs nor wants its
 //! inputs. So a successor reads about as many reports as it lacks outputs, and none of stages that are long done.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use holdfast_protocol::{Attempt, AttemptId, Epoch, Listing, Output, QueryId, StageId, TaskId};
+use holdfast_protocol::{Attempt, AttemptId, Bundled, Epoch, Listing, Output, QueryId, Save, StageId, TaskId};
 
 use super::Query;
 use super::graph::Graph;
@@ -43,7 +43,7 @@ pub(super) struct Search {
     request: Request,
     /// A listing is wanted that is no older than this.
     list_from: Option<Time>,
-    leads: BTreeSet<AttemptId>,
+    leads: BTreeMap<AttemptId, Option<Bundled>>,
     /// Outputs that were adopted on the log's word, until a listing has shown that the store still has them.
     expected: BTreeSet<AttemptId>,
     /// Outputs whose reports were read already, or that a reader has found the store to have lost.
@@ -68,24 +68,26 @@ impl Search {
         self.expected.insert(id);
     }
 
-    /// Its holder went without a goodbye, and may have saved it while it could not say so.
+    /// Its holder went without a goodbye, and may have saved it while it could not say so. A worker that has no owner to
+    /// tell saves each output under its own name.
     pub fn suppose_saved(&mut self, shared: &Shared, id: AttemptId) {
         if !Sabotage::Search.is_on(shared.settings.sabotage) && !self.ruled_out.contains(&id) {
-            self.stale |= self.leads.insert(id);
+            self.leads.entry(id).or_insert(None);
+            self.stale = true;
         }
     }
 
     pub fn rule_out(&mut self, id: AttemptId) {
-        self.stale |= self.leads.remove(&id);
+        self.stale |= self.leads.remove(&id).is_some();
         self.ruled_out.insert(id);
     }
 
     pub fn has_leads_of(&self, stage: StageId) -> bool {
-        self.leads.iter().any(|lead| lead.task.stage == stage)
+        self.leads.keys().any(|lead| lead.task.stage == stage)
     }
 
     pub fn forget_leads_of(&mut self, stage: StageId) {
-        self.leads.retain(|lead| lead.task.stage != stage);
+        self.leads.retain(|lead, _| lead.task.stage != stage);
     }
 
     /// Whether the store may yet show something that is missing.
@@ -104,7 +106,7 @@ impl Search {
     /// Whether the task should wait for what the store has of it.
     pub fn awaits(&self, task: TaskId) -> bool {
         let first = AttemptId { task, attempt: Attempt { epoch: Epoch(0), number: 0 } };
-        !self.overdue && self.leads.range(first..).next().is_some_and(|lead| lead.task == task)
+        !self.overdue && self.leads.range(first..).next().is_some_and(|(lead, _)| lead.task == task)
     }
 
     pub fn handle_tick(&mut self, now: Time, age: Duration) {
@@ -126,8 +128,9 @@ impl Search {
             self.request = Request::Listing { asked: shared.now };
             shared.act(Action::ListSaved { query: query.clone() });
         } else if std::mem::take(&mut self.has_new_need) {
-            let needed = self.leads.iter().filter(|lead| graph[lead.task.stage].need().is_missing(lead.task.index));
-            let outputs: Vec<_> = needed.take(READS_AT_ONCE).copied().collect();
+            let needed =
+                self.leads.iter().filter(|(lead, _)| graph[lead.task.stage].need().is_missing(lead.task.index));
+            let outputs: Vec<_> = needed.take(READS_AT_ONCE).map(|(&id, &bundled)| Save { id, bundled }).collect();
             if !outputs.is_empty() {
                 self.request = Request::Reading;
                 shared.act(Action::ReadSaved { query: query.clone(), outputs });
@@ -153,14 +156,15 @@ impl Search {
 }
 
 impl Query {
-    pub fn handle_listed(&mut self, shared: &mut Shared, Listing { outputs, crashes }: Listing) {
+    pub fn handle_listed(&mut self, shared: &mut Shared, Listing { mut outputs, crashes }: Listing) {
         if !matches!(self.search.request, Request::Listing { .. }) {
             return;
         }
         shared.counters.count(Event::StoreSearched);
         self.search.note_answer();
+        let alone: BTreeSet<_> = outputs.iter().filter(|save| save.bundled.is_none()).map(|save| save.id).collect();
         let mut unlisted = std::mem::take(&mut self.search.expected);
-        for id in outputs {
+        for &Save { id, bundled } in &outputs {
             unlisted.remove(&id);
             self.note_earlier_attempt(id);
             if self.graph.task(id.task).is_none()
@@ -169,12 +173,13 @@ impl Query {
             {
                 continue;
             }
-            if self.graph.winner(id).is_some() {
-                self.handle_saved(shared, id);
-            } else {
-                self.search.leads.insert(id);
+            if self.graph.winner(id).is_none() {
+                // An output that is both in a bundle and alone may have been saved again, because the bundle is damaged.
+                self.search.leads.insert(id, bundled.filter(|_| !alone.contains(&id)));
             }
         }
+        outputs.retain(|save| !self.search.ruled_out.contains(&save.id));
+        outputs.chunk_by(Save::shares_object_with).for_each(|saves| self.handle_saved(shared, saves));
         for id in unlisted {
             if self.graph.winner(id).is_some_and(|winner| winner.holder().is_none()) {
                 self.lose_saved(shared, id);
@@ -205,7 +210,7 @@ impl Query {
             let Some(output) = report else { continue };
             self.search.rule_out(id);
             if self.graph.winner(id).is_some() {
-                self.handle_saved(shared, id);
+                self.handle_saved(shared, &[Save { id, bundled: output.bundled }]);
             } else if self.offer(shared, None, Output { id, saved: true, ..output }) {
                 shared.counters.count(Event::OutputFoundInStore);
             }

@@ -99,7 +99,12 @@ impl StageState {
                     holders.len() as u32 - 1
                 })
             });
-            Some(OutputLocation { attempt: winner.id().attempt, holder, saved: winner.is_saved() })
+            Some(OutputLocation {
+                attempt: winner.id().attempt,
+                holder,
+                saved: winner.is_saved(),
+                bundled: winner.output.bundled,
+            })
         };
         let outputs = tasks.map(|index| (index, locate(index))).collect();
         Some(Arc::new(ShuffleLocations { stage: self.id(), history, holders, outputs }))

@@ -19,7 +19,7 @@ use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 use std::time::Duration;
 
-use holdfast_protocol::{AttemptId, Generation, Hold, NodeId, Output, Stage, StageId, TaskId};
+use holdfast_protocol::{AttemptId, Generation, Hold, NodeId, Output, Save, Stage, StageId, TaskId};
 
 pub use self::outputs::Remains;
 pub use self::retries::Mishap;
@@ -143,8 +143,8 @@ impl Graph {
         self.stages.iter_mut().flat_map(|stage| stage.take_unrecorded(&include)).collect()
     }
 
-    pub fn note_saved(&mut self, now: Time, id: AttemptId) {
-        self[id.task.stage].note_saved(id);
+    pub fn note_saved(&mut self, now: Time, save: Save) {
+        self[save.id.task.stage].note_saved(save);
         self.review_within(now, RELEASE_DELAY);
     }
 

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use holdfast_protocol::{Attempt, AttemptId, Hold, NodeId, Output, Repeatability};
+use holdfast_protocol::{Attempt, AttemptId, Hold, NodeId, Output, Repeatability, Save};
 
 use super::stage::StageState;
 use super::task::{TaskState, Winner};
@@ -54,15 +54,15 @@ impl StageState {
         self.tasks[index as usize].win(Winner::new(output, holder))
     }
 
-    pub fn note_saved(&mut self, id: AttemptId) {
+    pub fn note_saved(&mut self, Save { id, bundled }: Save) {
         let Some(winner) = self.winner_mut(id) else { return };
-        winner.output.saved = true;
+        winner.note_save(bundled);
         let was_doubted = winner.doubted_since.take().is_some();
         // It was found in the store while its holder is silent.
         let was_missing = self.need.is_missing(id.task.index);
         self.stale |= was_missing;
-        // Other readers try the store unasked if they must, so only those who wait are worth a patch.
-        if was_doubted || was_missing {
+        // Readers try an output's own key unasked, so then only those who wait are worth a patch.
+        if was_doubted || was_missing || bundled.is_some() {
             self.readers.note_change(id.task.index);
         }
     }
@@ -79,7 +79,9 @@ impl StageState {
             let stays_holder = winner.holder().filter(|_| fleet.is_draining(worker));
             winner.hand_to(worker);
             stays_holder.into_iter().for_each(|holder| winner.hand_to(holder));
-            winner.output.saved |= output.saved;
+            if output.saved {
+                winner.note_save(output.bundled);
+            }
         });
     }
 

@@ -1,6 +1,6 @@
 //! One task: how far it has got, and which output counts for it.
 
-use holdfast_protocol::{AttemptId, NodeId, Output};
+use holdfast_protocol::{AttemptId, Bundled, NodeId, Output};
 
 use crate::Time;
 use crate::owner::fleet::Fleet;
@@ -79,6 +79,11 @@ impl Winner {
     /// Whether it is saved, and its holder has gone or may be about to.
     pub fn is_left_to_store(&self, fleet: &Fleet) -> bool {
         self.output.saved && self.holder.is_none_or(|holder| fleet.is_draining(holder) || fleet.is_suspect(holder))
+    }
+
+    /// Readers that are told of a bundle try the output's own key too, so a place in a bundle is never forgotten.
+    pub(super) fn note_save(&mut self, bundled: Option<Bundled>) {
+        (self.output.saved, self.output.bundled) = (true, self.output.bundled.or(bundled));
     }
 
     pub(super) fn hand_to(&mut self, worker: NodeId) {
