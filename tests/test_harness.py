@@ -1,6 +1,7 @@
 """The checks that other tests rely on can fail."""
 
 import json
+import socket
 import time
 from decimal import Decimal
 
@@ -9,6 +10,7 @@ import pytest
 
 from harness import History, Oracle
 from harness.answers.compare import WrongAnswer
+from harness.system.relay import Relay
 from harness.system.wire import Response
 
 ROWS = "(VALUES (1, 'a'), (2, 'b'), (2, 'c'), (2, 'd'), (3, 'e')) t(k, v)"
@@ -114,3 +116,17 @@ def test_a_history_that_keeps_the_promises_passes():
 )
 def test_a_history_that_breaks_a_promise_is_caught(story):
     assert violations(*story)
+
+
+def test_a_relay_goes_on_after_its_target_has_refused_a_connection():
+    with socket.socket() as target:
+        target.bind(("127.0.0.1", 0))
+        target.settimeout(30)
+        with Relay(f"127.0.0.1:{target.getsockname()[1]}") as relay:
+            address = tuple(relay.endpoint.split(":"))
+            with socket.create_connection(address, 30) as refused:
+                assert refused.recv(1) == b""
+            target.listen()
+            with socket.create_connection(address, 30) as client, target.accept()[0] as server:
+                server.sendall(b"!")
+                assert client.recv(1) == b"!"

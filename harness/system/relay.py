@@ -45,13 +45,21 @@ class Relay:
 
     def _accept(self) -> None:
         while True:
-            client, server = self._listener.accept()[0], socket.create_connection(self._target)
-            self._sockets += [client, server]
-            for source, sink in (client, server), (server, client):
-                sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                under_way = queue.SimpleQueue()
-                _in_background(self._read, source, under_way, source is server)
-                _in_background(self._write, sink, under_way)
+            client = self._listener.accept()[0]
+            try:
+                self._connect(client)
+            except OSError:
+                # The target may be back in time for the next client.
+                client.close()
+
+    def _connect(self, client: socket.socket) -> None:
+        server = socket.create_connection(self._target)
+        self._sockets += [client, server]
+        for source, sink in (client, server), (server, client):
+            sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            under_way = queue.SimpleQueue()
+            _in_background(self._read, source, under_way, source is server)
+            _in_background(self._write, sink, under_way)
 
     def _read(self, source: socket.socket, under_way: queue.SimpleQueue, is_reply: bool) -> None:
         try:
