@@ -26,5 +26,11 @@ Timeouts of hours would hang a new test that freezes a node, where these only sl
 ## An owner with nothing to leave behind
 `test_nodes_go_in_every_way_under_load` once gave twelve coordinators in a row a notice without a takeover. Their logs show why: seven ended no query
 after the notice, and five ended theirs within 70 ms of it. In three of those a peer had begun to claim the query, and lost to its ending. The test assumed
-that three losses in four leave a query behind. It still demands a takeover within twelve losses, but from the fifth on it freezes the workers for 0.6 s
-around the fault, so that the owner cannot finish first. That change has had no independent review yet.
+that three losses in four leave a query behind.
+
+The first mend froze the workers for 0.6 s around each loss from the fifth on. An independent review found that less strict. The old test passed only after a takeover beside running workers,
+for each kind of loss. The mended one could pass on a takeover while they all stood still, which at one hit in four is a third of the cases. On a busy machine the freeze could also last until
+the workers were suspected, and so supply the wasted work that the test ends by asserting.
+
+The freeze is gone. Each loss now strikes a coordinator that is seen to own a running query, where it struck the oldest one. The load, the twelve losses and the assertions are those of the old test.
+In one run of the file, 18 of 19 losses led to a takeover. This second mend has had no independent review yet.

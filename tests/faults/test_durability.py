@@ -1,17 +1,12 @@
 """Under each durability setting, every kind of loss costs time and no query."""
 
-import threading
-import time
-
 import pytest
 
+from harness import wait_until
 from harness.cluster import DISTRIBUTE
 
+# An owner may end its queries before a peer can claim them. So many in a row do not happen by chance.
 MOST_COORDINATORS_LOST = 12
-# These queries are so short that an owner may have none when it goes, or end them before a peer can claim them. After
-# so many such losses, the workers stand still around each further one, for too short a time to be suspected.
-LOSSES_WITHOUT_A_PAUSE = 4
-PAUSE_SECONDS = 0.3
 
 
 @pytest.mark.parametrize("durability", ["restart", "lineage", "drain", "write-through", "adaptive"])
@@ -51,18 +46,17 @@ def lose_nodes_under_load(cluster, new_load) -> None:
 
 def lose_an_owner(cluster, load, inflict) -> None:
     """Loses coordinators until one had a query to leave behind. The answers are checked whether it had or not."""
-    for loss in range(MOST_COORDINATORS_LOST):
+    for _ in range(MOST_COORDINATORS_LOST):
         cluster.add_coordinator()
-        if loss >= LOSSES_WITHOUT_A_PAUSE:
-            hold_queries_open(cluster)
-        if load.takeovers_after(lambda: inflict(cluster.coordinators[0])):
+        if load.takeovers_after(lambda: inflict(owner_of_a_running_query(cluster))):
             return
     pytest.fail("no query was taken over")
 
 
-def hold_queries_open(cluster) -> None:
-    """Freezes the workers until a pause after this returns, and lets queries pile up for a pause before it does."""
-    for worker in cluster.workers:
-        worker.freeze()
-        threading.Timer(2 * PAUSE_SECONDS, worker.thaw).start()
-    time.sleep(PAUSE_SECONDS)
+def owner_of_a_running_query(cluster):
+    def owners() -> list:
+        queries = cluster.client().request("GET", "/v1/queries?limit=8").json()["queries"]
+        nodes = [cluster.node(query["owner"]) for query in queries if query["state"] == "running"]
+        return [node for node in nodes if node.alive]
+
+    return wait_until(owners, "a query to run")[0]
