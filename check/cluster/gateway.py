@@ -9,7 +9,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from check.bucket import Bucket
 from check.cluster.catalog import Answer, Catalog
 from check.cluster.schedule import MISHAPS, Fault
-from check.journal import Journal, sleep_until
+from check.journal import Journal, now, sleep_until
 from check.plan import BUCKET, Plan
 from check.statements import FENCE, REST_CATALOG
 
@@ -41,15 +41,20 @@ class Gateway:
 
     def answer(self, sender: str, method: str, path: str, body: dict) -> Answer:
         def pass_on() -> Answer:
-            return self._catalog.answer(method, path, body)
+            answer = self._catalog.answer(method, path, body)
+            if rename and answer[0] < 300:
+                self._journal.add(event="rename made", t0=now(), **rename)
+            return answer
 
         def pass_on_late() -> None:
             threading.Timer(random.uniform(*LATE_SECONDS), pass_on).start()
 
-        fault = self._fault
+        fault, rename = self._fault, _rename(body)
         if not (mishap := fault and self._mishap(fault, sender, method, body)):
             return pass_on()
         self._struck = True
+        if rename:
+            self._journal.add(event="rename struck", t0=now(), mishap=mishap, **rename)
         match mishap:
             case "stall":
                 sleep_until(fault.at + fault.seconds)
@@ -86,6 +91,12 @@ def _author(commit: dict) -> str | None:
     """The query whose snapshot a request adds, if it adds any."""
     snapshots = (update["snapshot"] for update in commit.get("updates", []) if update["action"] == "add-snapshot")
     return next((snapshot["summary"]["holdfast.query-id"] for snapshot in snapshots), None)
+
+
+def _rename(request: dict) -> dict[str, str] | None:
+    """The old and the new name, if the request is that of a RENAME. Those of CREATE and DROP have a private name."""
+    names = {end: request[end]["name"] for end in ("source", "destination") if end in request}
+    return names if names and not any("holdfast_private_" in name for name in names.values()) else None
 
 
 class _Server(ThreadingHTTPServer):

@@ -164,7 +164,7 @@ def _forgeries(history: History) -> Iterator[tuple[str, str, Callable, Callable]
         ("cancels", "a write that runs on", _is_write, lambda _, s: _cancel(s, state="running", committing=False)),
         ("a_cancel_wins_or_says_so", "cancelled while committing", _is_write, _cancel_a_commit),
         ("a_cancel_wins_or_says_so", "a 204 for a write that was made", _is_write, _cancel_in_vain),
-        ("errors_are_deserved", "an unknown commit", _is_write, _fail_with("COMMIT_UNKNOWN", False)),
+        ("errors_are_deserved", "an unknown commit", _must_be_known, _fail_with("COMMIT_UNKNOWN", False)),
         ("errors_are_deserved", "a conflict", _is_write, _fail_with("COMMIT_CONFLICT", True)),
     ):
         yield checker, name, suits, spoil
@@ -197,6 +197,7 @@ def _harsh_forgeries(history: History) -> Iterator[tuple[str, str, Callable, Cal
         wasted = _fail_with(f"EXCEEDED_{limit.upper()}_LIMIT", False)
         yield deserved, f"wasted work against the {limit} limit", _is_of(f"within its {limit} limit"), wasted
     yield deserved, "a refusal that no gateway made", is_of_rest, _fail_with("PERMISSION_DENIED", False)
+    yield deserved, "an unknown rename that no fault hid", _is_plain_rename, _fail_with("COMMIT_UNKNOWN", False)
     yield "too_much_is_refused", "hostile SQL accepted", is_too_much, _answer_anyway
     yield "errors_are_explicit", "a sound user's page refused", _is_read, _refuse_a_page
     yield holds_up, "a long wait for a page", is_besieged, lambda _, s: _ask_later(s, op="page", code=202, body={})
@@ -232,6 +233,14 @@ def _end_for_the_store(_: History, story: Story) -> None:
 
 def _is_write(story: Story) -> bool:
     return bool(story.template.verb) and story.outcome == "complete"
+
+
+def _must_be_known(story: Story) -> bool:
+    return _is_write(story) and not story.may_end_unknown
+
+
+def _is_plain_rename(story: Story) -> bool:
+    return _must_be_known(story) and story.template.verb == "rename" and story.id.startswith("wrest")
 
 
 def _is_trino_without_rows(story: Story) -> bool:

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from check.judge.history import NEVER, History, Story, error_code
+from check.judge.history import History, Story, error_code
 from check.plan import ATTACKER
 
 # Besides these, any request may go unanswered or get 503.
@@ -94,7 +94,7 @@ def errors_are_deserved(story: Story) -> Iterator[str]:
             code = error_code(error)
             # A cancel has found the write without an owner, and its catalog down. It must still make no snapshot.
             is_orphan = code == "COMMIT_UNKNOWN" and "has lost its coordinator" in error["message"]
-            if code not in deserved and not (is_orphan and cancel_could_win):
+            if code not in deserved and not (is_orphan and story.may_be_orphaned and cancel_could_win):
                 yield f"{request['op']} got {code}: {error['message']}"
 
 
@@ -103,8 +103,7 @@ class Losses:
         self._vandalism = [fault for fault in history.faults if fault["kind"].startswith("saved outputs")]
 
     def could_strike(self, story: Story) -> bool:
-        ended_at = story.ending["t1"] if story.ending else NEVER
-        return any(fault["t0"] < ended_at and story.submitted_at < fault["t1"] for fault in self._vandalism)
+        return any(fault["t0"] < story.ended_by and story.submitted_at < fault["t1"] for fault in self._vandalism)
 
     def only_the_store_loses_outputs(self, story: Story) -> Iterator[str]:
         for request in story.requests:

@@ -7,6 +7,7 @@ from pathlib import Path
 from check import extremes, journal, queries, statements
 from check.clients.client import NO_ANSWER
 from check.cluster.schedule import SIEGE
+from check.judge.unknown import Causes
 from check.plan import ADMIN
 from check.record import EVENTS_FILE, Pages
 
@@ -25,6 +26,9 @@ class Story:
     gave_up: bool = False
     # The catalog's gateway has turned away a commit of its.
     turned_away: bool = False
+    # What unknown.py has found: that its commit may end with COMMIT_UNKNOWN, and that its cancel may.
+    may_end_unknown: bool = False
+    may_be_orphaned: bool = False
     audit_lines: list[dict] = field(default_factory=list)
 
     @property
@@ -94,11 +98,8 @@ class Story:
         return error_code(errors[-1]) if errors else None
 
     @property
-    def may_end_unknown(self) -> bool:
-        """Whether it is, through REST, a rename, which is sent only once, or an insert whose table may be dropped."""
-        values, verb = self.about["values"], self.template.verb
-        is_such = verb == "rename" or (verb == "add" and "race" in values)
-        return is_such and values["table"].startswith(statements.REST_CATALOG)
+    def ended_by(self) -> float:
+        return self.ending["t1"] if self.ending else NEVER
 
     @property
     def is_unknown(self) -> bool:
@@ -220,6 +221,12 @@ def load(out: Path) -> History:
     for event in incidents:
         if event["event"] == "refusal" and (story := by_any_id.get(event["query"])):
             story.turned_away = True
+    causes = Causes(incidents)
+    for story in stories.values():
+        if verb := story.template.verb:
+            lifetime = story.submitted_at, story.ended_by
+            story.may_end_unknown = causes.hide_outcome(verb, story.about["values"], *lifetime)
+            story.may_be_orphaned = causes.restart_a_coordinator(*lifetime)
     plain, extreme, tables = [], [], {found["table"]: Table(found["table"], [], found) for found in events["table"]}
     for story in stories.values():
         name = story.about["values"]["table"]

@@ -1,0 +1,58 @@
+"""Decides whether the faults of a run can have hidden a write's outcome. Only then is `COMMIT_UNKNOWN` deserved."""
+
+from collections import defaultdict
+
+from check.statements import REST_CATALOG
+
+# A rename whose answer is lost is looked for until 30 s have passed. This leaves some room for clocks that differ.
+SEEN_WITHIN_SECONDS = 25
+# A coordinator may still be starting for so long after its fault is recorded as over.
+START_SECONDS = 15
+RESTARTS = ("kill", "notice", "sigterm", "power")
+
+
+class Causes:
+    """Takes what the machines and the catalog's gateway have written down. `t0` and `t1` span a statement's life."""
+
+    def __init__(self, incidents: list[dict]):
+        faults = [event for event in incidents if event["event"] == "fault"]
+        of_owners = [fault for fault in faults if _strikes_an_owner(fault["kind"])]
+        self._restarts = [fault for fault in of_owners if fault["kind"].endswith(RESTARTS)]
+        # Each of these can come between the record that a request is sent and the request, or its answer.
+        self._interruptions = of_owners + [fault for fault in faults if fault["kind"].startswith("etcd")]
+        self._renames: dict[str, list[dict]] = defaultdict(list)
+        for event in incidents:
+            if event["event"] in ("rename made", "rename struck"):
+                self._renames[event["source"].rpartition("_")[0]].append(event)
+
+    def restart_a_coordinator(self, t0: float, t1: float) -> bool:
+        return _any_within(self._restarts, t0 - START_SECONDS, t1)
+
+    def hide_outcome(self, verb: str, values: dict, t0: float, t1: float) -> bool:
+        if not values["table"].startswith(REST_CATALOG):
+            return False
+        if verb == "rename":
+            return self._hide_rename(values, t0, t1)
+        # Any other statement must have lost its table to a rival. `races_have_an_order` checks that for an insert. A
+        # CREATE or a DROP has its receipt even then, unless a coordinator cannot tell its own start from a restore.
+        return "race" in values and (verb == "add" or self.restart_a_coordinator(t0, t1))
+
+    def _hide_rename(self, values: dict, t0: float, t1: float) -> bool:
+        events = self._renames[values["table"]]
+        # In a race, a rival can hide the effect, also by a late request of its own.
+        if "race" not in values:
+            names = tuple(f"{values['table']}_{values[end]}" for end in ("name", "other"))
+            events = [event for event in events if (event["source"], event["destination"]) == names]
+            if any(event["event"] == "rename made" and event["t0"] < t0 + SEEN_WITHIN_SECONDS for event in events):
+                # The effect is there to see. Only the refusal of a second copy leaves open whose request had it.
+                return any(event.get("mishap") == "repeats" for event in events)
+        return any(event["event"] == "rename struck" for event in events) or _any_within(self._interruptions, t0, t1)
+
+
+def _strikes_an_owner(kind: str) -> bool:
+    who = kind.partition(":")[0]
+    return "engine" in who or ("coordinator" in who and " for " not in who)
+
+
+def _any_within(faults: list[dict], t0: float, t1: float) -> bool:
+    return any(fault["t0"] < t1 and t0 < fault["t1"] for fault in faults)
