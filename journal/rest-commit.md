@@ -52,8 +52,41 @@ that is made twice, told wrongly or lost. [docs/simulator.md](../docs/simulator.
 At first only 1 and 2 seeds of 1,000 missed the fence and the proof of absence. Denials were drawn one by one, and rivals acted at any time. Denials now
 persist, and rivals prefer the moment after a lost answer, which gives 12 and 30.
 
-The model leaves out what [docs/limits.md](../docs/limits.md#limits-of-the-rest-protocol) says cannot be prevented: a gateway's late replay of a rename, and rivals
-that erase a receipt after a gateway's repeat. It also has no restored ledger, and no rename that stops half way. The Python tests have those.
+The model leaves out what [docs/limits.md](../docs/limits.md#limits-of-the-rest-protocol) says cannot be prevented: a gateway's late replay of a request without a
+condition, and rivals that act after its repeat. It also has no rename that stops half way, which the Python tests have.
+
+## Proof after a refusal or a restore
+The first design asked for proof of absence only after a lost answer. It believed a refusal, though that may be of a gateway's second copy. And the look before a takeover or
+a cancel took "no receipt" and "no table" for "never made". The simulator missed both, since its rivals stood still after a repeat and it restored no ledger.
+
+Its rivals now go on. For a restore it runs a second copy of the commit against the catalog for some steps, and throws away what that logs. The old commit then made a write twice, or
+told it wrongly, in 15 of 3,000 seeds, and in 233 with restores. The new one does in none of those, nor in 10,000 with restores.
+
+To demand proof after every request is safe, but it would turn an ordinary `INSERT` into `COMMIT_UNKNOWN` whenever another engine overtakes it and expires snapshots, on a table that has
+no token yet. So there is a fourth proof, the table's metadata log. Each commit leaves a metadata file, and expiry deletes none. The commit reads them from the newest on, until one has the receipt or
+reaches back to a version that lacked the write. It does so only if the other proofs fail.
+
+| the same 3,000 seeds, 10,410 queries | `COMMIT_UNKNOWN` | complete |
+|---|---|---|
+| Refusals are believed, which makes some writes twice | 705 | 5,588 |
+| Proof after every request | 824 | 5,524 |
+| And the metadata log, which half of the expiries delete | 694 | 5,633 |
+
+The checker now accepts `COMMIT_UNKNOWN` after an expiry only if the metadata files were deleted too. Putting a first token on the table with a commit of its own was
+considered. It costs a commit, and helps neither if the property is removed nor after a restore.
+
+One ending got worse without any fault. If a table is dropped between the commit's look and its request, the write now ends with `COMMIT_UNKNOWN`, where it had `COMMIT_CONFLICT`. A gateway's first copy
+would look the same, and the table may only be out of sight, so a retry could double its rows.
+
+After a possible restore, an empty holding no longer proves a `CREATE` by itself, since a forgotten try may have failed and purged it. The first draft demanded to find the table, and a fault
+test showed that too strict for one that was dropped since. A folder that has not been purged now counts too.
+
+The look before a takeover is now a try of the same machine that only looks. Two cases stay open: [an undone statement after a restore](bugs/writes-undone-before-a-restore.md), and
+[the replay of a refused commit](bugs/writes-refused-commit-is-replayed.md).
+
+**Fewer restarts count as possible restores.** Each new coordinator doubted every query that was live at its start, so one restart in a healthy cluster could turn a cancel into `COMMIT_UNKNOWN`.
+But a running coordinator exits when its ledger is restored. A new one therefore asks its peers which queries they doubt, and doubts no others. Doubt is left only if all were down at once.
+A cancel also keeps asking a failing catalog for its 5 s, where it gave up at the first error.
 
 ## What it costs
 `COMMIT_UNKNOWN` in one harsh run of the independent check for each build: seed 1, 180 s of faults and then the sieges, with dev builds.

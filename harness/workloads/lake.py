@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 
 from pyiceberg.catalog.rest import RestCatalog
+from pyiceberg.table import Table
 
 from ..clients.client import QueryFailed
 from ..cluster import Cluster
@@ -56,6 +57,10 @@ class Lake:
         names = [name for (name,) in self.direct("SHOW TABLES")]
         return {name: [n for (n,) in self.direct(f'SELECT n FROM "{name}" ORDER BY n')] for name in names}
 
+    def table(self) -> Table:
+        """The table `t`, as the other engine has it."""
+        return self.other.load_table((self.schema, "t"))
+
     def keep(self, pattern: str, meanwhile: Callable[[], object] = lambda: None) -> list[Request]:
         """The next match is not forwarded, but put in the list. Its connection ends after `meanwhile`."""
         kept: list[Request] = []
@@ -94,6 +99,19 @@ class Lake:
 
     def wait_until_tidy(self) -> None:
         wait_until(lambda: not self.leftovers(), "what the statement left in the catalog to go")
+
+
+def rewrite_and_expire(table: Table, keeps_tokens: bool, keeps_metadata_files: bool = False) -> None:
+    """Another engine removes the tags, rewrites the data files, and expires every snapshot but its last."""
+    for tag in table.refs().keys() - {"main"}:
+        table.manage_snapshots().remove_tag(tag).commit()
+    if not keeps_tokens:
+        table.transaction().remove_properties("holdfast.latest-writes").commit_transaction()
+    table.overwrite(table.scan().to_arrow())
+    table.maintenance.expire_snapshots().by_ids([it.snapshot_id for it in table.snapshots()[:-1]]).commit()
+    if not keeps_metadata_files:
+        for earlier in table.refresh().metadata.metadata_log:
+            Path(earlier.metadata_file.removeprefix("file:")).unlink()
 
 
 @contextlib.contextmanager

@@ -14,7 +14,7 @@ from harness.services.gateway import Answer, Gateway, Request
 from harness.services.iceberg_rest import IcebergRest
 from harness.services.s3 import s3_env
 from harness.system.files import file_sizes, matches
-from harness.workloads.lake import ALWAYS
+from harness.workloads.lake import ALWAYS, Lake, lake_cluster, rewrite_and_expire
 from harness.workloads.writes import init_warehouse
 
 ROWS = "SELECT CAST(uuid() AS varchar) AS v FROM UNNEST(sequence(1, 3))"
@@ -151,6 +151,36 @@ def test_a_write_whose_rows_may_be_there_ends_unknown_while_its_catalog_is_down(
             assert cluster.client().wait_ended("w")["error"]["code"] == "COMMIT_UNKNOWN"
         gateway.clear()
         assert scene.run("TABLE t") == scene.rows
+
+
+@pytest.mark.parametrize("kind", WRITES)
+def test_a_write_whose_table_has_left_the_catalog_is_not_told_to_be_cancelled(kind, iceberg_rest, tmp_path):
+    scene = Scene(tmp_path, iceberg_rest.url, kind)
+    iceberg_rest.pyiceberg().drop_table((scene.schema, "t"))
+    with scene.cluster("backup") as cluster:
+        assert cluster.start(1, 0).client().cancel("w")["error"]["code"] == "COMMIT_UNKNOWN"
+
+
+@pytest.mark.parametrize(("keeps_metadata_files", "ending"), [(True, "complete"), (False, "COMMIT_UNKNOWN")])
+def test_nor_is_one_whose_traces_have_been_erased(keeps_metadata_files, ending, iceberg_rest, tmp_path):
+    scene = Scene(tmp_path, iceberg_rest.url, "insert")
+    rewrite_and_expire(iceberg_rest.pyiceberg().load_table((scene.schema, "t")), False, keeps_metadata_files)
+    with scene.cluster("backup") as cluster:
+        status = cluster.start(1, 0).client().cancel("w")
+        assert (status["error"]["code"] if status["error"] else status["state"]) == ending
+
+
+def test_a_cancel_wins_without_the_catalog_if_a_peer_has_outlived_the_writes_owner(iceberg_rest, tmp_path):
+    # The owner is frozen and never replaced, so the write has no owner that answers.
+    with lake_cluster(tmp_path, iceberg_rest.url, takeover_after_ms=600_000) as (cluster, gateway):
+        lake = Lake(cluster, gateway, iceberg_rest.pyiceberg())
+        lake.direct("CREATE TABLE t AS SELECT 1 AS n")
+        cluster.workers[0].kill(), cluster.add_coordinator()
+        query = lake.submit("INSERT INTO t VALUES 2")
+        owner, newcomer = cluster.node(lake.client.status(query)["owner"]), cluster.add_coordinator()
+        owner.freeze()
+        gateway.on(".", lambda _: Answer(503), ALWAYS)
+        assert Client([newcomer.url]).cancel(query)["state"] == "cancelled"
 
 
 def test_after_a_restart_a_write_is_taken_over_though_its_catalog_is_slow(iceberg_rest, tmp_path):

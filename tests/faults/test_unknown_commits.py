@@ -8,7 +8,7 @@ import pytest
 
 from harness.services.gateway import Answer, Request
 from harness.services.iceberg_rest import IcebergRest
-from harness.workloads.lake import ALWAYS, Lake, lake_cluster
+from harness.workloads.lake import ALWAYS, Lake, lake_cluster, rewrite_and_expire
 from tests.faults.test_rest_commits import COMMIT, RENAME, UNCONDITIONAL, kill_owner_at, replace_owner, table, view
 
 pytestmark = pytest.mark.xdist_group("unknown-commits")
@@ -25,6 +25,17 @@ def iceberg_rest(tmp_path_factory):
 def lake(tmp_path, iceberg_rest):
     with lake_cluster(tmp_path / "cluster", iceberg_rest.url, stall_seconds=5) as own:
         yield Lake(*own, iceberg_rest.pyiceberg())
+
+
+@pytest.fixture(scope="module")
+def shared(tmp_path_factory, iceberg_rest):
+    with lake_cluster(tmp_path_factory.mktemp("unknown-commits"), iceberg_rest.url) as shared:
+        yield shared
+
+
+@pytest.fixture
+def shared_lake(shared, iceberg_rest) -> Lake:
+    return Lake(*shared, iceberg_rest.pyiceberg())
 
 
 def times_sent(lake: Lake, pattern: str) -> int:
@@ -82,27 +93,55 @@ def test_a_drop_that_ends_unknown_leaves_no_table_hidden(lake):
     assert lake.contents() == {}
 
 
-def rewrite_and_expire(lake: Lake, keeps_tokens: bool) -> None:
-    """Another engine removes the tags, rewrites the files, and expires every snapshot but its last."""
-    loaded = lake.other.load_table((lake.schema, "t"))
-    for tag in loaded.refs().keys() - {"main"}:
-        loaded.manage_snapshots().remove_tag(tag).commit()
-    keeps_tokens or loaded.transaction().remove_properties("holdfast.latest-writes").commit_transaction()
-    loaded.overwrite(loaded.scan().to_arrow())
-    loaded.maintenance.expire_snapshots().by_ids([it.snapshot_id for it in loaded.snapshots()[:-1]]).commit()
-
-
 @pytest.mark.parametrize("version", [1, 2])
 def test_an_insert_of_which_every_trace_is_erased_is_not_made_again(version, lake):
     lake.direct(f"CREATE TABLE t WITH (format_version = {version}) AS SELECT 1 AS n")
-    lake.lose_answer(COMMIT, lambda: rewrite_and_expire(lake, keeps_tokens=False))
+    lake.lose_answer(COMMIT, lambda: rewrite_and_expire(lake.table(), keeps_tokens=False))
     assert (lake.run("INSERT INTO t VALUES 2"), lake.contents()) == ("COMMIT_UNKNOWN", {"t": [1, 2]})
+
+
+@pytest.mark.parametrize(("keeps_metadata_files", "ending"), [(True, "complete"), (False, "COMMIT_UNKNOWN")])
+def test_nor_is_one_that_a_gateway_has_repeated(keeps_metadata_files, ending, shared_lake):
+    def repeat(request: Request) -> Answer:
+        assert request.forward().status == 200
+        rewrite_and_expire(lake.table(), False, keeps_metadata_files)
+        return request.forward()
+
+    (lake := shared_lake).direct(table(1))
+    lake.gateway.on(COMMIT, repeat)
+    assert (lake.run("INSERT INTO t VALUES 2"), lake.contents()) == (ending, {"t": [1, 2]})
+
+
+def test_a_repeated_insert_whose_table_has_left_the_catalog_is_not_told_to_have_failed(shared_lake):
+    def repeat(request: Request) -> Answer:
+        assert request.forward().status == 200
+        lake.other.drop_table((lake.schema, "t"))
+        return request.forward()
+
+    (lake := shared_lake).direct(table(1))
+    lake.gateway.on(COMMIT, repeat)
+    assert lake.run("INSERT INTO t VALUES 2") == "COMMIT_UNKNOWN"
+
+
+@pytest.mark.parametrize("version", [1, 2])
+@pytest.mark.parametrize("is_answered", [False, True])
+def test_the_metadata_log_proves_that_an_insert_may_be_sent_again_after_an_expiry(version, is_answered, shared_lake):
+    """Holdfast has never written to the table, so it has no list of tokens."""
+
+    def overtake(request: Request) -> Answer | None:
+        rewrite_and_expire(lake.table(), keeps_tokens=True, keeps_metadata_files=True)
+        return request.forward() if is_answered else None
+
+    lake, rows = shared_lake, pa.table({"n": pa.array([1], pa.int32())})
+    lake.other.create_table((lake.schema, "t"), rows.schema, properties={"format-version": version}).append(rows)
+    lake.gateway.on(COMMIT, overtake)
+    assert (lake.run("INSERT INTO t VALUES 2"), lake.contents()) == ("complete", {"t": [1, 2]})
 
 
 @pytest.mark.parametrize("arrives", [False, True])
 def test_expiry_leaves_no_doubt_while_the_table_keeps_its_tokens(arrives, lake):
     lake.direct(table(1))
-    (lake.lose_answer if arrives else lake.keep)(COMMIT, lambda: rewrite_and_expire(lake, keeps_tokens=True))
+    (lake.lose_answer if arrives else lake.keep)(COMMIT, lambda: rewrite_and_expire(lake.table(), keeps_tokens=True))
     assert (lake.run("INSERT INTO t VALUES 2"), lake.contents()) == ("complete", {"t": [1, 2]})
 
 

@@ -24,10 +24,15 @@ pub enum Call {
     CheckEmpty,
     /// Reads the current table's snapshots: `History`.
     ReadHistory,
+    /// Reads a file of the current table's metadata log, counted from the newest, which is 0: `Earlier`. There is none
+    /// if the log is shorter, or if the file is gone.
+    ReadEarlier(usize),
     /// Asks whether the current table's manifests name a file of the write: `Flag`.
     FindFiles,
     /// Asks whether the statement's new relation has a name that SQL can reach: `Flag`.
     FindCreated,
+    /// Asks whether the folder of the statement's new table has metadata and manifests, which a purge deletes: `Flag`.
+    IsFolderIntact,
     /// Asks whether a table that SQL can reach has its files at this location: `Flag`.
     FindTableAt(String),
     /// Asks whether the current table's manifest list is missing from the disk that has its metadata: `Flag`.
@@ -66,6 +71,7 @@ pub enum Reply {
     Namespace(Option<Namespace>),
     Places(Vec<Place>),
     History(History),
+    Earlier(Option<EarlierMetadata>),
     Answer(Answer),
 }
 
@@ -124,6 +130,14 @@ pub struct Relation {
     pub signature: Option<String>,
     /// Whether its catalog keeps it as a folder. Such a catalog renames by copying and then clearing, and may stop between.
     pub is_folder: bool,
+}
+
+/// A table as one of its earlier metadata files shows it.
+#[derive(Clone, Debug)]
+pub struct EarlierMetadata {
+    /// Whether it had the statement's snapshot or token.
+    pub has_receipt: bool,
+    pub history: History,
 }
 
 /// What a namespace's properties say.

@@ -41,6 +41,12 @@ impl<'a> Committer<'a> {
     }
 
     pub async fn run(mut self) -> Result<Settled, Unsettled> {
+        if self.given.only_looks {
+            let Change::Snapshot { uuid, planned_on } = self.statement.change.clone() else {
+                unreachable!("only a snapshot can be looked for")
+            };
+            return Ok(self.find_snapshot(&uuid, planned_on).await?);
+        }
         let settled = match self.note.settled.clone() {
             Some(settled) => settled,
             None => self.settle().await?,
@@ -68,6 +74,10 @@ impl<'a> Committer<'a> {
             Ok(settled) => Ok(settled),
             Err(error) if self.in_doubt || self.answer.is_some() => Err(Unsettled::InDoubt(error)),
             Err(error) if will_pass(&error) => Err(Unsettled::NotSent(error)),
+            // The log has no request, but the look that would show a forgotten one has failed.
+            Err(error) if self.given.in_doubt && self.may_be_restored() && self.requests == 0 => {
+                Ok(self.unknown(&error.message))
+            }
             Err(error) => Ok(Verdict::Refused(error).into()),
         }
     }
@@ -178,6 +188,11 @@ impl<'a> Committer<'a> {
         self.in_doubt || self.requests > 0
     }
 
+    /// Whether a try that the log has forgotten may have made the change, or given it up, and then removed its receipt.
+    pub fn may_be_restored(&self) -> bool {
+        self.given.may_be_restored && !self.skips(Sabotage::Restore)
+    }
+
     pub fn was_accepted(&self) -> bool {
         matches!(self.answer, Some(Answer::Accepted | Answer::Confirmed))
     }
@@ -228,6 +243,11 @@ impl<'a> Committer<'a> {
     /// The verdict for when another writer has done first what the statement asks for.
     pub fn overtaken(&self, problem: Problem) -> Verdict {
         if self.statement.is_lenient { Verdict::Skipped } else { self.refused(problem) }
+    }
+
+    /// The verdict for a relation that has vanished, and may have done so after the statement took effect.
+    pub fn lost_track(&self) -> Settled {
+        self.unknown("a request may have been carried out, and it has been dropped or renamed since")
     }
 
     pub fn unknown(&self, why: &str) -> Settled {

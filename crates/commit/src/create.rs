@@ -76,7 +76,7 @@ impl Committer<'_> {
             let next = holding.named(format!("{}0", holding.name));
             let Some(held) = self.load(kind, &holding).await? else {
                 if !self.in_doubt || self.load(kind, &next).await?.is_none() {
-                    return Ok(Verdict::Applied);
+                    return self.without_holding(kind).await;
                 }
                 self.hold(next.clone()).await?;
                 holding = next;
@@ -101,6 +101,17 @@ impl Committer<'_> {
             };
             self.send(Request::Rename { kind, from: holding.clone(), to }).await?;
         }
+    }
+
+    /// The verdict for an empty holding. That is the receipt, unless a try that the log has forgotten may have failed
+    /// and purged the relation there.
+    async fn without_holding(&self, kind: Kind) -> Result<Verdict> {
+        let is_made = self.requests > 0
+            || !self.may_be_restored()
+            || self.load(kind, &self.statement.home).await?.is_some_and(|it| it.has_receipt)
+            || self.port.flag(Call::IsFolderIntact).await?
+            || self.port.flag(Call::FindCreated).await?;
+        Ok(if is_made { Verdict::Applied } else { self.lost_track().verdict })
     }
 
     /// Detects that a catalog of folders has copied the relation to its name, but has not cleared the holding.

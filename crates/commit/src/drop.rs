@@ -64,6 +64,13 @@ impl Committer<'_> {
                 }
             }
         }
+        // A try that the log has forgotten would have purged it, so only finding it elsewhere proves that none did.
+        if self.may_be_restored()
+            && !self.statement.is_lenient
+            && (kind == Kind::View || self.search(uuid, &self.statement.home).await?.is_none())
+        {
+            return Ok(self.lost_track().verdict);
+        }
         Ok(self.overtaken(Problem::Missing(kind)))
     }
 

@@ -2,7 +2,7 @@
 //!
 //! Other engines can erase every receipt: they can remove the tag and the token, rewrite the files, and expire the
 //! snapshot. So a write that may have been made is sent again only if all commits since some version that lacked it can
-//! still be seen.
+//! still be seen, in the table or in its earlier metadata files.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;

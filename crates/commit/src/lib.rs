@@ -9,6 +9,7 @@
 //!    fail only after it has made that request impossible.
 //! 3. **A request is repeated only if at most one copy can succeed.** Any other is logged first, and sent once.
 //! 4. **A missing receipt proves nothing by itself.** The table must be found, and its history must be complete.
+//!    That holds after a refusal too, which may be of a gateway's second copy, and if the ledger may have been restored.
 //! 5. **The verdict is logged before the receipt is removed.**
 //!
 //! | statement | module | its receipt | what stops a late request |
@@ -37,7 +38,7 @@ mod statement;
 mod table;
 mod unconditional;
 
-pub use self::call::{Answer, Call, Content, Namespace, Relation, Reply, Request};
+pub use self::call::{Answer, Call, Content, EarlierMetadata, Namespace, Relation, Reply, Request};
 pub use self::history::{Ancestor, History, Version};
 pub use self::machine::{Machine, Step};
 pub use self::note::{Delivery, Note};

@@ -93,5 +93,6 @@ typed_calls! {
     namespace: Namespace(Option<crate::Namespace>),
     places: Places(Vec<crate::Place>),
     history: History(crate::History),
+    earlier: Earlier(Option<crate::EarlierMetadata>),
     answer: Answer(crate::Answer),
 }

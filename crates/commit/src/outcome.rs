@@ -55,7 +55,8 @@ impl Unsettled {
 
 impl From<Verdict> for Settled {
     fn from(verdict: Verdict) -> Self {
-        Self { verdict, is_certain: true }
+        let is_unknown = matches!(&verdict, Verdict::Refused(error) if error.code == ErrorCode::CommitUnknown);
+        Self { verdict, is_certain: !is_unknown }
     }
 }
 

@@ -68,14 +68,14 @@ impl Committer<'_> {
             // Of two statements that ask for the same rename, the one that signed last takes it for its own.
             let is_ours = found.signature == Some(self.signature(to));
             let has_rival = !is_ours && was_signed_at(found, &self.statement.home) && was_signed_for(found, to);
-            return Ok(match (has_rival, may_be_made) {
+            return Ok(match (has_rival, may_be_made || self.may_be_restored()) {
                 (true, true) => self.unknown("another statement has asked for the same rename at the same time"),
                 (true, false) => missing.into(),
                 (false, _) if may_be_made || is_ours || self.has_been_at(found, to) => Verdict::Applied.into(),
                 (false, _) => self.unknown("it has the new name, but the catalog does not say by whose request"),
             });
         }
-        if !may_be_made {
+        if !may_be_made && !self.may_be_restored() {
             return Ok(missing.into());
         }
         let stranger = there.filter(|it| !was_put_at(it, to));

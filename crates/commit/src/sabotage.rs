@@ -14,6 +14,10 @@ pub enum Sabotage {
     Fence,
     /// A missing receipt counts as proof, though the table's history has a gap.
     Gap,
+    /// A refusal counts as proof that no copy of the request has succeeded.
+    Refusal,
+    /// The log counts as a full record of the earlier tries, though the ledger may have been restored.
+    Restore,
     /// A write whose table has vanished counts as made.
     Vanished,
     /// A request without a condition is sent again when its answer is lost.

@@ -49,6 +49,9 @@ pub struct Try {
     pub in_doubt: bool,
     /// Whether the ledger may have been restored from a backup, and so not know of every try.
     pub may_be_restored: bool,
+    /// Whether the try only finds out if a [`Change::Snapshot`] has been made. Its verdict is then `Applied`, `Skipped`
+    /// if the write was never made, or `COMMIT_UNKNOWN`.
+    pub only_looks: bool,
     /// How long the commit has been tried. This starts again from zero if its owner dies.
     pub lasted: Duration,
     /// Whether the commit has lasted so long that a catalog which keeps failing at it is taken to refuse it.

@@ -10,8 +10,8 @@ use holdfast_protocol::{ErrorCode, QueryError};
 
 use crate::committer::Committer;
 use crate::{
-    Answer, Call, Content, Kind, Place, Problem, Relation, Request, Result, Sabotage, Settled, Verdict, Version,
-    will_pass,
+    Answer, Call, Content, History, Kind, Place, Problem, Relation, Request, Result, Sabotage, Settled, Verdict,
+    Version, will_pass,
 };
 
 const MOVED: Problem = Problem::Conflict("was dropped or renamed");
@@ -35,6 +35,15 @@ impl Committer<'_> {
             let _ = self.record().await;
         }
         outcome
+    }
+
+    /// Looks for the write once, and changes nothing. The verdict is `Skipped` if it was never made.
+    pub(crate) async fn find_snapshot(&mut self, uuid: &str, planned_on: Version) -> Result<Settled> {
+        self.note.absent_from = Some(planned_on);
+        Ok(match self.look(uuid, &self.statement.home.clone()).await? {
+            Look::Settled(settled) => settled,
+            Look::Absent { .. } => Verdict::Skipped.into(),
+        })
     }
 
     async fn commit_rows(&mut self, uuid: &str) -> Result<Settled> {
@@ -93,30 +102,53 @@ impl Committer<'_> {
         if matches!(self.answer, Some(Answer::Confirmed)) {
             return Ok(self.made_at(place.clone()));
         }
-        let is_unanswered = self.in_doubt || self.was_accepted();
-        let may_be_made = self.has_asked() || self.given.may_be_restored;
+        let may_be_made = self.may_be_made();
         let found = match self.load_if_meant(Kind::Table, place, uuid).await? {
             None if may_be_made => self.search(uuid, place).await?,
             found => found,
         };
-        let needs_proof = is_unanswered || self.given.may_be_restored;
-        let Some(table) = found else { return Ok(Look::Settled(self.without_table(is_unanswered))) };
+        let Some(table) = found else { return Ok(Look::Settled(self.without_table())) };
         if table.has_receipt && !self.skips(Sabotage::Receipt) {
             return Ok(self.made_at(table.place));
         }
         let history = self.port.history(Call::ReadHistory).await?;
-        let is_whole = self.note.absent_from.as_ref().is_some_and(|it| history.shows_all_writes_since(it));
-        if may_be_made && !is_whole {
-            // Somebody may have removed the receipt and expired the snapshot, but kept the files.
-            if self.port.flag(Call::FindFiles).await? {
-                return Ok(self.made_at(table.place));
-            }
-            if needs_proof && !self.skips(Sabotage::Gap) {
-                return Ok(Look::Settled(self.unknown("the snapshots that would show it have been expired")));
+        if may_be_made && !self.reaches_back(&history) {
+            match self.was_made_in_gap().await? {
+                Some(true) => return Ok(self.made_at(table.place)),
+                None if !self.skips(Sabotage::Gap) => {
+                    return Ok(Look::Settled(self.unknown("the snapshots that would show it have been expired")));
+                }
+                _ => {}
             }
         }
         self.note.absent_from = Some(history.version());
         Ok(Look::Absent { table, main: history.main })
+    }
+
+    /// Whether only the table can tell that the write was never made.
+    fn may_be_made(&self) -> bool {
+        let may_be_repeated = self.requests > 0 && !self.skips(Sabotage::Refusal);
+        self.in_doubt || self.was_accepted() || may_be_repeated || self.may_be_restored()
+    }
+
+    /// Whether a history shows every write since the latest version that is known to lack this one.
+    fn reaches_back(&self, history: &History) -> bool {
+        self.note.absent_from.as_ref().is_some_and(|version| history.shows_all_writes_since(version))
+    }
+
+    /// Finds out whether one of the expired snapshots was the write's. Returns `None` if nothing is left to tell by.
+    ///
+    /// Each commit has left a metadata file, and the write's own would have the receipt. So the files are read from the
+    /// newest on, until one has the receipt or is from before the expiry.
+    async fn was_made_in_gap(&self) -> Result<Option<bool>> {
+        for age in 0.. {
+            let Some(earlier) = self.port.earlier(Call::ReadEarlier(age)).await? else { break };
+            if earlier.has_receipt || self.reaches_back(&earlier.history) {
+                return Ok(Some(earlier.has_receipt));
+            }
+        }
+        // Somebody may have removed every receipt, but kept the data files.
+        Ok(self.port.flag(Call::FindFiles).await?.then_some(true))
     }
 
     fn made_at(&mut self, place: Place) -> Look {
@@ -125,12 +157,11 @@ impl Committer<'_> {
     }
 
     /// The verdict for a table that cannot be found. It may have been dropped with the write, or be out of sight.
-    fn without_table(&self, is_unanswered: bool) -> Settled {
-        match is_unanswered {
+    fn without_table(&self) -> Settled {
+        match self.may_be_made() {
             true if self.skips(Sabotage::Vanished) => Verdict::Applied.into(),
-            true => self.unknown("an answer was lost, and the table has been dropped since, or cannot be found"),
-            // The files stay if a gateway can have repeated a request that the catalog then refused.
-            false => Settled { verdict: self.refused(MOVED), is_certain: self.requests == 0 },
+            true => self.lost_track(),
+            false => self.refused(MOVED).into(),
         }
     }
 }

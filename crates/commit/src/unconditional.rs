@@ -21,7 +21,7 @@ impl Committer<'_> {
 
     /// Whether the request may ever have been sent.
     pub(crate) fn may_have_sent(&self) -> bool {
-        self.note.delivery != Delivery::NotSent || self.given.may_be_restored
+        self.note.delivery != Delivery::NotSent || self.may_be_restored()
     }
 
     /// Takes the next step after a look has shown that the change is not made. `next` is the request, or else the
@@ -62,11 +62,6 @@ impl Committer<'_> {
         if self.skips(Sabotage::Log) { Ok(()) } else { self.record().await }
     }
 
-    /// The verdict for a relation that has vanished while the request was unaccounted for.
-    pub(crate) fn lost_track(&self) -> Settled {
-        self.unknown("an answer was lost, and it has been dropped or renamed since")
-    }
-
     pub(crate) async fn replace_view(&mut self, uuid: &str) -> Result<Settled> {
         let home = self.statement.home.clone();
         self.take_doubt_from_log();
@@ -74,7 +69,7 @@ impl Committer<'_> {
             match self.load_if_meant(Kind::View, &home, uuid).await? {
                 Some(view) if view.has_receipt => break,
                 Some(_) => {}
-                None if self.in_doubt || self.was_accepted() => return Ok(self.lost_track()),
+                None if self.in_doubt || self.was_accepted() || self.may_be_restored() => return Ok(self.lost_track()),
                 None => return Ok(self.refused(Problem::Conflict("was dropped or renamed")).into()),
             }
             if let Some(settled) = self.send_once(Ok(Request::ReplaceView(home.clone()))).await? {

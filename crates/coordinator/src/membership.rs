@@ -34,6 +34,7 @@ pub mod calls {
     pub const MAY_ACCEPT: &str = "may-accept";
     pub const RAISE_SEQUENCE: &str = "raise-sequence";
     pub const DETECT: &str = "detect";
+    pub const INHERITED: &str = "inherited";
     pub const CAN_PLAN: &str = "can-plan";
     pub const CAN_WRITE: &str = "can-write";
 }

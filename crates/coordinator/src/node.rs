@@ -110,6 +110,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     // Peers should know of this node, and it of them, before it takes a query.
     heartbeats.write().await;
     let _ = detector.meet_peers().await;
+    service.ask_peers_about_inherited();
     parts.spawn(heartbeats.run());
     parts.spawn(detector.run());
     parts.spawn(Collector::new(service.clone(), store).run());

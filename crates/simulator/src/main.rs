@@ -95,6 +95,9 @@ struct Setup {
     /// Some coordinators lose the store and the catalog for good.
     #[arg(long)]
     cut_off: bool,
+    /// With --writes, some takeovers follow a restore of the ledger that nobody has declared.
+    #[arg(long)]
+    restores: bool,
     /// Some workers have slow cores or links. See journal/measured-speeds.md.
     #[arg(long)]
     uneven: bool,
@@ -115,6 +118,7 @@ impl Setup {
             zones,
             writes,
             cut_off,
+            restores,
             uneven,
             queries_at_once,
         } = self;
@@ -128,6 +132,7 @@ impl Setup {
             zones,
             writes,
             cut_off,
+            restores,
             uneven,
             queries_at_once,
             trace,

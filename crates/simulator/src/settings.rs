@@ -16,6 +16,8 @@ pub struct Settings {
     pub writes: bool,
     /// Whether requests to a catalog are also denied, and its other writers also drop, rename and expire.
     pub hostile_catalogs: bool,
+    /// Whether some takeovers of a commit follow a restore of the ledger that nobody has declared.
+    pub restores: bool,
     pub commit_sabotage: Option<holdfast_commit::Sabotage>,
     /// How far a result may get ahead of its reader.
     pub unread_bytes: Option<u64>,
@@ -76,6 +78,7 @@ impl Default for Settings {
             worker: worker::Settings::default(),
             writes: false,
             hostile_catalogs: false,
+            restores: false,
             commit_sabotage: None,
             unread_bytes: Some(1 << 30),
             execution_limit: None,

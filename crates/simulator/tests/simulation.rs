@@ -134,6 +134,13 @@ fn a_write_is_in_its_table_once_and_whole_exactly_if_it_is_complete() {
 }
 
 #[test]
+fn a_write_is_neither_made_again_nor_told_wrongly_after_a_restore_that_nobody_declared() {
+    let summary = fuzz::run_seeds(0..2000, Options { writes: true, restores: true, ..Options::default() });
+    println!("{summary}");
+    assert_eq!(summary.violations, []);
+}
+
+#[test]
 fn the_promises_hold_when_some_coordinators_lose_the_store_and_the_catalog_for_good() {
     for (mix, writes) in [(Mix::Scattered, true), (Mix::Coinciding, true), (Mix::Scattered, false)] {
         let summary = fuzz::run_seeds(0..500, Options { mix, writes, cut_off: true, ..Options::default() });
@@ -166,11 +173,12 @@ fn each_rule_for_writes_is_missed_when_it_is_switched_off() {
 #[cfg(feature = "sabotage")]
 #[test]
 fn each_rule_of_the_commit_is_missed_when_it_is_switched_off() {
-    use holdfast_commit::Sabotage::{Fence, Gap, Log, Once, Receipt, Vanished};
+    use holdfast_commit::Sabotage::{Fence, Gap, Log, Once, Receipt, Refusal, Restore, Vanished};
     use holdfast_simulator::check::Promise::ExactlyOnce;
 
-    for sabotage in [Receipt, Fence, Gap, Vanished, Once, Log] {
-        let options = Options { writes: true, commit_sabotage: Some(sabotage), ..Options::default() };
+    for sabotage in [Receipt, Fence, Gap, Refusal, Restore, Vanished, Once, Log] {
+        let restores = sabotage == Restore;
+        let options = Options { writes: true, restores, commit_sabotage: Some(sabotage), ..Options::default() };
         let summary = fuzz::run_seeds(0..1000, options);
         let caught = summary.violations.iter().filter(|(_, violation)| violation.promise == ExactlyOnce).count();
         println!("{sabotage:?}: {caught} of {} seeds break ExactlyOnce", summary.seeds);

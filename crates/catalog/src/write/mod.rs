@@ -136,7 +136,7 @@ pub(crate) trait Writable: Send + Sync {
 
     async fn whereabouts(&self, intent: &Intent, write: &TableWrite, storage: &Storage) -> Result<Whereabouts>;
 
-    /// Whether it shows that the write has been made. It changes nothing.
+    /// Whether it shows that the write has been made. Fails with `COMMIT_UNKNOWN` if it cannot tell. It changes nothing.
     async fn has_made(&self, intent: &Intent, write: &TableWrite, storage: &Storage) -> Result<bool>;
 
     /// Removes what the commit of a statement that has ended may have left in the metastore itself.

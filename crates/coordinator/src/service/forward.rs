@@ -77,7 +77,7 @@ impl QueryService {
     }
 
     /// A copy of the ledger has this node's last heartbeat too, so a coordinator of that copy takes it for a peer.
-    async fn shares_ledger_with(&self, node: NodeId) -> bool {
+    pub(super) async fn shares_ledger_with(&self, node: NodeId) -> bool {
         self.membership.members().iter().any(|member| member.id == node)
             || self.ledger.last_heartbeats().await.is_ok_and(|all| all.iter().any(|heartbeat| heartbeat.id == node))
     }

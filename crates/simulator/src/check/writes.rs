@@ -42,7 +42,8 @@ pub fn agree(world: &World, query: QueryIndex) -> Result<(), Violation> {
     Ok(())
 }
 
-/// Whether `COMMIT_UNKNOWN` is deserved though the catalog answers. A lost answer alone never deserves it.
+/// Whether `COMMIT_UNKNOWN` is deserved though the catalog answers. A lost answer alone never deserves it, and nor
+/// does the expiry of snapshots.
 pub fn cannot_be_told(log: &QueryLog, catalog: &Catalog) -> bool {
     let truth = &catalog.truth;
     if truth.was_made_before_last_try && catalog.shows_snapshot() {
@@ -51,10 +52,11 @@ pub fn cannot_be_told(log: &QueryLog, catalog: &Catalog) -> bool {
     let is_unaccounted =
         !truth.was_made_before_last_try && Note::decode(&log.note).is_ok_and(|note| note.delivery == Delivery::Sent);
     match catalog.statement.change {
-        Change::Create(_) | Change::Drop { .. } => false,
-        Change::Snapshot { .. } => catalog.meant().is_none() || truth.was_expired || truth.was_barred,
+        Change::Create(_) => truth.may_be_restored && truth.was_disturbed && !catalog.shows_created(),
+        Change::Drop { .. } => truth.may_be_restored && (truth.was_moved || !truth.effects.is_empty()),
+        Change::Snapshot { .. } => catalog.meant().is_none() || truth.was_erased || truth.was_barred,
         // The second copy is refused, and neither a dropped schema nor an unsigned relation shows who came first.
-        Change::DropSchema if truth.was_repeated => true,
+        Change::DropSchema if truth.was_repeated || truth.is_forgotten => true,
         Change::Rename { .. } if truth.was_repeated && truth.was_denied => true,
         _ => is_unaccounted || truth.was_disturbed,
     }

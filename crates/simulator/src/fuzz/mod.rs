@@ -66,6 +66,8 @@ pub struct Options {
     pub writes: bool,
     /// Some of the first coordinators lose the store and the catalog for good, beside one that does not.
     pub cut_off: bool,
+    /// See [`Settings::restores`].
+    pub restores: bool,
     /// Some of the first workers have slow cores or links.
     pub uneven: bool,
     /// A limit on the queries that run at once, and with it one on their execution time that only some pass.
@@ -118,7 +120,9 @@ pub fn run_seeds(seeds: Range<u64>, options: Options) -> Summary {
 /// Timeouts and limits are often set low, to reach in seconds what would otherwise take hours or terabytes.
 fn settings(
     random: &mut Random,
-    Options { mix, sabotage, commit_sabotage, long_after, unread_bytes, zones, writes, queries_at_once, .. }: Options,
+    Options {
+        mix, sabotage, commit_sabotage, long_after, unread_bytes, zones, writes, restores, queries_at_once, ..
+    }: Options,
 ) -> Settings {
     use Durability::{Adaptive, Drain, Lineage, Restart, WriteThrough};
     let mut settings = Settings {
@@ -130,6 +134,7 @@ fn settings(
         planning: random.seconds(0.001..0.5),
         clock_skew: random.seconds(0.001..10.0),
         hint_chance: random.one_of([0.0, 0.5, 1.0]),
+        restores,
         ..Settings::default()
     };
     settings.zones = if zones { settings.pools } else { 1 };

@@ -28,6 +28,8 @@ const CHANCE_OF_DISTURBANCE: f64 = 0.04;
 /// How long a coordinator that is cut off waits for the catalog.
 const TIMEOUT: Duration = Duration::from_secs(4);
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(1);
+/// A successor makes its second try no sooner than this.
+const FIRST_TRY_WITHIN: Duration = Duration::from_millis(100);
 const LONGEST_WAIT_FOR_NOTE: Duration = Duration::from_secs(30);
 
 type Result<T> = std::result::Result<T, QueryError>;
@@ -49,6 +51,13 @@ pub struct Try {
     built: Content,
     /// The call that is being carried out.
     call: Option<Call>,
+}
+
+impl Try {
+    fn message(&self, request: Request) -> Message {
+        let main = self.current.as_ref().and_then(|table| table.history.main);
+        Message { request, main, files: (self.built == Content::Rows).then(|| self.files.clone()) }
+    }
 }
 
 impl fmt::Debug for Try {
@@ -79,20 +88,54 @@ impl World {
             Ok(log) => (log.prepared.clone().unwrap_or_default(), log.note.clone()),
             Err(error) => return self.tell_committer(turn, delay, Event::Ended(CommitOutcome::NotSent(error))),
         };
-        let query = &mut self.queries[turn.query];
-        query.history.catalog_failed_last_try = false;
-        query.catalog.truth.was_made_before_last_try = !query.catalog.truth.effects.is_empty();
-        let given = holdfast_commit::Try {
+        let mut given = holdfast_commit::Try {
             note: Note::decode(&note).expect("the machine wrote it"),
             in_doubt: progress.in_doubt,
             may_be_restored: false,
+            only_looks: false,
             lasted: progress.lasted,
             is_overdue: progress.is_overdue,
             seed: self.random.number(),
             sabotage: self.settings.commit_sabotage,
         };
+        let follows_takeover = turn.epoch > Epoch::FIRST && progress.in_doubt && progress.lasted < FIRST_TRY_WITHIN;
+        if self.settings.restores && follows_takeover && self.random.chance(0.8) {
+            self.play_lost_history(turn.query, given.clone(), &files);
+        }
+        let query = &mut self.queries[turn.query];
+        query.history.catalog_failed_last_try = false;
+        query.catalog.truth.was_made_before_last_try = !query.catalog.truth.effects.is_empty();
+        given.may_be_restored = query.catalog.truth.may_be_restored;
         let (machine, step) = Machine::start(query.catalog.statement.clone(), given, describe);
         self.take_step(turn, Box::new(Try { machine, files, current: None, built: Content::Rows, call: None }), step);
+    }
+
+    /// Makes it as if the ledger had just been restored to the present. In the history that was lost, a successor has
+    /// taken any number of the commit's steps, which the catalog remembers and the log does not.
+    fn play_lost_history(&mut self, query: QueryIndex, given: holdfast_commit::Try, files: &[Segment]) {
+        self.let_rivals_act(query, 0.3);
+        let catalog = &mut self.queries[query].catalog;
+        let (may_be_restored, effects) = (catalog.truth.may_be_restored, catalog.truth.effects.len());
+        let given = holdfast_commit::Try { seed: self.random.number(), may_be_restored, ..given };
+        let (machine, mut step) = Machine::start(catalog.statement.clone(), given, describe);
+        let mut lost = Try { machine, files: files.to_vec(), current: None, built: Content::Rows, call: None };
+        for _ in 0..self.random.within(0..60) {
+            let Step::Call(call) = step else { break };
+            let reply = match call {
+                Call::Record(_) | Call::CheckOwner | Call::Pause => Reply::Done,
+                Call::IsDenialLocal => Reply::Flag(false),
+                Call::Send(request) => Reply::Answer(catalog.receive(&lost.message(request))),
+                Call::Build(content) => {
+                    lost.built = content;
+                    Reply::Done
+                }
+                call => look(catalog, &mut lost, call),
+            };
+            step = lost.machine.handle_reply(Ok(reply));
+        }
+        catalog.truth.may_be_restored = true;
+        catalog.truth.is_forgotten |= catalog.truth.effects.len() > effects;
+        self.let_rivals_act(query, 0.6);
     }
 
     pub(crate) fn at_committer(&mut self, turn: Turn, event: Event) {
@@ -186,9 +229,7 @@ impl World {
 
     /// Passes a request through the gateway.
     fn send_request(&mut self, turn: Turn, this_try: Box<Try>, request: Request) {
-        let main = this_try.current.as_ref().and_then(|table| table.history.main);
-        let message =
-            Message { request, main, files: (this_try.built == Content::Rows).then(|| this_try.files.clone()) };
+        let message = this_try.message(request);
         let (is_hostile, denial) = (self.settings.hostile_catalogs, failure(ErrorCode::PermissionDenied));
         self.reach(Moment::RequestSent, Endpoint::Coordinator(turn.from));
         let catalog = &mut self.queries[turn.query].catalog;
@@ -234,7 +275,8 @@ impl World {
             catalog.append_as_rival(&mut self.random);
         }
         let (effects, mut answer) = (catalog.truth.effects.len(), catalog.receive(message));
-        if awaited_by.is_some() && !catalog.truth.was_disturbed && self.random.chance(0.05) {
+        let is_repeated = awaited_by.is_some() && !catalog.truth.was_disturbed && self.random.chance(0.05);
+        if is_repeated {
             (catalog.truth.was_repeated, answer) = (true, catalog.receive(message));
         }
         if catalog.truth.effects.len() > effects {
@@ -242,7 +284,7 @@ impl World {
         }
         self.note(check::writes::agree(self, turn.query));
         // Rivals do most harm between a request whose answer is lost and the next look.
-        if awaited_by.is_none() {
+        if awaited_by.is_none() || is_repeated {
             self.let_rivals_act(turn.query, 0.3);
         }
         // A gateway may also replay a commit much later. To replay a request without a condition is beyond any client.
@@ -279,8 +321,13 @@ fn look(catalog: &mut Catalog, this_try: &mut Try, call: Call) -> Reply {
         Call::ListPrivate => Reply::Places(catalog.private_places()),
         Call::ReadHistory => Reply::History(current.as_ref().expect("a table was found").history.clone()),
         Call::FindFiles => Reply::Flag(current.as_ref().is_some_and(|table| table.has_files)),
-        // No ledger is restored here, no disk is missing, and renames are atomic.
-        Call::FindCreated | Call::FindTableAt(_) | Call::IsOnAnotherDisk => Reply::Flag(false),
+        Call::ReadEarlier(age) => {
+            Reply::Earlier(current.as_ref().and_then(|table| table.metadata_log.iter().nth_back(age).cloned()))
+        }
+        // Every drop purges here.
+        Call::FindCreated | Call::IsFolderIntact => Reply::Flag(catalog.shows_created()),
+        // No disk is missing here, and renames are atomic.
+        Call::FindTableAt(_) | Call::IsOnAnotherDisk => Reply::Flag(false),
         // This catalog itself refuses to drop a schema that is not empty.
         Call::CheckEmpty => Reply::Done,
         Call::Tidy { .. } => {

@@ -270,17 +270,7 @@ impl Writable for RestCatalog {
     }
 
     async fn has_made(&self, intent: &Intent, write: &TableWrite, storage: &Storage) -> Result<bool> {
-        let home = self.home_of(intent)?;
-        if matches!(write.base, Base::New(_)) {
-            return self.was_created(intent, write, storage, false).await;
-        }
-        let found = match self.load_if_meant(Kind::Table, &home, &write.uuid).await? {
-            None => self.search(Sought { uuid: &write.uuid, intent, is_last_try: false }, &home).await?.map(|it| it.1),
-            found => found,
-        };
-        let Some(found) = found else { return Ok(false) };
-        Ok(found.has_receipt_of(intent)
-            || !write.named_in(storage, found.table()?, intent.snapshot_id()).await?.is_empty())
+        commit::find::has_made(self, storage, intent, write).await
     }
 
     async fn tidy(&self, intent: &Intent, is_applied: bool, note: &[u8]) -> Result<()> {

@@ -7,7 +7,8 @@ mod rivals;
 use std::collections::BTreeMap;
 
 use holdfast_commit::{
-    Ancestor, Answer, Change, History, Kind, Namespace, Place, Relation, Request, Statement, is_private,
+    Ancestor, Answer, Change, EarlierMetadata, History, Kind, Namespace, Place, Relation, Request, Statement,
+    is_private,
 };
 use holdfast_protocol::{ErrorCode, QueryError, Segment};
 
@@ -43,8 +44,12 @@ pub struct Truth {
     pub was_disturbed: bool,
     /// Whether a rival has dropped or renamed the very relation that the statement means.
     pub was_moved: bool,
-    /// Whether a rival has expired snapshots.
-    pub was_expired: bool,
+    /// Whether a rival has expired snapshots, and deleted the earlier metadata files too.
+    pub was_erased: bool,
+    /// Whether every coordinator has been restarted, so that none can tell whether the ledger was restored.
+    pub may_be_restored: bool,
+    /// Whether the ledger was restored to a time before the statement took effect.
+    pub is_forgotten: bool,
     /// Whether a rival has made the very change that the statement asks for, and left no mark.
     pub was_matched: bool,
     pub was_denied: bool,
@@ -73,6 +78,8 @@ pub struct Entry {
     uuid: String,
     version: u32,
     pub history: History,
+    /// The earlier metadata files that can still be read, oldest first.
+    pub metadata_log: Vec<EarlierMetadata>,
     /// Whether it has the statement's tag or, if it is new or a view, its token.
     has_mark: bool,
     /// Whether its manifests name the write's files.
@@ -82,12 +89,13 @@ pub struct Entry {
 
 impl Entry {
     fn new(kind: Kind, uuid: &str) -> Self {
-        let (version, history, has_mark, has_files, signature) = Default::default();
-        Self { kind, uuid: uuid.to_owned(), version, history, has_mark, has_files, signature }
+        let (version, history, metadata_log, has_mark, has_files, signature) = Default::default();
+        Self { kind, uuid: uuid.to_owned(), version, history, metadata_log, has_mark, has_files, signature }
     }
 
     /// `token` is that of one of Holdfast's writes.
     fn add_snapshot(&mut self, id: i64, token: Option<String>) {
+        self.metadata_log.push(EarlierMetadata { has_receipt: self.has_receipt(), history: self.history.clone() });
         let History { main, next_sequence_number, snapshots, writes } = &mut self.history;
         snapshots.insert(id, Ancestor { previous: main.replace(id), sequence_number: *next_sequence_number });
         *next_sequence_number = next_sequence_number.map(|number| number + 1);
@@ -189,6 +197,11 @@ impl Catalog {
     pub fn shows_snapshot(&self) -> bool {
         matches!(self.statement.change, Change::Snapshot { .. })
             && self.meant().is_some_and(|(_, table)| table.has_receipt() || table.has_files)
+    }
+
+    /// Whether the relation that the statement creates can be found. Only tables are searched for under other names.
+    pub fn shows_created(&self) -> bool {
+        self.meant().is_some_and(|(at, it)| *at == self.statement.home || (it.kind == Kind::Table && !is_hidden(at)))
     }
 
     /// Removes the tag, and whatever of the statement's own has a private name.

@@ -18,11 +18,32 @@ impl Catalog {
 
     /// Takes one step that can hide a receipt or get in the statement's way.
     pub fn disturb(&mut self, random: &mut Random) {
-        // A refusal in the catalog's own words is believed unless a look contradicts it. So nothing is promised if a
-        // gateway has repeated a request and the receipt is then destroyed: see docs/limits.md.
-        if self.truth.was_repeated {
+        // Nothing is promised if a gateway repeats a request that has no condition: see docs/limits.md.
+        let has_condition =
+            matches!(self.statement.change, Change::Snapshot { .. } | Change::Create(_) | Change::Drop { .. });
+        if self.truth.was_repeated && !has_condition {
             return;
         }
+        let before = self.truth.is_forgotten.then(|| (self.namespaces.clone(), self.relations.clone()));
+        self.take_rival_step(random);
+        // This leaves out the open bug journal/bugs/writes-undone-before-a-restore.md.
+        if let Some(before) = before.filter(|_| self.is_undone()) {
+            (self.namespaces, self.relations) = before;
+        }
+    }
+
+    /// Whether a statement that has taken effect has been undone, so that the catalog looks as if it had never run.
+    fn is_undone(&self) -> bool {
+        match self.statement.change {
+            Change::Create(_) => !self.shows_created(),
+            Change::Rename { .. } => self.meant().is_some_and(|(at, _)| *at == self.statement.home),
+            Change::CreateSchema => self.namespaces.get(SCHEMA) != Some(&true),
+            Change::DropSchema => self.namespaces.contains_key(SCHEMA),
+            Change::Snapshot { .. } | Change::Drop { .. } | Change::ReplaceView { .. } => false,
+        }
+    }
+
+    fn take_rival_step(&mut self, random: &mut Random) {
         let (from, to) = (place(random.one_of(NAMES)), place(random.one_of(NAMES)));
         match random.within(0..10) {
             0 => self.truth.was_moved |= self.relations.remove(&from).is_some_and(|entry| entry.uuid == MEANT),
@@ -48,6 +69,7 @@ impl Catalog {
     }
 
     /// Expires all snapshots that nothing holds, after perhaps removing the tag and the tokens and rewriting the files.
+    /// It may also delete the earlier metadata files.
     fn maintain(&mut self, random: &mut Random) {
         let id = self.next_serial();
         let (Change::Snapshot { .. }, Some(table)) = (&self.statement.change, self.relations.get_mut(&place("t")))
@@ -61,6 +83,9 @@ impl Catalog {
         }
         table.add_snapshot(id, None);
         table.history.snapshots.retain(|&it, _| it == id || (it == OWN_SNAPSHOT && table.has_mark));
-        self.truth.was_expired = true;
+        if random.chance(0.5) {
+            table.metadata_log.clear();
+            self.truth.was_erased = true;
+        }
     }
 }

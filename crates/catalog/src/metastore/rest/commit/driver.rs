@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use holdfast_commit::{
-    Ancestor, Answer, Call, Content, History, Namespace, Note, Place, Relation, Reply, Request, private_mark,
+    Ancestor, Answer, Call, Content, EarlierMetadata, History, Namespace, Note, Place, Relation, Reply, Request,
+    private_mark,
 };
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_retry::{Backoff, Pauses};
@@ -21,8 +22,8 @@ use super::super::place::{Found, levels_of};
 use super::super::search::Sought;
 use super::super::{RestCatalog, client};
 use super::tidy::{Tidier, private_places};
-use super::{RENAMED_BY, TOKEN, requests};
-use crate::iceberg::TableMetadata;
+use super::{RENAMED_BY, TOKEN, find, requests};
+use crate::iceberg::{TableMetadata, read_metadata};
 use crate::write::{Base, Commit, Intent, Kind, Operation, TableCommitter, TableWrite, Verdict, will_pass};
 
 const BACKOFF: Backoff = Backoff::from_millis(10, 500);
@@ -79,8 +80,13 @@ impl<'a> Driver<'a> {
                 self.check_mount().await?;
                 Ok(Reply::History(history(self.current()?.table()?)))
             }
+            Call::ReadEarlier(age) => self.read_earlier(age).await.map(Reply::Earlier),
             Call::FindFiles => self.find_files().await.map(Reply::Flag),
             Call::FindCreated => self.find_created().await.map(Reply::Flag),
+            Call::IsFolderIntact => match self.write() {
+                Ok(write) => find::is_folder_intact(self.storage, write).await.map(Reply::Flag),
+                Err(_) => Ok(Reply::Flag(false)),
+            },
             Call::FindTableAt(location) => Ok(Reply::Flag(catalog.public_table_at(&location).await?.is_some())),
             Call::IsOnAnotherDisk => self.is_on_another_disk().await.map(Reply::Flag),
             Call::Build(Content::Rows) => self.build_rows().await.map(done),
@@ -153,6 +159,16 @@ impl<'a> Driver<'a> {
             Some(snapshot) => Ok(is_missing_from_disk(&snapshot.manifest_list).await),
             None => Ok(false),
         }
+    }
+
+    async fn read_earlier(&self, age: usize) -> Result<Option<EarlierMetadata>> {
+        let (table, files) = (self.current()?.table()?, self.write()?.files(self.storage));
+        let Some(entry) = table.metadata_log().iter().nth_back(age) else { return Ok(None) };
+        let earlier = match async { read_metadata(self.storage, &files.address(&entry.metadata_file)?).await }.await {
+            Err(error) if will_pass(&error) && error.code != ErrorCode::SnapshotGone => return Err(error),
+            read => read.ok().filter(|earlier| earlier.uuid() == table.uuid()),
+        };
+        Ok(earlier.map(|it| EarlierMetadata { has_receipt: self.commit.intent.is_in(&it), history: history(&it) }))
     }
 
     /// Only a file that is found proves anything, so manifests that cannot be read count as having none.

@@ -1,6 +1,7 @@
 //! Committing to a REST catalog. [`holdfast_commit`] makes every decision, and this module does the I/O that it asks for.
 
 mod driver;
+pub mod find;
 pub mod locks;
 mod requests;
 pub mod tidy;
@@ -34,13 +35,23 @@ pub async fn run(catalog: &RestCatalog, storage: &Storage, commit: &Commit<'_>) 
     if commit.in_doubt && !intent.logs_requests {
         note.delivery = Delivery::Sent;
     }
-    let mut driver = Driver::new(catalog, storage, commit, statement.home.clone());
+    let driver = Driver::new(catalog, storage, commit, statement.home.clone());
     if !intent.uses_private_names && matches!(statement.change, Change::Create(_) | Change::Drop { .. }) {
         let is_made = driver.find_created().await?;
         return Ok(if is_made { Verdict::Applied.into() } else { intent.unknown("its requests have left no receipt") });
     }
     let Commit { in_doubt, may_be_restored, lasted, is_overdue, .. } = *commit;
-    let this_try = Try { note, in_doubt, may_be_restored, lasted, is_overdue, seed: rand::random(), sabotage: None };
+    let this_try = Try { note, in_doubt, may_be_restored, lasted, is_overdue, seed: rand::random(), ..Try::default() };
+    drive(catalog, intent, driver, statement, this_try).await
+}
+
+async fn drive(
+    catalog: &RestCatalog,
+    intent: &Intent,
+    mut driver: Driver<'_>,
+    statement: Statement,
+    this_try: Try,
+) -> Result<Settled, Unsettled> {
     let (mut machine, mut step) = Machine::start(statement, this_try, |problem| describe(catalog, intent, problem));
     loop {
         match step {

@@ -1,0 +1,16 @@
+# Through REST, a ledger that is restored without `holdfast adopt` repeats a statement that was made and undone since the backup
+Kind: outcome. State: open.
+
+**Found by** a review of [its sibling](writes-receipt-is-erased.md).
+
+**Showed.** The ledger and the store are restored in place, together, to a time when the statement ran. Since then it had been completed and undone: a new table was purged, a new view dropped or
+renamed, a new schema dropped, a dropped schema created again, or a rename reversed. Or a view's new version has been replaced and expired. Or, in format version 1, the write was rolled back, or was the
+table's first and has been replaced, and then its tag, token and snapshot were removed. The statement is then made again, or ends as failed or cancelled.
+Conversely, a `CREATE TABLE` that had failed since is reported as complete if its catalog refused the purge, and its folder has not been collected.
+
+**Cause.** The ledger, the store and the catalog all look as they would if the cluster had merely been restarted before the statement's commit.
+
+**Fix.** None is known but to end with `COMMIT_UNKNOWN` every such statement that meets a restart of all coordinators, which breaks the promise that a query outlives them. Version 1 alone could be mended, by
+recording the metadata file at planning and reading the metadata log back to it. `holdfast adopt` avoids all of it, and a warehouse has a record of each statement.
+
+**Test.** `tests/known_issues/test_writes.py::test_a_restored_ledger_does_not_create_a_table_again_that_has_been_purged`
