@@ -39,6 +39,23 @@ read_only_columns = ["approved"]
 
 [[rule]]
 catalog = "local"
+table = "edits"
+allow = ["read", "update"]
+hidden_columns = ["note"]
+read_only_columns = ["approved"]
+
+[[rule]]
+catalog = "local"
+table = "erasures"
+allow = ["read", "delete"]
+
+[[rule]]
+catalog = "local"
+table = "inbox"
+allow = ["write"]
+
+[[rule]]
+catalog = "local"
 table = "shared_*"
 allow = ["read"]
 hidden_columns = ["s_phone"]
@@ -227,6 +244,34 @@ def test_writing_needs_its_own_right_and_is_no_way_round_reading(ann, bob):
     assert dict(zip(denied, codes(bob, denied), strict=True)) == dict.fromkeys(denied, "PERMISSION_DENIED")
     assert "note" not in refusal(bob, "INSERT INTO local.default.forms (nate) VALUES ''").message
     assert ann.query("TABLE local.default.forms").rows == [(1, None, None)]
+
+
+def test_changing_rows_needs_its_own_right_or_that_to_replace_the_table(ann, bob):
+    merge = "MERGE INTO {} USING (VALUES 5) s(k) ON id = k WHEN "
+    statements = {
+        "update": ["UPDATE {} SET id = 2", merge + "MATCHED THEN UPDATE SET id = 3"],
+        "insert": [merge + "NOT MATCHED THEN INSERT (id) VALUES (k)"],
+        "delete": ["DELETE FROM {} WHERE id = 9", merge + "MATCHED THEN DELETE", "TRUNCATE TABLE {}"],
+    }
+    ann.query("CREATE SCHEMA local.rights")
+    for name, rights in {"edits": ["update"], "erasures": ["delete"], "forms": ["insert"], "inbox": []}.items():
+        table = f"local.rights.{name}"
+        ann.query(f"CREATE TABLE {table} (id, approved, note) AS VALUES (1, true, 'secret')")
+        for right, forms in statements.items():
+            expected = None if right in rights else "PERMISSION_DENIED"
+            assert codes(bob, [sql.format(table) for sql in forms]) == [expected] * len(forms), (name, right)
+    ends = [
+        "approved = false",
+        "note = ''",
+        "id = length(note)",
+        "id = 1 WHERE note = 'secret'",
+        'id = length("$path")',
+    ]
+    denied = [f"UPDATE local.rights.edits SET {end}" for end in ends] + ["EXPLAIN UPDATE local.rights.edits SET id = 1"]
+    assert dict(zip(denied, codes(bob, denied), strict=True)) == dict.fromkeys(denied, "PERMISSION_DENIED")
+    assert codes(bob, ['UPDATE local.rights.edits SET id = length("note$bytes")']) == ["COLUMN_NOT_FOUND"]
+    assert ann.query("TABLE local.rights.edits").rows == [(2, True, "secret")]
+    assert not any(codes(ann, [sql.format("local.rights.edits") for forms in statements.values() for sql in forms]))
 
 
 def test_a_definition_has_neither_the_comment_nor_the_partitioning_of_a_hidden_column(ann, bob):

@@ -133,6 +133,15 @@ def test_a_line_names_the_tables_whatever_is_cut_from_its_text(new_cluster, tpch
     client.query(f"/* {'x' * 70_000} */ CREATE TABLE local.default.copy AS TABLE local.default.v", id="padded")
     [line] = wait_until(lambda: [it for it in audit_log(client) if it["id"] == "padded"], "the line", interval=0.2)
     assert (line["target"], line["tables"]) == ("local.default.copy", ["holdfast.default.nation", "local.default.v"])
+    for key, sql, tables in [
+        ("update", "UPDATE copy SET n_name = (SELECT max(r_name) FROM holdfast.default.region)", 2),
+        ("merge", "MERGE INTO copy USING v ON false WHEN MATCHED THEN DELETE", 3),
+        ("delete", "DELETE FROM copy", 1),
+        ("truncate", "TRUNCATE TABLE copy", 0),
+    ]:
+        client.query(sql, id=key, catalog="local")
+        [line] = wait_until(lambda: [it for it in audit_log(client) if it["id"] == key], key, interval=0.2)  # noqa: B023
+        assert (line["target"], len(line["tables"]), line["state"]) == ("local.default.copy", tables, "complete")
 
 
 def test_a_line_is_not_cut_because_the_store_could_not_be_read(new_cluster, tpch, s3):

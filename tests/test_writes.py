@@ -275,10 +275,7 @@ def test_what_cannot_be_done_is_refused_by_name(place):
     place.run("CREATE TABLE t (n bigint)")
     place.run("CREATE VIEW v AS SELECT 1 AS n")
     for sql, code, words in [
-        ("UPDATE t SET n = 1", "NOT_SUPPORTED", "UPDATE"),
-        ("DELETE FROM t", "NOT_SUPPORTED", "DELETE"),
         ("CREATE TABLE u WITH (partitioning = ARRAY['id']) AS SELECT uuid() AS id", "NOT_SUPPORTED", "field id"),
-        ("MERGE INTO t USING v ON true WHEN MATCHED THEN DELETE", "NOT_SUPPORTED", "MERGE"),
         ("ALTER TABLE t ADD COLUMN m bigint", "NOT_SUPPORTED", "ADD COLUMN"),
         ("CREATE MATERIALIZED VIEW m AS SELECT 1", "NOT_SUPPORTED", "MATERIALIZED VIEW"),
         ("CREATE TABLE holdfast.default.x (n bigint)", "NOT_SUPPORTED", "read-only"),

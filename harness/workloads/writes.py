@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from pyiceberg.catalog.rest import RestCatalog
+from pyiceberg.manifest import DataFile
 from pyiceberg.table import StaticTable
 
 from .. import paths
@@ -63,8 +64,15 @@ def named_files(table: StaticTable) -> set[str]:
     return {"/".join(task.file.file_path.split("/")[-2:]) for task in tasks}
 
 
+def live_files(table: StaticTable) -> list[DataFile]:
+    """The data files and delete files of its current snapshot."""
+    snapshot = table.current_snapshot()
+    manifests = snapshot.manifests(table.io) if snapshot else []
+    return [entry.data_file for manifest in manifests for entry in manifest.fetch_manifest_entry(table.io)]
+
+
 def data_files(table: StaticTable) -> set[str]:
-    """Likewise, whatever lies among the data of a table on disk."""
+    """Whatever lies among the data of a table on disk, by the last two parts of each path."""
     data = Path(table.location().removeprefix("file:"), "data")
     return {f"{Path(folder).name}/{name}" for folder, _, names in os.walk(data) for name in names}
 

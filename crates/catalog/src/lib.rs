@@ -35,7 +35,7 @@ pub use table::{comment_of, declaration_of, exact_statistic, with_metadata_colum
 pub use view::View;
 pub use write::{
     ColumnDefinition, Commit, Fence, IfExists, Intent, Kind, Layout, OwnLists, Plan, Positions, Property, Request,
-    Settled, StoredColumn, TableDefinition, Unsettled, Verdict,
+    RowSource, Settled, StoredColumn, TableDefinition, TableRead, Unsettled, Verdict,
 };
 
 /// The catalog of `--tables`. A bare name is looked for there, unless its query names another.

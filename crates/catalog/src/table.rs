@@ -25,7 +25,7 @@ use holdfast_tables::prune::Pruner;
 use holdfast_tables::schema::{MetadataColumn, TableColumn, schema_of};
 use itertools::Itertools;
 
-use crate::iceberg::TableMetadata;
+use crate::iceberg::{IcebergSnapshot, TableMetadata};
 use crate::snapshot::{Found, Origin, Pruned, Snapshot};
 use crate::{Declaration, ExactStatistic, View, statistics};
 
@@ -112,12 +112,24 @@ pub fn with_metadata_columns(pinned: &dyn TableProvider, added: &[MetadataColumn
 /// [its path](TableColumn::subfield). `None` if `pinned` is not a table of files, or if two columns would have one name.
 pub fn with_subfields(pinned: &dyn TableProvider, subfields: &[(&str, &[usize])]) -> Option<Arc<dyn TableProvider>> {
     let table: &Table = pinned.downcast_ref()?;
-    let mut added = table.added.clone();
+    let mut added = Vec::new();
     for (name, path) in subfields {
         let root = table.snapshot.columns().iter().position(|column| column.field.name() == name)?;
-        added.push(AddedColumn { column: table.column(root).subfield(path)?, root: Some(root) });
+        added.push((table.column(root).subfield(path)?, Some(root)));
     }
-    Some(table.with_added(added)).filter(|table| table.schema().fields().iter().map(|it| it.name()).all_unique())
+    with_columns(pinned, added)
+}
+
+/// The same table with these columns after those that it has. Each may come with the position of one of the snapshot's
+/// columns, which it is another reading of. `None` as for [`with_subfields`].
+pub(crate) fn with_columns(
+    pinned: &dyn TableProvider,
+    columns: impl IntoIterator<Item = (TableColumn, Option<usize>)>,
+) -> Option<Arc<dyn TableProvider>> {
+    let table: &Table = pinned.downcast_ref()?;
+    let columns = columns.into_iter().map(|(column, root)| AddedColumn { column, root });
+    let extended = table.with_added(table.added.iter().cloned().chain(columns).collect());
+    extended.schema().fields().iter().map(|it| it.name()).all_unique().then_some(extended)
 }
 
 /// Drops the files that a filter on their path rules out. `columns` are those of the pruner's schema.
@@ -152,7 +164,11 @@ pub fn exact_statistic(pinned: &dyn TableProvider, statistic: ExactStatistic) ->
 
 /// The metadata in which an Iceberg table was pinned.
 pub(crate) fn iceberg_metadata_of(pinned: &dyn TableProvider) -> Option<&TableMetadata> {
-    Some(&pinned.downcast_ref::<Table>()?.snapshot.as_iceberg()?.metadata().iceberg)
+    Some(&iceberg_snapshot_of(pinned)?.metadata().iceberg)
+}
+
+pub(crate) fn iceberg_snapshot_of(pinned: &dyn TableProvider) -> Option<&IcebergSnapshot> {
+    pinned.downcast_ref::<Table>()?.snapshot.as_iceberg()
 }
 
 impl Debug for Table {

@@ -37,6 +37,7 @@ mod sabotage;
 mod statement;
 mod table;
 mod unconditional;
+pub mod validation;
 
 pub use self::call::{Answer, Call, Content, EarlierMetadata, Namespace, Relation, Reply, Request};
 pub use self::history::{Ancestor, History, Version};

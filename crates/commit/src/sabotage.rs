@@ -24,6 +24,16 @@ pub enum Sabotage {
     Once,
     /// A request without a condition is sent without being logged.
     Log,
+    /// Rows are changed though a file that they are in has left the table.
+    TargetRemoved,
+    /// Rows are changed though a file that they are in has got other deletes.
+    TargetDeletes,
+    /// Rows are changed though a file was added that the statement would have read.
+    ReadAdded,
+    /// Rows are changed though a file that the statement read has left the table.
+    ReadRemoved,
+    /// Rows are changed though a file that the statement read has got other deletes.
+    ReadDeletes,
 }
 
 impl FromStr for Sabotage {

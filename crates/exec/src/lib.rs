@@ -10,6 +10,7 @@ mod band_join;
 mod barrier;
 mod batches;
 mod broadcast;
+mod changes;
 mod hash_join;
 mod integers;
 mod join;
@@ -182,6 +183,7 @@ enum Router {
     Hash { keys: Vec<usize>, partitions: u32 },
     Range(Ranges),
     KeyRanges { key: usize, boundaries: Vec<i64> },
+    Changes { file: usize, keys: Vec<usize>, half: u32 },
 }
 
 impl Router {
@@ -191,6 +193,7 @@ impl Router {
             Routing::Splits => Self::Splits,
             Routing::Hash { keys, partitions } => Self::Hash { keys, partitions },
             Routing::KeyRanges { key, boundaries } => Self::KeyRanges { key, boundaries },
+            Routing::Changes { file, keys, half } => Self::Changes { file, keys, half },
             Routing::Range { keys, bounds } => Self::Range(Ranges::new(keys, &assembler.collect(&bounds).await?)?),
         })
     }
@@ -206,6 +209,7 @@ impl Router {
             Self::KeyRanges { key, boundaries } => {
                 Route::PerRow(range_partition::key_ranges(batch.column(*key), boundaries)?)
             }
+            Self::Changes { file, keys, half } => changes::route(batch, *file, keys, *half)?,
             Self::Range(ranges) => Route::PerRow(ranges.of(batch)?),
         })
     }

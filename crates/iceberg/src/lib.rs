@@ -7,6 +7,7 @@
 
 pub mod avro;
 mod deletes;
+mod difference;
 mod imported;
 mod locator;
 mod manifest;
@@ -16,15 +17,21 @@ pub mod parse;
 mod partitions;
 mod scan;
 mod snapshot;
+mod targets;
 pub mod types;
 mod update;
 mod wire;
 
 pub use deletes::{DeleteFiles, DeleteIndex};
+pub use difference::Difference;
 pub use locator::Locator;
-pub use manifest::{Entry, Manifest, Manifests, Partition, count_entries, for_each_path};
+pub use manifest::{
+    DELETED_PATH, DELETED_POSITION, Entry, Manifest, Manifests, Partition, Rewrite, count_entries, for_each_path,
+    manifest_id,
+};
 pub use manifest_list::{ManifestList, Unverified};
 pub use metadata::{FIRST_PARTITION_FIELD_ID, Reference, Snapshot, TableMetadata};
 pub use scan::Scan;
 pub use snapshot::Metadata;
+pub use targets::Target;
 pub use update::{LAST_ADDED, Update};

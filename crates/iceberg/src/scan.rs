@@ -7,7 +7,7 @@ use arrow::array::UInt64Array;
 use holdfast_plan::split::Split;
 use holdfast_tables::clustering::Clustering;
 use holdfast_tables::error::{Result, corrupt};
-use holdfast_tables::file::{Constant, DataFile, Format};
+use holdfast_tables::file::{Constant, DataFile, Format, ManifestEntry};
 use holdfast_tables::prune::{Bounds, Pruner};
 use holdfast_tables::schema::{TableColumn, null};
 use iceberg::spec::{DataContentType, ManifestFile, PartitionSpec, Transform};
@@ -116,7 +116,15 @@ impl Scan {
         let deletes = deletes.applying_to(spec, entry)?;
         let pinned = entry.pin(&self.table.locator)?;
         let listed_path = (*entry.path != *pinned.url).then(|| entry.path.to_string());
-        let file = Arc::new(DataFile { pinned, format: Format::Parquet, listed_path, constants, deletes });
+        let listed = ManifestEntry { id: entry.id, first_row_id: entry.first_row_id.map(|id| id as i64) };
+        let file = Arc::new(DataFile {
+            pinned,
+            format: Format::Parquet,
+            listed_path,
+            entry: Some(listed),
+            constants,
+            deletes,
+        });
         Ok(Split { file, extents: entry.extents() })
     }
 }

@@ -172,6 +172,13 @@ pub enum Routing {
         key: usize,
         boundaries: Vec<i64>,
     },
+    /// For a statement that changes rows. Rows that delete one go to the first `half` partitions, by their data `file`.
+    /// Those where that is NULL go to as many again, by `keys`.
+    Changes {
+        file: usize,
+        keys: Vec<usize>,
+        half: u32,
+    },
 }
 
 /// What sets one task apart, besides its reads.

@@ -9,7 +9,7 @@ use arrow::array::{AsArray, BinaryViewArray, RecordBatch, StringViewArray, UInt3
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, UInt32Type};
 use datafusion::common::{Result, internal_datafusion_err};
 use holdfast_protocol::codec;
-use holdfast_tables::file::{Constant, DataFile, DeleteList, Deletes, Format, PinnedFile};
+use holdfast_tables::file::{Constant, DataFile, DeleteList, Deletes, Format, ManifestEntry, PinnedFile};
 use holdfast_tables::prune::{Bounds, Pruner};
 use holdfast_tables::schema::{MetadataColumn, TableColumn};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -113,6 +113,7 @@ struct EncodedSplit<'a> {
     pinned: Cow<'a, PinnedFile>,
     format: Format,
     listed_path: Option<Cow<'a, str>>,
+    entry: Option<ManifestEntry>,
     constants: Cow<'a, [Constant]>,
     /// The number of a list, how many of its last files apply, and how those spell this one.
     deletes: Vec<(usize, usize, Arc<str>)>,
@@ -182,6 +183,7 @@ impl Serialize for Splits {
                 pinned: Cow::Borrowed(&file.pinned),
                 format: file.format,
                 listed_path: file.listed_path.as_deref().map(Cow::from),
+                entry: file.entry,
                 constants: Cow::from(&file.constants),
                 deletes,
                 extents: extents.into(),
@@ -202,9 +204,9 @@ impl<'de> Deserialize<'de> for Splits {
         let split = |encoded: EncodedSplit| {
             let (pinned, constants) = (encoded.pinned.into_owned(), encoded.constants.into_owned());
             let deletes = encoded.deletes.into_iter().map(deletes).collect::<Option<_>>()?;
-            let listed_path = encoded.listed_path.map(Cow::into_owned);
+            let (listed_path, entry) = (encoded.listed_path.map(Cow::into_owned), encoded.entry);
             Some(Split {
-                file: Arc::new(DataFile { pinned, format: encoded.format, listed_path, constants, deletes }),
+                file: Arc::new(DataFile { pinned, format: encoded.format, listed_path, entry, constants, deletes }),
                 extents: encoded.extents.into_owned(),
             })
         };

@@ -1,6 +1,7 @@
 //! What the last stage of a write is told, and what it tells of the files that it made.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{AsArray, BinaryArray, RecordBatch};
@@ -8,11 +9,17 @@ use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use bytes::Bytes;
 use datafusion::common::{Result, internal_datafusion_err};
 use holdfast_protocol::codec;
+use holdfast_tables::file::EntryId;
 use serde::{Deserialize, Serialize};
 
 use crate::template::EncodedSchema;
 
-/// The stage's rows have the table's columns, and then a value for each field of its partitioning.
+/// A statement that changes rows has these columns last in each row: whether the row is added to the table, and the
+/// [`EntryId`] and the position of the row that it deletes, or NULL. An update does both.
+pub const CHANGE_COLUMNS: usize = 3;
+
+/// The stage's rows have the table's columns, then a value for each field of its partitioning, and then the
+/// [`CHANGE_COLUMNS`] if there is a `target`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WriteSpec {
     /// No other write has files in it.
@@ -29,6 +36,19 @@ pub struct WriteSpec {
     pub row_group_bytes: u64,
     /// By the field id of each leaf.
     pub metrics: BTreeMap<i32, Metrics>,
+    /// Present if the statement changes rows that the table has.
+    pub target: Option<Arc<TargetSnapshot>>,
+}
+
+/// The snapshot whose rows a statement changes. Writers look up the files of those rows in its manifests.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TargetSnapshot {
+    /// The table's encoded metadata, without any manifest.
+    pub table: Bytes,
+    /// As the metadata file has it, in JSON. It names the manifest list.
+    pub snapshot: String,
+    /// How many manifests the coordinator found in that list.
+    pub manifests: usize,
 }
 
 /// How much a manifest says of a column: Iceberg's metrics mode.
@@ -60,6 +80,26 @@ pub struct WrittenFile {
     pub partition: Vec<Option<Bytes>>,
     pub row_group_offsets: Vec<i64>,
     pub columns: WrittenColumns,
+    /// Present if it is no data file, but deletes rows of one. `rows` then counts earlier deletes too.
+    pub deletes: Option<Box<WrittenDeletes>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WrittenDeletes {
+    pub data_file: EntryId,
+    pub form: DeleteForm,
+    /// How many of its rows the statement deletes, not counting those that it updates.
+    pub deleted_rows: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DeleteForm {
+    /// A position delete file.
+    Positions,
+    /// A deletion vector, in these bytes of a Puffin file that may hold others too.
+    Vector(Range<u64>),
+    /// No row is left, so the data file leaves the table. Nothing was written, and the name is empty.
+    WholeFile,
 }
 
 /// They stay encoded, which takes a tenth of the room, since a commit holds those of all its files.
@@ -95,6 +135,16 @@ pub fn count_schema() -> SchemaRef {
 impl WrittenFile {
     pub fn schema() -> SchemaRef {
         Arc::new(Schema::new(vec![Field::new("file", DataType::Binary, false)]))
+    }
+
+    /// Its share of the statement's count. An updated row counts once, in the data file that has its new values.
+    pub fn changed_rows(&self) -> u64 {
+        self.deletes.as_ref().map_or(self.rows, |deletes| deletes.deleted_rows)
+    }
+
+    /// Whether it stands for a file in the write's folder.
+    pub fn is_stored(&self) -> bool {
+        self.deletes.as_ref().is_none_or(|deletes| deletes.form != DeleteForm::WholeFile)
     }
 
     /// Roughly.

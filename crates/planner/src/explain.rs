@@ -44,6 +44,7 @@ impl Account {
         let routing = match &body.routing {
             Routing::Single => "in one partition".to_owned(),
             Routing::Splits => "as runs of splits".to_owned(),
+            Routing::Changes { .. } => "by the files whose rows change".to_owned(),
             Routing::Range { .. } => "in ranges of the sort keys".to_owned(),
             Routing::KeyRanges { key, boundaries } => {
                 format!("in {} key ranges of {}", boundaries.len() + 1, column_name(&body.schema, *key))

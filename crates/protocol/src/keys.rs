@@ -90,9 +90,14 @@ pub fn data_file(id: AttemptId, number: u32) -> String {
     format!("{id}_{number}.parquet")
 }
 
-/// The attempt for which [`data_file`] made this name, if it did.
+/// Likewise for a file of deletion vectors.
+pub fn puffin_file(id: AttemptId, number: u32) -> String {
+    format!("{id}_{number}.puffin")
+}
+
+/// The attempt for which [`data_file`] or [`puffin_file`] made this name, if it did.
 pub fn writer_of(name: &str) -> Option<AttemptId> {
-    let (attempt, number) = name.strip_suffix(".parquet")?.split_once('_')?;
+    let (attempt, number) = name.strip_suffix(".parquet").or(name.strip_suffix(".puffin"))?.split_once('_')?;
     number.parse::<u32>().ok().and(attempt.parse().ok())
 }
 

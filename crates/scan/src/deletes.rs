@@ -114,6 +114,20 @@ impl DeleteFiles {
         Ok(live.finish())
     }
 
+    /// All that some position delete files or deletion vectors delete from their data file.
+    pub async fn positions(&self, deletes: &[Deletes]) -> Result<RoaringTreemap> {
+        let mut all = RoaringTreemap::new();
+        for deletes in deletes {
+            let files = deletes.files();
+            let loads = stream::iter(0..files.len()).map(|number| self.row_numbers(&files[number], deletes));
+            let mut loads = loads.buffer_unordered(CONCURRENT_READS);
+            while let Some(deleted) = loads.try_next().await? {
+                deleted.iter().for_each(|deleted| all |= &**deleted);
+            }
+        }
+        Ok(all)
+    }
+
     /// Those that one of the delete files has for their data file.
     async fn row_numbers(&self, file: &Arc<PinnedFile>, deletes: &Deletes) -> Result<Option<Arc<RoaringTreemap>>> {
         let found = match &deletes.list.kind {

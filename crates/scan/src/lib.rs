@@ -49,6 +49,7 @@ use holdfast_plan::split::Split;
 use holdfast_store::gate::Gate;
 pub use holdfast_store::gate::Pressure;
 use holdfast_tables::error::{self, internal};
+use holdfast_tables::file::Deletes;
 use holdfast_tables::footer::Footers;
 pub use holdfast_tables::memory::ReadMemory;
 use holdfast_tables::storage::Storage;
@@ -184,6 +185,11 @@ impl ScanReader {
     /// `context` supplies the functions that the spec's filters call.
     pub fn scan(&self, spec: &ScanSpec, splits: Vec<Split>, context: &TaskContext) -> Result<ScanExec> {
         Ok(ScanExec::new(self.clone(), spec.clone(), splits, spec.decode_filters(context)?))
+    }
+
+    /// The rows that these position deletes or deletion vectors delete from their data file.
+    pub async fn deleted_positions(&self, deletes: &[Deletes]) -> error::Result<roaring::RoaringTreemap> {
+        self.deletes.positions(deletes).await
     }
 
     /// For when the process needs the memory.

@@ -8,14 +8,15 @@ use holdfast_plan::write::WriteSpec;
 use holdfast_protocol::{Access, Change, Column, ErrorCode, QueryContext, QueryError};
 use itertools::Itertools;
 
-use crate::bind::{Bound, PinnedTables, bind, bind_write, mentions, output_columns, reading_of};
+use crate::bind::{Bound, PinnedTables, bind, bind_row_changes, bind_write, mentions, output_columns, reading_of};
 use crate::limits::Memory;
 use crate::optimize::{Capacity, avoid_cliffs, guard_risky_conditions, optimize, share_scans};
 use crate::pin::{pin, reached};
 use crate::plan::{Plans, SharedPlan};
 use crate::statement::{self, Description, Mode, Request};
+use crate::syntax::ast::WriteAction;
 use crate::syntax::{SqlError, calls};
-use crate::{Tables, WriteTarget, classify, limits, metadata};
+use crate::{Tables, WriteTarget, classify, limits, metadata, reads};
 
 pub struct Analyzed {
     /// Already optimized. Under `EXPLAIN`, the plan of the query that is explained.
@@ -146,20 +147,37 @@ async fn analyze_write(
         Ok(()) => tables.plan_write(&target, asked).await,
         Err(missing) => Err(missing),
     };
-    let planned = planned.and_then(|plan| check_unfilled_columns(&target, &plan, tables).map(|()| plan));
+    let planned = planned.and_then(|plan| match request.write.as_ref().is_some_and(|write| write.inserts()) {
+        true => check_unfilled_columns(&target, &plan, tables).map(|()| plan),
+        false => Ok(plan),
+    });
     let planned = planned.and_then(|plan| match request.mode {
         Mode::Run => Ok(plan),
         _ => check_explained_columns(&target, &plan, tables).map(|()| plan),
     });
     memory.run(move || {
-        let (Plan { mut intent, layout }, write) = (planned?, request.write.as_ref().expect("the caller has checked"));
-        let render = |error: SqlError| error.render(&request.sql);
-        let layout = layout.filter(|_| write.runs_its_query());
-        let bound = match &layout {
-            Some(layout) => bind_write(write, &request.query, layout, &pinned, &context),
-            None => bind(&statement::resolve(statement::write::COUNT, &context)?.query, &pinned, &context),
+        let (mut plan, write) = (planned?, request.write.as_ref().expect("the caller has checked"));
+        plan.layout.take_if(|_| !write.runs_its_query());
+        let finish = |bound: Result<Bound, SqlError>| {
+            answer(&request, bound.map_err(|error| error.render(&request.sql))?, &pinned, &context, capacity)
         };
-        let analyzed = answer(&request, bound.map_err(render)?, &pinned, &context, capacity)?;
+        let analyzed = match (&write.action, &plan.layout) {
+            (WriteAction::ChangeRows(changes), _) => {
+                let bound = bind_row_changes(changes, &request.query, &mut plan, &pinned, &context);
+                let (bound, finder) = bound.map_err(|error| error.render(&request.sql))?;
+                let before = reads::scans(bound.plans.iter());
+                let analyzed = finish(Ok(bound))?;
+                let after = reads::scans(analyzed.shared.iter().map(|it| &it.plan).chain([&analyzed.plan]));
+                let scans = before.and_then(|before| reads::of_statement(&before, &after?, finder.as_ref()));
+                plan.intent.record_scans(&scans.map_err(|error| classify(&error))?);
+                analyzed
+            }
+            (_, Some(layout)) => finish(bind_write(write, &request.query, layout, &pinned, &context))?,
+            (_, None) => {
+                finish(bind(&statement::resolve(statement::write::COUNT, &context)?.query, &pinned, &context))?
+            }
+        };
+        let Plan { mut intent, layout } = plan;
         if request.mode != Mode::Run || request.description.is_some() {
             return Ok(analyzed);
         }
@@ -205,6 +223,9 @@ fn check_unfilled_columns(table: &TableName, plan: &Plan, tables: &dyn Tables) -
 fn check_explained_columns(table: &TableName, plan: &Plan, tables: &dyn Tables) -> Result<(), QueryError> {
     let columns = plan.layout.iter().flat_map(|layout| &layout.columns).map(|column| column.name.clone());
     let unread = columns.filter(|column| !tables.shows_column(table, column)).collect_vec();
+    if unread.is_empty() {
+        return Ok(());
+    }
     tables
         .check_write(WriteTarget::Rows { table, columns: Some(&unread) })
         .map_err(|denied| QueryError::new(denied.code, format!("a plan would name the hidden columns of {table}")))

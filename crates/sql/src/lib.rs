@@ -11,6 +11,7 @@ mod metadata;
 mod optimize;
 mod pin;
 mod plan;
+mod reads;
 pub mod statement;
 mod suggest;
 pub mod syntax;

@@ -36,6 +36,10 @@ pub enum WriteTarget<'a> {
     Table(&'a TableName),
     /// An `INSERT`, with the columns that it names.
     Rows { table: &'a TableName, columns: Option<&'a [String]> },
+    /// An `UPDATE`, with the columns that it sets.
+    Update { table: &'a TableName, columns: &'a [String] },
+    /// A `DELETE` or a `TRUNCATE`.
+    Delete(&'a TableName),
 }
 
 /// A catalog or schema that does not exist has nothing in it. Neither `system` nor `information_schema` is asked for.

@@ -78,12 +78,43 @@ pub enum Format {
     Parquet,
 }
 
+/// Identifies a data file within one Iceberg snapshot, in far fewer bytes than its path.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct EntryId {
+    /// A hash of the path of the manifest that lists the file.
+    pub manifest: u64,
+    /// The file's position among the live entries of that manifest.
+    pub number: u32,
+}
+
+impl EntryId {
+    /// Twelve bytes, which an Arrow view holds without a buffer.
+    pub fn to_bytes(self) -> Vec<u8> {
+        [&self.manifest.to_le_bytes()[..], &self.number.to_le_bytes()].concat()
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let (manifest, number) = bytes.split_first_chunk()?;
+        Some(Self { manifest: u64::from_le_bytes(*manifest), number: u32::from_le_bytes(number.try_into().ok()?) })
+    }
+}
+
+/// What a statement that changes a file's rows needs of its manifest entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ManifestEntry {
+    pub id: EntryId,
+    /// The row id of the file's first row, in a table that has row lineage.
+    pub first_row_id: Option<i64>,
+}
+
 #[derive(Debug, PartialEq)]
 pub struct DataFile {
     pub pinned: PinnedFile,
     pub format: Format,
     /// The path in the table's metadata, if that differs from the URL by which the file is read.
     pub listed_path: Option<String>,
+    /// Present for the files of an Iceberg table.
+    pub entry: Option<ManifestEntry>,
     pub constants: Vec<Constant>,
     pub deletes: Vec<Deletes>,
 }
@@ -91,7 +122,7 @@ pub struct DataFile {
 impl DataFile {
     /// A file without partition values or deletes.
     pub fn new(pinned: PinnedFile, format: Format) -> Self {
-        Self { pinned, format, listed_path: None, constants: Vec::new(), deletes: Vec::new() }
+        Self { pinned, format, listed_path: None, entry: None, constants: Vec::new(), deletes: Vec::new() }
     }
 
     /// The file's path as its table spells it, which is how a position delete must name it.

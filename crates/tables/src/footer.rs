@@ -341,6 +341,12 @@ impl Footer {
         Ok(match (column.metadata, file.constant(column)) {
             (Some(MetadataColumn::Path), _) => ColumnOrigin::Constant(ScalarValue::Utf8View(Some(file.path().into()))),
             (Some(MetadataColumn::Position), _) => ColumnOrigin::Position,
+            (Some(MetadataColumn::Entry), _) => {
+                ColumnOrigin::Constant(ScalarValue::BinaryView(file.entry.map(|entry| entry.id.to_bytes())))
+            }
+            (Some(MetadataColumn::FirstRowId), _) => {
+                ColumnOrigin::Constant(ScalarValue::Int64(file.entry.and_then(|entry| entry.first_row_id)))
+            }
             (None, Some(value)) if column.parents.is_empty() => ColumnOrigin::Constant(value.clone()),
             // The only struct that a partition can spell is NULL.
             (None, Some(_)) => ColumnOrigin::Constant(column.default.clone()),

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, StringViewArray};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Fields, Schema};
+use arrow::datatypes::{DataType, Field, Fields, Schema};
 use arrow::error::ArrowError;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::Operator::{Gt, GtEq, Lt, LtEq};
@@ -52,7 +52,12 @@ pub fn bytes_reader(reader: &ArrowReaderMetadata, field: &StoredField) -> Option
 
 /// The same column, read with its text as the stored bytes. Two values that SQL sees as one then stay apart.
 pub fn bytes_column(column: &TableColumn) -> TableColumn {
-    TableColumn { field: map_leaves(&column.field, &mut bytes_type), ..column.clone() }
+    TableColumn { field: bytes_field(&column.field), ..column.clone() }
+}
+
+/// The same field, with bytes wherever it has text.
+pub fn bytes_field(field: &Field) -> Field {
+    map_leaves(field, &mut bytes_type)
 }
 
 fn bytes_type(leaf: &DataType) -> DataType {

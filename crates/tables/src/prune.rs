@@ -164,8 +164,9 @@ impl Pruner {
     /// Sets of values, in every one of which a passing row has its value of this column.
     pub fn required_values(&self, column: usize) -> impl Iterator<Item = Vec<&ScalarValue>> {
         let guarantees = self.predicates.iter().flat_map(|predicate| predicate.literal_guarantees());
-        let name = self.schema.field(column).name();
-        let required = guarantees.filter(move |found| found.guarantee == Guarantee::In && found.column.name == *name);
+        let name = self.schema.fields().get(column).map(|field| field.name());
+        let required =
+            guarantees.filter(move |found| found.guarantee == Guarantee::In && Some(&found.column.name) == name);
         let required = required.filter(|found| !found.literals.iter().any(invalid_text::may_be_replaced));
         required.map(|found| found.literals.iter().collect())
     }

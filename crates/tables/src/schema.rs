@@ -86,13 +86,17 @@ pub struct TableColumn {
     pub conversion: Conversion,
 }
 
-/// A column that says where each row is stored. The two together identify a row, as in a position delete.
+/// A column that says where each row is stored. A file and a position identify a row, as in a position delete.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MetadataColumn {
     /// The path of the row's file, as its table spells it.
     Path,
     /// The row's number in its file, from 0. Rows that are deleted or filtered out count too.
     Position,
+    /// The [`EntryId`](crate::file::EntryId) of the row's file.
+    Entry,
+    /// The row id of the first row of that file.
+    FirstRowId,
 }
 
 impl MetadataColumn {
@@ -100,16 +104,21 @@ impl MetadataColumn {
         match self {
             Self::Path => "$path",
             Self::Position => "$pos",
+            Self::Entry => "$entry",
+            Self::FirstRowId => "$first_row_id",
         }
     }
 
-    /// Describes it as a column of a table. Its key is the field id that Iceberg reserves for it.
+    /// Describes it as a column of a table. Its key is among the field ids that Iceberg reserves.
     pub fn column(self) -> TableColumn {
         let (key, data_type) = match self {
             Self::Path => (i32::MAX - 1, DataType::Utf8View),
             Self::Position => (i32::MAX - 2, DataType::Int64),
+            Self::Entry => (i32::MAX - 198, DataType::BinaryView),
+            Self::FirstRowId => (i32::MAX - 199, DataType::Int64),
         };
-        TableColumn { metadata: Some(self), ..TableColumn::by_name(key, Field::new(self.name(), data_type, false)) }
+        let field = Field::new(self.name(), data_type, matches!(self, Self::Entry | Self::FirstRowId));
+        TableColumn { metadata: Some(self), ..TableColumn::by_name(key, field) }
     }
 }
 

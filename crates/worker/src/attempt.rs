@@ -289,9 +289,14 @@ impl Runner {
         memory: MemoryReservation,
     ) -> Result<()> {
         let rows = plan.batches.by_ref().map_ok(|routed| routed.batch);
+        let scans = self.scans.clone();
+        let read_deletes: holdfast_write::ReadDeletes = Arc::new(move |deletes| {
+            let scans = scans.clone();
+            Box::pin(async move { scans.deleted_positions(&deletes).await })
+        });
         let files = holdfast_write::write(
             rows,
-            Destination { spec, storage: self.tables.clone(), access, attempt: launch.id },
+            Destination { spec, storage: self.tables.clone(), access, attempt: launch.id, read_deletes },
             memory,
         )
         .await?;

@@ -8,13 +8,14 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use holdfast_tables::thrift::{I32, Thrift};
-use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::ArrowWriterOptions;
+use parquet::arrow::{ArrowSchemaConverter, ArrowWriter};
 use parquet::column::writer::ColumnCloseResult;
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::ParquetMetaData;
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
+use parquet::schema::types::SchemaDescriptor;
 
 const MOST_ROWS_IN_GROUP: usize = 1 << 20;
 /// The field of a page's header that comes just before the CRC.
@@ -24,16 +25,17 @@ pub struct ChecksummedWriter {
     file: SerializedFileWriter<Vec<u8>>,
     row_group: Option<ArrowWriter<Vec<u8>>>,
     row_group_bytes: usize,
-    schema: SchemaRef,
     properties: WriterProperties,
 }
 
 impl ChecksummedWriter {
-    pub fn new(schema: SchemaRef, properties: WriterProperties, row_group_bytes: usize) -> Result<Self> {
-        let (file, _) = plain_writer(&schema, &properties)?.into_serialized_writer()?;
-        Ok(Self { file, row_group: None, row_group_bytes, schema, properties })
+    pub fn new(schema: &SchemaRef, properties: WriterProperties, row_group_bytes: usize) -> Result<Self> {
+        let stored = ArrowSchemaConverter::new().convert(schema)?;
+        let (file, _) = plain_writer(schema.clone(), &stored, &properties)?.into_serialized_writer()?;
+        Ok(Self { file, row_group: None, row_group_bytes, properties })
     }
 
+    /// The rows may have bytes where the file has text.
     pub fn write(&mut self, rows: &RecordBatch) -> Result<()> {
         if self.row_group.as_ref().is_some_and(|group| group.in_progress_rows() + rows.num_rows() > MOST_ROWS_IN_GROUP)
         {
@@ -41,7 +43,7 @@ impl ChecksummedWriter {
         }
         let group = match &mut self.row_group {
             Some(group) => group,
-            none => none.insert(plain_writer(&self.schema, &self.properties)?),
+            none => none.insert(plain_writer(rows.schema(), self.file.schema_descr(), &self.properties)?),
         };
         group.write(rows)?;
         if group.in_progress_size() >= self.row_group_bytes { self.end_row_group() } else { Ok(()) }
@@ -104,10 +106,14 @@ impl ChecksummedWriter {
     }
 }
 
-fn plain_writer(schema: &SchemaRef, properties: &WriterProperties) -> Result<ArrowWriter<Vec<u8>>> {
+fn plain_writer(
+    given: SchemaRef,
+    stored: &SchemaDescriptor,
+    properties: &WriterProperties,
+) -> Result<ArrowWriter<Vec<u8>>> {
     let properties = properties.clone().into_builder().set_max_row_group_row_count(None).build();
     let options = ArrowWriterOptions::new().with_properties(properties).with_skip_arrow_metadata(true);
-    ArrowWriter::try_new_with_options(Vec::new(), schema.clone(), options)
+    ArrowWriter::try_new_with_options(Vec::new(), given, options.with_parquet_schema(stored.clone()))
 }
 
 /// The pages with their checksums, and where each old boundary between them is now.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{Schema, SchemaRef};
 use bytes::Bytes;
 use datafusion::common::Result;
 use datafusion::error::DataFusionError;
@@ -11,10 +11,11 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, TryStreamExt};
 use holdfast_plan::write::{Compression, WriteSpec, WrittenFile};
-use holdfast_protocol::{ErrorCode, QueryError, keys};
+use holdfast_protocol::{AttemptId, ErrorCode, QueryError, keys};
 use holdfast_shuffle::{StoreAccess, Upload};
 use holdfast_store::Address;
 use holdfast_tables::error::{external, from_store, internal};
+use holdfast_tables::invalid_text::bytes_field;
 use holdfast_tables::storage::parse_address;
 use parquet::basic::Compression as Codec;
 use parquet::file::properties::WriterProperties;
@@ -30,7 +31,7 @@ const DICTIONARY_BYTES: usize = 128 << 10;
 pub type Partition = [Option<Bytes>];
 
 pub struct Files {
-    destination: Destination,
+    pub destination: Destination,
     schema: SchemaRef,
     open: BTreeMap<Vec<Option<Bytes>>, File>,
     /// Each gives back the bytes that it held.
@@ -42,17 +43,31 @@ pub struct Files {
 }
 
 struct File {
-    name: String,
-    address: Address,
     /// Its buffer holds what has not been handed to the upload.
     parquet: ChecksummedWriter,
+    object: Object,
+}
+
+/// A file of any format, on its way to the write's folder.
+pub struct Object {
+    pub name: String,
+    address: Address,
     upload: Upload,
 }
 
 impl Files {
-    pub fn new(destination: Destination, schema: SchemaRef) -> Self {
+    pub fn new(destination: Destination) -> Result<Self> {
+        let schema = destination.spec.schema.decode()?;
         let (open, uploading, uploading_bytes, written) = Default::default();
-        Self { destination, schema, open, uploading, uploading_bytes, written, next_number: rand::random() }
+        Ok(Self { destination, schema, open, uploading, uploading_bytes, written, next_number: rand::random() })
+    }
+
+    /// Of the rows that it takes. Changed rows have their text as bytes, since what they keep need not be UTF-8.
+    pub fn schema(&self) -> SchemaRef {
+        match self.destination.spec.target {
+            Some(_) => Schema::new(Vec::from_iter(self.schema.fields().iter().map(|it| bytes_field(it)))).into(),
+            None => self.schema.clone(),
+        }
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -99,9 +114,18 @@ impl Files {
         let Some((partition, mut file)) = self.open.remove_entry(partition) else { return Ok(()) };
         let footer = file.parquet.finish()?;
         file.send().await?;
-        let File { name, address, parquet, upload } = file;
-        let metrics = &self.destination.spec.metrics;
-        self.written.push(statistics::describe(name, parquet.size() as u64, partition, &footer, metrics));
+        let (name, metrics) = (file.object.name.clone(), &self.destination.spec.metrics);
+        self.record([statistics::describe(name, file.parquet.size() as u64, partition, &footer, metrics)]);
+        self.finish_object(file.object).await
+    }
+
+    /// Adds to what the attempt reports.
+    pub fn record(&mut self, files: impl IntoIterator<Item = WrittenFile>) {
+        self.written.extend(files);
+    }
+
+    /// The object is durable once [`Self::finish`] has returned.
+    pub async fn finish_object(&mut self, Object { address, upload, .. }: Object) -> Result<()> {
         self.await_uploads(UPLOADS_AT_ONCE - 1).await?;
         let bytes = upload.memory_bytes();
         let mut finishing = async move { upload.finish().await.map(|()| bytes).map_err(unwritable(&address)) }.boxed();
@@ -116,10 +140,15 @@ impl Files {
         Ok(())
     }
 
-    pub async fn finish(mut self) -> Result<Vec<WrittenFile>> {
+    pub async fn close_all(&mut self) -> Result<()> {
         for partition in Vec::from_iter(self.open.keys().cloned()) {
             self.close(&partition).await?;
         }
+        Ok(())
+    }
+
+    pub async fn finish(mut self) -> Result<Vec<WrittenFile>> {
+        self.close_all().await?;
         self.await_uploads(0).await?;
         Ok(self.written)
     }
@@ -131,10 +160,16 @@ impl Files {
         Ok(())
     }
 
-    /// Each file asks for its own client, since vended credentials expire.
     async fn begin(&mut self) -> Result<File> {
-        let Destination { spec, storage, access, attempt } = &self.destination;
-        let name = keys::data_file(*attempt, self.next_number);
+        let spec = &self.destination.spec;
+        let parquet = ChecksummedWriter::new(&self.schema, properties(spec), spec.row_group_bytes as usize)?;
+        Ok(File { parquet, object: self.begin_object(keys::data_file).await? })
+    }
+
+    /// Each file asks for its own client, since vended credentials expire.
+    pub async fn begin_object(&mut self, name: fn(AttemptId, u32) -> String) -> Result<Object> {
+        let Destination { spec, storage, access, attempt, .. } = &self.destination;
+        let name = name(*attempt, self.next_number);
         self.next_number = self.next_number.wrapping_add(1);
         let address = parse_address(&format!("{}/{name}", spec.folder)).map_err(external)?;
         let address = Address { grant: spec.grant.clone(), ..address };
@@ -145,14 +180,13 @@ impl Files {
         });
         let store = store.await.map_err(internal);
         let access = StoreAccess { store: store.flatten().map_err(external)?, ..access.clone() };
-        let parquet = ChecksummedWriter::new(self.schema.clone(), properties(spec), spec.row_group_bytes as usize)?;
-        Ok(File { name, upload: Upload::new(access, address.path.clone()), address, parquet })
+        Ok(Object { name, upload: Upload::new(access, address.path.clone()), address })
     }
 }
 
 impl File {
     fn memory_bytes(&self) -> usize {
-        self.parquet.memory_bytes() + self.upload.memory_bytes()
+        self.parquet.memory_bytes() + self.object.upload.memory_bytes()
     }
 
     async fn end_row_group(&mut self) -> Result<()> {
@@ -161,7 +195,12 @@ impl File {
     }
 
     async fn send(&mut self) -> Result<()> {
-        let mut bytes = self.parquet.take_bytes();
+        self.object.send(self.parquet.take_bytes()).await
+    }
+}
+
+impl Object {
+    pub async fn send(&mut self, mut bytes: Vec<u8>) -> Result<()> {
         if bytes.is_empty() {
             return Ok(());
         }
@@ -179,7 +218,7 @@ async fn check_mount(landmark: Option<String>) -> Result<(), QueryError> {
     })
 }
 
-fn properties(spec: &WriteSpec) -> WriterProperties {
+pub fn properties(spec: &WriteSpec) -> WriterProperties {
     let codec = match spec.compression {
         Compression::None => Codec::UNCOMPRESSED,
         Compression::Snappy => Codec::SNAPPY,

@@ -1,17 +1,20 @@
-//! Rows to a table's Parquet files, each described as an Iceberg manifest needs it.
+//! Rows to a table's Parquet files and delete files, each described as an Iceberg manifest needs it.
 //!
 //! A file carries the name of the attempt that wrote it, and means nothing until a commit names it. The crate knows no
 //! catalog, and not whether its attempt will win.
 
 mod checksums;
+mod deletes;
 mod file;
 mod partitions;
+mod position_deletes;
+mod puffin;
 mod statistics;
 mod values;
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, FieldRef, SchemaRef};
 use datafusion::common::Result;
@@ -23,6 +26,8 @@ use holdfast_shuffle::StoreAccess;
 use holdfast_tables::error::external;
 use holdfast_tables::storage::Storage;
 
+use self::deletes::Deletions;
+pub use self::deletes::ReadDeletes;
 use self::file::Files;
 use self::partitions::Partitions;
 
@@ -37,6 +42,7 @@ pub struct Destination {
     /// How to upload. Its store is not used.
     pub access: StoreAccess,
     pub attempt: AttemptId,
+    pub read_deletes: ReadDeletes,
 }
 
 /// Every file is durable by the time this returns.
@@ -45,16 +51,20 @@ pub async fn write(
     destination: Destination,
     memory: MemoryReservation,
 ) -> Result<Vec<WrittenFile>> {
-    let schema = destination.spec.schema.decode()?;
-    let (mut files, mut waiting) = (Files::new(destination, schema.clone()), Partitions::default());
-    while let Some(batch) = rows.try_next().await? {
+    let mut deletions = destination.spec.target.clone().map(Deletions::new);
+    let (mut files, mut waiting) = (Files::new(destination)?, Partitions::default());
+    let schema = files.schema();
+    while let Some(mut batch) = rows.try_next().await? {
+        if let Some(deletions) = &mut deletions {
+            batch = deletions.take_from(&batch)?;
+        }
         let (stored, keys) = (as_stored(&batch, &schema)?, &batch.columns()[schema.fields().len()..]);
         if keys.is_empty() {
             files.append(&[], &stored).await?;
         } else {
             waiting.add(stored, keys)?;
         }
-        let bytes = waiting.bytes() + files.memory_bytes();
+        let bytes = waiting.bytes() + files.memory_bytes() + deletions.as_ref().map_or(0, Deletions::memory_bytes);
         if waiting.bytes() > MOST_WAITING_BYTES || memory.try_resize(bytes.saturating_sub(LEAST_BYTES)).is_err() {
             std::mem::take(&mut waiting).write_row_groups(&mut files).await?;
             files.shrink_to(LEAST_BYTES).await?;
@@ -63,6 +73,10 @@ pub async fn write(
         tokio::task::coop::consume_budget().await;
     }
     waiting.write_to_the_end(&mut files).await?;
+    if let Some(deletions) = deletions {
+        files.close_all().await?;
+        deletions.write(&mut files).await?;
+    }
     files.finish().await
 }
 
@@ -81,7 +95,8 @@ fn as_stored(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
             .and_then(|column| cast_with_options(&column, field.data_type(), &strictly));
         columns.push(stored.map_err(|error| violation(format!("cannot hold a value: {error}")))?);
     }
-    Ok(RecordBatch::try_new(Arc::clone(schema), columns)?)
+    let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+    Ok(RecordBatch::try_new_with_options(Arc::clone(schema), columns, &options)?)
 }
 
 /// Arrow casts to bytes of a fixed length only from this kind of bytes.

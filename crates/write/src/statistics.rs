@@ -26,6 +26,7 @@ pub fn describe(
         partition,
         row_group_offsets: footer.row_groups().iter().map(|group| group.column(0).byte_range().0 as i64).collect(),
         columns: WrittenColumns::encode(&columns),
+        deletes: None,
     }
 }
 
@@ -52,9 +53,11 @@ fn column(footer: &ParquetMetaData, leaf: usize, metrics: &BTreeMap<i32, Metrics
         [if other_low < low { other_low } else { low }, if other_high > high { other_high } else { high }]
     });
     let is_exact = |statistics: &Statistics| statistics.min_is_exact() && statistics.max_is_exact();
-    let bounds = widest.and_then(|range| match (mode, range) {
+    let is_text = descriptor.converted_type() == ConvertedType::UTF8;
+    // An update keeps text that is not UTF-8, and Iceberg's Java library fails at such a bound.
+    let is_legible = |bound: &Value| !is_text || matches!(bound, Value::Bytes(text) if str::from_utf8(text).is_ok());
+    let bounds = widest.filter(|range| range.iter().all(is_legible)).and_then(|range| match (mode, range) {
         (Metrics::Truncate(most), [Value::Bytes(low), Value::Bytes(high)]) => {
-            let is_text = descriptor.converted_type() == ConvertedType::UTF8;
             let range = if is_text { cut_text(&low, &high, most) } else { cut_bytes(&low, &high, most) };
             range.map(|range| range.map(Value::Bytes))
         }

@@ -100,6 +100,14 @@ impl IcebergSnapshot {
         &self.key
     }
 
+    /// Whether it was its table's current snapshot when it was pinned.
+    pub fn was_current(&self) -> bool {
+        match self.key.wanted {
+            Wanted::Snapshot(id) => self.table.iceberg.current_snapshot_id() == Some(id),
+            wanted => wanted == Wanted::Current,
+        }
+    }
+
     pub fn metadata(&self) -> &Metadata {
         &self.table
     }

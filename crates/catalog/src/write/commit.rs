@@ -13,6 +13,7 @@ use holdfast_tables::error::Result;
 use tokio::sync::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::summary::CHANGED_ROWS;
 use super::{Intent, Operation, Relation, Whereabouts};
 use crate::Catalog;
 
@@ -100,7 +101,7 @@ impl Catalog {
         self.writable(&intent.catalog)?.has_made(intent, write, &self.readers.storage).await
     }
 
-    /// How many rows a commit that was applied has added, if its table still tells.
+    /// How many rows a commit that was applied has added or changed, if its table still tells.
     pub async fn rows_added(&self, intent: &Intent) -> Result<Option<u64>> {
         let Intent { catalog, schema, name, operation, .. } = intent;
         let Operation::Write(write) = operation else { return Ok(Some(0)) };
@@ -112,6 +113,8 @@ impl Catalog {
                 _ => return Ok(None),
             },
         };
-        Ok(table.snapshot_by_id(intent.snapshot_id()).and_then(|it| it.count("added-records")))
+        Ok(table
+            .snapshot_by_id(intent.snapshot_id())
+            .and_then(|it| it.count(CHANGED_ROWS).or(it.count("added-records"))))
     }
 }

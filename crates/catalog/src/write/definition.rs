@@ -122,7 +122,10 @@ impl TableDefinition {
                     shape.format_version = FormatVersion::V1
                 }
                 ("format_version", Property::Text(version)) if version == "2" => {}
-                ("format_version", _) => return Err(unsupported("a new table's format_version is 1 or 2")),
+                ("format_version", Property::Text(version)) if version == "3" => {
+                    shape.format_version = FormatVersion::V3
+                }
+                ("format_version", _) => return Err(unsupported("a new table's format_version is 1, 2 or 3")),
                 ("compression_codec", Property::Text(codec)) => {
                     let codec = codec.to_lowercase().replace("none", "uncompressed");
                     compression(&codec).ok_or_else(|| invalid("compression_codec is ZSTD, SNAPPY, GZIP or NONE"))?;

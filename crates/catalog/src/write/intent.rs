@@ -12,6 +12,7 @@ use holdfast_tables::error::{Result, internal};
 use iceberg::spec::{PartitionSpec, Schema};
 use serde::{Deserialize, Serialize};
 
+use super::rows::RowChange;
 use crate::iceberg::TableMetadata;
 use crate::view::ViewMetadata;
 
@@ -112,6 +113,10 @@ pub(crate) enum Base {
         /// One for each name by which the query reads the table. `None` if it had no snapshot yet.
         snapshots_read: Vec<Option<i64>>,
     },
+    /// A `DELETE`, an `UPDATE` or a `MERGE`.
+    ChangeRows(RowChange),
+    /// Removes whatever files the table has by then.
+    Truncate,
 }
 
 /// What `CREATE OR REPLACE TABLE` needs to give a table a new definition. The table keeps its history.
@@ -129,8 +134,13 @@ impl Base {
     pub fn replacement(&self) -> Option<&Replacement> {
         match self {
             Self::Replace(replacement) | Self::Rewrite { replacement, .. } => Some(replacement),
-            Self::New(_) | Self::Append => None,
+            Self::New(_) | Self::Append | Self::ChangeRows(_) | Self::Truncate => None,
         }
+    }
+
+    /// Whether its snapshot is a child of the table's current one, and has the same definition.
+    pub fn has_parent(&self) -> bool {
+        matches!(self, Self::Append | Self::ChangeRows(_) | Self::Truncate)
     }
 }
 

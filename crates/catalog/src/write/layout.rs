@@ -26,7 +26,18 @@ pub struct Layout {
     pub columns: Vec<StoredColumn>,
     /// Each with the position of its column.
     pub partitioning: Vec<(usize, Transform)>,
+    /// Whether the files have each row's id after its `columns`, by which an updated row stays the same row.
+    pub has_row_ids: bool,
     pub spec: WriteSpec,
+}
+
+/// The rows that a write adds to its table.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Rows {
+    None,
+    New,
+    /// New ones, and new versions of those that it has.
+    Changed,
 }
 
 #[derive(Clone, Debug)]
@@ -48,8 +59,12 @@ pub(super) fn compression(codec: &str) -> Option<Compression> {
 }
 
 impl Layout {
-    pub(super) fn of(table: &TableMetadata, token: &str, grant: Option<Arc<str>>) -> Result<Self> {
-        let (fields, properties) = (table.current_schema().as_struct().fields(), table.properties());
+    pub(super) fn of(table: &TableMetadata, rows: Rows, token: &str, grant: Option<Arc<str>>) -> Result<Self> {
+        let (fields, partition_fields) = match rows {
+            Rows::None => Default::default(),
+            _ => (table.current_schema().as_struct().fields(), table.default_partition_spec().fields()),
+        };
+        let (properties, has_row_ids) = (table.properties(), rows == Rows::Changed && table.next_row_id().is_some());
         if properties.contains_key("encryption.key-id") {
             return Err(unsupported("writing to an encrypted table is not supported"));
         }
@@ -66,15 +81,16 @@ impl Layout {
                 (position, transform) => position.zip(transform).ok_or_else(refused),
             }
         };
-        let names = table.default_partition_spec().fields().iter().map(|field| avro_name(&field.name));
+        let names = partition_fields.iter().map(|field| avro_name(&field.name));
         if let Some(name) = names.duplicates().next() {
             return Err(unsupported(format!("two partition fields would both be called {name} in a manifest")));
         }
         let size =
             |(name, default): (&str, u64)| properties.get(name).and_then(|it| it.parse().ok()).unwrap_or(default);
         let data = properties.get("write.data.path").cloned().unwrap_or_else(|| format!("{}/data", table.location()));
-        let stored: Vec<_> = fields.iter().map(|field| to_file_field(field)).try_collect()?;
-        let partitioning: Vec<_> = table.default_partition_spec().fields().iter().map(partition).try_collect()?;
+        let row_id = has_row_ids.then(|| Arc::new(row_id_field()));
+        let stored: Vec<_> = fields.iter().chain(&row_id).map(|field| to_file_field(field)).try_collect()?;
+        let partitioning: Vec<_> = partition_fields.iter().map(partition).try_collect()?;
         let spec = WriteSpec {
             folder: format!("{}/{token}", data.trim_end_matches('/')),
             landmark: None,
@@ -85,9 +101,15 @@ impl Layout {
             file_bytes: size(FILE_BYTES),
             row_group_bytes: size(ROW_GROUP_BYTES),
             metrics: metrics::of(table),
+            target: None,
         };
-        Ok(Self { columns: fields.iter().map(column).try_collect()?, partitioning, spec })
+        Ok(Self { columns: fields.iter().map(column).try_collect()?, partitioning, has_row_ids, spec })
     }
+}
+
+/// The column in which a data file keeps the ids of rows that were first written to another.
+pub(super) fn row_id_field() -> spec::NestedField {
+    spec::NestedField::optional(2_147_483_540, "_row_id", spec::PrimitiveType::Long.into())
 }
 
 fn transform(transform: spec::Transform) -> Option<Transform> {

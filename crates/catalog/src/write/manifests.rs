@@ -1,12 +1,17 @@
 //! Writes the manifests of a write's files, a few at a time.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use holdfast_plan::write::{WrittenColumn, WrittenFile};
+use holdfast_iceberg::DELETED_PATH;
+use holdfast_plan::write::{DeleteForm, WrittenColumn, WrittenFile};
 use holdfast_tables::error::{Result, internal};
-use iceberg::spec::{FormatVersion, ManifestContentType, ManifestFile, ManifestStatus, PartitionSpec, SchemaRef};
+use holdfast_tables::file::EntryId;
+use iceberg::spec::{
+    DataContentType, FormatVersion, ManifestContentType, ManifestFile, ManifestStatus, PartitionSpec, SchemaRef,
+};
 use itertools::Itertools;
 use serde_json::{Value, json};
 
@@ -43,15 +48,27 @@ pub async fn write(
     files: &Arc<[WrittenFile]>,
 ) -> Result<Vec<ManifestFile>> {
     let schema = table.current_schema().clone();
-    let format = Arc::new(Format {
+    let format = Format {
         version: table.format_version(),
         partition: PartitionColumn::all(spec, &write.spec, &schema)?,
         schema,
         spec: spec.clone(),
         snapshot_id,
         folder: write.folder.clone(),
-    });
-    let writes = divide(files).into_iter().map(|chosen| {
+        data_files: None,
+    };
+    write_as(format, storage, table, files).await
+}
+
+/// Lists either the data files or the delete files among `files`, as `format` says.
+pub async fn write_as(
+    format: Format,
+    storage: Files<'_>,
+    table: &TableMetadata,
+    files: &Arc<[WrittenFile]>,
+) -> Result<Vec<ManifestFile>> {
+    let format = Arc::new(format);
+    let writes = divide(files, format.data_files.is_some()).into_iter().map(|chosen| {
         let (format, files, path) = (format.clone(), files.clone(), path(table, "manifest"));
         async move {
             let encode = move || format.manifest(path, &Vec::from_iter(chosen.into_iter().map(|it| &files[it])));
@@ -63,10 +80,10 @@ pub async fn write(
 }
 
 /// The positions of each manifest's files.
-fn divide(files: &[WrittenFile]) -> Vec<Vec<usize>> {
+fn divide(files: &[WrittenFile], of_deletes: bool) -> Vec<Vec<usize>> {
     let order = |position: &usize| Vec::from_iter(files[*position].partition.iter().map(in_rough_order));
     let (mut manifests, mut bytes) = (Vec::<Vec<usize>>::new(), 0);
-    for position in (0..files.len()).sorted_by_cached_key(order) {
+    for position in files.iter().positions(|file| file.deletes.is_some() == of_deletes).sorted_by_cached_key(order) {
         match manifests.last_mut() {
             Some(last) if last.len() < FILES_IN_A_MANIFEST && bytes < BYTES_IN_A_MANIFEST => last.push(position),
             _ => {
@@ -89,16 +106,22 @@ fn in_rough_order(value: &Option<Bytes>) -> Vec<u8> {
 }
 
 /// What the manifests of one write have in common.
-struct Format {
-    version: FormatVersion,
-    schema: SchemaRef,
-    spec: PartitionSpec,
-    partition: Vec<PartitionColumn>,
-    snapshot_id: i64,
-    folder: String,
+pub struct Format {
+    pub version: FormatVersion,
+    pub schema: SchemaRef,
+    pub spec: PartitionSpec,
+    pub partition: Vec<PartitionColumn>,
+    pub snapshot_id: i64,
+    pub folder: String,
+    /// For manifests of delete files: the paths of the data files that they delete from.
+    pub data_files: Option<HashMap<EntryId, String>>,
 }
 
 impl Format {
+    fn content(&self) -> ManifestContentType {
+        if self.data_files.is_some() { ManifestContentType::Deletes } else { ManifestContentType::Data }
+    }
+
     fn manifest(&self, path: String, files: &[&WrittenFile]) -> Result<(ManifestFile, Bytes)> {
         let mut properties = vec![
             ("format-version", (self.version as u8).to_string()),
@@ -107,7 +130,7 @@ impl Format {
             ("partition-spec", json!(self.spec.fields()).to_string()),
             ("partition-spec-id", self.spec.spec_id().to_string()),
         ];
-        properties.extend((self.version > FormatVersion::V1).then(|| ("content", "data".to_owned())));
+        properties.extend((self.version > FormatVersion::V1).then(|| ("content", self.content().to_string())));
         let mut writer = Writer::new(&self.avro_schema()?, properties);
         files.iter().try_for_each(|file| self.entry(file, writer.record()))?;
         let bytes = writer.finish();
@@ -115,9 +138,9 @@ impl Format {
             manifest_path: path,
             manifest_length: bytes.len() as i64,
             partition_spec_id: self.spec.spec_id(),
-            content: ManifestContentType::Data,
+            content: self.content(),
             sequence_number: 0,
-            min_sequence_number: 0,
+            min_sequence_number: i64::MAX,
             added_snapshot_id: self.snapshot_id,
             added_files_count: Some(files.len() as u32),
             existing_files_count: Some(0),
@@ -161,6 +184,9 @@ impl Format {
             (1..=3, optional(140, "sort_order_id", "int")),
             (2..=3, optional(135, "equality_ids", list(136, "int"))),
             (3..=3, optional(142, "first_row_id", "long")),
+            (2..=3, optional(143, "referenced_data_file", "string")),
+            (3..=3, optional(144, "content_offset", "long")),
+            (3..=3, optional(145, "content_size_in_bytes", "long")),
         ];
         let entry = [
             (1..=3, required(0, "status", "int")),
@@ -176,6 +202,10 @@ impl Format {
     /// Sequence numbers and row ids are left for it to inherit from the list.
     fn entry(&self, file: &WrittenFile, out: &mut Encoder) -> Result<()> {
         let is_v1 = self.version == FormatVersion::V1;
+        let deletes = file.deletes.as_deref().zip(self.data_files.as_ref());
+        let data_file = deletes.map(|(deletes, paths)| &paths[&deletes.data_file]);
+        let vector =
+            deletes.and_then(|(it, _)| if let DeleteForm::Vector(bytes) = &it.form { Some(bytes) } else { None });
         out.long(ManifestStatus::Added as i64);
         if is_v1 {
             out.long(self.snapshot_id);
@@ -183,28 +213,43 @@ impl Format {
             out.option(Some(self.snapshot_id), Encoder::long);
             out.null();
             out.null();
-            out.long(ManifestContentType::Data as i64);
+            out.long(if deletes.is_some() { DataContentType::PositionDeletes } else { DataContentType::Data } as i64);
         }
         out.bytes(format!("{}/{}", self.folder, file.name));
-        out.bytes("PARQUET");
+        out.bytes(if vector.is_some() { "PUFFIN" } else { "PARQUET" });
         self.partition.iter().try_for_each(|column| column.encode(file, out))?;
         out.long(file.rows as i64);
         out.long(file.bytes as i64);
         if is_v1 {
             out.long(BLOCK_SIZE);
         }
-        let columns = file.columns.decode().map_err(internal)?;
+        let mut columns = file.columns.decode().map_err(internal)?;
         let count = |out: &mut Encoder, count: u64| out.long(count as i64);
         by_column(out, &columns, |column| Some(column.bytes), count);
         by_column(out, &columns, |column| column.nulls.map(|_| file.rows), count);
         by_column(out, &columns, |column| column.nulls, count);
         by_column(out, &columns, |column| column.nans, count);
+        // Readers that do not know `referenced_data_file` tell by these bounds that there is only one.
+        columns.extend(data_file.filter(|_| vector.is_none()).map(|path| WrittenColumn {
+            id: DELETED_PATH,
+            bounds: Some([path.clone().into(), path.clone().into()]),
+            ..WrittenColumn::default()
+        }));
         by_column(out, &columns, |column| Some(&column.bounds.as_ref()?[0]), Encoder::bytes);
         by_column(out, &columns, |column| Some(&column.bounds.as_ref()?[1]), Encoder::bytes);
         out.null();
-        out.option(Some(&file.row_group_offsets), |out, offsets| out.array(offsets.iter().copied(), Encoder::long));
-        // The fields from `sort_order_id` on, of which each version has added one.
+        out.option(deletes.is_none().then_some(&file.row_group_offsets), |out, offsets| {
+            out.array(offsets.iter().copied(), Encoder::long)
+        });
+        // The fields from `sort_order_id` to `first_row_id`, of which each version has added one.
         (0..self.version as u8).for_each(|_| out.null());
+        if !is_v1 {
+            out.option(data_file, Encoder::bytes);
+        }
+        if self.version > FormatVersion::V2 {
+            out.option(vector.map(|bytes| bytes.start), count);
+            out.option(vector.map(|bytes| bytes.end - bytes.start), count);
+        }
         Ok(())
     }
 }

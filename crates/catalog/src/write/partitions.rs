@@ -4,7 +4,9 @@ use bytes::Bytes;
 use holdfast_plan::write::WrittenFile;
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_tables::error::{Result, internal};
-use iceberg::spec::{Datum, FieldSummary, PartitionField, PartitionSpec, PrimitiveType, Schema, Transform, Type};
+use iceberg::spec::{
+    Datum, FieldSummary, PartitionField, PartitionSpec, PrimitiveLiteral, PrimitiveType, Schema, Transform, Type,
+};
 use serde_json::{Value, json};
 
 use crate::iceberg::avro::writer::{Encoder, optional};
@@ -55,6 +57,29 @@ impl PartitionColumn {
         let (field, name) = (&self.field, avro_name(&self.field.name));
         let original = (name != field.name).then(|| ("iceberg-field-name", json!(field.name)));
         Ok(with(optional(field.field_id, &name, kind), original))
+    }
+
+    /// A value from an earlier manifest, in the binary form of the type that the field has now.
+    pub fn binary_form(&self, value: &PrimitiveLiteral) -> Result<Bytes> {
+        use PrimitiveLiteral::*;
+        Ok(Bytes::from(match (value, &self.kind) {
+            (Boolean(truth), _) => vec![u8::from(*truth)],
+            (Int(number), PrimitiveType::Long) => i64::from(*number).to_le_bytes().into(),
+            (Int(number), _) => number.to_le_bytes().into(),
+            (Long(number), _) => number.to_le_bytes().into(),
+            (Float(number), PrimitiveType::Double) => f64::from(number.0).to_le_bytes().into(),
+            (Float(number), _) => number.to_le_bytes().into(),
+            (Double(number), _) => number.to_le_bytes().into(),
+            (String(text), _) => text.clone().into(),
+            (Binary(bytes), _) => bytes.clone(),
+            (UInt128(uuid), _) => uuid.to_be_bytes().into(),
+            (Int128(unscaled), kind) => {
+                let shortest =
+                    Datum::try_from_bytes(&unscaled.to_be_bytes(), kind.clone()).and_then(|it| it.to_bytes());
+                shortest.map_err(internal)?.into_vec()
+            }
+            (AboveMax | BelowMin, _) => return Err(internal("a partition has no real value")),
+        }))
     }
 
     fn value<'a>(&self, file: &'a WrittenFile) -> Option<&'a Bytes> {

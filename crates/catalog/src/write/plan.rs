@@ -4,9 +4,12 @@ use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_store::Address;
 use holdfast_tables::error::{Result, unsupported};
 use holdfast_tables::storage::parse_address;
+use iceberg::spec::FormatVersion;
 
 use super::definition::{invalid, schema};
 use super::intent::Replacement;
+use super::layout::Rows;
+use super::rows::RowChange;
 use super::{Base, ColumnDefinition, Intent, Kind, Layout, Operation, Relation, TableDefinition, TableWrite, Writable};
 use super::{manifests, replace};
 use crate::catalog::meant;
@@ -30,6 +33,12 @@ pub enum Request {
         if_exists: IfExists,
     },
     Insert,
+    /// A `DELETE`, an `UPDATE` or a `MERGE`. Its intent is complete after [`Intent::record_scans`].
+    ChangeRows {
+        /// False if it only deletes.
+        adds_rows: bool,
+    },
+    Truncate,
     CreateView {
         view: View,
         if_exists: IfExists,
@@ -69,7 +78,7 @@ impl Request {
             | Self::Drop { if_exists: lenient, .. }
             | Self::Rename { if_exists: lenient, .. } => lenient,
             Self::CreateTable { if_exists, .. } | Self::CreateView { if_exists, .. } => if_exists == IfExists::Keep,
-            Self::Insert => false,
+            Self::Insert | Self::ChangeRows { .. } | Self::Truncate => false,
         }
     }
 }
@@ -185,19 +194,16 @@ impl Planner<'_> {
                 self.view(&view, Some(&old))
             }
             (
-                Request::Insert
-                | Request::CreateTable { if_exists: IfExists::Replace, .. }
+                Request::CreateTable { if_exists: IfExists::Replace, .. }
                 | Request::CreateView { if_exists: IfExists::Replace, .. },
                 Some(Relation::Unusable(_, error)),
             ) => Err(error),
             (Request::CreateTable { .. } | Request::CreateView { .. }, Some(other)) => {
                 forestalled(intent.exists(other.identity().kind))
             }
-            (Request::Insert, Some(Relation::Table(metadata))) => self.write(&metadata, Base::Append),
-            (Request::Insert, Some(Relation::View(_))) => {
-                Err(unsupported(format!("'{intent}' is a view, and inserting into a view is not supported")))
-            }
-            (Request::Insert, None) => Err(intent.missing(Kind::Table)),
+            (Request::Insert, found) => self.write(&self.table(found, "inserting into")?, Base::Append, Rows::New),
+            (Request::Truncate, found) => self.write(&self.table(found, "truncating")?, Base::Truncate, Rows::None),
+            (Request::ChangeRows { adds_rows }, found) => self.change_rows(&self.table(found, "changing")?, adds_rows),
             (Request::Drop { kind, .. } | Request::Rename { kind, .. }, None) => forestalled(intent.missing(kind)),
             (Request::Drop { kind, .. } | Request::Rename { kind, .. }, Some(other))
                 if other.identity().kind != kind =>
@@ -218,6 +224,16 @@ impl Planner<'_> {
         }
     }
 
+    /// The table whose rows the statement is `doing` something to.
+    fn table(&self, found: Option<Relation>, doing: &str) -> Result<TableMetadata> {
+        let intent = &self.plan.intent;
+        match found.ok_or_else(|| intent.missing(Kind::Table))? {
+            Relation::Table(metadata) => Ok(*metadata),
+            Relation::View(_) => Err(unsupported(format!("'{intent}' is a view, and {doing} a view is not supported"))),
+            Relation::Unusable(_, error) => Err(error),
+        }
+    }
+
     async fn check_place(&self, schema: &str, name: &str) -> Result<()> {
         check_new_name(name)?;
         self.metastore.check_name(schema, name)?;
@@ -234,7 +250,7 @@ impl Planner<'_> {
         let Intent { schema: in_schema, name, token, .. } = &self.plan.intent;
         self.check_place(in_schema, name).await?;
         let staged = self.metastore.stage(in_schema, name, token, definition.shape(None)?.draft()?).await?;
-        self.write(&staged, Base::New(Box::new(staged.clone())))
+        self.write(&staged, Base::New(Box::new(staged.clone())), Rows::New)
     }
 
     fn replace_table(&mut self, definition: &TableDefinition, table: &TableMetadata) -> Result<Operation> {
@@ -245,14 +261,22 @@ impl Planner<'_> {
         let updates =
             replace::updates(table, &shape.schema, shape.spec.fields(), &shape.properties, has_other_writers)?;
         let base = Base::Replace(Replacement { properties: shape.properties, last_column_id, has_other_writers });
-        self.write(&table.updated(&updates, None)?, base)
+        self.write(&table.updated(&updates, None)?, base, Rows::New)
     }
 
-    fn write(&mut self, table: &TableMetadata, base: Base) -> Result<Operation> {
+    fn change_rows(&mut self, table: &TableMetadata, adds_rows: bool) -> Result<Operation> {
+        if table.format_version() == FormatVersion::V1 {
+            let name = &self.plan.intent;
+            return Err(unsupported(format!("'{name}' has format version 1, and changing rows needs 2 or 3")));
+        }
+        self.write(table, Base::ChangeRows(RowChange::new(table)), if adds_rows { Rows::Changed } else { Rows::None })
+    }
+
+    fn write(&mut self, table: &TableMetadata, base: Base, rows: Rows) -> Result<Operation> {
         let Intent { schema, name, token, .. } = &self.plan.intent;
         let grant = self.metastore.grant(schema, name, table.location());
         self.metadata_folder = parse_address(&manifests::folder(table)).ok().filter(|_| !matches!(base, Base::New(_)));
-        let layout = self.plan.layout.insert(Layout::of(table, token, grant.clone())?);
+        let layout = self.plan.layout.insert(Layout::of(table, rows, token, grant.clone())?);
         Ok(Operation::Write(Box::new(TableWrite {
             uuid: table.uuid().to_string(),
             base,

@@ -1,7 +1,7 @@
 //! A table's next metadata: what it has now, and one more snapshot.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -13,6 +13,9 @@ use iceberg::spec::{FormatVersion, MAIN_BRANCH, ManifestFile, PartitionSpec, Tra
 use itertools::Itertools;
 
 use super::clones::list_stem;
+use super::removal::Remover;
+use super::rows::RowCommitter;
+use super::summary::Summary;
 use super::traces::TOKENS;
 use super::{Base, Commit, Files, TableWrite, manifest_list, manifests, replace};
 use crate::iceberg::{ManifestList, Snapshot, TableMetadata, Update, count_entries};
@@ -33,6 +36,10 @@ pub(crate) struct TableCommitter<'a> {
     write: &'a TableWrite,
     /// With the partition spec and the format that they were written for.
     manifests: Option<((PartitionSpec, FormatVersion), Vec<ManifestFile>)>,
+    rows: RowCommitter<'a>,
+    remover: Remover<'a>,
+    /// The manifests of this write that each list names.
+    named_by: HashMap<String, Vec<String>>,
     /// The manifest list of each round.
     lists: Vec<String>,
     has_files: bool,
@@ -40,7 +47,21 @@ pub(crate) struct TableCommitter<'a> {
 
 impl<'a> TableCommitter<'a> {
     pub fn new(storage: &'a Storage, commit: &'a Commit<'a>, write: &'a TableWrite) -> Self {
-        Self { storage: write.files(storage), commit, write, manifests: None, lists: Vec::new(), has_files: false }
+        let (rows, remover) = (
+            RowCommitter::new(storage, commit.intent, write),
+            Remover::new(write.files(storage), commit.intent.snapshot_id()),
+        );
+        Self {
+            rows,
+            remover,
+            named_by: HashMap::new(),
+            storage: write.files(storage),
+            commit,
+            write,
+            manifests: None,
+            lists: Vec::new(),
+            has_files: false,
+        }
     }
 
     pub fn snapshot_id(&self) -> i64 {
@@ -59,15 +80,30 @@ impl<'a> TableCommitter<'a> {
         let mut updates = self.reshaping(current)?;
         let shaped =
             if updates.is_empty() { Cow::Borrowed(current) } else { Cow::Owned(current.updated(&updates, None)?) };
-        let parent = current.current_snapshot().filter(|_| matches!(self.write.base, Base::Append));
+        let parent = current.current_snapshot().filter(|_| self.write.base.has_parent());
         let kept = match parent {
             Some(parent) => self.manifests_of(current, parent).await?,
             None => Vec::new(),
         };
-        let sequence_number = current.next_sequence_number().unwrap_or(0);
-        let added = self.manifests(&shaped, &files).await?.into_iter();
-        let added = added.map(|it| ManifestFile { sequence_number, min_sequence_number: sequence_number, ..it });
-        let mut listed = Vec::from_iter(added.chain(kept));
+        let mut summary = Summary::of_added(&files);
+        let kept = match &self.write.base {
+            Base::ChangeRows(change) => {
+                let table = self.storage.snapshot(Arc::new(current.clone()), kept)?;
+                self.rows.apply(change, table, &files, &mut self.remover, &mut summary).await?
+            }
+            Base::Truncate => {
+                let table = self.storage.snapshot(Arc::new(current.clone()), kept)?;
+                self.remover.remove_all(&table, &mut summary).await?
+            }
+            _ => kept,
+        };
+        let mut listed = Vec::from_iter(self.manifests(&shaped, &files).await?.into_iter().chain(kept));
+        let (sequence_number, mut own) = (current.next_sequence_number().unwrap_or(0), Vec::new());
+        for manifest in listed.iter_mut().filter(|it| it.added_snapshot_id == self.snapshot_id()) {
+            manifest.sequence_number = sequence_number;
+            manifest.min_sequence_number = manifest.min_sequence_number.min(sequence_number);
+            own.push(manifest.manifest_path.clone());
+        }
 
         let mut snapshot = Snapshot {
             snapshot_id: self.snapshot_id(),
@@ -75,7 +111,7 @@ impl<'a> TableCommitter<'a> {
             sequence_number: current.next_sequence_number(),
             timestamp_ms: 0,
             manifest_list: manifests::path(&shaped, &list_stem(self.snapshot_id(), self.commit.prepared_by)),
-            summary: self.summary(&files, parent.map(Arc::as_ref), &listed),
+            summary: summary.finish(self.commit.query, parent.map(Arc::as_ref), &listed),
             schema_id: Some(shaped.current_schema_id()),
             first_row_id: current.next_row_id(),
             added_rows: current.next_row_id().map(|first| manifest_list::number_rows(&mut listed, first)),
@@ -85,6 +121,7 @@ impl<'a> TableCommitter<'a> {
         let (list, began) =
             (off_thread(move || manifest_list::encode(version, &header, &listed)).await?, Instant::now());
         self.lists.push(snapshot.manifest_list.clone());
+        self.named_by.insert(snapshot.manifest_list.clone(), own);
         self.storage.put(&snapshot.manifest_list, list).await?;
         // Time travel needs a table's times to rise, whatever the clocks of its other writers say.
         let earliest = if matches!(self.write.base, Base::New(_)) { 0 } else { current.last_updated_ms() + 1 };
@@ -152,8 +189,8 @@ impl<'a> TableCommitter<'a> {
                 .is_some_and(|(ours, theirs)| ours.name == theirs.name && ours.field_type == theirs.field_type)
         };
         let fits = match &self.write.base {
-            Base::New(_) => true,
-            Base::Append => {
+            Base::New(_) | Base::Truncate => true,
+            Base::Append | Base::ChangeRows(_) => {
                 let is_filled = |id| ours.field_by_id(id).is_some_and(|field| field.required);
                 ours.as_struct().fields().iter().all(|field| is_there(field.id))
                     && theirs.as_struct().fields().iter().all(|field| !field.required || is_filled(field.id))
@@ -176,10 +213,10 @@ impl<'a> TableCommitter<'a> {
     }
 
     async fn manifests(&mut self, table: &TableMetadata, files: &Arc<[WrittenFile]>) -> Result<Vec<ManifestFile>> {
-        let spec = match self.write.base {
-            Base::Append => &self.write.spec,
-            _ => table.default_partition_spec(),
-        };
+        if files.iter().all(|file| file.deletes.is_some()) {
+            return Ok(Vec::new());
+        }
+        let spec = if self.write.base.has_parent() { &self.write.spec } else { table.default_partition_spec() };
         let key = (spec.clone(), table.format_version());
         if let Some((_, manifests)) = self.manifests.as_ref().filter(|(made_for, _)| *made_for == key) {
             return Ok(manifests.clone());
@@ -188,46 +225,27 @@ impl<'a> TableCommitter<'a> {
         Ok(self.manifests.insert((key, written)).1.clone())
     }
 
-    /// The totals of files are the list's, as the parent's may be wrong. Any other is left out if the parent has none.
-    fn summary(
-        &self,
-        files: &[WrittenFile],
-        parent: Option<&Snapshot>,
-        listed: &[ManifestFile],
-    ) -> BTreeMap<String, String> {
-        let sum = |of: fn(&WrittenFile) -> u64| files.iter().map(of).sum::<u64>();
-        let added = [("data-files", sum(|_| 1)), ("records", sum(|it| it.rows)), ("files-size", sum(|it| it.bytes))];
-        let unchanged = ["position-deletes", "equality-deletes"].map(|name| (name, 0));
-        let mut properties = BTreeMap::from([
-            ("operation".to_owned(), "append".to_owned()),
-            ("engine-name".to_owned(), "holdfast".to_owned()),
-            ("holdfast.query-id".to_owned(), self.commit.query.to_string()),
-            ("changed-partition-count".to_owned(), files.iter().map(|it| &it.partition).unique().count().to_string()),
-        ]);
-        properties.extend(added.map(|(name, count)| (format!("added-{name}"), count.to_string())));
-        for (name, count) in added.into_iter().chain(unchanged) {
-            let total = format!("total-{name}");
-            let before = parent.map_or(Some(0), |it| it.count(&total));
-            properties.extend(before.map(|before| (total, (before + count).to_string())));
-        }
-        properties.extend(ManifestList::totals(listed).map(|(total, count)| (total.to_owned(), count.to_string())));
-        properties
+    /// Forgets all the manifests that the rounds have written, and returns their paths.
+    fn take_manifests(&mut self) -> Vec<String> {
+        let of_data = self.manifests.take().into_iter().flat_map(|(_, all)| all);
+        let all = of_data.chain(self.rows.take_manifests()).chain(self.remover.take_manifests());
+        all.map(|manifest| manifest.manifest_path).collect()
     }
 
     /// For when the table is known to have the write, as `table` shows. Removes what the rounds that lost have made.
-    pub async fn tidy_up(self, table: &TableMetadata) {
+    pub async fn tidy_up(mut self, table: &TableMetadata) {
         let Some(winner) = table.snapshot_by_id(self.snapshot_id()).map(|it| &it.manifest_list) else { return };
-        let is_ours = self.lists.iter().any(|list| list == winner);
-        let manifests = self.manifests.iter().filter(|_| !is_ours).flat_map(|(_, manifests)| manifests);
+        let mut manifests = HashSet::<_>::from_iter(self.take_manifests());
+        self.named_by.get(winner).into_iter().flatten().for_each(|named| _ = manifests.remove(named));
         let lists = self.lists.iter().filter(|list| *list != winner);
-        for file in lists.chain(manifests.map(|manifest| &manifest.manifest_path)).collect_vec() {
+        for file in lists.chain(&manifests).collect_vec() {
             self.storage.remove(file).await;
         }
     }
 
     /// For when it is certain that the table will never have what this try has made.
     pub async fn withdraw(&mut self) {
-        let manifests = self.manifests.take().into_iter().flat_map(|(_, all)| all).map(|it| it.manifest_path);
+        let manifests = self.take_manifests();
         for file in self.lists.drain(..).chain(manifests).collect_vec() {
             self.storage.remove(&file).await;
         }

@@ -48,7 +48,7 @@ impl TableWrite {
 
     /// Whether one of the files is gone, or is about to go. A folder that may not be listed is taken on trust.
     pub(crate) async fn lacks_any(&self, storage: &Storage, files: &[WrittenFile]) -> Result<bool> {
-        if files.is_empty() {
+        if !files.iter().any(WrittenFile::is_stored) {
             return Ok(false);
         }
         let folder = self.files(storage).address(&self.folder)?;
@@ -60,7 +60,7 @@ impl TableWrite {
             };
             let names = HashSet::<_>::from_iter(found.iter().filter_map(|file| file.location.filename()));
             if found.iter().any(|file| is_marker(&file.location))
-                || files.iter().any(|file| !names.contains(file.name.as_str()))
+                || files.iter().any(|file| file.is_stored() && !names.contains(file.name.as_str()))
             {
                 return Ok(true);
             }

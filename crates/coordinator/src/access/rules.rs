@@ -29,6 +29,8 @@ struct Group {
 pub enum Right {
     Read,
     Write,
+    Update,
+    Delete,
 }
 
 /// Every name in it is a pattern.
@@ -268,6 +270,16 @@ impl Rights {
 }
 
 impl Rule {
+    /// Whoever may replace a table can give it any rows, and so may update and delete too. Nobody else may unless the
+    /// rule says so.
+    fn allows(&self, right: Right) -> bool {
+        let may_replace = || {
+            [Right::Read, Right::Write].iter().all(|it| self.allow.contains(it))
+                && Verdict(vec![self]).lets_write_all_columns()
+        };
+        self.allow.contains(&right) || matches!(right, Right::Update | Right::Delete) && may_replace()
+    }
+
     fn fits_table(&self, name: &TableName) -> bool {
         self.fits_schema(&name.catalog, &name.schema) && self.table.fits(&name.table)
     }
@@ -279,7 +291,7 @@ impl Rule {
 
 impl Verdict<'_> {
     fn allows(&self, right: Right) -> bool {
-        self.0.iter().all(|rule| rule.allow.contains(&right))
+        self.0.iter().all(|rule| rule.allows(right))
     }
 
     pub fn shows_column(&self, column: &str) -> bool {

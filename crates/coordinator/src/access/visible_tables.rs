@@ -202,13 +202,19 @@ impl Tables for VisibleTables<'_> {
     fn check_write(&self, target: WriteTarget) -> Result<(), QueryError> {
         let name = match target {
             WriteTarget::Schema { catalog, schema } => &TableName::new(catalog, schema, schema),
-            WriteTarget::Table(name) | WriteTarget::Rows { table: name, .. } => name,
+            WriteTarget::Table(name) | WriteTarget::Delete(name) => name,
+            WriteTarget::Rows { table, .. } | WriteTarget::Update { table, .. } => table,
         };
         if !self.is_sure(name) {
             return Err(self.denied(format_args!("write under a name with other than letters, digits and underscores")));
         }
         let writable =
             |name| self.on_table(Right::Write, name).ok_or_else(|| self.denied(format_args!("write {name}")));
+        let check_columns =
+            |rule: Verdict, columns: &[String]| match columns.iter().find(|it| !rule.lets_write_column(it)) {
+                Some(column) => Err(self.denied(format_args!("write the column {column} of {name}"))),
+                None => Ok(()),
+            };
         match target {
             WriteTarget::Schema { catalog, schema }
                 if !self.rights.may_write_schema(name, &self.service.catalogs.twins(name)) =>
@@ -228,12 +234,17 @@ impl Tables for VisibleTables<'_> {
                     None if !rule.lets_write_all_columns() => {
                         Err(self.denied(format_args!("write every column of {table}; name those that you insert")))
                     }
-                    _ => match columns.into_iter().flatten().find(|column| !rule.lets_write_column(column)) {
-                        Some(column) => Err(self.denied(format_args!("write the column {column} of {table}"))),
-                        None => Ok(()),
-                    },
+                    _ => check_columns(rule, columns.unwrap_or_default()),
                 }
             }
+            WriteTarget::Update { table, columns } => {
+                let rule = self.on_table(Right::Update, table);
+                check_columns(rule.ok_or_else(|| self.denied(format_args!("update {table}")))?, columns)
+            }
+            WriteTarget::Delete(table) => self
+                .on_table(Right::Delete, table)
+                .map(drop)
+                .ok_or_else(|| self.denied(format_args!("delete from {table}"))),
         }
     }
 

@@ -230,7 +230,7 @@ impl Commits {
         let rows = match (verdict, &commit.files) {
             (Verdict::Refused(error), _) => return Ok((Err(error), withdrawn)),
             (Verdict::Skipped, _) => Some(0),
-            (Verdict::Applied, Ok(files)) => Some(files.iter().map(|file| file.rows).sum()),
+            (Verdict::Applied, Ok(files)) => Some(files.iter().map(WrittenFile::changed_rows).sum()),
             (Verdict::Applied, Err(error)) => match self.memory.run_repeatable(|| catalog.rows_added(&intent)).await {
                 Ok(Some(rows)) => Some(rows),
                 // The write is known to be made, which matters more than its count.

@@ -85,6 +85,12 @@ impl<'a> Cursor<'a> {
         })
     }
 
+    /// The encoded bytes of a value of any shape.
+    pub fn raw(&mut self, shape: &Shape) -> Parsed<&'a [u8]> {
+        let start = self.rest;
+        self.skip(shape).map(|()| &start[..start.len() - self.rest.len()])
+    }
+
     pub fn skip(&mut self, shape: &Shape) -> Parsed<()> {
         self.skips_left = self.skips_left.checked_sub(1).ok_or("it has far more values than bytes")?;
         match shape {

@@ -19,10 +19,10 @@ use crate::parse;
 use crate::partitions::is_orphan;
 
 // The ids that Iceberg's specification gives to the fields that we need.
-const STATUS: i32 = 0;
-const SNAPSHOT_ID: i32 = 1;
-const DATA_FILE: i32 = 2;
-const SEQUENCE_NUMBER: i32 = 3;
+pub const STATUS: i32 = 0;
+pub const SNAPSHOT_ID: i32 = 1;
+pub const DATA_FILE: i32 = 2;
+pub const SEQUENCE_NUMBER: i32 = 3;
 const FILE_PATH: i32 = 100;
 const FILE_FORMAT: i32 = 101;
 const PARTITION: i32 = 102;
@@ -34,17 +34,20 @@ const LOWER_BOUNDS: i32 = 125;
 const UPPER_BOUNDS: i32 = 128;
 const KEY_METADATA: i32 = 131;
 const SPLIT_OFFSETS: i32 = 132;
-const CONTENT: i32 = 134;
+pub const CONTENT: i32 = 134;
 const EQUALITY_IDS: i32 = 135;
+pub const FIRST_ROW_ID: i32 = 142;
 const REFERENCED_FILE: i32 = 143;
 const CONTENT_OFFSET: i32 = 144;
 const CONTENT_SIZE: i32 = 145;
 /// The field of a position delete file that names data files.
 pub const DELETED_PATH: i32 = 2_147_483_546;
-/// DuckDB has the bounds of that field under this id, which is that of the column `_file`.
+/// The field that has the positions in them.
+pub const DELETED_POSITION: i32 = 2_147_483_545;
+/// DuckDB has the bounds of the paths under this id, which is that of the column `_file`.
 const DUCKDBS_DELETED_PATH: i32 = 2_147_483_646;
 
-const FILE_FIELDS: [(i32, &str); 11] = [
+const FILE_FIELDS: [(i32, &str); 12] = [
     (FILE_PATH, "file_path"),
     (FILE_FORMAT, "file_format"),
     (RECORD_COUNT, "record_count"),
@@ -53,6 +56,7 @@ const FILE_FIELDS: [(i32, &str); 11] = [
     (SPLIT_OFFSETS, "split_offsets"),
     (CONTENT, "content"),
     (EQUALITY_IDS, "equality_ids"),
+    (FIRST_ROW_ID, "first_row_id"),
     (REFERENCED_FILE, "referenced_data_file"),
     (CONTENT_OFFSET, "content_offset"),
     (CONTENT_SIZE, "content_size_in_bytes"),
@@ -111,6 +115,7 @@ struct Fields<'a> {
     key_metadata: Option<&'a [u8]>,
     split_offsets: Vec<i64>,
     equality_ids: Vec<i32>,
+    first_row_id: Option<u64>,
     referenced_file: Option<&'a str>,
     content_offset: Option<u64>,
     content_size: Option<u64>,
@@ -198,6 +203,7 @@ impl Decoder {
             KEY_METADATA => fields.key_metadata = cursor.bytes(shape)?,
             SPLIT_OFFSETS => fields.split_offsets = integers(cursor, shape)?,
             EQUALITY_IDS => fields.equality_ids = integers(cursor, shape)?,
+            FIRST_ROW_ID => fields.first_row_id = cursor.integer(shape)?,
             REFERENCED_FILE => fields.referenced_file = cursor.text(shape)?,
             CONTENT_OFFSET => fields.content_offset = cursor.integer(shape)?,
             CONTENT_SIZE => fields.content_size = cursor.integer(shape)?,
@@ -249,6 +255,8 @@ impl Decoder {
             target: fields.referenced_file.or(only_path.and_then(|path| str::from_utf8(path).ok())).map(str::to_owned),
             blob: blob.map(|(offset, size)| offset..offset.saturating_add(size)),
             format: fields.format.ok_or("an entry has no format")?.parse()?,
+            id: Default::default(),
+            first_row_id: fields.first_row_id,
             encrypted: fields.key_metadata.is_some_and(|key| !key.is_empty()),
             added_by: fields.snapshot.unwrap_or(self.inherited_snapshot),
         })

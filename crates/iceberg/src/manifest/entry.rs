@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use holdfast_plan::split::Extent;
 use holdfast_tables::error::{Result, unsupported};
-use holdfast_tables::file::{ColumnSizes, Metrics, PinnedFile, Version};
+use holdfast_tables::file::{ColumnSizes, EntryId, Metrics, PinnedFile, Version};
 use iceberg::spec::{DataContentType, DataFileFormat, PrimitiveLiteral};
 
 use crate::Locator;
@@ -30,6 +30,9 @@ pub struct Entry {
     /// Where in its Puffin file a deletion vector is.
     pub blob: Option<Range<u64>>,
     pub format: DataFileFormat,
+    pub id: EntryId,
+    /// The row id of a data file's first row, in a table that has row lineage.
+    pub first_row_id: Option<u64>,
     pub(super) column_sizes: ColumnSizes,
     pub(super) encrypted: bool,
     pub(super) added_by: i64,

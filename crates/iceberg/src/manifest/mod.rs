@@ -3,6 +3,7 @@
 mod bounds;
 mod decode;
 mod entry;
+mod rewrite;
 #[cfg(test)]
 mod tests;
 
@@ -16,13 +17,15 @@ use iceberg::spec::ManifestFile;
 use moka::future::Cache;
 use tokio::sync::Semaphore;
 
+pub use self::decode::{DELETED_PATH, DELETED_POSITION, count_entries, for_each_path};
 use self::decode::{Decoded, Decoder, TableTypes};
-pub use self::decode::{count_entries, for_each_path};
 pub use self::entry::{Entry, Partition};
+pub use self::rewrite::Rewrite;
 use super::avro::Block;
 use super::snapshot::Metadata;
 use super::types;
 use holdfast_tables::error::{Result, corrupt, decoding, internal};
+use holdfast_tables::file::EntryId;
 use holdfast_tables::off_thread::off_thread_for_a_while;
 use holdfast_tables::prune::Bounds;
 use holdfast_tables::schema::TableColumn;
@@ -59,7 +62,7 @@ impl Manifest {
             listed.added_files_count.unwrap_or(0) as usize + listed.existing_files_count.unwrap_or(0) as usize;
         match self.entries.len() {
             found if found < expected => Err(corrupt(url, format!("it has {found} of {expected} files"))),
-            _ => Ok(self),
+            _ => Ok(self.numbered(listed)),
         }
     }
 
@@ -100,6 +103,17 @@ impl Manifest {
         recorded.unwrap_or_else(|| Bounds::unknown(data_type, self.entries.len()))
     }
 
+    /// Gives each entry its id. Entries without a first row id of their own share out those that the list has given.
+    fn numbered(mut self, listed: &ManifestFile) -> Self {
+        let (manifest, mut next_row_id) = (manifest_id(listed), listed.first_row_id);
+        for (entry, number) in self.entries.iter_mut().zip(0..) {
+            entry.id = EntryId { manifest, number };
+            entry.first_row_id = next_row_id
+                .and_then(|next| entry.first_row_id.or_else(|| next_row_id.replace(next.saturating_add(entry.rows))));
+        }
+        self
+    }
+
     pub fn memory_bytes(&self) -> usize {
         let entry_bytes = |entry: &Entry| {
             size_of::<Entry>() + entry.path.len() + size_of_val(&*entry.partition) + size_of_val(&*entry.split_offsets)
@@ -111,6 +125,11 @@ impl Manifest {
 fn table_types(listed: &ManifestFile, table: &Metadata) -> Result<TableTypes> {
     let schemas = Vec::from_iter(table.iceberg.schemas().cloned());
     Ok(TableTypes { spec: table.spec(listed)?.clone(), read_schema: table.schema.clone(), schemas })
+}
+
+/// What stands for a manifest in an [`EntryId`].
+pub fn manifest_id(listed: &ManifestFile) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(listed.manifest_path.as_bytes())
 }
 
 #[derive(Clone, Debug)]
@@ -126,19 +145,30 @@ struct Key {
     bytes: i64,
     /// Which its entries inherit.
     sequence_number: i64,
+    first_row_id: Option<u64>,
 }
 
 impl Key {
     fn of(listed: &ManifestFile, table: &Metadata) -> Result<Self> {
         let (url, commit) = (table.manifest_url(listed)?, table.locator.commit(listed.added_snapshot_id));
-        Ok(Self { url, commit, bytes: listed.manifest_length, sequence_number: listed.sequence_number })
+        Ok(Self {
+            url,
+            commit,
+            bytes: listed.manifest_length,
+            sequence_number: listed.sequence_number,
+            first_row_id: listed.first_row_id,
+        })
     }
 }
 
 impl Manifests {
     pub fn new(storage: Storage) -> Self {
+        Self::with_capacity(storage, CACHE_BYTES)
+    }
+
+    pub fn with_capacity(storage: Storage, cache_bytes: u64) -> Self {
         let weigh = |_: &_, manifest: &Arc<Manifest>| manifest.memory_bytes().try_into().unwrap_or(u32::MAX);
-        Self { storage, cache: Cache::builder().max_capacity(CACHE_BYTES).weigher(weigh).build() }
+        Self { storage, cache: Cache::builder().max_capacity(cache_bytes).weigher(weigh).build() }
     }
 
     /// `parsers` is the share of the machine that the caller's query may use.

@@ -74,7 +74,7 @@ pub struct ManifestList {
 }
 
 impl ManifestList {
-    fn decode(file: &Bytes, snapshot: &Snapshot) -> Parsed<Self> {
+    pub(crate) fn decode(file: &Bytes, snapshot: &Snapshot) -> Parsed<Self> {
         let (mut container, mut list) = (Container::open(file, usize::MAX)?, Self::default());
         want_fields(&mut container.shape);
         container.for_each_record(|cursor, shape| {

@@ -85,7 +85,7 @@ impl Binder<'_> {
         Ok(Relation { plan: self.keep_where(elements.plan, conjuncts)?, fields })
     }
 
-    fn plain_join(
+    pub(super) fn plain_join(
         &mut self,
         left: LogicalPlan,
         right: LogicalPlan,

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use datafusion::catalog::TableProvider;
 use datafusion::common::{Column, ScalarValue, TableReference};
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{Expr, LogicalPlanBuilder, lit};
@@ -67,7 +68,7 @@ impl Binder<'_> {
 
     /// A denied column keeps its name, which could otherwise come to mean a column of an enclosing query. But it is cut
     /// off from the plan, so that a use of it that nothing checks is an error and not a leak.
-    fn deny(&mut self, mut relation: Relation, denied: &[String]) -> Relation {
+    pub(super) fn deny(&mut self, mut relation: Relation, denied: &[String]) -> Relation {
         for field in &mut relation.fields {
             // A path may hold the value of any column, as the name of a partition's folder.
             let may_reveal = field.is_metadata && !denied.is_empty();
@@ -79,9 +80,23 @@ impl Binder<'_> {
     }
 
     pub(super) fn scan(&mut self, table: &PinnedTable, span: Span) -> Result<Relation> {
-        let qualifier = TableReference::bare(self.ids.fresh_name(table.path.last().map_or("table", String::as_str)));
+        self.scan_of(self.provider(table), table, span)
+    }
+
+    /// The table, with `"$path"` if the statement names that.
+    pub(super) fn provider(&self, table: &PinnedTable) -> Arc<dyn TableProvider> {
         let with_path = self.names_path.then(|| with_metadata_columns(&*table.provider, &[MetadataColumn::Path]));
-        let provider = with_path.flatten().unwrap_or_else(|| Arc::clone(&table.provider));
+        with_path.flatten().unwrap_or_else(|| Arc::clone(&table.provider))
+    }
+
+    /// `provider` is that of `table`, perhaps with more columns.
+    pub(super) fn scan_of(
+        &mut self,
+        provider: Arc<dyn TableProvider>,
+        table: &PinnedTable,
+        span: Span,
+    ) -> Result<Relation> {
+        let qualifier = TableReference::bare(self.ids.fresh_name(table.path.last().map_or("table", String::as_str)));
         let plan = LogicalPlanBuilder::scan(qualifier, provider_as_source(provider), None)?.build()?;
         let (mut fields, mut kept, mut converted) = (Vec::new(), Vec::new(), Vec::new());
         for (qualifier, stored) in plan.schema().iter() {

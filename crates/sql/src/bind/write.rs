@@ -12,7 +12,7 @@ use super::{Binder, Bound, PinnedTables, Result, at, invalid};
 use crate::plan::build;
 use crate::statement::write::check_unique;
 use crate::syntax::SqlError;
-use crate::syntax::ast::{Ident, Query, Write, WriteAction};
+use crate::syntax::ast::{Ident, Query, Span, Write, WriteAction};
 
 pub struct OutputColumn {
     pub name: Option<Ident>,
@@ -41,27 +41,11 @@ pub fn bind_write(
 
 impl Binder<'_> {
     fn as_stored(&mut self, write: &Write, Relation { plan, fields }: Relation, layout: &Layout) -> Result<Relation> {
-        let (span, sources) = (write.name.span(), sources(write, layout, fields.len())?);
-        let mut values = Vec::new();
-        for (column, source) in layout.columns.iter().zip(sources) {
-            let value = match source.map(|position| fields[position].value()) {
-                None if column.has_default => {
-                    return Err(SqlError::not_supported(
-                        span,
-                        format!("leaving out '{}', which has a default,", column.name),
-                    ));
-                }
-                None => Typed::null(column.ty.clone())?,
-                Some(value) if self.can_store(&value.ty, &column.ty) => cast::cast(value, &column.ty, self.context)?,
-                Some(value) => {
-                    let StoredColumn { name, ty, .. } = column;
-                    return Err(invalid(
-                        span,
-                        format!("column '{name}' is of type {ty}, but the query gives {}", value.ty),
-                    ));
-                }
-            };
-            values.push((column.name.as_str(), value));
+        let named: &[Ident] = if let WriteAction::Insert { columns } = &write.action { columns } else { &[] };
+        let (span, mut values) = (write.name.span(), Vec::new());
+        for (column, source) in layout.columns.iter().zip(sources(named, layout, fields.len(), span)?) {
+            let value = source.map(|position| fields[position].value());
+            values.push((column.name.as_str(), self.stored_value(value, column, span)?));
         }
         let Relation { plan, mut fields } = self.define(plan, Vec::new(), values)?;
         let partition = layout.partitioning.iter().map(|(column, transform)| {
@@ -70,6 +54,21 @@ impl Binder<'_> {
         let partitioned = self.define(plan, fields.clone(), partition.try_collect()?)?;
         fields.extend(partitioned.fields);
         Ok(Relation { plan: partitioned.plan, fields })
+    }
+
+    /// What a column gets for a value, or for none.
+    pub(super) fn stored_value(&self, value: Option<Typed>, column: &StoredColumn, span: Span) -> Result<Typed> {
+        let StoredColumn { name, ty, has_default } = column;
+        match value {
+            None if *has_default => {
+                Err(SqlError::not_supported(span, format!("leaving out '{name}', which has a default,")))
+            }
+            None => Ok(Typed::null(ty.clone())?),
+            Some(value) if self.can_store(&value.ty, ty) => Ok(cast::cast(value, ty, self.context)?),
+            Some(value) => {
+                Err(invalid(span, format!("column '{name}' is of type {ty}, but the query gives {}", value.ty)))
+            }
+        }
     }
 
     /// The relation's fields are the new ones alone.
@@ -106,9 +105,8 @@ impl Binder<'_> {
     }
 }
 
-/// For each of the table's columns, the position of the query's column that fills it.
-fn sources(write: &Write, layout: &Layout, width: usize) -> Result<Vec<Option<usize>>> {
-    let named: &[Ident] = if let WriteAction::Insert { columns } = &write.action { columns } else { &[] };
+/// For each of the table's columns, the position of the value that fills it, among `width` values for the `named` columns.
+pub(super) fn sources(named: &[Ident], layout: &Layout, width: usize, span: Span) -> Result<Vec<Option<usize>>> {
     check_unique(named.iter(), "column")?;
     let known = || layout.columns.iter().map(|column| column.name.as_str());
     if let Some(name) = named.iter().find(|name| !known().contains(name.name.as_str())) {
@@ -121,10 +119,7 @@ fn sources(write: &Write, layout: &Layout, width: usize) -> Result<Vec<Option<us
     }
     let wanted = if named.is_empty() { layout.columns.len() } else { named.len() };
     if wanted != width {
-        return Err(invalid(
-            write.name.span(),
-            format!("{wanted} columns are to be filled, but the query has {width}"),
-        ));
+        return Err(invalid(span, format!("{wanted} columns are to be filled, but the query has {width}")));
     }
     let source = |(position, column): (usize, &str)| match named {
         [] => Some(position),

@@ -68,7 +68,8 @@ pub fn may_concern_session(sql: &str) -> bool {
 /// Whether the text, if it is valid, writes. It takes no time, and no stack.
 pub fn writes(sql: &str) -> bool {
     let first = first_token(sql);
-    ["create", "drop", "alter", "insert"].iter().any(|word| word.eq_ignore_ascii_case(first))
+    let words = ["create", "drop", "alter", "insert", "delete", "update", "merge", "truncate"];
+    words.iter().any(|word| word.eq_ignore_ascii_case(first))
 }
 
 /// Like [`writes`], but for a text that may be an `EXECUTE IMMEDIATE`. False if it surely only reads.

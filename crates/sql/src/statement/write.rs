@@ -8,7 +8,7 @@ use itertools::Itertools;
 use crate::bind::{OutputColumn, type_of};
 use crate::pin::resolve;
 use crate::syntax::SqlError;
-use crate::syntax::ast::{CreateTable, Ident, Name, NewColumns, Span, Write, WriteAction};
+use crate::syntax::ast::{CreateTable, Ident, Name, NewColumns, RowAction, RowChanges, Span, Write, WriteAction};
 use crate::{Tables, WriteTarget};
 
 /// Has the columns of every write's result.
@@ -24,6 +24,8 @@ impl Write {
             WriteAction::DropSchema { .. } => "DROP SCHEMA",
             WriteAction::CreateTable(_) => "CREATE TABLE",
             WriteAction::Insert { .. } => "INSERT",
+            WriteAction::ChangeRows(RowChanges { verb, .. }) => verb,
+            WriteAction::Truncate => "TRUNCATE TABLE",
             WriteAction::CreateView { .. } => "CREATE VIEW",
             WriteAction::Drop { kind: Kind::Table, .. } => "DROP TABLE",
             WriteAction::Drop { kind: Kind::View, .. } => "DROP VIEW",
@@ -34,14 +36,25 @@ impl Write {
 
     /// Whether it counts rows, though there may be none.
     pub fn has_rows(&self) -> bool {
-        use WriteAction::{CreateTable as Create, Insert};
-        matches!(self.action, Insert { .. } | Create(CreateTable { columns: NewColumns::OfQuery { .. }, .. }))
+        use WriteAction::{ChangeRows, CreateTable as Create, Insert};
+        matches!(
+            self.action,
+            Insert { .. } | ChangeRows(_) | Create(CreateTable { columns: NewColumns::OfQuery { .. }, .. })
+        )
     }
 
     pub fn runs_its_query(&self) -> bool {
         match &self.action {
             WriteAction::CreateTable(create) => matches!(create.columns, NewColumns::OfQuery { with_data: true, .. }),
-            action => matches!(action, WriteAction::Insert { .. }),
+            action => matches!(action, WriteAction::Insert { .. } | WriteAction::ChangeRows(_)),
+        }
+    }
+
+    /// Whether it may add rows that are no new versions of others.
+    pub fn inserts(&self) -> bool {
+        match &self.action {
+            WriteAction::ChangeRows(changes) => changes.has(RowAction::Insert),
+            action => matches!(action, WriteAction::Insert { .. } | WriteAction::CreateTable(_)),
         }
     }
 
@@ -73,14 +86,23 @@ impl Write {
         sql: &str,
     ) -> std::result::Result<(), QueryError> {
         let name = self.target(context).map_err(|error| error.render(sql))?;
+        let check_rows = |action, columns: &[Ident]| {
+            let (table, named) = (&name, columns.iter().map(|column| column.name.clone()).collect_vec());
+            tables.check_write(match action {
+                RowAction::Insert => WriteTarget::Rows { table, columns: (!named.is_empty()).then_some(&named) },
+                RowAction::Update => WriteTarget::Update { table, columns: &named },
+                RowAction::Delete => WriteTarget::Delete(table),
+            })
+        };
         match &self.action {
             WriteAction::CreateSchema { .. } | WriteAction::DropSchema { .. } => {
                 tables.check_write(WriteTarget::Schema { catalog: &name.catalog, schema: &name.schema })
             }
-            WriteAction::Insert { columns } => {
-                let named = columns.iter().map(|column| column.name.clone()).collect_vec();
-                tables.check_write(WriteTarget::Rows { table: &name, columns: (!named.is_empty()).then_some(&named) })
+            WriteAction::Insert { columns } => check_rows(RowAction::Insert, columns),
+            WriteAction::ChangeRows(changes) => {
+                changes.clauses.iter().try_for_each(|it| check_rows(it.action, &it.columns))
             }
+            WriteAction::Truncate => check_rows(RowAction::Delete, &[]),
             WriteAction::Rename { to, .. } => {
                 tables.check_write(WriteTarget::Table(&name))?;
                 tables.check_write(WriteTarget::Table(&self.new_name(to, context).map_err(|it| it.render(sql))?))
@@ -107,6 +129,10 @@ impl Write {
             WriteAction::CreateSchema { if_not_exists } => Request::CreateSchema { if_not_exists },
             WriteAction::DropSchema { if_exists } => Request::DropSchema { if_exists },
             WriteAction::Insert { .. } => Request::Insert,
+            WriteAction::ChangeRows(changes) => {
+                Request::ChangeRows { adds_rows: changes.has(RowAction::Insert) || changes.has(RowAction::Update) }
+            }
+            WriteAction::Truncate => Request::Truncate,
             WriteAction::Drop { kind, if_exists } => Request::Drop { kind, if_exists },
             WriteAction::CreateTable(create) => create_table(create, columns, span)?,
             WriteAction::CreateView { if_exists, comment, runs_as_invoker, sql } => {

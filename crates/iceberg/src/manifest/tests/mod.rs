@@ -76,6 +76,8 @@ fn convert(entry: &ManifestEntry, is_v1: bool) -> Entry {
         content: file.content_type(),
         partition: file.partition().iter().map(|value| value.and_then(Literal::as_primitive_literal)).collect(),
         is_partition_lost: false,
+        id: Default::default(),
+        first_row_id: file.first_row_id().map(|id| id as u64),
         sequence: entry.sequence_number().filter(|_| !is_v1).unwrap_or(SEQUENCE),
         rows: file.record_count(),
         size: file.file_size_in_bytes(),

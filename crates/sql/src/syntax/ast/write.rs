@@ -24,6 +24,8 @@ pub enum WriteAction {
     Insert {
         columns: Vec<Ident>,
     },
+    ChangeRows(RowChanges),
+    Truncate,
     /// `sql` is the text of its query.
     CreateView {
         if_exists: IfExists,
@@ -66,4 +68,39 @@ pub struct DeclaredColumn {
     pub ty: TypeName,
     pub is_required: bool,
     pub comment: Option<String>,
+}
+
+/// A `DELETE`, an `UPDATE` or a `MERGE`.
+///
+/// Its query is `SELECT expressions FROM target [JOIN source ON condition] [WHERE condition]`, so whatever walks a query
+/// finds all its tables and expressions. The clauses give those expressions by their positions in that `SELECT`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct RowChanges {
+    /// The statement's first word, in capitals.
+    pub verb: &'static str,
+    /// The first that holds for a row applies to it. Only a `MERGE` has several.
+    pub clauses: Vec<Clause>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Clause {
+    pub action: RowAction,
+    pub condition: Option<usize>,
+    /// Empty for an `INSERT` that fills every column.
+    pub columns: Vec<Ident>,
+    pub values: Vec<usize>,
+}
+
+/// An insert is for a row of the source that matches none of the target. The others are for a pair that matches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum RowAction {
+    Insert,
+    Update,
+    Delete,
+}
+
+impl RowChanges {
+    pub fn has(&self, action: RowAction) -> bool {
+        self.clauses.iter().any(|clause| clause.action == action)
+    }
 }

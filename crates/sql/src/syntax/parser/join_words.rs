@@ -19,10 +19,13 @@ const EXTENDED_SYMBOLS: &[&str] = &[
 
 impl Parser<'_> {
     /// A query that is within no other.
-    pub(super) fn query_in_both_readings(&mut self) -> Result<Box<Query>> {
+    pub(super) fn query_in_both_readings(
+        &mut self,
+        mut parse: impl FnMut(&mut Self) -> Result<Box<Query>>,
+    ) -> Result<Box<Query>> {
         let start = (self.at, self.parameters);
         (self.has_extended_syntax, self.has_doubtful_syntax) = (false, false);
-        let mut query = self.query()?;
+        let mut query = parse(self)?;
         let words = std::mem::take(&mut self.join_words);
         if let Some(&first) = words.first() {
             let end = (self.at, self.parameters);
@@ -31,7 +34,7 @@ impl Parser<'_> {
             let has_doubtful_syntax = self.has_doubtful_syntax;
             (self.at, self.parameters) = start;
             self.reads_join_words = true;
-            let as_joins = self.query().ok().filter(|_| self.at == end.0);
+            let as_joins = parse(self).ok().filter(|_| self.at == end.0);
             self.reads_join_words = false;
             (self.at, self.parameters) = end;
             let offsets = words.iter().map(|word| (word.start - self.tokens[start.0].span.start) as usize).collect();

@@ -13,6 +13,7 @@ mod pipe;
 mod primary;
 mod query;
 mod relation;
+mod row_changes;
 mod select;
 mod statement;
 mod types;

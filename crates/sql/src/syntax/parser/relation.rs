@@ -40,7 +40,7 @@ impl Parser<'_> {
         Err(too_many_relations())
     }
 
-    fn relation(&mut self) -> Result<Relation> {
+    pub(super) fn relation(&mut self) -> Result<Relation> {
         let left = self.sampled()?;
         self.joins(left)
     }

@@ -10,8 +10,11 @@ use crate::syntax::{Result, SqlError, limits};
 
 impl Parser<'_> {
     pub(super) fn statement(&mut self) -> Result<Statement> {
-        if matches!(self.key(0), "create" | "drop" | "alter" | "insert") {
+        if matches!(self.key(0), "create" | "drop" | "alter" | "insert" | "truncate") {
             return self.write();
+        }
+        if matches!(self.key(0), "delete" | "update" | "merge") {
+            return self.row_changes();
         }
         self.refuse_writing()?;
         self.refuse(&[
@@ -56,18 +59,23 @@ impl Parser<'_> {
 
     pub(super) fn refuse_writing(&self) -> Result<()> {
         match self.key(0) {
-            what @ ("create" | "drop" | "alter" | "insert") => {
+            what @ ("create" | "drop" | "alter" | "insert" | "delete" | "update" | "merge" | "truncate") => {
                 Err(SqlError::not_supported(self.span(), format!("{} within a query", what.to_ascii_uppercase())))
             }
             what @ ("comment" | "analyze" | "refresh" | "call" | "grant" | "revoke" | "deny" | "copy" | "attach"
-            | "install" | "load" | "unload" | "vacuum" | "lock" | "pragma" | "delete" | "update" | "merge"
-            | "truncate") => Err(SqlError::not_supported(self.span(), what.to_ascii_uppercase())),
+            | "install" | "load" | "unload" | "vacuum" | "lock" | "pragma") => {
+                Err(SqlError::not_supported(self.span(), what.to_ascii_uppercase()))
+            }
             _ => Ok(()),
         }
     }
 
     pub(super) fn root_query(&mut self) -> Result<Box<Query>> {
-        let query = self.query_in_both_readings()?;
+        self.root_query_by(Self::query)
+    }
+
+    pub(super) fn root_query_by(&mut self, parse: impl FnMut(&mut Self) -> Result<Box<Query>>) -> Result<Box<Query>> {
+        let query = self.query_in_both_readings(parse)?;
         limits::check(Node::Query(&query))?;
         Ok(query)
     }

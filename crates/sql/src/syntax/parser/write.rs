@@ -1,4 +1,4 @@
-//! `CREATE`, `INSERT`, `DROP` and `ALTER`.
+//! `CREATE`, `INSERT`, `TRUNCATE`, `DROP` and `ALTER`.
 
 use holdfast_catalog::{IfExists, Kind as RelationKind, Property};
 
@@ -16,6 +16,7 @@ impl Parser<'_> {
         let kind = self.choose(&[("table", RelationKind::Table), ("view", RelationKind::View)]);
         let (name, action, query) = match (verb, kind) {
             ("insert", None) => self.insert()?,
+            ("truncate", None | Some(RelationKind::Table)) => (self.name()?, WriteAction::Truncate, None),
             ("create", Some(RelationKind::Table)) => self.create_table(or_replace)?,
             ("create", Some(RelationKind::View)) => self.create_view(or_replace)?,
             ("create", None) if !or_replace && self.eat("schema") => {

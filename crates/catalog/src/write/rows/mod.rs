@@ -1,0 +1,34 @@
+//! `DELETE`, `UPDATE` and `MERGE`: a write that also deletes, and that checks what it read.
+//!
+//! `source` gives the statement its table's rows with their files and positions. `reads` records its scans in the
+//! intent. At the commit, `validate` looks for conflicts with those, and `commit` lists the new deletes.
+
+mod commit;
+mod reads;
+mod source;
+mod validate;
+
+use iceberg::spec::FormatVersion;
+use serde::{Deserialize, Serialize};
+
+pub(super) use self::commit::RowCommitter;
+use self::reads::RecordedRead;
+pub use self::reads::TableRead;
+pub use self::source::RowSource;
+use crate::iceberg::TableMetadata;
+
+/// What a statement's changes rest on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RowChange {
+    /// It decides between position delete files and deletion vectors.
+    format_version: FormatVersion,
+    /// The snapshot in which the statement finds the rows to change.
+    snapshot: Option<i64>,
+    reads: Vec<RecordedRead>,
+}
+
+impl RowChange {
+    pub fn new(table: &TableMetadata) -> Self {
+        Self { format_version: table.format_version(), snapshot: None, reads: Vec::new() }
+    }
+}

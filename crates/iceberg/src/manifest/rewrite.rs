@@ -1,0 +1,152 @@
+//! Rewrites a manifest so that some of its files leave the table.
+//!
+//! What an entry says of its file is copied as bytes, under its writer's own schema, so nothing is lost that our decoder
+//! skips. Whatever the entry inherited from the old manifest is written out, as the new one would give it other values.
+
+use bytes::Bytes;
+use holdfast_tables::error::Parsed;
+use iceberg::spec::{FormatVersion, ManifestContentType, ManifestFile, ManifestStatus};
+use serde_json::{Value, json};
+
+use super::Manifest;
+use super::decode::{CONTENT, DATA_FILE, FIRST_ROW_ID, SEQUENCE_NUMBER, SNAPSHOT_ID, STATUS};
+use crate::avro::writer::{Encoder, Writer, optional, record, required};
+use crate::avro::{Container, Cursor, Shape};
+
+const FILE_SEQUENCE_NUMBER: i32 = 4;
+const COPIED: i32 = -1;
+
+/// What all the rewritten manifests of one snapshot have in common. The table is of format version 2 or later.
+#[derive(Clone, Copy)]
+pub struct Rewrite {
+    pub version: FormatVersion,
+    pub snapshot_id: i64,
+}
+
+/// What is needed of an entry's record, beyond what the decoded entry has.
+#[derive(Default)]
+struct Stored {
+    status: Option<i32>,
+    file_sequence_number: Option<i64>,
+    /// The fields of its file, but for the first row id.
+    file: Vec<u8>,
+}
+
+impl Rewrite {
+    /// `manifest` is `file` as decoded, and `removed` has a verdict for each of its entries. Those stay as `DELETED`, by
+    /// which other engines notice conflicts and find the files to expire.
+    ///
+    /// The caller gives the result its path and its sequence number.
+    pub fn without(
+        self,
+        file: &Bytes,
+        listed: &ManifestFile,
+        manifest: &Manifest,
+        removed: &[bool],
+    ) -> Parsed<(ManifestFile, Bytes)> {
+        let mut container = Container::open(file, super::PART_BYTES)?;
+        let lacks_content = want_fields(&mut container.shape)?;
+        let mut writer = self.writer(&container, listed.content, lacks_content)?;
+        let mut live = manifest.entries.iter().zip(removed);
+        container.for_each_record(|cursor, shape| {
+            let stored = Stored::read(cursor, shape)?;
+            if stored.status == Some(ManifestStatus::Deleted as i32) {
+                return Ok(());
+            }
+            let (entry, is_removed) = live.next().ok_or("it has changed since it was read")?;
+            let inherits = stored.status == Some(ManifestStatus::Added as i32) || listed.sequence_number == 0;
+            let out = writer.record();
+            out.long(if *is_removed { ManifestStatus::Deleted } else { ManifestStatus::Existing } as i64);
+            out.option(Some(if *is_removed { self.snapshot_id } else { entry.added_by }), Encoder::long);
+            out.option(Some(entry.sequence), Encoder::long);
+            out.option(stored.file_sequence_number.or(inherits.then_some(listed.sequence_number)), Encoder::long);
+            out.fixed(&stored.file);
+            if lacks_content {
+                out.long(entry.content as i64);
+            }
+            if self.version > FormatVersion::V2 {
+                out.option(entry.first_row_id.map(|id| id as i64), Encoder::long);
+            }
+            Ok(())
+        })?;
+        if live.next().is_some() {
+            return Err("it has changed since it was read".into());
+        }
+        let bytes = writer.finish();
+        Ok((self.describe(listed, manifest, removed, &bytes), bytes))
+    }
+
+    fn writer(self, old: &Container, content: ManifestContentType, lacks_content: bool) -> Parsed<Writer> {
+        let schema: Value = serde_json::from_slice(&old.properties["avro.schema"])?;
+        let is = |field: &Value, id: i32, name: &str| field["name"] == name || field["field-id"] == id;
+        let file = schema["fields"].as_array().into_iter().flatten().find(|it| is(it, DATA_FILE, "data_file"));
+        let mut file = file.ok_or("its entries have no file")?["type"].clone();
+        let fields = file.get_mut("fields").and_then(Value::as_array_mut).ok_or("its entries' files are no records")?;
+        fields.retain(|field| !is(field, FIRST_ROW_ID, "first_row_id"));
+        fields.extend(lacks_content.then(|| required(CONTENT, "content", "int")));
+        fields.extend((self.version > FormatVersion::V2).then(|| optional(FIRST_ROW_ID, "first_row_id", "long")));
+        let entry = [
+            required(STATUS, "status", "int"),
+            optional(SNAPSHOT_ID, "snapshot_id", "long"),
+            optional(SEQUENCE_NUMBER, "sequence_number", "long"),
+            optional(FILE_SEQUENCE_NUMBER, "file_sequence_number", "long"),
+            required(DATA_FILE, "data_file", file),
+        ];
+        let mut properties =
+            vec![("format-version", json!(self.version).to_string()), ("content", content.to_string())];
+        for (name, value) in &old.properties {
+            if !name.starts_with("avro.") && properties.iter().all(|(given, _)| given != name) {
+                properties.push((name, String::from_utf8(value.clone())?));
+            }
+        }
+        Ok(Writer::new(&record("manifest_entry", entry), properties))
+    }
+
+    /// The old summary of partitions still holds, since no entry is new.
+    fn describe(self, listed: &ManifestFile, manifest: &Manifest, removed: &[bool], file: &Bytes) -> ManifestFile {
+        let entries =
+            |wanted: bool| manifest.entries.iter().zip(removed).filter(move |it| *it.1 == wanted).map(|it| it.0);
+        let [existing_files_count, deleted_files_count] = [false, true].map(|it| Some(entries(it).count() as u32));
+        let [existing_rows_count, deleted_rows_count] =
+            [false, true].map(|it| Some(entries(it).map(|it| it.rows).sum()));
+        ManifestFile {
+            manifest_length: file.len() as i64,
+            min_sequence_number: entries(false).map(|entry| entry.sequence).min().unwrap_or(i64::MAX),
+            added_snapshot_id: self.snapshot_id,
+            added_files_count: Some(0),
+            existing_files_count,
+            deleted_files_count,
+            added_rows_count: Some(0),
+            existing_rows_count,
+            deleted_rows_count,
+            first_row_id: None,
+            ..listed.clone()
+        }
+    }
+}
+
+/// Returns whether the entries lack `content`, as those of version 1 do.
+fn want_fields(entry: &mut Shape) -> Parsed<bool> {
+    entry.want(STATUS, "status");
+    entry.want(FILE_SEQUENCE_NUMBER, "file_sequence_number");
+    let file = entry.want(DATA_FILE, "data_file").ok_or("its entries have no file")?;
+    file.want(FIRST_ROW_ID, "first_row_id");
+    let lacks_content = file.want(CONTENT, "content").is_none();
+    file.want_others(COPIED);
+    Ok(lacks_content)
+}
+
+impl Stored {
+    fn read(cursor: &mut Cursor, shape: &Shape) -> Parsed<Self> {
+        let mut stored = Self::default();
+        cursor.record(shape, |cursor, id, shape| match id {
+            STATUS => cursor.integer(shape).map(|status| stored.status = status),
+            FILE_SEQUENCE_NUMBER => cursor.integer(shape).map(|number| stored.file_sequence_number = number),
+            _ => cursor.record(shape, |cursor, id, shape| match id {
+                FIRST_ROW_ID => cursor.skip(shape),
+                _ => cursor.raw(shape).map(|bytes| stored.file.extend(bytes)),
+            }),
+        })?;
+        Ok(stored)
+    }
+}

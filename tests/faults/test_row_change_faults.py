@@ -1,0 +1,132 @@
+"""A change of rows is serializable beside other writers, and takes effect once whichever node is lost."""
+
+import random
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness import Client, wait_until
+from harness.cluster import DISTRIBUTE
+from harness.services.trap import Trap
+from harness.workloads.writes import Place, data_files, live_files
+
+# True, but only once the proxy lets that table's bytes through. It stops a statement between its read and its commit.
+HELD = "(SELECT max(length(n_comment)) FROM holdfast.default.nation) > 0"
+CONFLICT = ("COMMIT_CONFLICT", True)
+ORDERS = "SELECT o_orderkey AS k, o_comment AS v FROM holdfast.default.orders"
+
+
+@pytest.fixture
+def start(new_cluster, tpch_on_s3, services, proxy):
+    def start(url: str, **settings):
+        settings = {**DISTRIBUTE, "catalog": f"lake={url}", "sweep_seconds": 1, **settings}
+        uncached = {"cache_memory": 0, "cache_disk": 0, "cores": 4}
+        cluster = new_cluster(tpch_on_s3, **services, worker_env=proxy.env, coordinator=settings, worker=uncached)
+        return cluster.start(2, 2)
+
+    return start
+
+
+@pytest.fixture
+def url(request, tmp_path, iceberg_rest) -> str:
+    (tmp_path / "warehouse").mkdir()
+    return f"warehouse:{tmp_path / 'warehouse'}" if request.param == "warehouse" else iceberg_rest.url
+
+
+def outcome(client: Client, query: str) -> str | tuple[str, bool]:
+    status = client.wait_ended(query)
+    return (status["error"]["code"], status["error"]["retryable"]) if status["state"] == "failed" else status["state"]
+
+
+def upsert(part: int, n: int, held: str = "true") -> str:
+    return f"""MERGE INTO t USING (SELECT {n} AS n WHERE {held}) s ON t.part = {part} AND t.n = s.n
+        WHEN NOT MATCHED THEN INSERT VALUES ({part}, s.n)"""
+
+
+@pytest.mark.parametrize(("url", "version"), [("warehouse", 3), ("rest", 2)], indirect=["url"])
+def test_a_change_conflicts_only_with_writers_of_what_it_read(start, url, version, proxy):
+    client, update = start(url).client(), f"UPDATE t SET n = n * 10 WHERE part = 1 AND n % 2 = 1 AND {HELD}"
+    absent = f"""MERGE INTO t USING (SELECT * FROM (VALUES 1, 7) v(n) WHERE {HELD}) s ON t.part = 1 AND t.n = s.n
+        WHEN NOT MATCHED THEN INSERT VALUES (1, s.n)"""
+    skew = f"DELETE FROM t WHERE part = 1 AND (SELECT count(*) FROM v) = 2 AND {HELD}"
+    # The statement, what happens meanwhile, the outcome, and the values in the end. They begin as 1, 2 and 3, 4.
+    cases = [
+        (update, "UPDATE t SET n = n + 4 WHERE n = 1", CONFLICT, [2, 3, 4, 5]),
+        (update, "DELETE FROM t WHERE n = 1", CONFLICT, [2, 3, 4]),
+        (update, "DELETE FROM t WHERE part = 1", CONFLICT, [3, 4]),
+        (update, "TRUNCATE TABLE t", CONFLICT, []),
+        (update, "INSERT INTO t VALUES (1, 5)", CONFLICT, [1, 2, 3, 4, 5]),
+        (update, "CREATE OR REPLACE TABLE t WITH (partitioning = ARRAY['part']) AS TABLE t", CONFLICT, [1, 2, 3, 4]),
+        (update, "UPDATE t SET n = n + 4 WHERE n = 3", "complete", [2, 4, 7, 10]),
+        (update, "DELETE FROM t WHERE part = 2", "complete", [2, 10]),
+        (f"DELETE FROM t WHERE part = 1 AND {HELD}", "DELETE FROM t WHERE part = 2", "complete", []),
+        (f"DELETE FROM t WHERE n * n = 1 AND {HELD}", "DELETE FROM t WHERE n = 3", "complete", [2, 4]),
+        (upsert(1, 7, HELD), upsert(1, 7), CONFLICT, [1, 2, 3, 4, 7]),
+        (upsert(1, 7, HELD), upsert(2, 7), "complete", [1, 2, 3, 4, 7, 7]),
+        (absent, "DELETE FROM t WHERE n = 1", CONFLICT, [2, 3, 4]),
+        (skew, "DELETE FROM t WHERE part = 2", CONFLICT, [1, 2]),
+        (skew, "INSERT INTO t VALUES (3, 5)", "complete", [3, 4, 5]),
+    ]
+    for sql, meanwhile, expected, values in cases:
+        place = Place(client, "lake", url)
+        place.run(f"""CREATE TABLE t (part, n) WITH (format_version = {version}, partitioning = ARRAY['part'])
+            AS VALUES (1, 1), (1, 2), (2, 3), (2, 4)""")
+        if sql == skew:
+            place.run("CREATE VIEW v AS SELECT n FROM t WHERE part = 2")
+        proxy.hold("/nation/")
+        query = place.submit(sql)["id"]
+        place.run(meanwhile)
+        assert client.status(query)["state"] in ("queued", "running")
+        proxy.release()
+        assert outcome(client, query) == expected, (sql, meanwhile)
+        assert [n for (n,) in place.run("SELECT n FROM t ORDER BY n")] == values, (sql, meanwhile)
+
+
+@pytest.mark.parametrize(("url", "version"), [("warehouse", 2), ("rest", 3)], indirect=["url"])
+def test_racing_increments_count_once_for_each_that_completed(start, url, version):
+    place = Place(start(url, listed_files=0).client(), "lake", url)
+    place.run(f"CREATE TABLE t (k int, n int) WITH (format_version = {version})")
+
+    def increment(key: int) -> bool:
+        sql = f"""MERGE INTO t USING (VALUES {key}) s(k) ON t.k = s.k
+            WHEN MATCHED THEN UPDATE SET n = n + 1 WHEN NOT MATCHED THEN INSERT VALUES (s.k, 1)"""
+        result = outcome(place.client, place.submit(sql)["id"])
+        assert result in ("complete", CONFLICT)
+        return result == "complete"
+
+    keys = random.Random(1).choices(range(3), k=24)
+    with ThreadPoolExecutor(4) as pool:
+        made = [key for key, is_made in zip(keys, pool.map(increment, keys), strict=True) if is_made]
+    assert len(made) >= 6
+    assert place.run("SELECT * FROM t ORDER BY k") == [(key, made.count(key)) for key in sorted(set(made))]
+
+
+def test_a_merge_takes_effect_once_when_its_workers_and_its_owner_are_killed(start, iceberg_rest, proxy):
+    with Trap(iceberg_rest.url) as trap:
+        cluster = start(trap.url, listed_files=0)
+        place = Place(cluster.client(), "lake", iceberg_rest.url)
+        place.run(f"CREATE TABLE t WITH (format_version = 3) AS SELECT *, 0 AS n FROM ({ORDERS}) WHERE k % 4 = 0")
+        # Chance chooses the rows, so deletes and inserts from different attempts would not add up.
+        merge = f"""MERGE INTO t USING ({ORDERS}) s ON t.k = s.k
+            WHEN MATCHED AND random() < 0.5 THEN UPDATE SET n = n + 1"""
+        total, committed = 0, set(data_files(place.iceberg("t")))
+        for when in ("before", "after"):
+            proxy.hold("/orders/03.parquet")
+            catch = trap.catch(r"^POST .*/tables/t$", when)
+            status = place.submit(merge)
+            place.client.wait_for(status["id"], lambda status: status["stats"]["tasks_finished"] >= 3)
+            cluster.workers[-2].kill()
+            cluster.add_worker()
+            proxy.release()
+            catch.wait()
+            owner = cluster.node(status["owner"])
+            owner.kill()
+            [(count,)] = Client([it.url for it in cluster.coordinators if it is not owner]).result(status["id"]).rows
+            cluster.add_coordinator()
+            catch.release()
+            cluster.wait_ready()
+            place.client, total = cluster.client(), total + count
+            assert count and place.run("SELECT count(*), count(DISTINCT k), sum(n) FROM t") == [(37_500, 37_500, total)]
+            table = place.iceberg("t")
+            committed |= {"/".join(file.file_path.split("/")[-2:]) for file in live_files(table)}
+        wait_until(lambda: data_files(table) == committed, "the files of lost attempts to go")
