@@ -26,7 +26,7 @@ from .cold import many_machines, meter, one_machine, reclaimed
 from .cold_mix import many_machines as cold_mix_on_many
 from .cold_mix import one_machine as cold_mix
 from .race import race
-from .tiles import outages, rate
+from .tiles import outages, rate, steady
 from .uneven import commands as uneven
 
 MODULES = (
@@ -45,6 +45,7 @@ MODULES = (
     burst_faults,
     overload,
     rate,
+    steady,
     outages,
     hit,
     write,

@@ -1,4 +1,4 @@
-"""What the coordinators and the ledger can bear: tasks a second, takeovers, and bytes for each query."""
+"""What the coordinators can bear: tasks a second, and takeovers."""
 
 import itertools
 import random
@@ -10,29 +10,25 @@ from pathlib import Path
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from harness import Client, Node, wait_until
+from harness import Client, Node
 from harness.paths import DATA, build_once
 from harness.services.etcd import Etcd
 from harness.system.wire import Connections
 
 from . import engines
 from .cores import Cores
-from .freight import tables
-from .freight.queries import Templates
 from .mix import add_data_options
-from .options import Commands, Options, add_command, add_node_options, add_service_options, changed, with_settings
+from .options import Commands, Options, add_command, add_node_options, add_service_options, with_settings
 from .site import open_site
 from .targets import publish_figures
 
 CRUMBS = 2000
-QUERIES_A_DAY = 37_800
 
 
 def add_commands(commands: Commands) -> None:
     for name, run, coordinators in (
         ("task-rate", run_task_rate, 4),
         ("takeover", run_takeover, 3),
-        ("ledger-size", run_ledger_size, 1),
     ):
         parser = add_command(commands, name, run)
         parser.add_argument("--runs", type=int, default=3, help="each on a fresh fleet")
@@ -119,51 +115,11 @@ def run_takeover(options: Options) -> bool:
     return publish_figures(options, figures, [])
 
 
-def run_ledger_size(options: Options) -> bool:
-    """What a query takes of etcd until it expires, and as a tombstone: three dashboards to each ad hoc query."""
-    figures = defaultdict(list)
-    for run, (label, retention) in enumerate([("kept", 86_400), ("expired", 2)] * options.runs):
-        settings = with_settings(
-            changed(options, out=options.out / str(run)), retention_seconds=retention, sweep_seconds=1
-        )
-        with (
-            open_site(settings, tables.tables(options.scale, options.data_seed)) as site,
-            engines.start("holdfast", settings, site) as fleet,
-        ):
-            before, writes_before = _bytes_in_use(site.etcd), etcd_revision(site.etcd)
-            queries = _play_mix(fleet.client, options)
-            figures[f"{label}: queries"].append(queries)
-            figures[f"{label}: etcd writes for each"].append((etcd_revision(site.etcd) - writes_before) / queries)
-            if label == "expired":
-                wait_until(lambda: not fleet.client.request("GET", "/v1/queries").json()["queries"], "expiry")
-            # Two sweeps, so that one has compacted after the last write.
-            time.sleep(3)
-            each = (_bytes_in_use(site.etcd) - before) / queries
-        figures[f"{label}: bytes for each"].append(each)
-        figures[f"{label}: MiB for a day of the customer's queries"].append(each * QUERIES_A_DAY / 2**20)
-    return publish_figures(options, figures, [])
-
-
-def _play_mix(client: Client, options: Options) -> int:
-    templates, deadline = Templates(1, options.rounds), time.monotonic() + options.duration
-
-    def repeat(first: int) -> int:
-        count = 0
-        while time.monotonic() < deadline:
-            kind = "adhoc" if count % 4 == 3 else "dashboard"
-            client.query(templates.query(kind, first + count).sql, query_class=kind, acknowledge=True)
-            count += 1
-        return count
-
-    with ThreadPoolExecutor(16) as pool:
-        return sum(pool.map(repeat, range(0, 16_000_000, 1_000_001)))
-
-
 def etcd_revision(etcd: Etcd) -> int:
     return int(etcd.members[0].status()["header"]["revision"])
 
 
-def _bytes_in_use(etcd: Etcd) -> int:
+def etcd_bytes_in_use(etcd: Etcd) -> int:
     """Not the size of the file, which also holds free pages that etcd will use again."""
     return int(_metric(etcd.members[0].url, "etcd_mvcc_db_total_size_in_use_in_bytes"))
 

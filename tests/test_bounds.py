@@ -7,12 +7,13 @@ import select
 import socket
 import time
 import uuid
+from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
 import requests
 
-from harness import Client, QueryFailed, wait_until
+from harness import Client, Cluster, QueryFailed, wait_until
 from harness.cluster.security import Security
 from harness.known_issues import Submission
 
@@ -50,9 +51,18 @@ def test_one_users_waiting_queries_go_to_the_store_beyond_a_share_of_the_ledger(
     wait_until(lambda: is_inline(query := submit(ann)) or not ann.cancel(query), "her share to come free", timeout=30)
 
 
-def test_a_user_whose_ended_queries_fill_a_share_is_refused_until_they_expire(new_cluster, tpch, etcd, security):
-    options = security.cluster_options(user_ledger_bytes="40KiB", retention_seconds=8)
-    cluster = new_cluster(tpch, ledger=etcd.new_url(), **options).start(2, 1, **security.client_options())
+def block_archive(cluster: Cluster) -> Path:
+    """Puts a file where the archive needs a folder, so that ended queries stay in the ledger."""
+    (obstacle := cluster.folder / "store" / "archive").parent.mkdir(parents=True, exist_ok=True)
+    obstacle.touch()
+    return obstacle
+
+
+def test_a_user_whose_ended_queries_fill_a_share_is_refused_until_they_are_archived(new_cluster, tpch, etcd, security):
+    options = security.cluster_options(user_ledger_bytes="40KiB", sweep_seconds=1)
+    cluster = new_cluster(tpch, ledger=etcd.new_url(), **options)
+    obstacle = block_archive(cluster)
+    cluster.start(2, 1, **security.client_options())
     ann, bob = (cluster.client(**security.client_options(name)) for name in ("ann", "bob"))
 
     def is_refused() -> bool:
@@ -62,7 +72,9 @@ def test_a_user_whose_ended_queries_fill_a_share_is_refused_until_they_expire(ne
         return response.status == 429 and "--user-ledger-bytes" in response.json()["error"]["message"]
 
     assert next(number for number in range(200) if is_refused()) >= 10
-    assert bob.query(COUNT).rows == ann.query(COUNT).rows == [(23,)]
+    assert bob.query(COUNT).rows == [(23,)]
+    obstacle.unlink()
+    assert ann.query(COUNT).rows == [(23,)]
 
 
 def test_the_later_records_of_live_queries_go_to_the_store_too(new_cluster, tpch):
@@ -81,16 +93,17 @@ def test_the_later_records_of_live_queries_go_to_the_store_too(new_cluster, tpch
     assert client.page(query, 0).table.num_rows
 
 
-def test_a_users_tombstones_count_against_the_share(new_cluster, tpch, security):
+def test_expired_queries_count_against_the_share_until_they_are_archived(new_cluster, tpch, security):
     options = security.cluster_options(retention_seconds=1, sweep_seconds=1)
-    cluster = new_cluster(tpch, **options).start(1, 0, **security.client_options())
+    block_archive(cluster := new_cluster(tpch, **options))
+    cluster.start(1, 0, **security.client_options())
     ann, bob = (cluster.client(**security.client_options(name)) for name in ("ann", "bob"))
 
     def run(client: Client) -> bool:
         answer = client.request("PUT", f"/v1/queries/{(query := uuid.uuid4().hex)}", {"sql": "SELECT 1"})
         return answer.status == 201 and bool(client.cancel(query))
 
-    # Under the default share she leaves more tombstones than the small one holds.
+    # Under the default share she leaves more of them than the small one holds.
     queries = [ann.cancel(ann.submit("SELECT 1")["id"])["id"] for _ in range(30)]
     for query in queries:
         wait_until(lambda query=query: ann.request("GET", f"/v1/queries/{query}").status == 410, "it to expire")
@@ -106,7 +119,8 @@ def test_a_users_tombstones_count_against_the_share(new_cluster, tpch, security)
 
 
 def test_writes_that_are_forestalled_count_against_the_share(new_cluster, tpch):
-    cluster = new_cluster(tpch, coordinator={"user_ledger_bytes": "256KiB"}).start(1, 0)
+    block_archive(cluster := new_cluster(tpch, coordinator={"user_ledger_bytes": "256KiB"}))
+    cluster.start(1, 0)
 
     def is_refused() -> bool:
         # Of several at once, the first to fail finds the others announced, and ends the query for all.

@@ -71,6 +71,12 @@ def contents(client: Client, table: str) -> Counter:
     return Counter(map(repr, json_rows(client, f"SELECT * FROM {table}")))
 
 
+def retired_keys(etcd: Etcd | None) -> list[str]:
+    keys = etcd.keys() if etcd else map(str, FOLDER.glob("ledger/*/*"))
+    tables = {"ended", "ack", "history", "user-history", "audit", "graves", "user-graves"}
+    return [key for key in keys if key.split("/")[-2] in tables]
+
+
 @pytest.mark.parametrize("ledger", ["folder", "etcd"])
 @pytest.mark.parametrize("release", RELEASES)
 def test_what_an_earlier_build_has_stored_opens_whole(release, ledger, tmp_path):
@@ -89,6 +95,7 @@ def test_what_an_earlier_build_has_stored_opens_whole(release, ledger, tmp_path)
                 assert json_rows(client, f"INSERT INTO {table} SELECT * FROM {table}") == [[rows.total()]]
             (stray := FOLDER / "store/pages/read-0/s9-t9-e1-a9").write_text("a page that no log names")
             wait_until(lambda: not stray.exists(), "the collector to sweep the old pages")
+            wait_until(lambda: not retired_keys(etcd), "every ended query to move to the archive")
 
         # The second start reads whatever the first has migrated, and misses whatever it has wrongly collected.
         with start(paths.BINARY, etcd, coordinators=1, **SETTINGS) as up:

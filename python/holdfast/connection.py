@@ -2,7 +2,8 @@
 
 import os
 import re
-import uuid
+import secrets
+import time
 from collections.abc import Sequence
 from typing import Any, Self
 from urllib.parse import quote
@@ -61,7 +62,9 @@ class Connection:
     def sql(self, sql: str, parameters: Sequence[Any] = (), *, id: str | None = None) -> Query:
         """Returns once the query is accepted. The same SQL under the same `id` is the same query, and runs once."""
         body = {"sql": bind(sql, parameters), **self._settings}
-        return self._query("PUT", id or f"py-{uuid.uuid4().hex}", body, may_write=not READS.match(sql))
+        return self._query(
+            "PUT", id or f"py-{int(time.time()):08x}{secrets.token_hex(12)}", body, may_write=not READS.match(sql)
+        )
 
     def attach(self, id: str) -> Query:
         """A query that was submitted earlier, by any client."""

@@ -92,7 +92,7 @@ def test_an_owner_that_wakes_from_a_freeze_deletes_nothing(new_cluster, tpch_on_
     tpch_oracle.check(JOIN, others.result(query))
 
 
-def test_only_tombstones_and_the_audit_log_outlast_the_retention(new_cluster, tpch, history):
+def test_only_ids_summaries_and_the_audit_log_outlast_the_retention(new_cluster, tpch, history):
     cluster = new_cluster(tpch, coordinator=SAVE_EVERYTHING | {"retention_seconds": 10}).start(2, 2)
     client = cluster.client(history=history)
     large_record = f"SELECT length('{secrets.token_hex(200_000)}')"
@@ -102,15 +102,14 @@ def test_only_tombstones_and_the_audit_log_outlast_the_retention(new_cluster, tp
     assert files(cluster.folder / "store").keys() >= {"pages", "records"}
     cluster.coordinators[0].kill()
 
-    def only_tombstones() -> bool:
-        ledger, store = files(cluster.folder / "ledger"), files(cluster.folder / "store")
-        tombstones = {"ended", "graves", "user-graves"}
-        return ledger.keys() <= {"cluster", "heartbeat", *tombstones} and store.keys() <= {
-            "cluster",
-            "audit",
-        }
+    def is_collected() -> bool:
+        return (
+            files(cluster.folder / "ledger").keys() <= {"cluster", "heartbeat", "manifest"}
+            and files(cluster.folder / "store").keys() <= {"cluster", "audit", "archive"}
+            and files(cluster.folder / "store/archive").keys() == {"runs", "summaries"}
+        )
 
-    wait_until(only_tombstones, "everything to be collected", interval=0.2)
+    wait_until(is_collected, "everything to be collected", interval=0.2)
     audited = [line for file in (cluster.folder / "store/audit").glob("*/*") for line in file.read_text().splitlines()]
     assert {json.loads(line)["id"] for line in audited} == queries.keys()
     for query, sql in queries.items():

@@ -67,7 +67,7 @@ def test_a_complete_query_stays_complete_and_serves_no_other_pages(new_cluster, 
 def test_a_complete_write_keeps_its_count(new_cluster, tpch, tmp_path, spoil):
     cluster = new_cluster(tpch, coordinator={"catalog": f"w=warehouse:{tmp_path / 'w'}"}).start(1, 1)
     client = cluster.client(patience=30)
-    before = client.query(f"CREATE TABLE w.default.t AS SELECT * FROM nation -- {secrets.token_hex(6000)}")
+    before = client.query(f"CREATE TABLE w.default.t AS SELECT * FROM nation -- {secrets.token_hex(30_000)}")
     wait_until(lambda: not (cluster.folder / "ledger" / "live" / before.id).exists(), "it to be retired")
     columns = client.status(before.id)["columns"]
     cluster.coordinators[0].kill()

@@ -1,15 +1,15 @@
 //! Bounds what one user may put in the ledger, so that nobody can fill it for everybody.
 //!
 //! Live queries take space by the size of their records. Beyond a small part of the quota those go to the store
-//! instead, which costs a round trip. Ended queries take space by their number, and less once they have expired. A user
-//! who has too much of either is refused.
+//! instead, which costs a round trip. Ended queries take space by their number until they are archived, which is
+//! soon unless the store takes no writes. A user who has too much of either is refused.
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use holdfast_ledger::{ENDED_QUERY_BYTES, INLINE_RECORD_BYTES, Ledger, LiveQuery, Share, TOMBSTONE_BYTES};
+use holdfast_ledger::{Footprint, INLINE_RECORD_BYTES, Ledger, LiveQuery, Share};
 use holdfast_protocol::QueryId;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -41,6 +41,8 @@ struct Usage {
 struct UserUsage {
     live_bytes: u64,
     is_over: bool,
+    /// Whether its ended queries take half of its quota.
+    has_backlog: bool,
     accepted_until_recount: u64,
     counted_at: Option<Instant>,
     is_counting: bool,
@@ -80,15 +82,27 @@ impl LedgerQuota {
     }
 
     async fn recount(self: Arc<Self>, user: String) {
-        let counts = tokio::try_join!(self.ledger.count_history(&user), self.ledger.count_tombstones(&user));
+        let count = self.ledger.count_retired(&user).await;
         let mut usage = self.usage.lock();
         let used = usage.users.entry(user).or_default();
         (used.is_counting, used.counted_at) = (false, Some(Instant::now()));
-        if let Ok((ended, expired)) = counts {
-            let room = self.bytes_per_user.saturating_sub(expired * TOMBSTONE_BYTES) / ENDED_QUERY_BYTES;
-            let left = room.saturating_sub(ended);
-            (used.is_over, used.accepted_until_recount) = (left == 0, left / RECOUNT_PARTS);
+        if let Ok(ended) = count {
+            let (ample, small) = (Footprint::Ample.bytes(), Footprint::Small.bytes());
+            let taken = ended * small + ended.min(self.most_ample()) * (ample - small);
+            let left = self.bytes_per_user.saturating_sub(taken);
+            (used.is_over, used.has_backlog) = (left < small, ended >= self.most_ample());
+            used.accepted_until_recount = left / ample / RECOUNT_PARTS;
         }
+    }
+
+    fn most_ample(&self) -> u64 {
+        self.bytes_per_user / 2 / Footprint::Ample.bytes()
+    }
+
+    /// For the user's next retirement.
+    pub fn footprint(&self, user: &str) -> Footprint {
+        let has_backlog = self.usage.lock().users.get(user).is_some_and(|used| used.has_backlog);
+        if has_backlog || self.most_ample() == 0 { Footprint::Small } else { Footprint::Ample }
     }
 
     /// For the user's next acceptance.

@@ -35,6 +35,17 @@ pub async fn run(ledger: Ledger, store: Address, client: reqwest::Client, tried:
     }
 }
 
+/// Keeps this node's manifest of the archive up to date, so that no submission has to.
+pub async fn follow_archive(ledger: Ledger) {
+    loop {
+        // Trouble with the ledger itself is logged by the heartbeat.
+        if let Err(error @ (LedgerError::Store(_) | LedgerError::ArchiveLost(_))) = ledger.follow_archive().await {
+            tracing::warn!(%error, "cannot read the archive");
+        }
+        sleep(ROUND_INTERVAL).await;
+    }
+}
+
 /// A fresh copy of an idle cluster's ledger or store is not behind yet. If this node has been given one, it is this
 /// node that should be refused, and not those that are running.
 async fn have_a_peer_move_on(ledger: &Ledger, client: &reqwest::Client) {

@@ -114,6 +114,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     parts.spawn(heartbeats.run());
     parts.spawn(detector.run());
     parts.spawn(Collector::new(service.clone(), store).run());
+    parts.spawn(ledger_watch::follow_archive(service.ledger.clone()));
     parts.spawn(positions::note_all(service.catalogs.clone()));
     parts.spawn(service.audit.clone().run());
     parts.spawn(fleet_log::run(service.driver.clone()));

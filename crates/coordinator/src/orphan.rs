@@ -164,7 +164,7 @@ pub async fn retire(service: &QueryService, log: &QueryLog) -> Result<(), Ledger
     let expired_by_us = service.ledger.clock().us_before(Duration::from_secs(service.settings.retention_seconds));
     match log.ended_at_us() <= Some(expired_by_us) {
         true => service.ledger.retire_expired(log).await,
-        false => service.ledger.retire(log, None).await,
+        false => service.ledger.retire(log, None, service.quota.footprint(&log.acceptance.context.user)).await,
     }
 }
 

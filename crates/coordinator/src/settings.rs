@@ -137,7 +137,7 @@ pub struct Settings {
     #[arg(long, value_name = "N", default_value_t = defaults().max_queued)]
     pub max_queued: usize,
 
-    /// What one user's queries may take of the ledger, at 4 KiB for each that has ended and 600 bytes once it has expired. Further
+    /// What one user's queries may take of the ledger, until they have ended and moved to the store. Further
     /// ones are refused with 429. Keep it well below etcd's quota.
     #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value = "1GiB")]
     pub user_ledger_bytes: u64,

@@ -1,7 +1,7 @@
-//! The queue of retired queries that the audit log does not have yet.
+//! What the audit log does not have yet.
 //!
-//! A query joins it in the same step that retires it, so none can end unrecorded, whichever coordinator is lost. It
-//! stays, past its own expiry if need be, until somebody says that the record is in the store.
+//! Most queries get their line as they are archived. One that is retired without its log, or before the archive has
+//! begun, joins a queue in the same step. It stays there until somebody says that its line is in the store.
 //!
 //! A statement that is refused has no log. Its line waits here only if the store has not taken it.
 
@@ -35,13 +35,21 @@ pub struct Unaudited {
 
 impl Unaudited {
     pub(crate) fn of(log: &QueryLog) -> Self {
+        Self::abridged(log, KEPT_SQL_BYTES)
+    }
+
+    pub(crate) fn whole(log: &QueryLog) -> Self {
+        Self::abridged(log, usize::MAX)
+    }
+
+    fn abridged(log: &QueryLog, bytes: usize) -> Self {
         let acceptance = &log.acceptance;
         Self {
-            digest: Digest { sql: abridge_to(&acceptance.sql, KEPT_SQL_BYTES), ..Digest::of(log) },
+            digest: Digest { sql: abridge_to(&acceptance.sql, bytes), ..Digest::of(log) },
             catalog: acceptance.context.catalog.clone(),
             schema: acceptance.context.schema.clone(),
             origin: acceptance.origin.clone(),
-            tables: abridge_names(&acceptance.access.tables, KEPT_SQL_BYTES),
+            tables: abridge_names(&acceptance.access.tables, bytes),
             target: acceptance.access.target.clone(),
         }
     }

@@ -18,6 +18,11 @@ pub enum LedgerError {
     /// It may be archived, or under a key that is lost. [`Ledger::read_outline`](crate::Ledger::read_outline) does without it.
     #[error("the store answers, but does not give a record of the query: {0}")]
     Unreadable(object_store::Error),
+    #[error(
+        "the store has lost or damaged {0}, a part of the archive of ended queries; restore it, or stop the cluster \
+         and run `holdfast adopt` without --move"
+    )]
+    ArchiveLost(Path),
     #[error("a ledger record is damaged: {0}")]
     Damaged(String),
     #[error(
@@ -106,7 +111,9 @@ impl From<prost::DecodeError> for LedgerError {
 impl From<LedgerError> for QueryError {
     fn from(error: LedgerError) -> Self {
         let code = match error {
-            LedgerError::Store(_) | LedgerError::Unreadable(_) => ErrorCode::StoreUnavailable,
+            LedgerError::Store(_) | LedgerError::Unreadable(_) | LedgerError::ArchiveLost(_) => {
+                ErrorCode::StoreUnavailable
+            }
             LedgerError::BadUrl(_) | LedgerError::Tls(_) | LedgerError::Damaged(_) => ErrorCode::Internal,
             _ => ErrorCode::LedgerUnavailable,
         };

@@ -92,6 +92,10 @@ impl Kv for Gate {
         self.screen(written)
     }
 
+    fn is_atomic(&self) -> bool {
+        self.back_end.is_atomic()
+    }
+
     fn is_behind(&self) -> bool {
         self.back_end.is_behind()
     }

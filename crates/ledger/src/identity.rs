@@ -78,6 +78,7 @@ impl Ledger {
             Adoption::Copy => {
                 self.gate.open(pairing, identity.clone());
                 identity.cluster_id = hex::encode(rand::random::<[u8; 16]>());
+                self.fit_archive_to_store().await?;
                 identity.foreign_writes.extend(self.live_writes().await?.into_iter().map(|change| change.token));
                 self.accept_store().await?;
             }

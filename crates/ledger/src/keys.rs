@@ -19,7 +19,9 @@ pub const HISTORY: &str = "history/";
 pub const AUDIT: &str = "audit/";
 pub const REFUSED: &str = "refused/";
 pub const VERDICT: &str = "verdict/";
-pub const GRAVES: &str = "graves/";
+pub const ENDED: &str = "ended/";
+pub const ACK: &str = "ack/";
+pub const MANIFEST: &str = "manifest/";
 pub const HEARTBEAT: &str = "heartbeat/";
 pub const ID: &str = "cluster/id";
 pub const PAIRING: &str = "cluster/pairing";
@@ -27,6 +29,9 @@ pub const IDENTITY: &str = "cluster/identity";
 pub const SEQUENCE: &str = "cluster/sequence";
 pub const GENERATION: &str = "cluster/generation.";
 pub const TIME: &str = "cluster/time";
+pub const PURGED: &str = "cluster/purged";
+pub const EXPIRED: &str = "cluster/expired";
+pub const CONDEMNED: &str = "cluster/condemned";
 pub const REWOUND: &str = "cluster/rewound";
 
 pub fn announced(query: &QueryId) -> String {
@@ -73,11 +78,11 @@ pub fn owner(query: &QueryId) -> String {
 }
 
 pub fn ended(query: &QueryId) -> String {
-    format!("ended/{query}")
+    format!("{ENDED}{query}")
 }
 
 pub fn ack(query: &QueryId) -> String {
-    format!("ack/{query}")
+    format!("{ACK}{query}")
 }
 
 /// Sorts newest first, because etcd reads a whole range into memory to return its end.
@@ -106,15 +111,6 @@ pub fn verdict(query: &QueryId, token: &str) -> String {
 
 pub fn swept(duty: &str) -> String {
     format!("cluster/swept.{duty}")
-}
-
-/// The prefix of a key for each of the user's tombstones.
-pub fn user_graves(user: &str) -> String {
-    format!("user-graves/{}.", hex::encode(&Sha256::digest(user)[..8]))
-}
-
-pub fn graves_at(expired_at_us: i64) -> String {
-    format!("{GRAVES}{:016x}.", expired_at_us.max(0))
 }
 
 pub fn heartbeat(node: NodeId) -> String {

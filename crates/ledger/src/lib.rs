@@ -10,18 +10,19 @@
 //! | `overflow/<query>.<checksum>.<part>` | A large record's value, if the store would not take it, and whose it is. | until retired |
 //! | `owner/<query>` | A hint that spares a round of failure detection the reading of every log. | until retired |
 //! | `lock/<query>.<token>`, and that with `.ticket` | The locks that a write's commit needs, and its place in their queue. | until retired |
-//! | `ended/<query>` | What is left of the log once it is retired, and later a tombstone. Fences all appends. | until forgotten |
-//! | `ack/<query>` | The acknowledged page. | until expired |
-//! | `history/<age>.<query>` | A digest for listings, newest first. Read from the far end, the queue for expiry. | until expired |
-//! | `user-history/<user>.<age>.<query>` | The same digest, so that listing one user's queries reads no others. | until expired |
-//! | `audit/<time>.<query>` | What the audit log is to say of a retired query. | until that is in the store |
+//! | `ended/<query>` | What is left of the log once it is retired. Fences all appends. | until archived |
+//! | `ack/<query>` | The acknowledged page. | until archived |
+//! | `history/<age>.<query>` | A digest for listings, newest first. | until archived |
+//! | `user-history/<user>.<age>.<query>` | The same digest, so that listing one user's queries reads no others. | until archived |
+//! | `audit/<time>.<query>` | What the audit log is to say of a query that was retired without its log, or before the archive began. | until that is in the store |
 //! | `refused/<day>.<random>` | The audit log's line for a final refusal, if the store has not taken it in time. | until that is in the store |
 //! | `verdict/<query>.<token>` | How a retired write ended, and which attempts it prepared. | until its files are collected |
-//! | `graves/<time>.<query>` | The queries that expired together. The queue for forgetting. | until forgotten |
-//! | `user-graves/<user>.<query>` | Nothing. It is there to count one user's tombstones. | until forgotten |
+//! | `manifest/<version>` | The runs of the archive, which has the retired queries that have left the ledger. | until `cluster/purged` is higher |
+//! | `cluster/purged` | The latest manifest whose queries may have lost their keys here. | for ever |
+//! | `cluster/expired` | The time by which a query must have ended to have expired. | for ever |
 //! | `heartbeat/<node>` | A coordinator's sign of life. | until a peer removes it |
 //! | `cluster/id`, `cluster/pairing` | The ledger's name, and the marker of its store. | for ever |
-//! | `cluster/sequence`, `cluster/time`, `cluster/rewound` | What shows that the ledger has not gone back in time, or that it has. | for ever |
+//! | `cluster/sequence`, `cluster/time`, `cluster/condemned`, `cluster/rewound` | What shows that the ledger has not gone back in time, or that it has. | for ever |
 //! | `cluster/generation.<number>` | The id of an object that the store has taken, and that an older copy of it lacks. | until a few more coordinators have started |
 //! | `cluster/identity` | The cluster's id, where its ledger and store are, and the writes that are its original's. | until `holdfast adopt` replaces it |
 //! | `warehouse/<catalog>[.<position>...]` | The last record that a coordinator has seen in that warehouse's log, since it gave up those up to each position. With `.sample`, a late record's token. | for ever |
@@ -32,10 +33,12 @@
 //! The crate decides nothing: it does not know who should own a query, or when one should expire.
 
 mod announcements;
+mod archive;
 mod audit;
 mod clock;
 mod error;
 mod expiry;
+mod fence;
 mod format;
 mod gate;
 mod generation;
@@ -59,17 +62,17 @@ mod witness;
 use std::sync::Arc;
 
 pub use announcements::Announcement;
+pub use archive::{ARCHIVE, ExpiredBatch, Summary};
 pub use audit::{KeptRefusal, Unaudited};
 pub use clock::{Clock, Steady};
 pub use error::LedgerError;
-pub use expiry::TOMBSTONE_BYTES;
 pub use heartbeats::Census;
 pub use identity::Adoption;
 pub use log::{Appended, Found, INLINE_RECORD_BYTES, LiveQuery, Reading, Share};
 use object_store::ObjectStore;
 pub use outline::{abridge, abridge_to};
 pub use pairing::pairing_file;
-pub use retire::{Digest, ENDED_QUERY_BYTES, shrink};
+pub use retire::{Digest, Footprint, History, shrink};
 pub use stored::{RECORDS, names_a_record};
 pub use sweeps::Sweeps;
 pub use warehouses::{forget_warehouse, has_seen_warehouse};
@@ -84,6 +87,7 @@ pub struct Ledger {
     gate: Arc<gate::Gate>,
     /// Holds the values that are too large for the ledger.
     store: Arc<dyn ObjectStore>,
+    archive: Arc<archive::Archive>,
     clock: Clock,
     sequence: Arc<sequence::SequenceWriter>,
     unpacking: Arc<stored::Unpacking>,
@@ -92,16 +96,21 @@ pub struct Ledger {
 impl Ledger {
     /// Opens `etcd://host:port,host:port[/prefix]` or `file:///path`. It serves once it is [paired](Self::pair).
     pub fn open(url: &str, store: Arc<dyn ObjectStore>) -> Result<Self, LedgerError> {
-        let gate = Arc::new(gate::Gate::new(kv::open(url)?));
-        Ok(Self {
+        Ok(Self::on(kv::open(url)?, url, store))
+    }
+
+    fn on(back_end: Arc<dyn kv::Kv>, url: &str, store: Arc<dyn ObjectStore>) -> Self {
+        let gate = Arc::new(gate::Gate::new(back_end));
+        Self {
             url: url.into(),
             kv: gate.clone(),
             gate,
+            archive: Arc::new(archive::Archive::new(store.clone())),
             store,
             clock: Clock::default(),
             sequence: Arc::default(),
             unpacking: Arc::default(),
-        })
+        }
     }
 
     /// Whether so many calls are waiting in this node that it should take no new queries.

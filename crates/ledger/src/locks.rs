@@ -51,8 +51,8 @@ impl Ledger {
     }
 
     async fn create_unless_retired(&self, query: &QueryId, key: String, value: Vec<u8>) -> Result<(), LedgerError> {
-        let create = Create { key, value: value.into(), fence: Some(keys::ended(query)), then: Vec::new() };
-        self.kv.create(create).await.map(drop)
+        let create = Create { key, value: value.into(), fence: Some(keys::ended(query)), ..Create::default() };
+        self.create_unless_archived(query, create).await.map(drop)
     }
 
     async fn queue(&self) -> Result<Queue, LedgerError> {

@@ -2,10 +2,13 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use holdfast_protocol::{Entry, NodeId, QueryId, QueryLog, Record};
 use object_store::path::Path;
+use tokio::time::timeout;
 
+use crate::expiry::expired_by_us;
 use crate::format::Format;
 use crate::kv::{Create, Created, Pair, Read, Write};
 use crate::retire::Remains;
@@ -14,6 +17,9 @@ use crate::{Ledger, LedgerError, format, keys};
 
 /// A thousand queued queries of this size fill a sixteenth of etcd's default quota.
 pub const INLINE_RECORD_BYTES: usize = 128 << 10;
+
+/// A node that is cut off from the store goes on reading live queries, each after this wait.
+const WAIT_FOR_ARCHIVE: Duration = Duration::from_millis(500);
 
 /// What a record may take of the ledger.
 pub struct Share {
@@ -86,12 +92,13 @@ impl Ledger {
             value: format::encode(&stored),
             // Retiring frees every position again. Without the fence, a zombie could take one and believe it.
             fence: Some(keys::ended(query)),
+            condition: None,
             then: takes_ownership.then(|| owner_hint(query, record.writer)).into_iter().collect(),
         };
         let bytes = create.value.len() as u64;
-        Ok(match self.kv.create(create).await? {
+        Ok(match self.create_unless_archived(query, create).await? {
             Created::Yes => (Appended::Written, bytes),
-            Created::No => (Appended::Conflict, bytes),
+            Created::No | Created::Unmet => (Appended::Conflict, bytes),
         })
     }
 
@@ -105,12 +112,12 @@ impl Ledger {
         }
     }
 
-    /// Like `read`, but asks nothing of the store: a record that is there counts as lost.
+    /// Like `read`, but a record that is an object of its own counts as lost.
     pub async fn read_outline(&self, query: &QueryId) -> Result<Found, LedgerError> {
         self.read_once(query, None, true).await
     }
 
-    async fn unpack_or_outline<T: Format>(
+    pub(crate) async fn unpack_or_outline<T: Format>(
         &self,
         query: &QueryId,
         stored: Stored,
@@ -128,21 +135,40 @@ impl Ledger {
         known: Option<Arc<QueryLog>>,
         settles_for_outline: bool,
     ) -> Result<Found, LedgerError> {
-        let mut reads = vec![Read::Mark(keys::ack(query))];
-        if known.is_none() {
-            reads.push(Read::Get(keys::record(query, 0)));
-        }
-        reads
-            .push(Read::Sequence { prefix: keys::log(query), from: known.as_ref().map_or(1, |log| log.next_position) });
-        // Last, because retiring writes it first: if it is still absent, the records before it were whole.
-        reads.push(Read::Get(keys::ended(query)));
-
-        let mut answers = self.kv.read(reads).await?;
-        let ended = answers.pop().into_iter().flatten().next();
-        let mut answers = answers.into_iter();
-        let acknowledged = answers.next().into_iter().flatten().next().map(mark).transpose()?;
-        let (log, retired) = match ended.map(|pair| format::decode(&pair.value)).transpose()? {
-            None => (self.fold(query, known, answers.flatten().collect(), settles_for_outline).await?, None),
+        let live = keys::record(query, 0);
+        let reads = [
+            Read::Mark(keys::ack(query)),
+            if known.is_none() { Read::Get(live) } else { Read::Has(live) },
+            Read::Sequence { prefix: keys::log(query), from: known.as_ref().map_or(1, |log| log.next_position) },
+            // After the records, because retiring writes it first: if it is still absent, they were whole.
+            Read::Get(keys::ended(query)),
+            // After that, because purging raises it first.
+            Read::Mark(keys::PURGED.into()),
+            Read::Mark(keys::EXPIRED.into()),
+        ];
+        let [acknowledged, first, later, mut ended, purged, expired] = self.kv.read_each(reads).await?;
+        let (mut acknowledged, expired_by_us) = (mark_in(acknowledged)?, expired_by_us(expired)?);
+        let lookup = self.find_archived(query, mark_in(purged)?.unwrap_or(0));
+        let archived = match self.kv.is_atomic() {
+            true if !ended.is_empty() => None,
+            // Only a coordinator of an earlier release, woken from a long freeze, can have accepted an archived id.
+            true if !first.is_empty() => timeout(WAIT_FOR_ARCHIVE, lookup).await.ok().and_then(Result::ok).flatten(),
+            _ => lookup.await?,
+        };
+        let remains = match archived {
+            Some(entry) => {
+                acknowledged = acknowledged.max(entry.acknowledged);
+                Some(self.archived_remains(entry, expired_by_us).await?)
+            }
+            None => ended.pop().map(|pair| format::decode(&pair.value)).transpose()?,
+        };
+        // Whoever finds a retirement half done must be given the log, to finish it.
+        let may_expire = first.is_empty();
+        let (log, retired) = match remains {
+            None => {
+                let records = first.into_iter().filter(|_| known.is_none()).chain(later).collect();
+                (self.fold(query, known, records, settles_for_outline).await?, None)
+            }
             Some(Remains::Tombstone { user }) => return Ok(Found::Expired { user }),
             Some(Remains::Retired { log, profile }) => {
                 let objects = profile.iter().chain([&log]).filter_map(|stored| stored.object(query)).collect();
@@ -156,7 +182,13 @@ impl Ledger {
                 }
             }
         };
-        Ok(log.map_or(Found::Nothing, |log| Found::Query(Reading { log, acknowledged, retired })))
+        Ok(match log {
+            Some(log) if may_expire && log.ended_at_us().is_some_and(|at_us| at_us <= expired_by_us) => {
+                Found::Expired { user: log.acceptance.context.user.clone() }
+            }
+            Some(log) => Found::Query(Reading { log, acknowledged, retired }),
+            None => Found::Nothing,
+        })
     }
 
     async fn fold(
@@ -220,6 +252,11 @@ pub(crate) fn live_queries_in(live: &[Pair], hints: &[Pair]) -> Vec<LiveQuery> {
 
 fn owner_hint(query: &QueryId, owner: NodeId) -> Write {
     Write::Hint(keys::owner(query), format::encode(&owner))
+}
+
+/// The answer to a [`Read::Mark`].
+pub(crate) fn mark_in(mut found: Vec<Pair>) -> Result<Option<u64>, LedgerError> {
+    found.pop().map(mark).transpose()
 }
 
 pub(crate) fn mark(pair: Pair) -> Result<u64, LedgerError> {

@@ -115,7 +115,7 @@ impl Ledger {
 
     /// Returns what the key holds afterwards.
     pub(crate) async fn create_once(&self, key: &str, value: Bytes) -> Result<Bytes, LedgerError> {
-        let create = Create { key: key.into(), value: value.clone(), fence: None, then: Vec::new() };
+        let create = Create { key: key.into(), value: value.clone(), ..Create::default() };
         if self.gate.back_end.create(create).await? == Created::Yes {
             return Ok(value);
         }

@@ -14,24 +14,56 @@ use serde::Serialize;
 use tokio::time::timeout;
 
 use crate::audit::Unaudited;
+use crate::expiry::expired_by_us;
 use crate::kv::{Create, Created, Read, Write};
+use crate::log::mark_in;
 use crate::stored::{Lifetime, Stored, Unpacked};
 use crate::{Ledger, LedgerError, format, keys, verdicts};
 
-/// About what a typical ended query takes of the ledger until it expires. None takes much more.
-pub const ENDED_QUERY_BYTES: u64 = 4 << 10;
-/// These limits bound what one query takes of the ledger until it expires.
-const INLINE_LOG_BYTES: usize = 3 << 10;
-const INLINE_PROFILE_BYTES: usize = 512;
 const DIGEST_SQL_BYTES: usize = 240;
+/// A listing does without the archive after this long.
+const LISTING_PATIENCE: Duration = Duration::from_secs(5);
 /// Only the owner has the profile, so the others leave it so long to retire a query.
 const OWNERS_TURN: Duration = Duration::from_secs(5);
+
+/// How much of the ledger a retired query may take until it is archived. What is larger is an object of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Footprint {
+    /// Has room for any result that a worker hands back without the store.
+    Ample,
+    /// For when the query may stay long.
+    Small,
+}
+
+impl Footprint {
+    pub const fn bytes(self) -> u64 {
+        match self {
+            Self::Ample => 24 << 10,
+            Self::Small => 4 << 10,
+        }
+    }
+
+    fn log_bytes(self) -> usize {
+        self.bytes() as usize * 3 / 4
+    }
+
+    /// The rest, less some room for the keys that list the query.
+    fn profile_bytes(self) -> usize {
+        self.bytes() as usize / 4 - 512
+    }
+}
 
 /// The value of `ended/<query>`.
 #[derive(Debug, PartialEq)]
 pub(crate) enum Remains {
     Retired { log: Stored, profile: Option<Stored> },
     Tombstone { user: String },
+}
+
+pub struct History {
+    pub digests: Vec<Digest>,
+    /// False if the archive could not be read, so that only the queries which are still in the ledger are here.
+    pub is_whole: bool,
 }
 
 /// One line of a list of queries.
@@ -85,11 +117,17 @@ impl Digest {
 impl Ledger {
     /// Replaces the records of an ended query by one small value, and takes it out of the live index. Anyone may do
     /// this, any number of times. A query that has not ended is left alone.
-    pub async fn retire(&self, log: &QueryLog, profile: Option<&Profile>) -> Result<(), LedgerError> {
+    pub async fn retire(
+        &self,
+        log: &QueryLog,
+        profile: Option<&Profile>,
+        footprint: Footprint,
+    ) -> Result<(), LedgerError> {
         if log.ending.is_none() {
             return Ok(());
         }
-        let mut remains = pin!(self.pack_remains(log, profile));
+        let footprint = if self.has_archive() { footprint } else { Footprint::Small };
+        let mut remains = pin!(self.pack_remains(log, profile, footprint));
         let prompt = timeout(OWNERS_TURN, &mut remains).await.ok();
         // The store may fail this node alone. A query that has no hint of an owner is every coordinator's to retire.
         if !matches!(prompt, Some(Ok(_))) {
@@ -102,13 +140,18 @@ impl Ledger {
         self.replace_log(log, &remains).await
     }
 
-    async fn pack_remains(&self, log: &QueryLog, profile: Option<&Profile>) -> Result<Remains, LedgerError> {
+    async fn pack_remains(
+        &self,
+        log: &QueryLog,
+        profile: Option<&Profile>,
+        footprint: Footprint,
+    ) -> Result<Remains, LedgerError> {
         let query = &log.id;
         let profile = match profile {
-            Some(profile) => Some(self.pack(query, profile, INLINE_PROFILE_BYTES, Lifetime::UntilExpired).await?),
+            Some(profile) => Some(self.pack(query, profile, footprint.profile_bytes(), Lifetime::UntilExpired).await?),
             None => None,
         };
-        let log = self.pack(query, &shrink(log), INLINE_LOG_BYTES, Lifetime::UntilExpired).await?;
+        let log = self.pack(query, &shrink(log), footprint.log_bytes(), Lifetime::UntilExpired).await?;
         Ok(Remains::Retired { log, profile })
     }
 
@@ -121,31 +164,48 @@ impl Ledger {
         let (query, Some(ended_at_us)) = (&log.id, log.ended_at_us()) else { return Ok(()) };
         let digest = format::encode(&Digest::of(log));
         let [of_user, of_all] = keys::digests(query, &log.acceptance.context.user, ended_at_us);
-        // The live key goes last: for as long as it is there, someone will come back to finish the job.
         let mut then = Vec::from_iter(verdicts::put(log).await?);
-        then.extend(log.acceptance.change.as_ref().map(|it| Write::DeletePrefix(keys::lock(query, &it.token))));
-        then.extend([
-            Write::Hint(of_user, digest.clone()),
-            Write::Put(of_all, digest),
-            Unaudited::of(log).put(),
+        then.extend([Write::Hint(of_user, digest.clone()), Write::Put(of_all, digest)]);
+        // Otherwise the query gets its audit line from its log, when it is archived.
+        if !self.has_archive() || matches!(remains, Remains::Tombstone { .. }) {
+            then.push(Unaudited::of(log).put());
+        }
+        let locks = log.acceptance.change.as_ref().map(|it| Write::DeletePrefix(keys::lock(query, &it.token)));
+        let mut deletions = Vec::from_iter(locks);
+        // The live key goes last: for as long as it is there, someone will come back to finish the job.
+        deletions.extend([
             Write::DeletePrefix(keys::announced(query)),
             Write::DeletePrefix(keys::log(query)),
             Write::DeletePrefix(keys::overflow(query)),
             Write::Delete(keys::owner(query)),
             Write::Delete(keys::record(query, 0)),
         ]);
+        then.extend(deletions.clone());
         let create =
-            Create { key: keys::ended(query), value: format::encode(remains), fence: None, then: then.clone() };
-        match self.kv.create(create).await? {
+            Create { key: keys::ended(query), value: format::encode(remains), then: then.clone(), ..Create::default() };
+        match self.create_unless_archived(query, create).await? {
             Created::Yes => Ok(()),
             Created::No => self.kv.write(then).await,
+            Created::Unmet => self.kv.write(deletions).await,
+        }
+    }
+
+    /// What is left of a query, if it is retired.
+    pub(crate) async fn remains(&self, query: &QueryId) -> Result<Option<Remains>, LedgerError> {
+        let [purged, expired] = [keys::PURGED, keys::EXPIRED].map(|key| Read::Mark(key.into()));
+        let [mut ended, purged, expired] = self.kv.read_each([Read::Get(keys::ended(query)), purged, expired]).await?;
+        if let Some(pair) = ended.pop() {
+            return format::decode(&pair.value).map(Some);
+        }
+        match self.find_archived(query, mark_in(purged)?.unwrap_or(0)).await? {
+            Some(entry) => self.archived_remains(entry, expired_by_us(expired)?).await.map(Some),
+            None => Ok(None),
         }
     }
 
     /// The profile that the query was retired with.
     pub async fn profile(&self, query: &QueryId) -> Result<Option<Profile>, LedgerError> {
-        let [ended] = self.kv.read_each([Read::Get(keys::ended(query))]).await?;
-        match ended.first().map(|pair| format::decode(&pair.value)).transpose()? {
+        match self.remains(query).await? {
             Some(Remains::Retired { profile: Some(profile), .. }) => {
                 let (Unpacked::Whole(profile) | Unpacked::Outline(profile)) = self.unpack(query, profile).await?;
                 Ok(Some(profile))
@@ -154,17 +214,28 @@ impl Ledger {
         }
     }
 
-    /// How many of the user's queries are retired and have not yet expired.
-    pub async fn count_history(&self, user: &str) -> Result<u64, LedgerError> {
+    /// How many of the user's queries are retired and still in the ledger.
+    pub async fn count_retired(&self, user: &str) -> Result<u64, LedgerError> {
         self.kv.count(keys::user_history(user)).await
     }
 
-    /// Up to `limit` of the retired queries, of one user or of all, the last to end first.
-    pub async fn history(&self, user: Option<&str>, limit: usize) -> Result<Vec<Digest>, LedgerError> {
-        let prefix = user.map_or_else(|| keys::HISTORY.into(), keys::user_history);
-        let range = Read::Range { from: prefix.clone(), prefix, limit: limit.max(1) };
-        let [pairs] = self.kv.read_each([range]).await?;
-        Ok(pairs.iter().filter_map(|pair| format::decode(&pair.value).ok()).collect())
+    /// Up to `limit` of the retired queries that have not expired, of one user or of all, the last to end first.
+    pub async fn history(&self, user: Option<&str>, limit: usize) -> Result<History, LedgerError> {
+        let (prefix, limit) = (user.map_or_else(|| keys::HISTORY.into(), keys::user_history), limit.max(1));
+        let range = Read::Range { from: prefix.clone(), prefix: prefix.clone(), limit };
+        // In this order, a query that is archived in between is seen twice rather than never.
+        let [mut pairs, expired] = self.kv.read_each([range, Read::Mark(keys::EXPIRED.into())]).await?;
+        let expired_by_us = expired_by_us(expired)?;
+        let archived = timeout(LISTING_PATIENCE, self.archived_listing(&prefix, expired_by_us, limit)).await;
+        let archived = archived.ok().and_then(Result::ok);
+        let is_whole = archived.is_some();
+        pairs.extend(archived.into_iter().flatten());
+        pairs.sort_by(|a, b| a.key.cmp(&b.key));
+        pairs.dedup_by(|a, b| a.key == b.key);
+        let end = keys::history_at(&prefix, expired_by_us);
+        let digests =
+            pairs.iter().take_while(|pair| pair.key < end).filter_map(|pair| format::decode(&pair.value).ok());
+        Ok(History { digests: digests.take(limit).collect(), is_whole })
     }
 }
 

@@ -140,7 +140,7 @@ impl Ledger {
         };
         let plain_bytes = zstd::zstd_safe::get_frame_content_size(&packed).ok().flatten().unwrap_or(0);
         let _room = self.unpacking.plain.take(plain_bytes).await;
-        format::decode(&transform(packed, |packed| zstd::decode_all(packed)).await?).map(Unpacked::Whole)
+        unpack_inline(packed).await.map(Unpacked::Whole)
     }
 
     /// Tells a store that fails for this object from one that fails for all.
@@ -176,7 +176,11 @@ pub(crate) async fn pack_inline(value: &(impl Format + Sync)) -> Result<Bytes, L
     Ok(transform(format::encode(value), compress).await?.into())
 }
 
-fn compress(plain: &[u8]) -> std::io::Result<Vec<u8>> {
+pub(crate) async fn unpack_inline<T: Format>(packed: Bytes) -> Result<T, LedgerError> {
+    format::decode(&transform(packed, |packed| zstd::decode_all(packed)).await?)
+}
+
+pub(crate) fn compress(plain: &[u8]) -> std::io::Result<Vec<u8>> {
     let mut compressor = zstd::bulk::Compressor::new(1)?;
     compressor.include_checksum(true)?;
     compressor.compress(plain)

@@ -28,7 +28,7 @@ const LOOK_AT_STORE_EVERY: Duration = Duration::from_secs(10);
 /// A coordinator starts though the store or the ledger takes no writes, and raises the number once they do.
 const LONGEST_WAIT_FOR_FIRST_RAISE: Duration = Duration::from_secs(2);
 /// What earlier builds wrote to condemn a ledger.
-const UNNAMED_VERDICT: &str = "yes";
+pub(crate) const UNNAMED_VERDICT: &str = "yes";
 
 pub struct Witness {
     ledger: Ledger,
@@ -85,8 +85,9 @@ impl Witness {
     /// The verdict names its ledger, since a new one at the same address looks just like one that has gone back.
     async fn condemn_if_rewound<T>(&self, outcome: Result<T, LedgerError>) -> Result<T, LedgerError> {
         if matches!(outcome, Err(LedgerError::Rewound)) {
-            let verdict = Write::Put(keys::REWOUND.into(), self.pairing.clone().into());
-            let _ = self.ledger.gate.back_end.write(vec![verdict]).await;
+            let verdicts =
+                [keys::CONDEMNED, keys::REWOUND].map(|key| Write::Put(key.into(), self.pairing.clone().into()));
+            let _ = self.ledger.gate.back_end.write(verdicts.into()).await;
         }
         outcome
     }
@@ -156,9 +157,14 @@ impl Ledger {
             Read::Mark(keys::TIME.into()),
             Read::Get(keys::IDENTITY.into()),
             Read::Get(keys::REWOUND.into()),
+            Read::Mark(keys::PURGED.into()),
+            Read::Get(keys::CONDEMNED.into()),
             Read::Get(keys::PAIRING.into()),
         ];
-        let [sequence, seconds, mut identity, verdict, pairing] = self.gate.back_end.read_each(reads).await?;
+        let [sequence, seconds, mut identity, earlier_verdict, purged, mut verdict, pairing] =
+            self.gate.back_end.read_each(reads).await?;
+        // Once the archive has begun, the key in which earlier releases have their verdict only shuts those out.
+        verdict.extend(earlier_verdict.into_iter().filter(|_| purged.is_empty()));
         if pairing.iter().any(|pair| pair.value != own_pairing) {
             return Err(LedgerError::OtherLedger);
         }

@@ -73,9 +73,10 @@ pub fn start_of_statement(query: &QueryId, number: u64) -> String {
     format!("{STATEMENTS}/{query}/{number}")
 }
 
-/// The id of a statement that came by Trino's protocol.
-pub fn statement_id(random: u128) -> QueryId {
-    format!("trino_{:024x}", random >> 32).parse().expect("a valid id")
+/// The id of a statement that came by Trino's protocol. It begins with the time, so that the archive can tell from
+/// little memory that it is new. Nothing else depends on that clock.
+pub fn statement_id(wall_us: i64, random: u64) -> QueryId {
+    format!("trino_{:08x}{random:016x}", (wall_us / 1_000_000) as u32).parse().expect("a valid id")
 }
 
 /// Whether [`statement`], [`withdrawal_of_statement`] or [`start_of_statement`] could have made a key with these parts.

@@ -1,6 +1,6 @@
 //! The audit log: a line of JSON in the store for every statement, in a folder for each day.
 //!
-//! An accepted query gets its line when it has ended, by way of the ledger, so no loss can drop it. A statement that
+//! An accepted query gets its line before it leaves the ledger for the archive, so no loss can drop it. A statement that
 //! never became a query has nothing in the ledger, and a flood of them must not fill it: its line goes straight to the
 //! store, together with all others that are waiting. Only a final refusal that the store does not take in time goes by way of
 //! the ledger. A line may be written twice, and is read once.
@@ -24,7 +24,7 @@ use object_store::ObjectStore;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
-pub use transfer::{transfer_ended_queries, transfer_refusals};
+pub use transfer::{transfer_ended_queries, transfer_refusals, write_archived_queries};
 
 use self::line::Line;
 

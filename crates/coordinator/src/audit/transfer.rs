@@ -1,7 +1,7 @@
-//! From the ledger's queues of ended queries and of refusals to the audit log.
+//! From the archive's batches, and the ledger's queues of ended queries and of refusals, to the audit log.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use holdfast_ledger::{Found, Ledger, LedgerError, Unaudited};
+use holdfast_ledger::{Found, Ledger, LedgerError, Summary, Unaudited};
 
 use super::Files;
 use super::line::Line;
@@ -9,6 +9,15 @@ use crate::bill::Prices;
 
 const QUERIES_IN_AN_OBJECT: usize = 256;
 const READS_AT_ONCE: usize = 4;
+
+pub async fn write_archived_queries(batch: Vec<Summary>, files: &Files, prices: &Prices) -> Result<(), LedgerError> {
+    let mut lines = Vec::new();
+    for summary in batch {
+        lines.push(Line::of_query(&summary.query, prices));
+        tokio::task::coop::consume_budget().await;
+    }
+    Ok(files.write(&lines).await?)
+}
 
 /// Any number of coordinators may do this at once, or stop half way. That only writes some lines twice.
 pub async fn transfer_ended_queries(ledger: &Ledger, files: &Files, prices: &Prices) -> Result<(), LedgerError> {

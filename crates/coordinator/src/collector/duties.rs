@@ -14,13 +14,18 @@ use tokio::time::{Instant, sleep};
 
 use super::Collector;
 
-/// Outputs are large and only live queries should have any, so they are swept often.
+/// Only live queries should have outputs or take room in the ledger, so those are seen to often.
 const QUICK_SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 const LEAST_WAIT_FOR_PEER: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Duty {
     Expiry,
+    /// Moves ended queries out of the ledger.
+    Archive,
+    Merge,
+    /// Those of the archive that have expired.
+    Batches,
     Outputs,
     /// Those that were saved after their folder had been swept.
     LateOutputs,
@@ -35,8 +40,12 @@ pub(super) enum Duty {
 }
 
 /// With their names in the ledger.
-const DUTIES: [(Duty, &str); 10] = [
-    (Duty::Expiry, "expiry"),
+const DUTIES: [(Duty, &str); 13] = [
+    // Earlier releases call theirs "expiry", and must not take it for done.
+    (Duty::Expiry, "expiry-mark"),
+    (Duty::Archive, "archive"),
+    (Duty::Merge, "merge"),
+    (Duty::Batches, "batches"),
     (Duty::Outputs, "outputs"),
     (Duty::LateOutputs, "late-outputs"),
     (Duty::Pages, "pages"),
@@ -77,7 +86,7 @@ impl Collector {
         }
     }
 
-    async fn discharge(&self, duty: Duty, name: &str, began_at_us: i64) -> Result<(), QueryError> {
+    async fn discharge(self: &Arc<Self>, duty: Duty, name: &str, began_at_us: i64) -> Result<(), QueryError> {
         self.sweep(duty).await?;
         Ok(self.service.ledger.note_sweep(name, began_at_us).await?)
     }
@@ -85,7 +94,8 @@ impl Collector {
     pub(super) fn period(&self, duty: Duty) -> Duration {
         let settings = &self.service.settings;
         let period = Duration::from_secs(settings.sweep_seconds.min(settings.retention_seconds / 2).max(1));
-        if matches!(duty, Duty::Expiry | Duty::Outputs) { period.min(QUICK_SWEEP_INTERVAL) } else { period }
+        let is_quick = matches!(duty, Duty::Expiry | Duty::Archive | Duty::Merge | Duty::Outputs);
+        if is_quick { period.min(QUICK_SWEEP_INTERVAL) } else { period }
     }
 
     /// How many coordinators go before this one. `None` if it is leaving.

@@ -7,7 +7,9 @@
 //! It deletes only objects with names of the engine's own making, and judges no age by this machine's wall clock: a
 //! query's by the ledger's clock, and an object's by the store's.
 
+mod archive;
 mod duties;
+mod walk;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
@@ -20,12 +22,14 @@ use holdfast_protocol::keys::{
 };
 use holdfast_protocol::{Attempt, QueryError, QueryId, QueryLog, QueryState};
 use holdfast_store::UnfinishedUploads;
+use moka::sync::Cache;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use self::duties::Duty;
+use self::walk::Walk;
 use crate::audit::{transfer_ended_queries, transfer_refusals};
 use crate::service::QueryService;
 use crate::trino;
@@ -36,15 +40,19 @@ const STRAY_LIFETIME: Duration = Duration::from_secs(3600);
 const FOOTERS_LIFETIME: Duration = Duration::from_secs(30 * 86_400);
 const LONGEST_WAIT_FOR_STORE_TIME: Duration = Duration::from_secs(2);
 const QUERIES_AT_ONCE: usize = 32;
+const MOST_KNOWN_NEEDED: u64 = 100_000;
 /// How many of the `Emptied` folders a quick sweep looks into again.
 const REVISITS: usize = 32;
 
 pub struct Collector {
     service: Arc<QueryService>,
     store: Arc<dyn ObjectStore>,
-    /// The folders that held nothing but what their query needs: how many objects that was, and when the query ended.
-    /// Until one gains an object or is due to expire, the ledger is not asked about it again.
-    clean: Mutex<HashMap<Path, (usize, i64)>>,
+    /// Objects that were found to be needed, and when their query ended. Until it is due to expire, the ledger is not
+    /// asked about them again.
+    known_needed: Cache<Path, i64>,
+    /// These find the pages and records that no batch of the archive leads to, such as a zombie's.
+    pages: Walk,
+    records: Walk,
     emptied: Mutex<Emptied>,
     /// For the folders of live queries, the latest release that has been swept.
     released: Mutex<HashMap<Path, Attempt>>,
@@ -78,11 +86,12 @@ impl Emptied {
 
 impl Collector {
     pub fn new(service: Arc<QueryService>, store: Arc<dyn ObjectStore>) -> Self {
-        let (clean, emptied, released, store_time_asked) = Default::default();
-        Self { service, store, clean, emptied, released, store_time: SystemTime::UNIX_EPOCH.into(), store_time_asked }
+        let (pages, records, emptied, released, store_time_asked) = Default::default();
+        let (known_needed, store_time) = (Cache::new(MOST_KNOWN_NEEDED), SystemTime::UNIX_EPOCH.into());
+        Self { service, store, known_needed, pages, records, emptied, released, store_time, store_time_asked }
     }
 
-    async fn sweep(&self, duty: Duty) -> Result<(), QueryError> {
+    async fn sweep(self: &Arc<Self>, duty: Duty) -> Result<(), QueryError> {
         let QueryService { ledger, audit, settings, leftovers, .. } = &*self.service;
         if matches!(
             duty,
@@ -91,11 +100,18 @@ impl Collector {
             self.read_store_time().await;
         }
         let swept = match duty {
-            Duty::Expiry => ledger.expire(ledger.clock().us_before(self.retention())).await.map(drop),
+            Duty::Expiry => self.expire().await,
+            Duty::Archive => self.archive().await,
+            Duty::Merge => ledger.merge_archive().await,
+            Duty::Batches => {
+                let kept_for = self.retention().saturating_add(days(settings.tombstone_days.into()));
+                let swept = self.sweep_expired_batches().await;
+                swept.and(ledger.forget(ledger.clock().us_before(kept_for), STRAY_LIFETIME).await)
+            }
             Duty::Outputs => self.sweep_all_outputs().await,
             Duty::LateOutputs => self.sweep_late_outputs().await,
-            Duty::Pages => self.sweep_folders(PAGES).await,
-            Duty::Records => self.sweep_folders(RECORDS).await,
+            Duty::Pages => self.sweep_folders(PAGES, &self.pages).await,
+            Duty::Records => self.sweep_folders(RECORDS, &self.records).await,
             Duty::Leftovers => return leftovers.sweep(&self.service, self.store_time_before(STRAY_LIFETIME)).await,
             Duty::Audit => {
                 let queries = transfer_ended_queries(ledger, &audit.files, &settings.prices).await;
@@ -107,9 +123,8 @@ impl Collector {
             }
             Duty::Uploads => self.sweep_uploads().await,
             Duty::Ledger => {
-                let before = |lifetime| ledger.clock().us_before(self.retention().saturating_add(lifetime));
-                let forgotten = ledger.forget(before(days(settings.tombstone_days.into()))).await;
-                forgotten.and(ledger.forget_announcements(before(STRAY_LIFETIME)).await).and(ledger.tidy().await)
+                let before = ledger.clock().us_before(self.retention().saturating_add(STRAY_LIFETIME));
+                ledger.forget_announcements(before).await.and(ledger.tidy().await)
             }
         };
         Ok(swept?)
@@ -199,13 +214,19 @@ impl Collector {
     }
 
     /// The oldest go first. They are the ones that have expired, so a sweep that is cut short has made headway.
-    async fn sweep_folders(&self, root: &str) -> Result<(), LedgerError> {
-        let folders = self.folders(root).await?;
-        let is_gone = |folder: &Path| query_of(folder).is_none_or(|query| !folders.contains_key(&query));
-        self.clean.lock().retain(|folder, _| !(folder.prefix_matches(&root.into()) && is_gone(folder)));
+    async fn sweep_folders(&self, root: &str, walk: &Walk) -> Result<(), LedgerError> {
+        let expired_by_us = self.service.ledger.clock().us_before(self.retention());
+        let mut folders = BTreeMap::<_, Vec<_>>::new();
+        for object in walk.next_slice(&*self.store, root).await? {
+            let is_needed =
+                self.known_needed.get(&object.location).is_some_and(|ended_at_us| ended_at_us > expired_by_us);
+            if let Some(query) = query_of(&object.location).filter(|_| !is_needed) {
+                folders.entry(query).or_default().push(object);
+            }
+        }
         let mut folders = Vec::from_iter(folders);
         folders.sort_by_cached_key(|(_, objects)| objects.iter().map(|object| object.last_modified).max());
-        sweep_each(folders, |(query, objects)| self.resweep(root, query, objects)).await
+        sweep_each(folders, |(query, objects)| async move { self.sweep_folder(root, &query, objects).await }).await
     }
 
     async fn sweep_uploads(&self) -> Result<(), LedgerError> {
@@ -238,38 +259,7 @@ impl Collector {
         Ok(objects)
     }
 
-    async fn folders(&self, root: &str) -> Result<BTreeMap<QueryId, Vec<ObjectMeta>>, LedgerError> {
-        let mut folders = BTreeMap::<_, Vec<_>>::new();
-        let mut objects = self.store.list(Some(&root.into()));
-        while let Some(object) = objects.try_next().await? {
-            if let Some(query) = query_of(&object.location) {
-                folders.entry(query).or_default().push(object);
-            }
-        }
-        Ok(folders)
-    }
-
-    async fn resweep(&self, root: &str, query: QueryId, objects: Vec<ObjectMeta>) -> Result<(), LedgerError> {
-        let folder = Path::from_iter([root, query.as_str()]);
-        let expired_by_us = self.service.ledger.clock().us_before(self.retention());
-        let before = self.clean.lock().remove(&folder);
-        let clean = match before {
-            Some((count, ended_at_us)) if count == objects.len() && ended_at_us > expired_by_us => before,
-            _ => self.sweep_folder(root, &query, objects).await?,
-        };
-        self.clean.lock().extend(clean.map(|clean| (folder, clean)));
-        Ok(())
-    }
-
-    /// For a retired query, returns how many objects are left and when it ended.
-    async fn sweep_folder(
-        &self,
-        root: &str,
-        query: &QueryId,
-        mut objects: Vec<ObjectMeta>,
-    ) -> Result<Option<(usize, i64)>, LedgerError> {
-        let listed = objects.len();
-        let mut ended_at_us = None;
+    async fn sweep_folder(&self, root: &str, query: &QueryId, mut objects: Vec<ObjectMeta>) -> Result<(), LedgerError> {
         match self.service.ledger.read(query, self.service.logs.cached(query)).await? {
             Found::Nothing => {
                 let cutoff = self.store_time_before(STRAY_LIFETIME.max(self.retention()));
@@ -277,18 +267,20 @@ impl Collector {
             }
             Found::Expired { .. } => {}
             Found::Query(reading) => {
-                let Some(needed) = needed(root, &reading) else { return Ok(None) };
-                objects.retain(|object| !needed.contains(&object.location));
-                ended_at_us = reading.log.ended_at_us();
+                let Some((needed, ended_at_us)) = needed(root, &reading).zip(reading.log.ended_at_us()) else {
+                    return Ok(());
+                };
+                for object in objects.extract_if(.., |object| needed.contains(&object.location)) {
+                    self.known_needed.insert(object.location, ended_at_us);
+                }
             }
         }
         objects.retain(|object| is_ours(&object.location));
-        let left = listed - objects.len();
         if !objects.is_empty() {
             tracing::debug!(%query, root, objects = objects.len(), "collecting");
             self.delete(objects).await?;
         }
-        Ok(ended_at_us.map(|ended_at_us| (left, ended_at_us)))
+        Ok(())
     }
 
     async fn delete(&self, objects: Vec<ObjectMeta>) -> Result<(), LedgerError> {

@@ -162,6 +162,6 @@ impl Effects {
         let (error, stats) = (log.error().map(|error| error.to_string()), ending.stats);
         tracing::info!(%query, state = ?log.state(), error, ending.elapsed_ms, stats.tasks, stats.tasks_rerun, "ended");
         self.metrics.ended(&log);
-        self.ledger.retire(&log, Some(profile)).await
+        self.ledger.retire(&log, Some(profile), self.quota.footprint(&log.acceptance.context.user)).await
     }
 }

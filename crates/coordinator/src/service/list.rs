@@ -62,9 +62,12 @@ impl QueryService {
         let live = stream::iter(live).map(|query| self.live_digest(user, query)).buffer_unordered(READS_AT_ONCE);
         let mut digests: Vec<Digest> = live.filter_map(std::future::ready).take(limit).collect().await;
         let history = self.ledger.history((!user.admin).then_some(&user.name), limit).await?;
+        if !history.is_whole {
+            tracing::warn!("a list of queries lacks those in the archive, which cannot be read");
+        }
 
         let listed: HashSet<QueryId> = digests.iter().map(|digest| digest.id.clone()).collect();
-        digests.extend(history.into_iter().filter(|digest| !listed.contains(&digest.id)));
+        digests.extend(history.digests.into_iter().filter(|digest| !listed.contains(&digest.id)));
         digests.retain(|it| user.may_see(&it.user) && self.shows(user, it.clearance, &it.groups, it.credential));
         for digest in digests.iter_mut().filter(|digest| digest.has_barrier && !user.admin) {
             digest.stats = conceal::stats(digest.stats);

@@ -48,7 +48,7 @@ const MAX_NAME_BYTES: usize = 1_024;
 /// Every status has them.
 const MAX_COLUMN_BYTES: usize = 2 << 20;
 pub(super) const SHARE_IS_FULL: &str =
-    "your queries fill your share of the ledger (--user-ledger-bytes) until some end, expire or are forgotten";
+    "your queries fill your share of the ledger (--user-ledger-bytes) until some end and move to the store";
 
 impl Submission {
     /// Its catalog, schema and time zone, in the spelling that is stored.

@@ -70,7 +70,7 @@ async fn info() -> Json<Value> {
 async fn heartbeat(_: User) {}
 
 async fn start(State(service): State<Service>, session: Session, body: Result<TextBody, ApiError>) -> Response {
-    let id = keys::statement_id(rand::random());
+    let id = keys::statement_id(holdfast_net::clock::wall_us(), rand::random());
     let text = match body {
         Ok(TextBody(text)) => text,
         Err(refusal) => {

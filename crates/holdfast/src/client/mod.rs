@@ -181,7 +181,8 @@ pub async fn sql(settings: SqlSettings) -> anyhow::Result<ExitCode> {
 }
 
 pub fn fresh_id() -> QueryId {
-    format!("q-{:016x}", rand::random::<u64>()).parse().expect("a valid id")
+    let seconds = holdfast_net::clock::wall_us() / 1_000_000;
+    format!("q-{seconds:08x}{:016x}", rand::random::<u64>()).parse().expect("a valid id")
 }
 
 #[derive(clap::Args)]

@@ -179,7 +179,7 @@ fn what_is_left_of_an_ended_query_reads_as_it_was_written() {
     check("object", object.clone());
     check("retired", Remains::Retired { log: inline, profile: Some(object) });
     check("tombstone", Remains::Tombstone { user: String::new() });
-    check("grave", vec![log.id, "r".parse().unwrap()]);
+    check("summaries", vec![crate::Summary { query: crate::Unaudited::whole(&log), has_objects: true }]);
 }
 
 #[test]

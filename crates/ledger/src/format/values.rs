@@ -1,7 +1,7 @@
 //! The stored forms of the values around the logs: wrappers, digests, hints and heartbeats.
 
 use bytes::Bytes;
-use holdfast_protocol::{self as live, NodeId, QueryId};
+use holdfast_protocol::{self as live, NodeId};
 use prost::Message;
 
 use super::ids::Code;
@@ -9,7 +9,7 @@ use super::log::Origin;
 use super::mapping::missing;
 use super::profile::QueryStats;
 use super::{Field, Format};
-use crate::{LedgerError, audit, retire, stored};
+use crate::{LedgerError, archive, audit, retire, stored};
 
 impl Format for stored::Stored {
     type Message = Stored;
@@ -134,23 +134,28 @@ impl Format for NodeId {
     type Message = String;
 }
 
-impl Format for Vec<QueryId> {
-    type Message = Grave;
+impl Format for Vec<archive::Summary> {
+    type Message = Summaries;
 }
 
-/// The queries that expired together.
+message!(Summary for archive::Summary {
+    query: Unaudited = (message, required, tag = "1"),
+    has_objects: bool = (bool, tag = "2"),
+});
+
+/// Those of one batch of the archive.
 #[derive(Clone, PartialEq, Message)]
-pub(crate) struct Grave {
-    #[prost(string, repeated, tag = "1")]
-    ids: Vec<String>,
+pub(crate) struct Summaries {
+    #[prost(message, repeated, tag = "1")]
+    queries: Vec<Summary>,
 }
 
-impl Field<Grave> for Vec<QueryId> {
-    fn store(&self) -> Grave {
-        Grave { ids: self.store() }
+impl Field<Summaries> for Vec<archive::Summary> {
+    fn store(&self) -> Summaries {
+        Summaries { queries: self.store() }
     }
 
-    fn load(stored: Grave) -> Result<Self, LedgerError> {
-        Field::load(stored.ids)
+    fn load(stored: Summaries) -> Result<Self, LedgerError> {
+        Field::load(stored.queries)
     }
 }

@@ -4,8 +4,8 @@
 //! A value is written and synced under a scratch name and then given its real name by `link(2)`, which fails if the
 //! name is taken.
 //!
-//! Marks alone are changed in place. One that a backup has linked is copied first, and only then can a frozen process
-//! make another's write fail.
+//! Marks alone are changed in place. One that a backup has linked is copied first. Only then, and while it deletes
+//! a mark, can a frozen process make another's write fail.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Read as _, Write as _};
@@ -96,11 +96,14 @@ impl Folder {
 
     fn read_one(&self, read: Read) -> io::Result<Vec<Pair>> {
         let pairs = |keys: Vec<String>| keys.into_iter().filter_map(|key| self.get(key).transpose());
+        let bare = |key| Pair { key, value: Bytes::new() };
         match read {
             Read::Get(key) => pairs(vec![key]).collect(),
             Read::Mark(key) => Ok(self.mark(key)?.into_iter().collect()),
-            Read::Keys(prefix) => {
-                Ok(self.keys(&prefix)?.into_iter().map(|key| Pair { key, value: Bytes::new() }).collect())
+            Read::Has(key) => Ok(self.get(key)?.map(|pair| bare(pair.key)).into_iter().collect()),
+            Read::Keys(prefix) => Ok(self.keys(&prefix)?.into_iter().map(bare).collect()),
+            Read::KeyRange { prefix, from, limit } => {
+                Ok(self.keys(&prefix)?.into_iter().filter(|key| *key >= from).take(limit).map(bare).collect())
             }
             Read::Range { prefix, from, limit } => {
                 let mut keys = self.keys(&prefix)?;
@@ -154,6 +157,11 @@ impl Folder {
             }
             return Ok(Created::No);
         }
+        if let Some(condition) = create.condition
+            && !condition.holds(&self.read_one(condition.read())?)
+        {
+            return Ok(Created::Unmet);
+        }
         if !holds_value {
             return Ok(Created::No);
         }
@@ -188,6 +196,7 @@ impl Folder {
                 self.in_table(&path, || fs::rename(&scratch, &path))
             }
             Write::Raise(key, mark) => self.raise(&self.root.join(key), mark),
+            Write::DeleteMark(key, most) => self.delete_mark(&self.root.join(key), most),
             Write::Delete(key) => remove(key),
             Write::DeletePrefix(prefix) => self.keys(&prefix)?.into_iter().try_for_each(remove),
         }
@@ -217,6 +226,15 @@ impl Folder {
             drop(file);
             std::thread::sleep(Duration::from_millis(2));
         }
+    }
+
+    /// One that is being raised is left alone.
+    fn delete_mark(&self, path: &Path, most: u64) -> io::Result<()> {
+        let Some(file) = if_found(File::open(path))? else { return Ok(()) };
+        if is_granted(file.try_lock()) && is_at(&file, path)? && file.metadata()?.len() <= most + 1 {
+            fs::remove_file(path)?;
+        }
+        Ok(())
     }
 
     /// Nobody raises the mark while `file` is locked, or its copy before that is durable.

@@ -25,12 +25,20 @@ pub struct Pair {
 #[derive(Clone, Debug)]
 pub enum Read {
     Get(String),
+    /// Like `Get`, without the value.
+    Has(String),
     /// A key that is written by [`Write::Raise`]. The value is a big-endian `u64`.
     Mark(String),
     /// The keys with this prefix, in order and without their values.
     Keys(String),
     /// Up to `limit` pairs with the prefix, in order, from the key `from` on.
     Range {
+        prefix: String,
+        from: String,
+        limit: usize,
+    },
+    /// Like `Range`, without the values.
+    KeyRange {
         prefix: String,
         from: String,
         limit: usize,
@@ -58,17 +66,46 @@ pub enum Write {
     /// A power cut may undo a deletion.
     Delete(String),
     DeletePrefix(String),
+    /// Deletes a mark, unless it is higher than this.
+    DeleteMark(String, u64),
 }
 
 /// Creates `key` if it is absent.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Create {
     pub key: String,
     pub value: Bytes,
     /// Refuses the creation if this key exists. A refused key may be seen for a while, but never before the fence is.
     pub fence: Option<String>,
+    /// Is checked after the fence. If it fails on a back end that is not [atomic](Kv::is_atomic), the key may stay.
+    pub condition: Option<Condition>,
     /// Have been made, once or more, by the time that the answer is `Yes`.
     pub then: Vec<Write>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Condition {
+    Exists(String),
+    /// The mark must have been set, and be no higher. For 0 it must not have been set.
+    MarkAtMost(String, u64),
+}
+
+impl Condition {
+    pub fn read(&self) -> Read {
+        match self {
+            Self::Exists(key) => Read::Has(key.clone()),
+            Self::MarkAtMost(key, _) => Read::Mark(key.clone()),
+        }
+    }
+
+    /// Judges the answer to [`Self::read`].
+    pub fn holds(&self, found: &[Pair]) -> bool {
+        match self {
+            Self::Exists(_) => !found.is_empty(),
+            Self::MarkAtMost(_, 0) => found.is_empty(),
+            Self::MarkAtMost(_, most) => found.first().is_some_and(|mark| mark.value[..] <= most.to_be_bytes()[..]),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -77,6 +114,8 @@ pub enum Created {
     Yes,
     /// The key holds another value, or the fence exists.
     No,
+    /// The fence does not exist, but the condition has failed.
+    Unmet,
 }
 
 /// The most writes that one call may carry, which is a little under etcd's default limit.
@@ -93,6 +132,11 @@ pub trait Kv: Send + Sync {
     async fn create(&self, create: Create) -> Result<Created, LedgerError>;
 
     async fn write(&self, writes: Vec<Write>) -> Result<(), LedgerError>;
+
+    /// Whether the operations of one call take effect at once, so that a refused key is never seen.
+    fn is_atomic(&self) -> bool {
+        false
+    }
 
     /// Whether so many calls are waiting in this node that it should take no new work.
     fn is_behind(&self) -> bool {

@@ -7,7 +7,7 @@ use holdfast_ledger::kv::{Create, Created, Kv, Read, Write, numbered, open};
 use crate::on_each_back_end;
 
 fn create(key: &str, value: &str) -> Create {
-    Create { key: key.into(), value: Bytes::from(value.to_owned()), fence: None, then: Vec::new() }
+    Create { key: key.into(), value: Bytes::from(value.to_owned()), ..Create::default() }
 }
 
 fn put(key: &str) -> Write {

@@ -1,9 +1,10 @@
 //! The life of a query in the ledger, with zombies at each stage.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use holdfast_ledger::{Appended, Found, Ledger, LiveQuery, Reading, Share};
+use holdfast_ledger::{Appended, Footprint, Found, Ledger, LiveQuery, Reading, Share};
 use holdfast_protocol::*;
 use object_store::local::LocalFileSystem;
 use object_store::memory::InMemory;
@@ -52,6 +53,7 @@ async fn open(url: &str) -> (Ledger, QueryId) {
 async fn open_with(url: &str, store: Arc<InMemory>) -> (Ledger, QueryId) {
     let ledger = Ledger::open(url, store).unwrap();
     ledger.pair(&crate::address("memory")).await.unwrap();
+    ledger.begin_archive().await.unwrap();
     (ledger, "q".parse().unwrap())
 }
 
@@ -65,7 +67,22 @@ async fn read(ledger: &Ledger, query: &QueryId, known: Option<&Reading>) -> Read
 async fn run_and_retire(ledger: &Ledger, query: &QueryId, elapsed_ms: u64) {
     ledger.append(query, 0, &acceptance(100)).await.unwrap();
     ledger.append(query, 1, &completion(1, elapsed_ms)).await.unwrap();
-    ledger.retire(&read(ledger, query, None).await.log, None).await.unwrap();
+    ledger.retire(&read(ledger, query, None).await.log, None, Footprint::Ample).await.unwrap();
+}
+
+/// One round makes the batch, and the next purges it.
+async fn archive(ledger: &Ledger) {
+    for _ in 0..2 {
+        ledger.archive(Duration::ZERO, |_| async { Ok(()) }).await.unwrap();
+    }
+}
+
+async fn keys_of_queries(url: &str) -> u64 {
+    let (kv, mut count) = (holdfast_ledger::kv::open(url).unwrap(), 0);
+    for table in ["live/", "log/", "owner/", "ended/", "ack/", "history/", "user-history/", "audit/"] {
+        count += kv.count(table.into()).await.unwrap();
+    }
+    count
 }
 
 #[tokio::test]
@@ -105,16 +122,22 @@ async fn a_zombie_revives_nothing_once_the_log_is_gone() {
         ledger.append(&query, 1, &completion(1, 5)).await.unwrap();
         let whole = read(&ledger, &query, None).await;
         ledger.acknowledge(&query, 0).await.unwrap();
-        ledger.retire(&whole.log, Some(&Profile::default())).await.unwrap();
-        ledger.retire(&whole.log, None).await.unwrap();
+        ledger.retire(&whole.log, Some(&Profile::default()), Footprint::Ample).await.unwrap();
+        ledger.retire(&whole.log, None, Footprint::Ample).await.unwrap();
         zombie_is_refused().await;
 
-        let retired = read(&ledger, &query, Some(&stale)).await;
-        assert_eq!((retired.log.page(0), retired.acknowledged), (whole.log.page(0), Some(0)));
-        assert!(retired.log.acceptance.plan.is_empty());
-        assert_eq!(ledger.profile(&query).await.unwrap(), Some(Profile::default()));
+        for _ in 0..2 {
+            let retired = read(&ledger, &query, Some(&stale)).await;
+            assert_eq!((retired.log.page(0), retired.acknowledged), (whole.log.page(0), Some(0)));
+            assert!(retired.log.acceptance.plan.is_empty());
+            assert_eq!(ledger.profile(&query).await.unwrap(), Some(Profile::default()));
+            archive(&ledger).await;
+            zombie_is_refused().await;
+            ledger.retire(&whole.log, None, Footprint::Ample).await.unwrap();
+            assert_eq!(keys_of_queries(url).await, 0);
+        }
 
-        assert_eq!(ledger.expire(ACCEPTED_AT_US + 5_000).await.unwrap(), 1);
+        ledger.expire(ACCEPTED_AT_US + 1_000_000).await.unwrap();
         zombie_is_refused().await;
         ledger.tidy().await.unwrap();
         assert!(
@@ -130,20 +153,33 @@ async fn queries_expire_in_the_order_that_they_ended_and_then_are_forgotten() {
         let (ledger, oldest) = open(url).await;
         run_and_retire(&ledger, &oldest, 0).await;
         for n in 1..=50 {
-            run_and_retire(&ledger, &format!("q{n}").parse().unwrap(), n).await;
+            run_and_retire(&ledger, &format!("q{n}").parse().unwrap(), 1000 * n).await;
+            if n % 5 == 4 {
+                archive(&ledger).await;
+                ledger.merge_archive().await.unwrap();
+            }
         }
-        let cutoff_us = ACCEPTED_AT_US + 48_000;
-        assert_eq!(ledger.expire(cutoff_us).await.unwrap(), 49);
-        let history = ledger.history(None, 10).await.unwrap();
-        assert_eq!(ledger.history(Some("ada"), 10).await.unwrap(), history);
-        assert_eq!([ledger.count_history("ada").await.unwrap(), ledger.count_history("bob").await.unwrap()], [2, 0]);
-        assert_eq!(ledger.history(Some("bob"), 10).await.unwrap(), []);
-        assert_eq!(history.iter().map(|digest| digest.id.as_str()).collect::<Vec<_>>(), ["q50", "q49"]);
+        assert_eq!(ledger.history(None, 100).await.unwrap().digests.len(), 51);
+        let cutoff_us = ACCEPTED_AT_US + 48_000_000;
+        ledger.expire(cutoff_us).await.unwrap();
+        let history = async |user| ledger.history(user, 10).await.unwrap().digests;
+        assert_eq!((history(Some("ada")).await, history(Some("bob")).await), (history(None).await, Vec::new()));
+        assert_eq!([ledger.count_retired("ada").await.unwrap(), ledger.count_retired("bob").await.unwrap()], [1, 0]);
+        assert_eq!(Vec::from_iter(history(None).await.iter().map(|digest| digest.id.as_str())), ["q50", "q49"]);
 
-        ledger.forget(cutoff_us).await.unwrap();
+        let expired = ledger.expired_batches().await.unwrap();
+        assert_eq!(expired.len(), 9);
+        for batch in expired {
+            ledger.delete_results(batch).await.unwrap();
+        }
+        assert_eq!(read(&ledger, &"q49".parse().unwrap(), None).await.log.published_pages(), 1);
+        ledger.forget(ACCEPTED_AT_US - 1, Duration::ZERO).await.unwrap();
         assert!(matches!(ledger.read(&oldest, None).await.unwrap(), Found::Expired { .. }));
-        ledger.forget(cutoff_us + 1).await.unwrap();
+        ledger.forget(ACCEPTED_AT_US, Duration::ZERO).await.unwrap();
         assert!(matches!(ledger.read(&oldest, None).await.unwrap(), Found::Nothing));
+        run_and_retire(&ledger, &oldest, 60_000).await;
+        archive(&ledger).await;
+        assert_eq!(read(&ledger, &oldest, None).await.log.ended_at_us(), Some(ACCEPTED_AT_US + 60_000_000));
     })
     .await;
 }
@@ -223,7 +259,7 @@ async fn one_user_cannot_use_up_the_overflow() {
         ledger.append(&query, 1, &completion(1, 0)).await.unwrap();
         let log = read(&ledger, &query, None).await.log;
         assert!(!log.has_gap);
-        ledger.retire(&log, None).await.unwrap();
+        ledger.retire(&log, None, Footprint::Ample).await.unwrap();
         ledger.tidy().await.unwrap();
         assert_eq!(holdfast_ledger::kv::open(url).unwrap().count("overflow/ada-0.".into()).await.unwrap(), 0);
     })

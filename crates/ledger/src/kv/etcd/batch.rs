@@ -8,7 +8,8 @@
 //! Reads are not nested, because etcd takes any nested transaction for a write and puts it through its log.
 //!
 //! etcd evaluates all nested conditions before it applies any write. Two joined calls that each create one key would
-//! both succeed. So writing calls are joined only if they have no key in common.
+//! both succeed. So writing calls are joined only if they have no key in common. The one exception is the mark
+//! `cluster/purged`, which all acceptances compare. They count as made before a call that raises it.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -19,6 +20,7 @@ use tokio::sync::oneshot;
 
 use super::wire::{Op, PutRequest, TxnRequest, TxnResponse};
 use crate::LedgerError;
+use crate::keys::PURGED;
 use crate::kv::MAX_WRITES;
 
 /// A third of the largest request that etcd takes by default.
@@ -62,9 +64,11 @@ impl Call {
 fn add_keys(request: &TxnRequest, ranges: &mut Vec<Range<Bytes>>) {
     let one = |key: &Bytes| key.clone()..Bytes::from([&key[..], &[0]].concat());
     let some = |key: &Bytes, end: &Bytes| if end.is_empty() { one(key) } else { key.clone()..end.clone() };
-    ranges.extend(request.compare.iter().map(|compare| one(&compare.key)));
+    let is_shared = |key: &Bytes| key.ends_with(PURGED.as_bytes());
+    ranges.extend(request.compare.iter().filter(|compare| !is_shared(&compare.key)).map(|compare| one(&compare.key)));
     for op in request.operations() {
         match op {
+            Op::Range(range) if is_shared(&range.key) => {}
             Op::Range(range) => ranges.push(some(&range.key, &range.range_end)),
             Op::Put(put) => ranges.push(one(&put.key)),
             Op::Delete(delete) => ranges.push(some(&delete.key, &delete.range_end)),

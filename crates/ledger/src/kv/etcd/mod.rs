@@ -17,8 +17,10 @@ pub use tls::tls;
 use tonic::transport::ClientTlsConfig;
 use wire::{CompactionRequest, Compare, DeleteRequest, Op, PutRequest, RangeRequest, RequestOp, TxnRequest};
 
-use super::{Create, Created, Kv, Pair, Read, Write, numbered};
+use super::{Condition, Create, Created, Kv, Pair, Read, Write, numbered};
 use crate::{LedgerError, keys};
+
+const MOST_READS_IN_LOOKUP: usize = 8;
 
 pub struct Etcd {
     members: Arc<Members>,
@@ -56,6 +58,10 @@ impl Etcd {
         };
         let request = match read {
             Read::Get(key) | Read::Mark(key) => RangeRequest { key: self.key(&key), ..Default::default() },
+            Read::Has(key) => RangeRequest { key: self.key(&key), keys_only: true, ..Default::default() },
+            Read::KeyRange { prefix, from, limit } => {
+                RangeRequest { limit: limit.try_into().unwrap_or(0), keys_only: true, ..range(&from, &prefix) }
+            }
             Read::Keys(prefix) => RangeRequest { keys_only: true, ..range(&prefix, &prefix) },
             Read::Range { prefix, from, limit } => {
                 RangeRequest { limit: limit.try_into().unwrap_or(0), ..range(&from, &prefix) }
@@ -69,13 +75,18 @@ impl Etcd {
         let op = match write {
             Write::Put(key, value) | Write::Hint(key, value) => Op::Put(PutRequest { key: self.key(&key), value }),
             Write::Raise(key, mark) => {
-                let value = Bytes::copy_from_slice(&mark.to_be_bytes());
+                let value = mark_value(mark);
                 Op::Txn(TxnRequest {
                     compare: vec![Compare::above(self.key(&key), value.clone())],
                     success: Vec::new(),
                     failure: vec![self.write_op(Write::Put(key, value))],
                 })
             }
+            Write::DeleteMark(key, most) => Op::Txn(TxnRequest {
+                compare: vec![Compare::above(self.key(&key), mark_value(most))],
+                success: Vec::new(),
+                failure: vec![self.write_op(Write::Delete(key))],
+            }),
             Write::Delete(key) => Op::Delete(DeleteRequest { key: self.key(&key), range_end: Bytes::new() }),
             Write::DeletePrefix(prefix) => {
                 Op::Delete(DeleteRequest { key: self.key(&prefix), range_end: self.end_of(&prefix) })
@@ -84,10 +95,22 @@ impl Etcd {
         op.into()
     }
 
+    fn compare(&self, condition: &Condition) -> Compare {
+        match condition {
+            Condition::Exists(key) => Compare::present(self.key(key)),
+            Condition::MarkAtMost(key, 0) => Compare::absent(self.key(key)),
+            Condition::MarkAtMost(key, most) => Compare::below(self.key(key), mark_value(most + 1)),
+        }
+    }
+
     fn pairs(&self, response: wire::ResponseOp) -> Vec<Pair> {
         let pair = |mut kv: wire::KeyValue| Pair { key: kv.key.split_off(self.root.len()), value: kv.value };
         response.range.into_iter().flat_map(|range| range.kvs).map(pair).collect()
     }
+}
+
+fn mark_value(mark: u64) -> Bytes {
+    Bytes::copy_from_slice(&mark.to_be_bytes())
 }
 
 fn unconditional(operations: impl IntoIterator<Item = RequestOp>) -> TxnRequest {
@@ -96,9 +119,9 @@ fn unconditional(operations: impl IntoIterator<Item = RequestOp>) -> TxnRequest 
 
 fn is_lookup(read: &Read) -> bool {
     match read {
-        Read::Get(_) | Read::Mark(_) => true,
+        Read::Get(_) | Read::Has(_) | Read::Mark(_) => true,
         Read::Sequence { prefix, .. } => prefix.starts_with(keys::LOG),
-        Read::Keys(_) | Read::Range { .. } => false,
+        Read::Keys(_) | Read::Range { .. } | Read::KeyRange { .. } => false,
     }
 }
 
@@ -114,7 +137,8 @@ fn priority_of_put(key: &str) -> Priority {
 #[async_trait]
 impl Kv for Etcd {
     async fn read(&self, reads: Vec<Read>) -> Result<Vec<Vec<Pair>>, LedgerError> {
-        let kind = if reads.iter().all(is_lookup) { Kind::Lookup } else { Kind::Scan };
+        let kind =
+            if reads.len() <= MOST_READS_IN_LOOKUP && reads.iter().all(is_lookup) { Kind::Lookup } else { Kind::Scan };
         let reads_heartbeats = |read: &Read| matches!(read, Read::Range { prefix, .. } if prefix == keys::HEARTBEAT);
         let priority = if reads.iter().any(reads_heartbeats) { Priority::Heartbeat } else { Priority::Accepted };
         let request = unconditional(reads.into_iter().map(|read| self.read_op(read)));
@@ -130,17 +154,29 @@ impl Kv for Etcd {
     }
 
     async fn create(&self, create: Create) -> Result<Created, LedgerError> {
-        let Create { key, value, fence, then } = create;
+        let Create { key, value, fence, condition, then } = create;
         let obstacles = || std::iter::once(&key).chain(&fence);
         let writes = std::iter::once(Write::Put(key.clone(), value.clone())).chain(then);
-        let request = TxnRequest {
+        let mut request = TxnRequest {
             compare: obstacles().map(|key| Compare::absent(self.key(key))).collect(),
             success: writes.map(|write| self.write_op(write)).collect(),
             failure: obstacles().map(|key| self.read_op(Read::Get(key.clone()))).collect(),
         };
+        request.compare.extend(condition.iter().map(|condition| self.compare(condition)));
+        request.failure.extend(condition.iter().map(|condition| self.read_op(condition.read())));
         let reply = self.queue.call(Kind::Write, priority_of_put(&key), request).await?;
-        let found: Vec<Pair> = reply.responses.into_iter().flat_map(|response| self.pairs(response)).collect();
-        Ok(if reply.succeeded || found == [Pair { key, value }] { Created::Yes } else { Created::No })
+        if reply.succeeded {
+            return Ok(Created::Yes);
+        }
+        let mut answers = reply.responses.into_iter().map(|response| self.pairs(response));
+        let mut next = || answers.next().unwrap_or_default();
+        let (found, is_fenced) = (next(), fence.is_some() && !next().is_empty());
+        Ok(match condition {
+            _ if is_fenced => Created::No,
+            Some(condition) if found.is_empty() || !condition.holds(&next()) => Created::Unmet,
+            _ if found == [Pair { key, value }] => Created::Yes,
+            _ => Created::No,
+        })
     }
 
     async fn write(&self, writes: Vec<Write>) -> Result<(), LedgerError> {
@@ -150,6 +186,10 @@ impl Kv for Etcd {
         };
         let request = unconditional(writes.into_iter().map(|write| self.write_op(write)));
         self.queue.call(Kind::Write, priority, request).await.map(drop)
+    }
+
+    fn is_atomic(&self) -> bool {
+        true
     }
 
     fn is_behind(&self) -> bool {

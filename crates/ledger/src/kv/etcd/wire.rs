@@ -79,11 +79,21 @@ enum Operand {
 impl Compare {
     const EQUAL: i32 = 0;
     const GREATER: i32 = 1;
+    const LESS: i32 = 2;
     const CREATE_REVISION: i32 = 1;
     const VALUE: i32 = 3;
 
     pub fn absent(key: Bytes) -> Self {
         Self { result: Self::EQUAL, target: Self::CREATE_REVISION, key, operand: Some(Operand::CreateRevision(0)) }
+    }
+
+    pub fn present(key: Bytes) -> Self {
+        Self { result: Self::GREATER, ..Self::absent(key) }
+    }
+
+    /// False for a key that is absent.
+    pub fn below(key: Bytes, value: Bytes) -> Self {
+        Self { result: Self::LESS, ..Self::above(key, value) }
     }
 
     /// False for a key that is absent.
