@@ -2,12 +2,11 @@
 
 import secrets
 import shutil
-import subprocess
 from pathlib import Path
 
 import pytest
 
-from harness import Client, Cluster, QueryFailed, paths, wait_until
+from harness import Client, Cluster, QueryFailed, wait_until
 from harness.services.etcd import Etcd
 from harness.system.files import matches
 
@@ -49,6 +48,7 @@ def test_a_new_coordinator_serves_archived_queries_and_runs_none_again(new_clust
         client.submit("SELECT 2", id="insert")
     assert client.request("GET", "/v1/queries/small/profile").json()["stages"]
     assert [it["id"] for it in client.request("GET", "/v1/queries").json()["queries"]] == list(statements)[::-1]
+    cluster.add_worker()
     assert client.query("SELECT sum(n) FROM w.default.t").rows == [(3,)]
 
 
@@ -78,9 +78,6 @@ def test_no_id_is_taken_for_fresh_while_a_part_of_the_archive_is_lost(new_cluste
     answer = Client([doubter.url]).request("PUT", "/v1/queries/lost", {"sql": "SELECT 1"})
     assert answer.status == 503 and "holdfast adopt" in answer.json()["error"]["message"]
     doubter.kill()
-    subprocess.run([paths.BINARY, "adopt", "--ledger", cluster.ledger, "--store", cluster.store], check=True)
-    client = Client([cluster.add_coordinator().url])
-    assert [client.request("PUT", f"/v1/queries/{id}", {"sql": "SELECT 1"}).status for id in ("kept", "new")] == [
-        200,
-        201,
-    ]
+    client = Client([cluster.adopt().add_coordinator().url])
+    assert client.request("PUT", "/v1/queries/kept", {"sql": "SELECT 1"}).status == 200
+    assert client.request("PUT", "/v1/queries/new", {"sql": "SELECT 1"}).status == 201

@@ -49,19 +49,18 @@ impl Ledger {
         Ok(())
     }
 
-    /// A zombie can list a query again after it was purged. Such keys are found once they have expired.
+    /// A zombie can list a query again after it was purged, and a tombstone does not say where it was listed.
     async fn tidy_listings(&self) -> Result<(), LedgerError> {
-        let from = keys::history_at(keys::HISTORY, self.expired_by_us().await?);
-        let [due] = self.kv.read_each([Read::Range { prefix: keys::HISTORY.into(), from, limit: MAX_WRITES }]).await?;
-        for Pair { key, value } in due {
-            let Ok(Digest { id, user, .. }) = format::decode(&value) else { continue };
-            let [ended] = self.kv.read_each([Read::Has(keys::ended(&id))]).await?;
-            if ended.is_empty() {
-                let of_user = key.replacen(keys::HISTORY, &keys::user_history(&user), 1);
-                self.kv.write(vec![Write::Delete(of_user), Write::Delete(key)]).await?;
-            }
-        }
-        Ok(())
+        let from = keys::history_at(keys::HISTORY, self.archive.view().last_ended_at_us());
+        let [old] =
+            self.kv.read_each([Read::Range { prefix: keys::HISTORY.into(), from, limit: MAX_WRITES / 2 }]).await?;
+        let old =
+            Vec::from_iter(old.into_iter().filter_map(|it| Some((it.key, format::decode::<Digest>(&it.value).ok()?))));
+        let ended = self.kv.read(old.iter().map(|(_, digest)| Read::Has(keys::ended(&digest.id))).collect()).await?;
+        let strays = old.into_iter().zip(ended).filter(|(_, ended)| ended.is_empty());
+        let both =
+            strays.flat_map(|((key, it), _)| [key.replacen(keys::HISTORY, &keys::user_history(&it.user), 1), key]);
+        self.kv.write(both.map(Write::Delete).collect()).await
     }
 
     /// Takes an expired query out of the live index, where a zombie that crashed in mid-append can have put it back.

@@ -41,5 +41,9 @@ fn it_has_all_its_keys_and_hardly_any_other() {
         assert!((0..count).all(|n| may_contain(&filter, &format!("old-{n}"))));
         assert!((0..100_000).filter(|n| may_contain(&filter, &format!("new-{n}"))).count() < 40);
     }
-    assert_eq!(xxhash_rust::xxh3::xxh3_64(&build(&[hash("ended/q")])), 3726540964376087996, "the stored form has changed");
+    assert_eq!(
+        xxhash_rust::xxh3::xxh3_64(&build(&[hash("ended/q")])),
+        3726540964376087996,
+        "the stored form has changed"
+    );
 }

@@ -63,6 +63,11 @@ pub struct View {
 }
 
 impl View {
+    /// When the last of the archived queries ended.
+    pub fn last_ended_at_us(&self) -> i64 {
+        self.runs.iter().map(|run| run.info.last_ended_at_us).max().unwrap_or(0)
+    }
+
     fn run(&self, name: &str) -> Option<&Arc<Run>> {
         self.runs.iter().find(|run| run.info.name == name)
     }
