@@ -34,8 +34,8 @@ class Causes:
         if verb == "rename":
             return self._hide_rename(values, t0, t1)
         # Any other statement must have lost its table to a rival. `races_have_an_order` checks that for an insert. A
-        # CREATE or a DROP has its receipt even then, unless a coordinator cannot tell its own start from a restore.
-        return "race" in values and (verb == "add" or self.restart_a_coordinator(t0, t1))
+        # DROP has its receipt even then, unless a coordinator cannot tell its own start from a restore.
+        return "race" in values and (verb == "add" or (verb == "drop" and self.restart_a_coordinator(t0, t1)))
 
     def _hide_rename(self, values: dict, t0: float, t1: float) -> bool:
         events = self._renames[values["table"]]
