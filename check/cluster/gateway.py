@@ -96,7 +96,7 @@ def _author(commit: dict) -> str | None:
 def _rename(request: dict) -> dict[str, str] | None:
     """The old and the new name, if the request is that of a RENAME. Those of CREATE and DROP have a private name."""
     names = {end: request[end]["name"] for end in ("source", "destination") if end in request}
-    return names if names and not any("holdfast_private_" in name for name in names.values()) else None
+    return names if names and "holdfast_private_" not in json.dumps(request) else None
 
 
 class _Server(ThreadingHTTPServer):
