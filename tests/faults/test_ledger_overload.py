@@ -2,6 +2,7 @@
 
 import json
 import re
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
@@ -117,3 +118,29 @@ def test_trinos_polls_seldom_read_the_ledger_and_still_learn_of_a_takeover(clust
     cluster.add_worker(join=other.url)
     for link in links:
         assert wait_until(lambda link=link: ask(other, "GET", link).get("data"), "the result") == [[23]]
+
+
+@pytest.mark.parametrize("has_front_door", [False, True])
+def test_a_short_statements_links_are_answered_elsewhere_without_the_ledger(cluster, relay, has_front_door):
+    first, second = cluster.start(2, 1).coordinators
+    door, connections = cluster.add_coordinator(stable=has_front_door), Connections()
+
+    def ask(node, method: str, link: str, body: bytes | None = None):
+        return connections.request(method, node.url, urlsplit(link).path, body, {"X-Trino-User": "ann"}, timeout=60)
+
+    def is_answered_from_memory() -> bool:
+        started = ask(door, "POST", "/v1/statement", SQL.encode()).json()
+        wait_until(lambda: any(ended(node, started["id"]) for node in cluster.coordinators), "the query to end")
+        relay.delay, asked = 2, time.monotonic()
+        page = ask(first, "GET", started["nextUri"]).json()
+        last = ask(second, "GET", page["nextUri"]).json()
+        again = ask(door, "GET", started["nextUri"]).json()
+        relay.delay = 0
+        assert (page["data"], again["data"], last["stats"]["state"]) == ([[23]], [[23]], "FINISHED")
+        return time.monotonic() - asked < 2
+
+    def ended(node, query: str) -> bool:
+        return any(query in line and "ended" in line for line in node.process.log.read_text().splitlines())
+
+    # Until the coordinators have met, or if one is held up, the ledger is rightly read.
+    wait_until(is_answered_from_memory, "answers that take less than a round trip to the ledger")

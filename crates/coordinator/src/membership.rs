@@ -25,6 +25,7 @@ use tokio::sync::watch;
 pub mod calls {
     pub const SUBMIT: &str = "submit";
     pub const VIEW: &str = "view";
+    pub const ENDED_LOG: &str = "ended-log";
     pub const PROFILE: &str = "profile";
     pub const WAIT: &str = "wait";
     pub const READ: &str = "read";

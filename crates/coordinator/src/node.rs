@@ -181,6 +181,8 @@ fn assemble(
         held_quota: HeldQuota::default(),
         leftovers: Leftovers::new(store),
         metrics: Arc::new(Metrics::default()),
+        own_ids: Default::default(),
+        encoded_ahead: Default::default(),
         in_doubt: Default::default(),
         unsettled: Default::default(),
         turned_away: Default::default(),

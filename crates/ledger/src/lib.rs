@@ -66,6 +66,7 @@ pub use archive::{ARCHIVE, ExpiredBatch, Summary};
 pub use audit::{KeptRefusal, Unaudited};
 pub use clock::{Clock, Steady};
 pub use error::LedgerError;
+pub use format::{decode_ended_log, encode_ended_log};
 pub use heartbeats::Census;
 pub use identity::Adoption;
 pub use log::{Appended, Found, INLINE_RECORD_BYTES, LiveQuery, Reading, Share};

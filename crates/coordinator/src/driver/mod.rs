@@ -24,10 +24,10 @@ pub use effects::{Effects, StepMemory};
 use holdfast_ledger::{Clock, Found, Steady};
 use holdfast_planner::Fleet;
 use holdfast_protocol::{
-    AttemptId, Envelope, Epoch, Forecast, Listing, NodeId, Output, PlanStep, QueryError, QueryId, QueryLog,
+    AttemptId, Class, Envelope, Epoch, Forecast, Listing, NodeId, Output, PlanStep, QueryError, QueryId, QueryLog,
     ToCoordinator,
 };
-use holdfast_scheduler::owner::{Action, AppendOutcome, CommitOutcome, NodeState, Scheduler};
+use holdfast_scheduler::owner::{Action, AppendOutcome, CommitOutcome, NodeState, Refusal, Scheduler, Shape};
 use holdfast_scheduler::peers::Company;
 use holdfast_scheduler::{Skew, Time};
 use links::{Links, Outbox};
@@ -42,7 +42,7 @@ const INBOX_EVENTS: usize = 16_384;
 const EVENTS_PER_ROUND: usize = 2048;
 const TICK: Duration = Duration::from_millis(50);
 
-type Inspection = Box<dyn FnOnce(&Scheduler, Time) + Send>;
+type Inspection = Box<dyn FnOnce(&mut Engine, Time) + Send>;
 
 enum Event {
     Connected { worker: NodeId, session: u64, outbox: Outbox },
@@ -80,12 +80,17 @@ pub struct Engine {
     /// Of the queries that the scheduler has.
     rooms: HashMap<QueryId, Room>,
     clock: Clock,
+    /// Kept until the next tick, or until the scheduler's counts of workers and slots are no longer these.
+    listed_fleet: Option<([u32; 2], Fleet)>,
 }
 
 impl Driver {
     pub fn new(scheduler: Scheduler, clock: Clock) -> (Self, Engine) {
         let (sender, inbox) = mpsc::channel(INBOX_EVENTS);
-        (Self { inbox: sender }, Engine { scheduler, inbox, links: Links::default(), rooms: HashMap::new(), clock })
+        (
+            Self { inbox: sender },
+            Engine { scheduler, inbox, links: Links::default(), rooms: HashMap::new(), clock, listed_fleet: None },
+        )
     }
 
     async fn post(&self, event: Event) {
@@ -131,8 +136,18 @@ impl Driver {
 
     /// Looks at the scheduler once it has handled all that this caller has posted.
     pub async fn inspect<T: Send + 'static>(&self, look: impl FnOnce(&Scheduler, Time) -> T + Send + 'static) -> T {
+        self.ask(|engine, now| look(&engine.scheduler, now)).await
+    }
+
+    /// The fleet to plan a new query for, unless that is refused.
+    pub async fn admit(&self, class: Class, user: String, shape: Shape) -> Result<Fleet, Refusal> {
+        self.ask(move |engine, _| engine.scheduler.refusal(class, &user, shape).map_or_else(|| Ok(engine.fleet()), Err))
+            .await
+    }
+
+    async fn ask<T: Send + 'static>(&self, look: impl FnOnce(&mut Engine, Time) -> T + Send + 'static) -> T {
         let (reply, answer) = oneshot::channel();
-        self.post(Event::Inspect(Box::new(|scheduler, now| drop(reply.send(look(scheduler, now)))))).await;
+        self.post(Event::Inspect(Box::new(|engine, now| drop(reply.send(look(engine, now)))))).await;
         match answer.await {
             Ok(answer) => answer,
             Err(_) => std::future::pending().await,
@@ -168,6 +183,7 @@ impl Engine {
         let Steady { lead, hurried, lease, .. } = steady;
         self.scheduler.handle_clock(steady.started.into(), Skew { lead, hurried, lease });
         if ticked {
+            self.listed_fleet = None;
             self.scheduler.handle_tick(now);
             self.rooms.retain(|query, _| self.scheduler.owns(query));
         }
@@ -175,8 +191,15 @@ impl Engine {
         for action in self.scheduler.poll(now) {
             self.perform(action, effects);
         }
-        inspections.into_iter().for_each(|look| look(&self.scheduler, now));
+        inspections.into_iter().for_each(|look| look(self, now));
         effects.metrics.round_finished(started.elapsed());
+    }
+
+    /// What the planner may count on. To list thousands of workers for each query would take much of this task's time.
+    fn fleet(&mut self) -> Fleet {
+        let counts = [self.scheduler.active_workers(), self.scheduler.total_slots()];
+        self.listed_fleet.take_if(|(listed_at, _)| *listed_at != counts);
+        self.listed_fleet.get_or_insert_with(|| (counts, list_fleet(&self.scheduler))).1
     }
 
     /// Hands an inspection back, to be made when the round's decisions have been.
@@ -229,7 +252,7 @@ impl Engine {
             Action::ListSaved { query } => drop(tokio::spawn(effects().list_saved(query))),
             Action::ReadSaved { query, outputs } => drop(tokio::spawn(effects().read_saved(query, outputs))),
             Action::Plan { query, step, plan, progress, finished } => {
-                let fleet = fleet(&self.scheduler);
+                let fleet = self.fleet();
                 tokio::spawn(effects().plan(query, step, plan, progress, finished, fleet));
             }
             Action::Commit { query, epoch, progress } => {
@@ -240,8 +263,7 @@ impl Engine {
     }
 }
 
-/// What the planner may count on.
-pub fn fleet(scheduler: &Scheduler) -> Fleet {
+fn list_fleet(scheduler: &Scheduler) -> Fleet {
     let workers = scheduler.workers();
     let active = workers.iter().filter(|worker| worker.state == NodeState::Active).map(|worker| &worker.info);
     Fleet {

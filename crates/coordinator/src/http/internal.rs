@@ -26,6 +26,7 @@ pub fn router() -> Router<Service> {
             call(async |service: Service, (request, peer)| service.submit_for_peer(request, peer).await),
         )
         .route(&path(calls::VIEW), call(async |service: Service, query: QueryId| service.view_here(&query).await))
+        .route(&path(calls::ENDED_LOG), call(async |service: Service, request| service.ended_log(request).await))
         .route(&path(calls::PROFILE), call(async |service: Service, query: QueryId| service.profile_here(&query).await))
         .route(&path(calls::CHANGED), call(async |service: Service, query: QueryId| service.log_changed(&query).await))
         .route(&path(calls::WITHDRAW), call(async |service: Service, (user, query)| service.withdraw(&user, &query)))

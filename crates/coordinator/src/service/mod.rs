@@ -5,6 +5,7 @@ mod conceal;
 mod foreign_writes;
 mod forestall;
 mod forward;
+mod from_owner;
 mod in_doubt;
 pub mod inherited;
 mod list;
@@ -18,6 +19,7 @@ mod turned_away;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+use from_owner::OwnIds;
 use holdfast_catalog::Catalogs;
 use holdfast_ledger::{Found, Ledger, Reading};
 use holdfast_net::{Directory, User};
@@ -43,7 +45,7 @@ use crate::membership::Membership;
 use crate::metrics::Metrics;
 use crate::planning::Planning;
 use crate::query_locks::QueryLocks;
-use crate::trino::{HeldQuota, HeldWrites, RetryQueues};
+use crate::trino::{EncodedAhead, HeldQuota, HeldWrites, RetryQueues};
 
 pub struct QueryService {
     pub id: NodeId,
@@ -64,6 +66,7 @@ pub struct QueryService {
     pub too_large: crate::orphan::TooLarge,
     pub locks: QueryLocks,
     pub in_doubt: InDoubt,
+    pub own_ids: OwnIds,
     pub unsettled: crate::orphan::UnsettledSince,
     pub turned_away: TurnedAway,
     pub confirmed: Confirmed,
@@ -72,6 +75,7 @@ pub struct QueryService {
     pub held_writes: HeldWrites,
     pub commits: crate::driver::Commits,
     pub held_quota: HeldQuota,
+    pub encoded_ahead: EncodedAhead,
     pub retry_queues: RetryQueues,
     pub leftovers: Leftovers,
     pub pages: Arc<PageReader>,

@@ -5,6 +5,8 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::Shared;
 use holdfast_net::{Allowance, Charge, User};
 use holdfast_protocol::{AttemptId, ErrorCode, PageLookup, QueryError, QueryId, QueryLog};
 use holdfast_shuffle::{Page, PageObject};
@@ -41,7 +43,7 @@ pub struct PageReader {
 }
 
 struct Ahead {
-    page: oneshot::Receiver<Result<Page, QueryError>>,
+    page: Shared<oneshot::Receiver<Result<Page, QueryError>>>,
     /// Fetches the page, and later forgets it if nobody has asked.
     _task: AbortOnDropHandle<()>,
     _room: OwnedSemaphorePermit,
@@ -89,6 +91,12 @@ impl PageReader {
         (&mut ahead.page).await.ok()?.ok()
     }
 
+    /// A page that is being fetched ahead. It stays there for its reader.
+    pub fn peek(&self, query: &QueryId, number: u64) -> Option<impl Future<Output = Option<Page>> + use<>> {
+        let page = self.ahead.lock().get(&(query.clone(), number))?.page.clone();
+        Some(async { page.await.ok()?.ok() })
+    }
+
     fn read_ahead(self: &Arc<Self>, log: &Arc<QueryLog>, number: u64, guessed_bytes: u32) {
         if let Entry::Vacant(vacant) = self.ahead.lock().entry((log.id.clone(), number))
             && let Ok(_room) = self.ahead_bytes.clone().try_acquire_many_owned(guessed_bytes)
@@ -99,7 +107,7 @@ impl PageReader {
                 tokio::time::sleep(KEPT_FOR).await;
                 reader.ahead.lock().remove(&(log.id.clone(), number));
             });
-            vacant.insert(Ahead { page, _task: AbortOnDropHandle::new(task), _room });
+            vacant.insert(Ahead { page: page.shared(), _task: AbortOnDropHandle::new(task), _room });
         }
     }
 

@@ -23,7 +23,6 @@ use super::forward::Forwarded;
 use super::in_doubt::IdSource;
 use super::{QueryService, Status, expired, is_own_write, out_of_reach};
 use crate::access::VisibleTables;
-use crate::driver::fleet;
 use crate::live_memory::{Room, Size};
 use crate::membership::calls;
 use crate::planning::{Seat, crashed};
@@ -124,7 +123,9 @@ impl QueryService {
         query: QueryId,
         submission: Submission,
     ) -> Result<Submitted, QueryError> {
-        self.submit_as(sender, query, submission, IdSource::ThisNode).await
+        let submitted = self.submit_as(sender, query, submission, IdSource::ThisNode).await?;
+        self.note_owner_of_own_id(&submitted.status.id, submitted.status.owner);
+        Ok(submitted)
     }
 
     async fn submit_as(
@@ -296,9 +297,7 @@ impl QueryService {
         let class = class.unwrap_or_default();
         let limits = self.rules.borrow().limits(&request.user, &request.submission.limits)?;
         let (user, shape) = (request.user.name.clone(), Shape::new(&request.user.name, sql));
-        let admitted =
-            self.driver.inspect(move |it, _| it.refusal(class, &user, shape).map_or_else(|| Ok(fleet(it)), Err));
-        let fleet = admitted.await.map_err(refused)?;
+        let fleet = self.driver.admit(class, user, shape).await.map_err(refused)?;
         let context = Arc::new(QueryContext {
             user: request.user.name.clone(),
             class,
@@ -345,7 +344,7 @@ impl QueryService {
         let locale = Locale(language.unwrap_or_default());
         let mut planned =
             holdfast_planner::plan(&sql, &tables, &context, locale, &self.settings.planner, fleet).await?;
-        if serde_json::json!(planned.columns).to_string().len() > MAX_COLUMN_BYTES {
+        if serde_json::to_vec(&planned.columns).map_or(0, |json| json.len()) > MAX_COLUMN_BYTES {
             let message =
                 format!("the names and types of the result's columns take over {} MiB", MAX_COLUMN_BYTES >> 20);
             return Err(QueryError::new(ErrorCode::QueryTooComplex, message));

@@ -2,23 +2,34 @@
 
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::Int64Type;
+use arrow::error::ArrowError;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use holdfast_protocol::{Change, Column, ErrorCode, QueryError, QueryId, QueryState, QueryStats};
+use serde::Serialize;
 use serde_json::{Value, json};
 
 use super::outcome::Outcome;
 use super::session::{IN_MILLISECONDS, Session};
+use super::stats::Stats;
 use super::types;
 use crate::json::{Spelling, type_of, write_rows};
 
+const DATA_KEY: &[u8] = b",\"data\":";
+
 /// A document without `nextUri` is the last. So a client takes one that lacks both it and an error for success.
+#[derive(Serialize)]
 pub struct Document {
+    #[serde(flatten)]
     fields: Value,
-    /// Rows, already as JSON.
-    data: Option<Vec<u8>>,
+    stats: Stats,
+    /// Rows, already as JSON. It is empty if there are none.
+    #[serde(skip)]
+    data: Bytes,
+    #[serde(skip)]
     statement_url: String,
+    #[serde(skip)]
     knows_precisions: bool,
 }
 
@@ -28,35 +39,12 @@ impl Document {
         let (base_url, knows_precisions) = (&session.base_url, session.knows_precisions);
         let fields = json!({ "id": query, "infoUri": format!("{base_url}/#/queries/{query}"), "warnings": [] });
         let statement_url = format!("{base_url}/v1/statement/{query}");
-        Self { fields, data: None, statement_url, knows_precisions }.progress(
-            QueryState::Complete,
-            &QueryStats::default(),
-            0,
-            0,
-        )
+        let stats = Stats::new(QueryState::Complete, &QueryStats::default(), 0, 0);
+        Self { fields, stats, data: Bytes::new(), statement_url, knows_precisions }
     }
 
-    pub fn progress(mut self, state: QueryState, stats: &QueryStats, workers: usize, elapsed_ms: u64) -> Self {
-        let name = match state {
-            QueryState::Queued => "QUEUED",
-            QueryState::Running => "RUNNING",
-            QueryState::Complete => "FINISHED",
-            QueryState::Failed | QueryState::Cancelled => "FAILED",
-        };
-        let unfinished = stats.tasks.saturating_sub(stats.tasks_finished);
-        let percentage = |tasks: u64| 100.0 * tasks as f64 / stats.tasks.max(1) as f64;
-        self.fields["stats"] = json!({
-            "state": name, "queued": state == QueryState::Queued, "scheduled": state != QueryState::Queued,
-            "progressPercentage": percentage(stats.tasks_finished), "runningPercentage": percentage(unfinished),
-            "nodes": workers, "totalSplits": stats.tasks, "queuedSplits": 0, "runningSplits": unfinished,
-            "completedSplits": stats.tasks_finished, "cpuTimeMillis": stats.cpu_ms, "wallTimeMillis": elapsed_ms,
-            "queuedTimeMillis": 0, "elapsedTimeMillis": elapsed_ms, "processedRows": 0,
-            "processedBytes": stats.scanned_bytes, "physicalInputBytes": stats.scanned_bytes,
-            "internalNetworkInputBytes": stats.shuffled_bytes, "peakMemoryBytes": 0, "spilledBytes": 0,
-            "planningTimeMillis": 0, "analysisTimeMillis": 0, "finishingTimeMillis": 0, "physicalInputTimeMillis": 0,
-            "physicalWrittenBytes": 0,
-        });
-        self
+    pub fn progress(self, state: QueryState, stats: &QueryStats, workers: usize, elapsed_ms: u64) -> Self {
+        Self { stats: Stats::new(state, stats, workers, elapsed_ms), ..self }
     }
 
     pub fn continued_at(self, page: u64) -> Self {
@@ -79,23 +67,23 @@ impl Document {
     fn followed_by(mut self, path: &str) -> Self {
         let query = if self.knows_precisions { String::new() } else { format!("?{IN_MILLISECONDS}") };
         self.fields["nextUri"] = format!("{}/{path}{query}", self.statement_url).into();
-        if self.fields["stats"]["state"] == "FINISHED" {
-            self.fields["stats"]["state"] = "RUNNING".into();
+        if self.stats.state == "FINISHED" {
+            self.stats.state = "RUNNING";
         }
         self
     }
 
-    pub fn rows(mut self, columns: &[Column], batches: &[RecordBatch]) -> Result<Self, QueryError> {
-        let knows_precisions = self.knows_precisions;
-        let unfit = |error| QueryError::new(ErrorCode::InvalidValue, format!("a value has no form in Trino: {error}"));
+    pub fn rows(self, columns: &[Column], batches: &[RecordBatch]) -> Result<Self, QueryError> {
+        let data = encode_rows(columns, batches, self.knows_precisions)?;
+        self.encoded_rows(columns, data.into())
+    }
+
+    /// `data` comes from [`encode_rows`].
+    pub fn encoded_rows(mut self, columns: &[Column], data: Bytes) -> Result<Self, QueryError> {
         let described =
-            columns.iter().map(|column| Ok(types::Column::new(&column.name, &type_of(column)?, knows_precisions)));
+            columns.iter().map(|column| Ok(types::Column::new(&column.name, &type_of(column)?, self.knows_precisions)));
         self.fields["columns"] = json!(described.collect::<Result<Vec<_>, _>>().map_err(unfit)?);
-        if batches.iter().any(|batch| batch.num_rows() > 0) {
-            write_rows(self.data.insert(Vec::new()), columns, batches, Spelling::Trino { knows_precisions })
-                .map_err(unfit)?;
-        }
-        Ok(self)
+        Ok(Self { data, ..self })
     }
 
     /// For a statement that changes the session, such as `PREPARE`.
@@ -108,7 +96,7 @@ impl Document {
     /// For a statement that writes. Only one that writes rows has a result.
     pub fn written(mut self, change: &Change, count: &[RecordBatch]) -> Self {
         if !change.has_rows {
-            self.data = None;
+            self.data.clear();
             return self.update(&change.kind);
         }
         self.fields["updateType"] = change.kind.as_str().into();
@@ -120,7 +108,7 @@ impl Document {
         let (number, name, kind) = trino_error(error.code);
         let message =
             format!("{}{}", error.message, if error.code.retryable() { " (it may work if run again)" } else { "" });
-        self.fields["stats"]["state"] = "FAILED".into();
+        self.stats.state = "FAILED";
         self.fields["error"] = json!({
             "message": message, "errorCode": number, "errorName": name, "errorType": kind,
             "failureInfo": { "type": error.code.name(), "message": message, "suppressed": [], "stack": [] },
@@ -135,12 +123,25 @@ impl Document {
 
     /// The little of Trino's `QueryInfo` that clients read.
     pub fn into_query_info(self, sql: &str) -> Value {
-        let Self { fields, .. } = self;
+        let Self { fields, stats, .. } = self;
         json!({
-            "queryId": fields["id"], "state": fields["stats"]["state"], "query": sql, "self": fields["infoUri"],
-            "queryStats": fields["stats"], "failureInfo": fields["error"]["failureInfo"], "warnings": [],
+            "queryId": fields["id"], "state": stats.state, "query": sql, "self": fields["infoUri"],
+            "queryStats": stats, "failureInfo": fields["error"]["failureInfo"], "warnings": [],
         })
     }
+}
+
+/// The rows as a JSON array, or nothing if there are none.
+pub fn encode_rows(columns: &[Column], batches: &[RecordBatch], knows_precisions: bool) -> Result<Vec<u8>, QueryError> {
+    let mut data = Vec::new();
+    if batches.iter().any(|batch| batch.num_rows() > 0) {
+        write_rows(&mut data, columns, batches, Spelling::Trino { knows_precisions }).map_err(unfit)?;
+    }
+    Ok(data)
+}
+
+fn unfit(error: ArrowError) -> QueryError {
+    QueryError::new(ErrorCode::InvalidValue, format!("a value has no form in Trino: {error}"))
 }
 
 /// A message about a place in the text starts with `line 1:8: `.
@@ -185,11 +186,12 @@ fn trino_error(code: ErrorCode) -> (u32, &'static str, &'static str) {
 
 impl Document {
     pub fn into_json(self) -> Vec<u8> {
-        let mut body = self.fields.to_string().into_bytes();
-        if let Some(data) = self.data {
+        let mut body = serde_json::to_vec(&self).expect("it has only text for keys");
+        if !self.data.is_empty() {
+            body.reserve_exact(DATA_KEY.len() + self.data.len());
             body.pop();
-            body.extend_from_slice(b",\"data\":");
-            body.extend_from_slice(&data);
+            body.extend_from_slice(DATA_KEY);
+            body.extend_from_slice(&self.data);
             body.push(b'}');
         }
         body

@@ -4,6 +4,7 @@
 //! Trino's clients retry little (Python's for under a second) and never elsewhere. So trouble that will pass is never
 //! reported at a link: they get a document without rows that points at the same page again.
 
+mod ahead;
 mod document;
 mod held;
 mod held_quota;
@@ -11,23 +12,28 @@ mod outcome;
 mod retry_queue;
 mod session;
 mod statement;
+mod stats;
 mod types;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use arrow::array::RecordBatch;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::response::{AppendHeaders, IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
+use bytes::Bytes;
 use holdfast_net::clock::wall_us;
 use holdfast_net::{ApiError, Paid, TextBody, User};
 use holdfast_protocol::{ErrorCode, QueryError, QueryId, QueryLog, QueryState, QueryStats, keys};
 use holdfast_retry::Backoff;
+use holdfast_shuffle::Page;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
 
+pub use self::ahead::EncodedAhead;
 use self::document::Document;
 pub use self::held::HeldWrites;
 pub use self::held_quota::HeldQuota;
@@ -46,6 +52,9 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(20);
 const BACKOFF: Backoff = Backoff::steady(330);
 /// How long a request waits for its page, and so how often a client hears of progress.
 const WAIT: Duration = Duration::from_secs(1);
+/// A page that is encoded ahead is wasted if the client asks another coordinator for it. So that is only tried for one
+/// page in so many, and goes on for as long as the client comes back here.
+const TRY_AHEAD_EVERY: u64 = 16;
 
 pub fn router() -> Router<Service> {
     Router::new()
@@ -70,7 +79,7 @@ async fn info() -> Json<Value> {
 async fn heartbeat(_: User) {}
 
 async fn start(State(service): State<Service>, session: Session, body: Result<TextBody, ApiError>) -> Response {
-    let id = keys::statement_id(holdfast_net::clock::wall_us(), rand::random());
+    let id = keys::statement_id(wall_us(), service.number_for_id());
     let text = match body {
         Ok(TextBody(text)) => text,
         Err(refusal) => {
@@ -129,6 +138,7 @@ fn used(catalog: String, schema: String, document: Document) -> Response {
 /// The document after the last page.
 async fn end(State(service): State<Service>, session: Session, Path(id): Path<QueryId>) -> Result<Response, ApiError> {
     let (user, document) = (session.sender.permitted()?, || Document::new(&session, &id));
+    service.learn_from_owner(&id).await;
     match timeout(GIVE_UP_AFTER, service.log(user, &id)).await {
         Ok(Ok(log)) => {
             // JDBC takes the count from the last document.
@@ -181,6 +191,9 @@ async fn next(
     let try_again = || document().continued_at(number);
     let deadline = Instant::now() + WAIT;
     let page = async {
+        if number == 0 {
+            service.learn_from_owner(&id).await;
+        }
         match service.owner_has_no_news(user, &id, number).await {
             true => Ok(PageReply::NotYet),
             false => service.page(user, &id, number, deadline - Instant::now()).await,
@@ -192,7 +205,11 @@ async fn next(
     let without_rows = match reply {
         Ok(PageReply::Ready(page, charge)) => {
             let blank = document();
-            let encode = move || charge.cover(bounded(|| with_page(blank, &page).map(Document::into_json))?);
+            let encoded = service.encoded_ahead.take(&page, session.knows_precisions).await;
+            if encoded.is_some() || number.is_multiple_of(TRY_AHEAD_EVERY) {
+                ahead::encode_next(&service, &user.name, &page, session.knows_precisions);
+            }
+            let encode = move || charge.cover(bounded(|| with_page(blank, &page, encoded).map(Document::into_json))?);
             match in_background(&user.name, encode).await {
                 Ok(json) => return Ok((Extension(Paid), document::json_response(json)).into_response()),
                 Err(error) if matches!(error.code, ErrorCode::OutOfMemory | ErrorCode::Overloaded) => {
@@ -229,14 +246,23 @@ fn will_pass(error: &QueryError) -> bool {
 fn with_page(
     document: Document,
     NumberedPage { number, last, page, log }: &NumberedPage,
+    encoded: Option<Bytes>,
 ) -> Result<Document, QueryError> {
-    let unreadable = |error| QueryError::new(ErrorCode::Internal, format!("page {number} cannot be read: {error}"));
-    let batches = page.batches().map_err(unreadable)?;
-    let mut document = with_log(document, log).rows(&log.acceptance.columns, &batches)?;
-    if let Some(change) = &log.acceptance.change {
-        document = document.written(change, &batches);
-    }
+    let (document, columns) = (with_log(document, log), &log.acceptance.columns);
+    let document = match (&log.acceptance.change, encoded) {
+        (None, Some(rows)) => document.encoded_rows(columns, rows)?,
+        (None, None) => document.rows(columns, &batches_of(page, *number)?)?,
+        (Some(change), _) => {
+            let count = batches_of(page, *number)?;
+            document.rows(columns, &count)?.written(change, &count)
+        }
+    };
     Ok(if *last { document.followed_by_end() } else { document.continued_at(number + 1) })
+}
+
+fn batches_of(page: &Page, number: u64) -> Result<Vec<RecordBatch>, QueryError> {
+    page.batches()
+        .map_err(|error| QueryError::new(ErrorCode::Internal, format!("page {number} cannot be read: {error}")))
 }
 
 fn with_log(document: Document, log: &QueryLog) -> Document {

@@ -41,6 +41,15 @@ pub(crate) fn encode<T: Format>(value: &T) -> Bytes {
     bytes.into()
 }
 
+/// For another coordinator. It leaves out what [`crate::shrink`] does.
+pub fn encode_ended_log(log: &holdfast_protocol::QueryLog) -> Bytes {
+    encode(log)
+}
+
+pub fn decode_ended_log(bytes: &[u8]) -> Result<holdfast_protocol::QueryLog, LedgerError> {
+    decode(bytes)
+}
+
 pub(crate) fn decode<T: Format>(bytes: &[u8]) -> Result<T, LedgerError> {
     match bytes.split_first() {
         // From a slice, so that a small field does not keep the whole of a large value in memory.
