@@ -26,7 +26,7 @@ The ledger records an id and a location, and elsewhere the cluster starts only a
 | Keep a failed write's files for days, and send no commit after half of that | Safety would rest on a clock, and every cluster would keep its garbage for the sake of copies. |
 | Run it, but never collect it | This was the first plan, and it is wrong. The original knows nothing of the copy, so *its* collector can delete what the copy is committing. |
 | Have `adopt` end it with `COMMIT_UNKNOWN` | The least code, but a write whose rows are plainly there should be `complete`, and the command has no catalogs. |
-| **List its token. Coordinators only look at the table, and end it.** | Chosen. The price is that after a restore such a write must be submitted again, and its files are never collected. |
+| **List its token. Coordinators only look at the table, and end it.** | Chosen. The price is that after a restore such a write must be submitted again, and its files were never collected, until [leases](leases-on-files.md) made that safe. |
 
 Writes that had ended need nothing: both clusters agree on their garbage.
 

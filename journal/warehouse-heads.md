@@ -25,8 +25,8 @@ Only the last was built. The others were judged on paper.
 Version control systems without locks keep their heads this way. A head also vouches for all before it, so a first look leaps there by checkpoints. And it shows a lost
 last record to a ledger that never saw it.
 
-A head that the storage denies does not hold up the answer, though [one that fails in another way does](bugs/writes-acknowledged-without-a-head.md). The write is made and visible by then, the ledger has it, and the older head stays, which leads every look to a seam
-after it. Waiting would have been without a bound on a bucket that has just become read-only.
+At first a head that was denied or overdue did not hold up the answer, since the write is visible by then and the older head stays. [That was wrong](bugs/writes-acknowledged-without-a-head.md):
+if lost records are put back over the write's, no head names it, and another ledger sees no fork. Such a write now ends with `COMMIT_UNKNOWN`, after `--stall-seconds`.
 
 Giving up lost records was a file with a computed name, and a chain of ledger keys that every look followed. Now `init --accept-loss` removes the heads and the ledger's keys.
 A chain that a ledger has already is followed once, at the start.

@@ -7,6 +7,7 @@ Kind: loss. State: fixed.
 
 **Cause.** A failure to write the head was only logged.
 
-**Fix.** The commit is tried again until the head is there. The write has been made by then, so after `--stall-seconds`, or if the storage denies the head, it still ends `complete`.
+**Fix.** The commit is tried again until the head is there. A first fix still said `complete` after `--stall-seconds`, if the storage denied the head, or if a restored ledger found the write.
+Each of those left the same loss open, so they now wait too, and end with `COMMIT_UNKNOWN`. A warehouse without any head gets one before the record is offered, so a policy that allows only records fails the write cleanly.
 
-**Test.** `tests/faults/test_warehouse.py::test_a_write_waits_for_its_head_until_it_is_overdue`
+**Test.** `tests/faults/test_warehouse.py::test_no_write_is_acknowledged_without_its_head`, `::test_a_restored_ledger_acknowledges_no_write_that_lacks_its_head`

@@ -7,9 +7,9 @@ Kind: loss. State: fixed.
 
 **Cause.** `adopt` had replaced [the marker](writes-two-live-histories.md), but nothing can make a clone at the same location run it.
 
-**Fix.** The marker is back, in `catalog/write/clones.rs`. A least age for garbage was not built. The original does not know that it has a clone, so
+**Fix.** The marker is back, in `catalog/write/lease.rs`. A least age for garbage was not built. The original does not know that it has a clone, so
 every cluster would have to keep every failed write's files, against promise W5. And no age bounds a request that is already on its way.
 
-What is left: [a clone of a write that was prepared already](writes-clone-of-a-prepared-write.md).
+Fixed later: [a clone of a write that was prepared already](writes-clone-of-a-prepared-write.md).
 
 **Test.** `tests/faults/test_clones.py`

@@ -4,16 +4,31 @@ A copy that is adopted as a move stands for a machine that was cloned with the s
 """
 
 import contextlib
+import os
+from pathlib import Path
 
 import pytest
 
 from harness import wait_until
 from harness.services.gateway import Answer, Gateway, Request
 from harness.services.s3 import BUCKET, s3_env
+from harness.system.files import matches
 from harness.workloads.lake import ALWAYS
-from tests.faults.test_restored_writes import REST_COMMIT, WRITES, Backup, held_up
+from tests.faults.test_restored_writes import KEPT, REST_COMMIT, WRITES, Backup, Scene, freeze_at, held_up
 
 SAME_CATALOG = "?id=lake"
+# The request that gives a new table its name.
+PUBLISH = r'^POST .*/rename .*"destination":\{[^}]*"name":"t"'
+
+
+def forbid(_: Request) -> Answer:
+    return Answer.of_catalog(403, "ForbiddenException")
+
+
+def age(files: list[Path], hours: float) -> None:
+    assert files
+    for file in files:
+        os.utime(file, (file.stat().st_mtime - hours * 3600,) * 2)
 
 
 @pytest.mark.parametrize("kind", WRITES)
@@ -21,7 +36,7 @@ SAME_CATALOG = "?id=lake"
 def test_a_copy_keeps_the_files_that_the_original_is_committing(kind, copy, s3, iceberg_rest, tmp_path):
     is_rest, is_refused = copy.endswith("REST"), "refused" in copy
     with Gateway(iceberg_rest.url if is_rest else s3.endpoint) as gateway, Gateway(iceberg_rest.url) as read_only:
-        read_only.on("^(POST|DELETE) ", lambda _: Answer.of_catalog(403, "ForbiddenException"), ALWAYS)
+        read_only.on("^(POST|DELETE) ", forbid, ALWAYS)
         url, env = (gateway.url + SAME_CATALOG, None) if is_rest else (f"warehouse:{s3.new_url()}", s3_env(gateway.url))
         scene, commit = Backup(tmp_path, url, kind, env), REST_COMMIT if is_rest else r"^PUT [^ ]*/_catalog/\d"
         with scene.cluster("real") as real:
@@ -49,7 +64,7 @@ def test_the_second_history_to_create_a_table_leaves_it_its_files(may_rename, ic
             scene.back_up()
             second.on(REST_COMMIT, let_the_original_finish)
             if not may_rename:
-                second.on("^POST .*/rename ", lambda _: Answer.of_catalog(403, "ForbiddenException"), ALWAYS)
+                second.on("^POST .*/rename ", forbid, ALWAYS)
             with scene.restored(0, second.url + SAME_CATALOG) as client:
                 state = client.wait_ended("w")["state"]
         assert len(scene.run("TABLE t")) == 3
@@ -72,3 +87,100 @@ def test_the_original_commits_no_file_that_a_copy_is_deleting(kind, s3, tmp_path
                 return [file for file in found if "/data/" in file["Key"] and not file["Key"].endswith("/")]
 
             wait_until(lambda: len(data_files()) == int(kind == "insert"), "the files and the markers to go")
+
+
+def test_a_copy_of_a_prepared_write_keeps_the_files_that_the_original_is_committing(iceberg_rest, tmp_path):
+    with Gateway(iceberg_rest.url) as gateway:
+        scene = Backup(tmp_path, gateway.url, "insert")
+        with scene.cluster("real") as real:
+            with held_up(real, 1, gateway, REST_COMMIT):
+                scene.back_up()
+                gateway.on(REST_COMMIT, lambda it: it.forward() if b'"fence"' in it.body else forbid(it), ALWAYS)
+                with scene.cluster("backup") as copy:
+                    copy.add_coordinator(sweep_seconds=3600)
+                    assert copy.client().wait_ended("w")["state"] == "failed"
+                gateway.clear()
+                kept = freeze_at(real, gateway, REST_COMMIT)
+            wait_until(lambda: kept, "the next try")
+            with scene.restored(0):
+                pass
+            assert kept[0].forward().status == 200
+            real.coordinators[0].thaw()
+            assert real.client().wait_ended("w")["state"] == "complete"
+            assert len(scene.query(real.client(), "TABLE t")) == 4
+
+
+@pytest.mark.parametrize("copied", ["running", "prepared"])
+def test_a_copy_that_is_refused_a_new_table_does_not_purge_the_originals(copied, iceberg_rest, tmp_path):
+    with Gateway(iceberg_rest.url) as gateway, Gateway(iceberg_rest.url) as second:
+        scene = Backup(tmp_path, gateway.url + SAME_CATALOG, "create")
+        second.on(PUBLISH, forbid, ALWAYS)
+        with scene.cluster("real") as real:
+            with held_up(real, 1, gateway, PUBLISH):
+                if copied == "prepared":
+                    scene.back_up()
+                with scene.restored(1, second.url + SAME_CATALOG) as client:
+                    # A copy that has not prepared the write cannot explain the metadata in its folder.
+                    code = "PERMISSION_DENIED" if copied == "prepared" else "COMMIT_UNKNOWN"
+                    assert client.wait_ended("w")["error"]["code"] == code
+            assert real.client().wait_ended("w")["state"] == "complete"
+            assert len(scene.query(real.client(), "TABLE t")) == 3
+
+
+def test_what_a_lease_has_kept_goes_when_it_ends_and_the_original_does_not_claim_it(iceberg_rest, tmp_path):
+    """The copy's query has expired by then. The original comes back to find its private name empty."""
+    with Gateway(iceberg_rest.url) as gateway:
+        scene, catalog = Backup(tmp_path, gateway.url, "create"), iceberg_rest.pyiceberg()
+        folder = iceberg_rest.warehouse / scene.schema
+        with scene.cluster("real") as real:
+            kept = freeze_at(real, gateway, PUBLISH)
+            real.start(1, 0).add_worker()
+            wait_until(lambda: kept, "the last request")
+            real.coordinators[0].kill()
+        scene.back_up()
+        gateway.on(PUBLISH, forbid, ALWAYS)
+        with scene.cluster("backup") as copy:
+            log = copy.add_coordinator(retention_seconds=2).process.log
+            has_expired = lambda: copy.client().request("GET", "/v1/queries/w").status == 410  # noqa: E731
+            wait_until(lambda: KEPT in log.read_text() and has_expired(), "the write to fail and expire")
+            assert catalog.list_tables(scene.schema) and matches(folder, "**/s*.parquet")
+            age(matches(folder, "**/snap-*.avro"), hours=1)
+            wait_until(lambda: not matches(copy.folder, "ledger/verdict/w.*"), "the write to be collected")
+            assert not catalog.list_tables(scene.schema) and not matches(folder, "**/*.parquet")
+        gateway.clear()
+        with scene.cluster("real") as real:
+            assert real.start(1, 0).client().wait_ended("w")["error"]["code"] == "COMMIT_UNKNOWN"
+
+
+def test_a_collector_that_is_refused_its_marker_deletes_nothing_until_it_has_one(new_cluster, s3):
+    root, denied = s3.new_url(), []
+    denial = Answer(403, b"<Error><Code>AccessDenied</Code></Error>")
+    with Gateway(s3.endpoint) as bucket:
+        settings = {"catalog": f"local=warehouse:{root}", "sweep_seconds": 1}
+        client = new_cluster(None, env=s3_env(bucket.url), coordinator=settings).start(1, 1).client()
+        client.query("CREATE TABLE local.default.t (n bigint)")
+        bucket.on(r"^PUT \S*/_collecting", lambda it: denied.append(it) or denial, ALWAYS)
+        bucket.on(r"^PUT \S*/data/\w+/s", lambda it: (it.forward(), client.cancel("w"))[0])
+        client.submit("INSERT INTO local.default.t VALUES 1", id="w")
+        has_files = lambda: any(key.endswith(".parquet") for key in s3.objects(root))  # noqa: E731
+        wait_until(lambda: len(denied) >= 2 or (denied and not has_files()), "two sweeps")
+        assert has_files()
+        bucket.clear()
+        wait_until(lambda: not has_files(), "the file to go")
+
+
+@pytest.mark.parametrize("is_made", [False, True])
+def test_a_declared_restore_collects_what_no_table_names_once_the_original_has_had_its_time(is_made, tmp_path):
+    scene = (Scene if is_made else Backup)(tmp_path, f"warehouse:{tmp_path}/warehouse", "insert")
+    (note,), (data,) = matches(tmp_path, "backup/store/writes/w/*"), matches(tmp_path, "warehouse/*/*/data")
+    (data / note.name).mkdir(exist_ok=True)
+    (loser := data / note.name / "s9-t9-e9-a9_0.parquet").touch()
+    scene.adopt_copy()
+    with scene.cluster("backup") as copy:
+        log = copy.start(1, 1).coordinators[0].process.log
+        wait_until(lambda: KEPT in log.read_text(), "the collector")
+        assert loser.exists()
+        age([note], hours=13)
+        wait_until(lambda: not matches(copy.folder, "ledger/verdict/w.*"), "the write to be collected")
+        assert not loser.exists()
+        assert len(scene.query(copy.client(), "TABLE t")) == (4 if is_made else 1)

@@ -21,6 +21,8 @@ ROWS = "SELECT CAST(uuid() AS varchar) AS v FROM UNNEST(sequence(1, 3))"
 WRITES = {"insert": f"INSERT INTO t {ROWS}", "create": f"CREATE TABLE t AS {ROWS}"}
 # What a coordinator logs when the catalog cannot say whether it has a write that was live at its start.
 UNSETTLED = "an orphaned write is not settled yet"
+# What the collector logs when it puts off deleting them.
+KEPT = "a write's files are kept for now"
 REST_COMMIT = "^POST .*add-snapshot"
 
 
@@ -71,12 +73,13 @@ class Backup:
 
     @contextlib.contextmanager
     def restored(self, workers: int, url: str | None = None) -> Iterator[Client]:
-        """It runs until the collector is done with the write."""
+        """It runs until the collector is done with the write, or has put it off."""
         with self.cluster("backup", url) as cluster:
             yield cluster.start(1, workers).client()
             ledger = self.folder / "backup" / "ledger"
             wait_until(lambda: not (ledger / "live" / "w").exists(), "the write to be retired")
-            wait_until(lambda: not list(ledger.glob("verdict/w.*")), "the write to be collected")
+            log = cluster.coordinators[0].process.log
+            wait_until(lambda: not matches(ledger, "verdict/w.*") or KEPT in log.read_text(), "the collector")
 
 
 class Scene(Backup):

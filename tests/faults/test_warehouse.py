@@ -10,9 +10,11 @@ import pytest
 
 from harness import Client, QueryFailed, Up, wait_until
 from harness.services.gateway import Answer, Gateway, Request
-from harness.services.s3 import s3_env
+from harness.services.s3 import BUCKET, s3_env
 from harness.workloads.writes import init_warehouse
+from tests.faults.test_restored_writes import Backup
 
+HEAD = r"^PUT \S*/head-"
 # Syncing the folder of the log fails while the file FLAG exists.
 FAILING_SYNC = r"""
 #include <errno.h>
@@ -31,6 +33,12 @@ int fsync(int file) {
 
 def error_of_s3(status: int, code: str) -> Answer:
     return Answer(status, f"<Error><Code>{code}</Code></Error>".encode())
+
+
+def remove_heads(s3, root: str) -> None:
+    prefix = f"{root.rsplit('/', 1)[1]}/_catalog/head-"
+    for head in s3.client.list_objects_v2(Bucket=BUCKET, Prefix=prefix)["Contents"]:
+        s3.client.delete_object(Bucket=BUCKET, Key=head["Key"])
 
 
 @pytest.fixture
@@ -106,19 +114,47 @@ def test_a_look_that_fails_after_a_denial_leaves_no_doubt(clients, bucket):
 
 
 @pytest.mark.parametrize("recovers", [True, False])
-def test_a_write_waits_for_its_head_until_it_is_overdue(recovers, new_cluster, s3, bucket):
-    root = s3.new_url()
+@pytest.mark.parametrize(("status", "code"), [(400, "QuotaExceeded"), (403, "AccessDenied")])
+def test_no_write_is_acknowledged_without_its_head(recovers, status, code, new_cluster, s3, bucket):
+    root, refused = s3.new_url(), []
     settings = {"catalog": f"local=warehouse:{root}", "stall_seconds": 3600 if recovers else 2}
-    cluster = new_cluster(None, env=s3_env(bucket.url), coordinator=settings).start(1, 0)
-    client, log = cluster.client(), cluster.coordinators[0].process.tail
-    bucket.on(r"^PUT \S*/head-", lambda _: Answer(400, b"<Error><Code>QuotaExceeded</Code></Error>"), math.inf)
+    client = new_cluster(None, env=s3_env(bucket.url), coordinator=settings).start(1, 0).client()
+    bucket.on(HEAD, lambda it: refused.append(it) or error_of_s3(status, code), math.inf)
     client.submit("CREATE SCHEMA local.s", id="w")
     if recovers:
-        status = client.wait_for("w", lambda it: it["state"] == "complete" or "QuotaExceeded" in log())
-        assert status["state"] != "complete"
+        assert client.wait_for("w", lambda it: it["state"] == "complete" or len(refused) >= 3)["state"] != "complete"
         bucket.clear()
-    assert client.wait_ended("w")["state"] == "complete"
+        assert client.wait_ended("w")["state"] == "complete"
+    else:
+        assert client.wait_ended("w")["error"]["code"] == "COMMIT_UNKNOWN"
     assert any(f"head-{2:020}" in key for key in s3.objects(root)) == recovers
+
+
+def test_a_bucket_that_has_never_allowed_a_head_refuses_a_write_before_it_is_made(new_cluster, s3, bucket):
+    root = s3.new_url()
+    init_warehouse(f"warehouse:{root}", env=s3_env(bucket.url)).check_returncode()
+    remove_heads(s3, root)
+    bucket.on(HEAD, lambda _: error_of_s3(403, "AccessDenied"), math.inf)
+    settings = {"catalog": f"local=warehouse:{root}"}
+    client = new_cluster(None, env=s3_env(bucket.url), coordinator=settings).start(1, 0).client()
+    with pytest.raises(QueryFailed, match=r"PERMISSION_DENIED.*head-"):
+        client.query("CREATE SCHEMA local.s")
+    assert not any(f"{2:020}.json" in key for key in s3.objects(root))
+
+
+def test_a_restored_ledger_acknowledges_no_write_that_lacks_its_head(s3, bucket, tmp_path):
+    root, refused = s3.new_url(), []
+    scene = Backup(tmp_path, f"warehouse:{root}", "create", s3_env(bucket.url))
+    with scene.cluster("real") as real:
+        assert real.start(1, 1).client().wait_ended("w")["state"] == "complete"
+    remove_heads(s3, root)
+    bucket.on(HEAD, lambda it: refused.append(it) or error_of_s3(403, "AccessDenied"), math.inf)
+    with scene.cluster("backup") as restored:
+        client = restored.start(1, 0).client()
+        assert client.wait_for("w", lambda it: it["state"] == "complete" or len(refused) >= 2)["state"] != "complete"
+        bucket.clear()
+        assert client.wait_ended("w")["state"] == "complete"
+    assert any("head-" in key for key in s3.objects(root))
 
 
 def test_a_collector_that_may_not_delete_leaves_one_marker(new_cluster, s3, bucket):
@@ -145,7 +181,7 @@ def test_a_refusal_settles_nothing_while_an_earlier_request_may_arrive(clients, 
             late[0].forward()
         return error_of_s3(500, "InternalError") if len(late) == 1 else error_of_s3(403, "AccessDenied")
 
-    bucket.on(r"^PUT \S*/_catalog/", deny, math.inf)
+    bucket.on(r"^PUT \S*/_catalog/\d", deny, math.inf)
     assert client.query("INSERT INTO local.default.t VALUES 1").rows == [(1,)]
     assert client.query("TABLE local.default.t").rows == [(1,)]
 
@@ -173,7 +209,7 @@ def test_an_offer_that_is_answered_and_not_in_the_log_may_yet_arrive(status, cli
             late[0].forward()
         return Answer(status, headers=[("ETag", '"1"')]) if len(late) == 1 else error_of_s3(403, "AccessDenied")
 
-    bucket.on(r"^PUT \S*/_catalog/", deny, math.inf)
+    bucket.on(r"^PUT \S*/_catalog/\d", deny, math.inf)
     assert client.query("INSERT INTO local.default.t VALUES 2").rows == [(1,)]
     assert client.query("SELECT n FROM local.default.t ORDER BY n").rows == [(1,), (2,)]
 

@@ -34,8 +34,8 @@ pub use name::{AsOf, MetadataTable, Selection, TableName};
 pub use table::{comment_of, declaration_of, exact_statistic, with_metadata_columns, with_subfields};
 pub use view::View;
 pub use write::{
-    ColumnDefinition, Commit, Fence, IfExists, Intent, Kind, Layout, OwnLists, Plan, Positions, Property, Request,
-    RowSource, Settled, StoredColumn, TableDefinition, TableRead, Unsettled, Verdict,
+    Collected, ColumnDefinition, Commit, Ended, Fence, IfExists, Intent, Kind, Layout, Plan, Positions, Property,
+    Request, RowSource, Settled, StoredColumn, TableDefinition, TableRead, Unsettled, Verdict,
 };
 
 /// The catalog of `--tables`. A bare name is looked for there, unless its query names another.

@@ -10,7 +10,7 @@
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use crate::committer::Committer;
-use crate::{Call, Kind, Place, Problem, Relation, Request, Result, Verdict, private_name};
+use crate::{Call, Kind, LEASE, Place, Problem, Relation, Request, Result, Verdict, private_name};
 
 impl Committer<'_> {
     pub(crate) async fn create(&mut self, kind: Kind) -> Result<Verdict> {
@@ -29,12 +29,18 @@ impl Committer<'_> {
     async fn create_privately(&mut self, kind: Kind) -> Result<ControlFlow<Verdict, Place>> {
         let home = self.statement.home.clone();
         let first = home.named(private_name(&home.name, &self.statement.token));
-        if let Some(holding) = self.port.places(Call::ListPrivate).await?.into_iter().find(|it| *it != first) {
+        let found = self.port.places(Call::ListPrivate).await?;
+        // A clone may have made what is there, and may purge it. Building takes the lease that prevents this.
+        let obstacle = if kind == Kind::Table && !found.is_empty() { self.build().await? } else { None };
+        if let Some(holding) = found.into_iter().find(|it| *it != first && obstacle.is_none()) {
             return Ok(Continue(holding));
         }
         // A restored ledger may have forgotten the holding. A second table would share the folder of the first.
         if self.port.flag(Call::FindCreated).await? {
             return Ok(Break(Verdict::Applied));
+        }
+        if let Some(error) = obstacle {
+            return Ok(Break(Verdict::Refused(error)));
         }
         while self.load(kind, &first).await?.is_none() {
             let mut refusal = self.refusal().await?.map(Verdict::Refused);
@@ -103,11 +109,13 @@ impl Committer<'_> {
         }
     }
 
-    /// The verdict for an empty holding. That is the receipt, unless a try that the log has forgotten may have failed
-    /// and purged the relation there.
+    /// The verdict for an empty holding. That is the receipt, unless a try that the log does not know of may have failed
+    /// and purged the relation there: one that a restore has forgotten, or a clone's, which only a lease holds back.
     async fn without_holding(&self, kind: Kind) -> Result<Verdict> {
-        let is_made = self.requests > 0
-            || !self.may_be_restored()
+        let has_asked = self.in_doubt || self.answer.is_some();
+        let may_be_purged = !has_asked || self.may_be_restored() || self.given.lasted >= LEASE / 2;
+        let is_made = self.was_accepted()
+            || !may_be_purged
             || self.load(kind, &self.statement.home).await?.is_some_and(|it| it.has_receipt)
             || self.port.flag(Call::IsFolderIntact).await?
             || self.port.flag(Call::FindCreated).await?;

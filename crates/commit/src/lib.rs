@@ -48,4 +48,8 @@ pub use self::place::{Kind, Place, is_private, private_mark, private_name};
 pub use self::sabotage::Sabotage;
 pub use self::statement::{Change, Statement, Try};
 
+/// How long a snapshot that has been built keeps every collector from its files and private names. This is not a
+/// setting, because clusters that do not know of each other must agree on it.
+pub const LEASE: std::time::Duration = std::time::Duration::from_secs(3600);
+
 type Result<T, E = holdfast_protocol::QueryError> = std::result::Result<T, E>;

@@ -4,14 +4,14 @@
 //! Each write puts a note in the store before it is accepted, so that whichever coordinator collects can find its folder.
 //! What is garbage follows from the query's log alone, once that has ended. A worker that was paused may finish a file
 //! later still, so the folder is looked at again, ever more seldom, until the query expires. It is looked
-//! at once in any case: the ledger keeps a write's verdict until then.
+//! at once in any case: the ledger keeps a write's verdict until then, and for as long as a lease keeps its files.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use futures::TryStreamExt;
-use holdfast_catalog::{Catalogs, Intent, OwnLists};
+use holdfast_catalog::{Catalogs, Collected, Ended, Intent};
 use holdfast_ledger::Found;
 use holdfast_protocol::{Change, ErrorCode, QueryError, QueryId, QueryLog, QueryState, keys};
 use object_store::path::Path;
@@ -24,6 +24,14 @@ use crate::service::QueryService;
 
 /// A dropped table's files stay this long, for the queries that are reading them.
 const READERS_GRACE: Duration = Duration::from_secs(3600);
+
+/// What is left to do for a write after a look at it. Times are on the ledger's clock.
+enum Next {
+    /// Its garbage is gone. If more may appear, this is when to look again.
+    Collected(Option<i64>),
+    /// Its garbage has to stay for now, so its verdict is needed again at this time.
+    Deferred(i64),
+}
 
 pub struct Leftovers {
     store: Arc<dyn ObjectStore>,
@@ -98,7 +106,10 @@ impl Leftovers {
             Found::Nothing => None,
         };
         if let Some(log) = verdict {
-            let due_us = self.collect(service, note, &log).await?;
+            let due_us = match self.collect(service, note, &log, stray_before).await? {
+                Next::Collected(due_us) => due_us,
+                Next::Deferred(due_us) => return Ok(Some(due_us)),
+            };
             // Any other is small, and may be waiting to purge a table. It goes after its note.
             if log.acceptance.change.as_ref().is_some_and(|change| change.has_rows) {
                 service.ledger.remove_verdict(query, token).await?;
@@ -108,7 +119,12 @@ impl Leftovers {
             }
         }
         match found {
-            Found::Query(reading) if is_its(&reading.log) => return self.collect(service, note, &reading.log).await,
+            Found::Query(reading) if is_its(&reading.log) => {
+                return Ok(match self.collect(service, note, &reading.log, stray_before).await? {
+                    Next::Collected(due_us) => due_us,
+                    Next::Deferred(due_us) => Some(due_us),
+                });
+            }
             Found::Nothing if SystemTime::from(note.last_modified) >= stray_before => return Ok(None),
             _ => self.store.delete(&note.location).await.map_err(unavailable)?,
         }
@@ -120,53 +136,72 @@ impl Leftovers {
         service: &QueryService,
         note: &ObjectMeta,
         log: &QueryLog,
-    ) -> Result<Option<i64>, QueryError> {
-        let Some(ended_at_us) = log.ended_at_us() else { return Ok(None) };
-        if service.ledger.is_foreign_write(log)? {
-            return Ok(None);
+        stray_before: SystemTime,
+    ) -> Result<Next, QueryError> {
+        let Some(ended_at_us) = log.ended_at_us() else { return Ok(Next::Collected(None)) };
+        let (is_foreign, now_us) = (service.ledger.is_foreign_write(log)?, service.ledger.clock().earliest_us());
+        let again_us = now_us.saturating_add((now_us - ended_at_us) / 2);
+        // Collecting would make the original's write fail, so it is given all the time that it can take.
+        let age = stray_before.duration_since(note.last_modified.into());
+        if is_foreign && !age.is_ok_and(|age| age.as_secs() >= service.settings.time_limit_seconds) {
+            tracing::info!(query = %log.id, "a write's files are kept for now, as the original may commit them");
+            return Ok(Next::Deferred(again_us));
         }
         let _room = self.schema_room.take(note.size as usize).await;
         let bytes = async { self.store.get(&note.location).await?.bytes().await }.await.map_err(unavailable)?;
-        let (intent, now_us) = (Intent::decode(&bytes)?, service.ledger.clock().earliest_us());
+        let intent = Intent::decode(&bytes)?;
+        // Only the original's ledger can tell what became of a statement that leaves no snapshot.
+        if is_foreign && !intent.writes_table() {
+            return self.remove(note).await;
+        }
         let missing = || format!("this coordinator has no catalog {}", intent.catalog);
         let catalog = service.catalogs.get(&intent.catalog);
         let catalog = catalog.ok_or_else(|| QueryError::new(ErrorCode::CatalogUnavailable, missing()))?;
         let is_applied = log.state() == QueryState::Complete && !log.withdrawn;
-        let is_settled = log.prepared.is_some() && (is_applied || log.withdrawn);
-        let again_us = now_us.saturating_add((now_us - ended_at_us) / 2);
+        let is_settled = is_foreign || (log.prepared.is_some() && (is_applied || log.withdrawn));
+        // Anybody may end a write that is not prepared, but only its owner gives up the files of one that is.
+        let by = (log.prepared.is_some() && !is_foreign).then_some(log.owner);
         let memory = &service.commits.memory;
         // A drop that ended unknown may have hidden a relation. Its own is then purged, and any other is put back.
         let is_unknown_drop = intent.drops() && log.error().is_some_and(|it| it.code == ErrorCode::CommitUnknown);
+        let ended = Ended { is_applied: is_applied || is_unknown_drop, by, note: &log.note };
+        let mut next = Next::Collected(Some(again_us));
         if (is_settled || is_unknown_drop)
-            && let Err(error) =
-                memory.run_repeatable(|| catalog.tidy(&intent, is_applied || is_unknown_drop, &log.note)).await
+            && let Err(error) = memory.run_repeatable(|| catalog.tidy(&intent, ended)).await
         {
             tracing::warn!(%error, target = %intent, "what a commit left in its catalog was not collected");
             // A table may be waiting to be put back, which only the note leads to.
             if intent.drops() {
-                return Ok(Some(again_us));
+                return Ok(next);
+            }
+            if error.code.retryable() && !is_applied {
+                next = Next::Deferred(again_us);
             }
         }
         if !intent.drops() {
-            let own = match (&log.prepared, log.prepared_by) {
-                (None, _) if !is_applied => OwnLists::None,
-                (_, Some(node)) if !is_applied => OwnLists::PreparedBy(node),
-                _ => OwnLists::All,
-            };
-            let collect = || catalog.collect(&intent, own, |attempt| log.has_given_up_files_of(attempt));
-            let removed = memory.run_repeatable(collect).await?;
-            (0..removed).for_each(|_| service.metrics.object_collected());
-            return Ok(Some(again_us));
+            let is_garbage = |attempt| is_foreign || log.has_given_up_files_of(attempt);
+            match memory.run_repeatable(|| catalog.collect(&intent, ended, is_garbage)).await? {
+                Collected::Files(removed) => (0..removed).for_each(|_| service.metrics.object_collected()),
+                Collected::NotYet => {
+                    tracing::info!(query = %log.id, "a write's files are kept for now, as a clone may commit them");
+                    next = Next::Deferred(again_us);
+                }
+            }
+            return Ok(next);
         }
         let grace = READERS_GRACE.min(Duration::from_secs(service.settings.retention_seconds / 4));
         let purge_at_us = ended_at_us.saturating_add(grace.as_micros() as i64);
         if now_us < purge_at_us {
-            return Ok(Some(purge_at_us.min(again_us)));
+            return Ok(Next::Collected(Some(purge_at_us.min(again_us))));
         }
         if is_applied {
             catalog.purge(&intent).await?;
         }
-        self.store.delete(&note.location).await.map(|()| None).map_err(unavailable)
+        self.remove(note).await
+    }
+
+    async fn remove(&self, note: &ObjectMeta) -> Result<Next, QueryError> {
+        self.store.delete(&note.location).await.map(|()| Next::Collected(None)).map_err(unavailable)
     }
 }
 

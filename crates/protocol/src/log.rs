@@ -243,9 +243,6 @@ pub struct QueryLog {
     pub prepared: Option<Vec<Segment>>,
     pub note: Bytes,
     pub withdrawn: bool,
-    /// The coordinator that wrote `Prepared`. A clone of the cluster that prepares the write by itself has another.
-    /// Some stored logs of retired queries lack it.
-    pub prepared_by: Option<NodeId>,
     pub stats: QueryStats,
     pub ending: Option<Ending>,
     /// The store has lost a large record, of which only an outline is known. The query's user, owner, state and
@@ -294,7 +291,6 @@ impl QueryLog {
             prepared: None,
             note: Bytes::new(),
             withdrawn: false,
-            prepared_by: None,
             stats: QueryStats::default(),
             ending: None,
             has_gap: false,
@@ -343,7 +339,7 @@ impl QueryLog {
                     self.segments.push((self.recorded_pages(), segment.clone()));
                 }
             }
-            Entry::Prepared(segments) => (self.prepared, self.prepared_by) = (Some(segments.clone()), Some(writer)),
+            Entry::Prepared(segments) => self.prepared = Some(segments.clone()),
             Entry::Noted(note) => self.note = note.clone(),
             Entry::Withdrawn => self.withdrawn = true,
             Entry::Progress(stats) => self.stats = QueryStats { tasks: self.stats.tasks, ..*stats },

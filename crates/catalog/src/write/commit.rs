@@ -20,8 +20,8 @@ use crate::Catalog;
 pub struct Commit<'a> {
     pub query: &'a QueryId,
     pub intent: &'a Intent,
-    /// The coordinator that prepared the write, for which its manifest lists are named.
-    pub prepared_by: Option<NodeId>,
+    /// The coordinator that makes this try, for which its manifest lists are named.
+    pub owner: NodeId,
     /// An error counts only once it is known that no earlier try has succeeded.
     pub files: Result<Arc<[WrittenFile]>>,
     /// Whether an earlier try may have reached the catalog, or may yet.

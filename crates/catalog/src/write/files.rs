@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use chrono::Utc;
+use chrono::{DateTime, Utc};
 use holdfast_store::Address;
 use holdfast_tables::error::{Result, from_store};
 use holdfast_tables::storage::{Storage, parse_address};
@@ -31,12 +31,17 @@ impl Files<'_> {
         store.put(&address.path, bytes.into()).await.map(drop).map_err(|error| from_store(file, error))
     }
 
+    /// When the file was written, by the clock of its store.
+    pub async fn written_at(self, file: &str) -> Result<DateTime<Utc>> {
+        let address = self.address(file)?;
+        let found = self.storage.store(&address).await?.head(&address.path).await;
+        Ok(found.map_err(|error| from_store(file, error))?.last_modified)
+    }
+
     /// The time in milliseconds by the clock of the store of `file`, which was written no sooner than `since`. Its clock
     /// is the one that all the table's writers share. It may count whole seconds, so ours gives the rest if they agree.
     pub async fn time_ms(self, file: &str, since: Instant) -> Result<i64> {
-        let address = self.address(file)?;
-        let found = self.storage.store(&address).await?.head(&address.path).await;
-        let stored = found.map_err(|error| from_store(file, error))?.last_modified.timestamp_millis();
+        let stored = self.written_at(file).await?.timestamp_millis();
         let now = Utc::now().timestamp_millis();
         Ok(if (stored..=stored + 1000 + since.elapsed().as_millis() as i64).contains(&now) { now } else { stored })
     }

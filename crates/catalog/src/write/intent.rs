@@ -170,6 +170,10 @@ impl Intent {
         !matches!(self.operation, Operation::Nothing)
     }
 
+    pub fn writes_table(&self) -> bool {
+        matches!(self.operation, Operation::Write(_))
+    }
+
     pub fn drops(&self) -> bool {
         matches!(self.operation, Operation::Drop(_))
     }

@@ -6,7 +6,6 @@
 //!    effect once.
 //! 3. [`Catalog::collect`] removes the files that no snapshot will ever name.
 
-mod clones;
 mod collect;
 mod commit;
 mod definition;
@@ -16,6 +15,7 @@ mod intent;
 mod isolation;
 mod landmark;
 mod layout;
+mod lease;
 mod manifest_list;
 mod manifests;
 mod metrics;
@@ -37,7 +37,7 @@ use holdfast_store::Address;
 use holdfast_tables::error::{Result, unsupported};
 use holdfast_tables::storage::Storage;
 
-pub use self::clones::OwnLists;
+pub use self::collect::{Collected, Ended};
 pub use self::commit::{Commit, Fence, Settled, Unsettled, Verdict};
 pub(crate) use self::commit::{Turns, will_pass};
 pub use self::definition::{ColumnDefinition, Property, TableDefinition};
@@ -46,6 +46,7 @@ pub(crate) use self::intent::SHORT_TOKEN_DIGITS;
 pub(crate) use self::intent::{Base, Identity, Operation, TableWrite};
 pub use self::intent::{Intent, Kind};
 pub use self::layout::{Layout, StoredColumn};
+pub(crate) use self::lease::Leases;
 pub use self::plan::{IfExists, Plan, Request};
 pub use self::rows::{RowSource, TableRead};
 pub(crate) use self::table::{TableCommitter, latest_writes};
@@ -143,8 +144,13 @@ pub(crate) trait Writable: Send + Sync {
     /// Whether it shows that the write has been made. Fails with `COMMIT_UNKNOWN` if it cannot tell. It changes nothing.
     async fn has_made(&self, intent: &Intent, write: &TableWrite, storage: &Storage) -> Result<bool>;
 
+    /// Whether it has recorded the intent's outcome, so that no cluster can commit it any more.
+    async fn has_verdict(&self, _intent: &Intent) -> Result<bool> {
+        Ok(false)
+    }
+
     /// Removes what the commit of a statement that has ended may have left in the metastore itself.
-    async fn tidy(&self, _intent: &Intent, _is_applied: bool, _note: &[u8]) -> Result<()> {
+    async fn tidy(&self, _intent: &Intent, _ended: Ended<'_>, _storage: &Storage) -> Result<()> {
         Ok(())
     }
 

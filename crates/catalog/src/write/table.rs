@@ -12,7 +12,7 @@ use holdfast_tables::storage::Storage;
 use iceberg::spec::{FormatVersion, MAIN_BRANCH, ManifestFile, PartitionSpec, Transform};
 use itertools::Itertools;
 
-use super::clones::list_stem;
+use super::lease::{Lease, list_stem};
 use super::removal::Remover;
 use super::rows::RowCommitter;
 use super::summary::Summary;
@@ -42,7 +42,8 @@ pub(crate) struct TableCommitter<'a> {
     named_by: HashMap<String, Vec<String>>,
     /// The manifest list of each round.
     lists: Vec<String>,
-    has_files: bool,
+    /// The lease that the first of them has taken on the data files.
+    lease: Option<Lease>,
 }
 
 impl<'a> TableCommitter<'a> {
@@ -60,7 +61,7 @@ impl<'a> TableCommitter<'a> {
             write,
             manifests: None,
             lists: Vec::new(),
-            has_files: false,
+            lease: None,
         }
     }
 
@@ -110,7 +111,7 @@ impl<'a> TableCommitter<'a> {
             parent_snapshot_id: parent.map(|parent| parent.snapshot_id),
             sequence_number: current.next_sequence_number(),
             timestamp_ms: 0,
-            manifest_list: manifests::path(&shaped, &list_stem(self.snapshot_id(), self.commit.prepared_by)),
+            manifest_list: manifests::path(&shaped, &list_stem(self.snapshot_id(), self.commit.owner)),
             summary: summary.finish(self.commit.query, parent.map(Arc::as_ref), &listed),
             schema_id: Some(shaped.current_schema_id()),
             first_row_id: current.next_row_id(),
@@ -120,13 +121,14 @@ impl<'a> TableCommitter<'a> {
         let (version, header) = (current.format_version(), snapshot.clone());
         let (list, began) =
             (off_thread(move || manifest_list::encode(version, &header, &listed)).await?, Instant::now());
+        let lease = Lease::begin();
         self.lists.push(snapshot.manifest_list.clone());
         self.named_by.insert(snapshot.manifest_list.clone(), own);
         self.storage.put(&snapshot.manifest_list, list).await?;
         // Time travel needs a table's times to rise, whatever the clocks of its other writers say.
         let earliest = if matches!(self.write.base, Base::New(_)) { 0 } else { current.last_updated_ms() + 1 };
         snapshot.timestamp_ms = self.storage.time_ms(&snapshot.manifest_list, began).await?.max(earliest);
-        self.check_files(&files).await?;
+        self.check_files(&files, lease).await?;
 
         let earlier = latest_writes(current);
         let tokens = [self.commit.intent.short_token()].into_iter().chain(earlier).take(TOKENS_KEPT).join(",");
@@ -138,15 +140,20 @@ impl<'a> TableCommitter<'a> {
         Ok(updates)
     }
 
+    /// Fails if the files may no longer be safe from collectors. Call it just before a commit is sent.
+    pub fn check_lease(&self) -> Result<()> {
+        self.lease.map_or(Ok(()), Lease::check)
+    }
+
     /// Checks that the data files exist, which they may not if the ledger was restored or cloned. One check is enough,
-    /// because collectors spare them from the first manifest list on.
-    async fn check_files(&mut self, files: &[WrittenFile]) -> Result<()> {
-        if self.has_files {
+    /// because collectors spare them for as long as the lease lasts.
+    async fn check_files(&mut self, files: &[WrittenFile], lease: Lease) -> Result<()> {
+        if self.lease.is_some() {
             return Ok(());
         }
         let error = match self.write.lacks_any(self.storage.storage, files).await {
             Ok(false) => {
-                self.has_files = true;
+                self.lease = Some(lease);
                 return Ok(());
             }
             Ok(true) => self.commit.intent.conflict("lost some of its new files"),

@@ -12,7 +12,7 @@ use holdfast_store::Volume;
 use holdfast_tables::error::{Result, decoding};
 use holdfast_tables::storage::Storage;
 
-use super::clones::is_marker;
+use super::lease::is_marker;
 use super::{Base, Files, Intent, TableWrite};
 use crate::iceberg::{ManifestList, Snapshot, TableMetadata, for_each_path};
 use crate::off_thread::off_thread;
@@ -48,7 +48,8 @@ impl TableWrite {
 
     /// Whether one of the files is gone, or is about to go. A folder that may not be listed is taken on trust.
     pub(crate) async fn lacks_any(&self, storage: &Storage, files: &[WrittenFile]) -> Result<bool> {
-        if !files.iter().any(WrittenFile::is_stored) {
+        // A new table without files can still be about to be purged.
+        if !files.iter().any(WrittenFile::is_stored) && !matches!(self.base, Base::New(_)) {
             return Ok(false);
         }
         let folder = self.files(storage).address(&self.folder)?;

@@ -215,7 +215,7 @@ impl Commits {
         let commit = Commit {
             query: &log.id,
             intent: &intent,
-            prepared_by: log.prepared_by,
+            owner: log.owner,
             may_be_restored: log.epoch > Epoch::FIRST && self.inherited.may_contain(&log.id),
             files,
             in_doubt,

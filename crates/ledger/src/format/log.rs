@@ -336,8 +336,7 @@ pub(crate) struct RetiredLog {
     withdrawn: bool,
     #[prost(bytes = "bytes", tag = "11")]
     note: Bytes,
-    #[prost(string, optional, tag = "12")]
-    prepared_by: Option<String>,
+    // Tag 12 is taken: some stored logs have a string there.
 }
 
 impl Field<RetiredLog> for live::QueryLog {
@@ -354,7 +353,6 @@ impl Field<RetiredLog> for live::QueryLog {
             prepared: self.prepared.as_ref().map(|segments| Segments { segments: segments.store() }),
             withdrawn: self.withdrawn,
             note: self.note.clone(),
-            prepared_by: self.prepared_by.store(),
         }
     }
 
@@ -384,7 +382,6 @@ impl Field<RetiredLog> for live::QueryLog {
             prepared: Field::load(stored.prepared.map(|prepared| prepared.segments))?,
             withdrawn: stored.withdrawn,
             note: stored.note,
-            prepared_by: Field::load(stored.prepared_by)?,
             stats: ending.as_ref().map(|ending| ending.stats).unwrap_or_default(),
             ending,
             has_gap: stored.has_gap,

@@ -195,14 +195,14 @@ fn a_write_reads_as_it_was_written() {
     check("write", first.clone());
     let mut log = QueryLog::new("q".parse().unwrap(), &first).unwrap();
     log.apply(&failed(ErrorCode::CommitConflict));
-    check("retired-write", QueryLog { prepared_by: None, ..shrink(&log) });
+    check("retired-write", shrink(&log));
     check("retired-write-with-preparer", shrink(&log));
 
     let mut log = QueryLog::new("q".parse().unwrap(), &first).unwrap();
     check("noted", record(Entry::Noted("note".into())));
     log.apply(&record(Entry::Noted("note".into())));
     log.apply(&failed(ErrorCode::CommitConflict));
-    check("retired-with-note", QueryLog { prepared_by: None, ..shrink(&log) });
+    check("retired-with-note", shrink(&log));
 }
 
 #[test]

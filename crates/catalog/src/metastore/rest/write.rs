@@ -23,7 +23,7 @@ use super::{Identifier, LoadedTable, Page, RestCatalog, is_plain};
 use crate::iceberg::TableMetadata;
 use crate::view::ViewMetadata;
 use crate::write::{
-    Base, Commit, Intent, Kind, Relation, Settled, TableWrite, Unsettled, Whereabouts, Writable, will_pass,
+    Base, Commit, Ended, Intent, Kind, Relation, Settled, TableWrite, Unsettled, Whereabouts, Writable, will_pass,
 };
 
 #[derive(Deserialize)]
@@ -273,7 +273,7 @@ impl Writable for RestCatalog {
         commit::find::has_made(self, storage, intent, write).await
     }
 
-    async fn tidy(&self, intent: &Intent, is_applied: bool, note: &[u8]) -> Result<()> {
-        tidy::sweep(self, intent, is_applied, note).await
+    async fn tidy(&self, intent: &Intent, ended: Ended<'_>, storage: &Storage) -> Result<()> {
+        tidy::sweep(self, storage, intent, ended).await
     }
 }

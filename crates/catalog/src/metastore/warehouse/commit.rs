@@ -63,10 +63,14 @@ impl<'a> Committer<'a> {
             }
             let receipt = log.receipt(token, searched + 1..=state.position).await;
             if let Some(receipt) = log.check_hold(&hold).await.and(receipt).map_err(unsettled)? {
-                // A change without a head could be lost unnoticed. But it is made, so in the end it is acknowledged anyway.
-                let needs_head = !receipt.edits.is_empty() && !self.commit.is_overdue;
-                return match tokio::join!(log.advance_head(&state), self.tidy_up(&receipt.edits)).0 {
-                    Err(error) if needs_head => Err(Unsettled::InDoubt(error)),
+                // A change without a head could be lost unnoticed, so it is never acknowledged.
+                let head = async { log.advance_head(&state).await.and(log.check_hold(&hold).await) };
+                let Commit { intent, is_overdue, .. } = *self.commit;
+                return match tokio::join!(head, self.tidy_up(&receipt.edits)).0 {
+                    Err(error) if !receipt.edits.is_empty() => match is_overdue {
+                        true => Ok(intent.unknown(&format!("it is recorded, but has no head: {}", error.message))),
+                        false => Err(Unsettled::InDoubt(error)),
+                    },
                     _ => Ok(receipt.verdict().into()),
                 };
             }
@@ -91,6 +95,7 @@ impl<'a> Committer<'a> {
                 Err(error) if will_pass(&error) => return Err(unsettled(error)),
                 decision => decision,
             };
+            self.table.as_ref().map_or(Ok(()), TableCommitter::check_lease).map_err(unsettled)?;
             let receipt = Receipt::new(token, self.commit.query.to_string(), decision);
             let outcome = offered.insert(log.offer(&state, receipt).await);
             // A denial is the one answer that needs no look at the log.

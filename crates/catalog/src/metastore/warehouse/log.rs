@@ -214,17 +214,15 @@ impl Log {
 
     /// Gives the last record of `state` a head, before a receipt in it is acknowledged.
     ///
-    /// The newest of the earlier heads stays, so the removals need not wait. A failure that may pass is an error. A denial
-    /// is not, since a bucket's policy may allow only records: that older head then leads to any fork after it.
+    /// The newest of the earlier heads stays, so the removals need not wait.
     pub async fn advance_head(&self, state: &State) -> Result<()> {
         let Some(head) = state.last_record().filter(|last| !state.heads.contains(last)) else { return Ok(()) };
         let outdated = state.heads.iter().rev().skip(1).collect();
-        match tokio::join!(self.objects.add_head(&head), self.objects.remove_heads(outdated)) {
-            (Err(error), _) if error.code != ErrorCode::PermissionDenied => return Err(error),
-            (Err(error), _) | (_, Err(error)) => tracing::warn!(%error, "could not advance the head of a warehouse"),
-            (Ok(()), Ok(())) => {}
+        let (added, removed) = tokio::join!(self.objects.add_head(&head), self.objects.remove_heads(outdated));
+        if let Err(error) = removed {
+            tracing::warn!(%error, "could not remove the earlier heads of a warehouse");
         }
-        Ok(())
+        added
     }
 
     /// Reads as far as the first position that seems free.
@@ -322,6 +320,10 @@ impl Log {
     /// after an error. `NotSent` means that the log will not change any more by this call.
     pub async fn offer(&self, state: &State, receipt: Receipt) -> Result<(), Unsettled> {
         self.probed.get_or_try_init(|| self.objects.probe()).await?;
+        // A bucket's policy may allow only records. That must show before a change is made that cannot be acknowledged.
+        if state.heads.is_empty() {
+            self.advance_head(state).await?;
+        }
         self.objects.offer(state.position + 1, &state.next_record(receipt)).await
     }
 

@@ -21,14 +21,14 @@ mod tests;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use holdfast_protocol::ErrorCode;
+use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_store::Address;
 use holdfast_tables::error::{Result, decoding, unsupported};
 use holdfast_tables::storage::{Storage, parse_address};
 
 pub use self::init::WarehouseSetup;
 use self::log::Log;
-use self::record::Pointer;
+use self::record::{Pointer, State};
 use super::{Definition, Metastore, refuse_overlap};
 use crate::aliases::{Alias, Location, Matters, Place};
 use crate::iceberg::{IcebergTable, TableMetadata, Update, read_metadata};
@@ -86,6 +86,15 @@ impl Warehouse {
                 use the warehouse where it was made, and copy its tables from there with CREATE TABLE AS"
             ))
         })
+    }
+
+    /// The latest state, and the verdict that the log has for the intent by then.
+    async fn verdict(&self, intent: &Intent) -> Result<(Arc<State>, Option<Verdict>)> {
+        let (state, hold) = self.log.held_state().await?;
+        let positions = self.log.before(intent, &state).await? + 1..=state.position;
+        let receipt = self.log.receipt(&intent.token, positions).await;
+        self.log.check_hold(&hold).await?;
+        Ok((state, receipt?.map(|receipt| receipt.verdict())))
     }
 
     async fn follow(&self, pointer: &Pointer) -> Result<Relation> {
@@ -236,16 +245,18 @@ impl Writable for Warehouse {
     }
 
     async fn has_made(&self, intent: &Intent, _: &TableWrite, _: &Storage) -> Result<bool> {
-        let (state, hold) = self.log.held_state().await?;
-        let positions = self.log.before(intent, &state).await? + 1..=state.position;
-        let receipt = self.log.receipt(&intent.token, positions).await;
-        self.log.check_hold(&hold).await?;
-        let is_made = receipt?.is_some_and(|receipt| receipt.verdict() == Verdict::Applied);
-        // Another history of the ledger has made the write, and has waited for its head.
-        if is_made && let Err(error) = self.log.advance_head(&state).await {
-            tracing::warn!(%error, "could not advance the head of a warehouse");
+        let (state, verdict) = self.verdict(intent).await?;
+        let is_made = verdict == Some(Verdict::Applied);
+        // The caller acknowledges the write, and whoever has made it may not have got as far as its head.
+        if is_made {
+            let unavailable = |error| QueryError { code: ErrorCode::CatalogUnavailable, ..error };
+            self.log.advance_head(&state).await.map_err(unavailable)?;
         }
         Ok(is_made)
+    }
+
+    async fn has_verdict(&self, intent: &Intent) -> Result<bool> {
+        Ok(self.verdict(intent).await?.1.is_some())
     }
 
     async fn commit(&self, commit: &Commit<'_>, _: &Storage) -> Result<Settled, Unsettled> {

@@ -69,7 +69,7 @@ async fn commit_until_settled(catalog: &Catalog, intent: &Intent, in_doubt: bool
     let query = "q".parse().unwrap();
     let commit = Commit {
         query: &query,
-        prepared_by: None,
+        owner: holdfast_protocol::NodeId::new(holdfast_protocol::Role::Coordinator, 1),
         may_be_restored: false,
         lasted: Default::default(),
         intent,
@@ -201,7 +201,7 @@ async fn another_warehouse_of_the_same_name_gives_no_verdict_on_a_commit_in_doub
     let (intent, query) = (run(&catalog, "a", Request::Insert).await, "q".parse().unwrap());
     let at = |is_overdue| Commit {
         query: &query,
-        prepared_by: None,
+        owner: holdfast_protocol::NodeId::new(holdfast_protocol::Role::Coordinator, 1),
         may_be_restored: false,
         lasted: Default::default(),
         intent: &intent,
@@ -336,7 +336,7 @@ async fn nothing_beneath_a_warehouses_mount_counts_as_written() {
     unlucky.metastore.writable().unwrap().remember_in("local", Arc::new(ledger));
     let first_try = Commit {
         query: &query,
-        prepared_by: None,
+        owner: holdfast_protocol::NodeId::new(holdfast_protocol::Role::Coordinator, 1),
         may_be_restored: false,
         lasted: Default::default(),
         intent: &intent,

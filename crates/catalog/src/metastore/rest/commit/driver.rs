@@ -84,6 +84,8 @@ impl<'a> Driver<'a> {
             Call::FindFiles => self.find_files().await.map(Reply::Flag),
             Call::FindCreated => self.find_created().await.map(Reply::Flag),
             Call::IsFolderIntact => match self.write() {
+                // Whoever has given the write up has left a marker, and may not have been allowed to purge.
+                Ok(write) if write.lacks_any(self.storage, &[]).await? => Ok(Reply::Flag(false)),
                 Ok(write) => find::is_folder_intact(self.storage, write).await.map(Reply::Flag),
                 Err(_) => Ok(Reply::Flag(false)),
             },
@@ -140,7 +142,10 @@ impl<'a> Driver<'a> {
     async fn check_owner(&self) -> Result<()> {
         let started = Instant::now();
         self.commit.fence.check().await?;
-        if started.elapsed() > CHECK_HOLDS_FOR { self.commit.fence.check().await } else { Ok(()) }
+        if started.elapsed() > CHECK_HOLDS_FOR {
+            self.commit.fence.check().await?;
+        }
+        self.table.as_ref().map_or(Ok(()), TableCommitter::check_lease)
     }
 
     /// Fails on a coordinator that lacks the table's mount, which would write to its own disk. A peer may have it.
@@ -304,7 +309,9 @@ impl<'a> Driver<'a> {
                 _ => table.withdraw().await,
             }
         }
-        let tidied = Tidier { catalog: self.catalog, intent, settled }.run(note.holding.as_ref(), has_strays).await;
+        let (catalog, storage, ended_by) = (self.catalog, self.storage, Some(self.commit.owner));
+        let tidied =
+            Tidier { catalog, storage, intent, settled, ended_by }.run(note.holding.as_ref(), has_strays).await;
         tidied.inspect_err(|error| tracing::warn!(%error, target = %intent, "a write's receipt was not removed"))
     }
 }

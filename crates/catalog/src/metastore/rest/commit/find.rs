@@ -5,7 +5,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use holdfast_commit::Try;
-use holdfast_protocol::{Lock, QueryError};
+use holdfast_protocol::{Lock, NodeId, QueryError, Role};
 use holdfast_tables::error::{Result, internal};
 use holdfast_tables::storage::Storage;
 
@@ -44,7 +44,7 @@ async fn has_added_snapshot(catalog: &RestCatalog, storage: &Storage, intent: &I
     let commit = Commit {
         query: &"look".parse().map_err(internal)?,
         intent,
-        prepared_by: None,
+        owner: NodeId::new(Role::Coordinator, 0),
         files: Err(only_looks()),
         in_doubt: false,
         may_be_restored: true,

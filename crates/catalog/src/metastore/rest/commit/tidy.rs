@@ -3,22 +3,26 @@
 //! Each request here names a private name or a private tag, so it may be sent by anybody, and arrive at any time.
 
 use holdfast_commit::{Note, Place, private_mark};
-use holdfast_protocol::{ErrorCode, QueryError};
+use holdfast_protocol::{ErrorCode, NodeId, QueryError};
 use holdfast_tables::error::Result;
+use holdfast_tables::storage::Storage;
 
 use super::super::RestCatalog;
 use super::super::client::Request;
 use super::super::place::Found;
 use super::super::search::Sought;
 use super::{kind_of, requests};
-use crate::write::{Base, Identity, Intent, Kind, Operation, Settled, Verdict};
+use crate::write::{Base, Ended, Identity, Intent, Kind, Leases, Operation, Settled, Verdict};
 
 const TRIES: usize = 3;
 
 pub(super) struct Tidier<'a> {
     pub catalog: &'a RestCatalog,
+    pub storage: &'a Storage,
     pub intent: &'a Intent,
     pub settled: &'a Settled,
+    /// See [`Ended::by`].
+    pub ended_by: Option<NodeId>,
 }
 
 fn makes_private_names(intent: &Intent) -> bool {
@@ -29,11 +33,12 @@ fn makes_private_names(intent: &Intent) -> bool {
 }
 
 /// For a statement that has ended. A late request may have made a private name again.
-pub async fn sweep(catalog: &RestCatalog, intent: &Intent, is_applied: bool, note: &[u8]) -> Result<()> {
+pub async fn sweep(catalog: &RestCatalog, storage: &Storage, intent: &Intent, ended: Ended<'_>) -> Result<()> {
+    let Ended { is_applied, by: ended_by, note } = ended;
     let Note { holding, settled, is_untidy, .. } = Note::decode(note)?;
     let settled = settled.unwrap_or(if is_applied { Verdict::Applied } else { Verdict::Skipped }.into());
     match is_untidy || makes_private_names(intent) {
-        true => Tidier { catalog, intent, settled: &settled }.run(holding.as_ref(), true).await,
+        true => Tidier { catalog, storage, intent, settled: &settled, ended_by }.run(holding.as_ref(), true).await,
         false => Ok(()),
     }
 }
@@ -88,8 +93,11 @@ impl Tidier<'_> {
                 }
             }
             _ => {
-                for place in self.strays(&home, has_strays).await? {
-                    self.remove_copy(&place, &home).await?;
+                // The names are listed first, so that whoever has made one has taken its lease by now.
+                let places = self.strays(&home, has_strays).await?;
+                let is_applied = !places.is_empty() && self.is_created().await?;
+                for place in places {
+                    self.remove_copy(&place, &home, is_applied).await?;
                 }
             }
         }
@@ -131,9 +139,24 @@ impl Tidier<'_> {
         Ok(())
     }
 
+    /// Whether the relation was created, by this cluster or a clone. Fails while a clone may still be creating a table.
+    async fn is_created(&self) -> Result<bool> {
+        let Self { catalog, storage, intent, settled, ended_by } = *self;
+        if settled.verdict == Verdict::Applied {
+            return Ok(true);
+        }
+        let Operation::Write(write) = &intent.operation else { return Ok(false) };
+        let Base::New(staged) = &write.base else { return Ok(false) };
+        match write.close_leases(storage, &write.marker(&[]), staged, intent.snapshot_id(), ended_by).await? {
+            Leases::None => Ok(false),
+            Leases::Held => Err(catalog.client.unavailable("an earlier owner's lease on a new table has not ended")),
+            Leases::Expired => catalog.was_created(intent, write, storage, true).await,
+        }
+    }
+
     /// A copy of a table that was created has the same files, which a catalog of folders would delete with it.
-    async fn remove_copy(&self, place: &Place, home: &Place) -> Result<()> {
-        let (kind, is_applied) = (kind_of(&self.intent.operation), self.settled.verdict == Verdict::Applied);
+    async fn remove_copy(&self, place: &Place, home: &Place, is_applied: bool) -> Result<()> {
+        let kind = kind_of(&self.intent.operation);
         match self.catalog.load_at(kind, place).await? {
             Some(found)
                 if found.is_a_folder()
