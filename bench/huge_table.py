@@ -24,6 +24,7 @@ from harness.tables.iceberg import write_only_snapshot
 DAYS = 1460
 LAST_DAY = dt.date(2026, 12, 31)
 FILE_BYTES = 256 << 20
+ROWS_IN_FILE = 4_000_000
 ROWS_IN_REAL_FILE = 10
 
 COLUMNS = {"happened": TimestampType(), "shipment": LongType(), "customer": LongType(), "lane": LongType()}
@@ -38,19 +39,19 @@ ENTRIES_PER_BLOCK = 128
 NAME, LOW, HIGH = "N" * 32, -0x1111_1111_1111_1111, 0x2222_2222_2222_2222
 
 
-def write(folder: Path, files: int, days_per_manifest: int) -> None:
-    """`files` are spread evenly over the days."""
+def write(folder: Path, files: int, days_per_manifest: int, *, sparse: bool = True) -> None:
+    """`files` are spread evenly over the days. The real ones are `sparse` files of the usual size, or else tiny."""
     for part in ("metadata", "data"):
         (folder / part).mkdir(parents=True)
     last = (LAST_DAY - dt.date(1970, 1, 1)).days
     days = range(last - DAYS + 1, last + 1)
-    # From the end, so that the last day is in a manifest of full size.
-    runs = [days[max(end - days_per_manifest, 0) : end] for end in range(DAYS, 0, -days_per_manifest)][::-1]
+    # The newest come first, as writers list them. So the last day is in a manifest of full size.
+    runs = [days[max(end - days_per_manifest, 0) : end] for end in range(DAYS, 0, -days_per_manifest)]
     with ProcessPoolExecutor(4) as pool:
-        manifests = list(pool.map(partial(_write_manifest, folder, files_per_day(files)), runs))
+        manifests = list(pool.map(partial(_write_manifest, folder, files_per_day(files), sparse), runs))
 
     write_only_snapshot(folder, LOCATION, SCHEMA, SPEC, [m.ManifestFile(*fields) for fields in manifests])
-    _write_data(folder, last, files_per_day(files))
+    _write_data(folder, last, files_per_day(files), sparse)
 
 
 def files_per_day(files: int) -> int:
@@ -61,10 +62,14 @@ def _names(day: int, count: int) -> np.ndarray:
     return np.frombuffer(np.random.default_rng(day).bytes(16 * count).hex().encode(), np.uint8).reshape(count, 32)
 
 
-def _entry(day: int) -> m.ManifestEntry:
-    micros, rows = 86_400 * 10**6, 4_000_000
-    lower = [day * micros, LOW, 0, 0, "booked", "Aalborg", 0.0, 0.0]
-    upper = [(day + 1) * micros - 1, HIGH, 10**6, 10**4, "returned", "Zagreb", 4e4, 2e4]
+def _entry(day: int, sparse: bool) -> m.ManifestEntry:
+    micros, rows, size = 86_400 * 10**6, ROWS_IN_FILE, FILE_BYTES
+    if not sparse and day == (LAST_DAY - dt.date(1970, 1, 1)).days:
+        rows, size = ROWS_IN_REAL_FILE, len(_real_file())
+    # Each day has customers of its own, and those of the last day begin at 0.
+    customer = 1000 * ((LAST_DAY - dt.date(1970, 1, 1)).days - day)
+    lower = [day * micros, LOW, customer, 0, "booked", "Aalborg", 0.0, 0.0]
+    upper = [(day + 1) * micros - 1, HIGH, customer + 999, 10**4, "returned", "Zagreb", 4e4, 2e4]
     ids = SCHEMA.field_ids
 
     def bounds(values: list) -> dict[int, bytes]:
@@ -79,7 +84,7 @@ def _entry(day: int) -> m.ManifestEntry:
         file_format=m.FileFormat.PARQUET,
         partition=Record(day),
         record_count=rows,
-        file_size_in_bytes=FILE_BYTES,
+        file_size_in_bytes=size,
         column_sizes=dict.fromkeys(ids, FILE_BYTES // len(ids)),
         value_counts=dict.fromkeys(ids, rows),
         null_value_counts=dict.fromkeys(ids, 0),
@@ -90,20 +95,20 @@ def _entry(day: int) -> m.ManifestEntry:
     return m.ManifestEntry.from_args(status=m.ManifestEntryStatus.ADDED, snapshot_id=SNAPSHOT, data_file=file)
 
 
-def _encode(path: Path, days: range, codec: str) -> tuple[m.ManifestFile, bytes, list[bytes]]:
+def _encode(path: Path, days: range, sparse: bool) -> tuple[m.ManifestFile, bytes, list[bytes]]:
     """What pyiceberg makes of one entry for each day: the manifest's description, its header and its blocks."""
-    with m.write_manifest(2, SPEC, SCHEMA, PyArrowFileIO().new_output(str(path)), SNAPSHOT, codec) as writer:
+    with m.write_manifest(2, SPEC, SCHEMA, PyArrowFileIO().new_output(str(path)), SNAPSHOT, "deflate") as writer:
         for day in days:
-            writer.add(_entry(day))
+            writer.add(_entry(day, sparse))
     described, contents = writer.to_manifest_file(), path.read_bytes()
     header, *blocks, _ = contents.split(contents[-16:])
     return described, header + contents[-16:], blocks
 
 
-def _write_manifest(folder: Path, per_day: int, days: range) -> list:
+def _write_manifest(folder: Path, per_day: int, sparse: bool, days: range) -> list:
     """pyiceberg would take hours over every entry, so its encoding of one is copied, with new names and bounds."""
     path = folder / f"metadata/{days[0]}-m0.avro"
-    described, header, blocks = _encode(path, days, "deflate")
+    described, header, blocks = _encode(path, days, sparse)
     with path.open("wb") as out:
         out.write(header)
         for day, block in zip(days, blocks, strict=True):
@@ -135,14 +140,18 @@ def _varint(number: int) -> bytes:
     return encoded + bytes([number])
 
 
-def _write_data(folder: Path, day: int, count: int) -> None:
-    """Links to one file of a few rows, which has a hole before its footer to give it the size that is listed."""
+def _real_file() -> bytes:
     row = {"happened": dt.datetime.combine(LAST_DAY, dt.time(12)), "shipment": 1, "customer": 1, "lane": 1}
     row |= {"status": "booked", "depot": "Oslo", "weight": 1.0, "distance": 1.0}
     pq.write_table(
         pa.Table.from_pylist([row] * ROWS_IN_REAL_FILE, schema_to_pyarrow(SCHEMA)), sink := pa.BufferOutputStream()
     )
-    contents = sink.getvalue().to_pybytes()
+    return sink.getvalue().to_pybytes()
+
+
+def _write_data(folder: Path, day: int, count: int, sparse: bool) -> None:
+    """Links to one file of a few rows. If `sparse`, a hole before its footer gives it the size that is listed."""
+    contents = _real_file()
     footer = contents[-8 - int.from_bytes(contents[-8:-4], "little") :]
     (folder / f"data/day={day}").mkdir()
     first, *others = (
@@ -150,7 +159,8 @@ def _write_data(folder: Path, day: int, count: int) -> None:
     )
     with first.open("wb") as out:
         out.write(contents)
-        out.seek(FILE_BYTES - len(footer))
-        out.write(footer)
+        if sparse:
+            out.seek(FILE_BYTES - len(footer))
+            out.write(footer)
     for other in others:
         os.link(first, other)

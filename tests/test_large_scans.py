@@ -108,3 +108,16 @@ def test_a_filter_on_the_path_rules_out_files(client):
     sql = "SELECT id FROM t WHERE \"$path\" = 'file:///warehouse/small_files/data/1/0.parquet'"
     assert sorted(client.query(sql).rows) == [(id,) for id in range(9, 14)]
     assert re.search(r"\(read manifests\).*makes 1 rows", plan(client, f"ANALYZE {sql}"))
+
+
+def test_many_small_listed_files_are_spread_over_tasks_and_each_is_fetched_once(new_cluster, s3, proxy, tmp_path):
+    table = SmallFiles(parts=2, files_in_part=40, files_with_own_deletes=40)
+    table.write(tmp_path / "small/t")
+    options = {"coordinator": {"single_task_bytes": "16KiB"}, "worker": {"cores": 4}}
+    cluster = new_cluster(s3.upload(tmp_path / "small"), env=s3.env, worker_env=proxy.env, **options)
+    client = cluster.start(workers=1).client()
+    result = client.query("SELECT * FROM t")
+    assert sorted(result.rows) == sorted(table.rows())
+    assert client.status(result.id)["stats"]["tasks"] == 4
+    # A slow request may be sent twice.
+    assert proxy.count("GET") < 1.5 * len(list(tmp_path.glob("small/t/data/*/*")))

@@ -136,7 +136,8 @@ def write_only_snapshot(
     with write_manifest_list(2, listing, 1, None, 1, "deflate") as writer:
         writer.add_manifests(manifests)
     current = Snapshot(snapshot_id=1, sequence_number=1, manifest_list=f"{location}/metadata/snap.avro")
-    snapshots = [current.model_dump() | {"summary": {"operation": "append"}}]
+    rows = sum(it.added_rows_count + it.existing_rows_count for it in manifests if it.content == ManifestContent.DATA)
+    snapshots = [current.model_dump() | {"summary": {"operation": "append", "total-records": str(rows)}}]
     state = {"snapshots": snapshots, "current-snapshot-id": 1, "last-sequence-number": 1}
     metadata = new_table_metadata(schema, spec, UNSORTED_SORT_ORDER, location)
     metadata = type(metadata).model_validate(metadata.model_dump() | state)

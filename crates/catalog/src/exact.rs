@@ -1,12 +1,11 @@
 //! Statistics that are certain, so that a query may be answered from them. Those in `statistics` are only estimates.
 
 use arrow::array::{Array, ArrayRef, UInt64Array};
-use arrow::datatypes::DataType;
 use datafusion::functions_aggregate::min_max::{MaxAccumulator, MinAccumulator};
 use datafusion::logical_expr::Accumulator;
 use datafusion::scalar::ScalarValue;
 use holdfast_tables::footer::Footer;
-use holdfast_tables::prune::Bounds;
+use holdfast_tables::prune::{Bounds, has_exact_bounds};
 
 /// Parquet allows a bound that is no value of its column. These writers store real values, unless those are bytes.
 const EXACT_WRITERS: [&str; 5] = ["parquet-mr", "parquet-cpp-arrow", "parquet-rs", "DuckDB", "holdfast"];
@@ -56,13 +55,9 @@ fn extreme(
     bounds: &ArrayRef,
     non_nulls: impl Iterator<Item = Option<u64>>,
 ) -> Option<ScalarValue> {
-    use DataType::*;
-    // Bounds of floats leave NaN out, and those of text and bytes may be cut short.
-    let holds_values = matches!(bounds.data_type(), Boolean | Date32 | Timestamp(..) | Decimal64(..) | Decimal128(..))
-        || bounds.data_type().is_integer();
     // A row group without a bound may hold any value, unless all its rows are NULL.
     let is_complete = non_nulls.enumerate().all(|(group, count)| bounds.is_valid(group) || count == Some(0));
-    if !(holds_values && is_complete) {
+    if !(has_exact_bounds(bounds.data_type()) && is_complete) {
         return None;
     }
     accumulator.update_batch(std::slice::from_ref(bounds)).ok()?;

@@ -17,6 +17,7 @@ mod metastore;
 mod name;
 mod snapshot;
 mod statistics;
+mod summaries;
 mod table;
 mod view;
 mod write;
@@ -31,7 +32,9 @@ pub use holdfast_tables::throttle::with_priority;
 pub use iceberg::{Declaration, DeclaredColumn};
 pub use metastore::WarehouseSetup;
 pub use name::{AsOf, MetadataTable, Selection, TableName};
-pub use table::{comment_of, declaration_of, exact_statistic, with_metadata_columns, with_subfields};
+pub use table::{
+    comment_of, declaration_of, exact_statistic, with_metadata_columns, with_subfields, with_summary_rows,
+};
 pub use view::View;
 pub use write::{
     Collected, ColumnDefinition, Commit, Ended, Fence, IfExists, Intent, Kind, Layout, Plan, Positions, Property,

@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use datafusion::common::{ScalarValue, Statistics};
-use holdfast_plan::files::{ManifestScan, MostListedFiles};
+use holdfast_plan::files::ManifestScan;
 use holdfast_plan::split::Split;
+use holdfast_plan::template::Expr;
 use holdfast_tables::clustering::Clustering;
 use holdfast_tables::error::Result;
 use holdfast_tables::prune::Pruner;
@@ -28,8 +29,8 @@ pub trait Snapshot: Debug + Send + Sync {
         None
     }
 
-    /// The files that `pruner` cannot rule out. Its schema has the table's columns at the positions in `read`.
-    async fn files(&self, read: &[usize], pruner: &Pruner, most: MostListedFiles) -> Result<Found>;
+    /// The files that a scan's filters cannot rule out.
+    async fn files(&self, search: Search<'_>) -> Result<Found>;
 
     /// Why a query may not read this column, if it may not. Its type is then only a stand-in.
     fn refusal(&self, _column: usize) -> Option<&str> {
@@ -43,6 +44,18 @@ pub trait Snapshot: Debug + Send + Sync {
     fn as_iceberg(&self) -> Option<&IcebergSnapshot> {
         None
     }
+}
+
+/// What a scan asks of a snapshot.
+#[derive(Clone, Copy)]
+pub struct Search<'a> {
+    /// The positions in the table of the columns of the pruner's schema.
+    pub read: &'a [usize],
+    pub pruner: &'a Pruner,
+    /// The most files that should be listed in the plan.
+    pub most_files: u64,
+    /// Present if summary rows may stand for files. See [`crate::summaries`].
+    pub summary_keys: Option<&'a [Expr]>,
 }
 
 pub enum Found {

@@ -26,8 +26,8 @@ use holdfast_tables::schema::{MetadataColumn, TableColumn, schema_of};
 use itertools::Itertools;
 
 use crate::iceberg::{IcebergSnapshot, TableMetadata};
-use crate::snapshot::{Found, Origin, Pruned, Snapshot};
-use crate::{Declaration, ExactStatistic, View, statistics};
+use crate::snapshot::{Found, Origin, Pruned, Search, Snapshot};
+use crate::{Declaration, ExactStatistic, View, statistics, summaries};
 
 pub struct Table {
     origin: Arc<dyn Origin>,
@@ -36,6 +36,8 @@ pub struct Table {
     schema: SchemaRef,
     snapshot: Arc<dyn Snapshot>,
     added: Vec<AddedColumn>,
+    /// If present, summary rows may stand for rows that are equal in these, and that pass the same filters.
+    summarized_by: Option<Vec<Expr>>,
 }
 
 /// A metadata column or a subfield, which a query reads beside the snapshot's own columns.
@@ -49,13 +51,17 @@ struct AddedColumn {
 impl Table {
     pub fn new(origin: Box<dyn Origin>, name: &str, snapshot: Arc<dyn Snapshot>) -> Self {
         let schema = schema_of(snapshot.columns());
-        Self { origin: origin.into(), name: name.to_owned(), schema, snapshot, added: Vec::new() }
+        Self { origin: origin.into(), name: name.to_owned(), schema, snapshot, added: Vec::new(), summarized_by: None }
     }
 
     fn with_added(&self, added: Vec<AddedColumn>) -> Arc<dyn TableProvider> {
+        Arc::new(self.extended(added))
+    }
+
+    fn extended(&self, added: Vec<AddedColumn>) -> Self {
         let schema = schema_of(self.snapshot.columns().iter().chain(added.iter().map(|it| &it.column)));
         let (origin, name, snapshot) = (self.origin.clone(), self.name.clone(), self.snapshot.clone());
-        Arc::new(Self { origin, name, schema, snapshot, added })
+        Self { origin, name, schema, snapshot, added, summarized_by: None }
     }
 
     /// The snapshot's columns that these columns are, or are part of.
@@ -87,8 +93,8 @@ impl Table {
 
     /// Metadata that is missing from an outdated snapshot has expired. From the current one, it is damage, and trying
     /// again will not help.
-    async fn files(&self, read: &[usize], pruner: &Pruner, most: MostListedFiles) -> Result<Found> {
-        match self.snapshot.files(read, pruner, most).await {
+    async fn files(&self, search: Search<'_>) -> Result<Found> {
+        match self.snapshot.files(search).await {
             Err(error) if error.code == ErrorCode::SnapshotGone && self.origin.is_current(&self.snapshot).await => {
                 Err(QueryError { code: ErrorCode::CorruptFile, ..error })
             }
@@ -130,6 +136,23 @@ pub(crate) fn with_columns(
     let columns = columns.into_iter().map(|(column, root)| AddedColumn { column, root });
     let extended = table.with_added(table.added.iter().cloned().chain(columns).collect());
     extended.schema().fields().iter().map(|it| it.name()).all_unique().then_some(extended)
+}
+
+/// The same table with the column `$rows` after its own, for a scan of `columns` that may give summary rows. One stands for
+/// rows that are equal in `alike`. `None` unless `pinned` is an Iceberg table whose manifests promise many.
+pub fn with_summary_rows(
+    pinned: &dyn TableProvider,
+    columns: &[usize],
+    alike: Vec<Expr>,
+) -> Option<Arc<dyn TableProvider>> {
+    let table = pinned.downcast_ref::<Table>().filter(|table| table.added.is_empty())?;
+    let (iceberg, column) = (table.snapshot.as_iceberg()?.metadata(), TableColumn::summarized_rows());
+    let names = columns.iter().map(|column| table.schema.field(*column).name().as_str());
+    let fits = table.schema.column_with_name(column.field.name()).is_none()
+        && alike.iter().all(depends_on_row_alone)
+        && summaries::are_likely(iceberg, names, &alike);
+    let added = vec![AddedColumn { column, root: None }];
+    fits.then(|| Arc::new(Table { summarized_by: Some(alike), ..table.extended(added) }) as _)
 }
 
 /// Drops the files that a filter on their path rules out. `columns` are those of the pruner's schema.
@@ -231,11 +254,15 @@ impl TableProvider for Table {
         let read_schema = schema_of(&columns);
         let input = DFSchema::try_from(read_schema.clone())?;
         let physical = |filter: &Expr| state.create_physical_expr(unnormalize_col(filter.clone()), &input);
+        let keys = |alike: &Vec<Expr>| summaries::keys(alike.iter().chain(filters)).iter().map(physical).try_collect();
+        let summary_keys: Option<Vec<_>> = self.summarized_by.as_ref().map(keys).transpose()?;
+        let summary_keys = summary_keys.as_deref();
         let filters = filters.iter().map(physical).collect::<DataFusionResult<Vec<_>>>()?;
 
         let pruner = Pruner::new(&read_schema, &filters);
-        let most = state.config().get_extension().map_or(MostListedFiles(u64::MAX), |most| *most);
-        let found = self.files(&roots, &pruner.of_first_columns(stored.len()), most).await.map_err(external)?;
+        let most_files = state.config().get_extension::<MostListedFiles>().map_or(u64::MAX, |most| most.0);
+        let search = Search { read: &roots, pruner: &pruner.of_first_columns(stored.len()), most_files, summary_keys };
+        let found = self.files(search).await.map_err(external)?;
         let (files, mut clusterings) = match found {
             Found::Listed(mut pruned) => {
                 prune_by_path(&mut pruned, &pruner, &columns);
@@ -257,7 +284,7 @@ impl TableProvider for Table {
             clusterings: output.iter().map(|column| clusterings[*column].take()).collect(),
             share_of_columns: roots.len() as f32 / self.snapshot.columns().len().max(1) as f32,
         };
-        let spec = ScanSpec::new(&self.name, columns, estimates, output, &filters)?;
+        let spec = ScanSpec::new(&self.name, columns, estimates, output, &filters)?.with_summary_keys(summary_keys)?;
         Ok(Arc::new(TableScanExec::new(spec, filters, files, facts)))
     }
 }

@@ -8,7 +8,7 @@ use holdfast_plan::template::Exec;
 use holdfast_scan::ScanExec;
 
 use super::assemble::Assembler;
-use super::leaf;
+use super::{DECODING, leaf};
 
 impl Assembler {
     /// The input is put together as the tasks of the scan will do it, but never run. So a runtime filter rules files out
@@ -27,6 +27,6 @@ impl Assembler {
             return internal_err!("manifests are to be read for {}", source.name());
         };
         let (action, manifests) = (action.clone(), std::mem::take(&mut self.assignment.manifests));
-        leaf::from_fn(Splits::schema(), move |_| scan.read_manifests(&action, manifests.clone()))
+        leaf::from_fn(Splits::schema(), move |_| scan.read_manifests(&action, manifests.clone(), &DECODING))
     }
 }

@@ -31,7 +31,7 @@ pub mod window;
 pub use aggregate::is_repeatable_aggregate;
 pub use classify::{causes, classify};
 pub use codec::Codec;
-pub use kernel::{Invocation, Kernel};
+pub use kernel::{Invocation, Kernel, ascending_argument};
 pub use locale::Locale;
 pub use only_row::only_row;
 pub use registry::{Call, Registry, call, registry};

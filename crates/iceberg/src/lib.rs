@@ -17,6 +17,7 @@ pub mod parse;
 mod partitions;
 mod scan;
 mod snapshot;
+mod summaries;
 mod targets;
 pub mod types;
 mod update;

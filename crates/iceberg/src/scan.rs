@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use arrow::array::UInt64Array;
 use holdfast_plan::split::Split;
+use holdfast_plan::template::Expr;
 use holdfast_tables::clustering::Clustering;
 use holdfast_tables::error::{Result, corrupt};
 use holdfast_tables::file::{Constant, DataFile, Format, ManifestEntry};
@@ -22,6 +23,8 @@ pub struct Scan {
     pub read: Vec<usize>,
     pub pruner: Pruner,
     pub deletes: DeleteIndex,
+    /// Present if the scan may give summary rows. They are over the columns that are read.
+    pub summary_keys: Option<Vec<Expr>>,
 }
 
 impl Scan {
@@ -34,10 +37,14 @@ impl Scan {
         clusterings: &mut [Option<Clustering>],
     ) -> Result<Vec<Split>> {
         let spec = self.table.spec(listed)?;
-        let keep = self.keep(listed, manifest)?;
+        let mut keep = self.keep(listed, manifest)?;
+        let mut splits = self.summarize(spec, manifest, &self.deletes, &mut keep);
+        if !splits.is_empty() {
+            clusterings.fill(None);
+        }
         let kept = manifest.entries.iter().enumerate().filter(|(number, _)| keep[*number]);
         // A manifest has bounds only for whole files, so a file's extents all get the same.
-        let (mut splits, mut entries) = (Vec::new(), Vec::new());
+        let mut entries = Vec::new();
         for (number, entry) in kept {
             let split = self.split(spec, entry, &self.deletes)?;
             entries.extend(split.extents.iter().map(|_| number));

@@ -165,7 +165,7 @@ pub enum Routing {
     /// A row's partition is the number of `bounds` that sort before it.
     Range {
         keys: Vec<SortKey>,
-        bounds: Operator,
+        bounds: Box<Operator>,
     },
     /// By [`Routing::key_range_of`] a key of whole numbers. NULLs go to the first partition.
     KeyRanges {

@@ -67,6 +67,14 @@ impl Files {
         }
     }
 
+    /// A guess at how many files are opened, delete files included.
+    pub fn opened_files(&self) -> u64 {
+        match self {
+            Self::Listed(splits) => splits.iter().map(Split::opened_files).sum(),
+            Self::Manifests(scan) => total(&scan.manifests, |it| it.files),
+        }
+    }
+
     /// Whether they come over a link.
     pub fn are_remote(&self) -> bool {
         let first = match self {

@@ -38,6 +38,8 @@ pub struct ScanSpec {
     pub output: Vec<usize>,
     /// Encoded expressions over `columns`. A row must pass them all.
     filters: Vec<Vec<u8>>,
+    /// Encoded likewise. If present, files in whose rows these are all equal may be given as summary rows.
+    summary_keys: Option<Vec<Vec<u8>>>,
 }
 
 /// Guesses about a column over its whole table, which only choose how to fetch it.
@@ -56,15 +58,19 @@ impl ScanSpec {
         output: Vec<usize>,
         filters: &[Arc<dyn PhysicalExpr>],
     ) -> Result<Self> {
-        let encode = |filter| Ok(serialize_physical_expr(filter, &Codec)?.encode_to_vec());
         Ok(Self {
             table: table.to_owned(),
             readers: vec![1; columns.len()],
             columns: columns.into(),
             estimates,
             output,
-            filters: filters.iter().map(encode).collect::<Result<_>>()?,
+            filters: encode(filters)?,
+            summary_keys: None,
         })
+    }
+
+    pub fn with_summary_keys(self, keys: Option<&[Arc<dyn PhysicalExpr>]>) -> Result<Self> {
+        Ok(Self { summary_keys: keys.map(encode).transpose()?, ..self })
     }
 
     pub fn table(&self) -> &str {
@@ -81,13 +87,21 @@ impl ScanSpec {
     }
 
     pub fn decode_filters(&self, context: &TaskContext) -> Result<Vec<Arc<dyn PhysicalExpr>>> {
+        self.decode(&self.filters, context)
+    }
+
+    pub fn decode_summary_keys(&self, context: &TaskContext) -> Result<Option<Vec<Arc<dyn PhysicalExpr>>>> {
+        self.summary_keys.as_ref().map(|keys| self.decode(keys, context)).transpose()
+    }
+
+    fn decode(&self, encoded: &[Vec<u8>], context: &TaskContext) -> Result<Vec<Arc<dyn PhysicalExpr>>> {
         let schema = schema_of(self.columns.iter());
         let decode = |bytes: &Vec<u8>| {
             let node =
                 PhysicalExprNode::decode(bytes.as_slice()).map_err(|error| internal_datafusion_err!("{error}"))?;
             parse_physical_expr(&node, context, &schema, &Codec)
         };
-        self.filters.iter().map(decode).collect()
+        encoded.iter().map(decode).collect()
     }
 
     pub fn properties(&self) -> Arc<PlanProperties> {
@@ -109,6 +123,10 @@ impl ScanSpec {
         }
         write!(f, ", {files}")
     }
+}
+
+fn encode(exprs: &[Arc<dyn PhysicalExpr>]) -> Result<Vec<Vec<u8>>> {
+    exprs.iter().map(|expr| Ok(serialize_physical_expr(expr, &Codec)?.encode_to_vec())).collect()
 }
 
 /// What is known of a scan before it runs.

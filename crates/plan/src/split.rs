@@ -9,7 +9,7 @@ use arrow::array::{AsArray, BinaryViewArray, RecordBatch, StringViewArray, UInt3
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, UInt32Type};
 use datafusion::common::{Result, internal_datafusion_err};
 use holdfast_protocol::codec;
-use holdfast_tables::file::{Constant, DataFile, DeleteList, Deletes, Format, ManifestEntry, PinnedFile};
+use holdfast_tables::file::{Constant, DataFile, DeleteKind, DeleteList, Deletes, Format, ManifestEntry, PinnedFile};
 use holdfast_tables::prune::{Bounds, Pruner};
 use holdfast_tables::schema::{MetadataColumn, TableColumn};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -42,6 +42,12 @@ impl Split {
     /// The stored size of all columns, whichever a query reads, so that every query groups a table into the same tasks.
     pub fn bytes(&self) -> u64 {
         self.extents.iter().map(Extent::len).sum()
+    }
+
+    /// How many files are opened for it alone: its own, and one for each list of position deletes.
+    pub fn opened_files(&self) -> u64 {
+        let by_position = self.file.deletes.iter().filter(|it| !matches!(it.list.kind, DeleteKind::Equality(_)));
+        u64::from(self.file.format != Format::SummaryRow) + by_position.count() as u64
     }
 
     /// An estimate, before filters and deletes.
@@ -217,7 +223,7 @@ impl<'de> Deserialize<'de> for Splits {
 
 #[cfg(test)]
 mod tests {
-    use holdfast_tables::file::{DeleteKind, Version};
+    use holdfast_tables::file::Version;
 
     use super::*;
 

@@ -31,6 +31,8 @@ use crate::parquet::row_group::{OpenFile, RowGroupReader, Wanted};
 const CONCURRENT_READS: usize = 16;
 /// And how much, unless one row group is larger.
 const FETCHED_BYTES: u32 = 8 << 20;
+/// All of a worker's tasks may be waiting for one list of equality deletes, so its files are opened this many at a time.
+const CONCURRENT_OPENS: usize = 128;
 /// Enough for every other row of a file with 500 million.
 const LARGEST_VECTOR_BYTES: u64 = 64 << 20;
 
@@ -265,8 +267,9 @@ impl DeleteFiles {
     ) -> Result<(T, Vec<Arc<Resized>>)> {
         let Some(first) = files.first() else { return Ok((state, Vec::new())) };
         let (reading, room) = (self.memory.reading(first), &Semaphore::new(FETCHED_BYTES as usize));
-        let opened = stream::iter(0..files.len()).map(|number| self.open(&files[number], columns));
-        let opened: Vec<_> = opened.buffered(CONCURRENT_READS).try_collect().await?;
+        let may_keep = files.iter().map(|file| file.size).fold(0, u64::saturating_add) <= FETCHED_BYTES.into();
+        let opened = stream::iter(0..files.len()).map(|number| self.open(&files[number], columns, may_keep));
+        let opened: Vec<_> = opened.buffered(CONCURRENT_OPENS).try_collect().await?;
         let row_groups = opened
             .iter()
             .enumerate()
@@ -287,9 +290,14 @@ impl DeleteFiles {
         Ok((state, opened.iter().filter_map(|file| file.footer.resized.clone()).collect()))
     }
 
-    async fn open(&self, pinned: &PinnedFile, columns: &Arc<[TableColumn]>) -> Result<Arc<OpenFile>> {
+    /// `may_keep` says whether there is room for the whole file.
+    async fn open(&self, pinned: &PinnedFile, columns: &Arc<[TableColumn]>, may_keep: bool) -> Result<Arc<OpenFile>> {
         let data = Arc::new(DataFile::new(pinned.clone(), Format::Parquet));
-        let file = OpenFile::new(columns.clone(), data, self.footers.get(pinned).await?)?;
+        let footer = match may_keep {
+            true => self.footers.open(pinned).await?,
+            false => (self.footers.get(pinned).await?, Default::default()),
+        };
+        let file = OpenFile::keeping(columns.clone(), data, footer)?;
         if !columns.iter().all(|column| is_stored(column, &file.footer)) {
             return Err(corrupt(pinned, "it is a delete file that lacks a column which it deletes by"));
         }

@@ -24,9 +24,9 @@ use holdfast_plan::scan::{ColumnEstimate, ScanSpec};
 use holdfast_plan::split::Split;
 use holdfast_tables::file::Format;
 
-use crate::ScanReader;
 use crate::head_start::HeadStart;
 use crate::prefetch::Scan;
+use crate::{ScanReader, summary_rows};
 
 /// Gives the same rows in the same order each time that it is executed, but for those that a hint lets it drop.
 #[derive(Clone, Debug)]
@@ -121,6 +121,7 @@ impl ScanExec {
         let exec = Self { splits: splits.into(), ..self.clone() };
         match splits[0].file.format {
             Format::Parquet => Scan::new(exec, batch_rows).into_stream(),
+            Format::SummaryRow => stream::once(async move { summary_rows::read(&exec) }).boxed(),
         }
     }
 

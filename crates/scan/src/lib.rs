@@ -17,6 +17,7 @@ mod parquet;
 mod prefetch;
 mod read_ahead;
 mod skipping;
+mod summary_rows;
 
 use std::sync::Arc;
 

@@ -9,9 +9,10 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use bytes::Bytes;
 use datafusion::error::Result as DataFusionResult;
+use datafusion::execution::TaskContext;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use holdfast_iceberg::{DeleteFiles, DeleteIndex, Entry, Manifest, Metadata, Scan};
+use holdfast_iceberg::{DeleteFiles, DeleteIndex, Manifest, Metadata, Scan};
 use holdfast_plan::body::ReadManifests;
 use holdfast_plan::files::ManifestRef;
 use holdfast_plan::split::{Extent, OPEN_COST_BYTES, Split, Splits, keep_by_path};
@@ -25,8 +26,8 @@ use crate::ScanExec;
 /// A task has this many manifests on their way, or fewer if those would be over `FETCHING_BYTES`.
 const CONCURRENT_FETCHES: usize = 32;
 const FETCHING_BYTES: usize = 32 << 20;
-/// Deletes are matched to about this many data files at a time. Each time, their manifests are read again.
-const FILES_MATCHED_TOGETHER: usize = 1 << 16;
+/// Deletes are matched to manifests with about this many entries at a time. Each time, their own manifests are read again.
+const ENTRIES_IN_BATCH: usize = 1 << 16;
 
 struct ManifestReader {
     exec: ScanExec,
@@ -40,13 +41,12 @@ struct ManifestReader {
     partitions: u32,
 }
 
-/// A data file that may hold a passing row.
+/// A manifest of which some files may hold a passing row.
 struct Selected {
-    /// The position of its manifest.
-    manifest: usize,
-    entry: Entry,
-    /// For each of its extents, the number of the run.
-    runs: Vec<u64>,
+    position: usize,
+    manifest: Manifest,
+    /// For each of its entries.
+    keep: Vec<bool>,
 }
 
 impl ScanExec {
@@ -55,6 +55,7 @@ impl ScanExec {
         &self,
         action: &ReadManifests,
         manifests: Vec<ManifestRef>,
+        context: &TaskContext,
     ) -> DataFusionResult<BoxStream<'static, DataFusionResult<RecordBatch>>> {
         let table = Arc::new(Metadata::decode(&action.table, &manifests).map_err(external)?);
         // The table's own columns come before any subfields and metadata columns.
@@ -62,7 +63,14 @@ impl ScanExec {
         let position = |column: &TableColumn| table.columns.iter().position(|it| it.key == column.key);
         let read = own.map_while(position).collect_vec();
         let pruner = Pruner::new(&schema_of(self.spec.columns.iter()), self.filters.iter().chain(&self.hints));
-        let scan = Scan { table, pruner: pruner.of_first_columns(read.len()), read, deletes: DeleteIndex::default() };
+        let summary_keys = self.spec.decode_summary_keys(context)?;
+        let scan = Scan {
+            table,
+            pruner: pruner.of_first_columns(read.len()),
+            read,
+            deletes: DeleteIndex::default(),
+            summary_keys,
+        };
         let (of_data, of_deletes) = scan.table.manifests_to_read(&scan.read, &scan.pruner);
         let &ReadManifests { run_bytes, partitions, .. } = action;
         let reader = ManifestReader { exec: self.clone(), scan, pruner, manifests, of_deletes, run_bytes, partitions };
@@ -79,45 +87,39 @@ type Manifests = BoxStream<'static, Result<(usize, Manifest)>>;
 
 impl ManifestReader {
     async fn next_batch(self: &Arc<Self>, manifests: &mut Manifests) -> Result<Option<RecordBatch>> {
-        let enough = if self.of_deletes.is_empty() { 1 } else { FILES_MATCHED_TOGETHER };
-        let mut selected = Vec::new();
-        while selected.len() < enough
+        let (table, mut selected, mut entries) = (&self.scan.table, Vec::new(), 0);
+        while entries < ENTRIES_IN_BATCH
             && let Some((position, manifest)) = manifests.try_next().await?
         {
-            self.select(position, manifest, &mut selected)?;
+            let keep = self.scan.keep(&table.listed[position], &manifest)?;
+            if keep.contains(&true) {
+                entries += keep.len();
+                selected.push(Selected { position, manifest, keep });
+            }
         }
-        if selected.is_empty() {
-            return Ok(None);
-        }
+        let Some(first) = selected.first().map(|first| &self.manifests[first.position]) else { return Ok(None) };
         let deletes = self.deletes_for(&selected).await?;
-        let mut runs = Vec::new();
-        for files in selected.chunk_by(|a, b| a.manifest == b.manifest) {
-            runs.extend(self.runs(files, &deletes)?);
+        let (mut runs, mut summary_rows) = (Vec::new(), Vec::new());
+        for mut files in selected {
+            let spec = table.spec(&table.listed[files.position])?;
+            summary_rows.extend(self.scan.summarize(spec, &files.manifest, &deletes, &mut files.keep));
+            runs.extend(self.runs(&files, &deletes)?);
             tokio::task::yield_now().await;
         }
+        runs.extend((!summary_rows.is_empty()).then(|| (first.partitioner(self.partitions)(0), Splits(summary_rows))));
         Ok(Some(Splits::to_rows(runs)))
-    }
-
-    fn select(&self, position: usize, manifest: Manifest, selected: &mut Vec<Selected>) -> Result<()> {
-        let keep = self.scan.keep(&self.scan.table.listed[position], &manifest)?;
-        let wanted = keep.iter().rposition(|keep| *keep).map_or(0, |last| last + 1);
-        let mut cutter = RunCutter { run_bytes: self.run_bytes, run: 0, filled_bytes: 0 };
-        for (entry, keep) in manifest.entries.into_iter().zip(keep).take(wanted) {
-            let runs = cutter.add_file(&entry.extents());
-            selected.extend(keep.then_some(Selected { manifest: position, entry, runs }));
-        }
-        Ok(())
     }
 
     /// Indexes all delete files that may apply to one of `files`.
     async fn deletes_for(self: &Arc<Self>, files: &[Selected]) -> Result<DeleteIndex> {
-        let (table, of_data) = (&self.scan.table, files.iter().map(|file| file.manifest).dedup().collect_vec());
+        let (table, of_data) = (&self.scan.table, files.iter().map(|it| it.position).collect_vec());
         let mut of_deletes = self.of_deletes.clone();
         of_deletes.retain(|deletes| of_data.iter().any(|data| table.may_delete_from(*deletes, *data)));
         if of_deletes.is_empty() {
             return Ok(DeleteIndex::default());
         }
-        let paths: HashSet<&str> = files.iter().map(|file| file.entry.path.as_str()).collect();
+        let entries = files.iter().flat_map(|it| it.manifest.entries.iter().zip(&it.keep));
+        let paths: HashSet<&str> = entries.filter_map(|(entry, keep)| keep.then_some(entry.path.as_str())).collect();
         let (mut deletes, mut manifests) = (DeleteFiles::default(), self.read(of_deletes));
         while let Some((position, manifest)) = manifests.try_next().await? {
             let spec = table.spec(&table.listed[position])?;
@@ -131,13 +133,22 @@ impl ManifestReader {
     }
 
     /// Groups the files of one manifest into runs, each with its partition.
-    fn runs(&self, files: &[Selected], deletes: &DeleteIndex) -> Result<Vec<(u32, Splits)>> {
-        let (table, position) = (&self.scan.table, files[0].manifest);
+    fn runs(&self, files: &Selected, deletes: &DeleteIndex) -> Result<Vec<(u32, Splits)>> {
+        let (table, position) = (&self.scan.table, files.position);
         let spec = table.spec(&table.listed[position])?;
-        let splits: Vec<_> = files.iter().map(|file| self.scan.split(spec, &file.entry, deletes)).try_collect()?;
+        let wanted = files.keep.iter().rposition(|keep| *keep).map_or(0, |last| last + 1);
+        let mut cutter = RunCutter { run_bytes: self.run_bytes, run: 0, filled_bytes: 0 };
+        let (mut splits, mut runs) = (Vec::new(), Vec::new());
+        for (entry, keep) in files.manifest.entries.iter().zip(&files.keep).take(wanted) {
+            let of_extents = cutter.add_file(&entry.extents());
+            if *keep {
+                splits.push(self.scan.split(spec, entry, deletes)?);
+                runs.push(of_extents);
+            }
+        }
         let keep = keep_by_path(&splits, &self.exec.spec.columns, &self.pruner);
-        let kept = splits.iter().zip(files).zip(keep).filter_map(|(file, keep)| keep.then_some(file));
-        let extents = kept.flat_map(|(split, file)| split.extents().zip(&file.runs)).collect_vec();
+        let kept = splits.iter().zip(&runs).zip(keep).filter_map(|(file, keep)| keep.then_some(file));
+        let extents = kept.flat_map(|(split, runs)| split.extents().zip(runs)).collect_vec();
         let partition_of = self.manifests[position].partitioner(self.partitions);
         let run = |run: &[(Split, &u64)]| (partition_of(*run[0].1), Splits(Split::joined(run.iter().map(|it| &it.0))));
         Ok(extents.chunk_by(|a, b| a.1 == b.1).map(run).collect())

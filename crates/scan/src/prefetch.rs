@@ -13,7 +13,7 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt};
 use holdfast_plan::split::Split;
 use holdfast_sharing::{Priority, Shares};
-use holdfast_tables::error::external;
+use holdfast_tables::error::{external, internal};
 use holdfast_tables::file::Format;
 use holdfast_tables::footer::RowGroup;
 use holdfast_tables::prune::Pruner;
@@ -99,21 +99,23 @@ impl Scan {
     pub(crate) fn open(&self, split: usize) -> impl Future<Output = Result<Arc<OpenFile>>> + use<> {
         let (footers, columns) = (self.exec.reader.footers.clone(), self.exec.spec.columns.clone());
         let data = self.exec.splits[split].file.clone();
-        // Head starts and reading ahead also come here, without the choice of a reader in `ScanExec::read`.
-        let Format::Parquet = data.format;
         let stashed = || self.exec.reader.columns.stash().footer(&data.pinned);
         let known = self.early.lock().footer(&data.pinned).or_else(stashed);
         let is_cached = known.is_some() || footers.has(&data.pinned);
         let waiting = (!is_cached).then(|| self.exec.reader.columns.ticket().awaits_store());
         let accepted_at_us = self.exec.reader.accepted_at_us;
         let open = async move {
+            // Head starts and reading ahead also come here, without the choice of a reader in `ScanExec::read`.
+            if data.format != Format::Parquet {
+                return Err(internal("only a Parquet file can be opened ahead of its scan"));
+            }
             let footer = match known {
-                Some(footer) => footer,
-                None => footers.get(&data.pinned).await?,
+                Some(footer) => (footer, Default::default()),
+                None => footers.open(&data.pinned).await?,
             };
             drop(waiting);
             footer.resized.iter().try_for_each(|resized| resized.check(accepted_at_us))?;
-            OpenFile::new(columns, data, footer)
+            OpenFile::keeping(columns, data, footer)
         };
         self.exec.reader.start(is_cached, open).map_err(external)
     }

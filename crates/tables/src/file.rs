@@ -76,6 +76,8 @@ pub struct Constant {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Format {
     Parquet,
+    /// One row that stands for data files, and is not stored anywhere. Its values are the constants.
+    SummaryRow,
 }
 
 /// Identifies a data file within one Iceberg snapshot, in far fewer bytes than its path.

@@ -1,17 +1,18 @@
 //! Parquet footers, checked once and cached by the version of their file.
 
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use arrow::array::{ArrayRef, BooleanArray, Int64Array, UInt64Array};
 use arrow::compute::nullif;
 use arrow::datatypes::{DataType, Field, Fields, IntervalUnit, Schema, TimeUnit};
 use bytes::Bytes;
 use datafusion::scalar::ScalarValue;
-use holdfast_protocol::{ErrorCode, codec};
+use holdfast_protocol::{ErrorCode, QueryError, codec};
 use holdfast_store::{Address, Volume};
 use itertools::Itertools;
 use moka::future::Cache;
+use parking_lot::Mutex;
 use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use parquet::basic::{Encoding, SortOrder, Type};
@@ -37,6 +38,14 @@ use crate::subfields::StoredField;
 
 /// Bounds take this much for each row group, even where there are none.
 const WIDEST_BOUND_BYTES: i32 = 256;
+/// A file of at most this size arrives sooner than the answer to a second request would.
+const LARGEST_WHOLE_FILE_BYTES: u64 = 256 << 10;
+
+/// Keeps the contents of a small file, if they came with its footer. Until it is dropped, [`Footer::read_kept`] gives them.
+#[derive(Default)]
+pub struct WholeFile {
+    _contents: Option<Arc<Bytes>>,
+}
 
 #[derive(Clone, Debug)]
 pub struct Footers {
@@ -68,6 +77,24 @@ impl Footers {
     pub async fn get(&self, file: &PinnedFile) -> Result<Arc<Footer>> {
         let load = async { Footer::decode_within(&self.reader.read(file).await?, &self.memory).map(Arc::new) };
         self.cache.try_get_with_by_ref(file, load).await.map_err(Arc::unwrap_or_clone)
+    }
+
+    /// Like `get`, for a file whose rows are about to be read. If it is small and in a bucket, one request brings all of it.
+    pub async fn open(&self, file: &PinnedFile) -> Result<(Arc<Footer>, WholeFile)> {
+        if file.size > LARGEST_WHOLE_FILE_BYTES || self.has(file) || file.address()?.volume == Volume::Disk {
+            return Ok((self.get(file).await?, WholeFile::default()));
+        }
+        let mut contents = None;
+        let load = async {
+            let (encoded, tail) = self.reader.read_with_tail(file, file.size).await?;
+            let footer = Footer::decode_within(&encoded, &self.memory)?;
+            if tail.len() as u64 == footer.size {
+                *footer.contents.lock() = Arc::downgrade(contents.insert(Arc::new(tail)));
+            }
+            Ok(Arc::new(footer))
+        };
+        let footer = self.cache.try_get_with_by_ref(file, load).await.map_err(Arc::<QueryError>::unwrap_or_clone)?;
+        Ok((footer, WholeFile { _contents: contents }))
     }
 
     /// Reads from the very version of the file that the footer came from.
@@ -116,6 +143,8 @@ pub struct Footer {
     stored_fields: Vec<StoredField>,
     /// The Parquet columns whose statistics their writer is known to get wrong.
     misdescribed: Vec<usize>,
+    /// See [`WholeFile`].
+    contents: Mutex<Weak<Bytes>>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -164,6 +193,7 @@ impl Footer {
                 e_tag,
                 stored_fields,
                 misdescribed,
+                contents: Mutex::default(),
             })
         };
         let footer =
@@ -237,6 +267,18 @@ impl Footer {
     /// The column chunks that store one field of a row group.
     pub fn chunks(&self, row_group: &RowGroup, field: usize) -> &[ColumnChunkMetaData] {
         &self.reader.metadata().row_group(row_group.index).columns()[self.field(field).leaves.clone()]
+    }
+
+    /// These parts of the file, if it is in memory. They are copies, which do not keep the rest of it there.
+    pub fn read_kept(&self, ranges: &[Range<u64>]) -> Option<Vec<Bytes>> {
+        let file = self.contents.lock().upgrade()?;
+        let copy = |range: &Range<u64>| file.get(range.start as usize..range.end as usize).map(Bytes::copy_from_slice);
+        ranges.iter().map(copy).collect()
+    }
+
+    /// Makes further reads go to the store, because the file may have been damaged on its way here.
+    pub fn forget_contents(&self) {
+        *self.contents.lock() = Weak::new();
     }
 
     pub fn is_on_disk(&self) -> bool {

@@ -54,13 +54,18 @@ impl FooterReader {
     }
 
     pub async fn read(&self, file: &PinnedFile) -> Result<EncodedFooter> {
+        Ok(self.read_with_tail(file, 0).await?.0)
+    }
+
+    /// Also returns the end of the file, of which it asks for at least `least_bytes`.
+    pub(crate) async fn read_with_tail(&self, file: &PinnedFile, least_bytes: u64) -> Result<(EncodedFooter, Bytes)> {
         let is_iceberg = matches!(file.version, Version::Commit(..));
         let too_small = || corrupt(file, format!("{} bytes are too few for a Parquet file", file.size));
         if file.size < FOOTER_SIZE as u64 && !is_iceberg {
             return Err(too_small());
         }
         let address = file.address()?;
-        let guess = self.guess_bytes.load(Relaxed).min(file.size).max(FOOTER_SIZE as u64);
+        let guess = self.guess_bytes.load(Relaxed).max(least_bytes).min(file.size).max(FOOTER_SIZE as u64);
         let (tail, found) = self.storage.read_tail(&address, guess).await?;
         let size = found.size;
         // The size in a manifest may be wrong, so `Footer::decode` decides whether an Iceberg file was overwritten.
@@ -97,7 +102,7 @@ impl FooterReader {
                 self.storage.read_range(&address, e_tag.as_deref(), start..end).await?
             }
         };
-        Ok(EncodedFooter { file: file.clone(), size, modified: found.last_modified, e_tag, bytes })
+        Ok((EncodedFooter { file: file.clone(), size, modified: found.last_modified, e_tag, bytes }, tail))
     }
 
     fn learn(&self, footer_bytes: u64) {

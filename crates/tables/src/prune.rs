@@ -125,6 +125,13 @@ impl Bounds {
     }
 }
 
+/// Whether a writer's bounds for this type are values of their column. Those of floats leave NaN out, and those of text
+/// and bytes may be cut short.
+pub fn has_exact_bounds(data_type: &DataType) -> bool {
+    use DataType::*;
+    data_type.is_integer() || matches!(data_type, Boolean | Date32 | Timestamp(..) | Decimal64(..) | Decimal128(..))
+}
+
 #[derive(Clone, Debug)]
 pub struct Pruner {
     schema: SchemaRef,

@@ -123,6 +123,13 @@ impl MetadataColumn {
 }
 
 impl TableColumn {
+    /// The column that says how many of the table's rows a [summary row](crate::file::Format::SummaryRow) stands for.
+    /// No file stores it, so it is 1 in every other row.
+    pub fn summarized_rows() -> Self {
+        let identity = Identity { names: Some(Vec::new()), ..Identity::default() };
+        Self { identity, default: 1_i64.into(), ..Self::by_name(i32::MIN, Field::new("$rows", DataType::Int64, false)) }
+    }
+
     pub fn by_name(key: i32, field: Field) -> Self {
         Self {
             identity: Identity::by_name(&field),

@@ -6,7 +6,6 @@ use arrow::array::UInt64Array;
 use arrow::datatypes::{DataType, Field, Fields};
 use async_trait::async_trait;
 use datafusion::common::{ScalarValue, Statistics};
-use holdfast_plan::files::MostListedFiles;
 use holdfast_plan::split::{Extent, Split};
 use holdfast_tables::clustering::Clustering;
 use holdfast_tables::convert::Conversion;
@@ -20,7 +19,7 @@ use itertools::Itertools;
 use super::spelling::Spellings;
 use super::{hive, spark};
 use crate::exact::{self, ExactStatistic};
-use crate::snapshot::{Found, Pruned, Snapshot};
+use crate::snapshot::{Found, Pruned, Search, Snapshot};
 use crate::statistics;
 
 type Partitions = Vec<(String, Option<String>)>;
@@ -133,7 +132,7 @@ impl Snapshot for FolderSnapshot {
         exact::from_footers(statistic, self.footers().map(AsRef::as_ref), &self.rows, &self.bounds)
     }
 
-    async fn files(&self, read: &[usize], pruner: &Pruner, _: MostListedFiles) -> Result<Found> {
+    async fn files(&self, Search { read, pruner, .. }: Search<'_>) -> Result<Found> {
         Ok(Found::Listed(self.splits(read, pruner)))
     }
 }

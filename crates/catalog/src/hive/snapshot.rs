@@ -10,14 +10,13 @@ use arrow::datatypes::{DataType, Field, Fields, TimeUnit};
 use async_trait::async_trait;
 use datafusion::common::Statistics;
 use futures::{StreamExt, TryStreamExt, stream};
-use holdfast_plan::files::MostListedFiles;
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_store::{Address, Volume};
 use holdfast_tables::convert::Conversion;
 use holdfast_tables::error::{Result, unreadable, unsupported};
 use holdfast_tables::file::{Constant, DataFile, Format, PinnedFile};
 use holdfast_tables::footer::Footer;
-use holdfast_tables::prune::{Bounds, Pruner};
+use holdfast_tables::prune::Bounds;
 use holdfast_tables::schema::TableColumn;
 use holdfast_tables::storage::parse_address;
 use itertools::Itertools;
@@ -28,7 +27,7 @@ use super::{CONCURRENT_READS, Column, Folder, Hive, HiveTable, Partition, types}
 use crate::folder::{self, FolderSnapshot, SinkLog};
 use crate::metastore::refuse_overlap;
 use crate::off_thread::off_thread;
-use crate::snapshot::{Found, Snapshot};
+use crate::snapshot::{Found, Search, Snapshot};
 use crate::statistics;
 
 /// Bounds the memory that planning one scan takes, since it holds every file's footer.
@@ -272,7 +271,7 @@ impl Snapshot for HiveSnapshot {
         self.table.description.parameters.get("comment").map(String::as_str)
     }
 
-    async fn files(&self, read: &[usize], pruner: &Pruner, _: MostListedFiles) -> Result<Found> {
+    async fn files(&self, Search { read, pruner, .. }: Search<'_>) -> Result<Found> {
         let (columns, count) = (read.iter().map(|it| self.columns[*it].clone()).collect_vec(), self.partitions.len());
         let keep = pruner.keep(&UInt64Array::from_value(1, count), |position| {
             let column = &columns[position];

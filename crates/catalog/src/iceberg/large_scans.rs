@@ -4,17 +4,16 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use holdfast_iceberg::Manifest;
-use holdfast_plan::files::{ManifestScan, MostListedFiles};
+use holdfast_plan::files::ManifestScan;
 use holdfast_tables::error::Result;
-use holdfast_tables::prune::Pruner;
 use tokio::sync::Semaphore;
 
 use super::IcebergSnapshot;
 use super::snapshot::CONCURRENT_PARSERS;
-use crate::snapshot::Found;
+use crate::snapshot::{Found, Search};
 
-/// A filter may leave few of many files. So with one, the coordinator looks through this many times the files that it
-/// would list.
+/// Filters and summary rows may leave few of many files. So with those, the coordinator looks through this many times
+/// the files that it would list.
 const SEARCHED_PER_LISTED_FILE: u64 = 10;
 const SAMPLED_MANIFESTS: usize = 8;
 const SAMPLED_FILES: u64 = 1000;
@@ -24,13 +23,14 @@ const LARGEST_SAMPLED_BYTES: i64 = 16 << 20;
 const GUESSED_ROW_BYTES: f64 = 64.;
 
 impl IcebergSnapshot {
-    pub(super) async fn find_files(&self, read: &[usize], pruner: &Pruner, most: MostListedFiles) -> Result<Found> {
-        let (table, MostListedFiles(most)) = (self.metadata(), most);
+    pub(super) async fn find_files(&self, search: Search<'_>) -> Result<Found> {
+        let (table, Search { read, pruner, most_files: most, .. }) = (self.metadata(), search);
         let (of_data, of_deletes) = table.manifests_to_read(read, pruner);
         let files: u64 = of_data.iter().map(|position| table.files_in(*position)).sum();
-        let searched = if pruner.is_empty() { most } else { most.saturating_mul(SEARCHED_PER_LISTED_FILE) };
+        let leaves_all = pruner.is_empty() && search.summary_keys.is_none();
+        let searched = if leaves_all { most } else { most.saturating_mul(SEARCHED_PER_LISTED_FILE) };
         if files <= searched
-            && let Some(pruned) = self.list((of_data.clone(), of_deletes.clone()), read, pruner, most).await?
+            && let Some(pruned) = self.list((of_data.clone(), of_deletes.clone()), search).await?
         {
             return Ok(Found::Listed(pruned));
         }

@@ -5,6 +5,7 @@
 
 use futures::future::try_join_all;
 use holdfast_tables::error::Result;
+use holdfast_tables::file::Format;
 use holdfast_tables::footer::Footers;
 use holdfast_tables::prune::Pruner;
 use holdfast_tables::schema::TableColumn;
@@ -21,6 +22,17 @@ const LEAST_BYTES: u64 = 4 << 20;
 
 /// `columns` are those of the pruner's schema. A file that cannot be read is left for its task to report.
 pub async fn narrow(by_files: Pruned, columns: Vec<TableColumn>, pruner: &Pruner, footers: &Footers) -> Pruned {
+    if by_files.splits.iter().all(|split| split.file.format == Format::Parquet) {
+        return narrow_files(by_files, columns, pruner, footers).await;
+    }
+    let (files, mut splits): (_, Vec<_>) =
+        by_files.splits.into_iter().partition(|it| it.file.format == Format::Parquet);
+    splits
+        .extend(narrow_files(Pruned { splits: files, clusterings: Vec::new() }, columns, pruner, footers).await.splits);
+    Pruned { splits, clusterings: Vec::new() }
+}
+
+async fn narrow_files(by_files: Pruned, columns: Vec<TableColumn>, pruner: &Pruner, footers: &Footers) -> Pruned {
     let bytes: u64 = by_files.splits.iter().map(|split| split.file.pinned.size).sum();
     if pruner.is_empty() || by_files.splits.len() > MOST_FILES || bytes < LEAST_BYTES {
         return by_files;

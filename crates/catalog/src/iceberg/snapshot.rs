@@ -3,23 +3,22 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use datafusion::common::Statistics;
+use datafusion::common::{ScalarValue, Statistics};
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use holdfast_iceberg::{DeleteFiles, Locator, Manifest, Manifests, Metadata, Scan};
-use holdfast_plan::files::MostListedFiles;
 use holdfast_tables::clustering::Clustering;
 use holdfast_tables::error::{Result, corrupt, unsupported};
 use holdfast_tables::footer::Footers;
-use holdfast_tables::prune::Pruner;
 use holdfast_tables::schema::TableColumn;
 use iceberg::spec::SchemaRef;
 use tokio::sync::Semaphore;
 
 use super::index::{FileIndex, Part};
 use super::{Iceberg, Key, ManifestList, TableMetadata, Wanted, row_groups, statistics};
+use crate::ExactStatistic;
 use crate::off_thread::off_thread;
-use crate::snapshot::{Found, Pruned, Snapshot};
+use crate::snapshot::{Found, Pruned, Search, Snapshot};
 
 /// For each scan. Fetches hide the store's latency; parsers are few, so that a huge scan leaves the cores to others.
 const CONCURRENT_FETCHES: usize = 16;
@@ -60,6 +59,8 @@ pub struct IcebergSnapshot {
     index: FileIndex,
     footers: Footers,
     statistics: Statistics,
+    /// The number of rows, if it is certain.
+    rows: Option<i64>,
 }
 
 impl IcebergSnapshot {
@@ -80,6 +81,7 @@ impl IcebergSnapshot {
             }
             None => ManifestList::default(),
         };
+        let rows = state.snapshot.as_ref().and_then(|snapshot| list.exact_rows(snapshot));
         let file = key.metadata_file.clone();
         let table =
             off_thread(move || Metadata::new(file, state.iceberg, state.schema, locator, list.manifests).map(Arc::new))
@@ -93,6 +95,7 @@ impl IcebergSnapshot {
             manifests: readers.manifests.clone(),
             footers: readers.footers.clone(),
             statistics,
+            rows,
         })
     }
 
@@ -173,6 +176,10 @@ impl Snapshot for IcebergSnapshot {
         &self.statistics
     }
 
+    fn exact_statistic(&self, statistic: ExactStatistic) -> Option<ScalarValue> {
+        self.rows.filter(|_| matches!(statistic, ExactStatistic::Rows)).map(ScalarValue::from)
+    }
+
     fn refusal(&self, column: usize) -> Option<&str> {
         self.table.refusals[column]
     }
@@ -185,8 +192,8 @@ impl Snapshot for IcebergSnapshot {
         Some(self)
     }
 
-    async fn files(&self, read: &[usize], pruner: &Pruner, most: MostListedFiles) -> Result<Found> {
-        self.find_files(read, pruner, most).await
+    async fn files(&self, search: Search<'_>) -> Result<Found> {
+        self.find_files(search).await
     }
 }
 
@@ -195,9 +202,7 @@ impl IcebergSnapshot {
     pub(super) async fn list(
         &self,
         (of_data, of_deletes): (Vec<usize>, Vec<usize>),
-        read: &[usize],
-        pruner: &Pruner,
-        most_files: u64,
+        Search { read, pruner, most_files, summary_keys }: Search<'_>,
     ) -> Result<Option<Pruned>> {
         let table = &self.table;
         let parsers = Semaphore::new(CONCURRENT_PARSERS);
@@ -208,9 +213,9 @@ impl IcebergSnapshot {
             let spec = table.spec(&table.listed[position])?;
             manifest.entries.iter().try_for_each(|entry| deletes.add(table, spec, entry))?;
         }
-        let deletes = deletes.into_index();
+        let (deletes, summary_keys) = (deletes.into_index(), summary_keys.map(<[_]>::to_vec));
 
-        let scan = Scan { table: table.clone(), read: read.to_vec(), pruner: pruner.clone(), deletes };
+        let scan = Scan { table: table.clone(), read: read.to_vec(), pruner: pruner.clone(), deletes, summary_keys };
         let mut pruned = Pruned { splits: Vec::new(), clusterings: vec![Some(Clustering::default()); read.len()] };
         let (mut manifests, mut files_in_step) = (self.read_merged(&of_data, &parsers), 0);
         while let Some((position, manifest)) = manifests.try_next().await? {

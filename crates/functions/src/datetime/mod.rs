@@ -26,7 +26,7 @@ pub use column::key;
 pub use interval::{interval, mixed_interval};
 pub use literal::{is_standard_literal, literal};
 pub use moment::Moment;
-pub(crate) use preimage::preimage;
+pub(crate) use preimage::{preimage, rising_argument};
 pub use unit::Unit;
 
 use crate::Registry;

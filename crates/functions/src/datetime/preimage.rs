@@ -43,6 +43,14 @@ pub fn preimage(
     Some(PreimageResult::Range { expr: expr.clone(), interval: Box::new(Interval::try_new(from, to).ok()?) })
 }
 
+/// The only argument that is not a constant, if the function never falls as that rises. In a zone other than UTC it may,
+/// when clocks are set back.
+pub fn rising_argument<'a>(binding: &Binding, args: &'a [Expr]) -> Option<&'a Expr> {
+    let mut varying = args.iter().zip(&binding.args).filter(|(arg, _)| arg.as_literal().is_none());
+    let (expr, ty) = varying.next().filter(|(_, ty)| Axis::of(ty).is_some() && varying.next().is_none())?;
+    zones_involved(binding, ty)?.iter().all(|zone| *zone == Zone::UTC).then_some(expr)
+}
+
 /// `None` if the result has no order that agrees with the argument's, as a time of day or a text does not.
 fn zones_involved(binding: &Binding, argument: &Type) -> Option<Vec<Zone>> {
     if binding.returns != Type::Bigint {

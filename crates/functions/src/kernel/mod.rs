@@ -163,6 +163,13 @@ impl Kernel {
     }
 }
 
+/// The date or timestamp argument of a call whose result never falls as that argument rises, such as `year(day)`.
+pub fn ascending_argument(expr: &Expr) -> Option<&Expr> {
+    let Expr::ScalarFunction(call) = expr else { return None };
+    let bound = BoundKernel::of(&call.func).filter(|bound| bound.kernel.is_ascending)?;
+    datetime::rising_argument(&bound.binding, &call.args)
+}
+
 /// Tells a random call from those that read alike by its place in the text, so that no rule takes two draws for one.
 pub fn drawn_at(mut value: Typed, place: u32) -> Typed {
     if let Expr::ScalarFunction(call) = &mut value.expr

@@ -96,6 +96,17 @@ impl ManifestList {
         })
     }
 
+    /// The number of the snapshot's rows, if it has no delete files and its summary agrees with this list.
+    pub fn exact_rows(&self, snapshot: &Snapshot) -> Option<i64> {
+        let rows = self.manifests.iter().try_fold(0_u64, |sum, it| match it.content {
+            ManifestContentType::Data => sum.checked_add(it.added_rows_count?)?.checked_add(it.existing_rows_count?),
+            ManifestContentType::Deletes => {
+                (it.added_files_count? == 0 && it.existing_files_count? == 0).then_some(sum)
+            }
+        })?;
+        rows.try_into().ok().filter(|_| snapshot.count("total-records") == Some(rows))
+    }
+
     fn take_room(&mut self, bytes: usize) -> Parsed<()> {
         self.bytes += bytes;
         if self.bytes > MOST_BYTES { Err("it lists too many manifests".into()) } else { Ok(()) }

@@ -50,7 +50,10 @@ impl Analysis {
         let mut shares: Vec<bool> = Vec::with_capacity(graph.nodes.len());
         for node in &graph.nodes {
             let own = if let Kind::Scan(scan) = &node.kind {
-                Size { rows: scan.files.rows(), bytes: scan.read_bytes() }
+                Size {
+                    rows: scan.files.rows(),
+                    bytes: scan.read_bytes().max(sizing.cached_open_cost(scan.files.opened_files())),
+                }
             } else {
                 Size { rows: 0, bytes: 0 }
             };

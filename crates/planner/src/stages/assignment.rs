@@ -146,10 +146,20 @@ impl<'a> Walk<'a> {
         }
     }
 
+    /// The work of scanning each extent of these splits, in stored bytes. However small a file is, it has to be opened.
+    pub(super) fn weights(&self, splits: &[Split]) -> Vec<u64> {
+        let mut weights = Vec::new();
+        for split in splits {
+            let least = split.opened_files() * self.sizing.open_cost() / split.extents.len().max(1) as u64;
+            weights.extend(split.extents.iter().map(|extent| least.max(extent.bytes.end - extent.bytes.start)));
+        }
+        weights
+    }
+
     /// The splits of each task. There is always one.
     pub(super) fn cut_splits(&self, index: NodeIndex, splits: Range<usize>) -> Vec<Vec<Split>> {
-        let pieces: Vec<Split> = self.scan(index).splits()[splits].iter().flat_map(Split::extents).collect();
-        let weights: Vec<u64> = pieces.iter().map(Split::bytes).collect();
+        let splits = &self.scan(index).splits()[splits];
+        let (pieces, weights) = (Vec::from_iter(splits.iter().flat_map(Split::extents)), self.weights(splits));
         let tasks = self.sizing.scan_tasks(weights.iter().sum(), weights.len() as u64);
         // Workers have been fetching for the tasks that were forecast, and a few that came or went since are no reason to waste that.
         let forecast = self.progress.forecast_tasks.get(&index).copied();

@@ -33,8 +33,8 @@ impl Walk<'_> {
     fn forecast(&mut self, index: NodeIndex) -> Forecast {
         let scan = self.scan(index);
         let cut = Vec::from_iter(self.cut_splits(index, 0..scan.splits().len()).into_iter().map(Splits));
-        let extents = scan.splits().iter().map(|split| split.extents.len() as u64).sum();
-        self.progress.forecast_tasks.insert(index, self.sizing.scan_tasks(scan.stored_bytes(), extents));
+        let weights = self.weights(scan.splits());
+        self.progress.forecast_tasks.insert(index, self.sizing.scan_tasks(weights.iter().sum(), weights.len() as u64));
         let bytes = (scan.stored_bytes() as f64 * f64::from(scan.share_of_columns)) as u64;
         let task = |splits: &Splits| Some(ExpectedTask::new(splits.first()?.affinity(), codec::encode(splits)));
         Forecast {

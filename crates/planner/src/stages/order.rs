@@ -50,7 +50,7 @@ impl Walk<'_> {
 
         let (mut fragment, bounds) = (self.read(rows)?, self.read_whole(bounds));
         fragment.whole.extend(bounds.whole);
-        let routing = Routing::Range { keys: keys.to_vec(), bounds: bounds.root };
+        let routing = Routing::Range { keys: keys.to_vec(), bounds: Box::new(bounds.root) };
         Ok(self.materialize(index, fragment, (routing, Layout::Ranges, ranges), Repeatability::Exact))
     }
 }

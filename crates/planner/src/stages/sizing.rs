@@ -1,6 +1,7 @@
 //! How many tasks and partitions a given amount of data deserves.
 
 use holdfast_plan::graph::{Graph, Kind, Node};
+use holdfast_plan::split::OPEN_COST_BYTES;
 
 use super::exchange::Size;
 use crate::{Fleet, PlannerSettings};
@@ -93,6 +94,18 @@ impl Sizing {
 
     pub fn scans_little(self, read_bytes: u64) -> bool {
         read_bytes <= self.single_task_bytes
+    }
+
+    /// The least bytes that a scan of so many files counts for when `scans_little` judges it. Small scans mostly find their
+    /// files in a cache, so this is less than `open_cost`.
+    pub fn cached_open_cost(self, files: u64) -> u64 {
+        const MOST_FILES_FOR_ONE_TASK: u64 = 1024;
+        files.saturating_mul(self.single_task_bytes / MOST_FILES_FOR_ONE_TASK)
+    }
+
+    /// The work of opening a listed file, in stored bytes. It shrinks in proportion where tasks are set to be small.
+    pub fn open_cost(self) -> u64 {
+        OPEN_COST_BYTES.min(self.split_bytes / 1024)
     }
 
     /// Whether the workers could hold a fair part of what a scan reads of so much.

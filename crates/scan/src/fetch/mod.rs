@@ -61,6 +61,11 @@ impl Requester {
     /// `ranges` are in order, and neither overlap nor are empty.
     pub async fn read(&self, footer: &Footer, ranges: &[Range<u64>]) -> Result<Vec<Bytes>> {
         let Fetcher { footers, memory, .. } = &*self.fetcher;
+        if let Some(parts) = footer.read_kept(ranges) {
+            self.ticket().add_store_get();
+            self.ticket().add_store_bytes(parts.iter().map(|part| part.len() as u64).sum());
+            return Ok(parts);
+        }
         let is_large = ranges.iter().map(|range| range.end - range.start).sum::<u64>() > LARGE_FETCH_BYTES;
         let mut requests = if is_large {
             let ranges = ranges.to_vec();

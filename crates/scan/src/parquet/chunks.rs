@@ -50,6 +50,7 @@ impl Chunks {
         let mut fetched = Self::read(requester, footer, row_group, fields).await?;
         for (chunks, &field) in fetched.iter_mut().zip(fields) {
             if chunks.verify(footer, row_group, field).is_err() {
+                footer.forget_contents();
                 *chunks = Self::read(requester, footer, row_group, &[field]).await?.remove(0);
                 chunks.verify(footer, row_group, field)?;
             }
@@ -72,6 +73,7 @@ impl Chunks {
                 Some(damaged) => offset = damaged,
                 None => return Ok(Self { pieces }),
             }
+            footer.forget_contents();
         }
         let column = footer.field(field).decoded.name();
         Err(corrupt(&footer.file, format!("the page of {column} at byte {offset} fails its checksum")))

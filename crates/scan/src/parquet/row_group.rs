@@ -11,7 +11,7 @@ use futures::TryFutureExt;
 use futures::future::try_join_all;
 use holdfast_tables::error::{Result, corrupt, decoding, unreadable};
 use holdfast_tables::file::DataFile;
-use holdfast_tables::footer::{ColumnOrigin, Footer, RowGroup};
+use holdfast_tables::footer::{ColumnOrigin, Footer, RowGroup, WholeFile};
 use holdfast_tables::page_index::PageIndex;
 use holdfast_tables::prune::Bounds;
 use holdfast_tables::schema::TableColumn;
@@ -29,13 +29,23 @@ pub struct OpenFile {
     pub columns: Arc<[TableColumn]>,
     /// For each of the columns.
     origins: Vec<ColumnOrigin>,
+    _whole: WholeFile,
 }
 
 impl OpenFile {
     pub fn new(columns: Arc<[TableColumn]>, data: Arc<DataFile>, footer: Arc<Footer>) -> Result<Arc<Self>> {
+        Self::keeping(columns, data, (footer, WholeFile::default()))
+    }
+
+    /// Takes what `Footers::open` returns.
+    pub fn keeping(
+        columns: Arc<[TableColumn]>,
+        data: Arc<DataFile>,
+        (footer, _whole): (Arc<Footer>, WholeFile),
+    ) -> Result<Arc<Self>> {
         footer.check_identities(&columns)?;
         let origins = columns.iter().map(|column| footer.origin(&data, column)).collect::<Result<_>>()?;
-        Ok(Arc::new(Self { footer, data, columns, origins }))
+        Ok(Arc::new(Self { footer, data, columns, origins, _whole }))
     }
 
     pub fn bounds(&self, column: usize) -> Bounds {

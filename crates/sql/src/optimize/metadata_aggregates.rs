@@ -20,7 +20,7 @@ use super::prune_columns;
 use crate::plan::build;
 
 /// One task scans a smaller table in about the time that any query takes, and that also checks its pages.
-const LEAST_ROWS: i64 = 100_000;
+pub(super) const LEAST_ROWS: i64 = 100_000;
 
 pub fn rewrite(plan: LogicalPlan) -> Result<LogicalPlan> {
     let answered = plan.transform_up_with_subqueries(|node| match &node {

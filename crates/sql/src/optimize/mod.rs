@@ -25,6 +25,7 @@ mod selectivity;
 mod shared_scans;
 mod single_distinct;
 mod subfields;
+mod summarized_files;
 mod top_n_threshold;
 mod unused_marks;
 
@@ -89,7 +90,7 @@ static RULES: LazyLock<Optimizer> = LazyLock::new(|| {
 pub fn optimize(plan: LogicalPlan) -> Result<LogicalPlan> {
     let plan = subfields::rewrite(plan)?;
     let plan = single_distinct::rewrite(RULES.optimize(nested_keys::rewrite(plan)?, &context(), |_, _| {})?)?;
-    let plan = metadata_aggregates::rewrite(plan)?;
+    let plan = summarized_files::rewrite(metadata_aggregates::rewrite(plan)?)?;
     let plan = top_n_threshold::rewrite(count_distinct::rewrite(with_joins_by_cost(plan)?)?)?;
     keep_column_of_series(plain_choices::rewrite(json_paths::rewrite(plan)?)?)
 }

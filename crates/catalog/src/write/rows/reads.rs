@@ -69,7 +69,7 @@ impl RecordedRead {
     pub fn scan(&self, table: &Arc<Metadata>) -> Scan {
         let decoded = self.filter.as_ref().and_then(|filter| filter.decode(table));
         let (read, pruner) = decoded.unwrap_or_else(|| (Vec::new(), Pruner::new(&schema_of([]), [])));
-        Scan { table: table.clone(), read, pruner, deletes: DeleteFiles::default().into_index() }
+        Scan { table: table.clone(), read, pruner, deletes: DeleteFiles::default().into_index(), summary_keys: None }
     }
 }
 

@@ -1,0 +1,21 @@
+//! Gives the summary rows that stand for data files. Their values are in their splits, so nothing is read.
+
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use datafusion::common::{Result, ScalarValue};
+use datafusion::physical_plan::filter::batch_filter;
+use holdfast_tables::schema::{TableColumn, schema_of};
+
+use crate::ScanExec;
+
+/// A row for each of the scan's splits that passes its filters.
+pub fn read(exec: &ScanExec) -> Result<RecordBatch> {
+    let values = |column: &TableColumn| {
+        let of_splits = exec.splits.iter().map(|split| split.file.constant(column).unwrap_or(&column.default));
+        ScalarValue::iter_to_array(of_splits.cloned())
+    };
+    let columns = exec.spec.columns.iter().map(values).collect::<Result<_>>()?;
+    let options = RecordBatchOptions::new().with_row_count(Some(exec.splits.len()));
+    let rows = RecordBatch::try_new_with_options(schema_of(exec.spec.columns.iter()), columns, &options)?;
+    let passing = exec.filters.iter().try_fold(rows, |rows, filter| batch_filter(&rows, filter))?;
+    Ok(passing.project(&exec.spec.output)?)
+}
