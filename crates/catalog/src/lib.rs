@@ -13,6 +13,7 @@ mod exact;
 mod folder;
 mod hive;
 mod iceberg;
+mod listings;
 mod metastore;
 mod name;
 mod snapshot;

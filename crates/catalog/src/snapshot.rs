@@ -12,6 +12,7 @@ use holdfast_tables::clustering::Clustering;
 use holdfast_tables::error::Result;
 use holdfast_tables::prune::Pruner;
 use holdfast_tables::schema::TableColumn;
+use holdfast_tables::schema_check::SchemaCheck;
 
 use crate::ExactStatistic;
 use crate::iceberg::IcebergSnapshot;
@@ -61,7 +62,15 @@ pub struct Search<'a> {
 pub enum Found {
     Listed(Pruned),
     /// The files are too many to list here.
-    Manifests(ManifestScan),
+    Manifests(Unlisted),
+}
+
+pub struct Unlisted {
+    pub scan: ManifestScan,
+    /// As in [`Pruned`], but for a sample of the files.
+    pub sampled_clusterings: Vec<Option<Clustering>>,
+    /// What workers must check of each file.
+    pub check: Option<SchemaCheck>,
 }
 
 pub struct Pruned {

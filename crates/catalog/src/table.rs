@@ -263,18 +263,20 @@ impl TableProvider for Table {
         let most_files = state.config().get_extension::<MostListedFiles>().map_or(u64::MAX, |most| most.0);
         let search = Search { read: &roots, pruner: &pruner.of_first_columns(stored.len()), most_files, summary_keys };
         let found = self.files(search).await.map_err(external)?;
-        let (files, mut clusterings) = match found {
+        let (files, mut clusterings, check) = match found {
             Found::Listed(mut pruned) => {
                 prune_by_path(&mut pruned, &pruner, &columns);
-                (Files::Listed(Splits(pruned.splits)), pruned.clusterings)
+                (Files::Listed(Splits(pruned.splits)), pruned.clusterings, None)
             }
-            Found::Manifests(manifests) => (Files::Manifests(manifests), Vec::new()),
+            Found::Manifests(found) => (Files::Manifests(found.scan.into()), found.sampled_clusterings, found.check),
         };
         clusterings.truncate(stored.len());
         clusterings.resize(read.len(), None);
         clusterings.iter_mut().for_each(|found| *found = found.take().filter(Clustering::is_marked));
         // Pruning has already shown what a filter on a clustered column leaves.
-        let is_unproven = |filter: &&_| collect_columns(filter).iter().any(|it| clusterings[it.index()].is_none());
+        let is_unproven = |filter: &&_| {
+            files.listed().is_none() || collect_columns(filter).iter().any(|it| clusterings[it.index()].is_none())
+        };
         let unproven = filters.iter().filter(is_unproven).count();
         let output: Vec<usize> = output.iter().map(|column| read.partition_point(|other| other < column)).collect();
         let unfiltered = self.estimates().project(Some(&read));
@@ -284,7 +286,9 @@ impl TableProvider for Table {
             clusterings: output.iter().map(|column| clusterings[*column].take()).collect(),
             share_of_columns: roots.len() as f32 / self.snapshot.columns().len().max(1) as f32,
         };
-        let spec = ScanSpec::new(&self.name, columns, estimates, output, &filters)?.with_summary_keys(summary_keys)?;
+        let mut spec =
+            ScanSpec::new(&self.name, columns, estimates, output, &filters)?.with_summary_keys(summary_keys)?;
+        spec.schema_check = check.map(Arc::new);
         Ok(Arc::new(TableScanExec::new(spec, filters, files, facts)))
     }
 }

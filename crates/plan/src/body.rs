@@ -7,7 +7,7 @@ use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use holdfast_tables::file::PinnedFile;
 use serde::{Deserialize, Serialize};
 
-use crate::files::ManifestRef;
+use crate::files::{ManifestRef, ManifestSource};
 use crate::graph::{Kind, NodeIndex, Shrink, SortKey, TopRows};
 use crate::scan::ScanSpec;
 use crate::split::Splits;
@@ -121,8 +121,7 @@ pub enum SplitSource {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadManifests {
-    /// As in [`ManifestScan`](crate::files::ManifestScan).
-    pub table: bytes::Bytes,
+    pub source: ManifestSource,
     /// Neighbouring splits stay together until they are about this much work, in stored bytes.
     pub run_bytes: u64,
     pub partitions: u32,

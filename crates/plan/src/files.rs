@@ -4,6 +4,7 @@
 //! one manifest, and so mostly share their partition and their delete files.
 
 use std::fmt;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use holdfast_tables::file::PinnedFile;
@@ -16,13 +17,12 @@ use crate::split::{Split, Splits};
 pub enum Files {
     /// One split for each file that the scan's filters could not rule out.
     Listed(Splits),
-    Manifests(ManifestScan),
+    Manifests(Arc<ManifestScan>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ManifestScan {
-    /// The table's schemas, partition specs and manifests of deletes, as the crate `holdfast_iceberg` encodes them.
-    pub table: Bytes,
+    pub source: ManifestSource,
     /// The manifests of data files that the scan's filters could not rule out. There is at least one.
     pub manifests: Vec<ManifestRef>,
     /// A guess at the stored size of a row.
@@ -30,9 +30,18 @@ pub struct ManifestScan {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ManifestSource {
+    /// With the table's schemas, partition specs and manifests of deletes, as the crate `holdfast_iceberg` encodes them.
+    Iceberg(Bytes),
+    /// A [listing](crate::listing) of a folder or a Hive table.
+    Listing,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ManifestRef {
+    /// The manifest, or for a part of a listing its first file.
     pub file: PinnedFile,
-    /// Its record in the manifest list, as the crate `holdfast_iceberg` encodes it.
+    /// Its record in the manifest list, as the crate `holdfast_iceberg` encodes it, or else the packed files.
     pub listed: Bytes,
     /// The number of its data files. Like `rows`, it is a guess if the manifest list has no counts.
     pub files: u64,
@@ -89,8 +98,8 @@ impl fmt::Display for Files {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Listed(splits) => write!(f, "files={}, bytes={}", splits.len(), self.stored_bytes()),
-            Self::Manifests(ManifestScan { manifests, .. }) => {
-                write!(f, "manifests={}, files<={}", manifests.len(), total(manifests, |it| it.files))
+            Self::Manifests(scan) => {
+                write!(f, "manifests={}, files<={}", scan.manifests.len(), self.opened_files())
             }
         }
     }

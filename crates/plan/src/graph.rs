@@ -105,7 +105,10 @@ pub struct ScanColumn {
     pub distinct: u64,
     /// A guess at the share of rows that are NULL.
     pub nulls: f32,
+    /// Only a scan whose files are listed has one.
     pub clustering: Option<Clustering>,
+    /// Whether the files, or a sample of them, lie roughly in the column's order.
+    pub seems_clustered: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

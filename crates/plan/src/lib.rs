@@ -9,6 +9,7 @@ pub mod body;
 pub mod files;
 pub mod graph;
 pub mod inspect;
+pub mod listing;
 pub mod scan;
 pub mod split;
 pub mod template;

@@ -19,6 +19,7 @@ use datafusion_proto::protobuf::PhysicalExprNode;
 use holdfast_functions::Codec;
 use holdfast_tables::clustering::Clustering;
 use holdfast_tables::schema::{TableColumn, schema_of};
+use holdfast_tables::schema_check::SchemaCheck;
 use prost::Message;
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +41,8 @@ pub struct ScanSpec {
     filters: Vec<Vec<u8>>,
     /// Encoded likewise. If present, files in whose rows these are all equal may be given as summary rows.
     summary_keys: Option<Vec<Vec<u8>>>,
+    /// Present if the coordinator has not seen the files' footers, and so has not checked them itself.
+    pub schema_check: Option<Arc<SchemaCheck>>,
 }
 
 /// Guesses about a column over its whole table, which only choose how to fetch it.
@@ -66,6 +69,7 @@ impl ScanSpec {
             output,
             filters: encode(filters)?,
             summary_keys: None,
+            schema_check: None,
         })
     }
 
@@ -134,7 +138,8 @@ fn encode(exprs: &[Arc<dyn PhysicalExpr>]) -> Result<Vec<Vec<u8>>> {
 pub struct ScanFacts {
     /// Estimates, of the rows that it gives.
     pub statistics: Arc<Statistics>,
-    /// For each column that it gives, if the rows lie roughly in its order. These are certain.
+    /// For each column that it gives, if the rows lie roughly in its order. These are certain if the files are
+    /// listed, and otherwise describe a sample.
     pub clusterings: Vec<Option<Clustering>>,
     /// How many of the table's columns it reads, from 0 to 1.
     pub share_of_columns: f32,

@@ -110,6 +110,20 @@ pub fn keep_by_path(splits: &[Split], columns: &[TableColumn], pruner: &Pruner) 
     pruner.keep_by_column(&UInt64Array::new_null(splits.len()), column, &bounds)
 }
 
+/// For each file, whether its partition values may pass the filters. `columns` are those of the pruner's schema.
+pub fn keep_by_constants(files: &[Arc<DataFile>], columns: &[TableColumn], pruner: &Pruner) -> Vec<bool> {
+    let partitions = Vec::from_iter(files.chunk_by(|a, b| a.constants == b.constants));
+    // Each partition is judged once, as if it had one row.
+    let keep = pruner.keep(&UInt64Array::from_value(1, partitions.len()), |position| {
+        let column = &columns[position];
+        let is_plain = column.parents.is_empty() && column.metadata.is_none();
+        let values = partitions.iter().map(|files| files[0].constant(column).filter(|_| is_plain));
+        let ranges = values.map(|value| (value.cloned(), value.cloned(), value.map(|it| it.is_null().into())));
+        Bounds::from_scalars(column.field.data_type(), ranges.collect())
+    });
+    partitions.iter().zip(keep).flat_map(|(files, keep)| std::iter::repeat_n(keep, files.len())).collect()
+}
+
 /// The form in which splits travel. It names each delete file once, however many of their files it applies to.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Splits(pub Vec<Split>);

@@ -62,7 +62,7 @@ pub async fn plan(
 ) -> Result<Planned, QueryError> {
     let capacity = Capacity { slots: NonZero::new(fleet.slots), task_bytes: settings.partition_bytes };
     let analyzed = holdfast_sql::analyze(sql, tables, context, locale, capacity).await?;
-    let (graph, schema) = lower::lower(&analyzed, settings.listed_files)
+    let (graph, schema) = lower::lower(&analyzed, settings)
         .await
         .map_err(|error| analyzed.access.conceal(holdfast_functions::classify(&error)))?;
     let sizing = Sizing::new(settings, fleet).for_tables_of(&graph);

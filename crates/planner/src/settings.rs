@@ -22,7 +22,7 @@ pub struct PlannerSettings {
     /// A query, or a part of one, that reads no more table data than this runs as one task.
     #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value_t = Self::default().single_task_bytes)]
     pub single_task_bytes: u64,
-    /// The most files of an Iceberg table that a coordinator lists for one scan. For more, workers read the manifests.
+    /// The most files of an Iceberg or Hive table that a coordinator plans one scan of. Workers plan a scan of more.
     #[arg(long, value_name = "COUNT", default_value_t = Self::default().listed_files)]
     pub listed_files: u64,
 }

@@ -97,7 +97,7 @@ impl Scan {
     }
 
     pub(crate) fn open(&self, split: usize) -> impl Future<Output = Result<Arc<OpenFile>>> + use<> {
-        let (footers, columns) = (self.exec.reader.footers.clone(), self.exec.spec.columns.clone());
+        let (footers, spec) = (self.exec.reader.footers.clone(), self.exec.spec.clone());
         let data = self.exec.splits[split].file.clone();
         let stashed = || self.exec.reader.columns.stash().footer(&data.pinned);
         let known = self.early.lock().footer(&data.pinned).or_else(stashed);
@@ -109,13 +109,14 @@ impl Scan {
             if data.format != Format::Parquet {
                 return Err(internal("only a Parquet file can be opened ahead of its scan"));
             }
-            let footer = match known {
+            let (footer, whole) = match known {
                 Some(footer) => (footer, Default::default()),
                 None => footers.open(&data.pinned).await?,
             };
             drop(waiting);
             footer.resized.iter().try_for_each(|resized| resized.check(accepted_at_us))?;
-            OpenFile::keeping(columns, data, footer)
+            spec.schema_check.iter().try_for_each(|check| check.apply(&data, &footer))?;
+            OpenFile::keeping(spec.columns.clone(), data, (footer, whole))
         };
         self.exec.reader.start(is_cached, open).map_err(external)
     }

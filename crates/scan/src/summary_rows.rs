@@ -1,7 +1,7 @@
 //! Gives the summary rows that stand for data files. Their values are in their splits, so nothing is read.
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
-use datafusion::common::{Result, ScalarValue};
+use datafusion::common::{Result, ScalarValue, internal_datafusion_err};
 use datafusion::physical_plan::filter::batch_filter;
 use holdfast_tables::schema::{TableColumn, schema_of};
 
@@ -10,8 +10,9 @@ use crate::ScanExec;
 /// A row for each of the scan's splits that passes its filters.
 pub fn read(exec: &ScanExec) -> Result<RecordBatch> {
     let values = |column: &TableColumn| {
-        let of_splits = exec.splits.iter().map(|split| split.file.constant(column).unwrap_or(&column.default));
-        ScalarValue::iter_to_array(of_splits.cloned())
+        let of_splits =
+            exec.splits.iter().map(|split| split.file.constant(column).cloned()).collect::<Option<Vec<_>>>();
+        ScalarValue::iter_to_array(of_splits.ok_or_else(|| internal_datafusion_err!("a summary row lacks a column"))?)
     };
     let columns = exec.spec.columns.iter().map(values).collect::<Result<_>>()?;
     let options = RecordBatchOptions::new().with_row_count(Some(exec.splits.len()));

@@ -21,6 +21,7 @@ pub mod page_index;
 pub mod prune;
 pub mod resized;
 pub mod schema;
+pub mod schema_check;
 pub mod shared_looks;
 pub mod storage;
 mod stored_schema;

@@ -11,9 +11,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_store::{Address, Properties, Transport, Volume, disk};
+use itertools::Itertools;
 use object_store::{
     GetOptions, GetRange, GetResult, GetResultPayload, ListResult, ObjectMeta, ObjectStore, ObjectStoreExt,
 };
@@ -29,6 +30,10 @@ use crate::vended::{Leases, Vendor};
 
 /// How many requests a throttled storage has under way to one bucket.
 const REQUESTS_AT_ONCE: RangeInclusive<usize> = 512..=2048;
+
+/// What S3 gives for one request of a listing.
+const OBJECTS_IN_PAGE: usize = 1000;
+const CONCURRENT_LISTINGS: usize = 64;
 
 static RESUMED: AtomicU64 = AtomicU64::new(0);
 
@@ -157,8 +162,33 @@ impl Storage {
     pub async fn all_descendants(&self, folder: &Address) -> Result<Vec<ObjectMeta>> {
         match folder.volume {
             Volume::Disk => disk::contents(folder.path.clone()).await.map_err(|error| from_listing(folder, error)),
-            _ => self.descendants(folder).await,
+            _ => self.descendants_in_parallel(folder).await,
         }
+    }
+
+    /// The pages of one listing come one after the other. So if there are several, the folders within are listed side by side.
+    async fn descendants_in_parallel(&self, folder: &Address) -> Result<Vec<ObjectMeta>> {
+        let first_page =
+            self.store(folder).await?.list(Some(&folder.path)).take(OBJECTS_IN_PAGE).try_collect::<Vec<_>>();
+        let first_page = first_page.await.map_err(|error| from_listing(folder, error))?;
+        if first_page.len() < OBJECTS_IN_PAGE {
+            return Ok(first_page);
+        }
+        let children = self.list(folder).await?;
+        // With a few files in each folder, that would take far more requests. And a path cannot name every prefix: an empty
+        // segment, for one, looks like the folder itself.
+        let depth = folder.path.parts().count();
+        let folders_in_page = first_page.iter().map(|file| file.location.parts().nth(depth)).dedup().count();
+        let are_plain =
+            children.common_prefixes.iter().all(|it| it.parts().count() == depth + 1 && it.filename() > Some(""));
+        if folders_in_page > CONCURRENT_LISTINGS / 2 || !are_plain {
+            return self.descendants(folder).await;
+        }
+        let folders = children.common_prefixes.into_iter().map(|path| folder.at(path)).collect_vec();
+        let listings = stream::iter(folders.iter().map(|folder| self.descendants(folder)).collect_vec());
+        let mut objects = listings.buffer_unordered(CONCURRENT_LISTINGS).try_concat().await?;
+        objects.extend(children.objects);
+        Ok(objects)
     }
 
     /// Whether it is a file with some bytes. A policy that allows a prefix refuses this question about its folder.

@@ -2,6 +2,7 @@
 
 mod databricks;
 mod hive;
+mod large;
 mod listing;
 mod pack;
 mod snapshot;
@@ -26,6 +27,7 @@ use moka::sync::Cache;
 use object_store::{ListResult, ObjectStore};
 use tokio::sync::{Mutex, Semaphore};
 
+use self::large::LargeFolder;
 use self::listing::Listing;
 pub use self::listing::is_hidden;
 use self::pack::Pack;
@@ -33,6 +35,7 @@ pub use self::snapshot::FolderSnapshot;
 use self::streaming_sink::LOG_FOLDER;
 pub use self::streaming_sink::SinkLog;
 use crate::off_thread::off_thread;
+use crate::snapshot::Snapshot;
 
 /// Over all tables. Each takes a connection.
 const CONCURRENT_FOOTERS: usize = 256;
@@ -44,6 +47,8 @@ const PACK_PATIENCE_PER_FILE: Duration = Duration::from_micros(500);
 const SNAPSHOT_CACHE_BYTES: u64 = 256 << 20;
 /// For the footers that belong to no snapshot yet.
 const LOADING_BYTES: u64 = 256 << 20;
+/// Of a folder with more files than this, only a sample of the footers is read.
+const MOST_FOOTERS: usize = 100_000;
 const REMEMBERED_TABLES: u64 = 1_000;
 
 type KnownFooters = HashMap<PinnedFile, Arc<Footer>>;
@@ -101,8 +106,23 @@ impl Folders {
     }
 
     /// `children` is a fresh listing of what is directly in the folder.
-    pub async fn pin(&self, location: &Address, children: ListResult) -> Result<Arc<FolderSnapshot>> {
+    pub async fn pin(&self, location: &Address, children: ListResult) -> Result<Arc<dyn Snapshot>> {
         let files = data_files(&self.storage, location, children, true).await?;
+        Ok(match files.len() {
+            ..=MOST_FOOTERS => self.pin_with_footers(location, files).await?,
+            _ => Arc::new(self.pin_with_sample(location, files).await?),
+        })
+    }
+
+    async fn pin_with_sample(&self, location: &Address, files: Vec<PinnedFile>) -> Result<LargeFolder> {
+        let (sampled, prefix) = (LargeFolder::sample(&files), format!("{location}/"));
+        let reads = Vec::from_iter(sampled.iter().map(|position| self.read_footer(files[*position].clone())));
+        let footers =
+            stream::iter(reads).buffered(CONCURRENT_FOOTERS).map_ok(|it| Arc::new(it.0)).try_collect().await?;
+        off_thread(move || LargeFolder::new(&prefix, files, &sampled, footers)).await
+    }
+
+    async fn pin_with_footers(&self, location: &Address, files: Vec<PinnedFile>) -> Result<Arc<FolderSnapshot>> {
         let has_these_files = |snapshot: &Arc<FolderSnapshot>| snapshot.footers().map(|it| &it.file).eq(&files);
         if let Some(latest) = self.latest.get(location).filter(has_these_files) {
             return Ok(latest);

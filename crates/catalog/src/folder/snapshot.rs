@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::UInt64Array;
 use arrow::datatypes::{DataType, Field, Fields};
 use async_trait::async_trait;
-use datafusion::common::{ScalarValue, Statistics};
+use datafusion::common::{ColumnStatistics, ScalarValue, Statistics};
 use holdfast_plan::split::{Extent, Split};
 use holdfast_tables::clustering::Clustering;
 use holdfast_tables::convert::Conversion;
@@ -14,6 +14,7 @@ use holdfast_tables::file::{Constant, DataFile, Format, PinnedFile};
 use holdfast_tables::footer::Footer;
 use holdfast_tables::prune::{Bounds, Pruner};
 use holdfast_tables::schema::{TableColumn, field_id, null, widen};
+use holdfast_tables::schema_check::spark_schema;
 use itertools::Itertools;
 
 use super::spelling::Spellings;
@@ -44,34 +45,16 @@ pub struct FolderSnapshot {
 impl FolderSnapshot {
     /// `prefix` is what the files' URLs have in common.
     pub fn new(prefix: &str, footers: Vec<Arc<Footer>>) -> Result<Self> {
-        refuse_data_of_iceberg(prefix, &footers)?;
-        let relative = |footer: &Arc<Footer>| {
-            hive::partitions(footer.file.url.strip_prefix(prefix).unwrap_or_default(), footer.writer())
+        let mut partitions = footers.iter().map(|footer| partitions(prefix, &footer.file, footer)).collect_vec();
+        let columns = columns(prefix, &footers, &mut partitions)?;
+        let file = |(footer, partitions): (Arc<Footer>, Partitions)| {
+            let constants = constants(&footer.file, &footer, &partitions, &columns)?;
+            Ok(File {
+                data: Arc::new(DataFile { constants, ..DataFile::new(footer.file.clone(), Format::Parquet) }),
+                footer,
+            })
         };
-        let mut partitions: Vec<Partitions> = footers.iter().map(relative).collect();
-        let schemas = footers.iter().dedup_by(|a, b| a.has_schema_of(b) && spark::schema(a) == spark::schema(b));
-        let schemas: Vec<_> = schemas.map(|footer| (&footer.file, spark::table_fields(footer))).collect();
-        let mut spellings = Spellings::default();
-        schemas.iter().for_each(|(_, fields)| spellings.add(fields));
-        for (name, _) in partitions.iter_mut().flatten() {
-            spellings.add_partition(name);
-            *name = spellings.of(name);
-        }
-        let mut fields = merge_fields(&schemas, &spellings)?;
-        add_partition_fields(&mut fields, &partitions);
-        let column = |(key, field): (i32, Field)| TableColumn {
-            parents: Vec::new(),
-            identity: spellings.identity(&field),
-            key,
-            default: null(field.data_type()),
-            field,
-            metadata: None,
-            conversion: Conversion::Exact,
-        };
-        let columns: Vec<_> = (0..).zip(fields).map(column).collect();
-        let files =
-            footers.into_iter().zip(partitions).map(|(footer, partitions)| File::new(footer, partitions, &columns));
-        let files = files.collect::<Result<_>>()?;
+        let files = footers.into_iter().zip(partitions).map(file).collect::<Result<_>>()?;
         Ok(Self::with_bounds(columns, files))
     }
 
@@ -88,10 +71,21 @@ impl FolderSnapshot {
         let bounds: Vec<Bounds> = columns.iter().map(bound).collect();
         let rows: UInt64Array = files.iter().flat_map(|file| &file.footer.row_groups).map(|group| group.rows).collect();
         let total = rows.values().iter().sum();
-        let footers: Vec<&Footer> = files.iter().map(|file| file.footer.as_ref()).collect();
-        let estimate = |(column, bounds)| statistics::of_column(column, total, bounds, total, &footers);
-        let statistics = statistics::of_table(total, columns.iter().zip(&bounds).map(estimate).collect());
-        Self { files, columns, rows, bounds, statistics }
+        let snapshot = Self { files, columns, rows, bounds, statistics: statistics::of_table(0, Vec::new()) };
+        Self { statistics: statistics::of_table(total, snapshot.estimates_for(total)), ..snapshot }
+    }
+
+    /// Estimates for the columns of a table of so many rows, of which these files are some or all.
+    pub(super) fn estimates_for(&self, rows: u64) -> Vec<ColumnStatistics> {
+        let (own_rows, footers) = (self.rows.values().iter().sum(), self.footers().map(AsRef::as_ref).collect_vec());
+        let estimate = |(column, bounds)| statistics::of_column(column, rows, bounds, own_rows, &footers);
+        self.columns.iter().zip(&self.bounds).map(estimate).collect()
+    }
+
+    /// The mean stored size of a row.
+    pub fn row_bytes(&self) -> f64 {
+        let bytes: f64 = self.footers().map(|footer| footer.file.size as f64).sum();
+        bytes.max(1.) / self.rows.values().iter().sum::<u64>().max(1) as f64
     }
 
     /// The row groups that `pruner` cannot rule out. Its schema has the columns at the positions in `read`.
@@ -137,28 +131,67 @@ impl Snapshot for FolderSnapshot {
     }
 }
 
-impl File {
-    fn new(footer: Arc<Footer>, partitions: Partitions, columns: &[TableColumn]) -> Result<Self> {
-        let mut constants = Vec::new();
-        for column in columns {
-            let (name, data_type) = (column.field.name(), column.field.data_type());
-            let mut values = partitions.iter().filter(|(other, _)| other == name).map(|(_, value)| value).dedup();
-            let Some(value) = values.next() else { continue };
-            if values.next().is_some() {
-                return Err(unsupported(format!("the path of {} gives {name} two values", footer.file)));
-            }
-            // Each writer spells bytes in a way of its own, and Polars cuts a time to its seconds.
-            let is_inexact = data_type.is_binary() || matches!(data_type, DataType::Time32(_) | DataType::Time64(_));
-            if !(is_inexact && column.identity.find(footer.fields()).is_some()) {
-                let misfit = |error| corrupt(&footer.file, format!("its path has a bad value for {name}: {error}"));
-                let value = hive::value(value.as_deref(), data_type).map_err(misfit)?;
-                constants.push(Constant { column: column.key, value });
-            }
-        }
-        let data = Arc::new(DataFile { constants, ..DataFile::new(footer.file.clone(), Format::Parquet) });
-        Ok(Self { footer, data })
-    }
+/// The partitions in the path of a file that was written like `footer`.
+pub(super) fn partitions(prefix: &str, file: &PinnedFile, footer: &Footer) -> Partitions {
+    hive::partitions(file.url.strip_prefix(prefix).unwrap_or_default(), footer.writer())
+}
 
+/// The columns of a table with these footers and partitions. The partitions' names are respelled to match.
+pub(super) fn columns(
+    prefix: &str,
+    footers: &[Arc<Footer>],
+    partitions: &mut [Partitions],
+) -> Result<Vec<TableColumn>> {
+    refuse_data_of_iceberg(prefix, footers)?;
+    let schemas = footers.iter().dedup_by(|a, b| a.has_schema_of(b) && spark_schema(a) == spark_schema(b));
+    let schemas: Vec<_> = schemas.map(|footer| (&footer.file, spark::table_fields(footer))).collect();
+    let mut spellings = Spellings::default();
+    schemas.iter().for_each(|(_, fields)| spellings.add(fields));
+    for (name, _) in partitions.iter_mut().flatten() {
+        spellings.add_partition(name);
+        *name = spellings.of(name);
+    }
+    let mut fields = merge_fields(&schemas, &spellings)?;
+    add_partition_fields(&mut fields, partitions);
+    let column = |(key, field): (i32, Field)| TableColumn {
+        parents: Vec::new(),
+        identity: spellings.identity(&field),
+        key,
+        default: null(field.data_type()),
+        field,
+        metadata: None,
+        conversion: Conversion::Exact,
+    };
+    Ok((0..).zip(fields).map(column).collect())
+}
+
+/// The values that its partitions give to the columns of a file that was written like `footer`.
+pub(super) fn constants(
+    file: &PinnedFile,
+    footer: &Footer,
+    partitions: &Partitions,
+    columns: &[TableColumn],
+) -> Result<Vec<Constant>> {
+    let mut constants = Vec::new();
+    for column in columns {
+        let (name, data_type) = (column.field.name(), column.field.data_type());
+        let mut values = partitions.iter().filter(|(other, _)| other == name).map(|(_, value)| value).dedup();
+        let Some(value) = values.next() else { continue };
+        if values.next().is_some() {
+            return Err(unsupported(format!("the path of {file} gives {name} two values")));
+        }
+        // Each writer spells bytes in a way of its own, and Polars cuts a time to its seconds.
+        let is_inexact = data_type.is_binary() || matches!(data_type, DataType::Time32(_) | DataType::Time64(_));
+        if !(is_inexact && column.identity.find(footer.fields()).is_some()) {
+            let misfit = |error| corrupt(file, format!("its path has a bad value for {name}: {error}"));
+            let value = hive::value(value.as_deref(), data_type).map_err(misfit)?;
+            constants.push(Constant { column: column.key, value });
+        }
+    }
+    Ok(constants)
+}
+
+impl File {
     fn extents(&self) -> impl Iterator<Item = Extent> {
         let groups = &self.footer.row_groups;
         let ends = groups.iter().skip(1).map(|next| next.offset).chain([self.footer.file.size]);

@@ -5,16 +5,12 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, FieldRef, Fields, IntervalUnit, TimeUnit};
 use holdfast_tables::footer::Footer;
+use holdfast_tables::schema_check::spark_schema;
 use serde_json::Value;
-
-/// As JSON, if it may have an interval.
-pub fn schema(footer: &Footer) -> Option<&str> {
-    footer.property("org.apache.spark.sql.parquet.row.metadata").filter(|json| json.contains("\"interval "))
-}
 
 /// The file's fields as a table has them, with Spark's intervals.
 pub fn table_fields(footer: &Footer) -> Fields {
-    match schema(footer).and_then(|json| serde_json::from_str(json).ok()) {
+    match spark_schema(footer).and_then(|json| serde_json::from_str(json).ok()) {
         Some(record) => members(&footer.table_fields(), &record),
         None => footer.table_fields(),
     }

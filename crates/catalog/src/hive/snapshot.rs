@@ -6,18 +6,19 @@ use std::path::Path;
 use std::sync::Arc;
 
 use arrow::array::UInt64Array;
-use arrow::datatypes::{DataType, Field, Fields, TimeUnit};
+use arrow::datatypes::{DataType, Field, TimeUnit};
 use async_trait::async_trait;
 use datafusion::common::Statistics;
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_store::{Address, Volume};
 use holdfast_tables::convert::Conversion;
-use holdfast_tables::error::{Result, unreadable, unsupported};
+use holdfast_tables::error::{Result, unsupported};
 use holdfast_tables::file::{Constant, DataFile, Format, PinnedFile};
 use holdfast_tables::footer::Footer;
 use holdfast_tables::prune::Bounds;
 use holdfast_tables::schema::TableColumn;
+use holdfast_tables::schema_check::SchemaCheck;
 use holdfast_tables::storage::parse_address;
 use itertools::Itertools;
 use tokio::sync::{Mutex, OnceCell};
@@ -25,15 +26,17 @@ use tokio::sync::{Mutex, OnceCell};
 use super::parents::Parents;
 use super::{CONCURRENT_READS, Column, Folder, Hive, HiveTable, Partition, types};
 use crate::folder::{self, FolderSnapshot, SinkLog};
+use crate::listings::{packed, spread};
 use crate::metastore::refuse_overlap;
 use crate::off_thread::off_thread;
 use crate::snapshot::{Found, Search, Snapshot};
 use crate::statistics;
 
-/// Bounds the memory that planning one scan takes, since it holds every file's footer.
-const MOST_FILES_IN_A_SCAN: usize = 200_000;
+/// Bounds the memory that planning one scan takes, since it holds the listing.
+const MOST_FILES_IN_A_SCAN: usize = 4_000_000;
 const SAMPLED_PARTITIONS: usize = 3;
 const SAMPLED_FOOTERS: usize = 6;
+const SAMPLED_FOOTERS_OF_LARGE_SCAN: usize = 32;
 
 type Files = Arc<[PinnedFile]>;
 
@@ -123,7 +126,7 @@ impl HiveSnapshot {
     /// From a few files of a few partitions. What cannot be read is left out; a scan that needs it will say so.
     async fn estimate(&self) -> Statistics {
         let (count, picks) = (self.partitions.len(), self.partitions.len().min(SAMPLED_PARTITIONS));
-        let sampled = (0..picks).map(|pick| pick * (count - 1) / (picks - 1).max(1)).collect_vec();
+        let sampled = spread(count, picks).collect_vec();
         let files = self.data_files(&sampled).await.unwrap_or_default();
         let bytes = files.iter().map(|file| file.pinned.size as f64).sum::<f64>() * count as f64 / picks.max(1) as f64;
         let step = files.len().div_ceil(SAMPLED_FOOTERS).max(1);
@@ -154,7 +157,7 @@ impl HiveSnapshot {
         (!data_type.is_floating()).then(|| Bounds::from_scalars(data_type, ranges.collect()))
     }
 
-    async fn data_files(&self, partitions: &[usize]) -> Result<Vec<DataFile>> {
+    async fn data_files(&self, partitions: &[usize]) -> Result<Vec<Arc<DataFile>>> {
         let (listed, parents) = &mut *self.listed.lock().await;
         let missing = partitions.iter().copied().filter(|position| !listed.contains_key(position)).collect_vec();
         let wanted = missing.iter().map(|position| &self.partitions[*position]).collect_vec();
@@ -174,7 +177,7 @@ impl HiveSnapshot {
             constants: self.constants[*position].clone(),
             ..DataFile::new(file.clone(), Format::Parquet)
         };
-        Ok(files.map(data).collect())
+        Ok(files.map(data).map(Arc::new).collect())
     }
 
     async fn list_each(&self, wanted: &[(usize, Option<Folder>)]) -> Result<Vec<(usize, Files)>> {
@@ -243,11 +246,11 @@ impl HiveSnapshot {
         Ok(self.sink_log.get_or_try_init(inspect).await?.as_ref())
     }
 
-    async fn with_footers(&self, files: Vec<DataFile>) -> Result<Vec<(Arc<DataFile>, Arc<Footer>)>> {
-        let read = async |file: DataFile| {
+    async fn with_footers(&self, files: Vec<Arc<DataFile>>) -> Result<Vec<(Arc<DataFile>, Arc<Footer>)>> {
+        let read = async |file: Arc<DataFile>| {
             let _turn = self.hive.reads.acquire().await;
             let footer = self.hive.footers.get(&file.pinned).await?;
-            Ok((Arc::new(file), footer))
+            Ok((file, footer))
         };
         stream::iter(files.into_iter().map(read).collect_vec()).buffered(CONCURRENT_READS).try_collect().await
     }
@@ -271,24 +274,29 @@ impl Snapshot for HiveSnapshot {
         self.table.description.parameters.get("comment").map(String::as_str)
     }
 
-    async fn files(&self, Search { read, pruner, .. }: Search<'_>) -> Result<Found> {
+    async fn files(&self, Search { read, pruner, most_files, .. }: Search<'_>) -> Result<Found> {
         let (columns, count) = (read.iter().map(|it| self.columns[*it].clone()).collect_vec(), self.partitions.len());
         let keep = pruner.keep(&UInt64Array::from_value(1, count), |position| {
             let column = &columns[position];
             self.partition_bounds(column).unwrap_or_else(|| Bounds::unknown(column.field.data_type(), count))
         });
-        let files =
-            self.with_footers(self.data_files(&keep.into_iter().positions(|keep| keep).collect_vec()).await?).await?;
-        let build = move || {
-            let schemas = files.iter().dedup_by(|(_, a), (_, b)| a.has_schema_of(b));
-            for (file, footer) in schemas {
-                let fields = footer.table_fields();
-                columns.iter().try_for_each(|column| check(file, &fields, column))?;
+        let mut files = self.data_files(&keep.into_iter().positions(|keep| keep).collect_vec()).await?;
+        let is_large = files.len() as u64 > most_files;
+        let sample = || spread(files.len(), SAMPLED_FOOTERS_OF_LARGE_SCAN).map(|it| files[it].clone()).collect();
+        let opened = if is_large { sample() } else { std::mem::take(&mut files) };
+        let (opened, check) = (self.with_footers(opened).await?, SchemaCheck::Declared(columns.clone()));
+        let (all, pruner) = ((0..read.len()).collect_vec(), pruner.clone());
+        off_thread(move || {
+            let mut schemas = opened.iter().dedup_by(|(_, a), (_, b)| a.has_schema_of(b));
+            schemas.try_for_each(|(file, footer)| check.apply(file, footer))?;
+            let opened = FolderSnapshot::of_files(columns, opened);
+            if is_large {
+                packed(&files, &opened, &all, check)
+            } else {
+                Ok(Found::Listed(opened.splits(&all, &pruner)))
             }
-            Ok::<_, QueryError>(FolderSnapshot::of_files(columns, files))
-        };
-        let scanned = off_thread(build).await?;
-        Ok(Found::Listed(scanned.splits(&(0..read.len()).collect_vec(), pruner)))
+        })
+        .await
     }
 }
 
@@ -316,16 +324,4 @@ fn constants(table: &str, partition: &Partition, columns: &[TableColumn]) -> Res
     };
     let constants: Option<Vec<_>> = columns.iter().zip(&partition.values).map(constant).collect();
     constants.filter(|_| partition.values.len() == columns.len()).ok_or_else(misfit)
-}
-
-fn check(file: &DataFile, fields: &Fields, column: &TableColumn) -> Result<()> {
-    let (name, declared) = (column.field.name(), column.field.data_type());
-    let Some(stored) = column.identity.find(fields).filter(|_| file.constant(column).is_none()) else {
-        return Ok(());
-    };
-    let stored = fields[stored].data_type();
-    let reason = column.identity.ambiguity(fields).or_else(|| {
-        (!types::fits(stored, declared)).then(|| format!("it is {stored} there, and {declared} in the metastore"))
-    });
-    reason.map_or(Ok(()), |reason| Err(unreadable(name, &file.pinned, reason)))
 }

@@ -68,30 +68,6 @@ pub fn identity(field: &Field) -> Identity {
     Identity { id: None, names: Some(vec![field.name().to_lowercase()]), any_case: true, children }
 }
 
-/// Whether values that a file has in the canonical type `stored` mean the same as `declared`. A metastore lets a column's
-/// type be changed to any other, and engines convert between most pairs in ways of their own.
-pub fn fits(stored: &DataType, declared: &DataType) -> bool {
-    use DataType::*;
-    match (stored, declared) {
-        (Null, _) | (Float32, Float64) | (Timestamp(..), Timestamp(..)) => true,
-        // Old writers did not mark text as such.
-        (Utf8View | BinaryView, Utf8View | Utf8 | BinaryView) | (FixedSizeBinary(_), BinaryView) => true,
-        // A value that is too large, or would be rounded, fails the query.
-        (Decimal128(_, stored), Decimal128(_, declared)) => stored <= declared,
-        _ if stored.is_integer() && declared.is_numeric() => true,
-        (List(stored), List(declared)) => fits(stored.data_type(), declared.data_type()),
-        (Map(stored, _), Map(declared, _)) => {
-            let mut pairs = children(stored.data_type()).iter().zip(children(declared.data_type()));
-            pairs.all(|(stored, declared)| fits(stored.data_type(), declared.data_type()))
-        }
-        (Struct(stored), Struct(declared)) => declared.iter().all(|member| {
-            let mut found = stored.iter().filter(|field| field.name().to_lowercase() == *member.name());
-            found.all(|field| fits(field.data_type(), member.data_type()))
-        }),
-        _ => stored == declared,
-    }
-}
-
 /// `None` if it is no value of that type. A metastore takes any text.
 pub fn partition_value(text: &str, data_type: &DataType) -> Option<ScalarValue> {
     use DataType::*;

@@ -4,13 +4,15 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use holdfast_iceberg::Manifest;
-use holdfast_plan::files::ManifestScan;
+use holdfast_plan::files::{ManifestScan, ManifestSource};
+use holdfast_tables::clustering::Clustering;
 use holdfast_tables::error::Result;
 use tokio::sync::Semaphore;
 
 use super::IcebergSnapshot;
 use super::snapshot::CONCURRENT_PARSERS;
-use crate::snapshot::{Found, Search};
+use crate::listings::spread;
+use crate::snapshot::{Found, Search, Unlisted};
 
 /// Filters and summary rows may leave few of many files. So with those, the coordinator looks through this many times
 /// the files that it would list.
@@ -26,10 +28,12 @@ impl IcebergSnapshot {
     pub(super) async fn find_files(&self, search: Search<'_>) -> Result<Found> {
         let (table, Search { read, pruner, most_files: most, .. }) = (self.metadata(), search);
         let (of_data, of_deletes) = table.manifests_to_read(read, pruner);
-        let files: u64 = of_data.iter().map(|position| table.files_in(*position)).sum();
+        let files = |manifests: &[usize]| manifests.iter().map(|position| table.files_in(*position)).sum::<u64>();
+        let has_few_deletes = of_data.is_empty() || files(&of_deletes) <= most.saturating_mul(SEARCHED_PER_LISTED_FILE);
         let leaves_all = pruner.is_empty() && search.summary_keys.is_none();
         let searched = if leaves_all { most } else { most.saturating_mul(SEARCHED_PER_LISTED_FILE) };
-        if files <= searched
+        if files(&of_data) <= searched
+            && has_few_deletes
             && let Some(pruned) = self.list((of_data.clone(), of_deletes.clone()), search).await?
         {
             return Ok(Found::Listed(pruned));
@@ -37,11 +41,18 @@ impl IcebergSnapshot {
         let sample = self.sample(&of_data).await;
         let entries = sample.iter().flat_map(|manifest| &manifest.entries);
         let (bytes, rows) = entries.fold((0., 0.), |sum, it| (sum.0 + it.size as f64, sum.1 + it.rows as f64));
-        Ok(Found::Manifests(ManifestScan {
-            table: table.encode(&of_deletes)?,
+        let clustering = |column: &usize| {
+            sample.iter().try_fold(Clustering::default(), |found, manifest| {
+                let files = Vec::from_iter(spread(manifest.entries.len(), SAMPLED_FILES as usize));
+                found.extended(manifest.bounds(&table.columns[*column]), &manifest.rows, &files)
+            })
+        };
+        let scan = ManifestScan {
+            source: ManifestSource::Iceberg(table.encode(&of_deletes)?),
             manifests: of_data.iter().map(|position| table.manifest_ref(*position)).collect::<Result<_>>()?,
             row_bytes: if rows > 0. { bytes / rows } else { GUESSED_ROW_BYTES },
-        }))
+        };
+        Ok(Found::Manifests(Unlisted { scan, sampled_clusterings: read.iter().map(clustering).collect(), check: None }))
     }
 
     /// The first few of these manifests. One that cannot be read is left for its task to report.

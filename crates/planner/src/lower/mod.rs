@@ -4,6 +4,7 @@ mod columns;
 mod distinct_limit;
 mod initial;
 mod join;
+mod listing;
 mod operators;
 mod projections;
 mod readers;
@@ -32,12 +33,22 @@ use holdfast_sql::{Analyzed, Mode};
 use itertools::Itertools;
 use xxhash_rust::xxh3::Xxh3;
 
+use crate::PlannerSettings;
+
 /// Plans are walked by recursion, here and on workers, and an overflowing stack would take the node down.
 const MAX_DEPTH: usize = 400;
 
 /// Gives the graph and the schema of the query's rows.
-pub async fn lower(analyzed: &Analyzed, listed_files: u64) -> Result<(Graph, SchemaRef)> {
-    let most = MostListedFiles(listed_files);
+pub async fn lower(analyzed: &Analyzed, settings: &PlannerSettings) -> Result<(Graph, SchemaRef)> {
+    let (graph, schema) = lower_listing(analyzed, MostListedFiles(settings.listed_files)).await?;
+    let more_files = settings.listed_files.saturating_mul(listing::MORE_FILES);
+    if listing::would_save_a_shuffle(&graph, more_files, settings.broadcast_bytes) {
+        return lower_listing(analyzed, MostListedFiles(more_files)).await;
+    }
+    Ok((graph, schema))
+}
+
+async fn lower_listing(analyzed: &Analyzed, most: MostListedFiles) -> Result<(Graph, SchemaRef)> {
     let explain = !matches!(analyzed.mode, Mode::Run);
     let mut lowering = Lowering { explain, ..Lowering::default() };
     for shared in &analyzed.shared {

@@ -218,7 +218,8 @@ fn table_scan(scan: &TableScanExec) -> Result<Draft> {
     let columns = statistics.column_statistics.iter().zip(clusterings).map(|(column, clustering)| ScanColumn {
         distinct: column.distinct_count.get_value().map_or(rows, |n| *n as u64),
         nulls: column.null_count.get_value().map_or(0.0, |n| (*n as f32 / rows.max(1) as f32).min(1.0)),
-        clustering: clustering.clone(),
+        clustering: scan.files().listed().and(clustering.clone()),
+        seems_clustered: clustering.is_some(),
     });
     let kind = Kind::Scan(Scan {
         spec: scan.spec().clone(),

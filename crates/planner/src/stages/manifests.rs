@@ -127,7 +127,7 @@ impl<'a> Walk<'a> {
             root = Operator::new(index, Action::Filter(filter.clone()), vec![root, keys.root]);
         }
         let run_bytes = *self.progress.run_bytes.get_or_insert(self.sizing.run_bytes());
-        let action = Action::ReadManifests(ReadManifests { table: scan.table.clone(), run_bytes, partitions });
+        let action = Action::ReadManifests(ReadManifests { source: scan.source.clone(), run_bytes, partitions });
         let files = total(&scan.manifests[manifests.clone()], |it| it.files);
         let fragment = Fragment {
             partitioning: Partitioning::Manifests(index, manifests),

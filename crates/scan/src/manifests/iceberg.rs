@@ -1,27 +1,21 @@
-//! Reads some manifests of a large Iceberg scan, and gives the splits that the scan's filters cannot rule out.
-//!
-//! Every attempt gives the same rows, each for the same partition. Runs are cut at places that depend only on their
-//! manifest, and nothing depends on the order in which fetches end.
+//! Fetches and decodes Iceberg manifests, rules files out, and matches the others with their deletes.
 
 use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
-use datafusion::error::Result as DataFusionResult;
-use datafusion::execution::TaskContext;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use holdfast_iceberg::{DeleteFiles, DeleteIndex, Manifest, Metadata, Scan};
-use holdfast_plan::body::ReadManifests;
-use holdfast_plan::files::ManifestRef;
-use holdfast_plan::split::{Extent, OPEN_COST_BYTES, Split, Splits, keep_by_path};
-use holdfast_tables::error::{Result, external};
-use holdfast_tables::prune::Pruner;
-use holdfast_tables::schema::{TableColumn, schema_of};
+use holdfast_plan::split::Splits;
+use holdfast_plan::template::Expr;
+use holdfast_tables::error::Result;
+use holdfast_tables::schema::TableColumn;
 use itertools::Itertools;
 
-use crate::ScanExec;
+use super::Search;
+use super::runs::RunCutter;
 
 /// A task has this many manifests on their way, or fewer if those would be over `FETCHING_BYTES`.
 const CONCURRENT_FETCHES: usize = 32;
@@ -30,15 +24,10 @@ const FETCHING_BYTES: usize = 32 << 20;
 const ENTRIES_IN_BATCH: usize = 1 << 16;
 
 struct ManifestReader {
-    exec: ScanExec,
-    /// Its list of manifests begins with `manifests`.
+    search: Search,
+    /// Its list of manifests begins with those of the search.
     scan: Scan,
-    /// Unlike that of `scan`, it knows the metadata columns too.
-    pruner: Pruner,
-    manifests: Vec<ManifestRef>,
     of_deletes: Vec<usize>,
-    run_bytes: u64,
-    partitions: u32,
 }
 
 /// A manifest of which some files may hold a passing row.
@@ -49,37 +38,26 @@ struct Selected {
     keep: Vec<bool>,
 }
 
-impl ScanExec {
-    /// Finds the splits that this scan has to read of the files in `manifests`. The rows have [`Splits::schema`].
-    pub fn read_manifests(
-        &self,
-        action: &ReadManifests,
-        manifests: Vec<ManifestRef>,
-        context: &TaskContext,
-    ) -> DataFusionResult<BoxStream<'static, DataFusionResult<RecordBatch>>> {
-        let table = Arc::new(Metadata::decode(&action.table, &manifests).map_err(external)?);
-        // The table's own columns come before any subfields and metadata columns.
-        let own = self.spec.columns.iter().take_while(|it| it.metadata.is_none() && it.parents.is_empty());
-        let position = |column: &TableColumn| table.columns.iter().position(|it| it.key == column.key);
-        let read = own.map_while(position).collect_vec();
-        let pruner = Pruner::new(&schema_of(self.spec.columns.iter()), self.filters.iter().chain(&self.hints));
-        let summary_keys = self.spec.decode_summary_keys(context)?;
-        let scan = Scan {
-            table,
-            pruner: pruner.of_first_columns(read.len()),
-            read,
-            deletes: DeleteIndex::default(),
-            summary_keys,
-        };
-        let (of_data, of_deletes) = scan.table.manifests_to_read(&scan.read, &scan.pruner);
-        let &ReadManifests { run_bytes, partitions, .. } = action;
-        let reader = ManifestReader { exec: self.clone(), scan, pruner, manifests, of_deletes, run_bytes, partitions };
-        let reader = Arc::new(reader);
-        let batches = stream::try_unfold((reader.read(of_data), reader), async |(mut manifests, reader)| {
-            Ok(reader.next_batch(&mut manifests).await?.map(|batch| (batch, (manifests, reader))))
-        });
-        Ok(batches.map_err(external).boxed())
-    }
+/// `table` is as [`Metadata::encode`] gives it.
+pub(super) fn read(
+    search: Search,
+    table: &[u8],
+    summary_keys: Option<Vec<Expr>>,
+) -> Result<BoxStream<'static, Result<RecordBatch>>> {
+    let table = Arc::new(Metadata::decode(table, &search.manifests)?);
+    // The table's own columns come before any subfields, metadata columns and other readings of them.
+    let position = |column: &TableColumn| {
+        table.columns.iter().position(|it| (it.key, it.field.name()) == (column.key, column.field.name()))
+    };
+    let read = search.exec.spec.columns.iter().map_while(position).collect_vec();
+    let pruner = search.pruner.of_first_columns(read.len());
+    let (of_data, of_deletes) = table.manifests_to_read(&read, &pruner);
+    let scan = Scan { table, pruner, read, deletes: DeleteIndex::default(), summary_keys };
+    let reader = Arc::new(ManifestReader { search, scan, of_deletes });
+    let batches = stream::try_unfold((reader.read(of_data), reader), async |(mut manifests, reader)| {
+        Ok(reader.next_batch(&mut manifests).await?.map(|batch| (batch, (manifests, reader))))
+    });
+    Ok(batches.boxed())
 }
 
 /// Manifests with their positions in the list.
@@ -97,7 +75,7 @@ impl ManifestReader {
                 selected.push(Selected { position, manifest, keep });
             }
         }
-        let Some(first) = selected.first().map(|first| &self.manifests[first.position]) else { return Ok(None) };
+        let Some(first) = selected.first().map(|first| &self.search.manifests[first.position]) else { return Ok(None) };
         let deletes = self.deletes_for(&selected).await?;
         let (mut runs, mut summary_rows) = (Vec::new(), Vec::new());
         for mut files in selected {
@@ -106,7 +84,10 @@ impl ManifestReader {
             runs.extend(self.runs(&files, &deletes)?);
             tokio::task::yield_now().await;
         }
-        runs.extend((!summary_rows.is_empty()).then(|| (first.partitioner(self.partitions)(0), Splits(summary_rows))));
+        runs.extend(
+            (!summary_rows.is_empty())
+                .then(|| (first.partitioner(self.search.action.partitions)(0), Splits(summary_rows))),
+        );
         Ok(Some(Splits::to_rows(runs)))
     }
 
@@ -137,21 +118,11 @@ impl ManifestReader {
         let (table, position) = (&self.scan.table, files.position);
         let spec = table.spec(&table.listed[position])?;
         let wanted = files.keep.iter().rposition(|keep| *keep).map_or(0, |last| last + 1);
-        let mut cutter = RunCutter { run_bytes: self.run_bytes, run: 0, filled_bytes: 0 };
-        let (mut splits, mut runs) = (Vec::new(), Vec::new());
+        let mut cutter = RunCutter::new(&self.search.action);
         for (entry, keep) in files.manifest.entries.iter().zip(&files.keep).take(wanted) {
-            let of_extents = cutter.add_file(&entry.extents());
-            if *keep {
-                splits.push(self.scan.split(spec, entry, deletes)?);
-                runs.push(of_extents);
-            }
+            if *keep { cutter.add(self.scan.split(spec, entry, deletes)?) } else { cutter.skip(&entry.extents()) }
         }
-        let keep = keep_by_path(&splits, &self.exec.spec.columns, &self.pruner);
-        let kept = splits.iter().zip(&runs).zip(keep).filter_map(|(file, keep)| keep.then_some(file));
-        let extents = kept.flat_map(|(split, runs)| split.extents().zip(runs)).collect_vec();
-        let partition_of = self.manifests[position].partitioner(self.partitions);
-        let run = |run: &[(Split, &u64)]| (partition_of(*run[0].1), Splits(Split::joined(run.iter().map(|it| &it.0))));
-        Ok(extents.chunk_by(|a, b| a.1 == b.1).map(run).collect())
+        Ok(self.search.finish(cutter, position))
     }
 
     /// The manifests at these positions, in order. They are fetched ahead, and decoded on the task's own thread.
@@ -168,7 +139,7 @@ impl ManifestReader {
     }
 
     fn fetch(&self, position: usize) -> impl Future<Output = Result<Bytes>> + use<> {
-        let (reader, table) = (&self.exec.reader, &self.scan.table);
+        let (reader, table) = (&self.search.exec.reader, &self.scan.table);
         let (storage, ticket) = (reader.footers.storage().clone(), reader.columns.ticket().clone());
         let (address, waiting) = (table.locator.address(&table.listed[position].manifest_path), ticket.awaits_store());
         reader.start(false, async move {
@@ -178,28 +149,5 @@ impl ManifestReader {
             drop(waiting);
             Ok(file)
         })
-    }
-}
-
-/// Numbers the runs of one manifest. Files that are ruled out count too, so that every query cuts at the same places.
-struct RunCutter {
-    run_bytes: u64,
-    run: u64,
-    filled_bytes: u64,
-}
-
-impl RunCutter {
-    /// Returns the run of each of the file's extents.
-    fn add_file(&mut self, extents: &[Extent]) -> Vec<u64> {
-        let add = |extent: &Extent| {
-            if self.filled_bytes >= self.run_bytes {
-                (self.run, self.filled_bytes) = (self.run + 1, 0);
-            }
-            self.filled_bytes = self.filled_bytes.saturating_add(extent.bytes.end - extent.bytes.start);
-            self.run
-        };
-        let runs = extents.iter().map(add).collect();
-        self.filled_bytes = self.filled_bytes.saturating_add(OPEN_COST_BYTES);
-        runs
     }
 }
