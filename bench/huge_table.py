@@ -66,10 +66,8 @@ def _entry(day: int, sparse: bool) -> m.ManifestEntry:
     micros, rows, size = 86_400 * 10**6, ROWS_IN_FILE, FILE_BYTES
     if not sparse and day == (LAST_DAY - dt.date(1970, 1, 1)).days:
         rows, size = ROWS_IN_REAL_FILE, len(_real_file())
-    # Each day has customers of its own, and those of the last day begin at 0.
-    customer = 1000 * ((LAST_DAY - dt.date(1970, 1, 1)).days - day)
-    lower = [day * micros, LOW, customer, 0, "booked", "Aalborg", 0.0, 0.0]
-    upper = [(day + 1) * micros - 1, HIGH, customer + 999, 10**4, "returned", "Zagreb", 4e4, 2e4]
+    lower = [day * micros, LOW, 0, 0, "booked", "Aalborg", 0.0, 0.0]
+    upper = [(day + 1) * micros - 1, HIGH, 10**6, 10**4, "returned", "Zagreb", 4e4, 2e4]
     ids = SCHEMA.field_ids
 
     def bounds(values: list) -> dict[int, bytes]:

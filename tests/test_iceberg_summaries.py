@@ -8,7 +8,6 @@ from pathlib import Path
 import duckdb
 import numpy as np
 import pyarrow as pa
-import pytest
 from pyiceberg import transforms, types
 
 from harness.tables.iceberg import append_files, data_files, delete_equal, delete_positions

@@ -10,6 +10,7 @@ import pytest
 
 from harness import Cluster, QueryFailed
 from harness.cluster import DISTRIBUTE
+from harness.tables.iceberg import NAMESPACE, append_files, folder_catalog
 from harness.tables.small_files import SmallFiles
 
 TABLE = SmallFiles(parts=20, files_in_part=12)
@@ -121,3 +122,18 @@ def test_many_small_listed_files_are_spread_over_tasks_and_each_is_fetched_once(
     assert client.status(result.id)["stats"]["tasks"] == 4
     # A slow request may be sent twice.
     assert proxy.count("GET") < 1.5 * len(list(tmp_path.glob("small/t/data/*/*")))
+
+
+def test_more_files_are_listed_where_that_saves_a_shuffle(new_cluster, tmp_path):
+    catalog, tables = folder_catalog(tmp_path)
+    table = catalog.create_table(f"{NAMESPACE}.t", pa.schema({"id": pa.int64(), "mixed": pa.int64()}))
+    files = [
+        [{"id": id, "mixed": id % 20 * 30 + file} for id in range(20 * file, 20 * file + 20)] for file in range(30)
+    ]
+    append_files(table, [((), rows) for rows in files], "full")
+    settings = {"listed_files": 2, "single_task_bytes": 0, "broadcast_bytes": 1000}
+    client = new_cluster(tables, coordinator=settings).start(workers=1).client()
+    for key, operator in {"id": "KeyRange", "mixed": "ReadManifests"}.items():
+        assert operator in plan(client, f"SELECT a.id + b.mixed FROM t a JOIN t b ON a.{key} = b.{key}")
+        assert operator in plan(client, f"SELECT {key}, sum(id + mixed) FROM t GROUP BY 1")
+    assert "ReadManifests" in plan(client, "SELECT mixed FROM t JOIN (VALUES (1), (5)) v(id) USING (id)")
