@@ -5,7 +5,6 @@ One that names no finder came up among the first fixes, from the outside checks'
 a test that is [expected to fail](../../tests/known_issues/README.md). `make docs` writes this page from their first lines.
 
 ## Lost or damaged data
-- **Open:** [A clone that was never declared to `holdfast adopt`, and alone is refused a commit that both share, can delete that commit's files](writes-clone-of-a-prepared-write.md)
 - [The Python client could fail over to a copy of its cluster that was made since it last asked, and write there](clients-python-fails-over-to-a-copy.md)
 - [The Python client failed over to an earlier copy of its cluster, and wrote there](clients-python-fails-over-to-an-earlier-copy.md)
 - [The Python client failed over to another cluster, read its rows and wrote to its tables](clients-python-fails-over-to-another-cluster.md)
@@ -42,6 +41,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A write to a warehouse was acknowledged without its head, if the storage failed for a moment](writes-acknowledged-without-a-head.md)
 - [A coordinator with another REST catalog under the same name took over a commit, and made up its verdict](writes-another-rest-catalog-of-one-name.md)
 - [A coordinator with another warehouse under the same name failed a committed `INSERT`, and its files were deleted](writes-another-warehouse-of-one-name.md)
+- [A clone that was never declared to `holdfast adopt`, and alone was refused a commit that both share, could delete that commit's files](writes-clone-of-a-prepared-write.md)
 - [Through REST, a coordinator that lacked a table's mount committed to its own disk, and left the table unreadable](writes-coordinator-without-the-mount.md)
 - [A copy of a ledger that runs beside its original could still delete the files of a write that both were committing](writes-copy-of-a-committing-write.md)
 - [In an upgrade, a coordinator without a warehouse's mount confirmed writes to its own disk, though a sound one was running](writes-first-look-without-the-mount.md)
@@ -72,6 +72,8 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A worker that lacked a table's mount wrote to its own disk, and the `INSERT` was `complete`](writes-worker-without-the-mount.md)
 
 ## A write that is not what its client was told
+- **Open:** [Through REST, a failed `INSERT` takes effect if a gateway replays its refused commit after the cause of the refusal has gone](writes-refused-commit-is-replayed.md)
+- **Open:** [Through REST, a ledger that is restored without `holdfast adopt` repeats a statement that was made and undone since the backup](writes-undone-before-a-restore.md)
 - [A folder ledger that was restored from a backup by hard links was not refused, and a write was made twice](faults-backup-by-hard-links.md)
 - [The shell and Python said to run a write again that went on to commit, and gave no id](promises-07-clients-invite-a-second-write.md)
 - [Through REST a `RENAME` or `DROP` that is long delayed moves the next table of its name, and a `RENAME` that another engine undoes may be made twice](writes-07-late-rename.md)
@@ -337,7 +339,6 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - **Open:** [A query that waits five minutes for a core fails with `NO_PROGRESS` if it loses a worker before and after](faults-wait-for-a-core-counts-as-a-stall.md)
 - **Open:** [A write that a Trino client cancels just as it starts can have two lines in the audit log](promises-cancelled-write-has-two-lines.md)
 - **Open:** [An accepted query fails if its owner is lost and no other coordinator has room for it](promises-orphan-without-room-is-shed.md)
-- **Open:** [A flood of joins with a catalog that hangs holds up the joins of other catalogs](promises-stuck-joins-hold-up-other-joins.md)
 - **Open:** [A takeover forgets what a stage has used if it has only just finished, and its outputs are gone too](promises-takeover-misses-recent-usage.md)
 - **Open:** [A running query that nobody has taken over stops counting against `queries_at_once` after 10 s](promises-unclaimed-query-is-not-counted.md)
 - **Open:** [`SHOW TABLES` lists a table that is denied only by a link within it](security-listed-though-denied-by-a-link.md)
@@ -421,6 +422,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [With pages of one row and long names, a result wrote gigabytes past its limits](promises-pages-of-one-batch.md)
 - [A write failed for good if the store refused its owner alone, or only once](promises-refused-owner-fails-rest-write.md)
 - [An ended query had no audit line for as long as its owner alone was without the store](promises-storeless-owner-keeps-ended-queries.md)
+- [A flood of joins with a catalog that hangs holds up the joins of other catalogs](promises-stuck-joins-hold-up-other-joins.md)
 - [Joins with a catalog that hangs took all of a user's planning threads](promises-stuck-joins-take-all-threads.md)
 - [A takeover forgot what finished tasks had used, so a query passed its limit and completed](promises-takeover-forgets-usage.md)
 - [A takeover put a waiting query behind all that its user had sent later](promises-takeover-reorders-queue.md)
