@@ -59,6 +59,7 @@ class Run:
     stats: dict[str, Any]
     stages: list[dict[str, Any]]
     attempts: list[dict[str, Any]]
+    marks: list[dict[str, Any]]
 
     def __str__(self) -> str:
         tasks = f"{self.stats['tasks']} tasks, {self.stats['tasks_rerun']} run again"
@@ -86,7 +87,8 @@ class Rig:
         rows = client.result(query).rows
         seconds, profile = time.time() - began, client.profile(query)
         is_right = rows == workload.answer(self._folder, sql)
-        return Run(began, seconds, is_right, profile.stats, profile.stages, [asdict(it) for it in profile.attempts])
+        attempts = [asdict(it) for it in profile.attempts]
+        return Run(began, seconds, is_right, profile.stats, profile.stages, attempts, profile.marks)
 
 
 @contextlib.contextmanager
@@ -156,5 +158,9 @@ def run_shuffle_churn(options: Options) -> bool:
         f"standstill {standstill:.1f} s after {len(losses)} silent losses "
         f"({calm_traffic.longest_standstill():.1f} s when calm)"
     )
-    publish(options.out, [figures], {"calm": asdict(calm), "churn": asdict(run), "faults": reclaimer.played})
+    runs = {
+        "calm": {**asdict(calm), "traffic": calm_traffic.samples},
+        "churn": {**asdict(run), "traffic": traffic.samples},
+    }
+    publish(options.out, [figures], {**runs, "faults": reclaimer.played})
     return calm.is_right and run.is_right

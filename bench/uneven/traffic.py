@@ -17,7 +17,7 @@ class Traffic:
 
     def __init__(self, cluster: Cluster, capacity_bytes_per_s: float) -> None:
         self._cluster, self._least_rate = cluster, STANDSTILL_SHARE * capacity_bytes_per_s
-        self._samples: list[tuple[float, int]] = []
+        self.samples: list[tuple[float, int]] = []
         self._stopped = threading.Event()
         self._sampler = threading.Thread(target=self._sample)
 
@@ -32,7 +32,7 @@ class Traffic:
     def longest_standstill(self, since: float = 0) -> float:
         """Returns its length in seconds. `since` is a Unix time."""
         longest = current = 0.0
-        for (start, before), (end, after) in itertools.pairwise(self._samples):
+        for (start, before), (end, after) in itertools.pairwise(self.samples):
             is_still = start >= since and after - before < self._least_rate * (end - start)
             current = current + end - start if is_still else 0
             longest = max(longest, current)
@@ -41,4 +41,4 @@ class Traffic:
     def _sample(self) -> None:
         while not self._stopped.wait(SAMPLE_SECONDS):
             hosts = [node.host for node in self._cluster.nodes if node.role == "worker" and node.host]
-            self._samples.append((time.time(), sum(host.received_bytes() for host in hosts)))
+            self.samples.append((time.time(), sum(host.received_bytes() for host in hosts)))

@@ -11,6 +11,7 @@ class Attempt:
     rerun: bool
     end: str  # "running", "won", "discarded", "returned", "failed" or "lost"
     started_ms: int
+    ended_ms: int
 
     @property
     def task(self) -> tuple[int, int]:
@@ -23,7 +24,10 @@ class Profile:
         self.stages: list[dict] = body["stages"]
         self.marks: list[dict] = body["marks"]
         self.attempts = [
-            Attempt(**span["id"]["task"], **{name: span[name] for name in ("worker", "rerun", "end", "started_ms")})
+            Attempt(
+                **span["id"]["task"],
+                **{name: span[name] for name in ("worker", "rerun", "end", "started_ms", "ended_ms")},
+            )
             for span in body["attempts"]
         ]
 

@@ -127,7 +127,10 @@ fn metrics_of(plan: &Exec) -> Vec<MetricsSet> {
 pub fn build_task(launch: &Launch, inputs: Vec<Arc<dyn Input>>, env: &TaskEnv) -> Result<TaskPlan> {
     let malformed = |error| internal_datafusion_err!("task {} is malformed: {error}", launch.id);
     let mut body: Body = codec::decode(&launch.body).map_err(malformed)?;
-    let assignment: Assignment = codec::decode(&launch.task.splits).map_err(malformed)?;
+    let mut assignment: Assignment = codec::decode(&launch.task.splits).map_err(malformed)?;
+    if launch.piece.is_some() {
+        assignment.narrow_to(launch.task.division.units_of(launch.piece));
+    }
     let counters = TaskCounters::default();
     let assembler = Assembler {
         context: task_context(env, &counters),

@@ -15,8 +15,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_exec::{Batches, Input, SharedBuilds, TaskEnv, build_task};
 use holdfast_planner::{Fleet, PlannerSettings, advance, plan};
 use holdfast_protocol::{
-    Attempt, AttemptId, Class, Column, Durability, Epoch, ErrorCode, Generation, Launch, QueryContext, QueryError,
-    Read, Repeatability, Saving, Sink, Stage, StageId, StageSizes, TaskId,
+    Attempt, AttemptId, Class, Column, Durability, Epoch, ErrorCode, Generation, Launch, Piece, QueryContext,
+    QueryError, Read, Repeatability, Saving, Sink, Stage, StageId, StageSizes, TaskId,
 };
 use holdfast_scan::ScanReader;
 use holdfast_shuffle::{Route, Routed, hash_rows};
@@ -30,8 +30,8 @@ pub struct Runner {
     pub context: QueryContext,
     pub settings: PlannerSettings,
     pub fleet: Fleet,
-    /// Runs each task of a repeatable stage a second time, on its rows in another order. Readers then get alternate
-    /// partitions from each attempt, and the two attempts of an `Exact` stage must agree.
+    /// Runs each task of a repeatable stage a second time, on its rows in another order, and in pieces if it can be cut.
+    /// Readers then get alternate partitions from each attempt, and the two attempts of an `Exact` stage must agree.
     pub rerun: bool,
     pub scans: Arc<ScanReader>,
     pub runtime: Arc<RuntimeEnv>,
@@ -101,15 +101,26 @@ impl Runner {
         env: &TaskEnv,
     ) -> Result<Arc<[Output]>, QueryError> {
         let run_all = async |reversed| {
-            let tasks: Vec<_> =
-                (0..stage.tasks.len()).map(|index| self.prepare(stage, index, outputs, reversed)).collect();
+            let pieces = |index: usize| match stage.tasks[index].division.pieces {
+                count if count > 0 && reversed => (0..count).map(|piece| (index, Some(piece))).collect(),
+                _ => vec![(index, None)],
+            };
+            let pieces: Vec<(usize, Piece)> = (0..stage.tasks.len()).flat_map(pieces).collect();
+            let tasks: Vec<_> = pieces.iter().map(|&piece| self.prepare(stage, piece, outputs, reversed)).collect();
             let running =
                 stream::iter(tasks).map(|(launch, inputs)| tokio::spawn(run_task(launch, inputs, env.clone())));
             let finished = running.buffered(self.fleet.slots.max(1) as usize).map(|joined| match joined {
                 Ok(output) => output.map_err(|error| holdfast_functions::classify(&error)),
                 Err(panic) => Err(QueryError::new(ErrorCode::Internal, panic.to_string())),
             });
-            finished.try_collect::<Vec<Output>>().await
+            let mut made = Vec::<Output>::new();
+            for (output, (index, _)) in finished.try_collect::<Vec<Output>>().await?.into_iter().zip(pieces) {
+                match made.get_mut(index) {
+                    Some(earlier) => earlier.iter_mut().zip(output).for_each(|(all, more)| all.extend(more)),
+                    None => made.push(output),
+                }
+            }
+            Ok::<_, QueryError>(made)
         };
         let mut made = run_all(false).await?;
         if self.rerun && stage.repeatability != Repeatability::Volatile {
@@ -130,11 +141,11 @@ impl Runner {
     fn prepare(
         &self,
         stage: &Stage,
-        index: usize,
+        (index, piece): (usize, Piece),
         outputs: &HashMap<StageId, Arc<[Output]>>,
         reversed: bool,
     ) -> (Launch, Vec<Arc<dyn Input>>) {
-        let task = stage.tasks[index].clone();
+        let task = stage.tasks[index].clone().narrowed_to(piece);
         let inputs = stage.inputs.iter().zip(&task.reads).map(|(input, read)| {
             Arc::new(Rectangle { outputs: Arc::clone(&outputs[input]), read: read.clone(), reversed }) as Arc<dyn Input>
         });
@@ -142,6 +153,7 @@ impl Runner {
         let attempt = Attempt { epoch: Epoch::FIRST, number: u32::from(reversed) };
         let launch = Launch {
             id: AttemptId { task: TaskId { stage: stage.id, index: index as u32 }, attempt },
+            piece,
             basis: Generation::default(),
             context: Arc::new(self.context.clone()),
             body: stage.body.clone(),

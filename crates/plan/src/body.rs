@@ -1,6 +1,6 @@
 //! What a worker is told of a stage and of a task, inside `Stage::body` and `Task::splits`.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::files::{ManifestRef, ManifestSource};
 use crate::graph::{Kind, NodeIndex, Shrink, SortKey, TopRows};
 use crate::scan::ScanSpec;
-use crate::split::Splits;
+use crate::split::{Split, Splits};
 use crate::template::{EncodedSchema, Template};
 use crate::write::WriteSpec;
 
@@ -193,6 +193,18 @@ pub struct Assignment {
     pub manifests: Vec<ManifestRef>,
     /// A file of the table, if the task gets its splits from an input. Probes of a worker's health read it.
     pub probed_file: Option<PinnedFile>,
+    /// The scan whose extents are shared out if the task is cut into pieces.
+    pub divided_scan: Option<Port>,
+}
+
+impl Assignment {
+    /// Keeps only these extents of the divided scan, counted through all its splits.
+    pub fn narrow_to(&mut self, extents: Range<u32>) {
+        for (_, splits) in self.splits.iter_mut().filter(|(port, _)| Some(*port) == self.divided_scan) {
+            let kept = splits.iter().flat_map(Split::extents).skip(extents.start as usize).take(extents.len());
+            *splits = Splits(Split::joined(&Vec::from_iter(kept)));
+        }
+    }
 }
 
 /// Of the rows that [`Action::Text`] makes.
@@ -242,6 +254,18 @@ impl Operator {
 }
 
 impl Body {
+    /// Whether its readers cannot tell how many tasks ran it. An action that is not listed here is never cut into pieces.
+    pub fn is_divisible(&self) -> bool {
+        use Action::{Apply, Barrier, Filter, Join, Keys, NotNull, PartialTopN, Read, Scan, Union};
+        let mut is_divisible = true;
+        self.for_each(&mut |Operator { action, .. }| {
+            let is_leaf = matches!(action, Scan { splits: SplitSource::List(_), .. } | Read { .. });
+            let is_row_wise = matches!(action, Barrier | Filter(_) | NotNull(_) | Keys(_) | Union { .. });
+            is_divisible &= is_leaf || is_row_wise || matches!(action, Apply(_) | PartialTopN(_) | Join { .. });
+        });
+        is_divisible
+    }
+
     pub fn for_each<'a>(&'a self, visit: &mut impl FnMut(&'a Operator)) {
         self.root.for_each(visit);
         if let Routing::Range { bounds, .. } = &self.routing {

@@ -4,6 +4,7 @@
 //! opaque bytes.
 
 pub mod codec;
+mod division;
 mod error;
 mod health;
 mod heartbeat;
@@ -20,6 +21,7 @@ mod size;
 mod stage;
 mod standing;
 
+pub use division::{Division, Piece};
 pub use error::{ErrorCode, QueryError};
 pub use health::{Examination, Findings, Reading, Sickness, Symptom};
 pub use heartbeat::Heartbeat;

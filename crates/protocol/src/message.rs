@@ -10,8 +10,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, AttemptId, Bundled, Epoch, Examination, Findings, Forecast, Generation, NodeId, Output, QueryContext,
-    QueryError, QueryId, Repeatability, Save, Sink, StageId, Standing, Task, TaskMetrics,
+    Attempt, AttemptId, Bundled, Epoch, Examination, Findings, Forecast, Generation, NodeId, Output, Piece,
+    QueryContext, QueryError, QueryId, Repeatability, Save, Sink, StageId, Standing, Task, TaskMetrics,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -143,7 +143,7 @@ pub struct Risk {
 pub struct Holding {
     pub query: QueryId,
     /// Queued or running, each with the basis that it was launched on.
-    pub running: Vec<(AttemptId, Generation)>,
+    pub running: Vec<(AttemptId, Piece, Generation)>,
     pub outputs: Vec<Output>,
 }
 
@@ -285,6 +285,8 @@ pub enum ToWorker {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Launch {
     pub id: AttemptId,
+    /// The reads in `task` are already narrowed to it.
+    pub piece: Piece,
     pub basis: Generation,
     pub context: Arc<QueryContext>,
     pub body: Bytes,
@@ -344,6 +346,8 @@ pub struct ShuffleLocations {
     pub holders: Vec<Holder>,
     /// By task index. `None`, like a task that is not listed, is being rebuilt or restored: wait for a patch.
     pub outputs: Vec<(u32, Option<OutputLocation>)>,
+    /// The tasks that are to be read in pieces, each with all of its pieces in order. They are `None` in `outputs`.
+    pub pieces: Vec<(u32, Vec<OutputLocation>)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{AttemptId, OperatorProfile, work_us};
+use crate::{AttemptId, OperatorProfile, Piece, work_us};
 
 /// An output's place in a *bundle*, which is one object of the store with several outputs of one query and worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -145,13 +145,14 @@ impl TaskMetrics {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Output {
     pub id: AttemptId,
+    pub piece: Piece,
     pub basis: Generation,
     pub rows: u64,
     /// Size as Arrow, which is what a reader needs to hold it.
     pub bytes: u64,
     /// Size as it is held, sent and saved.
     pub stored_bytes: u64,
-    /// Independent of row order. Present for `Exact` shuffle stages.
+    /// Independent of row order, and the sum of those of its pieces. Present for `Exact` shuffle stages.
     pub digest: Option<u64>,
     /// Present if the launch asked for it, and otherwise empty.
     pub partition_bytes: Vec<u64>,

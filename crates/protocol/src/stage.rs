@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{StageId, TaskMetrics};
+use crate::{Division, StageId, TaskMetrics};
 
 /// What two attempts of a task have in common, given the same inputs in any order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -45,6 +45,7 @@ pub struct Task {
     pub affinity: Option<u64>,
     /// Tasks with equal keys read the same columns of the same row groups, or nearly. Side by side, they fetch them once.
     pub scan_key: Option<u64>,
+    pub division: Division,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -27,6 +27,8 @@ events! {
     RiderLaunched = "rider_launched",
     LongLaunched = "long_launched",
     RebuildLaunched = "rebuild_launched",
+    TaskCut = "task_cut",
+    PieceRaced = "piece_raced",
     DigestConfirmed = "digest_confirmed",
     LateOutputRefused = "late_output_refused",
     OutputLost = "output_lost",

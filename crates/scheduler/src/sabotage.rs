@@ -20,6 +20,8 @@ pub enum Sabotage {
     Release,
     /// Every output of a bundle is said to be at the place of the first.
     Bundle,
+    /// The first piece of a task is taken from another cut than the rest, and no digest is compared.
+    Pieces,
     /// A commit that got no answer counts as failed.
     Doubt,
     /// A write that is committing still fails for its time limit.
@@ -46,9 +48,12 @@ impl FromStr for Sabotage {
             "waiting" => Ok(Self::Waiting),
             "release" => Ok(Self::Release),
             "bundle" => Ok(Self::Bundle),
+            "pieces" => Ok(Self::Pieces),
             "doubt" => Ok(Self::Doubt),
             "limit" => Ok(Self::Limit),
-            _ => Err("expected fencing, winner, volatile, orphans, search, waiting, release, bundle, doubt or limit"),
+            _ => Err(
+                "expected fencing, winner, volatile, orphans, search, waiting, release, bundle, pieces, doubt or limit",
+            ),
         }
     }
 }

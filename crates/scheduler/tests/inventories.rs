@@ -17,11 +17,12 @@ const MAX_FRAME_BYTES: usize = 256 << 20;
 
 fn launch(id: AttemptId) -> Launch {
     Launch {
+        piece: None,
         id,
         basis: Default::default(),
         context: Default::default(),
         body: Default::default(),
-        task: Task { splits: Default::default(), reads: Vec::new(), affinity: None, scan_key: None },
+        task: Task::default(),
         inputs: Vec::new(),
         repeatability: Repeatability::Exact,
         sink: Sink::Shuffle { partitions: 1 },
@@ -54,6 +55,7 @@ fn output(id: AttemptId, report_bytes: usize) -> Output {
     let operator = OperatorProfile { name: "x".repeat(report_bytes), rows: 0, time_us: 0, peak_memory_bytes: 0 };
     let (basis, rows, bytes, stored_bytes, digest, partition_bytes, pages, saved, metrics) = Default::default();
     Output {
+        piece: None,
         id,
         basis,
         rows,

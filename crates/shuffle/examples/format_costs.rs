@@ -107,7 +107,13 @@ async fn ours(input: &[Routed], partitions: u32, lz4: bool, digest: bool) -> Res
     let mut known = Locations::default();
     let source = OutputLocation { attempt: id.attempt, holder: Some(0), saved: false, bundled: None };
     let (holders, history) = (vec![Holder { id: me, url: "".into(), zone: "".into() }], Generation(0));
-    known.apply(&Arc::new(ShuffleLocations { stage, history, holders, outputs: vec![(0, Some(source))] }));
+    known.apply(&Arc::new(ShuffleLocations {
+        pieces: Vec::new(),
+        stage,
+        history,
+        holders,
+        outputs: vec![(0, Some(source))],
+    }));
     let fetcher = Arc::new(Fetcher {
         me,
         outputs,

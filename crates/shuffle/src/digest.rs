@@ -29,8 +29,9 @@ impl Digest {
         Ok(())
     }
 
+    /// The digests of a task's pieces add up to that of its whole output.
     pub fn finish(self) -> u64 {
-        absorb(self.sum, self.rows)
+        self.sum.wrapping_add(self.rows)
     }
 }
 
@@ -53,6 +54,12 @@ mod tests {
     #[test]
     fn order_and_batch_boundaries_do_not_matter() {
         assert_eq!(digest(&[&[(1, 0), (2, 1), (3, 0)]]), digest(&[&[(3, 0)], &[], &[(2, 1), (1, 0)]]));
+    }
+
+    #[test]
+    fn those_of_pieces_add_up_to_that_of_the_whole() {
+        let pieces = [digest(&[&[(3, 0)]]), digest(&[]), digest(&[&[(2, 1), (1, 0)]])];
+        assert_eq!(pieces.into_iter().fold(0, u64::wrapping_add), digest(&[&[(1, 0), (2, 1), (3, 0)]]));
     }
 
     #[test]

@@ -93,7 +93,7 @@ impl Piece {
             if (next.offset, next.rows) != (entry.bytes, entry.rows) {
                 return Err(Corrupt("a partition does not add up to its index entry"));
             }
-            next = Want::new(next.output, next.partitions.start + 1..next.partitions.end);
+            (next.partitions.start, next.offset, next.rows) = (next.partitions.start + 1, 0, 0);
         }
         if next == *want {
             return Err(Corrupt("a piece is empty"));

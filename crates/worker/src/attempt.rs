@@ -353,6 +353,7 @@ async fn supervise<T>(work: impl Future<Output = Result<T>>, pool: &TaskPool) ->
 fn report(launch: &Launch, rows: u64) -> Output {
     Output {
         id: launch.id,
+        piece: launch.piece,
         basis: launch.basis,
         rows,
         bytes: 0,

@@ -23,7 +23,8 @@ impl Outgoing {
         let (Some(shared), ToWorker::Locations { locations, .. }) = (self.locations, &mut self.envelope.message) else {
             return [codec::encode(&self.envelope), Bytes::new()];
         };
-        *locations = Arc::new(ShuffleLocations { holders: Vec::new(), outputs: Vec::new(), ..**locations });
+        *locations =
+            Arc::new(ShuffleLocations { holders: Vec::new(), outputs: Vec::new(), pieces: Vec::new(), ..**locations });
         let stand_in_bytes = codec::encode(locations).len();
         let whole = codec::encode(&self.envelope);
         [whole.slice(..whole.len() - stand_in_bytes), shared]
@@ -64,8 +65,13 @@ mod tests {
     #[test]
     fn readers_get_the_same_message_from_one_copy_of_a_large_directory() {
         let outputs = (0..80_000).map(|task| (task, None)).collect();
-        let locations =
-            Arc::new(ShuffleLocations { stage: StageId(300), history: Generation(7), holders: vec![], outputs });
+        let locations = Arc::new(ShuffleLocations {
+            stage: StageId(300),
+            history: Generation(7),
+            holders: vec![],
+            outputs,
+            pieces: vec![],
+        });
         let mut encodings = SharedEncodings::default();
         let [first, second] = [1, 1000].map(|sequence| {
             let message =

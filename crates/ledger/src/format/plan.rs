@@ -36,7 +36,25 @@ message!(Task for live::Task {
     reads: Vec<Read> = (message, repeated, tag = "2"),
     affinity: Option<u64> = (fixed64, optional, tag = "3"),
     scan_key: Option<u64> = (fixed64, optional, tag = "4"),
+    division: Option<Division> = (message, optional, tag = "9"),
 });
+
+message!(Division for live::Division {
+    pieces: u32 = (uint32, tag = "1"),
+    units: u32 = (uint32, tag = "2"),
+    reads: u64 = (uint64, tag = "3"),
+    by_producers: bool = (bool, tag = "4"),
+});
+
+impl Field<Option<Division>> for live::Division {
+    fn store(&self) -> Option<Division> {
+        (self.pieces > 0).then(|| self.store())
+    }
+
+    fn load(stored: Option<Division>) -> Result<Self, LedgerError> {
+        stored.map_or(Ok(Self::default()), Self::load)
+    }
+}
 
 message!(Read for live::Read {
     producers: Span = (message, required, tag = "1"),
@@ -89,6 +107,7 @@ message!(Output for live::Output {
     saved: bool = (bool, tag = "9"),
     metrics: TaskMetrics = (message, required, tag = "10"),
     operators: Vec<super::profile::OperatorProfile> = (message, repeated, tag = "15"),
+    piece: Option<u32> = (uint32, optional, tag = "14"),
     bundled: Option<Bundled> = (message, optional, tag = "24"),
 });
 

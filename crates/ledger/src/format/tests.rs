@@ -113,7 +113,7 @@ fn records_read_as_they_were_written() {
     let reads = vec![Read { producers: 1..2, partitions: 3..4 }];
     let stage = |repeatability, sink| {
         let tasks = vec![
-            Task { splits: "splits".into(), reads: reads.clone(), affinity: Some(5), scan_key: None },
+            Task { splits: "splits".into(), reads: reads.clone(), affinity: Some(5), ..Task::default() },
             Task::default(),
         ];
         let (id, label, body, inputs) = (StageId(6), "scan".into(), "body".into(), vec![StageId(7)]);
@@ -128,6 +128,7 @@ fn records_read_as_they_were_written() {
     let winners = vec![attempt().attempt];
     let choice = Choice { stage: StageId(1), basis: Generation(2), generation: Generation(3), winners };
     let output = Output {
+        piece: None,
         id: attempt(),
         basis: Generation(1),
         rows: 2,

@@ -5,7 +5,7 @@ use std::ops::Range;
 use holdfast_plan::body::{Assignment, Port};
 use holdfast_plan::graph::{Kind, NodeIndex, Scan};
 use holdfast_plan::split::{Split, Splits};
-use holdfast_protocol::{Read, Task, codec};
+use holdfast_protocol::{Division, Read, Task, codec};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Walk;
@@ -25,6 +25,22 @@ struct Share {
     scan_key: Option<u64>,
     /// A guess at the stored bytes that it reads of splits which are not in its assignment.
     unlisted_bytes: u64,
+    units: Units,
+}
+
+/// What a share is made of. Each unit could have been a task of its own, so the share can be cut between any two.
+#[derive(Default)]
+struct Units {
+    count: usize,
+    /// The reads of which each unit has a part.
+    reads: Vec<Port>,
+    are_producers: bool,
+}
+
+impl Units {
+    fn producers(port: Port, run: &Range<usize>) -> Self {
+        Self { count: run.len(), reads: vec![port], are_producers: true }
+    }
 }
 
 impl Share {
@@ -48,7 +64,10 @@ impl<'a> Walk<'a> {
             };
             let reads = inputs.iter().map(read).collect();
             let scan_key = share.scan_key.or_else(|| self.scan_key(&share.assignment));
-            Task { splits: codec::encode(&share.assignment), reads, affinity: share.affinity, scan_key }
+            let units = &share.units;
+            let divided = (0..inputs.len()).filter(|input| units.reads.contains(&inputs[*input]));
+            let division = Division::new(units.count as u32, divided, units.are_producers, self.sizing.slots() as u32);
+            Task { splits: codec::encode(&share.assignment), reads, affinity: share.affinity, scan_key, division }
         };
         let shares = self.shares(partitioning, whole);
         // Workers share what every task reads whole.
@@ -136,6 +155,8 @@ impl<'a> Walk<'a> {
         let share = |splits: Vec<Split>, scan_key| {
             let mut share = Share { scan_key, ..Share::default() };
             share.assignment.head_starts.extend((!self.thinned.contains(&index)).then_some(port));
+            share.assignment.divided_scan = Some(port);
+            share.units.count = splits.iter().map(|split| split.extents.len()).sum();
             share.add_splits(port, splits);
             share
         };
@@ -217,7 +238,8 @@ impl<'a> Walk<'a> {
         let runs = even_runs(&vec![1; materialized.tasks as usize], self.sizing.read_tasks(materialized.bytes()));
         let read =
             |run: Range<usize>| Read { producers: run.start as u32..run.end as u32, ..materialized.everything() };
-        runs.into_iter().map(|run| Share::reading([(port, read(run))])).collect()
+        let share = |run| Share { units: Units::producers(port, &run), ..Share::reading([(port, read(run))]) };
+        runs.into_iter().map(share).collect()
     }
 
     fn assign_hashes(&self, ports: &[Port]) -> Vec<Share> {
@@ -247,7 +269,7 @@ impl<'a> Walk<'a> {
             shares.extend(pieces.into_iter().map(|run| {
                 let mut share = hashes.share(range..range + 1);
                 share.reads[0].1.producers = run.start as u32..run.end as u32;
-                share
+                Share { units: Units::producers(divided, &run), ..share }
             }));
         }
         hot.into_iter().chain(rest).collect()
@@ -289,7 +311,9 @@ impl<'a> Hashes<'a> {
             partitions: self.partitions(materialized, &run),
             ..Materialized::everything(materialized)
         };
-        Share::reading(self.inputs.iter().map(|(port, materialized)| (*port, read(materialized))))
+        let reads = self.inputs.iter().map(|(port, _)| *port).collect();
+        let units = Units { count: run.len(), reads, are_producers: false };
+        Share { units, ..Share::reading(self.inputs.iter().map(|(port, materialized)| (*port, read(materialized)))) }
     }
 
     /// Into how many tasks the first input's part of a range should be divided: several if it would make one task

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use holdfast_plan::body::{Action, Body, Operator, Port, Routing};
 use holdfast_plan::graph::{Kind, NodeIndex, Shrink};
 use holdfast_plan::template::EncodedSchema;
-use holdfast_protocol::{Repeatability, Sink, Stage, StageId, StageSizes, codec};
+use holdfast_protocol::{Division, Repeatability, Sink, Stage, StageId, StageSizes, codec};
 use itertools::Itertools;
 
 use super::fragment::{Fragment, HashKeys, Partitioning, PortKind};
@@ -169,7 +169,8 @@ impl Walk<'_> {
         sink: Sink,
         at_best: Repeatability,
     ) -> Arc<Stage> {
-        let write = self.graph.write.clone().filter(|_| matches!(sink, Sink::Result { .. }));
+        let is_shuffle = matches!(sink, Sink::Shuffle { .. });
+        let write = self.graph.write.clone().filter(|_| !is_shuffle);
         let mut body = Body { root: fragment.root, schema, inputs: Vec::new(), routing, write };
         let mut ports = Vec::new();
         let mut labels = Vec::new();
@@ -188,7 +189,11 @@ impl Walk<'_> {
         labels.extend(body.write.is_some().then_some("write"));
         let label = labels.into_iter().filter(|label| !label.is_empty()).unique().join(", ");
         body.inputs = ports;
-        let (tasks, scan_bytes) = self.tasks(&fragment.partitioning, &fragment.whole, &body.inputs);
+        let (mut tasks, scan_bytes) = self.tasks(&fragment.partitioning, &fragment.whole, &body.inputs);
+        // The log names one attempt for each task of a volatile stage, and of the result.
+        if fragment.volatile || at_best == Repeatability::Volatile || !is_shuffle || !body.is_divisible() {
+            tasks.iter_mut().for_each(|task| task.division = Division::default());
+        }
         let stage = Arc::new(Stage {
             id: StageId(self.progress.stages),
             label: if label.is_empty() { "exchange".to_owned() } else { label },

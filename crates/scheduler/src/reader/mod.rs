@@ -7,16 +7,22 @@ mod progress;
 
 use std::ops::Range;
 
-use holdfast_protocol::AttemptId;
+use holdfast_protocol::{AttemptId, Piece};
 use serde::{Deserialize, Serialize};
 
 pub use self::locations::Locations;
 pub use self::progress::{Fetch, Progress, Vanished};
 
+/// A task of the input stage, by its index, or one piece of it.
+pub type Source = (u32, Piece);
+
 /// What is left to read of one output.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Want {
     pub output: AttemptId,
+    /// A holder knows the output by its name alone.
+    #[serde(skip)]
+    pub piece: Piece,
     pub partitions: Range<u32>,
     /// How much has been read of the first of `partitions`.
     pub offset: u64,
@@ -25,7 +31,11 @@ pub struct Want {
 
 impl Want {
     pub fn new(output: AttemptId, partitions: Range<u32>) -> Self {
-        Self { output, partitions, offset: 0, rows: 0 }
+        Self { output, piece: None, partitions, offset: 0, rows: 0 }
+    }
+
+    pub fn source(&self) -> Source {
+        (self.output.task.index, self.piece)
     }
 
     pub fn is_met(&self) -> bool {

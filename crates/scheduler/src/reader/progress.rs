@@ -2,6 +2,9 @@
 //!
 //! A producer goes round: its holder, then the store, then a pause that grows with each round. A patch that names
 //! another location starts it afresh. What has been read stays read, wherever the rest comes from.
+//!
+//! A task that was rebuilt in pieces has one producer here for each piece. Each partition is taken either from the whole
+//! output or from all the pieces, never from some of both.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -9,8 +12,8 @@ use std::time::Duration;
 
 use holdfast_protocol::{AttemptId, Bundled, Holder, Miss, MissReason, NodeId, Read, StageId, TaskId};
 
-use super::Want;
 use super::locations::{Location, Locations};
+use super::{Source, Want};
 use crate::Time;
 
 const WANTS_PER_REQUEST: usize = 256;
@@ -36,7 +39,7 @@ pub struct Fetch {
     pub again: bool,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Producer {
     /// What is left.
     partitions: Range<u32>,
@@ -53,37 +56,37 @@ struct Producer {
 
 #[derive(Debug, Default)]
 struct Queues {
-    holders: BTreeMap<NodeId, VecDeque<u32>>,
+    holders: BTreeMap<NodeId, VecDeque<Source>>,
     /// The keys of `holders`, in the order of their turns.
     turns: VecDeque<Holder>,
-    store: VecDeque<u32>,
-    paused: BTreeSet<(Time, u32)>,
+    store: VecDeque<Source>,
+    paused: BTreeSet<(Time, Source)>,
 }
 
 /// Each unfinished producer is in one queue, or in one fetch, or has no location.
 #[derive(Debug)]
 pub struct Progress {
     stage: StageId,
-    producers: BTreeMap<u32, Producer>,
+    producers: BTreeMap<Source, Producer>,
     queues: Queues,
     /// Producers that have no location, or have failed a round.
-    lacking: BTreeSet<u32>,
+    lacking: BTreeSet<Source>,
+    /// The tasks that are being read in pieces, and how many each has.
+    cuts: BTreeMap<u32, usize>,
 }
 
 impl Progress {
     pub fn new(stage: StageId, read: &Read) -> Self {
-        let producer = || Producer {
-            partitions: read.partitions.clone(),
-            begun: None,
-            location: None,
-            named: false,
-            rounds: 0,
-            holder_miss: None,
-            store_miss: None,
-        };
+        let producer = || Producer { partitions: read.partitions.clone(), ..Producer::default() };
         let wanted = read.producers.clone().filter(|_| !read.partitions.is_empty());
-        let producers: BTreeMap<_, _> = wanted.map(|task| (task, producer())).collect();
-        Self { stage, lacking: producers.keys().copied().collect(), producers, queues: Queues::default() }
+        let producers: BTreeMap<_, _> = wanted.map(|task| ((task, None), producer())).collect();
+        Self {
+            stage,
+            lacking: producers.keys().copied().collect(),
+            producers,
+            queues: Queues::default(),
+            cuts: BTreeMap::new(),
+        }
     }
 
     pub fn is_done(&self) -> bool {
@@ -97,11 +100,11 @@ impl Progress {
 
     pub fn misses(&self) -> Vec<Miss> {
         let mut misses = Vec::new();
-        for task in &self.lacking {
-            let producer = &self.producers[task];
+        for source in &self.lacking {
+            let producer = &self.producers[source];
             let Some(location) = &producer.location else { continue };
             let store_miss = producer.store_miss.filter(|_| location.saved);
-            let output = self.want(*task, location).output;
+            let output = self.want(*source, location).output;
             misses.extend(producer.holder_miss.into_iter().chain(store_miss).map(|reason| Miss { output, reason }));
         }
         misses
@@ -109,10 +112,13 @@ impl Progress {
 
     /// Catches up with the shuffle locations. Returns the producers that have moved: they are in no queue, so the caller must
     /// call off their fetches and `resume` them.
-    pub fn follow(&mut self, locations: &Locations) -> BTreeSet<u32> {
+    pub fn follow(&mut self, locations: &Locations) -> Result<BTreeSet<Source>, Vanished> {
         let mut moved = BTreeSet::new();
-        for (task, producer) in &mut self.producers {
-            let latest = locations.location(*task);
+        for task in BTreeSet::from_iter(locations.cut_tasks().chain(self.cuts.keys().copied())) {
+            moved.extend(self.follow_cut(task, locations)?);
+        }
+        for (source, producer) in &mut self.producers {
+            let latest = locations.location(*source);
             let latest = latest.as_ref();
             let attempt = |location: Option<&Location>| location.map(|location| location.attempt);
             let same_attempt = attempt(latest) == attempt(producer.location.as_ref());
@@ -120,7 +126,7 @@ impl Progress {
                 // One more round for the attempt that it is tied to, which may well have been saved.
                 if std::mem::replace(&mut producer.named, false) {
                     producer.rounds = 0;
-                    moved.insert(*task);
+                    moved.insert(*source);
                 }
                 continue;
             }
@@ -139,26 +145,56 @@ impl Progress {
                 // The store is asked afresh: a "not found" from before the save would be taken for a loss.
                 if !same_holder || producer.rounds > 0 || producer.holder_miss.is_some() {
                     producer.rounds = 0;
-                    moved.insert(*task);
+                    moved.insert(*source);
                 }
             }
         }
         self.queues.remove(&moved);
-        for task in &moved {
-            self.lacking.remove(task);
+        for source in &moved {
+            self.lacking.remove(source);
         }
-        moved
+        Ok(moved)
     }
 
-    /// Queues a producer that is in no queue and no fetch.
-    pub fn resume(&mut self, task: u32) {
-        let producer = &self.producers[&task];
+    /// Changes from the task's whole output to its pieces, or back, if the locations say so. Returns the producers that
+    /// have gone and those that have come.
+    fn follow_cut(&mut self, task: u32, locations: &Locations) -> Result<Vec<Source>, Vanished> {
+        let before: Vec<_> = self.producers.range((task, None)..(task + 1, None)).collect();
+        let Some(&(&(_, piece), first)) = before.first() else { return Ok(Vec::new()) };
+        let after = locations.sources(task);
+        let Some(&next) = after.first().filter(|(_, named)| named.is_some() != piece.is_some()) else {
+            return Ok(Vec::new());
+        };
+        let partitions = first.partitions.clone();
+        let is_between_partitions = before.len() == self.cuts.get(&task).copied().unwrap_or(1)
+            && before.iter().all(|(_, it)| it.begun.is_none() && it.partitions == partitions);
+        if !is_between_partitions {
+            // A whole output may still give the rest of its partition, and `advanced` then comes back here.
+            let Some(named) = locations.location(next).filter(|_| piece.is_some()) else { return Ok(Vec::new()) };
+            return Err(Vanished(self.output(next, first.location.as_ref().unwrap_or(&named))));
+        }
+        let gone: Vec<Source> = before.into_iter().map(|(source, _)| *source).collect();
+        gone.iter().for_each(|source| drop(self.producers.remove(source)));
+        for &source in &after {
+            let (partitions, location) = (partitions.clone(), locations.location(source));
+            self.producers.insert(source, Producer { partitions, location, named: true, ..Producer::default() });
+        }
+        match piece {
+            None => self.cuts.insert(task, after.len()),
+            Some(_) => self.cuts.remove(&task),
+        };
+        Ok([gone, after].concat())
+    }
+
+    /// Queues a producer that is in no queue and no fetch, unless others have taken its place.
+    pub fn resume(&mut self, source: Source) {
+        let Some(producer) = self.producers.get(&source) else { return };
         match &producer.location {
-            None => drop(self.lacking.insert(task)),
+            None => drop(self.lacking.insert(source)),
             Some(Location { holder: Some(holder), .. }) if producer.holder_miss.is_none() => {
-                self.queues.push(holder, task)
+                self.queues.push(holder, source)
             }
-            Some(_) => self.queues.store.push_back(task),
+            Some(_) => self.queues.store.push_back(source),
         }
     }
 
@@ -173,12 +209,12 @@ impl Progress {
     }
 
     pub fn wake(&mut self, now: Time) {
-        while let Some((_, task)) =
+        while let Some((_, source)) =
             self.next_wake().filter(|until| *until <= now).and_then(|_| self.queues.paused.pop_first())
         {
-            match self.producers[&task].location.as_ref().and_then(|location| location.holder.as_ref()) {
-                Some(holder) => self.queues.push(holder, task),
-                None => self.queues.store.push_back(task),
+            match self.producers[&source].location.as_ref().and_then(|location| location.holder.as_ref()) {
+                Some(holder) => self.queues.push(holder, source),
+                None => self.queues.store.push_back(source),
             }
         }
     }
@@ -186,100 +222,110 @@ impl Progress {
     pub fn next_holder_fetch(&mut self) -> Option<Fetch> {
         let holder = self.queues.turns.pop_front()?;
         let mut queue = self.queues.holders.remove(&holder.id).unwrap_or_default();
-        let tasks: Vec<u32> = queue.drain(..queue.len().min(WANTS_PER_REQUEST)).collect();
-        queue.into_iter().for_each(|task| self.queues.push(&holder, task));
-        Some(self.fetch(Some(holder), &tasks))
+        let sources: Vec<Source> = queue.drain(..queue.len().min(WANTS_PER_REQUEST)).collect();
+        queue.into_iter().for_each(|source| self.queues.push(&holder, source));
+        Some(self.fetch(Some(holder), &sources))
     }
 
     pub fn next_store_fetch(&mut self) -> Option<Fetch> {
-        let task = self.queues.store.pop_front()?;
-        Some(self.fetch(None, &[task]))
+        let source = self.queues.store.pop_front()?;
+        Some(self.fetch(None, &[source]))
     }
 
     /// `want` is what is left after a piece that came from the store, or else from the holder.
     pub fn advanced(&mut self, want: Want, from_store: bool, locations: &Locations) {
-        let task = want.output.task.index;
-        self.lacking.remove(&task);
+        let source = want.source();
+        self.lacking.remove(&source);
         if want.is_met() {
-            self.producers.remove(&task);
+            self.producers.remove(&source);
             return;
         }
-        let producer = self.producers.get_mut(&task).expect("only unfinished producers are fetched");
+        let producer = self.producers.get_mut(&source).expect("only unfinished producers are fetched");
         producer.partitions = want.partitions.clone();
         producer.begun = want.is_within_partition().then_some(want);
         (producer.rounds, producer.store_miss) = (0, None);
         producer.holder_miss = producer.holder_miss.filter(|_| from_store);
         if producer.begun.is_none() && !std::mem::replace(&mut producer.named, true) {
-            (producer.location, producer.holder_miss) = (locations.location(task), None);
+            (producer.location, producer.holder_miss) = (locations.location(source), None);
+            if let (task, None) = source {
+                let moved = self.follow_cut(task, locations).expect("only pieces can be left uneven");
+                moved.into_iter().for_each(|source| self.resume(source));
+            }
         }
-        self.resume(task);
+        self.resume(source);
     }
 
-    pub fn holder_lost(&mut self, task: u32) {
-        self.leave_holder(task, MissReason::HolderLostIt);
+    pub fn holder_lost(&mut self, source: Source) {
+        self.leave_holder(source, MissReason::HolderLostIt);
     }
 
     /// The holder's other producers need not find that out for themselves.
-    pub fn holder_unreachable(&mut self, holder: NodeId, tasks: impl Iterator<Item = u32>) {
+    pub fn holder_unreachable(&mut self, holder: NodeId, sources: impl Iterator<Item = Source>) {
         self.queues.turns.retain(|turn| turn.id != holder);
-        for task in tasks.chain(self.queues.holders.remove(&holder).unwrap_or_default()) {
-            self.leave_holder(task, MissReason::HolderUnreachable);
+        for source in sources.chain(self.queues.holders.remove(&holder).unwrap_or_default()) {
+            self.leave_holder(source, MissReason::HolderUnreachable);
         }
     }
 
     /// Ends a round. `lost` if the store has no good copy, as opposed to not answering.
-    pub fn store_failed(&mut self, task: u32, lost: bool, now: Time) -> Result<(), Vanished> {
-        let producer = self.producers.get_mut(&task).expect("only unfinished producers are fetched");
+    pub fn store_failed(&mut self, source: Source, lost: bool, now: Time) -> Result<(), Vanished> {
+        let producer = self.producers.get_mut(&source).expect("only unfinished producers are fetched");
         if let Some(begun) = producer.begun.as_ref().filter(|_| !producer.named) {
             return Err(Vanished(begun.output));
         }
         producer.store_miss = Some(if lost { MissReason::StoreLostIt } else { MissReason::StoreFailed });
-        self.queues.paused.insert((now + doubled(FIRST_PAUSE, producer.rounds), task));
+        self.queues.paused.insert((now + doubled(FIRST_PAUSE, producer.rounds), source));
         producer.rounds += 1;
-        self.lacking.insert(task);
+        self.lacking.insert(source);
         Ok(())
     }
 
-    fn leave_holder(&mut self, task: u32, reason: MissReason) {
-        self.producers.get_mut(&task).expect("only unfinished producers are fetched").holder_miss = Some(reason);
-        self.queues.store.push_back(task);
+    fn leave_holder(&mut self, source: Source, reason: MissReason) {
+        self.producers.get_mut(&source).expect("only unfinished producers are fetched").holder_miss = Some(reason);
+        self.queues.store.push_back(source);
     }
 
-    fn fetch(&self, holder: Option<Holder>, tasks: &[u32]) -> Fetch {
-        let want = |task: &u32| self.producers[task].location.as_ref().map(|location| self.want(*task, location));
-        let rounds = tasks.iter().map(|task| self.producers[task].rounds).min().unwrap_or(0);
+    fn fetch(&self, holder: Option<Holder>, sources: &[Source]) -> Fetch {
+        let want =
+            |source: &Source| self.producers[source].location.as_ref().map(|location| self.want(*source, location));
+        let rounds = sources.iter().map(|source| self.producers[source].rounds).min().unwrap_or(0);
         // Little is lost by giving up early on a holder whose outputs are all in the store.
-        let saved = |task: &u32| self.producers[task].location.as_ref().is_some_and(|location| location.saved);
-        let timeout = if holder.is_some() && tasks.iter().all(saved) { FIRST_PATIENCE / 4 } else { FIRST_PATIENCE };
-        let wants = tasks.iter().filter_map(want).collect();
-        let bundled = tasks.first().and_then(|task| self.producers[task].location.as_ref()?.bundled);
+        let saved = |source: &Source| self.producers[source].location.as_ref().is_some_and(|location| location.saved);
+        let timeout = if holder.is_some() && sources.iter().all(saved) { FIRST_PATIENCE / 4 } else { FIRST_PATIENCE };
+        let wants = sources.iter().filter_map(want).collect();
+        let bundled = sources.first().and_then(|source| self.producers[source].location.as_ref()?.bundled);
         Fetch { holder, wants, bundled, timeout: doubled(timeout, rounds), again: rounds > 0 }
     }
 
-    fn want(&self, task: u32, location: &Location) -> Want {
-        let producer = &self.producers[&task];
-        let output = AttemptId { task: TaskId { stage: self.stage, index: task }, attempt: location.attempt };
-        producer.begun.clone().unwrap_or_else(|| Want::new(output, producer.partitions.clone()))
+    fn want(&self, source: Source, location: &Location) -> Want {
+        let producer = &self.producers[&source];
+        let fresh =
+            || Want { piece: source.1, ..Want::new(self.output(source, location), producer.partitions.clone()) };
+        producer.begun.clone().unwrap_or_else(fresh)
+    }
+
+    fn output(&self, (index, _): Source, location: &Location) -> AttemptId {
+        AttemptId { task: TaskId { stage: self.stage, index }, attempt: location.attempt }
     }
 }
 
 impl Queues {
-    fn push(&mut self, holder: &Holder, task: u32) {
+    fn push(&mut self, holder: &Holder, source: Source) {
         let queue = self.holders.entry(holder.id).or_insert_with(|| {
             self.turns.push_back(holder.clone());
             VecDeque::new()
         });
-        queue.push_back(task);
+        queue.push_back(source);
     }
 
-    fn remove(&mut self, tasks: &BTreeSet<u32>) {
+    fn remove(&mut self, sources: &BTreeSet<Source>) {
         self.holders.retain(|_, queue| {
-            queue.retain(|task| !tasks.contains(task));
+            queue.retain(|source| !sources.contains(source));
             !queue.is_empty()
         });
         self.turns.retain(|holder| self.holders.contains_key(&holder.id));
-        self.store.retain(|task| !tasks.contains(task));
-        self.paused.retain(|(_, task)| !tasks.contains(task));
+        self.store.retain(|source| !sources.contains(source));
+        self.paused.retain(|(_, source)| !sources.contains(source));
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_protocol::{
-    AttemptId, Durability, Epoch, Generation, Holding, NodeId, Output, QueryId, StageId, Standing, TaskMetrics,
+    AttemptId, Durability, Epoch, Generation, Holding, NodeId, Output, Piece, QueryId, StageId, Standing, TaskMetrics,
 };
 use holdfast_sharing::Priority;
 
@@ -14,6 +14,7 @@ pub(super) const ENDED: Epoch = Epoch(u32::MAX);
 
 #[derive(Debug)]
 pub(super) struct Job {
+    pub piece: Piece,
     pub basis: Generation,
     pub standing: Standing,
     pub priority: Priority,
@@ -119,7 +120,7 @@ impl LocalQuery {
     pub fn holding(&self, query: &QueryId) -> Holding {
         Holding {
             query: query.clone(),
-            running: self.jobs.iter().map(|(&id, job)| (id, job.basis)).collect(),
+            running: self.jobs.iter().map(|(&id, job)| (id, job.piece, job.basis)).collect(),
             outputs: self.outputs.values().map(|held| held.output.clone()).collect(),
         }
     }

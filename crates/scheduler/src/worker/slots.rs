@@ -30,6 +30,7 @@ impl Worker {
             });
         }
         let job = Job {
+            piece: launch.piece,
             basis: launch.basis,
             standing: launch.standing,
             priority,

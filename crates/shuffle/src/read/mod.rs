@@ -162,7 +162,7 @@ impl Reader {
     /// Handles the next thing that happens.
     async fn wait(&mut self) -> Result<(), ShuffleError> {
         if self.input.locations.has_changed().unwrap_or(false) {
-            self.follow();
+            self.follow()?;
         }
         self.dispatch();
         let report_at = self.report();
@@ -172,9 +172,9 @@ impl Reader {
         tokio::select! {
             biased;
             (fetch, outcome) = first_landed(&mut self.flights) => {
-                self.land(fetch, outcome).map_err(|Vanished(output)| ShuffleError::Vanished(output))?;
+                self.land(fetch, outcome)?;
             }
-            Ok(()) = self.input.locations.changed() => self.follow(),
+            Ok(()) = self.input.locations.changed() => self.follow()?,
             () = sleep_until(alarm.unwrap_or_else(Instant::now)), if alarm.is_some() => {}
         }
         self.progress.wake(self.now());
@@ -182,14 +182,15 @@ impl Reader {
         Ok(())
     }
 
-    fn follow(&mut self) {
-        let mut idle = self.progress.follow(&self.input.locations.borrow_and_update());
-        let tasks = |flight: &Flight| flight.fetch.wants.iter().map(task).collect::<Vec<_>>();
+    fn follow(&mut self) -> Result<(), Vanished> {
+        let mut idle = self.progress.follow(&self.input.locations.borrow_and_update())?;
+        let tasks = |flight: &Flight| flight.fetch.wants.iter().map(Want::source).collect::<Vec<_>>();
         let called_off = self.flights.extract_if(.., |flight| tasks(flight).iter().any(|task| idle.contains(task)));
-        let called_off: Vec<u32> = called_off.flat_map(|flight| tasks(&flight)).collect();
+        let called_off: Vec<_> = called_off.flat_map(|flight| tasks(&flight)).collect();
         idle.extend(called_off);
         idle.into_iter().for_each(|task| self.progress.resume(task));
         self.progress.stagger(self.input.fetcher.me.number() as usize + self.input.read.partitions.start as usize);
+        Ok(())
     }
 
     fn dispatch(&mut self) {
@@ -236,15 +237,15 @@ impl Reader {
                     }
                     match (self.accept(answer, &mut want), holder) {
                         (true, _) => self.progress.advanced(want, holder.is_none(), &self.input.locations.borrow()),
-                        (false, Some(_)) => self.progress.holder_lost(task(&want)),
-                        (false, None) => self.progress.store_failed(task(&want), true, self.now())?,
+                        (false, Some(_)) => self.progress.holder_lost(want.source()),
+                        (false, None) => self.progress.store_failed(want.source(), true, self.now())?,
                     }
                 }
-                wants.for_each(|want| self.progress.resume(task(&want)));
+                wants.for_each(|want| self.progress.resume(want.source()));
             }
-            (Err(NoAnswer), Some(holder)) => self.progress.holder_unreachable(holder, wants.map(|want| task(&want))),
+            (Err(NoAnswer), Some(holder)) => self.progress.holder_unreachable(holder, wants.map(|want| want.source())),
             (Err(NoAnswer), None) => {
-                wants.try_for_each(|want| self.progress.store_failed(task(&want), false, self.now()))?;
+                wants.try_for_each(|want| self.progress.store_failed(want.source(), false, self.now()))?;
             }
         }
         Ok(())
@@ -289,8 +290,10 @@ impl Drop for Reader {
     }
 }
 
-fn task(want: &Want) -> u32 {
-    want.output.task.index
+impl From<Vanished> for ShuffleError {
+    fn from(Vanished(output): Vanished) -> Self {
+        Self::Vanished(output)
+    }
 }
 
 /// Never ready if there are no flights.

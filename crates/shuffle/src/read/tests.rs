@@ -136,6 +136,7 @@ impl Fleet {
         let holders =
             (0..3).map(|holder| Holder { id: node(holder), url: holder.to_string().into(), zone: "".into() }).collect();
         let patch = ShuffleLocations {
+            pieces: Vec::new(),
             stage: StageId(0),
             history: Generation(0),
             holders,
@@ -431,6 +432,7 @@ fn report(task: u32) -> Output {
     let (id, partition_bytes) = (attempt(task, 0), vec![1 << 20; task as usize * 4096]);
     Output {
         id,
+        piece: None,
         basis,
         rows: 1,
         bytes: 2,

@@ -66,7 +66,7 @@ fn evaluate(stages: &[&Stage], draws: &Draws) -> Vec<u64> {
                 let sum_to = |end: u32| running_sums[input.index()][end as usize];
                 data::piece(sum_to(read.producers.end).wrapping_sub(sum_to(read.producers.start)), &read.partitions)
             });
-            data::value(work.salt, index, sums, draws.get(TaskId { stage: stage.id, index }))
+            data::value(work.salt, index, (task.division, None), sums, draws.get(TaskId { stage: stage.id, index }))
         };
         values = (0..).zip(&stage.tasks).map(value).collect();
         let sums = values.iter().scan(0u64, |sum, value| {

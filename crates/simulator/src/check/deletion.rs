@@ -17,6 +17,6 @@ pub fn finish(world: &World, query: QueryIndex, id: AttemptId) -> Result<(), Vio
         || !world.store.is_well_since(state.planned_for)
         || world.settings.durability == Durability::Restart
         || world.ledger.log(query).is_none_or(|log| log.has_released(id) || log.epoch != id.attempt.epoch);
-    let deleted = state.executions.of(id.task).iter().find(|first| first.deleted && first.basis == again.basis);
+    let deleted = state.executions.substitute(id.task, again, |first| first.deleted && first.basis == again.basis);
     SafeDeletion.requires(is_excused || deleted.is_none(), || format!("{} needs {id}, and had deleted it", query.id()))
 }

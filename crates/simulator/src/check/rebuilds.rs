@@ -18,6 +18,8 @@ use crate::world::{QueryIndex, World};
 const CONFUSION_LINGERS: Duration = Duration::from_secs(30);
 /// A speculative attempt beside one that is merely slow comes after this at the earliest.
 const STRAGGLER_SLACK: Duration = Duration::from_secs(5);
+/// And one beside a piece of a rebuild after this.
+const PIECE_SLACK: Duration = Duration::from_millis(500);
 /// Before a deadline, an output may be made again for this long, or for twice as long as it took.
 const LEAD: Duration = Duration::from_millis(6500);
 /// No drain is taken to be slower than this.
@@ -35,7 +37,7 @@ pub fn finish(world: &World, query: QueryIndex, id: AttemptId) -> Result<(), Vio
     }
     let would_do = |first: &&Execution| {
         let long_before = |at| again.launched - at > STRAGGLER_SLACK;
-        let is_young = |end| end - first.launched < STRAGGLER_SLACK;
+        let is_young = |end| end - first.launched < if first.piece.is_some() { PIECE_SLACK } else { STRAGGLER_SLACK };
         // It may be deleted at any moment. Only a loss in the store excuses wanting it after that.
         let is_past_use = first.given_up && world.queries[query].history.store_lost_output;
         let saved_winner = !is_past_use
@@ -52,7 +54,7 @@ pub fn finish(world: &World, query: QueryIndex, id: AttemptId) -> Result<(), Vio
                 Some(_) => saved_winner && world.settings.durability != Durability::Restart,
             }
     };
-    let first = executions.of(id.task).iter().find(would_do);
+    let first = executions.substitute(id.task, again, would_do);
     NoNeedlessRebuilds.requires(first.is_none(), || format!("{} ran {id} in spite of {first:?}", query.id()))
 }
 

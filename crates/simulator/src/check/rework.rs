@@ -42,7 +42,7 @@ pub fn finish(world: &World, query: QueryIndex, id: AttemptId) -> Result<(), Vio
             && first.stored.is_some_and(|at| at < takeover.claimed)
             && ((first.read && Some(first.attempt) >= last_chosen) || stage.repeatability != Repeatability::Volatile)
     };
-    let first = state.executions.of(id.task).iter().find(would_do).map(|first| first.attempt);
+    let first = state.executions.substitute(id.task, again, would_do).map(|first| first.attempt);
     BoundedRework.requires(first.is_none(), || format!("{} ran {id}, and {first:?} was in the store", query.id()))
 }
 

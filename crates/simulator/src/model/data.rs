@@ -10,7 +10,9 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use holdfast_protocol::{Attempt, AttemptId, Bundled, Choice, Generation, Output, StageId, TaskId};
+use holdfast_protocol::{
+    Attempt, AttemptId, Bundled, Choice, Division, Generation, Launch, Output, Piece, StageId, TaskId,
+};
 use holdfast_scheduler::Time;
 use smallvec::SmallVec;
 
@@ -26,8 +28,25 @@ pub fn piece(value: u64, partitions: &Range<u32>) -> u64 {
 }
 
 /// `salt` stands for the planner's choices, and `sums` has one sum for each input.
-pub fn value(salt: u64, task: u32, sums: impl IntoIterator<Item = u64>, draw: Option<u64>) -> u64 {
-    sums.into_iter().chain(draw).fold(mix(salt, task.into()), mix)
+///
+/// The value of a task that can be cut is linear in all that its pieces share out. So theirs add up to it exactly if each
+/// unit went into one of them.
+pub fn value(
+    salt: u64,
+    task: u32,
+    (division, part): (Division, Piece),
+    sums: impl IntoIterator<Item = u64>,
+    draw: Option<u64>,
+) -> u64 {
+    let (mut hash, mut shared_out) = (mix(salt, task.into()), piece(1, &division.units_of(part)));
+    for (read, sum) in sums.into_iter().chain(draw).enumerate() {
+        if division.shares_out(read) {
+            shared_out = shared_out.wrapping_add(sum.wrapping_mul(mix(salt, read as u64) | 1));
+        } else {
+            hash = mix(hash, sum);
+        }
+    }
+    if division.pieces == 0 { hash } else { shared_out.wrapping_mul(hash | 1) }
 }
 
 /// Even whether a result task has any rows depends on its history.
@@ -74,6 +93,9 @@ impl Draws {
 #[derive(Debug)]
 pub struct Execution {
     pub attempt: Attempt,
+    pub piece: Piece,
+    /// How many pieces its task can be cut into.
+    pub pieces: u32,
     pub basis: Generation,
     pub worker: usize,
     /// When the owner sent it.
@@ -128,12 +150,14 @@ impl Execution {
         self.held || self.stored.is_some()
     }
 
-    pub fn new(attempt: Attempt, basis: Generation, worker: usize, launched: Time) -> Self {
+    pub fn new(launch: &Launch, worker: usize, launched: Time) -> Self {
         let (finished, value, draws, bytes, cpu, held, copies, stored, report, report_stored, read) =
             Default::default();
         Self {
-            attempt,
-            basis,
+            attempt: launch.id.attempt,
+            piece: launch.piece,
+            pieces: launch.task.division.pieces,
+            basis: launch.basis,
             worker,
             launched,
             running: true,
@@ -219,6 +243,18 @@ impl Executions {
             .get(task.stage.index())
             .and_then(|tasks| tasks.get(task.index as usize))
             .map_or(&[], SmallVec::as_slice)
+    }
+
+    /// Returns an execution that `would_do` in place of `again`: by itself, or as one of a full set of pieces that all would.
+    pub fn substitute(
+        &self,
+        task: TaskId,
+        again: &Execution,
+        would_do: impl Fn(&&Execution) -> bool,
+    ) -> Option<&Execution> {
+        let good: Vec<_> = self.of(task).iter().filter(would_do).collect();
+        let has_all_pieces = || (0..again.pieces).all(|piece| good.iter().any(|it| it.piece == Some(piece)));
+        good.iter().copied().find(|it| it.piece.is_none() || it.piece == again.piece || has_all_pieces())
     }
 
     pub fn get(&self, id: AttemptId) -> Option<&Execution> {

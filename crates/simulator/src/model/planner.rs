@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use holdfast_protocol::{
-    Class, ExpectedTask, Forecast, PlanStep, Read, Repeatability, Sink, Stage, StageId, StageSizes, Task, codec,
+    Class, Division, ExpectedTask, Forecast, Launch, PlanStep, Read, Repeatability, Sink, Stage, StageId, StageSizes,
+    Task, codec,
 };
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +14,9 @@ use crate::random::{Random, mix};
 
 /// About what the real planner needs to describe a task's files.
 const SPLITS: &[u8] = &[0; 120];
+
+/// A scan's task has this many row groups.
+const EXTENTS: u32 = 8;
 
 /// What a probe can learn from a task's splits.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -102,8 +106,39 @@ impl Work {
         codec::decode(body).expect("the model planner wrote it")
     }
 
+    /// Returns the launch's share of the bytes. A flaw of the data lies in the first piece.
+    pub fn of_piece(self, launch: &Launch) -> Self {
+        let share = |bytes: u64| (bytes as f64 * share_of_piece(launch)).ceil() as u64;
+        let flaw = self.flaw.filter(|flaw| launch.piece <= Some(0) || *flaw == Flaw::SecretlyVolatile);
+        Self { scan_bytes: share(self.scan_bytes), output_bytes: share(self.output_bytes), flaw, ..self }
+    }
+
     pub fn is_volatile(&self, declared: Repeatability) -> bool {
         declared == Repeatability::Volatile || self.flaw == Some(Flaw::SecretlyVolatile)
+    }
+}
+
+pub fn share_of_piece(launch: &Launch) -> f64 {
+    let division = launch.task.division;
+    launch.piece.map_or(1.0, |_| division.units_of(launch.piece).len() as f64 / f64::from(division.units))
+}
+
+impl StageShape {
+    /// A task is cut by its scan, or else by its first read and those that are like it.
+    fn division(&self, reads: &[Read]) -> Division {
+        if self.repeatability == Repeatability::Volatile || matches!(self.sink, Sink::Result { .. }) {
+            return Division::default();
+        }
+        if self.work.scan_bytes > 0 {
+            return Division::new(EXTENTS, [], false, u32::MAX);
+        }
+        let cut = |read: usize| match self.inputs.get(read)?.1 {
+            Pattern::Partitioned => Some((reads[read].partitions.len() as u32, false)),
+            Pattern::Forwarded => Some((reads[read].producers.len() as u32, true)),
+            Pattern::Broadcast | Pattern::Scattered => None,
+        };
+        let alike = (0..reads.len()).filter(|&read| cut(read) == cut(0));
+        cut(0).map(|(units, by_producers)| Division::new(units, alike, by_producers, u32::MAX)).unwrap_or_default()
     }
 }
 
@@ -148,11 +183,15 @@ impl Shape {
         let shape = &self.stages[index];
         let scans = shape.work.scan_bytes > 0;
         let body = codec::encode(&Work { salt: random.number(), ..shape.work });
-        let mut task = |task: u32| Task {
-            splits: if scans { Files::of(&shape.work, task).encode() } else { Bytes::new() },
-            reads: shape.inputs.iter().map(|&input| self.read(input, task, shape.tasks, random)).collect(),
-            affinity: scans.then(|| self.affinity(index, task)),
-            scan_key: (scans && shape.work.shares_scan).then(|| mix(shape.work.scan_bytes, task.into())),
+        let mut task = |task: u32| {
+            let reads: Vec<_> = shape.inputs.iter().map(|&input| self.read(input, task, shape.tasks, random)).collect();
+            Task {
+                splits: if scans { Files::of(&shape.work, task).encode() } else { Bytes::new() },
+                division: shape.division(&reads),
+                reads,
+                affinity: scans.then(|| self.affinity(index, task)),
+                scan_key: (scans && shape.work.shares_scan).then(|| mix(shape.work.scan_bytes, task.into())),
+            }
         };
         Stage {
             always_saved: false,

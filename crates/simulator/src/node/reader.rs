@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use holdfast_protocol::{Bundled, Generation, Miss, Read, ShuffleLocations, StageId};
 use holdfast_scheduler::Time;
-use holdfast_scheduler::reader::{Fetch, Locations, Progress, Vanished, Want};
+use holdfast_scheduler::reader::{Fetch, Locations, Progress, Source, Vanished, Want};
 
 use crate::model::data::{self, Draws};
 use crate::model::network::{Endpoint, Life};
@@ -39,12 +39,16 @@ struct Window {
     progress: Progress,
     /// Fetches to holders that do not answer, each with when the reader gives up, and when to look again.
     silent: Vec<(Fetch, Time, Time)>,
+    /// A patch has made it impossible to go on, as the reader finds out in its next turn.
+    vanished: Option<Vanished>,
 }
 
 impl Window {
     /// Returns whether anything has moved.
     fn follow(&mut self, locations: &Locations) -> bool {
-        let mut idle = self.progress.follow(locations);
+        let Ok(mut idle) = self.progress.follow(locations).inspect_err(|it| self.vanished = Some(*it)) else {
+            return true;
+        };
         let called_off = self.silent.extract_if(.., |(fetch, ..)| tasks(fetch).any(|task| idle.contains(&task)));
         let called_off: Vec<_> = called_off.collect();
         idle.extend(called_off.iter().flat_map(|(fetch, ..)| tasks(fetch)));
@@ -53,8 +57,8 @@ impl Window {
     }
 }
 
-fn tasks(fetch: &Fetch) -> impl Iterator<Item = u32> {
-    fetch.wants.iter().map(|want| want.output.task.index)
+fn tasks(fetch: &Fetch) -> impl Iterator<Item = Source> {
+    fetch.wants.iter().map(Want::source)
 }
 
 #[derive(Debug)]
@@ -112,7 +116,8 @@ impl Reader {
         let nth = ((u64::from(self.unopened.next()?) + self.stagger % u64::from(count)) % u64::from(count)) as u32;
         let producers = all.start + nth * WINDOW..all.end.min(all.start + (nth + 1) * WINDOW);
         let read = Read { producers: producers.clone(), partitions: self.read.partitions.clone() };
-        let mut window = Window { producers, progress: Progress::new(self.stage, &read), silent: Vec::new() };
+        let mut window =
+            Window { producers, progress: Progress::new(self.stage, &read), silent: Vec::new(), vanished: None };
         window.follow(locations);
         window.progress.stagger(self.stagger as u32 as usize);
         Some(window)
@@ -149,6 +154,7 @@ impl World {
     }
 
     fn run_fetches(&mut self, turn: &mut Turn<'_>, window: &mut Window) -> Result<(), Vanished> {
+        window.vanished.map_or(Ok(()), Err)?;
         window.progress.wake(self.now);
         for (fetch, gives_up, _) in window.silent.extract_if(.., |(.., at)| *at <= self.now).collect::<Vec<_>>() {
             self.ask_holder(turn, window, fetch, gives_up);
@@ -184,7 +190,7 @@ impl World {
         for mut want in fetch.wants {
             let execution = self.queries[turn.query].executions.get(want.output).expect("locations name what has run");
             if turn.is_over() {
-                window.progress.resume(want.output.task.index);
+                window.progress.resume(want.source());
             } else if (execution.held && execution.worker == holder) || execution.copies.contains(&holder) {
                 let bytes = self.take_piece(turn, &mut want);
                 if holder != turn.worker {
@@ -196,7 +202,7 @@ impl World {
                 }
                 window.progress.advanced(want, false, turn.locations);
             } else {
-                window.progress.holder_lost(want.output.task.index);
+                window.progress.holder_lost(want.source());
             }
         }
     }
@@ -212,7 +218,7 @@ impl World {
         let execution = self.queries[turn.query].executions.get(want.output).expect("locations name what has run");
         if !answers || !execution.is_stored_for(told) {
             turn.haul.store_requests += u64::from(answers);
-            return progress.store_failed(want.output.task.index, answers && !execution.spoiled, self.now);
+            return progress.store_failed(want.source(), answers && !execution.spoiled, self.now);
         }
         // One for the index and one for the blocks.
         turn.haul.store_requests += 2;

@@ -140,13 +140,14 @@ impl World {
         // The same task takes the same time in every attempt and in every run of the same queries.
         let luck = mix(mix(query.0 as u64, id.task.stage.0.into()), id.task.index.into());
         let cpu_us = work.cpu_us as f64 * factor_of(luck, work.spread) / (work.spread * work.spread / 2.0).exp();
+        let (work, cpu_us) = (work.of_piece(&launch), cpu_us * planner::share_of_piece(&launch));
         let readers = (launch.inputs.iter().zip(&launch.task.reads))
             .map(|(&input, read)| {
                 Reader::new(input, read.clone(), planner::partitions(shape.stages[input.0.index()].sink), luck)
             })
             .collect();
         let launched = self.queries[query].launches.remove(&id).unwrap_or(self.now);
-        self.queries[query].executions.add(id.task, Execution::new(id.attempt, launch.basis, worker, launched));
+        self.queries[query].executions.add(id.task, Execution::new(&launch, worker, launched));
         let run = Run {
             ticket: Ticket::new(Priority::of_attempt(&launch.context, launch.standing, id), launch.standing),
             launch,
@@ -417,7 +418,8 @@ impl World {
         run.readers.iter().for_each(|reader| draws.merge(&reader.draws));
         draw.inspect(|&draw| draws.add(task, draw));
         let execution = self.queries[id.0].executions.get_mut(id.1).expect("added at its start");
-        execution.value = data::value(run.work.salt, task.index, run.readers.iter().map(|it| it.sum), draw);
+        let piece = (run.launch.task.division, run.launch.piece);
+        execution.value = data::value(run.work.salt, task.index, piece, run.readers.iter().map(|it| it.sum), draw);
         (execution.draws, execution.bytes, execution.cpu) = (draws, run.work.output_bytes, run.cpu);
         let must_upload = match run.launch.sink {
             Sink::Result { .. } => data::page_count(execution.value) > 0 && !is_inline(run),
@@ -506,6 +508,7 @@ fn describe(run: &Run, execution: &Execution, now: Time) -> Output {
     Output {
         operators: Vec::new(),
         id: launch.id,
+        piece: launch.piece,
         basis: launch.basis,
         rows: pages.as_ref().map_or(bytes / 100, |pages| u64::from(pages.count * PAGE_ROWS)),
         bytes,

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-use holdfast_protocol::{Attempt, AttemptId, Epoch, Lane, NodeId, StageId, TaskId, TaskMetrics};
+use holdfast_protocol::{Attempt, AttemptId, Epoch, Lane, NodeId, Piece, StageId, TaskId, TaskMetrics};
 
-use super::graph::StageState;
+use super::graph::{StageState, UnderWay};
 use crate::Time;
 use crate::owner::Shared;
 use crate::owner::fleet::Fleet;
@@ -13,6 +13,7 @@ use crate::owner::fleet::Fleet;
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Running {
     pub worker: NodeId,
+    pub piece: Piece,
     pub started: Time,
     pub rerun: bool,
     /// It was launched out of turn, to share the bytes of another query's attempt.
@@ -46,6 +47,7 @@ pub(super) struct Attempts {
     running: BTreeMap<AttemptId, Running>,
     by_worker: BTreeMap<(NodeId, StageId), u32>,
     riders: usize,
+    pieces: usize,
     /// The sum of `counted_for` over their tasks.
     counted: TaskMetrics,
     /// Attempts are numbered across owners, so this is how many there have been.
@@ -65,6 +67,7 @@ impl Attempts {
             running: BTreeMap::new(),
             by_worker: BTreeMap::new(),
             riders: 0,
+            pieces: 0,
             next_number: inherited,
             inherited,
             stale: false,
@@ -82,6 +85,10 @@ impl Attempts {
 
     pub fn is_empty(&self) -> bool {
         self.running.is_empty()
+    }
+
+    pub fn has_pieces(&self) -> bool {
+        self.pieces > 0
     }
 
     /// Of all owners.
@@ -108,6 +115,11 @@ impl Attempts {
     pub fn of(&self, task: TaskId) -> impl Iterator<Item = (&AttemptId, &Running)> {
         let first = AttemptId { task, attempt: Attempt { epoch: Epoch(0), number: 0 } };
         self.running.range(first..).take_while(move |(id, _)| id.task == task)
+    }
+
+    /// The attempts that would make the rows of this piece: its own, and those of the whole task.
+    pub fn rivals(&self, task: TaskId, piece: Piece) -> impl Iterator<Item = &Running> {
+        self.of(task).map(|(_, attempt)| attempt).filter(move |it| it.piece.is_none() || it.piece == piece)
     }
 
     /// Those of this stage and of earlier ones. Later ones may be waiting for them.
@@ -184,11 +196,13 @@ impl Attempts {
         self.running.get(&id).is_some_and(|attempt| attempt.worker == worker)
     }
 
-    /// For each task of the stage, whether it has an attempt that can be relied on.
-    pub fn reliable(&self, stage: &StageState, fleet: &Fleet) -> Vec<bool> {
-        let mut reliable = vec![false; stage.tasks().len()];
-        for (id, attempt) in self.iter().filter(|(id, _)| id.task.stage == stage.id()) {
-            reliable[id.task.index as usize] |= attempt.is_reliable(fleet);
+    pub fn reliable(&self, stage: &StageState, fleet: &Fleet) -> UnderWay {
+        let mut reliable = UnderWay { whole: vec![false; stage.tasks().len()], pieces: Default::default() };
+        for (id, attempt) in self.iter().filter(|(id, it)| id.task.stage == stage.id() && it.is_reliable(fleet)) {
+            match attempt.piece {
+                Some(piece) => drop(reliable.pieces.insert((id.task.index, piece))),
+                None => reliable.whole[id.task.index as usize] = true,
+            }
         }
         reliable
     }
@@ -207,7 +221,7 @@ impl Attempts {
     pub fn start(
         &mut self,
         fleet: &mut Fleet,
-        id: AttemptId,
+        (id, piece): (AttemptId, Piece),
         worker: NodeId,
         started: Time,
         rerun: bool,
@@ -215,10 +229,12 @@ impl Attempts {
     ) {
         fleet.attempt_started(worker, self.lane);
         *self.by_worker.entry((worker, id.task.stage)).or_default() += 1;
+        self.pieces += usize::from(piece.is_some());
         let before = self.running.insert(
             id,
             Running {
                 worker,
+                piece,
                 started,
                 rerun,
                 rides: false,
@@ -243,6 +259,7 @@ impl Attempts {
         } else {
             fleet.attempt_ended(attempt.worker, self.lane);
         }
+        self.pieces -= usize::from(attempt.piece.is_some());
         self.riders -= usize::from(attempt.rides);
         if let Entry::Occupied(mut count) = self.by_worker.entry((attempt.worker, id.task.stage)) {
             *count.get_mut() -= 1;
@@ -264,6 +281,13 @@ impl Attempts {
         fleet.attempt_ended(attempt.worker, self.lane);
         fleet.rider_started(attempt.worker);
         self.riders += 1;
+    }
+
+    /// The task has finished, so what its remaining attempts use is no longer held against the query.
+    pub fn mark_counted(&mut self, task: TaskId) {
+        for id in Vec::from_iter(self.of(task).map(|(&id, _)| id)) {
+            self.change(task, |running| running.get_mut(&id).map(|attempt| attempt.is_counted = true));
+        }
     }
 
     pub fn mark_stolen(&mut self, id: AttemptId) {

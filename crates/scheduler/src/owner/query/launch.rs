@@ -1,12 +1,12 @@
 //! Which of a query's tasks starts next, and what its worker is told.
 
-use holdfast_protocol::{AttemptId, Durability, Lane, Launch, NodeId, Saving, StageId, TaskId};
+use holdfast_protocol::{AttemptId, Durability, Lane, Launch, NodeId, Piece, Saving, StageId, TaskId};
 
 use super::graph::StageState;
 use super::placing::Placing;
 use super::{Phase, Query};
 use crate::owner::Shared;
-use crate::{Event, Time};
+use crate::{Event, Sabotage, Time};
 
 /// With more tasks pending than this for each slot, one that waits on a busy worker cannot hold up the stage's end.
 const BACKLOG_PER_SLOT: usize = 2;
@@ -60,7 +60,7 @@ impl Query {
             let workers: Vec<_> = undecided.iter().copied().filter(is_free).collect();
             if let Some(allowance) = self.allowance(shared, task).filter(|_| !workers.is_empty()) {
                 for worker in workers {
-                    self.launch(shared, task, worker, rebuild, allowance);
+                    self.launch(shared, (task, None), worker, rebuild, allowance);
                 }
                 return true;
             }
@@ -92,7 +92,13 @@ impl Query {
         let Some((index, worker)) = placed else { return false };
         let Some(allowed_result_bytes) = self.allowance(shared, stage.task_id(index)) else { return false };
         let scan_key = stage.definition().tasks[index as usize].scan_key;
-        self.launch(shared, stage.task_id(index), worker, rebuild, allowed_result_bytes);
+        self.launch(
+            shared,
+            (stage.task_id(index), stage.need().next_piece(index)),
+            worker,
+            rebuild,
+            allowed_result_bytes,
+        );
         scan_key.into_iter().for_each(|key| shared.convoys.stir(key));
         true
     }
@@ -116,7 +122,7 @@ impl Query {
     pub(super) fn launch(
         &mut self,
         shared: &mut Shared,
-        task: TaskId,
+        (task, piece): (TaskId, Piece),
         worker: NodeId,
         rebuild: bool,
         allowed_result_bytes: u64,
@@ -126,7 +132,7 @@ impl Query {
         self.stealing.note_launch(task);
         self.send_locations(shared, task.stage, worker);
         self.flow.note_launch(id, allowed_result_bytes);
-        let launch = Launch { allowed_result_bytes, ..self.describe(shared, id, worker, rebuild) };
+        let launch = Launch { allowed_result_bytes, ..self.describe(shared, id, piece, worker, rebuild) };
         if launch.standing.lane == Lane::Long {
             shared.counters.count(Event::LongLaunched);
         }
@@ -137,21 +143,26 @@ impl Query {
         }
 
         shared.counters.count(Event::AttemptLaunched);
-        if self.attempts.of(task).next().is_some() {
+        if self.attempts.rivals(task, piece).next().is_some() {
             shared.counters.count(Event::SpeculationLaunched);
         }
         let is_going = |worker| shared.fleet.is_suspect(worker) || shared.fleet.is_draining(worker);
         let stage = &mut self.graph[task.stage];
-        if stage.take_loss(task.index) || self.attempts.of(task).any(|(_, rival)| is_going(rival.worker)) {
+        if stage.take_loss(task.index)
+            || piece.is_some()
+            || self.attempts.of(task).any(|(_, rival)| is_going(rival.worker))
+        {
             self.recorder.count_recovery();
         }
         if stage.task(task.index).has_finished() {
             shared.counters.count(Event::RebuildLaunched);
-            shared.rebuilds.spend(stage.tally().mean_bytes());
+            shared
+                .rebuilds
+                .spend(stage.tally().mean_bytes() / u64::from(piece.map_or(1, |_| stage.pieces_of(task.index))));
         }
         self.breadths.note_launch(stage, worker);
-        let rerun = stage.launch(task.index, self.recorder.age_ms(shared.now));
-        self.attempts.start(&mut shared.fleet, id, worker, shared.now, rerun, self.is_counted(task));
+        let rerun = stage.launch(task.index, piece, self.recorder.age_ms(shared.now));
+        self.attempts.start(&mut shared.fleet, (id, piece), worker, shared.now, rerun, self.is_counted(task));
         self.note_wait(shared);
         id
     }
@@ -165,16 +176,21 @@ impl Query {
         }
     }
 
-    fn describe(&self, shared: &Shared, id: AttemptId, worker: NodeId, rebuild: bool) -> Launch {
+    fn describe(&self, shared: &Shared, id: AttemptId, piece: Piece, worker: NodeId, rebuild: bool) -> Launch {
         let stage = &self.graph[id.task.stage];
         let definition = stage.definition();
         let history = |input: &StageState| input.history().expect("a ready stage's inputs have a history");
         let save_first = self.context().durability == Durability::WriteThrough
             || stage.saves_first()
             || (stage.is_volatile() && self.saves_volatile_outputs(shared.now));
-        let task = definition.tasks[id.task.index as usize].clone();
+        let mut task = definition.tasks[id.task.index as usize].clone();
+        if piece == Some(0) && Sabotage::Pieces.is_on(shared.settings.sabotage) {
+            task.division.pieces *= 2;
+        }
+        let (share, task) = (piece.map_or(1, |_| task.division.pieces), task.narrowed_to(piece));
         Launch {
             id,
+            piece,
             basis: stage.basis().expect("a ready stage has a basis"),
             context: self.acceptance.context.clone(),
             body: definition.body.clone(),
@@ -189,7 +205,7 @@ impl Query {
             report_partition_bytes: !stage.is_result() && stage.tally().is_sampled(id.task.index),
             rebuild,
             spill_level: stage.retries(id.task.index).spill_level(),
-            expected_ms: stage.tally().mean_run_us().map(|us| u32::try_from(us / 1000).unwrap_or(u32::MAX)),
+            expected_ms: stage.tally().mean_run_us().map(|us| u32::try_from(us / 1000).unwrap_or(u32::MAX) / share),
             depth: stage.depth(),
             breadth: stage.tasks().len().min(shared.fleet.placement.workers()) as u32,
             standing: self.workload.standing(shared, stage),

@@ -29,6 +29,7 @@
 //!
 //! | file | question |
 //! |---|---|
+//! | `tracing` | What follows from a pass of lineage? |
 //! | `launch`, `placing` | Which task starts next, and where? |
 //! | `zone` | In which zone do its shuffles stay? |
 //! | `riding` | Which tasks start out of turn, beside another query's that fetches the same bytes? |
@@ -38,6 +39,7 @@
 //! | `stealing` | Which tasks are taken from a slow worker, or run a second time beside it? |
 //! | `stragglers` | Which attempts may never end, and need a speculative one? |
 //! | `loss` | What is lost when a worker or an output goes? |
+//! | `pieces` | Which lost tasks are made again in pieces, by many workers? |
 //! | `releases` | Which saved outputs may be deleted already? |
 //! | `volatile` | How do stages that cannot be repeated keep to one history? |
 //! | `handover` | When does its owner offer it to the other coordinators? |
@@ -61,6 +63,7 @@ mod loss;
 mod orders;
 mod outcomes;
 mod pages;
+mod pieces;
 mod placing;
 mod planning;
 mod poison;
@@ -74,6 +77,7 @@ mod stall;
 mod stealing;
 mod stragglers;
 mod takeover;
+mod tracing;
 mod usage;
 mod view;
 mod volatile;
@@ -85,8 +89,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use holdfast_protocol::{
-    Acceptance, AttemptEnd, Durability, Ending, Entry, Epoch, Forecast, Hold, Lane, NodeId, Outcome, PlanStep,
-    QueryContext, QueryError, QueryId, QueryLog, Reprieve, StageId, Wait,
+    Acceptance, AttemptEnd, Ending, Entry, Epoch, Forecast, Lane, NodeId, Outcome, PlanStep, QueryContext, QueryError,
+    QueryId, QueryLog, Reprieve, StageId, Wait,
 };
 use holdfast_sharing::Priority;
 
@@ -121,7 +125,7 @@ use self::writer::Writer;
 use self::zone::Spread;
 use super::placement::ZoneId;
 use super::{Action, AppendOutcome, Shared};
-use crate::{Event, Time};
+use crate::Time;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Phase {
@@ -304,6 +308,7 @@ impl Query {
         if self.phase == Phase::Running {
             self.graph.handle_tick(shared.now);
             self.search.handle_tick(shared.now, self.adoption.time_at_stake(self.recorder.age(shared.now)));
+            self.race_late_pieces(shared);
             self.grant_allowances(shared);
             self.check_progress(shared);
         }
@@ -377,59 +382,6 @@ impl Query {
             workers.into_iter().for_each(|worker| self.orders.demote(&mut shared.fleet, worker));
         }
         self.attempts.move_to(&mut shared.fleet, self.workload.lane());
-    }
-
-    fn is_stale(&self) -> bool {
-        self.graph.is_stale() || self.attempts.is_stale() || self.restores.is_stale() || self.search.is_stale()
-    }
-
-    fn trace_lineage(&mut self, shared: &mut Shared) {
-        self.graph.begin_review();
-        self.attempts.begin_review();
-        self.restores.begin_review();
-        self.search.begin_review();
-        self.find_missing(shared);
-        while let Some(broken) = self.graph.broken_choice()
-            && self.roll_back_unless_worth_waiting(shared, broken)
-        {
-            self.find_missing(shared);
-        }
-        if self.phase != Phase::Running {
-            return;
-        }
-        for id in self.attempts.select(|id, _| !self.graph[id.task.stage].need().is_missing(id.task.index)) {
-            self.cancel(shared, id, AttemptEnd::Discarded);
-        }
-        self.review_deferred_attempts();
-        for stage in self.graph.ids() {
-            let under_way = self.attempts.reliable(&self.graph[stage], &shared.fleet);
-            self.graph.queue_missing(shared.now, stage, &under_way);
-            self.graph[stage].queue_restores(shared.now, &shared.fleet, shared.settings.restore_for_readers);
-            self.choose_winners(shared, stage);
-        }
-        for change in self.graph.update_holds(self.context().durability != Durability::Restart) {
-            for &holder in &change.holders {
-                self.orders.hold(&mut shared.fleet, holder, change.stage, change.hold);
-            }
-            if change.hold == Hold::Released {
-                shared.counters.count(Event::StageReleased);
-            }
-        }
-    }
-
-    fn find_missing(&mut self, shared: &Shared) {
-        // A task with an attempt under way needs its inputs, whatever the store may have.
-        let is_coming = |task| self.attempts.of(task).any(|(_, attempt)| attempt.is_reliable(&shared.fleet));
-        let is_sought = |task| self.search.awaits(task) && !is_coming(task);
-        self.graph.find_missing(&self.planning.open().collect(), &shared.fleet, is_sought);
-    }
-
-    fn send_patches(&mut self, shared: &mut Shared) {
-        for stage in self.graph.ids() {
-            if let Some((patch, readers)) = self.graph[stage].take_patch(shared.now, &shared.fleet) {
-                readers.iter().for_each(|&worker| self.orders.locate(&mut shared.fleet, worker, patch.clone()));
-            }
-        }
     }
 
     fn write(&mut self, shared: &mut Shared) {

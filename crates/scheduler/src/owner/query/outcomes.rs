@@ -8,6 +8,7 @@ use holdfast_protocol::{
 
 use super::attempts::Running;
 use super::blame::unconfirmed;
+use super::graph::Winner;
 use super::stall::patience_with_store;
 use super::{Phase, Query};
 use crate::owner::Shared;
@@ -93,11 +94,11 @@ impl Query {
     pub(super) fn offer(&mut self, shared: &mut Shared, holder: Option<NodeId>, mut output: Output) -> bool {
         let id = output.id;
         output.metrics = self.believable(shared, id, output.metrics);
-        let wins = self.graph.task(id.task).is_some_and(|task| {
+        let wins = self.graph.lacks(id.task, output.piece, &shared.fleet) && {
             let stage = &self.graph[id.task.stage];
             let well_formed = stage.is_result() == output.pages.is_some();
-            well_formed && stage.accepts(id, output.basis) && !task.is_available(&shared.fleet)
-        });
+            well_formed && stage.accepts(id, output.basis)
+        };
         if wins && self.matches_first(shared, &output) {
             self.dismiss(shared, id, AttemptEnd::Won);
             self.crown(shared, holder, output);
@@ -114,7 +115,9 @@ impl Query {
     fn matches_first(&mut self, shared: &mut Shared, output: &Output) -> bool {
         let TaskId { stage, index } = output.id.task;
         let stage = &self.graph[stage];
-        let Some((first, second)) = stage.task(index).digest().zip(output.digest) else { return true };
+        let expected =
+            stage.task(index).digest(output.piece).filter(|_| !Sabotage::Pieces.is_on(shared.settings.sabotage));
+        let Some((first, second)) = expected.zip(output.digest) else { return true };
         if first == second {
             shared.counters.count(Event::DigestConfirmed);
         } else {
@@ -128,28 +131,17 @@ impl Query {
     fn crown(&mut self, shared: &mut Shared, holder: Option<NodeId>, output: Output) {
         shared.counters.count(Event::AttemptWon);
         self.stall.note_progress(shared.now);
-        let Output { id, bundled, .. } = output;
-        self.acquit(id.task);
+        let Output { id, piece, metrics, bundled, .. } = output;
         let stage = &mut self.graph[id.task.stage];
-        if stage.task(id.task.index).has_finished() {
-            self.recorder.wasted(Duration::from_micros(output.metrics.run_us));
+        let is_rebuild = stage.task(id.task.index).has_finished();
+        if is_rebuild {
+            self.recorder.wasted(Duration::from_micros(metrics.run_us));
             self.poison.note_rebuilt();
-        } else {
-            self.poison.note_progress();
         }
-        if let Some(worker) = holder.filter(|&it| stage.is_canvassing(id.task.index, it)) {
-            shared.triage.note_needed(&mut shared.fleet, &mut shared.counters, worker);
+        if let Some(worker) = holder.filter(|_| piece.is_none()) {
+            self.speeds.note_winner(stage.id(), worker, metrics);
         }
-        for mishap in stage.note_success(id.task.index).into_iter().filter(|mishap| Some(mishap.worker) != holder) {
-            // When it was examined, there may have been nobody who could read these files.
-            if mishap.is_refusal {
-                let splits = &stage.definition().tasks[id.task.index as usize].splits;
-                shared.triage.note_doubted_files(shared.now, mishap.worker, splits);
-            }
-            shared.triage.note_lone_failure(shared.now, &mut shared.fleet, mishap);
-        }
-        holder.into_iter().for_each(|worker| self.speeds.note_winner(stage.id(), worker, output.metrics));
-        if let Some(replaced) = stage.crown(output, holder, self.recorder.age_ms(shared.now)) {
+        for replaced in stage.crown(shared, output, holder, self.recorder.age_ms(shared.now)) {
             self.orders.discard_copies(&mut shared.fleet, &replaced);
         }
         if stage.is_result() {
@@ -157,14 +149,41 @@ impl Query {
             self.flow.note_finished(id.task.index);
             self.checkpoints.note_news();
         }
-        if stage.task(id.task.index).is_saved() {
+        let is_complete = piece.is_none() || stage.task(id.task.index).is_available(&shared.fleet);
+        if is_complete {
+            self.note_success(shared, id.task, holder, is_rebuild);
+        } else if self.is_counted(id.task) {
+            self.attempts.mark_counted(id.task);
+        }
+        if self.graph.winner(id).is_some_and(Winner::is_saved) {
             self.handle_saved(shared, &[Save { id, bundled }]);
         }
-        for (rival, attempt) in self.attempts.of(id.task).map(|(&id, &it)| (id, it)).collect::<Vec<_>>() {
+        let losers = self.attempts.of(id.task).filter(|(_, it)| is_complete || it.piece == piece);
+        for (loser, attempt) in Vec::from_iter(losers.map(|(&id, &it)| (id, it))) {
             if let Some(since) = attempt.hung_since.filter(|&since| shared.now - since >= patience_with_store(shared)) {
                 shared.triage.note_lone_hang(shared.now, &mut shared.fleet, attempt.worker, since);
             }
-            self.cancel(shared, rival, AttemptEnd::Discarded);
+            self.cancel(shared, loser, AttemptEnd::Discarded);
+        }
+    }
+
+    /// The task has all of its output, so neither it nor its files were at fault for its earlier failures.
+    fn note_success(&mut self, shared: &mut Shared, task: TaskId, holder: Option<NodeId>, is_rebuild: bool) {
+        self.acquit(task);
+        if !is_rebuild {
+            self.poison.note_progress();
+        }
+        let stage = &mut self.graph[task.stage];
+        if let Some(worker) = holder.filter(|&it| stage.is_canvassing(task.index, it)) {
+            shared.triage.note_needed(&mut shared.fleet, &mut shared.counters, worker);
+        }
+        for mishap in stage.note_success(task.index).into_iter().filter(|mishap| Some(mishap.worker) != holder) {
+            // When it was examined, there may have been nobody who could read these files.
+            if mishap.is_refusal {
+                let splits = &stage.definition().tasks[task.index as usize].splits;
+                shared.triage.note_doubted_files(shared.now, mishap.worker, splits);
+            }
+            shared.triage.note_lone_failure(shared.now, &mut shared.fleet, mishap);
         }
     }
 

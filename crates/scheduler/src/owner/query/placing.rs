@@ -63,7 +63,7 @@ impl Placing<'_> {
             let mut others = pending.iter().skip(1).take(OTHERS_TRIED);
             return others.find_map(|&index| Some((index, self.least_busy(index)?)));
         };
-        if self.stage.task(first).has_finished() {
+        if self.stage.task(first).has_finished() || self.stage.task(first).is_cut() {
             return Some((first, self.soonest(first).unwrap_or(fallback)));
         }
         // The stage's end may be waiting for it, which matters more than a warm cache.
@@ -150,8 +150,7 @@ impl Placing<'_> {
             |zone, shuns_risk| self.placement.least_busy(zone, self.lane, shuns_risk, |it| self.suits(index, it));
         // A task that shuns a worker may leave the zone, or go to one that is at risk. There may be no other.
         let retries = self.stage.retries(index);
-        let rivals = self.attempts.of(self.stage.task_id(index)).map(|(_, attempt)| attempt.worker);
-        let mut shunned = rivals.chain(retries.failed_on()).chain(retries.tried().iter().copied());
+        let mut shunned = self.rivals(index).chain(retries.failed_on()).chain(retries.tried().iter().copied());
         within(self.zone, self.rebuild).or_else(|| {
             shunned.find(|&worker| self.placement.slots_of(worker) > 0)?;
             within(None, self.rebuild).or_else(|| within(None, false))
@@ -201,10 +200,15 @@ impl Placing<'_> {
         self.has_room(worker) && self.is_allowed(index, worker)
     }
 
+    /// The workers that are already making what the task's next attempt would.
+    fn rivals(&self, index: u32) -> impl Iterator<Item = NodeId> {
+        self.attempts.rivals(self.stage.task_id(index), self.stage.need().next_piece(index)).map(|it| it.worker)
+    }
+
     /// Not beside another attempt of the same task, nor where it has failed if there is a choice.
     fn is_allowed(&self, index: u32, worker: NodeId) -> bool {
         let retries = self.stage.retries(index);
-        let rivals = || self.attempts.of(self.stage.task_id(index)).map(|(_, attempt)| attempt.worker);
+        let rivals = || self.rivals(index);
         let last = retries.failed_on();
         let shuns = |earlier: &[NodeId]| {
             let shunned = || earlier.iter().copied().chain(last);

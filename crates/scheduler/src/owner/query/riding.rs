@@ -26,7 +26,7 @@ impl Query {
 
     /// Since when the task has been under way, and where.
     pub fn fetcher_of(&self, shared: &Shared, task: TaskId) -> Option<(Time, NodeId)> {
-        let (_, attempt) = self.attempts.of(task).find(|(_, attempt)| attempt.is_reliable(&shared.fleet))?;
+        let attempt = self.attempts.rivals(task, None).find(|attempt| attempt.is_reliable(&shared.fleet))?;
         Some((attempt.started, attempt.worker))
     }
 
@@ -39,7 +39,7 @@ impl Query {
         let competes = self.priority(shared).is_some() && self.poison.allows_launch(shared.now, false);
         let is_near = shared.fleet.placement.is_in(worker, self.zone_for(stage));
         if is_fresh && is_plain && competes && is_near && stage.need().pending().binary_search(&task.index).is_ok() {
-            let id = self.launch(shared, task, worker, false, u64::MAX);
+            let id = self.launch(shared, (task, None), worker, false, u64::MAX);
             self.attempts.mark_rider(&mut shared.fleet, id);
             shared.counters.count(Event::RiderLaunched);
         }

@@ -192,6 +192,8 @@ impl Query {
         let thefts = self.stealing.thefts.get(&id.task).copied().unwrap_or(0);
         match () {
             () if !self.is_alone(id, attempt) => None,
+            // The estimates are of whole tasks. A piece that is late is raced by a rule of its own.
+            () if self.graph[id.task.stage].task(id.task.index).is_cut() => None,
             // Only this worker can say whether it may read the file.
             () if self.graph[id.task.stage].is_canvassing(id.task.index, attempt.worker) => None,
             () if progress < KEPT_PROGRESS && thefts < MOST_THEFTS => Some(Fate::TakenBack),

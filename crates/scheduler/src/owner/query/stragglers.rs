@@ -62,7 +62,7 @@ impl Query {
             self.attempts.mark_straggler(id);
         }
         let needs_rival = |id: AttemptId, attempt: &Running| {
-            let attempts = || self.attempts.of(id.task).count();
+            let attempts = || self.attempts.rivals(id.task, attempt.piece).count();
             !attempt.straggler
                 && hung_for(attempt) >= patience
                 && hung_for(attempt) >= patience.saturating_mul(2u32.saturating_pow(attempts() as u32 - 1))
@@ -84,6 +84,6 @@ impl Query {
     }
 
     pub(super) fn is_alone(&self, id: AttemptId, attempt: &Running) -> bool {
-        !attempt.straggler && self.attempts.of(id.task).count() == 1
+        !attempt.straggler && self.attempts.of(id.task).filter(|(_, it)| it.piece == attempt.piece).count() == 1
     }
 }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use holdfast_protocol::{
-    AttemptId, Entry, Epoch, Generation, Hold, Holding, NodeId, Output, QueryLog, StageId, ToWorker,
+    AttemptId, Entry, Epoch, Generation, Hold, Holding, NodeId, Output, Piece, QueryLog, StageId, ToWorker,
 };
 
 use super::homes;
@@ -210,7 +210,7 @@ impl Query {
             return shared.fleet.send(worker, ToWorker::Disown { query: self.id().clone() });
         }
         let (running, outputs) = holding.map(|it| (it.running, it.outputs)).unwrap_or_default();
-        let listed: BTreeSet<_> = running.iter().map(|(id, _)| *id).chain(outputs.iter().map(|it| it.id)).collect();
+        let listed: BTreeSet<_> = running.iter().map(|(id, ..)| *id).chain(outputs.iter().map(|it| it.id)).collect();
         listed.iter().for_each(|&id| self.note_earlier_attempt(id));
         if self.awaits(worker, round) {
             self.adoption.forget(worker);
@@ -222,7 +222,7 @@ impl Query {
         self.orders.add_worker(worker);
         let stages = outputs.iter().map(|output| output.id.task.stage).collect();
         outputs.into_iter().for_each(|output| self.adopt_output(shared, worker, output));
-        running.into_iter().for_each(|(id, basis)| self.adopt_attempt(shared, worker, id, basis));
+        running.into_iter().for_each(|attempt| self.adopt_attempt(shared, worker, attempt));
         for stage in self.graph.note_inventory(stages) {
             self.orders.hold(&mut shared.fleet, worker, stage, Hold::Spare);
         }
@@ -245,17 +245,25 @@ impl Query {
         }
     }
 
-    fn adopt_attempt(&mut self, shared: &mut Shared, worker: NodeId, id: AttemptId, basis: Generation) {
+    fn adopt_attempt(
+        &mut self,
+        shared: &mut Shared,
+        worker: NodeId,
+        (id, piece, basis): (AttemptId, Piece, Generation),
+    ) {
         if !self.attempts.confirm(id) {
             // An attempt of ours that is off the books was cancelled, and the message lost.
             let fits = id.attempt.epoch < self.epoch()
-                && self.graph.task(id.task).is_some_and(|task| !task.is_available(&shared.fleet))
+                && self.graph.lacks(id.task, piece, &shared.fleet)
                 && self.graph[id.task.stage].accepts(id, basis);
             if !fits {
                 return self.orders.discard(&mut shared.fleet, worker, vec![id]);
             }
             shared.counters.count(Event::AttemptAdopted);
-            self.attempts.start(&mut shared.fleet, id, worker, shared.now, false, self.is_counted(id.task));
+            if piece.is_some() {
+                self.graph[id.task.stage].cut(id.task.index);
+            }
+            self.attempts.start(&mut shared.fleet, (id, piece), worker, shared.now, false, self.is_counted(id.task));
         }
         self.graph.open_inputs(id.task.stage);
         self.adoption.uninformed.insert((id.task.stage, worker));

@@ -107,7 +107,12 @@ impl Query {
 
     /// Any missing output counts, since the choice may be wanted only in order to make that one again.
     fn may_come_back(&self, shared: &Shared) -> bool {
-        let has_silent_holder = |stage: &StageState| stage.missing().any(|it| stage.task(it.index).winner().is_some());
+        let has_silent_holder = |stage: &StageState| {
+            stage.missing().any(|it| {
+                let task = stage.task(it.index);
+                task.winner().is_some() || task.all_pieces().is_some()
+            })
+        };
         self.search.is_unfinished()
             || self.adoption.may_lack_inventories(shared)
             || self.graph.stages().iter().any(has_silent_holder)

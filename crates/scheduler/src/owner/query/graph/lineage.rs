@@ -7,11 +7,11 @@
 //! A missing task is *deferred* if it must not run for now: its output is being looked for in the store, or it belongs to
 //! a choice that has not been given up. It wants nothing.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use holdfast_protocol::{AttemptId, Hold, NodeId, StageId, TaskId};
+use holdfast_protocol::{AttemptId, Hold, NodeId, Piece, StageId, TaskId};
 
 use super::{Graph, StageState, Winner};
 use crate::Time;
@@ -37,6 +37,8 @@ pub struct Need {
     /// The deferred ones too.
     missing: u32,
     pending: VecDeque<u32>,
+    /// The pieces that are to be launched of each pending task that is cut.
+    pending_pieces: BTreeMap<u32, Vec<u32>>,
     /// How many tasks have yet to read an average output. Until they are defined, one is assumed for each partition.
     readers_per_output: u32,
     restores: bool,
@@ -45,8 +47,9 @@ pub struct Need {
 
 impl Need {
     pub(super) fn new(tasks: usize) -> Self {
-        let (wanted, missing, pending, readers_per_output, restores, to_restore) = Default::default();
-        Self { wanted, lacks: vec![Lack::None; tasks], missing, pending, readers_per_output, restores, to_restore }
+        let (wanted, missing, pending, pending_pieces, readers_per_output, restores, to_restore) = Default::default();
+        let lacks = vec![Lack::None; tasks];
+        Self { wanted, lacks, missing, pending, pending_pieces, readers_per_output, restores, to_restore }
     }
 
     /// Whether anybody needs any of the stage's outputs.
@@ -71,6 +74,11 @@ impl Need {
         &self.pending
     }
 
+    /// What the next attempt of a pending task is to make.
+    pub fn next_piece(&self, index: u32) -> Piece {
+        self.pending_pieces.get(&index)?.first().copied()
+    }
+
     pub(super) fn readers_per_output(&self) -> u32 {
         self.readers_per_output
     }
@@ -80,19 +88,34 @@ impl Need {
         self.restores
     }
 
-    /// Returns whether the task was pending.
-    pub(super) fn dequeue(&mut self, index: u32) -> bool {
+    /// Returns whether the task was pending. It stays so while it has other pieces to launch.
+    pub(super) fn dequeue(&mut self, index: u32, piece: Piece) -> bool {
+        if let Some(piece) = piece {
+            let Some(pieces) = self.pending_pieces.get_mut(&index) else { return false };
+            pieces.retain(|&other| other != piece);
+            if !pieces.is_empty() {
+                return true;
+            }
+        }
+        self.pending_pieces.remove(&index);
         self.pending.binary_search(&index).is_ok_and(|at| self.pending.remove(at).is_some())
     }
 
-    /// The task has a winner. Returns whether it was missing.
+    /// The task has all of its output. Returns whether it was missing.
     pub(super) fn satisfy(&mut self, index: u32) -> bool {
-        // A speculative attempt may have been waiting for a slot.
-        self.dequeue(index);
+        self.dequeue(index, None);
         let was_missing = std::mem::take(&mut self.lacks[index as usize]) != Lack::None;
         self.missing -= u32::from(was_missing);
         was_missing
     }
+}
+
+/// What a stage has attempts for that can be relied on.
+pub struct UnderWay {
+    /// By task.
+    pub whole: Vec<bool>,
+    /// Each is a task's index and a piece's number.
+    pub pieces: BTreeSet<(u32, u32)>,
 }
 
 /// The tasks of one stage whose outputs are wanted.
@@ -175,21 +198,30 @@ impl Graph {
         }
     }
 
-    /// `under_way` says for each task whether it has an attempt that can be relied on.
-    pub fn queue_missing(&mut self, now: Time, id: StageId, under_way: &[bool]) {
+    pub fn queue_missing(&mut self, now: Time, id: StageId, under_way: &UnderWay, fleet: &Fleet) {
         let stage = &self[id];
-        let (mut pending, mut next_retry) = (VecDeque::new(), None);
+        let (mut pending, mut pending_pieces, mut next_retry) = (VecDeque::new(), BTreeMap::new(), None);
         let is_missing = |&index: &u32| stage.need.lacks[index as usize] == Lack::Missing;
         let allowed = stage.on_trial.filter(is_missing).map_or(0..stage.tasks.len() as u32, |alone| alone..alone + 1);
         for index in allowed.filter(is_missing) {
             let not_before = stage.retries(index).not_before();
             if not_before > now {
                 next_retry = Some(next_retry.map_or(not_before, |at| not_before.min(at)));
-            } else if !under_way[index as usize] {
+            } else if !under_way.whole[index as usize] {
+                let task = stage.task(index);
+                if task.is_cut() {
+                    let is_due =
+                        |&piece: &u32| task.lacks(Some(piece), fleet) && !under_way.pieces.contains(&(index, piece));
+                    let pieces: Vec<_> = (0..stage.pieces_of(index)).filter(is_due).collect();
+                    if pieces.is_empty() {
+                        continue;
+                    }
+                    pending_pieces.insert(index, pieces);
+                }
                 pending.push_back(index);
             }
         }
-        self[id].need.pending = pending;
+        (self[id].need.pending, self[id].need.pending_pieces) = (pending, pending_pieces);
         if let Some(at) = next_retry {
             self.review_within(now, at - now);
         }
@@ -245,7 +277,7 @@ impl StageState {
         if !(restores || changed) {
             return;
         }
-        for winner in self.tasks.iter().filter_map(|task| task.winner()).filter(|it| it.is_left_to_store(fleet)) {
+        for winner in self.tasks.iter().flat_map(|task| task.winners()).filter(|it| it.is_left_to_store(fleet)) {
             if changed {
                 self.readers.note_change(winner.id().task.index);
             }

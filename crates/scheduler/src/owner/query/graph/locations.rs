@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use holdfast_protocol::{Holder, NodeId, OutputLocation, ShuffleLocations};
 
-use super::{Graph, StageState};
+use super::{Graph, StageState, Winner};
 use crate::Time;
 use crate::owner::fleet::Fleet;
 
@@ -84,8 +84,10 @@ impl StageState {
         let history = self.history()?;
         let (mut holders, mut numbers) = (Vec::new(), BTreeMap::new());
         let readers_at_once = u64::from(self.need.readers_per_output().min(fleet.placement.slots()));
-        let mut locate = |index: u32| {
-            let winner = self.task(index).winner().filter(|winner| winner.can_be_read(fleet))?;
+        let mut locate = |winner: &Winner| {
+            if !winner.can_be_read(fleet) {
+                return None;
+            }
             // Readers do better to wait for a rebuild, or go to the store, than to hang on a silent holder.
             let holder = winner.holder().filter(|&holder| !fleet.is_suspect(holder)).and_then(|it| fleet.info(it));
             let is_restored = self.need.restores() && winner.restore_failed.is_none();
@@ -106,7 +108,14 @@ impl StageState {
                 bundled: winner.output.bundled,
             })
         };
-        let outputs = tasks.map(|index| (index, locate(index))).collect();
-        Some(Arc::new(ShuffleLocations { stage: self.id(), history, holders, outputs }))
+        let (mut outputs, mut pieces) = (Vec::with_capacity(tasks.size_hint().0), Vec::new());
+        for index in tasks {
+            let whole = self.task(index).winner().and_then(&mut locate);
+            if let Some(all) = self.task(index).all_pieces().filter(|_| whole.is_none()) {
+                pieces.extend(all.into_iter().map(&mut locate).collect::<Option<_>>().map(|all| (index, all)));
+            }
+            outputs.push((index, whole));
+        }
+        Some(Arc::new(ShuffleLocations { stage: self.id(), history, holders, outputs, pieces }))
     }
 }

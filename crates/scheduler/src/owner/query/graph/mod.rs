@@ -13,19 +13,23 @@ mod retries;
 mod stage;
 mod tally;
 mod task;
+mod winner;
 
 use std::collections::BTreeSet;
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 use std::time::Duration;
 
-use holdfast_protocol::{AttemptId, Generation, Hold, NodeId, Output, Save, Stage, StageId, TaskId};
+use holdfast_protocol::{AttemptId, Generation, Hold, NodeId, Output, Piece, Save, Stage, StageId, TaskId};
 
+pub use self::lineage::UnderWay;
 pub use self::outputs::Remains;
 pub use self::retries::Mishap;
 pub use self::stage::StageState;
-pub use self::task::{TaskState, Winner};
+pub use self::task::TaskState;
+pub use self::winner::Winner;
 use crate::Time;
+use crate::owner::fleet::Fleet;
 
 /// How soon after an output is saved its inputs are let go. Nothing waits for that, so many saves share one review.
 const RELEASE_DELAY: Duration = Duration::from_secs(1);
@@ -83,6 +87,11 @@ impl Graph {
         self.stages.get(id.stage.index())?.tasks.get(id.index as usize)
     }
 
+    /// Whether there is such a task and piece, and an output of it would be of any use.
+    pub fn lacks(&self, id: TaskId, piece: Piece, fleet: &Fleet) -> bool {
+        self.task(id).is_some_and(|task| piece < Some(self[id.stage].pieces_of(id.index)) && task.lacks(piece, fleet))
+    }
+
     /// The winner of its task, if that is this output.
     pub fn winner(&self, id: AttemptId) -> Option<&Winner> {
         self.stages.get(id.task.stage.index())?.winner(id)
@@ -114,7 +123,7 @@ impl Graph {
     }
 
     pub fn note_published(&mut self, id: TaskId) {
-        self.task_mut(id).into_iter().for_each(|task| *task = TaskState::Published);
+        self.task_mut(id).into_iter().for_each(TaskState::publish);
     }
 
     /// One of the stage's attempts was adopted, so its inputs have been read already.

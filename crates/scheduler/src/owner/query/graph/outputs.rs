@@ -6,8 +6,9 @@ use std::time::Duration;
 use holdfast_protocol::{Attempt, AttemptId, Hold, NodeId, Output, Repeatability, Save};
 
 use super::stage::StageState;
-use super::task::{TaskState, Winner};
+use super::{TaskState, Winner};
 use crate::Time;
+use crate::owner::Shared;
 use crate::owner::fleet::Fleet;
 
 /// A reader repeats its complaints every second.
@@ -23,11 +24,11 @@ pub enum Remains {
 impl StageState {
     /// The winner of its task, if that is this output. Ids come off the wire, so they may name nothing.
     pub fn winner(&self, id: AttemptId) -> Option<&Winner> {
-        self.tasks.get(id.task.index as usize)?.winner().filter(|winner| winner.id() == id)
+        self.tasks.get(id.task.index as usize)?.winners().find(|winner| winner.id() == id)
     }
 
     fn winner_mut(&mut self, id: AttemptId) -> Option<&mut Winner> {
-        self.tasks.get_mut(id.task.index as usize)?.winner_mut().filter(|winner| winner.id() == id)
+        self.tasks.get_mut(id.task.index as usize)?.winners_mut().find(|winner| winner.id() == id)
     }
 
     /// For a change that readers must hear of.
@@ -37,21 +38,30 @@ impl StageState {
         Some(result)
     }
 
-    /// Makes the output its task's winner, and returns the winner before.
-    pub fn crown(&mut self, mut output: Output, holder: Option<NodeId>, at_ms: u64) -> Option<Winner> {
+    /// Makes the output the winner of its task or piece, and returns the winners that it replaces.
+    pub fn crown(&mut self, shared: &Shared, mut output: Output, holder: Option<NodeId>, at_ms: u64) -> Vec<Winner> {
         assert!(self.accepts(output.id, output.basis), "{} is of another history", output.id);
-        let index = output.id.task.index;
-        if !self.task(index).has_finished() {
-            self.tally.count(&output, at_ms);
+        let (index, piece) = (output.id.task.index, output.piece);
+        if piece.is_some() {
+            // An earlier owner may have been the one to cut it.
+            self.stale |= !self.task(index).is_cut();
+            self.cut(index);
         }
-        (output.partition_bytes, output.operators) = Default::default();
         output.digest = output.digest.filter(|_| self.definition.repeatability == Repeatability::Exact);
         // Pages are in the store or in the report itself, so they need no holder.
         output.saved |= self.is_result();
-        // Until the stage is whole, nothing follows from one more output that is worth a pass over the query.
-        self.stale |= self.need.satisfy(index) && self.need.missing() == 0;
-        self.readers.note_change(index);
-        self.tasks[index as usize].win(Winner::new(output, holder))
+        let replaced = self.tasks[index as usize].win(Winner::new(output, holder), |all| self.tally.count(all, at_ms));
+        self.last_crowned = shared.now;
+        // A speculative attempt may have been waiting for a slot.
+        self.need.dequeue(index, piece);
+        if piece.is_none() || self.task(index).is_available(&shared.fleet) {
+            // Until the stage is whole, nothing follows from one more output that is worth a pass over the query.
+            self.stale |= self.need.satisfy(index) && self.need.missing() == 0;
+        }
+        if piece.is_none() || self.task(index).all_pieces().is_some() {
+            self.readers.note_change(index);
+        }
+        replaced
     }
 
     pub fn note_saved(&mut self, Save { id, bundled }: Save) {
@@ -121,14 +131,14 @@ impl StageState {
     /// The worker has become suspect, or is no longer.
     pub(super) fn review_holder(&mut self, worker: NodeId) {
         self.stale = true;
-        for winner in self.tasks.iter().filter_map(TaskState::winner).filter(|winner| winner.has_copy_on(worker)) {
+        for winner in self.tasks.iter().flat_map(TaskState::winners).filter(|winner| winner.has_copy_on(worker)) {
             self.readers.note_change(winner.id().task.index);
         }
     }
 
     pub fn lose_copy(&mut self, id: AttemptId, worker: NodeId) -> Option<Remains> {
         self.relocate(id, |winner| winner.forget_copy_on(worker))?;
-        if self.task(id.task.index).is_saved() {
+        if self.winner(id).is_some_and(Winner::is_saved) {
             self.stale |= self.need.restores();
             return Some(Remains::Saved);
         }
@@ -138,7 +148,7 @@ impl StageState {
     pub fn lose_output(&mut self, id: AttemptId) -> Option<Winner> {
         self.relocate(id, |_| ())?;
         self.stale = true;
-        self.tasks[id.task.index as usize].lose()
+        self.tasks[id.task.index as usize].lose(|winner| winner.id() == id).pop()
     }
 
     /// Drops the choice and every winner, and returns those.
@@ -146,24 +156,22 @@ impl StageState {
         self.choice = None;
         self.close();
         self.stale = true;
-        self.tasks.iter_mut().filter_map(TaskState::roll_back).collect()
+        self.tasks.iter_mut().flat_map(TaskState::roll_back).collect()
     }
 
     /// The workers drop their copies. What is saved lives on.
     pub(super) fn release(&mut self) {
         self.close();
         for task in &mut self.tasks {
-            match task.winner_mut() {
-                Some(winner) if winner.is_saved() => winner.forget_copies(),
-                _ => drop(task.lose()),
-            }
+            task.lose(|winner| !winner.is_saved());
+            task.winners_mut().for_each(Winner::forget_copies);
         }
     }
 
     /// No output of an attempt below `before` counts any more, wherever it is.
     pub fn give_up_saves(&mut self, before: Attempt) {
         self.released_before = Some(before);
-        self.tasks.iter_mut().for_each(|task| drop(task.lose()));
+        self.tasks.iter_mut().for_each(|task| drop(task.lose(|_| true)));
         self.close();
         self.stale = true;
     }
@@ -177,7 +185,7 @@ impl StageState {
     /// The saved winners that `include` picks and that the log does not have. From here on it counts as having them.
     pub(super) fn take_unrecorded(&mut self, include: impl Fn(Hold, &Winner) -> bool) -> impl Iterator<Item = Output> {
         let hold = self.hold;
-        let winners = self.tasks.iter_mut().filter_map(TaskState::winner_mut);
+        let winners = self.tasks.iter_mut().flat_map(TaskState::winners_mut);
         winners.filter(move |winner| winner.is_saved() && !winner.recorded && include(hold, winner)).map(|winner| {
             winner.recorded = true;
             winner.output.clone()

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use holdfast_protocol::{
-    Attempt, AttemptId, Choice, Failure, Generation, Hold, NodeId, QueryError, Sink, Stage, StageId, StageSizes, TaskId,
+    Attempt, AttemptId, Choice, Failure, Generation, Hold, NodeId, Piece, QueryError, Sink, Stage, StageId, StageSizes,
+    TaskId,
 };
 
 use super::canvass::Canvass;
@@ -11,7 +12,8 @@ use super::lineage::Need;
 use super::locations::Readers;
 use super::retries::{Mishap, Retries};
 use super::tally::Tally;
-use super::task::{TaskState, Winner};
+use super::{TaskState, Winner};
+use crate::Time;
 use crate::owner::Shared;
 
 #[derive(Debug)]
@@ -38,6 +40,7 @@ pub struct StageState {
     pub(super) save_first: bool,
     pub(super) readers: Readers,
     pub(super) tally: Tally,
+    pub(super) last_crowned: Time,
     /// It has changed in a way that lineage has yet to see.
     pub(super) stale: bool,
 }
@@ -62,6 +65,7 @@ impl StageState {
             released_before: None,
             opened: false,
             readers: Readers::default(),
+            last_crowned: Time::default(),
             stale: true,
         }
     }
@@ -141,12 +145,22 @@ impl StageState {
         &self.tasks[index as usize]
     }
 
+    /// Into how many pieces the task can be cut, or 0.
+    pub fn pieces_of(&self, index: u32) -> u32 {
+        self.definition.tasks[index as usize].division.pieces
+    }
+
+    pub fn cut(&mut self, index: u32) {
+        let pieces = self.pieces_of(index);
+        self.tasks[index as usize].cut(pieces);
+    }
+
     pub fn retries(&self, index: u32) -> &Retries {
         &self.retries[index as usize]
     }
 
     pub fn winners(&self) -> impl Iterator<Item = &Winner> {
-        self.tasks.iter().filter_map(TaskState::winner)
+        self.tasks.iter().flat_map(TaskState::winners)
     }
 
     pub fn is_saved(&self) -> bool {
@@ -171,14 +185,19 @@ impl StageState {
         &self.tally
     }
 
+    /// When it last got a winner. Its readers may have been waiting until then.
+    pub fn last_crowned(&self) -> Time {
+        self.last_crowned
+    }
+
     pub fn sizes(&self) -> StageSizes {
         self.tally.sizes(self.partitions())
     }
 
-    /// Takes the task off the queue. Returns whether it has had an attempt before.
-    pub fn launch(&mut self, index: u32, at_ms: u64) -> bool {
+    /// Takes the task or its piece off the queue. Returns whether the task has had an attempt before.
+    pub fn launch(&mut self, index: u32, piece: Piece, at_ms: u64) -> bool {
         let is_canvassed = self.canvass.as_ref().is_some_and(|it| it.index == index);
-        assert!(self.need.dequeue(index) || is_canvassed, "{:?} is not pending", self.task_id(index));
+        assert!(self.need.dequeue(index, piece) || is_canvassed, "{:?} is not pending", self.task_id(index));
         let rerun = self.task(index).was_launched();
         self.tasks[index as usize].launch();
         self.tally.count_launch(rerun, at_ms);
@@ -214,6 +233,11 @@ impl StageState {
     /// An attempt has gone with its worker, or was handed back because the worker is about to go.
     pub fn note_lost_attempt(&mut self, index: u32) {
         self.retries[index as usize].lost_attempt = true;
+    }
+
+    /// Whether a missing task is so for a lost attempt, or for a lost output.
+    pub fn has_loss(&self, index: u32) -> bool {
+        self.retries(index).lost_attempt || self.task(index).has_finished()
     }
 
     /// Whether the attempt that is being launched makes up for a lost one, or for a lost output.

@@ -65,21 +65,22 @@ impl Tally {
         self.profile.started_ms.get_or_insert(at_ms);
     }
 
-    /// For a task's first winner only.
-    pub(super) fn count(&mut self, output: &Output, at_ms: u64) {
-        assert!(!self.has_finished(), "{} is counted twice", output.id);
+    /// Counts a task that has finished for the first time, with its one output or those of all its pieces.
+    pub(super) fn count(&mut self, outputs: &[&Output], at_ms: u64) {
+        assert!(!self.has_finished(), "{} is counted twice", outputs[0].id);
         let profile = &mut self.profile;
         profile.tasks_finished += 1;
-        profile.rows += output.rows;
-        profile.bytes += output.bytes;
-        profile.slowest_task_us = profile.slowest_task_us.max(output.metrics.run_us);
         profile.finished_ms = (profile.tasks_finished == profile.tasks).then_some(at_ms);
-        profile.metrics = profile.metrics.plus(output.metrics);
-        add_operators(&mut profile.operators, &output.operators);
-        if !output.partition_bytes.is_empty() {
-            self.sampled_tasks += 1;
-            self.sampled_partition_bytes.resize(output.partition_bytes.len(), 0);
-            self.sampled_partition_bytes.iter_mut().zip(&output.partition_bytes).for_each(|(sum, bytes)| *sum += bytes);
+        self.sampled_tasks += u32::from(!outputs[0].partition_bytes.is_empty());
+        for output in outputs {
+            profile.rows += output.rows;
+            profile.bytes += output.bytes;
+            profile.slowest_task_us = profile.slowest_task_us.max(output.metrics.run_us);
+            profile.metrics = profile.metrics.plus(output.metrics);
+            add_operators(&mut profile.operators, &output.operators);
+            let sums = &mut self.sampled_partition_bytes;
+            sums.resize(sums.len().max(output.partition_bytes.len()), 0);
+            sums.iter_mut().zip(&output.partition_bytes).for_each(|(sum, bytes)| *sum += bytes);
         }
     }
 

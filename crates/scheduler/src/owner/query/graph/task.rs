@@ -1,108 +1,15 @@
-//! One task: how far it has got, and which output counts for it.
+//! One task: how far it has got, and which outputs count for it.
+//!
+//! A task's output is available as a whole, or as all of its pieces. Some of the pieces are worth nothing to a reader, but
+//! are kept, so that a second loss costs only the pieces that it takes.
 
-use holdfast_protocol::{AttemptId, Bundled, NodeId, Output};
+use holdfast_protocol::{Output, Piece};
 
-use crate::Time;
+use super::Winner;
 use crate::owner::fleet::Fleet;
 
-/// The output that counts for a task, and where it is.
-#[derive(Debug)]
-pub struct Winner {
-    pub(super) output: Output,
-    holder: Option<NodeId>,
-    /// Workers that were leaving or silent when another became the holder. They keep their copies.
-    former_holders: Vec<NodeId>,
-    /// The ledger knows that it is saved.
-    pub(super) recorded: bool,
-    /// When a reader first complained that a live holder did not answer.
-    pub(super) doubted_since: Option<Time>,
-    /// A reader's complaints that the store will not give it out: when they began, and when the last came.
-    pub(super) store_failed: Option<(Time, Time)>,
-    pub(super) restore_failed: Option<Time>,
-    /// Its holder is about to go, and cannot save it first.
-    pub(super) doomed: bool,
-}
-
-impl Winner {
-    pub(super) fn new(output: Output, holder: Option<NodeId>) -> Self {
-        assert!(output.saved || holder.is_some(), "{} is nowhere", output.id);
-        Self {
-            output,
-            holder,
-            former_holders: Vec::new(),
-            recorded: false,
-            doubted_since: None,
-            store_failed: None,
-            restore_failed: None,
-            doomed: false,
-        }
-    }
-
-    pub fn id(&self) -> AttemptId {
-        self.output.id
-    }
-
-    pub fn output(&self) -> &Output {
-        &self.output
-    }
-
-    pub fn is_saved(&self) -> bool {
-        self.output.saved
-    }
-
-    pub fn is_recorded(&self) -> bool {
-        self.recorded
-    }
-
-    pub fn holder(&self) -> Option<NodeId> {
-        self.holder
-    }
-
-    /// Every worker that has a copy.
-    pub fn copies(&self) -> impl Iterator<Item = NodeId> {
-        self.holder.into_iter().chain(self.former_holders.iter().copied())
-    }
-
-    pub fn has_copy_on(&self, worker: NodeId) -> bool {
-        self.copies().any(|at| at == worker)
-    }
-
-    /// Whether its task has no need to run again.
-    pub fn is_available(&self, fleet: &Fleet) -> bool {
-        self.can_be_read(fleet) && (self.output.saved || !self.doomed)
-    }
-
-    pub fn can_be_read(&self, fleet: &Fleet) -> bool {
-        self.output.saved || self.holder.is_some_and(|holder| !fleet.is_suspect(holder))
-    }
-
-    /// Whether it is saved, and its holder has gone or may be about to.
-    pub fn is_left_to_store(&self, fleet: &Fleet) -> bool {
-        self.output.saved && self.holder.is_none_or(|holder| fleet.is_draining(holder) || fleet.is_suspect(holder))
-    }
-
-    /// Readers that are told of a bundle try the output's own key too, so a place in a bundle is never forgotten.
-    pub(super) fn note_save(&mut self, bundled: Option<Bundled>) {
-        (self.output.saved, self.output.bundled) = (true, self.output.bundled.or(bundled));
-    }
-
-    pub(super) fn hand_to(&mut self, worker: NodeId) {
-        self.former_holders.extend(self.holder.replace(worker));
-        self.former_holders.retain(|&former| former != worker);
-    }
-
-    pub(super) fn forget_copy_on(&mut self, worker: NodeId) {
-        self.former_holders.retain(|&former| former != worker);
-        if self.holder == Some(worker) {
-            self.holder = self.former_holders.pop();
-        }
-    }
-
-    pub(super) fn forget_copies(&mut self) {
-        (self.holder, self.former_holders) = (None, Vec::new());
-    }
-}
-
+/// How far a whole task has got, or one piece of it.
+///
 /// ```text
 /// Fresh ── Launched ── Won ── Published
 ///                      │ │
@@ -110,13 +17,14 @@ impl Winner {
 /// ```
 #[derive(Debug, Default)]
 #[expect(clippy::large_enum_variant, reason = "every task is won in the end, so a box would save nothing")]
-pub enum TaskState {
+enum Status {
     #[default]
     Fresh,
     /// It has had an attempt, and no winner yet.
     Launched,
     Won(Winner),
-    /// It has had a winner, which was lost, released or rolled back. A rebuild must match the digest, if there is one.
+    /// It has had a winner, which was lost, released, rolled back or replaced by pieces. A rebuild must match the digest, if
+    /// there is one.
     Lost {
         digest: Option<u64>,
     },
@@ -124,34 +32,16 @@ pub enum TaskState {
     Published,
 }
 
-impl TaskState {
-    pub fn winner(&self) -> Option<&Winner> {
+impl Status {
+    fn winner(&self) -> Option<&Winner> {
         if let Self::Won(winner) = self { Some(winner) } else { None }
     }
 
-    pub fn was_launched(&self) -> bool {
-        !matches!(self, Self::Fresh)
+    fn into_winner(self) -> Option<Winner> {
+        if let Self::Won(winner) = self { Some(winner) } else { None }
     }
 
-    /// Whether it has ever had a winner, and so counts towards its stage's sizes.
-    pub fn has_finished(&self) -> bool {
-        !matches!(self, Self::Fresh | Self::Launched)
-    }
-
-    pub fn is_published(&self) -> bool {
-        matches!(self, Self::Published)
-    }
-
-    pub fn is_saved(&self) -> bool {
-        self.is_published() || self.winner().is_some_and(Winner::is_saved)
-    }
-
-    pub fn is_available(&self, fleet: &Fleet) -> bool {
-        self.is_published() || self.winner().is_some_and(|winner| winner.is_available(fleet))
-    }
-
-    /// What any further output of it must match.
-    pub fn digest(&self) -> Option<u64> {
+    fn digest(&self) -> Option<u64> {
         match self {
             Self::Won(winner) => winner.output.digest,
             Self::Lost { digest } => *digest,
@@ -159,37 +49,143 @@ impl TaskState {
         }
     }
 
-    pub(super) fn winner_mut(&mut self) -> Option<&mut Winner> {
-        if let Self::Won(winner) = self { Some(winner) } else { None }
+    fn lose(&mut self) -> Option<Winner> {
+        let digest = self.winner()?.output.digest;
+        std::mem::replace(self, Self::Lost { digest }).into_winner()
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct TaskState {
+    whole: Status,
+    /// Empty until the task is cut.
+    pieces: Vec<Status>,
+}
+
+impl TaskState {
+    /// The winner of the whole task.
+    pub fn winner(&self) -> Option<&Winner> {
+        self.whole.winner()
+    }
+
+    /// The winners of the whole task and of its pieces.
+    pub fn winners(&self) -> impl Iterator<Item = &Winner> {
+        self.winner().into_iter().chain(self.pieces.iter().filter_map(Status::winner))
+    }
+
+    /// The winners of its pieces in order, if it is cut and they all have one.
+    pub fn all_pieces(&self) -> Option<Vec<&Winner>> {
+        self.is_cut().then(|| self.pieces.iter().map(Status::winner).collect())?
+    }
+
+    pub fn is_cut(&self) -> bool {
+        !self.pieces.is_empty()
+    }
+
+    pub fn was_launched(&self) -> bool {
+        !matches!(self.whole, Status::Fresh)
+    }
+
+    /// Whether it has ever had all of its output, and so counts towards its stage's sizes.
+    pub fn has_finished(&self) -> bool {
+        !matches!(self.whole, Status::Fresh | Status::Launched)
+    }
+
+    pub fn is_published(&self) -> bool {
+        matches!(self.whole, Status::Published)
+    }
+
+    pub fn is_saved(&self) -> bool {
+        self.is_covered_by(Winner::is_saved)
+    }
+
+    pub fn is_available(&self, fleet: &Fleet) -> bool {
+        self.is_covered_by(|winner| winner.is_available(fleet))
+    }
+
+    /// Whether the winners that are `good` make up all of its output.
+    fn is_covered_by(&self, good: impl Fn(&Winner) -> bool) -> bool {
+        let is_good = |status: &Status| status.winner().is_some_and(&good);
+        self.is_published() || is_good(&self.whole) || (self.is_cut() && self.pieces.iter().all(is_good))
+    }
+
+    /// Whether an output of this piece, or of the whole task, would be of any use.
+    pub fn lacks(&self, piece: Piece, fleet: &Fleet) -> bool {
+        let winner = self.status(piece).and_then(Status::winner);
+        !self.is_available(fleet) && !winner.is_some_and(|winner| winner.is_available(fleet))
+    }
+
+    /// The digest that a further output of this piece, or of the whole task, must have. That of the last piece is what
+    /// the others leave of the whole's, so pieces are checked before any reader is told of them.
+    pub fn digest(&self, piece: Piece) -> Option<u64> {
+        self.status(piece)?.digest().or_else(|| {
+            let mut others = (0..).zip(&self.pieces).filter(|(other, _)| Some(*other) != piece);
+            others.try_fold(self.whole.digest()?, |rest, (_, other)| Some(rest.wrapping_sub(other.digest()?)))
+        })
+    }
+
+    fn status(&self, piece: Piece) -> Option<&Status> {
+        piece.map_or(Some(&self.whole), |piece| self.pieces.get(piece as usize))
+    }
+
+    fn statuses_mut(&mut self) -> impl Iterator<Item = &mut Status> {
+        std::iter::once(&mut self.whole).chain(&mut self.pieces)
+    }
+
+    pub(super) fn winners_mut(&mut self) -> impl Iterator<Item = &mut Winner> {
+        self.statuses_mut().filter_map(|status| if let Status::Won(winner) = status { Some(winner) } else { None })
     }
 
     pub(super) fn launch(&mut self) {
         if !self.was_launched() {
-            *self = Self::Launched;
+            self.whole = Status::Launched;
         }
     }
 
-    /// Returns the winner before.
-    pub(super) fn win(&mut self, winner: Winner) -> Option<Winner> {
+    pub(super) fn publish(&mut self) {
+        self.whole = Status::Published;
+    }
+
+    /// From here on it is launched in pieces.
+    pub(super) fn cut(&mut self, pieces: u32) {
+        self.launch();
+        self.pieces.resize_with(pieces as usize, Status::default);
+    }
+
+    /// Returns the winners that this one replaces. If the task has now finished for the first time, `count` is called with
+    /// the outputs that make it up.
+    pub(super) fn win(&mut self, winner: Winner, count: impl FnOnce(&[&Output])) -> Vec<Winner> {
         assert!(!self.is_published(), "{} would replace published pages", winner.id());
-        std::mem::replace(self, Self::Won(winner)).into_winner()
-    }
-
-    pub(super) fn lose(&mut self) -> Option<Winner> {
-        let digest = self.winner()?.output.digest;
-        std::mem::replace(self, Self::Lost { digest }).into_winner()
-    }
-
-    /// Like `lose`, but the next output belongs to another history and may differ.
-    pub(super) fn roll_back(&mut self) -> Option<Winner> {
-        let winner = self.lose();
-        if let Self::Lost { digest } = self {
-            *digest = None;
+        let (piece, had_finished) = (winner.output.piece, self.has_finished());
+        let status = piece.map_or(&mut self.whole, |piece| &mut self.pieces[piece as usize]);
+        let mut replaced = Vec::from_iter(std::mem::replace(status, Status::Won(winner)).into_winner());
+        let all = if piece.is_some() { self.all_pieces() } else { self.winner().map(|whole| vec![whole]) };
+        let Some(all) = all else { return replaced };
+        if !had_finished {
+            count(&Vec::from_iter(all.iter().map(|winner| &winner.output)));
         }
-        winner
+        if piece.is_some() {
+            let digest = all.iter().try_fold(0u64, |sum, winner| Some(sum.wrapping_add(winner.output.digest?)));
+            replaced.extend(std::mem::replace(&mut self.whole, Status::Lost { digest }).into_winner());
+        }
+        // They are large, and were only kept to be counted.
+        self.winners_mut().for_each(|it| (it.output.partition_bytes, it.output.operators) = Default::default());
+        replaced
     }
 
-    fn into_winner(self) -> Option<Winner> {
-        if let Self::Won(winner) = self { Some(winner) } else { None }
+    /// Drops the winners that `pick` chooses, and returns them.
+    pub(super) fn lose(&mut self, pick: impl Fn(&Winner) -> bool) -> Vec<Winner> {
+        self.statuses_mut().filter(|status| status.winner().is_some_and(&pick)).filter_map(Status::lose).collect()
+    }
+
+    /// Drops all winners. The next output belongs to another history, and may differ.
+    pub(super) fn roll_back(&mut self) -> Vec<Winner> {
+        let winners = self.lose(|_| true);
+        for status in self.statuses_mut() {
+            if let Status::Lost { digest } = status {
+                *digest = None;
+            }
+        }
+        winners
     }
 }

@@ -1,0 +1,103 @@
+//! The output that counts for a task or for a piece of one, and where it is.
+
+use holdfast_protocol::{AttemptId, Bundled, NodeId, Output};
+
+use crate::Time;
+use crate::owner::fleet::Fleet;
+
+#[derive(Debug)]
+pub struct Winner {
+    pub(super) output: Output,
+    holder: Option<NodeId>,
+    /// Workers that were leaving or silent when another became the holder. They keep their copies.
+    former_holders: Vec<NodeId>,
+    /// The ledger knows that it is saved.
+    pub(super) recorded: bool,
+    /// When a reader first complained that a live holder did not answer.
+    pub(super) doubted_since: Option<Time>,
+    /// A reader's complaints that the store will not give it out: when they began, and when the last came.
+    pub(super) store_failed: Option<(Time, Time)>,
+    pub(super) restore_failed: Option<Time>,
+    /// Its holder is about to go, and cannot save it first.
+    pub(super) doomed: bool,
+}
+
+impl Winner {
+    pub(super) fn new(output: Output, holder: Option<NodeId>) -> Self {
+        assert!(output.saved || holder.is_some(), "{} is nowhere", output.id);
+        Self {
+            output,
+            holder,
+            former_holders: Vec::new(),
+            recorded: false,
+            doubted_since: None,
+            store_failed: None,
+            restore_failed: None,
+            doomed: false,
+        }
+    }
+
+    pub fn id(&self) -> AttemptId {
+        self.output.id
+    }
+
+    pub fn output(&self) -> &Output {
+        &self.output
+    }
+
+    pub fn is_saved(&self) -> bool {
+        self.output.saved
+    }
+
+    pub fn is_recorded(&self) -> bool {
+        self.recorded
+    }
+
+    pub fn holder(&self) -> Option<NodeId> {
+        self.holder
+    }
+
+    /// Every worker that has a copy.
+    pub fn copies(&self) -> impl Iterator<Item = NodeId> {
+        self.holder.into_iter().chain(self.former_holders.iter().copied())
+    }
+
+    pub fn has_copy_on(&self, worker: NodeId) -> bool {
+        self.copies().any(|at| at == worker)
+    }
+
+    /// Whether its task has no need to run again.
+    pub fn is_available(&self, fleet: &Fleet) -> bool {
+        self.can_be_read(fleet) && (self.output.saved || !self.doomed)
+    }
+
+    pub fn can_be_read(&self, fleet: &Fleet) -> bool {
+        self.output.saved || self.holder.is_some_and(|holder| !fleet.is_suspect(holder))
+    }
+
+    /// Whether it is saved, and its holder has gone or may be about to.
+    pub fn is_left_to_store(&self, fleet: &Fleet) -> bool {
+        self.output.saved && self.holder.is_none_or(|holder| fleet.is_draining(holder) || fleet.is_suspect(holder))
+    }
+
+    /// Readers that are told of a bundle try the output's own key too, so a place in a bundle is never forgotten.
+    pub(super) fn note_save(&mut self, bundled: Option<Bundled>) {
+        (self.output.saved, self.output.bundled) = (true, self.output.bundled.or(bundled));
+    }
+
+    pub(super) fn hand_to(&mut self, worker: NodeId) {
+        self.former_holders.extend(self.holder.replace(worker));
+        self.former_holders.retain(|&former| former != worker);
+    }
+
+    pub(super) fn forget_copy_on(&mut self, worker: NodeId) {
+        self.former_holders.retain(|&former| former != worker);
+        if self.holder == Some(worker) {
+            self.holder = self.former_holders.pop();
+        }
+    }
+
+    pub(super) fn forget_copies(&mut self) {
+        (self.holder, self.former_holders) = (None, Vec::new());
+    }
+}

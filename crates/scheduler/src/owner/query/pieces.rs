@@ -1,0 +1,69 @@
+//! Makes a lost task again in pieces, on many workers at once.
+//!
+//! Every reader of a shuffle needs every producer, so the fleet stands still while a few workers rebuild whole tasks:
+//!
+//! ```text
+//!            whole                       in pieces
+//! worker 1   |------ task 7 ------|      |- 7.0 -|
+//! worker 2                               |- 7.1 -|
+//! worker 3                               |- 7.2 -|
+//! ```
+//!
+//! The planner says how each task can be cut, and `graph` keeps the books. This file only decides when it pays.
+
+use std::time::Duration;
+
+use holdfast_protocol::{AttemptId, StageId, TaskId};
+
+use super::Query;
+use super::attempts::Running;
+use super::graph::UnderWay;
+use crate::Event;
+use crate::owner::Shared;
+
+/// A shorter task is made again in about the time that it takes to notice its loss.
+const LEAST_TASK_US: u64 = 250_000;
+/// A piece is late once it has taken this many times its share of a mean task, and the slack besides.
+const LATE_FACTOR: u64 = 3;
+const LATE_SLACK: Duration = Duration::from_millis(500);
+
+impl Query {
+    /// Cuts the stage's lost tasks, unless so many are missing that whole ones keep every slot busy.
+    pub(super) fn cut_lost_tasks(&mut self, shared: &mut Shared, id: StageId, under_way: &UnderWay) {
+        let stage = &self.graph[id];
+        let leaves_slots_idle = (1..shared.fleet.placement.slots()).contains(&stage.need().missing());
+        if !leaves_slots_idle || stage.tally().mean_run_us().is_none_or(|us| us < LEAST_TASK_US) {
+            return;
+        }
+        let is_lost = |task: TaskId| {
+            stage.has_loss(task.index) || self.attempts.of(task).any(|(_, it)| shared.fleet.is_suspect(it.worker))
+        };
+        // A task that has failed stays whole, so that its failures on different workers can be compared.
+        let can_be_cut = |index: u32| {
+            stage.pieces_of(index) > 0 && !stage.task(index).is_cut() && stage.retries(index).tried().is_empty()
+        };
+        let is_due = |&task: &TaskId| !under_way.whole[task.index as usize] && can_be_cut(task.index) && is_lost(task);
+        for task in Vec::from_iter(stage.missing().filter(is_due)) {
+            shared.counters.count(Event::TaskCut);
+            self.graph[id].cut(task.index);
+        }
+    }
+
+    /// Gives a second attempt to each piece that is late. That costs little, so it need not wait as a whole task's does.
+    pub(super) fn race_late_pieces(&mut self, shared: &mut Shared) {
+        if !self.attempts.has_pieces() {
+            return;
+        }
+        let is_late = |id: AttemptId, attempt: &Running| {
+            let stage = &self.graph[id.task.stage];
+            let Some(mean_us) = stage.tally().mean_run_us().filter(|_| attempt.piece.is_some()) else { return false };
+            let allowed = Duration::from_micros(mean_us * LATE_FACTOR) / stage.pieces_of(id.task.index) + LATE_SLACK;
+            let since = self.graph.inputs(stage.id()).map(|input| input.last_crowned()).fold(attempt.started, Ord::max);
+            shared.now - since >= allowed && self.is_in_tail(stage) && self.is_alone(id, attempt)
+        };
+        for id in self.attempts.select(is_late) {
+            shared.counters.count(Event::PieceRaced);
+            self.attempts.mark_straggler(id);
+        }
+    }
+}
