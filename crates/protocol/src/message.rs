@@ -104,7 +104,7 @@ pub enum ToCoordinator {
         query: QueryId,
         output: AttemptId,
     },
-    /// Readers have tried every location named for these outputs. They keep trying, and keep their progress.
+    /// Readers cannot get these outputs. They keep trying, and keep their progress.
     Missing {
         query: QueryId,
         misses: Vec<Miss>,
@@ -176,6 +176,8 @@ pub struct Miss {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MissReason {
+    /// The holder has sent nothing for a moment. The reader is still waiting for it.
+    HolderSilent,
     /// The holder does not answer this reader, though it may answer others.
     HolderUnreachable,
     /// The holder says that it has no such output, or sent a block that fails its checksum.

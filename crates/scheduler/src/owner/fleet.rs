@@ -38,6 +38,8 @@ struct Member {
     session: Option<Session>,
     newest_session: u64,
     last_heard: Time,
+    /// Since it was last heard, a reader has said that it does not answer.
+    is_silent_to_readers: bool,
     last_beat_sent: Time,
     draining: bool,
     /// Why it is set aside, if it is.
@@ -96,6 +98,7 @@ impl Fleet {
             newest_session: session.id,
             session: Some(session),
             last_heard: now,
+            is_silent_to_readers: false,
             last_beat_sent: Time::default(),
             draining: before.as_ref().is_some_and(|before| before.draining),
             sickness: before.as_ref().and_then(|before| before.sickness.clone()),
@@ -117,10 +120,12 @@ impl Fleet {
             self.outbox.push(Action::Disconnect { worker: id, session: envelope.session });
             return Received::Stale;
         }
-        let Some(Member { session: Some(session), last_heard, .. }) = member else { return Received::Stale };
+        let Some(Member { session: Some(session), last_heard, is_silent_to_readers, .. }) = member else {
+            return Received::Stale;
+        };
         let received = session.unwrap(envelope);
         if matches!(received, Received::Next(_)) {
-            *last_heard = now;
+            (*last_heard, *is_silent_to_readers) = (now, false);
         }
         received
     }
@@ -165,6 +170,14 @@ impl Fleet {
             self.reindex(id);
         }
         changed
+    }
+
+    pub fn note_silent_to_readers(&mut self, id: NodeId) {
+        self.members.entry(id).and_modify(|member| member.is_silent_to_readers = true);
+    }
+
+    pub fn is_silent_to_readers(&self, id: NodeId) -> bool {
+        self.members.get(&id).is_some_and(|member| member.is_silent_to_readers)
     }
 
     pub fn is_suspect(&self, id: NodeId) -> bool {

@@ -143,12 +143,14 @@ impl Scheduler {
 
     pub(super) fn check_liveness(&mut self) {
         self.shared.laggards.handle_tick(self.shared.now, &mut self.shared.fleet);
-        let suspect_after = self.shared.settings.suspect_after;
+        let (suspect_after, corroborated_after) =
+            (self.shared.settings.suspect_after, self.shared.settings.corroborated_after());
         for (worker, silence) in self.shared.fleet.silent(self.shared.now, self.shared.settings.overdue_after()) {
+            let is_corroborated = silence >= corroborated_after && self.shared.fleet.is_silent_to_readers(worker);
             if silence >= self.shared.settings.dead_after {
                 self.shared.losses.note_loss();
                 self.bury(worker, Churn::Dead);
-            } else if silence >= suspect_after {
+            } else if silence >= suspect_after || is_corroborated {
                 self.suspect(worker);
             } else if !self.shared.fleet.is_suspect(worker) {
                 self.shared.avoid_for_a_while(worker);

@@ -38,6 +38,11 @@ impl Settings {
     pub(super) fn overdue_after(&self) -> Duration {
         (self.suspect_after * 5 / 12).max(self.heartbeat * 3 / 2).min(self.suspect_after)
     }
+
+    /// Silence after which a worker is suspect if a reader does not hear it either.
+    pub(super) fn corroborated_after(&self) -> Duration {
+        (self.suspect_after / 2).max(self.heartbeat * 2)
+    }
 }
 
 impl Default for Settings {

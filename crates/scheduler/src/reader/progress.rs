@@ -39,6 +39,16 @@ pub struct Fetch {
     pub again: bool,
 }
 
+impl Fetch {
+    /// A holder that sends nothing for this long is reported, once for each fetch. It outlasts one lost packet.
+    pub const REPORT_SILENCE_AFTER: Duration = Duration::from_millis(300);
+
+    /// Returns that report. One output is enough for the owner to know which holder is meant.
+    pub fn silence(&self) -> Miss {
+        Miss { output: self.wants[0].output, reason: MissReason::HolderSilent }
+    }
+}
+
 #[derive(Debug, Default)]
 struct Producer {
     /// What is left.

@@ -11,9 +11,11 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt};
 use holdfast_protocol::{Bundled, Holder, NodeId, Save, codec};
 use holdfast_retry::SilentPeers;
+use holdfast_scheduler::reader::Fetch;
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore};
 use tokio::runtime::Handle;
+use tokio::sync::Notify;
 use tokio::time::Instant;
 use tokio::time::timeout;
 
@@ -64,24 +66,40 @@ impl Fetcher {
 
     /// Answers the first few wants. `patience` bounds each silence and not the whole, so a slow peer still succeeds.
     /// A request that `is_urgent` waits for the reply to begin only a few times as long as other replies have taken.
+    /// `on_silence` is called at the first short silence, while the request goes on.
     pub(super) async fn ask_holder(
         &self,
         holder: &Holder,
         request: &Request,
         patience: Duration,
         is_urgent: bool,
+        on_silence: impl FnOnce(),
     ) -> Result<Vec<Answer>, NoAnswer> {
         if holder.id == self.me {
             return Ok(self.outputs.answer(request).await);
         }
         let (asked, at_first) =
             (Instant::now(), if is_urgent { self.reply_times.patience().min(patience) } else { patience });
+        let heard = Arc::new(Notify::new());
         let reply = async {
             let reply = timeout(at_first, self.transport.request(&holder.url, codec::encode(request))).await??;
             self.reply_times.note(asked.elapsed());
-            self.receive(reply, patience).await
+            heard.notify_one();
+            let heard = heard.clone();
+            self.receive(Reply { body: reply.body.inspect(move |_| heard.notify_one()).boxed(), ..reply }, patience)
+                .await
         };
-        let reply = reply.await.inspect_err(|_| self.silent.note_silence(holder.id, Instant::now()));
+        let listen = async {
+            while timeout(Fetch::REPORT_SILENCE_AFTER, heard.notified()).await.is_ok() {}
+            on_silence();
+            std::future::pending().await
+        };
+        let reply = tokio::select! {
+            biased;
+            reply = reply => reply,
+            never = listen => never,
+        };
+        let reply = reply.inspect_err(|_| self.silent.note_silence(holder.id, Instant::now()));
         let reply = reply.map_err(|error| no_answer(&holder.url, &error))?;
         self.silent.note_answer(&holder.id);
         Ok(wire::decode_reply(reply).unwrap_or_else(|_| vec![Answer::Lost]))

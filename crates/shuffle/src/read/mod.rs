@@ -213,11 +213,13 @@ impl Reader {
         let (fetcher, holder, timeout) = (self.input.fetcher.clone(), fetch.holder.clone(), fetch.timeout);
         let request = Request { query: self.input.query.clone(), wants: fetch.wants.clone(), limits };
         let (again, bundled, is_urgent) = (fetch.again, fetch.bundled, self.input.is_urgent);
+        let (observer, silence) = (self.input.observer.clone(), fetch.silence());
+        let on_silence = move || observer.missing(vec![silence]);
         let outcome = self.input.fetcher.io.spawn(async move {
             match holder {
                 // The store and the owner come first. A later round asks the holder, and finds out if it is back.
                 Some(holder) if !again && fetcher.silent.contains(&holder.id, Instant::now()) => Err(NoAnswer),
-                Some(holder) => fetcher.ask_holder(&holder, &request, timeout, is_urgent && !again).await,
+                Some(holder) => fetcher.ask_holder(&holder, &request, timeout, is_urgent && !again, on_silence).await,
                 None => Ok(vec![fetcher.ask_store(&request, bundled, timeout).await?]),
             }
         });

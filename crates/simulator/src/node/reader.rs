@@ -31,6 +31,7 @@ pub(super) struct Haul {
     pub sent: Time,
     pub store_requests: u64,
     pub store_bytes: u64,
+    pub silences: Vec<Miss>,
 }
 
 #[derive(Debug)]
@@ -185,6 +186,9 @@ impl World {
                 return window.progress.holder_unreachable(id, tasks(&fetch));
             }
             let look_again = if host.frozen_until > now { host.frozen_until.min(gives_up) } else { gives_up };
+            let report_at = Time::from((gives_up + Fetch::REPORT_SILENCE_AFTER) - Time::from(fetch.timeout));
+            turn.haul.silences.extend((report_at <= now).then(|| fetch.silence()));
+            let look_again = if now < report_at { look_again.min(report_at) } else { look_again };
             return window.silent.push((fetch, gives_up, look_again));
         }
         for mut want in fetch.wants {

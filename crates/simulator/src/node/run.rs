@@ -304,6 +304,10 @@ impl World {
             let haul = self.read_some(Turn { worker, query, locations: &view, reader, most, haul: Haul::default() });
             self.workers[worker].views.insert(key, view);
             let Ok(haul) = haul else { return Step::Fail(Failure::Returned) };
+            if !haul.silences.is_empty() {
+                let id = self.queries[query].id.clone();
+                self.feed(worker, |machine, now| machine.handle_missing(now, &id, haul.silences.clone()));
+            }
             let input_arrives = self.carry_haul(worker, query, reader.pieces, &haul);
             run.metrics.fetched_bytes += haul.peer_bytes + haul.store_bytes;
             run.metrics.cross_zone_bytes += haul.cross_zone_bytes;

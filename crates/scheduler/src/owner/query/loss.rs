@@ -163,7 +163,12 @@ impl Query {
         for Miss { output: id, reason } in misses {
             // A complaint about an earlier winner has been answered by a patch already.
             let Some(winner) = self.graph.winner(id) else { continue };
+            if let (Some(holder), MissReason::HolderSilent | MissReason::HolderUnreachable) = (winner.holder(), reason)
+            {
+                shared.fleet.note_silent_to_readers(holder);
+            }
             match reason {
+                MissReason::HolderSilent => {}
                 MissReason::HolderUnreachable => {
                     if let Some(holder) = winner.holder().filter(|&holder| shared.fleet.can_examine(holder)) {
                         shared.triage.note_concern(holder, Concern::Peer(reader));
