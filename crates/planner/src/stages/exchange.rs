@@ -115,6 +115,7 @@ impl Walk<'_> {
 
     /// Ends the fragment as a stage that makes the rows of node `index`.
     pub(super) fn cut(&mut self, index: NodeIndex, fragment: Fragment, keys: &[usize], partitions: u32) -> StageId {
+        let partitions = self.partitions_for_width(index, &fragment, partitions);
         let routing = if partitions == 1 { Routing::Single } else { Routing::Hash { keys: keys.to_vec(), partitions } };
         let layout = if keys.is_empty() { Layout::Plain } else { Layout::Hashed(keys.to_vec()) };
         self.cut_as(index, fragment, (routing, layout, partitions))

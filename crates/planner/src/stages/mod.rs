@@ -26,6 +26,7 @@ mod sizing;
 mod values;
 mod waves;
 mod weights;
+mod widths;
 mod write;
 
 use std::collections::{BTreeMap, BTreeSet};
