@@ -30,9 +30,10 @@ pub struct Division {
 }
 
 impl Division {
-    /// `reads` are the positions of the reads that are shared out, and `slots` is the size of the fleet.
-    pub fn new(units: u32, reads: impl IntoIterator<Item = usize>, by_producers: bool, slots: u32) -> Self {
-        let pieces = units.min(slots).min(MOST_PIECES);
+    /// `reads` are the positions of the reads that are shared out. `width` is how many of the stage's tasks run at once.
+    /// A task has no more pieces than that, so one that kills workers can kill no more of them for being cut.
+    pub fn new(units: u32, reads: impl IntoIterator<Item = usize>, by_producers: bool, width: u32) -> Self {
+        let pieces = units.min(width).min(MOST_PIECES);
         match reads.into_iter().try_fold(0, |bits, read| Some(bits | 1u64.checked_shl(read as u32)?)) {
             Some(reads) if pieces > 1 => Self { pieces, units, reads, by_producers },
             _ => Self::default(),

@@ -133,8 +133,13 @@ fn stages(query: &Query) -> Vec<(String, f64)> {
     let mut figures = Vec::new();
     for stage in 0..query.shape.stages.len() {
         let tasks = || query.executions.by_task(stage);
-        let remade =
-            |executions: &[Execution]| executions.iter().filter(|it| it.finished.is_some()).count().saturating_sub(1);
+        // All the pieces of a task count as making it once, and so does any part of them.
+        let remade = |executions: &[Execution]| {
+            let finished = |in_pieces| {
+                executions.iter().filter(|it| it.finished.is_some() && it.piece.is_some() == in_pieces).count()
+            };
+            (finished(false) + finished(true).div_ceil(executions[0].pieces.max(1) as usize)).saturating_sub(1)
+        };
         figures.push((format!("stage{stage}.reruns"), tasks().map(|it| it.len() - 1).sum::<usize>() as f64));
         let workers: BTreeSet<_> = tasks().flatten().map(|it| it.worker).collect();
         figures.push((format!("stage{stage}.workers"), workers.len() as f64));

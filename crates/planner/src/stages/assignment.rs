@@ -57,6 +57,8 @@ impl Share {
 impl<'a> Walk<'a> {
     /// With a guess at the stored bytes that they read.
     pub(super) fn tasks(&self, partitioning: &Partitioning, whole: &[Port], inputs: &[Port]) -> (Vec<Task>, u64) {
+        let shares = self.shares(partitioning, whole);
+        let width = shares.len().min(self.sizing.slots() as usize) as u32;
         let task = |share: Share| {
             let read = |port: &Port| match share.reads.iter().find(|(own, _)| own == port) {
                 Some((_, read)) => read.clone(),
@@ -66,10 +68,9 @@ impl<'a> Walk<'a> {
             let scan_key = share.scan_key.or_else(|| self.scan_key(&share.assignment));
             let units = &share.units;
             let divided = (0..inputs.len()).filter(|input| units.reads.contains(&inputs[*input]));
-            let division = Division::new(units.count as u32, divided, units.are_producers, self.sizing.slots() as u32);
+            let division = Division::new(units.count as u32, divided, units.are_producers, width);
             Task { splits: codec::encode(&share.assignment), reads, affinity: share.affinity, scan_key, division }
         };
-        let shares = self.shares(partitioning, whole);
         // Workers share what every task reads whole.
         let own = shares.iter().enumerate().flat_map(|(index, share)| {
             share.assignment.splits.iter().filter(move |(port, _)| index == 0 || !whole.contains(port))

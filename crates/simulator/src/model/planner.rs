@@ -130,7 +130,7 @@ impl StageShape {
             return Division::default();
         }
         if self.work.scan_bytes > 0 {
-            return Division::new(EXTENTS, [], false, u32::MAX);
+            return Division::new(EXTENTS, [], false, self.tasks);
         }
         let cut = |read: usize| match self.inputs.get(read)?.1 {
             Pattern::Partitioned => Some((reads[read].partitions.len() as u32, false)),
@@ -138,7 +138,7 @@ impl StageShape {
             Pattern::Broadcast | Pattern::Scattered => None,
         };
         let alike = (0..reads.len()).filter(|&read| cut(read) == cut(0));
-        cut(0).map(|(units, by_producers)| Division::new(units, alike, by_producers, u32::MAX)).unwrap_or_default()
+        cut(0).map(|(units, by_producers)| Division::new(units, alike, by_producers, self.tasks)).unwrap_or_default()
     }
 }
 

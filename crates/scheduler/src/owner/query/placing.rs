@@ -22,6 +22,9 @@ const FEW_WORKERS: usize = 4;
 /// How many more tasks to try if no worker suits the first. Few are particular, and each try is a search.
 const OTHERS_TRIED: usize = 4;
 
+/// A prediction that rests on other attempts ending first is less sure, and counts this many times.
+const QUEUEING_PENALTY: f64 = 1.5;
+
 /// After failing on so many, a task goes to workers that are drawn at random. The least busy may be so for being sick.
 const DRAW_AFTER: usize = 8;
 const MOST_DRAWS: usize = 256;
@@ -121,17 +124,21 @@ impl Placing<'_> {
     }
 
     /// Returns the worker that would end a rebuild first, since every reader waits for the last of them. Attempts of later
-    /// stages do not count, as they are among those that wait.
+    /// stages do not count, as they are among those that wait. A piece may wait its turn on a full worker, if that is much the
+    /// sooner.
     fn soonest(&self, index: u32) -> Option<NodeId> {
+        let is_piece = self.stage.task(index).is_cut();
+        let will_do = |&worker: &NodeId| self.is_allowed(index, worker) && (is_piece || self.has_room(worker));
         let rank = |&worker: &NodeId| {
             let ahead = self.attempts.count_on(worker, self.stage.id());
             let end_s = self.estimator.map_or(0.0, |estimator| {
                 let mut backlog = estimator.backlog(worker, self.placement.slots_of(worker));
                 (0..=ahead).map(|_| backlog.push(TaskMetrics::default())).fold(0.0, f64::max)
             });
+            let end_s = if self.has_room(worker) { end_s } else { end_s * QUEUEING_PENALTY };
             (!self.placement.is_sound(worker), (end_s * 1e3) as u64, ahead)
         };
-        self.placement.least_busy_few(self.zone, self.lane).filter(|&it| self.suits(index, it)).min_by_key(rank)
+        self.placement.least_busy_few(self.zone, self.lane).filter(will_do).min_by_key(rank)
     }
 
     fn least_busy(&self, index: u32) -> Option<NodeId> {
