@@ -26,7 +26,7 @@ use holdfast_plan::graph::NodeIndex;
 use holdfast_plan::scan::ScanSpec;
 use holdfast_plan::split::Splits;
 use holdfast_plan::template::{Exec, Expr, Template};
-use holdfast_protocol::{ErrorCode, Generation, QueryError, StageId};
+use holdfast_protocol::{Division, ErrorCode, Generation, Piece, QueryError, StageId};
 use holdfast_scan::ScanExec;
 
 use super::barrier::BarrierExec;
@@ -46,6 +46,8 @@ pub struct Assembler {
     pub producers: HashMap<Port, (StageId, Generation)>,
     pub inputs: HashMap<Port, Arc<dyn Input>>,
     pub assignment: Assignment,
+    /// How the task can be cut, and which piece of it this is.
+    pub piece: (Division, Piece),
     /// The subqueries that have been evaluated. Each is evaluated once, however many operators use it.
     pub scalars: HashMap<NodeIndex, ScalarValue>,
     /// The left side of each co-located join whose right side is being put together.
@@ -81,7 +83,15 @@ impl Assembler {
     fn scan(&self, port: Port, spec: &ScanSpec) -> Result<ScanExec> {
         let splits = self.assignment.splits.iter().find(|(own, _)| *own == port);
         let (_, splits) = splits.ok_or_else(|| internal_datafusion_err!("a scan was given no splits"))?;
-        self.env.scans.scan(spec, splits.to_vec(), &DECODING)
+        self.scan_share(port, spec, splits.clone())
+    }
+
+    /// Scans those of the port's splits that belong to this piece of the task.
+    fn scan_share(&self, port: Port, spec: &ScanSpec, splits: Splits) -> Result<ScanExec> {
+        let (division, piece) = self.piece;
+        let is_divided = piece.is_some() && self.assignment.divided_scan == Some(port);
+        let Splits(own) = if is_divided { splits.share(division.units_of(piece), division.units) } else { splits };
+        self.env.scans.scan(spec, own, &DECODING)
     }
 
     /// A plan that is ready to execute.
@@ -133,8 +143,11 @@ impl Assembler {
                     Ok(Arc::new(self.started.remove(port).map_or_else(|| self.scan(*port, spec), Ok)?) as Exec)
                 }
                 Action::Scan { splits: SplitSource::Input, spec } => {
-                    let Splits(splits) = Splits::from_rows(&self.collect(&operator.inputs[0]).await?)?;
-                    Ok(Arc::new(self.env.scans.scan(spec, splits, &DECODING)?) as Exec)
+                    let [read @ Operator { action: Action::Read { port, .. }, .. }] = &operator.inputs[..] else {
+                        return Err(internal_datafusion_err!("a scan has no input to read its splits from"));
+                    };
+                    let splits = Splits::from_rows(&self.collect(read).await?)?;
+                    Ok(Arc::new(self.scan_share(*port, spec, splits)?) as Exec)
                 }
                 Action::Scan { splits: SplitSource::Empty, spec } => {
                     Ok(Arc::new(self.env.scans.scan(spec, Vec::new(), &DECODING)?) as Exec)

@@ -127,10 +127,7 @@ fn metrics_of(plan: &Exec) -> Vec<MetricsSet> {
 pub fn build_task(launch: &Launch, inputs: Vec<Arc<dyn Input>>, env: &TaskEnv) -> Result<TaskPlan> {
     let malformed = |error| internal_datafusion_err!("task {} is malformed: {error}", launch.id);
     let mut body: Body = codec::decode(&launch.body).map_err(malformed)?;
-    let mut assignment: Assignment = codec::decode(&launch.task.splits).map_err(malformed)?;
-    if launch.piece.is_some() {
-        assignment.narrow_to(launch.task.division.units_of(launch.piece));
-    }
+    let assignment: Assignment = codec::decode(&launch.task.splits).map_err(malformed)?;
     let counters = TaskCounters::default();
     let assembler = Assembler {
         context: task_context(env, &counters),
@@ -138,6 +135,7 @@ pub fn build_task(launch: &Launch, inputs: Vec<Arc<dyn Input>>, env: &TaskEnv) -
         producers: body.inputs.iter().copied().zip(launch.inputs.iter().copied()).collect(),
         inputs: body.inputs.iter().copied().zip(inputs).collect(),
         assignment,
+        piece: (launch.task.division, launch.piece),
         scalars: HashMap::new(),
         held: HashMap::new(),
         started: HashMap::new(),

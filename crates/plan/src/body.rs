@@ -1,6 +1,6 @@
 //! What a worker is told of a stage and of a task, inside `Stage::body` and `Task::splits`.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::files::{ManifestRef, ManifestSource};
 use crate::graph::{Kind, NodeIndex, Shrink, SortKey, TopRows};
 use crate::scan::ScanSpec;
-use crate::split::{Split, Splits};
+use crate::split::Splits;
 use crate::template::{EncodedSchema, Template};
 use crate::write::WriteSpec;
 
@@ -193,18 +193,8 @@ pub struct Assignment {
     pub manifests: Vec<ManifestRef>,
     /// A file of the table, if the task gets its splits from an input. Probes of a worker's health read it.
     pub probed_file: Option<PinnedFile>,
-    /// The scan whose extents are shared out if the task is cut into pieces.
+    /// The scan whose extents are shared out if the task is cut into pieces, by the port that its splits come from.
     pub divided_scan: Option<Port>,
-}
-
-impl Assignment {
-    /// Keeps only these extents of the divided scan, counted through all its splits.
-    pub fn narrow_to(&mut self, extents: Range<u32>) {
-        for (_, splits) in self.splits.iter_mut().filter(|(port, _)| Some(*port) == self.divided_scan) {
-            let kept = splits.iter().flat_map(Split::extents).skip(extents.start as usize).take(extents.len());
-            *splits = Splits(Split::joined(&Vec::from_iter(kept)));
-        }
-    }
 }
 
 /// Of the rows that [`Action::Text`] makes.
@@ -259,7 +249,7 @@ impl Body {
         use Action::{Apply, Barrier, Filter, Join, Keys, NotNull, PartialTopN, Read, Scan, Union};
         let mut is_divisible = true;
         self.for_each(&mut |Operator { action, .. }| {
-            let is_leaf = matches!(action, Scan { splits: SplitSource::List(_), .. } | Read { .. });
+            let is_leaf = matches!(action, Scan { .. } | Read { .. });
             let is_row_wise = matches!(action, Barrier | Filter(_) | NotNull(_) | Keys(_) | Union { .. });
             is_divisible &= is_leaf || is_row_wise || matches!(action, Apply(_) | PartialTopN(_) | Join { .. });
         });

@@ -141,6 +141,14 @@ struct EncodedSplit<'a> {
 }
 
 impl Splits {
+    /// Divides the extents, in their order, into `of` even runs, and keeps those that `runs` numbers.
+    #[must_use]
+    pub fn share(&self, runs: Range<u32>, of: u32) -> Self {
+        let extents: Vec<Split> = self.iter().flat_map(Split::extents).collect();
+        let edge = |run: u32| extents.len() * run as usize / of as usize;
+        Self(Split::joined(&extents[edge(runs.start)..edge(runs.end)]))
+    }
+
     /// The schema of a stage's output that holds splits. Each row is one encoded list.
     pub fn schema() -> SchemaRef {
         let lists = Field::new("splits", DataType::BinaryView, false);

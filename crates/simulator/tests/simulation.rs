@@ -222,9 +222,12 @@ fn each_safety_rule_is_missed_when_it_is_switched_off() {
     use holdfast_scheduler::Sabotage;
     use holdfast_simulator::check::Promise::{Fencing, RightAnswer, StablePages};
 
-    for (sabotage, promise) in
-        [(Sabotage::Fencing, Fencing), (Sabotage::Winner, StablePages), (Sabotage::Volatile, RightAnswer)]
-    {
+    for (sabotage, promise) in [
+        (Sabotage::Fencing, Fencing),
+        (Sabotage::Winner, StablePages),
+        (Sabotage::Volatile, RightAnswer),
+        (Sabotage::Pieces, RightAnswer),
+    ] {
         let summary = fuzz::run_seeds(0..2000, Options { sabotage: Some(sabotage), ..Options::default() });
         let caught = summary.violations.iter().filter(|(_, violation)| violation.promise == promise).count();
         println!("{sabotage:?}: {caught} of {} seeds break {promise:?}", summary.seeds);

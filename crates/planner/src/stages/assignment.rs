@@ -211,7 +211,13 @@ impl<'a> Walk<'a> {
             // A run is at the same share of the way through the partitions, however many those are.
             let place = (u64::from(partitions.start) << 32) / u64::from(splits.partitions);
             Share {
-                assignment: Assignment { probed_file: probed_file.cloned(), ..Assignment::default() },
+                assignment: Assignment {
+                    probed_file: probed_file.cloned(),
+                    divided_scan: Some(port),
+                    ..Assignment::default()
+                },
+                // Only the task will know how many extents it has. If they are few, some pieces are empty.
+                units: Units { count: tasks.len(), ..Units::default() },
                 affinity: Some(xxh3_64_with_seed(self.scan(scan).spec.table().as_bytes(), place)),
                 unlisted_bytes: bytes as u64 / tasks.len() as u64,
                 ..Share::reading([(port, Read { partitions: partitions.clone(), ..splits.everything() })])

@@ -87,8 +87,9 @@ impl Attempts {
         self.running.is_empty()
     }
 
-    pub fn has_pieces(&self) -> bool {
-        self.pieces > 0
+    /// How many of them make pieces.
+    pub fn pieces(&self) -> usize {
+        self.pieces
     }
 
     /// Of all owners.

@@ -51,7 +51,7 @@ impl Query {
 
     /// Gives a second attempt to each piece that is late. That costs little, so it need not wait as a whole task's does.
     pub(super) fn race_late_pieces(&mut self, shared: &mut Shared) {
-        if !self.attempts.has_pieces() {
+        if self.attempts.pieces() == 0 {
             return;
         }
         let is_late = |id: AttemptId, attempt: &Running| {
@@ -61,7 +61,9 @@ impl Query {
             let since = self.graph.inputs(stage.id()).map(|input| input.last_crowned()).fold(attempt.started, Ord::max);
             shared.now - since >= allowed && self.is_in_tail(stage) && self.is_alone(id, attempt)
         };
-        for id in self.attempts.select(is_late) {
+        // With more, pieces are late for waiting their turn, and a second attempt would only add to the queue.
+        let idle_slots = (shared.fleet.placement.slots() as usize).saturating_sub(self.attempts.pieces());
+        for id in self.attempts.select(is_late).into_iter().take(idle_slots) {
             shared.counters.count(Event::PieceRaced);
             self.attempts.mark_straggler(id);
         }
