@@ -24,6 +24,7 @@ pub(super) struct Haul {
     /// Those that are complete.
     pub pieces: u32,
     pub has_half: bool,
+    pub has_later_pieces: bool,
     pub peer_pieces: u64,
     pub peer_bytes: u64,
     pub cross_zone_bytes: u64,
@@ -250,7 +251,9 @@ impl World {
         }
         let rest = data::piece(execution.value, &taken).wrapping_sub(if is_halved { first_half } else { 0 });
         (reader.sum, want.offset, want.partitions.start) = (reader.sum.wrapping_add(rest), 0, taken.end);
-        turn.haul.pieces += 1;
+        // The CPU time for a task's rows is charged with the first of its pieces.
+        turn.haul.pieces += u32::from(want.piece <= Some(0));
+        turn.haul.has_later_pieces |= want.piece > Some(0);
         if is_halved { bytes - bytes / 2 } else { bytes }
     }
 }

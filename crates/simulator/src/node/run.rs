@@ -312,7 +312,7 @@ impl World {
             run.metrics.fetched_bytes += haul.peer_bytes + haul.store_bytes;
             run.metrics.cross_zone_bytes += haul.cross_zone_bytes;
             return match haul.pieces {
-                0 if haul.has_half => Step::Compute { cpu: Duration::ZERO, input_arrives },
+                0 if haul.has_half || haul.has_later_pieces => Step::Compute { cpu: Duration::ZERO, input_arrives },
                 0 => {
                     let until = reader.next_retry().map(|at| at.min(self.now + REPORT_EVERY));
                     Step::Wait { until, blocked: reader.is_blocked() }
