@@ -86,6 +86,14 @@ impl Assembler {
         self.scan_share(port, spec, splits.clone())
     }
 
+    async fn scan_of_input(&mut self, scan: &Operator, spec: &ScanSpec) -> Result<Exec> {
+        let [read @ Operator { action: Action::Read { port, .. }, .. }] = &scan.inputs[..] else {
+            return Err(internal_datafusion_err!("a scan has no input to read its splits from"));
+        };
+        let splits = Splits::from_rows(&self.collect(read).await?)?;
+        Ok(Arc::new(self.scan_share(*port, spec, splits)?))
+    }
+
     /// Scans those of the port's splits that belong to this piece of the task.
     fn scan_share(&self, port: Port, spec: &ScanSpec, splits: Splits) -> Result<ScanExec> {
         let (division, piece) = self.piece;
@@ -142,13 +150,7 @@ impl Assembler {
                 Action::Scan { splits: SplitSource::List(port), spec } => {
                     Ok(Arc::new(self.started.remove(port).map_or_else(|| self.scan(*port, spec), Ok)?) as Exec)
                 }
-                Action::Scan { splits: SplitSource::Input, spec } => {
-                    let [read @ Operator { action: Action::Read { port, .. }, .. }] = &operator.inputs[..] else {
-                        return Err(internal_datafusion_err!("a scan has no input to read its splits from"));
-                    };
-                    let splits = Splits::from_rows(&self.collect(read).await?)?;
-                    Ok(Arc::new(self.scan_share(*port, spec, splits)?) as Exec)
-                }
+                Action::Scan { splits: SplitSource::Input, spec } => self.scan_of_input(operator, spec).await,
                 Action::Scan { splits: SplitSource::Empty, spec } => {
                     Ok(Arc::new(self.env.scans.scan(spec, Vec::new(), &DECODING)?) as Exec)
                 }
