@@ -12,6 +12,7 @@ class Attempt:
     end: str  # "running", "won", "discarded", "returned", "failed" or "lost"
     started_ms: int
     ended_ms: int
+    piece: int | None  # None for the whole task
 
     @property
     def task(self) -> tuple[int, int]:
@@ -25,6 +26,7 @@ class Profile:
         self.marks: list[dict] = body["marks"]
         self.attempts = [
             Attempt(
+                piece=span.get("piece"),
                 **span["id"]["task"],
                 **{name: span[name] for name in ("worker", "rerun", "end", "started_ms", "ended_ms")},
             )

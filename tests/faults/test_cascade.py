@@ -51,15 +51,18 @@ def test_each_output_is_rebuilt_once_and_no_reader_starts_over(
     tpch_oracle.check(WIDE, client.result(query))
     client.wait_ended(query)
     profile = client.profile(query)
-    rebuilt = Counter(attempt.task for attempt in profile.where(stage=producers["id"], rerun=True, end="won"))
-    assert (len(rebuilt), set(rebuilt.values())) == (producers["tasks"], {1})
+    won = profile.where(stage=producers["id"], rerun=True, end="won")
+    for index in range(producers["tasks"]):
+        # Once whole, or else each of its pieces once.
+        made = Counter(attempt.piece for attempt in won if attempt.index == index)
+        assert made == {None: 1} or (len(made) > 1 and made == Counter(range(len(made))))
     # A worker that lived won every attempt that it was given, except rebuilds that moved to a faster worker. So all
     # other reruns make up for the victims'.
     moved = [attempt for attempt in profile.attempts if attempt.worker not in victims and attempt.end != "won"]
     assert {attempt.stage for attempt in moved} <= {producers["id"]}
     events = cluster.coordinators[0].events
-    decided = Counter(returned=events("task_stolen"), discarded=events("straggler_found"))
+    decided = Counter(returned=events("task_stolen"), discarded=events("straggler_found") + events("piece_raced"))
     assert Counter(attempt.end for attempt in moved) <= decided
     finished = sum(worker.metric('attempts_total{end="finished"}') for worker in cluster.workers)
-    assert finished <= producers["tasks"] + readers["tasks"] + len(moved)
+    assert finished <= len(won) + readers["tasks"] + len(moved)
     assert profile.stages[-1]["tasks_rerun"] <= len(victims) * 2 * CORES

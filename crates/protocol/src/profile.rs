@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AttemptId, NodeId, Repeatability, StageId, TaskMetrics};
+use crate::{AttemptId, NodeId, Piece, Repeatability, StageId, TaskMetrics};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct QueryStats {
@@ -124,6 +124,7 @@ pub struct OperatorProfile {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AttemptSpan {
     pub id: AttemptId,
+    pub piece: Piece,
     pub worker: NodeId,
     pub rerun: bool,
     pub started_ms: u64,

@@ -82,6 +82,7 @@ message!(AttemptSpan for live::AttemptSpan {
     started_ms: u64 = (uint64, tag = "4"),
     ended_ms: u64 = (uint64, tag = "5"),
     end: u32 = (uint32, tag = "6"),
+    piece: Option<u32> = (uint32, optional, tag = "7"),
 });
 
 enumeration!(live::AttemptEnd {

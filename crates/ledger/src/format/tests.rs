@@ -243,7 +243,8 @@ fn a_profile_reads_as_it_was_written() {
         finished_ms: Some(9),
         operators: Vec::new(),
     };
-    let span = |end| AttemptSpan { id: attempt(), worker: node(), rerun: true, started_ms: 1, ended_ms: 2, end };
+    let span =
+        |end| AttemptSpan { piece: None, id: attempt(), worker: node(), rerun: true, started_ms: 1, ended_ms: 2, end };
     let attempts = {
         use AttemptEnd::*;
         [Running, Won, Discarded, Returned, Failed, Lost].map(span).into()

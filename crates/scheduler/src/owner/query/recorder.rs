@@ -162,6 +162,14 @@ impl ProfileRecorder {
 
     fn span(&self, now: Time, id: AttemptId, attempt: &Running, end: AttemptEnd) -> AttemptSpan {
         let (started_ms, ended_ms) = (self.age_ms(attempt.started), self.age_ms(now));
-        AttemptSpan { id, worker: attempt.worker, rerun: attempt.rerun, started_ms, ended_ms, end }
+        AttemptSpan {
+            id,
+            piece: attempt.piece,
+            worker: attempt.worker,
+            rerun: attempt.rerun,
+            started_ms,
+            ended_ms,
+            end,
+        }
     }
 }

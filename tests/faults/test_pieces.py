@@ -1,0 +1,110 @@
+"""A lost worker's tasks are made again in pieces, and no row is doubled or dropped, whatever happens meanwhile."""
+
+import pytest
+
+from harness import paths, wait_until
+from harness.answers.compare import WrongAnswer
+from harness.workloads.stalled import WIDE_SHUFFLE
+
+# The last shuffle is volatile, so it is made again whole, from a scan that is made again in pieces.
+VOLATILE = WIDE_SHUFFLE.replace("rank()", "row_number()")
+COORDINATOR = {"single_task_bytes": "256KiB", "durability": "lineage", "inline_result_bytes": 0}
+# Only tasks that take a while are cut, so the links are thin and every scan waits for the store.
+WORKER = {"cores": 4, "bandwidth": "12MiB", "cache_disk": 0, "cache_memory": 0}
+
+
+class Loss:
+    """A query that has run up to its pages, and the worker that runs its result, whose loss reaches back to the scan."""
+
+    def __init__(self, cluster, proxy, history, sql):
+        self.cluster, self.proxy, self.sql = cluster, proxy, sql
+        self.client = cluster.client(history=history)
+        proxy.set(median_ms=300, p99_ms=300)
+        proxy.hold("/pages/")
+        status = self.client.submit(sql)
+        self.query, self.owner = status["id"], cluster.node(status["owner"])
+        wait_until(lambda: proxy.count("held"), "the result's pages")
+        self.stages = self.profile().stages
+        self.victim = cluster.node(self.profile().where(stage=self.stages[-1]["id"], end="running")[0].worker)
+        proxy.hold("/pages/", "/lineitem/")
+
+    def profile(self):
+        return self.client.profile(self.query)
+
+    def wait_for_pieces(self, other_than=()):
+        """Returns a worker on which a piece of the scan is waiting for the store."""
+
+        def workers():
+            running = self.profile().where(stage=0, end="running")
+            return [it.worker for it in running if it.piece is not None and it.worker not in other_than]
+
+        return self.cluster.node(wait_until(workers, "pieces of the scan")[0])
+
+    def finish(self, oracle):
+        self.proxy.set()
+        self.proxy.release()
+        oracle.check(self.sql, self.client.result(self.query))
+        self.client.wait_ended(self.query)
+
+    def stages_made_in_pieces(self):
+        return {it.stage for it in self.profile().where(end="won") if it.piece is not None}
+
+
+@pytest.fixture
+def start(new_cluster, tpch_on_s3, services, proxy, history):
+    def start(sql=WIDE_SHUFFLE, binary=None, **settings):
+        options = {"coordinator": COORDINATOR | settings, "worker": WORKER}
+        cluster = new_cluster(tpch_on_s3, **services, worker_env=proxy.env, **options)
+        cluster.binary = binary or cluster.binary
+        return Loss(cluster.start(coordinators=2, workers=4), proxy, history, sql)
+
+    return start
+
+
+def test_a_scan_and_a_shuffle_are_made_again_in_pieces_though_their_rebuilders_die(start, tpch_oracle):
+    loss = start()
+    loss.victim.kill()
+    dead = []
+    for _ in range(2):
+        loss.cluster.add_worker()
+        rebuilder = loss.wait_for_pieces(other_than=dead)
+        dead.append(rebuilder.id)
+        rebuilder.kill()
+
+    loss.finish(tpch_oracle)
+    assert loss.stages_made_in_pieces() >= {0, 1}, loss.stages
+    assert loss.owner.events("digest_confirmed")
+
+
+def test_a_holder_may_wake_while_its_outputs_are_made_again_in_pieces(start, tpch_oracle):
+    loss = start()
+    loss.victim.freeze()
+    loss.wait_for_pieces()
+    loss.proxy.release()
+    wait_until(lambda: loss.profile().where(stage=0, rerun=True, end="won"), "a piece to be made")
+    loss.victim.thaw()
+
+    loss.finish(tpch_oracle)
+
+
+def test_a_successor_adopts_the_pieces_that_feed_a_volatile_stage(start, tpch_oracle):
+    loss = start(VOLATILE)
+    loss.victim.kill()
+    loss.wait_for_pieces()
+    (successor,) = (node for node in loss.cluster.coordinators if node is not loss.owner)
+    loss.owner.kill()
+    wait_until(lambda: successor.events("attempt_adopted"), "the takeover")
+
+    loss.finish(tpch_oracle)
+    assert 0 in loss.stages_made_in_pieces()
+
+
+def test_pieces_of_two_cuts_would_be_noticed(start, tpch_oracle):
+    loss = start(binary=paths.SABOTAGE_BINARY, sabotage="pieces")
+    loss.victim.kill()
+    loss.wait_for_pieces()
+    loss.proxy.release()
+
+    rows = loss.client.result(loss.query)
+    with pytest.raises(WrongAnswer):
+        tpch_oracle.check(loss.sql, rows)
