@@ -4,10 +4,14 @@ import pytest
 
 from harness import paths, wait_until
 from harness.answers.compare import WrongAnswer
-from harness.workloads.stalled import WIDE_SHUFFLE
 
+SHUFFLE = """
+    SELECT place, count(*), sum(l_extendedprice), min(l_comment)
+    FROM (SELECT *, rank() OVER (PARTITION BY l_partkey ORDER BY l_orderkey, l_linenumber) AS place FROM lineitem)
+    GROUP BY place
+"""
 # The last shuffle is volatile, so it is made again whole, from a scan that is made again in pieces.
-VOLATILE = WIDE_SHUFFLE.replace("rank()", "row_number()")
+VOLATILE = SHUFFLE.replace("rank()", "row_number()")
 COORDINATOR = {"single_task_bytes": "256KiB", "durability": "lineage", "inline_result_bytes": 0}
 # Only tasks that take a while are cut, so the links are thin and every scan waits for the store.
 WORKER = {"cores": 4, "bandwidth": "12MiB", "cache_disk": 0, "cache_memory": 0}
@@ -52,7 +56,7 @@ class Loss:
 
 @pytest.fixture
 def start(new_cluster, tpch_on_s3, services, proxy, history):
-    def start(sql=WIDE_SHUFFLE, binary=None, **settings):
+    def start(sql=SHUFFLE, binary=None, **settings):
         options = {"coordinator": COORDINATOR | settings, "worker": WORKER}
         cluster = new_cluster(tpch_on_s3, **services, worker_env=proxy.env, **options)
         cluster.binary = binary or cluster.binary

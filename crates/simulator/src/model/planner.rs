@@ -108,7 +108,9 @@ impl Work {
 
     /// Returns the launch's share of the bytes. A flaw of the data lies in the first piece.
     pub fn of_piece(self, launch: &Launch) -> Self {
-        let share = |bytes: u64| (bytes as f64 * share_of_piece(launch)).ceil() as u64;
+        let (all, own) = (launch.task.division.units, launch.task.division.units_of(launch.piece));
+        let edge = |bytes: u64, unit: u32| bytes * u64::from(unit) / u64::from(all);
+        let share = |bytes: u64| launch.piece.map_or(bytes, |_| edge(bytes, own.end) - edge(bytes, own.start));
         let flaw = self.flaw.filter(|flaw| launch.piece <= Some(0) || *flaw == Flaw::SecretlyVolatile);
         Self { scan_bytes: share(self.scan_bytes), output_bytes: share(self.output_bytes), flaw, ..self }
     }
