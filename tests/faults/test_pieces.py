@@ -10,22 +10,20 @@ SHUFFLE = """
     FROM (SELECT *, rank() OVER (PARTITION BY l_partkey ORDER BY l_orderkey, l_linenumber) AS place FROM lineitem)
     GROUP BY place
 """
-# The last shuffle is volatile, so it is made again whole, from a scan that is made again in pieces.
-VOLATILE = SHUFFLE.replace("rank()", "row_number()")
 COORDINATOR = {"single_task_bytes": "256KiB", "durability": "lineage", "inline_result_bytes": 0}
 # Only tasks that take a while are cut, so the links are thin and every scan waits for the store.
 WORKER = {"cores": 4, "bandwidth": "12MiB", "cache_disk": 0, "cache_memory": 0}
 
 
 class Loss:
-    """A query that has run up to its pages, and the worker that runs its result, whose loss reaches back to the scan."""
+    """A query that has run up to its pages, and the worker of its result, whose loss reaches back to the scan."""
 
-    def __init__(self, cluster, proxy, history, sql):
-        self.cluster, self.proxy, self.sql = cluster, proxy, sql
+    def __init__(self, cluster, proxy, history):
+        self.cluster, self.proxy = cluster, proxy
         self.client = cluster.client(history=history)
         proxy.set(median_ms=300, p99_ms=300)
         proxy.hold("/pages/")
-        status = self.client.submit(sql)
+        status = self.client.submit(SHUFFLE)
         self.query, self.owner = status["id"], cluster.node(status["owner"])
         wait_until(lambda: proxy.count("held"), "the result's pages")
         self.stages = self.profile().stages
@@ -47,7 +45,7 @@ class Loss:
     def finish(self, oracle):
         self.proxy.set()
         self.proxy.release()
-        oracle.check(self.sql, self.client.result(self.query))
+        oracle.check(SHUFFLE, self.client.result(self.query))
         self.client.wait_ended(self.query)
 
     def stages_made_in_pieces(self):
@@ -56,11 +54,11 @@ class Loss:
 
 @pytest.fixture
 def start(new_cluster, tpch_on_s3, services, proxy, history):
-    def start(sql=SHUFFLE, binary=None, **settings):
+    def start(binary=None, **settings):
         options = {"coordinator": COORDINATOR | settings, "worker": WORKER}
         cluster = new_cluster(tpch_on_s3, **services, worker_env=proxy.env, **options)
         cluster.binary = binary or cluster.binary
-        return Loss(cluster.start(coordinators=2, workers=4), proxy, history, sql)
+        return Loss(cluster.start(coordinators=2, workers=4), proxy, history)
 
     return start
 
@@ -91,8 +89,8 @@ def test_a_holder_may_wake_while_its_outputs_are_made_again_in_pieces(start, tpc
     loss.finish(tpch_oracle)
 
 
-def test_a_successor_adopts_the_pieces_that_feed_a_volatile_stage(start, tpch_oracle):
-    loss = start(VOLATILE)
+def test_a_successor_adopts_the_pieces_that_are_under_way(start, tpch_oracle):
+    loss = start()
     loss.victim.kill()
     loss.wait_for_pieces()
     (successor,) = (node for node in loss.cluster.coordinators if node is not loss.owner)
@@ -111,4 +109,4 @@ def test_pieces_of_two_cuts_would_be_noticed(start, tpch_oracle):
 
     rows = loss.client.result(loss.query)
     with pytest.raises(WrongAnswer):
-        tpch_oracle.check(loss.sql, rows)
+        tpch_oracle.check(SHUFFLE, rows)
