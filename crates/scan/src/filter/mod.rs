@@ -3,8 +3,8 @@
 //! Each filter sees only the rows that are left, and a column is decoded only for those if they are few. Filters that
 //! cannot fail run in the order of their measured [`Cost`]. One that may fail keeps its place: no other is sorted past it.
 //!
-//! The order depends on timing, but the rows that pass do not. Nor does a filter's error, because a block that fails is
-//! filtered again in the written order, and only that run can fail the query.
+//! The order depends on timing, but the rows that pass do not. Nor does an error. A block that fails is filtered again in
+//! a way that ignores timing and succeeds whenever any order by cost would, and only that run can fail the query.
 
 mod cost;
 mod predicate;
@@ -155,22 +155,41 @@ impl Filters {
                 by_rows.push(filter);
             }
         }
-        let mut runs = by_rows.chunk_by(|a, b| !a.may_fail && !b.may_fail);
-        runs.try_for_each(|run| apply_cheapest_first(run, reader, remaining))
+        movable_runs(&by_rows).try_for_each(|run| apply_cheapest_first(run, reader, remaining))
     }
 
     /// A filter never sees a row that an earlier one would have dropped, unless it is sure not to fail on it.
     fn apply_as_written(&self, reader: &mut RowGroupReader, remaining: &mut Remaining) -> Result<()> {
         let (mut by_rows, all) = (Vec::new(), Selection::All(reader.current().len()));
-        for Filter { predicate, .. } in &self.exact {
+        for filter @ Filter { predicate, .. } in &self.exact {
             if remaining.len() > 0 && predicate.columns().len() == 1 {
                 reader.decode(predicate.columns(), &all.rows()).map_err(external)?;
             }
             if !predicate.apply_to_codes(reader, remaining, all.len().max(ROWS_PER_VALUE))? {
-                by_rows.push(predicate);
+                by_rows.push(filter);
             }
         }
-        by_rows.into_iter().try_for_each(|predicate| predicate.apply_to_rows(reader, remaining.selection()))
+        movable_runs(&by_rows).try_for_each(|run| apply_postponing_failures(run, reader, remaining.selection()))
+    }
+}
+
+/// Splits filters into the runs within which they may change places. One that may fail is alone in its run.
+fn movable_runs<'a, 'f>(filters: &'a [&'f Filter]) -> impl Iterator<Item = &'a [&'f Filter]> {
+    filters.chunk_by(|a, b| !a.may_fail && !b.may_fail)
+}
+
+/// Applies the filters in an order in which none fails, if there is one.
+///
+/// Even a filter that cannot fail may meet a stored value that its column's type cannot hold. It is then tried again after
+/// the others, which may drop that value's row. A filter that succeeds on some rows succeeds on any part of them, so it is
+/// never a mistake to apply the first one that works.
+fn apply_postponing_failures(filters: &[&Filter], reader: &mut RowGroupReader, rows: &mut Selection) -> Result<()> {
+    let failure = |&filter| Some((filter, Filter::apply_to_rows(filter, reader, rows).err()?));
+    let (failed, mut errors): (Vec<&Filter>, Vec<_>) = filters.iter().filter_map(failure).unzip();
+    match failed.len() {
+        0 => Ok(()),
+        all if all == filters.len() => Err(errors.swap_remove(0)),
+        _ => apply_postponing_failures(&failed, reader, rows),
     }
 }
 

@@ -12,6 +12,7 @@ use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::compute::take;
 use arrow::datatypes::{ArrowNativeType, DataType};
 use arrow::error::ArrowError;
+use holdfast_tables::footer::Footer;
 use holdfast_tables::leaves::map_leaf_values;
 use holdfast_tables::schema::canonical;
 
@@ -36,6 +37,9 @@ pub enum Block {
     /// Each row has a code, which stands for a value.
     Coded(Codes, Meaning),
     Plain(ArrayRef),
+    /// Stored values that [`Footer::as_meant`] has yet to convert, because it refuses one of them. They are converted as
+    /// their rows are taken, so that a row which nobody needs fails no query.
+    Unconverted(Box<Block>),
 }
 
 #[derive(Debug)]
@@ -76,6 +80,14 @@ impl Block {
             _ => None,
         };
         packed.unwrap_or(Self::Plain(array))
+    }
+
+    /// Makes a block with `make`, from the values of a field as its file stores them.
+    pub fn from_stored(footer: &Footer, field: usize, stored: ArrayRef, make: impl FnOnce(ArrayRef) -> Self) -> Self {
+        match footer.as_meant(field, &stored) {
+            Ok(values) => make(values),
+            Err(_) => Self::Unconverted(Box::new(make(stored))),
+        }
     }
 
     /// The same values in as few bytes as possible.
@@ -122,6 +134,7 @@ impl Block {
                 with_codes!(codes, codes => size_of_val(&**codes)) + values.get_array_memory_size()
             }
             Self::Plain(array) => array.get_array_memory_size(),
+            Self::Unconverted(block) => block.memory_bytes(),
         }
     }
 
@@ -136,6 +149,7 @@ impl Block {
             }
             (Self::Plain(array), Rows::Run(run)) => Ok(array.slice(run.start, run.len())),
             (Self::Plain(array), Rows::Picked(rows)) => take(array, &UInt32Array::from(rows.to_vec()), None),
+            (Self::Unconverted(block), _) => block.take(rows),
         }
     }
 

@@ -85,7 +85,8 @@ impl SomePages {
         let decode = |reader| self.decode(reader, rows.start, &present);
         let as_bytes = |error| decode(bytes_reader(&self.reader, self.footer.field(self.field)).ok_or(error)?);
         let values = decoding(&self.footer.file, || decode(self.reader.clone()).or_else(as_bytes))?;
-        Ok(Arc::new(Block::sparse(self.footer.as_meant(self.field, &values)?, present.len(), present.set_indices())))
+        let sparse = |values| Block::sparse(values, present.len(), present.set_indices());
+        Ok(Arc::new(Block::from_stored(&self.footer, self.field, values, sparse)))
     }
 
     fn decode(

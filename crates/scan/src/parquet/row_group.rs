@@ -287,12 +287,16 @@ impl RowGroupReader {
         Ok(self.blocks[column].insert(block).clone())
     }
 
-    /// Makes values from a block of the column into values of the table's type.
+    /// Makes values from the current block of the column into values of the table's type.
     pub fn conform(&self, column: usize, take: impl FnOnce() -> Result<ArrayRef, ArrowError>) -> Result<ArrayRef> {
-        let (column, file) = (&self.file.columns[column], &self.file.footer.file);
-        let conformed = decoding(file, || {
-            take().map(|it| conform(&it, column.field.data_type(), &column.identity, column.conversion))
-        })?;
+        let (footer, file) = (&self.file.footer, &self.file.footer.file);
+        let mut values = decoding(file, take)?;
+        if let (Some(Block::Unconverted(_)), Some(field)) = (self.blocks[column].as_deref(), self.file.field(column)) {
+            values = footer.as_meant(field, &values)?;
+        }
+        let column = &self.file.columns[column];
+        let convert = || conform(&values, column.field.data_type(), &column.identity, column.conversion);
+        let conformed = decoding(file, || Ok::<_, ArrowError>(convert()))?;
         conformed.map_err(|error| match error {
             ArrowError::SchemaError(_) => corrupt(file, error),
             misfit => unreadable(column.field.name(), file, misfit),

@@ -70,8 +70,9 @@ impl Decoder {
     fn read_dictionary(&mut self) -> Result<()> {
         let (file, open) =
             (&self.footer.file, |source: &Source| DictionaryPages::open(source, source.field.leaves.start));
-        if let Some((pages, values)) = decoding(file, || self.source.as_text_or_bytes(open))? {
-            let values = self.footer.as_meant(self.field, &values)?;
+        if let Some((pages, values)) = decoding(file, || self.source.as_text_or_bytes(open))?
+            && let Ok(values) = self.footer.as_meant(self.field, &values)
+        {
             self.dictionary = Some((pages, decoding(file, || Codebook::new(values))?));
         }
         self.has_read_dictionary = true;
@@ -94,7 +95,7 @@ impl Decoder {
         let Some(stored) = decoding(file, pick)? else { return Ok(None) };
         self.picker = Some(picker);
         let values = decoding(file, || self.source.as_text_or_bytes(|source| stored.decode(source)))?;
-        Ok(Some(Block::sparse(self.footer.as_meant(self.field, &values)?, rows.len(), picked)))
+        Ok(Some(Block::from_stored(&self.footer, self.field, values, |it| Block::sparse(it, rows.len(), picked))))
     }
 
     /// Each run of rows must lie after the one before, and be as long as that unless it is the last. The pages between
@@ -111,8 +112,7 @@ impl Decoder {
             return Ok(block);
         }
         let values = decoding(&footer.file, || self.values(rows))?;
-        let values = footer.as_meant(self.field, &values)?;
-        Ok(Block::Plain(values))
+        Ok(Block::from_stored(&footer, self.field, values, Block::Plain))
     }
 
     fn values(&mut self, rows: Range<usize>) -> Result<ArrayRef, ParquetError> {
