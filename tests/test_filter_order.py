@@ -52,7 +52,11 @@ def lake(tmp_path_factory) -> Path:
         "counts": pa.MapArray.from_arrays(offsets, pa.array(["a"] * ROWS), tags),
     }
     (folder / "events").mkdir()
-    pq.write_table(pa.table(rows, metadata={"org.apache.spark.version": "2.4.0"}), folder / "events/0.parquet", max_rows_per_page=7000)
+    pq.write_table(
+        pa.table(rows, metadata={"org.apache.spark.version": "2.4.0"}),
+        folder / "events/0.parquet",
+        max_rows_per_page=7000,
+    )
     return folder
 
 

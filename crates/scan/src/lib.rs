@@ -18,6 +18,7 @@ mod prefetch;
 mod read_ahead;
 mod skipping;
 mod summary_rows;
+mod vector;
 
 use std::sync::Arc;
 

@@ -264,9 +264,8 @@ impl Column {
         let (rows, is_for_cache) = (self.rows_of(number), self.is_for_cache(number));
         let block = match &self.contents {
             Contents::Decoded(blocks) => return Ok(blocks[number].clone()),
-            Contents::Encoded(chunks) => self.decoder(chunks.clone())?.block(rows)?,
+            Contents::Encoded(chunks) => Arc::new(self.decoder(chunks.clone())?.block(rows, is_for_cache)?),
         };
-        let block = Arc::new(if is_for_cache { block.packed() } else { block.packed_if_narrow() });
         let fits = |blocks: &Vec<Arc<Block>>| {
             blocks.iter().map(|block| block.memory_bytes()).sum::<usize>() < self.cache.largest_bytes
         };

@@ -24,9 +24,10 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 
 use self::cost::{Cost, LEAST_MEASURED_ROWS};
-use self::predicate::{Predicate, ROWS_PER_VALUE};
+use self::predicate::Predicate;
 use self::selection::Remaining;
 pub use self::selection::Selection;
+use crate::parquet::block::ROWS_PER_VALUE;
 use crate::parquet::row_group::RowGroupReader;
 
 /// A filter is first measured on this many rows, so that a costly one never runs on a whole block for want of a guess.

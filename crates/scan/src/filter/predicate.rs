@@ -17,14 +17,12 @@ use datafusion::physical_expr::utils::collect_columns;
 use holdfast_tables::error::external;
 
 use super::selection::{Remaining, Selection};
-use crate::parquet::block::{Block, Rows};
+use crate::parquet::block::{Block, ROWS_PER_VALUE, Rows};
 use crate::parquet::row_group::RowGroupReader;
+use crate::vector::append_set_bits;
 
 /// Small enough that the values which a filter works on stay in the processor's cache.
 const WINDOW_ROWS: usize = 8192;
-
-/// A domain is worth evaluating if it has at most one value for this many rows.
-pub const ROWS_PER_VALUE: usize = 4;
 
 pub struct Predicate {
     pub expr: Arc<dyn PhysicalExpr>,
@@ -105,8 +103,12 @@ impl Predicate {
             let values = self.columns.iter().map(values).collect::<Result<_, _>>().map_err(external)?;
             let passed = self.passes(values, rows.len())?;
             match rows {
-                Rows::Run(run) => kept.extend(passed.set_indices_u32().map(|row| row + run.start as u32)),
-                Rows::Picked(rows) => kept.extend(passed.set_indices().map(|row| rows[row])),
+                Rows::Run(run) => append_set_bits(&passed, run.start as u32, &mut kept),
+                Rows::Picked(rows) => {
+                    let first = kept.len();
+                    append_set_bits(&passed, 0, &mut kept);
+                    kept[first..].iter_mut().for_each(|place| *place = rows[*place as usize]);
+                }
             }
         }
         if kept.len() < selection.len() {

@@ -4,6 +4,7 @@ use arrow::array::BooleanBufferBuilder;
 use arrow::buffer::BooleanBuffer;
 
 use crate::parquet::block::{Block, Rows, to_bits};
+use crate::vector::append_set_bits;
 
 /// Flags give way to a list of rows once at most one in this many is set.
 const SPARSE_FLAGS: usize = 16;
@@ -47,11 +48,11 @@ impl Selection {
 
     /// The rows of a block whose bits are set.
     pub fn from_bits(bits: &BooleanBuffer) -> Self {
-        let mut rows = match bits.count_set_bits() {
-            kept if kept == bits.len() => return Self::All(kept),
-            kept => Vec::with_capacity(kept),
-        };
-        rows.extend(bits.set_indices_u32());
+        if bits.count_set_bits() == bits.len() {
+            return Self::All(bits.len());
+        }
+        let mut rows = Vec::new();
+        append_set_bits(bits, 0, &mut rows);
         Self::Only(rows)
     }
 

@@ -7,7 +7,9 @@ use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayData, ArrayRef, AsArray, MutableArrayData, UInt32Array, make_array};
+use arrow::array::{
+    Array, ArrayData, ArrayRef, AsArray, Decimal64Array, Decimal128Array, MutableArrayData, UInt32Array, make_array,
+};
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::compute::take;
 use arrow::datatypes::{ArrowNativeType, DataType};
@@ -15,6 +17,11 @@ use arrow::error::ArrowError;
 use holdfast_tables::footer::Footer;
 use holdfast_tables::leaves::map_leaf_values;
 use holdfast_tables::schema::canonical;
+
+use crate::vector;
+
+/// A domain is worth evaluating if it has at most one value for this many rows.
+pub const ROWS_PER_VALUE: usize = 4;
 
 /// Some rows of a block, in order.
 #[derive(Clone, Debug)]
@@ -90,22 +97,30 @@ impl Block {
         }
     }
 
-    /// The same values in as few bytes as possible.
-    pub fn packed(self) -> Self {
-        if let Self::Plain(array) = self { Self::new(array) } else { self }
+    /// The values in as few bytes as possible, and in memory of their own.
+    pub fn for_cache(array: ArrayRef) -> Self {
+        match Self::new(array) {
+            // Numbers may be a part of their page, and would keep all of it in memory.
+            Self::Plain(array) if array.data_type().is_primitive() => Self::Plain(copy(&array).unwrap_or(array)),
+            block => block,
+        }
     }
 
-    /// Like `packed`, for a block that is used only once. Integers that lie too far apart to have a useful `domain` are
-    /// left as they are, since they would only be widened again.
-    pub fn packed_if_narrow(self) -> Self {
+    /// Integers that lie too far apart to have a useful `domain` are left as they are, since they would only be widened
+    /// again.
+    pub fn for_one_use(array: ArrayRef) -> Self {
         const SAMPLE_ROWS: usize = 64;
-        let Self::Plain(array) = &self else { return self };
-        let is_wide = match Self::new(array.slice(0, array.len().min(SAMPLE_ROWS))) {
-            Self::Coded(_, Meaning::Offset { greatest, .. }) => greatest as usize > array.len(),
-            _ => array.slice(0, array.len().min(SAMPLE_ROWS)).null_count() < SAMPLE_ROWS,
-        };
-        // A decimal has to be widened in any case, which is quickest from codes.
-        if is_wide && !matches!(array.data_type(), DataType::Decimal64(..)) { self } else { self.packed() }
+        let places = (0..array.len() as u32).step_by(array.len().div_ceil(SAMPLE_ROWS).max(1));
+        let sample =
+            array.data_type().is_primitive().then(|| take(&array, &UInt32Array::from_iter_values(places), None));
+        match sample.and_then(Result::ok).map(Self::new) {
+            Some(Self::Coded(_, Meaning::Offset { greatest, .. }))
+                if greatest as usize <= array.len() / ROWS_PER_VALUE =>
+            {
+                Self::new(array)
+            }
+            _ => Self::Plain(array),
+        }
     }
 
     /// `value` is an array of one.
@@ -147,6 +162,9 @@ impl Block {
             (Self::Coded(codes, meaning), Rows::Picked(rows)) => {
                 with_codes!(codes, codes => meaning.of(rows.iter().map(|row| widen(&codes[*row as usize]))))
             }
+            (Self::Plain(array), _) if let Some(decimals) = array.as_primitive_opt() => {
+                Ok(take_widened(decimals, rows))
+            }
             (Self::Plain(array), Rows::Run(run)) => Ok(array.slice(run.start, run.len())),
             (Self::Plain(array), Rows::Picked(rows)) => take(array, &UInt32Array::from(rows.to_vec()), None),
             (Self::Unconverted(block), _) => block.take(rows),
@@ -157,11 +175,8 @@ impl Block {
     /// to.
     pub fn take_owned(&self, rows: &Rows) -> Result<ArrayRef, ArrowError> {
         let array = match (self, rows) {
-            (Self::Plain(array), Rows::Run(run)) => {
-                let data = array.to_data();
-                let mut copy = MutableArrayData::new(vec![&data], false, run.len());
-                copy.try_extend(0, run.start, run.end)?;
-                make_array(copy.freeze())
+            (Self::Plain(array), Rows::Run(run)) if !matches!(array.data_type(), DataType::Decimal64(..)) => {
+                copy(&array.slice(run.start, run.len()))?
             }
             _ => self.take(rows)?,
         };
@@ -218,12 +233,32 @@ impl Block {
                 let (first, span) = (start as _, (end - 1 - start) as _);
                 keep.iter_mut().zip(codes).for_each(|(keep, code)| *keep &= u8::from(code.wrapping_sub(first) <= span));
             }),
-            _ => {
-                let table: Vec<u8> = wanted.iter().map(u8::from).collect();
-                with_codes!(codes, codes => keep.iter_mut().zip(codes).for_each(|(keep, code)| *keep &= table[*code as usize]));
-            }
+            _ => with_codes!(codes, codes => vector::keep_wanted(codes, wanted, keep)),
         }
     }
+}
+
+fn copy(array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
+    let data = array.to_data();
+    let mut copy = MutableArrayData::new(vec![&data], false, data.len());
+    copy.try_extend(0, 0, data.len())?;
+    Ok(make_array(copy.freeze()))
+}
+
+/// Takes decimals of 64 bits and widens them to the table's 128, in one pass.
+fn take_widened(decimals: &Decimal64Array, rows: &Rows) -> ArrayRef {
+    let (values, nulls) = (&decimals.values()[..], decimals.nulls());
+    let (values, nulls): (Vec<i128>, _) = match rows {
+        Rows::Run(run) => (
+            values[run.clone()].iter().map(|value| i128::from(*value)).collect(),
+            nulls.map(|nulls| nulls.slice(run.start, run.len())),
+        ),
+        Rows::Picked(rows) => (
+            rows.iter().map(|row| i128::from(values[*row as usize])).collect(),
+            nulls.map(|nulls| BooleanBuffer::collect_bool(rows.len(), |at| nulls.is_valid(rows[at] as usize)).into()),
+        ),
+    };
+    Arc::new(Decimal128Array::new(values.into(), nulls).with_data_type(canonical(decimals.data_type())))
 }
 
 fn widen<T: Copy + Into<u32>>(code: &T) -> u32 {

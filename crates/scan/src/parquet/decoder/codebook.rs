@@ -32,8 +32,11 @@ macro_rules! codes {
 codes!(u8, u16, u32);
 
 impl Codebook {
-    pub fn new(dictionary: ArrayRef) -> Result<Self, ArrowError> {
-        if let Block::Coded(codes, Meaning::Offset { data_type, least, greatest, .. }) = Block::new(dictionary.clone())
+    /// Offsets cost a look-up for each row, which pays only if the blocks are filtered again by later queries.
+    pub fn new(dictionary: ArrayRef, is_for_cache: bool) -> Result<Self, ArrowError> {
+        if is_for_cache
+            && let Block::Coded(codes, Meaning::Offset { data_type, least, greatest, .. }) =
+                Block::new(dictionary.clone())
         {
             return Ok(Self::Offsets { codes: codes.to_vec(), data_type, least, greatest });
         }

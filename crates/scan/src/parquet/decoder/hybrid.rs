@@ -1,7 +1,11 @@
 //! Parquet's mixture of repeated values and bit-packed ones, in which dictionary indices and NULLs are stored.
 
+use arrow::array::BooleanBufferBuilder;
 use arrow::util::bit_chunk_iterator::UnalignedBitChunk;
 use bytes::Bytes;
+
+use crate::parquet::block::to_bits;
+use crate::vector::unpack;
 
 /// Values are unpacked this many at a time, so that they are still in the nearest cache when they are used.
 const STEP: usize = 1024;
@@ -84,6 +88,39 @@ impl Hybrid {
         (greatest <= max).then_some(found)
     }
 
+    /// Like `count_max`, and also appends a bit for each value that says whether it is `max`.
+    pub fn read_is_max(&mut self, count: usize, max: u32, are_max: &mut BooleanBufferBuilder) -> Option<usize> {
+        let (first, mut greatest) = (are_max.len(), 0);
+        if (self.bits, max) == (1, 1) {
+            self.advance(count, |this, step| match this.run {
+                Run::Repeated(value) => {
+                    greatest = greatest.max(value);
+                    are_max.append_n(step, value == max);
+                }
+                Run::Packed(start, skipped) => {
+                    are_max.append_packed_range(skipped..skipped + step, &this.bytes[start..])
+                }
+            })?;
+        } else {
+            let mut flags = Vec::new();
+            self.read(count, |values| match values {
+                Values::Repeated(value, count) => {
+                    greatest = greatest.max(value);
+                    are_max.append_n(count, value == max);
+                }
+                Values::Each(values) => {
+                    greatest = values.iter().copied().fold(greatest, u32::max);
+                    flags.clear();
+                    flags.extend(values.iter().map(|value| u8::from(*value == max)));
+                    for (word, start) in to_bits(&flags).zip((0..flags.len()).step_by(64)) {
+                        are_max.append_word(word, (flags.len() - start).min(64));
+                    }
+                }
+            })?;
+        }
+        (greatest <= max).then(|| UnalignedBitChunk::new(are_max.as_slice(), first, count).count_ones())
+    }
+
     /// Before each step, `visit` is told how many values of the current run it covers.
     fn advance(&mut self, mut count: usize, mut visit: impl FnMut(&Self, usize)) -> Option<()> {
         while count > 0 {
@@ -133,39 +170,5 @@ impl Hybrid {
         };
         self.next = start + length;
         Some(())
-    }
-}
-
-fn unpack(bits: usize, bytes: &[u8], groups: &mut [[u32; 8]]) {
-    macro_rules! by_width {
-        ($($bits:literal)*) => {
-            match bits {
-                $($bits => unpack_groups::<$bits>(bytes, groups),)*
-                _ => groups.fill([0; 8]),
-            }
-        };
-    }
-    by_width!(1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22 23 24 25 26 27 28 29 30 31 32)
-}
-
-/// Eight values take `BITS` bytes, so where each lies in those is known when this is compiled.
-fn unpack_groups<const BITS: usize>(bytes: &[u8], groups: &mut [[u32; 8]]) {
-    const WITH_SLACK: usize = 40;
-    let values = |bytes: &[u8; WITH_SLACK]| {
-        std::array::from_fn(|n| {
-            let word = bytes[n * BITS / 8..].first_chunk().expect("the slack follows");
-            (u64::from_le_bytes(*word) >> (n * BITS % 8) & ((1 << BITS) - 1)) as u32
-        })
-    };
-    for (number, group) in groups.iter_mut().enumerate() {
-        let rest = &bytes[number * BITS..];
-        *group = match rest.first_chunk() {
-            Some(bytes) => values(bytes),
-            None => {
-                let mut padded = [0; WITH_SLACK];
-                padded[..rest.len()].copy_from_slice(rest);
-                values(&padded)
-            }
-        };
     }
 }

@@ -1,11 +1,14 @@
 //! From the pages of one field of a row group to blocks.
 //!
-//! Most columns have a dictionary, and are decoded here. Arrow's decoder takes the others, and every dictionary itself.
-//! Where only a few rows of a block are needed, the `picker` takes them out of their pages.
+//! A flat column is read here if it has a `dictionary`, or holds `numbers` that need no conversion. Where only a few rows of
+//! a block are needed, the `picker` takes them out of their pages. All three find their rows with one `cursor`. Arrow's
+//! decoder takes whatever is left, and every dictionary itself.
 
 mod codebook;
+mod cursor;
 mod dictionary;
 mod hybrid;
+mod numbers;
 mod page;
 mod picker;
 mod snappy;
@@ -19,6 +22,7 @@ use std::sync::Arc;
 use arrow::array::ArrayRef;
 use holdfast_tables::error::{Result, decoding};
 use holdfast_tables::footer::{Footer, RowGroup, is_dictionary_encoded};
+use itertools::Itertools;
 use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, RowSelector};
 use parquet::errors::ParquetError;
 
@@ -26,26 +30,27 @@ use super::block::Block;
 use super::chunks::Chunks;
 use super::dropped_parts;
 use codebook::Codebook;
-use dictionary::DictionaryPages;
-use picker::Picker;
+use cursor::Cursor;
 use source::Source;
 
-/// Rows are picked one by one if at most one in this many is needed. A whole block of text without a dictionary costs more
-/// for each row than any other does.
-const ROWS_PER_PICKED_VALUE: usize = 32;
+/// Rows are picked one by one if at most one in this many is needed. The cheaper a whole block is, the fewer they must be.
 const ROWS_PER_PICKED_TEXT: usize = 8;
+const ROWS_PER_PICKED_VALUE: usize = 32;
+const ROWS_PER_PICKED_CODE: usize = 128;
+
+/// Most writers end a page after 20,000 rows, if not later.
+const COMMON_PAGE_ROWS: usize = 20_000;
 
 pub struct Decoder {
     footer: Arc<Footer>,
     field: usize,
     source: Source,
-    /// Whether the footer says that every page uses the dictionary.
+    /// Whether the footer says that every page uses the dictionary, until one turns out not to.
     is_dictionary_encoded: bool,
-    has_read_dictionary: bool,
-    /// Until a page turns out not to use it.
-    dictionary: Option<(DictionaryPages, Codebook)>,
+    /// Made for the first whole block.
+    codebook: Option<Codebook>,
     /// Until a page turns out to be one that it cannot read.
-    picker: Option<Picker>,
+    cursor: Option<Cursor>,
     /// With the row that it gives next.
     general: Option<(ParquetRecordBatchReader, usize)>,
 }
@@ -54,12 +59,12 @@ impl Decoder {
     pub fn new(footer: Arc<Footer>, row_group: &RowGroup, field: usize, chunks: Chunks) -> Result<Self> {
         let reader = dropped_parts::exact_reader(&footer, row_group, field, &chunks)?;
         let source = Source { reader, row_group: row_group.index, field: footer.field(field).clone(), chunks };
-        let is_flat = !source.field.data_type().is_nested();
+        let cursor = Cursor::new(&source);
         Ok(Self {
-            is_dictionary_encoded: is_flat && footer.chunks(row_group, field).iter().all(is_dictionary_encoded),
-            has_read_dictionary: false,
-            dictionary: None,
-            picker: is_flat.then(|| Picker::new(&source)).flatten(),
+            is_dictionary_encoded: cursor.is_some()
+                && footer.chunks(row_group, field).iter().all(is_dictionary_encoded),
+            codebook: None,
+            cursor,
             general: None,
             footer,
             field,
@@ -67,52 +72,78 @@ impl Decoder {
         })
     }
 
-    fn read_dictionary(&mut self) -> Result<()> {
-        let (file, open) =
-            (&self.footer.file, |source: &Source| DictionaryPages::open(source, source.field.leaves.start));
-        if let Some((pages, values)) = decoding(file, || self.source.as_text_or_bytes(open))?
-            && let Ok(values) = self.footer.as_meant(self.field, &values)
-        {
-            self.dictionary = Some((pages, decoding(file, || Codebook::new(values))?));
-        }
-        self.has_read_dictionary = true;
-        Ok(())
+    /// Runs `read`, and gives the cursor up if that fails.
+    fn with_cursor<T>(&mut self, read: impl FnOnce(&Self, &mut Cursor) -> Option<T>) -> Result<Option<T>> {
+        let Some(mut cursor) = self.cursor.take() else { return Ok(None) };
+        let found = decoding(&self.footer.file, || Ok::<_, ParquetError>(read(self, &mut cursor)))?;
+        self.cursor = found.is_some().then_some(cursor);
+        Ok(found)
     }
 
     /// Like `block`, but only the `picked` rows get their values. They count from the first of `rows`, and there is at least
     /// one. `None` if the whole block has to be decoded, or if that is quicker.
     pub fn partial_block(&mut self, rows: Range<usize>, picked: &[u32]) -> Result<Option<Block>> {
-        let is_plain_text = self.source.field.data_type().is_string() && !self.is_dictionary_encoded;
-        let pays =
-            picked.len() <= rows.len() / if is_plain_text { ROWS_PER_PICKED_TEXT } else { ROWS_PER_PICKED_VALUE };
-        if pays { self.pick(rows, picked) } else { Ok(None) }
+        if self.picking_pays(rows.len(), picked) { self.pick(rows, picked) } else { Ok(None) }
+    }
+
+    fn picking_pays(&self, rows: usize, picked: &[u32]) -> bool {
+        let may_skip_a_page = || {
+            let edges = [0].into_iter().chain(picked.iter().map(|row| *row as usize)).chain([rows]);
+            edges.tuple_windows().any(|(row, next)| next - row >= COMMON_PAGE_ROWS)
+        };
+        if self.is_dictionary_encoded {
+            picked.len() <= rows / ROWS_PER_PICKED_CODE
+        } else if self.source.field.data_type().is_string() {
+            picked.len() <= rows / ROWS_PER_PICKED_TEXT
+        } else {
+            // Once their pages are decompressed, a whole block of such numbers costs next to nothing.
+            picked.len() <= rows / ROWS_PER_PICKED_VALUE
+                && (!numbers::are_stored_as_in_arrow(&self.source) || may_skip_a_page())
+        }
     }
 
     fn pick(&mut self, rows: Range<usize>, picked: &[u32]) -> Result<Option<Block>> {
-        let (file, picked) = (&self.footer.file, picked.iter().map(|row| *row as usize));
-        let Some(mut picker) = self.picker.take() else { return Ok(None) };
-        let pick = || Ok::<_, ParquetError>(picker.pick(&self.source, picked.clone().map(|row| rows.start + row)));
-        let Some(stored) = decoding(file, pick)? else { return Ok(None) };
-        self.picker = Some(picker);
-        let values = decoding(file, || self.source.as_text_or_bytes(|source| stored.decode(source)))?;
+        let picked = picked.iter().map(|row| *row as usize);
+        let stored = self.with_cursor(|_, cursor| picker::pick(cursor, picked.clone().map(|row| rows.start + row)))?;
+        let Some(stored) = stored else { return Ok(None) };
+        let values = decoding(&self.footer.file, || self.source.as_text_or_bytes(|source| stored.decode(source)))?;
         Ok(Some(Block::from_stored(&self.footer, self.field, values, |it| Block::sparse(it, rows.len(), picked))))
     }
 
     /// Each run of rows must lie after the one before, and be as long as that unless it is the last. The pages between
     /// two are stepped over without being decompressed.
-    pub fn block(&mut self, rows: Range<usize>) -> Result<Block> {
+    ///
+    /// A block that `is_for_cache` is worth more work, to make it small and quick to filter.
+    pub fn block(&mut self, rows: Range<usize>, is_for_cache: bool) -> Result<Block> {
+        if self.is_dictionary_encoded {
+            if let Some(block) = self.coded_block(rows.clone(), is_for_cache)? {
+                return Ok(block);
+            }
+            (self.is_dictionary_encoded, self.codebook, self.cursor) = (false, None, Cursor::new(&self.source));
+        }
+        let numbers = match numbers::are_stored_as_in_arrow(&self.source) {
+            true => {
+                self.with_cursor(|this, cursor| numbers::read(cursor, rows.clone(), this.source.field.data_type()))?
+            }
+            false => None,
+        };
         let footer = Arc::clone(&self.footer);
-        if self.is_dictionary_encoded && !self.has_read_dictionary {
-            self.read_dictionary()?;
-        }
-        if let Some((mut pages, codebook)) = self.dictionary.take()
-            && let Some(block) = decoding(&footer.file, || Ok::<_, ParquetError>(pages.block(rows.clone(), &codebook)))?
+        let values = numbers.map_or_else(|| decoding(&footer.file, || self.values(rows)), Ok)?;
+        let make = if is_for_cache { Block::for_cache } else { Block::for_one_use };
+        Ok(Block::from_stored(&footer, self.field, values, make))
+    }
+
+    fn coded_block(&mut self, rows: Range<usize>, is_for_cache: bool) -> Result<Option<Block>> {
+        let file = &self.footer.file;
+        if self.codebook.is_none()
+            && let Some(entries) = decoding(file, || self.source.as_text_or_bytes(dictionary::entries))?
+            && let Ok(entries) = self.footer.as_meant(self.field, &entries)
         {
-            self.dictionary = Some((pages, codebook));
-            return Ok(block);
+            self.codebook = Some(decoding(file, || Codebook::new(entries, is_for_cache))?);
         }
-        let values = decoding(&footer.file, || self.values(rows))?;
-        Ok(Block::from_stored(&footer, self.field, values, Block::Plain))
+        // The picker also gives the cursor up when its rows grow too large, which codes never do.
+        self.cursor = self.cursor.take().or_else(|| Cursor::new(&self.source));
+        self.with_cursor(|this, cursor| dictionary::block(cursor, rows, this.codebook.as_ref()?))
     }
 
     fn values(&mut self, rows: Range<usize>) -> Result<ArrayRef, ParquetError> {

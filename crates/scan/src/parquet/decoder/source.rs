@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
-use bytes::Bytes;
 use holdfast_tables::invalid_text::bytes_reader;
 use holdfast_tables::subfields::StoredField;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReader, RowGroups, RowSelection};
@@ -148,7 +147,7 @@ fn decompressed(mut page: Page) -> Result<Page> {
     let (levels, values) = bytes.split_at_checked(plain).ok_or_else(damaged)?;
     // A page of nothing but NULLs may have no values at all.
     if !values.is_empty() {
-        *bytes = Bytes::from(snappy::decompress(levels, values).ok_or_else(damaged)?);
+        *bytes = snappy::decompress(levels, values).ok_or_else(damaged)?;
     }
     Ok(page)
 }

@@ -43,11 +43,14 @@ fn column(random: &mut ChaCha8Rng) -> ArrayRef {
         DataType::Int64,
         DataType::UInt64,
         DataType::Date32,
+        DataType::Float32,
         DataType::Float64,
         DataType::Decimal128(9, 2),
         DataType::Decimal128(18, 0),
         DataType::Decimal128(38, 4),
         DataType::Timestamp(TimeUnit::Microsecond, Some("+01:00".into())),
+        DataType::Timestamp(TimeUnit::Nanosecond, None),
+        DataType::Time64(TimeUnit::Microsecond),
         DataType::Utf8,
         DataType::Dictionary(DataType::Int32.into(), DataType::Utf8.into()),
         DataType::Boolean,
@@ -85,6 +88,7 @@ fn file(column: &ArrayRef, random: &mut ChaCha8Rng) -> Bytes {
         .set_writer_version(*[WriterVersion::PARQUET_1_0, WriterVersion::PARQUET_2_0].choose(random).unwrap())
         .set_compression(*[Compression::SNAPPY, Compression::UNCOMPRESSED].choose(random).unwrap())
         .set_dictionary_page_size_limit(*[2000, 1 << 30, 1 << 30].choose(random).unwrap())
+        .set_dictionary_enabled(random.random_bool(0.8))
         .set_data_page_row_count_limit(page_rows)
         .set_write_batch_size(page_rows.min(1024));
     let is_optional = column.logical_null_count() > 0 || random.random();
@@ -111,28 +115,27 @@ async fn decoder(bytes: Bytes) -> Decoder {
 
 #[tokio::test]
 async fn any_blocks_of_any_column_come_back() {
-    let mut by_dictionary = 0;
+    let (mut by_dictionary, mut as_numbers) = (0, 0);
     for seed in 0..400 {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let (stored, column) = within_structs(column(&mut random), &mut random);
         let mut decoder = decoder(file(&stored, &mut random)).await;
-        if decoder.is_dictionary_encoded {
-            decoder.read_dictionary().unwrap();
-        }
-        let had_dictionary = decoder.dictionary.is_some();
+        let had_dictionary = decoder.is_dictionary_encoded && dictionary::entries(&decoder.source).unwrap().is_some();
         let plain = |array: &ArrayRef| cast(array, &canonical(column.data_type())).unwrap();
         let (block_rows, wanted) = (random.random_range(1..=column.len().div_ceil(3)), random.random_range(0.3..1.3));
         for start in (0..column.len()).step_by(block_rows).filter(|_| random.random::<f64>() < wanted) {
             let rows = block_rows.min(column.len() - start);
             let values =
-                decoder.block(start..start + rows).unwrap().packed_if_narrow().take_owned(&Rows::Run(0..rows)).unwrap();
+                decoder.block(start..start + rows, seed % 2 == 0).unwrap().take_owned(&Rows::Run(0..rows)).unwrap();
             assert_eq!(&plain(&values), &plain(&column.slice(start, rows)), "seed {seed}, from row {start}");
         }
         // This writer's footers say whether all pages use the dictionary.
-        assert_eq!(decoder.dictionary.is_some(), had_dictionary, "seed {seed}");
+        assert!(decoder.is_dictionary_encoded || !had_dictionary, "seed {seed}");
         by_dictionary += usize::from(had_dictionary);
+        let is_ours = numbers::are_stored_as_in_arrow(&decoder.source) && decoder.general.is_none();
+        as_numbers += usize::from(is_ours && !had_dictionary);
     }
-    assert!(by_dictionary > 150, "{by_dictionary}");
+    assert!(by_dictionary > 150 && as_numbers > 25, "{by_dictionary}, {as_numbers}");
 }
 
 #[tokio::test]
@@ -150,7 +153,8 @@ async fn any_picked_rows_come_back_between_whole_blocks() {
             let partial = random.random_bool(0.7).then(|| decoder.pick(rows.clone(), &picked).unwrap()).flatten();
             picks += usize::from(partial.is_some());
             // A block whose filters fail is asked for again, whole.
-            let whole = (partial.is_none() || random.random_bool(0.2)).then(|| decoder.block(rows.clone()).unwrap());
+            let whole = (partial.is_none() || random.random_bool(0.2))
+                .then(|| decoder.block(rows.clone(), seed % 2 == 0).unwrap());
             let expected = take(&column.slice(start, rows.len()), &UInt32Array::from(picked.clone()), None).unwrap();
             for block in partial.into_iter().chain(whole) {
                 assert_eq!(&plain(&block.take(&Rows::Picked(&picked)).unwrap()), &plain(&expected), "seed {seed}");
@@ -188,7 +192,12 @@ async fn a_damaged_page_gives_an_error_or_the_values_that_arrow_reads() {
                 cast(&values, &if is_text { DataType::BinaryView } else { canonical(values.data_type()) }).unwrap()
             };
             let by_arrow = decoding("", || open().values(rows.clone())).map(|all| values(Block::Plain(all)));
-            for ours in open().pick(rows.clone(), &picked).transpose().into_iter().chain([open().block(rows.clone())]) {
+            for ours in open()
+                .pick(rows.clone(), &picked)
+                .transpose()
+                .into_iter()
+                .chain([open().block(rows.clone(), seed % 2 == 0)])
+            {
                 match (ours.map(values), &by_arrow) {
                     (Ok(ours), Ok(by_arrow)) => {
                         assert_eq!(&ours, by_arrow, "seed {seed}");
@@ -215,9 +224,9 @@ async fn a_dictionary_that_is_given_up_in_mid_chunk_is_left_there() {
     let mut writer = ArrowWriter::try_new(Vec::new(), rows.schema(), Some(properties.build())).unwrap();
     writer.write(&rows).unwrap();
     let mut decoder = decoder(writer.into_inner().unwrap().into()).await;
-    decoder.read_dictionary().unwrap();
+    decoder.is_dictionary_encoded = true;
     for start in (0..4900).step_by(700) {
-        let values = decoder.block(start..start + 700).unwrap().take(&Rows::Run(0..700)).unwrap();
-        assert_eq!((&values, decoder.dictionary.is_some()), (&column.slice(start, 700), start < 1400));
+        let values = decoder.block(start..start + 700, false).unwrap().take(&Rows::Run(0..700)).unwrap();
+        assert_eq!((&values, decoder.codebook.is_some()), (&column.slice(start, 700), start < 1400));
     }
 }

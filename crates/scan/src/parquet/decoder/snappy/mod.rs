@@ -3,13 +3,24 @@
 //! A page of text or numbers is made of elements of a few bytes, and whether the next is a literal or a copy cannot be
 //! predicted. Here both are the same move of 16 bytes, from a source that is chosen by a conditional move. The `snap`
 //! crate, which branches, is the oracle of the tests.
+//!
+//! A processor with AVX-512 leaves all but the rare elements to `avx512`.
+
+#[cfg(target_arch = "x86_64")]
+mod avx512;
 
 use std::hint::select_unpredictable as select;
 use std::mem::MaybeUninit;
 
+use bytes::Bytes;
+
 const STRIDE: usize = 16;
 /// Where the input does not look like numbers, this much is read before it is given another look.
 const STRETCH: usize = 512;
+/// Vectors are slow to start. If a rare element stops them within this much input, as the long literals of text that hardly
+/// compresses do, they are not tried for the next `PAUSE_BYTES`.
+const LEAST_VECTOR_BYTES: usize = 256;
+const PAUSE_BYTES: usize = 2048;
 /// An element of three bytes makes at most 64.
 const MOST_GROWTH: usize = 22;
 
@@ -55,27 +66,58 @@ const TAGS: [Tag; 256] = {
 };
 
 /// Gives `prefix`, followed by what `input` stands for. `None` if that is malformed.
+///
+/// The result ends at an address that is a multiple of eight. A page's values come last, so Arrow can use numbers in place.
+pub fn decompress(prefix: &[u8], input: &[u8]) -> Option<Bytes> {
+    decompress_using(true, prefix, input)
+}
+
 #[allow(unsafe_code)]
-pub fn decompress(prefix: &[u8], mut input: &[u8]) -> Option<Vec<u8>> {
+fn decompress_using(vectors: bool, prefix: &[u8], mut input: &[u8]) -> Option<Bytes> {
     let length = super::varint(&mut input).filter(|length| *length <= input.len() * MOST_GROWTH)?;
-    let mut all = Vec::with_capacity(prefix.len() + length);
+    let padding = (prefix.len() + length).wrapping_neg() % 8;
+    let mut all = Vec::with_capacity(padding + prefix.len() + length);
+    all.resize(padding, 0);
     all.extend_from_slice(prefix);
     let output = &mut all.spare_capacity_mut()[..length];
     let (mut read, mut written) = (0, 0);
+    let mut vectors_from = if vectors { 0 } else { usize::MAX };
     loop {
-        let start = read;
-        (read, written) = numbers(input, read, output, written);
-        if read - start < 2 * STRIDE {
-            (read, written) = short_elements(&input[..input.len().min(read + STRETCH)], read, output, written);
+        holdfast_interrupt::check();
+        let by_vectors = (read >= vectors_from).then(|| vector_step(input, read, output, written)).flatten();
+        if by_vectors.is_some_and(|(end, _)| end - read < LEAST_VECTOR_BYTES) {
+            vectors_from = read + PAUSE_BYTES;
         }
+        (read, written) = by_vectors.unwrap_or_else(|| portable_step(input, read, output, written));
         if read == input.len() {
             // SAFETY: The first `written` bytes of `output` are initialized, as `Output` explains, and they follow the
             // prefix within the vector's capacity.
-            unsafe { all.set_len(prefix.len() + written) };
-            return (written == length).then_some(all);
+            unsafe { all.set_len(padding + prefix.len() + written) };
+            return (written == length).then(|| Bytes::from(all).slice(padding..));
         }
         (read, written) = any_element(input, read, output, written)?;
     }
+}
+
+/// Decompresses some elements, or none, and gives how much has then been read and written. `None` without AVX-512.
+#[allow(unsafe_code)]
+#[cfg_attr(not(target_arch = "x86_64"), allow(unused_variables))]
+fn vector_step(input: &[u8], read: usize, output: &mut Output, written: usize) -> Option<(usize, usize)> {
+    #[cfg(target_arch = "x86_64")]
+    if crate::vector::has_avx512() {
+        // SAFETY: The processor has AVX-512.
+        return Some(unsafe { avx512::elements(input, read, output, written) });
+    }
+    None
+}
+
+/// The same on any processor.
+fn portable_step(input: &[u8], start: usize, output: &mut Output, written: usize) -> (usize, usize) {
+    let (read, written) = numbers(input, start, output, written);
+    if read - start >= 2 * STRIDE {
+        return (read, written);
+    }
+    short_elements(&input[..input.len().min(read + STRETCH)], read, output, written)
 }
 
 /// A number of 64 bits mostly becomes a literal of its low bytes and a copy of the rest. This goes on while such pairs
@@ -177,7 +219,9 @@ mod tests {
         for _ in 0..400 {
             let bytes = sample(&mut random);
             let packed = snap::raw::Encoder::new().compress_vec(&bytes).unwrap();
-            assert_eq!(decompress(b"ab", &packed), Some([b"ab", &bytes[..]].concat()));
+            for vectors in [true, false] {
+                assert_eq!(decompress_using(vectors, b"ab", &packed).unwrap(), [b"ab", &bytes[..]].concat());
+            }
             for _ in 0..8 {
                 let (mut damaged, at) = (packed.clone(), random.random_range(0..packed.len()));
                 if random.random_ratio(1, 8) {
@@ -187,13 +231,47 @@ mod tests {
                 }
                 let is_plausible = snap::raw::decompress_len(&damaged).is_ok_and(|length| length < 1 << 24);
                 let expected = is_plausible.then(|| snap::raw::Decoder::new().decompress_vec(&damaged).ok()).flatten();
-                assert_eq!(decompress(&[], &damaged), expected);
+                for vectors in [true, false] {
+                    assert_eq!(decompress_using(vectors, &[], &damaged).as_deref(), expected.as_deref());
+                }
             }
         }
     }
 
+    /// `snap` never writes some elements that the format allows: copies of under four bytes, offsets of four bytes, and
+    /// literals side by side.
     #[test]
-    fn a_copy_may_have_an_offset_of_four_bytes() {
-        assert_eq!(decompress(&[], &[7, 4, b'a', b'b', 19, 2, 0, 0, 0]).unwrap(), b"abababa");
+    fn it_agrees_with_snap_on_any_sequence_of_elements() {
+        let mut random = ChaCha8Rng::seed_from_u64(2);
+        for _ in 0..600 {
+            let (longest, farthest) = (1 << random.random_range(0..7), 1 << random.random_range(0..17));
+            let (mut elements, mut total, rare) = (vec![0, 7], 1_u32, random.random_range(1..300));
+            for _ in 0..1 << random.random_range(0..13) {
+                let (mut length, offset): (u8, u32) =
+                    (random.random_range(1..=longest), random.random_range(1..=total.min(farthest)));
+                let [low, high, ..] = offset.to_le_bytes();
+                match random.random_range(0..3) {
+                    _ if offset > 0xffff || random.random_ratio(1, rare) => {
+                        elements.extend([(length - 1) << 2 | 3].into_iter().chain(offset.to_le_bytes()));
+                    }
+                    0 => {
+                        elements.extend(if length > 60 { vec![60 << 2, length - 1] } else { vec![(length - 1) << 2] });
+                        elements.extend((0..length).map(|_| random.random::<u8>()));
+                    }
+                    1 if high < 8 => {
+                        length = length.clamp(4, 11);
+                        elements.extend([high << 5 | (length - 4) << 2 | 1, low]);
+                    }
+                    _ => elements.extend([(length - 1) << 2 | 2, low, high]),
+                }
+                total += u32::from(length);
+            }
+            let packed =
+                [&[total as u8 | 0x80, (total >> 7) as u8 | 0x80, (total >> 14) as u8], &elements[..]].concat();
+            let expected = snap::raw::Decoder::new().decompress_vec(&packed).unwrap();
+            for vectors in [true, false] {
+                assert_eq!(decompress_using(vectors, &[], &packed).unwrap(), expected);
+            }
+        }
     }
 }

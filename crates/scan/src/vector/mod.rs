@@ -1,0 +1,92 @@
+//! Loops over many rows that have a second form in vector instructions. The form is chosen at run time, by what the
+//! processor has, and both give the same result. journal/vector-decoding.md says what each gains.
+
+#![allow(unsafe_code, reason = "vector instructions may run only on a processor that has them")]
+
+#[cfg(test)]
+mod tests;
+#[cfg(target_arch = "x86_64")]
+mod x86;
+
+use arrow::buffer::BooleanBuffer;
+
+/// Whether the processor has the parts of AVX-512 that are used here. Intel's have them since Ice Lake, and AMD's since
+/// Zen 4. That leaves out the early ones, which slow their clock for such instructions.
+#[cfg(target_arch = "x86_64")]
+pub fn has_avx512() -> bool {
+    use std::arch::is_x86_feature_detected as has;
+    has!("avx512f") && has!("avx512bw") && has!("avx512vbmi") && has!("bmi2") && has!("popcnt")
+}
+
+/// Unpacks groups of eight values of so many `bits`, which is at most 32. The last group may lack some of its bytes.
+pub fn unpack(bits: usize, bytes: &[u8], groups: &mut [[u32; 8]]) {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx2") {
+        // SAFETY: The processor has AVX2.
+        let done = unsafe { x86::unpack(bits, bytes, groups) };
+        return unpack_portably(bits, &bytes[done * bits..], &mut groups[done..]);
+    }
+    unpack_portably(bits, bytes, groups);
+}
+
+fn unpack_portably(bits: usize, bytes: &[u8], groups: &mut [[u32; 8]]) {
+    macro_rules! by_width {
+        ($($bits:literal)*) => {
+            match bits {
+                $($bits => unpack_groups::<$bits>(bytes, groups),)*
+                _ => groups.fill([0; 8]),
+            }
+        };
+    }
+    by_width!(1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22 23 24 25 26 27 28 29 30 31 32)
+}
+
+/// Eight values take `BITS` bytes, so where each lies in those is known when this is compiled.
+fn unpack_groups<const BITS: usize>(bytes: &[u8], groups: &mut [[u32; 8]]) {
+    const WITH_SLACK: usize = 40;
+    let values = |bytes: &[u8; WITH_SLACK]| {
+        std::array::from_fn(|n| {
+            let word = bytes[n * BITS / 8..].first_chunk().expect("the slack follows");
+            (u64::from_le_bytes(*word) >> (n * BITS % 8) & ((1 << BITS) - 1)) as u32
+        })
+    };
+    for (number, group) in groups.iter_mut().enumerate() {
+        let rest = &bytes[number * BITS..];
+        *group = match rest.first_chunk() {
+            Some(bytes) => values(bytes),
+            None => {
+                let mut padded = [0; WITH_SLACK];
+                padded[..rest.len()].copy_from_slice(rest);
+                values(&padded)
+            }
+        };
+    }
+}
+
+/// Clears the flag of each row whose code is not `wanted`, which has a bit for every code.
+pub fn keep_wanted<C: Copy + Into<u32>>(codes: &[C], wanted: &BooleanBuffer, flags: &mut [u8]) {
+    #[cfg(target_arch = "x86_64")]
+    if has_avx512() {
+        // SAFETY: The processor has AVX-512.
+        let done = unsafe { x86::keep_wanted(codes, wanted, flags) };
+        return keep_wanted_portably(&codes[done..], wanted, &mut flags[done..]);
+    }
+    keep_wanted_portably(codes, wanted, flags);
+}
+
+fn keep_wanted_portably<C: Copy + Into<u32>>(codes: &[C], wanted: &BooleanBuffer, flags: &mut [u8]) {
+    if !codes.is_empty() {
+        let table: Vec<u8> = wanted.iter().map(u8::from).collect();
+        flags.iter_mut().zip(codes).for_each(|(flag, code)| *flag &= table[(*code).into() as usize]);
+    }
+}
+
+/// Appends the position of each bit that is set, counting from `first`.
+pub fn append_set_bits(bits: &BooleanBuffer, first: u32, positions: &mut Vec<u32>) {
+    #[cfg(target_arch = "x86_64")]
+    if has_avx512() {
+        // SAFETY: The processor has AVX-512.
+        return unsafe { x86::append_set_bits(bits, first, positions) };
+    }
+    positions.extend(bits.set_indices_u32().map(|bit| first + bit));
+}
