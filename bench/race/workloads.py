@@ -12,9 +12,9 @@ from harness.paths import DATA, build_once
 
 from ..cold.tables import Tables
 from ..options import Options
-from . import web_log
+from . import encodings, web_log
 
-WORKLOADS = ["web-log", "cliffs", "functions", *tpc.QUERY_NAMES]
+WORKLOADS = ["web-log", "cliffs", "functions", "encodings", *tpc.QUERY_NAMES]
 
 
 @dataclass
@@ -30,12 +30,14 @@ class Query:
 def tables(options: Options) -> Path:
     if options.workload in tpc.QUERY_NAMES:
         return Tables(options.scale, options.layout, options.workload).on_this_machine()
-    return web_log.tables(options.rows)
+    return encodings.tables(options.rows) if options.workload == "encodings" else web_log.tables(options.rows)
 
 
 def queries(options: Options) -> dict[str, Query]:
     if options.workload in tpc.QUERY_NAMES and not options.file:
         found = {name: Query(sql) for name, sql in tpc.queries(options.workload).items()}
+    elif options.workload == "encodings" and not options.file:
+        found = {name: Query(sql) for name, sql in encodings.QUERIES.items()}
     else:
         found = _read_queries(options.file or Path(__file__).with_name(f"{options.workload}.sql"))
     return {name: query for name, query in found.items() if re.search(options.match, name)}
