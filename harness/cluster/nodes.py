@@ -22,6 +22,8 @@ from ..system.wire import Connections
 
 # Settings under which even a few megabytes are split, shuffled and partitioned like a large table.
 DISTRIBUTE = {"split_bytes": "256KiB", "partition_bytes": "256KiB", "broadcast_bytes": "16KiB", "single_task_bytes": 0}
+# For a test that stops a query within one stage. If the machine is slow enough, the next would otherwise start.
+NO_OVERLAP = {"overlap_after_ms": 3_600_000}
 
 
 def flags(settings: Mapping[str, Any]) -> list[str]:

@@ -6,7 +6,7 @@ from typing import Any
 
 from ..answers.oracle import Oracle
 from ..clients.history import History
-from ..cluster import DISTRIBUTE, Cluster
+from ..cluster import DISTRIBUTE, NO_OVERLAP, Cluster
 from ..services.s3 import S3
 from ..services.store_proxy import StoreProxy
 from ..system.process import wait_until
@@ -49,7 +49,7 @@ class StalledScan:
     ):
         cluster.binary = binary or cluster.binary
         self.cluster, self._s3, self._proxy = cluster, s3, proxy
-        cluster.add_coordinator(**DISTRIBUTE, **coordinator or {}, durability=durability)
+        cluster.add_coordinator(**DISTRIBUTE | NO_OVERLAP | (coordinator or {}), durability=durability)
         # With slots to spare for the tasks that the store keeps waiting.
         self.holder = cluster.add_worker(**{"cores": 8, **holder})
         cluster.wait_ready()

@@ -1,11 +1,10 @@
 """Many outputs are saved as one object, and each is still found, read and deleted."""
 
-import pytest
-
 from harness import paths, wait_until
+from harness.cluster import DISTRIBUTE
 
-# Outputs then wait two seconds for each other.
-SOON = {"write_behind_after_ms": 400}
+# Outputs then wait a second for each other.
+SOON = {"write_behind_after_ms": 200}
 
 
 def bundled_scan(stalled_scan, **settings):
@@ -16,25 +15,23 @@ def bundled_scan(stalled_scan, **settings):
     return scan
 
 
-@pytest.mark.parametrize("restore_for_readers", [1, 1000])
-def test_a_successor_finds_bundled_outputs_whose_holder_and_owner_are_gone(
-    restore_for_readers, stalled_scan, tpch_oracle
-):
+def test_a_successor_finds_restores_and_releases_the_bundles_of_a_holder_that_is_gone(stalled_scan, proxy, tpch_oracle):
     scan = bundled_scan(stalled_scan)
-    owner = scan.cluster.coordinators[0]
+    owner, first_bundles = scan.cluster.coordinators[0], set(scan.saved_objects())
 
-    owner.freeze()
-    scan.holder.kill()
     owner.kill()
-    successor = scan.cluster.add_coordinator(restore_for_readers=restore_for_readers)
-    heir = scan.cluster.add_worker()
+    scan.holder.kill()
+    successor = scan.cluster.add_coordinator(**DISTRIBUTE, restore_for_readers=1, inline_result_bytes=0)
+    heir = scan.cluster.add_worker(**SOON)
     scan.client = scan.cluster.client()
 
     wait_until(lambda: successor.events("output_found_in_store") >= len(scan.won), "the search")
-    if restore_for_readers == 1:
-        wait_until(lambda: heir.metric("restores_total") >= len(scan.won), "the restores")
+    wait_until(lambda: heir.metric("restores_total") >= len(scan.won), "the restores")
+    proxy.hold("/pages/")
+    wait_until(lambda: first_bundles.isdisjoint(scan.saved_objects()), "the scan to be released", interval=0.2)
+    assert scan.saved_objects(), "the last shuffle is still needed"
     assert not scan.finish(tpch_oracle) & scan.won
-    wait_until(lambda: not scan.saved_objects(), "the bundles to be deleted", interval=0.2)
+    wait_until(lambda: not scan.saved_objects(), "the rest to be deleted", interval=0.2)
 
 
 def test_a_wrong_place_in_a_bundle_costs_a_rebuild_and_no_row(stalled_scan, tpch_oracle):

@@ -11,7 +11,7 @@ import pytest
 
 from harness import Client, Cluster, wait_until
 from harness.clients.profile import Profile
-from harness.cluster import DISTRIBUTE
+from harness.cluster import DISTRIBUTE, NO_OVERLAP
 from harness.workloads.stalled import Task
 
 LAST_FILE = "/lineitem/11.parquet"
@@ -98,7 +98,7 @@ SHAPES = {
 @pytest.mark.parametrize("name", SHAPES)
 def test_the_shape_survives(name, lost, new_cluster, tpch_on_s3, services, proxy, history, tpch_oracle):
     shape = SHAPES[name]
-    settings = DISTRIBUTE | {"durability": "lineage"} | shape.settings
+    settings = DISTRIBUTE | NO_OVERLAP | {"durability": "lineage"} | shape.settings
     cluster = new_cluster(tpch_on_s3, **services, worker_env=proxy.env, coordinator=settings, worker={"cores": 4})
     client = cluster.start(coordinators=2, workers=3).client(history=history)
     proxy.hold(shape.held)

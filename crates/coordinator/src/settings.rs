@@ -151,6 +151,10 @@ pub struct Settings {
     #[arg(long, value_name = "SECONDS", default_value_t = defaults().span_zones_after.as_secs())]
     pub span_zones_after_seconds: u64,
 
+    /// The readers of a stage may start before its last tasks have finished, if its tasks take this long on average.
+    #[arg(long, value_name = "MS", default_value_t = defaults().overlap_after.as_millis() as u64)]
+    pub overlap_after_ms: u64,
+
     /// A saved output whose worker has gone is downloaded and served by another, if this many tasks have yet to read it.
     #[arg(long, value_name = "N", default_value_t = defaults().restore_for_readers, value_parser = value_parser!(u32).range(1..))]
     pub restore_for_readers: u32,
@@ -211,6 +215,7 @@ impl Settings {
             longest_wait: self.longest_wait_seconds.map(Duration::from_secs),
             max_queued: self.max_queued,
             recovery_bytes_per_s: self.recovery_bytes_per_s,
+            overlap_after: Duration::from_millis(self.overlap_after_ms),
             span_zones_after: Duration::from_secs(self.span_zones_after_seconds),
             restore_for_readers: self.restore_for_readers,
             inline_result_bytes: self.inline_result_bytes.try_into().unwrap_or(u32::MAX),

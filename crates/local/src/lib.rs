@@ -22,6 +22,8 @@ use holdfast_scan::ScanReader;
 use holdfast_shuffle::{Route, Routed, hash_rows};
 use holdfast_sql::Tables;
 
+const OVERESTIMATE: u64 = 3;
+
 /// By partition.
 pub type Output = Vec<Vec<RecordBatch>>;
 
@@ -32,6 +34,7 @@ pub struct Runner {
     pub fleet: Fleet,
     /// Runs each task of a repeatable stage a second time, on its rows in another order, and in pieces if it can be cut.
     /// Readers then get alternate partitions from each attempt, and the two attempts of an `Exact` stage must agree.
+    /// The planner also gets a wrong estimate of each stage's rows before it gets the real sizes.
     pub rerun: bool,
     pub scans: Arc<ScanReader>,
     pub runtime: Arc<RuntimeEnv>,
@@ -73,7 +76,7 @@ impl Runner {
         let mut answer =
             Answer { schema: planned.schema, columns: planned.columns, batches: Vec::new(), stages: Vec::new() };
         let mut outputs: HashMap<StageId, Arc<[Output]>> = HashMap::new();
-        let mut reported = Vec::new();
+        let mut reported = Vec::<StageSizes>::new();
         let no_commits = || QueryError::new(ErrorCode::NotSupported, "a write needs a coordinator to commit it");
         let mut step = planned.first.filter(|_| planned.change.is_none()).ok_or_else(no_commits)?;
         loop {
@@ -88,7 +91,14 @@ impl Runner {
             // One at a time, as the least that a scheduler may tell.
             let Some(next) = step.awaited.last() else { return Ok(answer) };
             outputs.retain(|stage, _| step.open.contains(stage));
-            reported.push(sizes(*next, &outputs[next]));
+            for estimate in reported.iter_mut().filter(|it| it.is_estimate && outputs.contains_key(&it.stage)) {
+                *estimate = sizes(estimate.stage, &outputs[&estimate.stage]);
+            }
+            let mut sizes = sizes(*next, &outputs[next]);
+            if self.rerun && reported.iter().all(|it| it.stage != *next) {
+                (sizes.rows, sizes.is_estimate) = (sizes.rows * OVERESTIMATE, true);
+            }
+            reported.push(sizes);
             step = advance(&planned.plan, &step.progress, &reported, &self.settings, self.fleet)?;
         }
     }
@@ -218,6 +228,7 @@ impl Input for Rectangle {
 
 fn sizes(stage: StageId, outputs: &[Output]) -> StageSizes {
     let mut sizes = StageSizes {
+        is_estimate: false,
         stage,
         tasks: outputs.len() as u32,
         rows: 0,

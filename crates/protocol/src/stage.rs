@@ -125,6 +125,8 @@ pub struct StageSizes {
     pub bytes: u64,
     /// Estimated from a sample of the tasks when there are many.
     pub partition_bytes: Vec<u64>,
+    /// Some tasks are still running, so the sizes are those of the others, scaled up.
+    pub is_estimate: bool,
     pub effort: Effort,
 }
 

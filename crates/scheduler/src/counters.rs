@@ -26,6 +26,7 @@ events! {
     SpeculationLaunched = "speculation_launched",
     RiderLaunched = "rider_launched",
     LongLaunched = "long_launched",
+    EarlyLaunched = "early_launched",
     RebuildLaunched = "rebuild_launched",
     TaskCut = "task_cut",
     PieceRaced = "piece_raced",

@@ -22,6 +22,8 @@ pub enum Sabotage {
     Bundle,
     /// The first piece of a task is taken from another cut than the rest, and no digest is compared.
     Pieces,
+    /// A task that starts before its input has finished reads only what is there.
+    Overlap,
     /// A commit that got no answer counts as failed.
     Doubt,
     /// A write that is committing still fails for its time limit.
@@ -48,11 +50,12 @@ impl FromStr for Sabotage {
             "waiting" => Ok(Self::Waiting),
             "release" => Ok(Self::Release),
             "bundle" => Ok(Self::Bundle),
+            "overlap" => Ok(Self::Overlap),
             "pieces" => Ok(Self::Pieces),
             "doubt" => Ok(Self::Doubt),
             "limit" => Ok(Self::Limit),
             _ => Err(
-                "expected fencing, winner, volatile, orphans, search, waiting, release, bundle, pieces, doubt or limit",
+                "expected fencing, winner, volatile, orphans, search, waiting, release, bundle, overlap, pieces, doubt or limit",
             ),
         }
     }

@@ -227,6 +227,7 @@ fn each_safety_rule_is_missed_when_it_is_switched_off() {
         (Sabotage::Winner, StablePages),
         (Sabotage::Volatile, RightAnswer),
         (Sabotage::Pieces, RightAnswer),
+        (Sabotage::Overlap, RightAnswer),
     ] {
         let summary = fuzz::run_seeds(0..2000, Options { sabotage: Some(sabotage), ..Options::default() });
         let caught = summary.violations.iter().filter(|(_, violation)| violation.promise == promise).count();

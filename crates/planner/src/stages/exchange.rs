@@ -10,7 +10,7 @@ use itertools::Itertools;
 
 use super::fragment::{Fragment, HashKeys, Partitioning, PortKind};
 use super::progress::{Layout, Materialized};
-use super::{Decided, Waiting, Walk};
+use super::{Decided, Sizing, Waiting, Walk};
 use crate::explain::Account;
 
 impl Walk<'_> {
@@ -56,12 +56,35 @@ impl Walk<'_> {
         Ok(self.cut(index, fragment, &keys, partitions))
     }
 
+    /// The sizes of a stage that has finished.
     pub(super) fn sizes(&mut self, stage: StageId) -> Decided<Size> {
-        let Some(StageSizes { rows, bytes, .. }) = self.progress.get(stage).sizes else {
-            self.awaited.insert(stage);
-            return Err(Waiting);
-        };
-        Ok(Size { rows, bytes })
+        self.sizes_or_estimate(stage, |_, _| false)
+    }
+
+    /// The sizes of a stage that has finished, or an estimate that says that it is not small. Such an estimate is good
+    /// enough to share the stage out among tasks, which can then start before it has finished.
+    pub(super) fn rough_sizes(&mut self, stage: StageId) -> Decided<Size> {
+        self.sizes_or_estimate(stage, |sizing, size| !sizing.is_small(size.bytes))
+    }
+
+    /// The last tasks of a stage are often its largest. So `will_do` should accept an estimate only if any larger size would
+    /// lead to the same kind of plan.
+    pub(super) fn sizes_or_estimate(
+        &mut self,
+        stage: StageId,
+        will_do: impl Fn(Sizing, Size) -> bool,
+    ) -> Decided<Size> {
+        match self.progress.get(stage).sizes {
+            Some(StageSizes { rows, bytes, is_estimate, .. })
+                if !is_estimate || will_do(self.sizing, Size { rows, bytes }) =>
+            {
+                Ok(Size { rows, bytes })
+            }
+            _ => {
+                self.awaited.insert(stage);
+                Err(Waiting)
+            }
+        }
     }
 
     /// Real if the fragment only reads a stage.
@@ -82,7 +105,7 @@ impl Walk<'_> {
 
     /// A stage's rows, spread as its size deserves.
     pub(super) fn read(&mut self, stage: StageId) -> Decided<Fragment> {
-        let bytes = self.sizes(stage)?.bytes;
+        let bytes = self.rough_sizes(stage)?.bytes;
         let materialized = self.progress.get(stage);
         Ok(match &materialized.layout {
             _ if self.sizing.is_small(bytes) => self.read_whole(stage),

@@ -45,7 +45,7 @@ impl<'a> Walk<'a> {
         if let Some(materialized) =
             self.progress.materialized_for(inputs[RIGHT], &join.keys_of(RIGHT)).map(|materialized| materialized.stage)
         {
-            let other = self.sizes(materialized)?;
+            let other = self.sizes_or_estimate(materialized, |sizing, other| !sizing.broadcasts(other, size))?;
             if join.sides[RIGHT].replicable && self.sizing.broadcasts(other, size) {
                 let left = self.read(left)?;
                 return Ok(self.broadcast(index, join, RIGHT, materialized, left));
@@ -192,7 +192,7 @@ impl<'a> Walk<'a> {
             Some(materialized) => materialized.stage,
             None => self.cut(index, side, keys, self.sizing.partitions(bytes)),
         };
-        self.sizes(stage)?;
+        self.rough_sizes(stage)?;
         Ok(self.read_partitioned(stage, |port| Partitioning::Hashed { reads: vec![port], keys: HashKeys::new(keys) }))
     }
 }

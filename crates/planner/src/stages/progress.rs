@@ -95,7 +95,7 @@ impl Progress {
                     self.rows.insert(materialized.node, sizes.rows);
                 }
             }
-            if let Some(account) = self.accounts.get_mut(sizes.stage.index()) {
+            if let Some(account) = self.accounts.get_mut(sizes.stage.index()).filter(|_| !sizes.is_estimate) {
                 account.made = Some((sizes.rows, sizes.bytes));
                 account.effort = explain::effort(sizes);
             }
@@ -112,6 +112,7 @@ impl Progress {
                 rows,
                 bytes,
                 partition_bytes: Vec::new(),
+                is_estimate: false,
                 effort: Default::default(),
             }
         };

@@ -25,7 +25,7 @@ pub enum Action {
     /// Read the reports of these saved outputs, and answer with `handle_read` or `handle_search_failed`.
     ReadSaved { query: QueryId, outputs: Vec<Save> },
     /// Ask the planner for the next step, and answer with `handle_planned`, passing `step` back.
-    /// `finished` covers every open stage that has finished.
+    /// `finished` covers every open stage that has finished, and may have estimates of some that are nearly done.
     Plan { query: QueryId, step: u32, plan: Bytes, progress: Bytes, finished: Vec<StageSizes> },
     /// Offer the prepared write to its catalog, and answer with `handle_committed`, passing `epoch` back.
     Commit { query: QueryId, epoch: Epoch, progress: CommitProgress },

@@ -26,6 +26,8 @@ pub struct Settings {
     pub recovery_bytes_per_s: u64,
     /// A query that is more work than its zone does in this time may use the others, if they are idle.
     pub span_zones_after: Duration,
+    /// A stage whose tasks take this long on average may be read before its last tasks have finished.
+    pub overlap_after: Duration,
     /// A saved output without a holder is given a new one if it has at least this many readers left.
     pub restore_for_readers: u32,
     /// A result up to this size goes into the ledger and never touches the store.
@@ -59,6 +61,7 @@ impl Default for Settings {
             max_queued: 4096,
             recovery_bytes_per_s: 128 << 30,
             span_zones_after: Duration::from_secs(60),
+            overlap_after: Duration::from_millis(200),
             restore_for_readers: 64,
             inline_result_bytes: 16 << 10,
             sabotage: None,

@@ -148,8 +148,13 @@ impl Shape {
     /// `progress` is empty for the first step.
     pub fn next_step(&self, progress: &Bytes, finished: &[StageSizes], random: &mut Random) -> PlanStep {
         let first: usize = codec::decode(progress).unwrap_or(0);
-        let is_finished = |id: &StageId| finished.iter().any(|sizes| sizes.stage == *id);
-        let end = first + self.stages[first..].iter().take_while(|stage| stage.awaits.iter().all(is_finished)).count();
+        // Like the real planner, it goes by an estimate only for a stage that it shares out among its readers.
+        let will_do = |stage: &StageShape, id: &StageId| {
+            let is_shared_out = stage.inputs.iter().any(|(input, how)| input == id && *how != Pattern::Broadcast);
+            finished.iter().any(|sizes| sizes.stage == *id && (!sizes.is_estimate || is_shared_out))
+        };
+        let end = first
+            + self.stages[first..].iter().take_while(|stage| stage.awaits.iter().all(|id| will_do(stage, id))).count();
         let later = &self.stages[end..];
         let used = later.iter().flat_map(|stage| stage.inputs.iter().map(|(id, _)| id).chain(&stage.awaits));
         PlanStep {
@@ -158,9 +163,8 @@ impl Shape {
             awaited: later
                 .iter()
                 .take(1)
-                .flat_map(|next| &next.awaits)
+                .flat_map(|next| next.awaits.iter().filter(|id| !will_do(next, id)))
                 .copied()
-                .filter(|id| !is_finished(id))
                 .collect(),
             progress: codec::encode(&end),
         }

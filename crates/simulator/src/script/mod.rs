@@ -257,6 +257,7 @@ fn configure(mut settings: Settings, line: &mut Line) -> Result<Settings, Error>
     line.update("task-overhead", &mut settings.task_overhead)?;
     line.update("recovery-bandwidth", &mut settings.owner.recovery_bytes_per_s)?;
     line.update("restore-for", &mut settings.owner.restore_for_readers)?;
+    line.update("overlap-after", &mut settings.owner.overlap_after)?;
     line.update("long-after", &mut settings.owner.long_after)?;
     line.update("write-behind-after", &mut settings.worker.write_behind_after)?;
     line.update("unsaved-cap", &mut settings.worker.unsaved_cap_bytes)?;

@@ -21,20 +21,24 @@ impl Query {
         self.poison.allows_launch(now, stage.task(stage.need().pending()[0]).has_finished())
     }
 
-    /// Earlier stages go first, which puts a rebuild ahead of the readers that would wait for it.
+    /// Earlier stages go first, which puts a rebuild ahead of the readers that would wait for it. Those that would start
+    /// early come last.
     pub(super) fn next_stage(&self) -> Option<&StageState> {
         if self.phase != Phase::Running || !self.writer.is_sure_of_ownership() {
             return None;
         }
-        self.graph.stages().iter().find(|stage| !stage.need().pending().is_empty() && self.is_ready(stage))
+        let ready =
+            self.graph.stages().iter().filter(|stage| !stage.need().pending().is_empty() && self.is_ready(stage));
+        ready.clone().find(|stage| !self.is_early(stage.id())).or_else(|| ready.clone().next())
     }
 
     fn is_ready(&self, stage: &StageState) -> bool {
         let is_written = |position| self.writer.is_written(position);
         let is_chosen = |input: &StageState| !input.is_volatile() || input.chosen_at().is_some_and(is_written);
+        let is_readable = |input: &StageState| input.is_readable() || self.may_read_early(stage, input);
         is_written(stage.defined_at())
             && self.graph.is_basis_written(stage, is_written)
-            && self.graph.inputs(stage.id()).all(|input| is_chosen(input) && input.is_readable())
+            && self.graph.inputs(stage.id()).all(|input| is_chosen(input) && is_readable(input))
     }
 
     /// Returns whether there was a task to start and a worker to take it.
@@ -65,7 +69,7 @@ impl Query {
                 return true;
             }
         }
-        let (zone, lane) = (self.zone_for(stage), self.lane());
+        let (zone, lane, is_early) = (self.zone_for(stage), self.lane(), self.is_early(stage.id()));
         for (worker, scans) in self.homes.take_forecasts(&shared.fleet.placement, zone) {
             self.orders.read_ahead(&mut shared.fleet, worker, self.acceptance.context.clone(), scans);
         }
@@ -80,6 +84,7 @@ impl Query {
             zone,
             lane,
             rebuild,
+            is_early,
             miss_us: self.workload.miss_us(stage),
             waits_for_store: self.workload.waits_for_store(stage.id()),
             has_backlog: stage.need().pending().len() > BACKLOG_PER_SLOT * shared.fleet.placement.slots() as usize,
@@ -132,7 +137,13 @@ impl Query {
         self.stealing.note_launch(task);
         self.send_locations(shared, task.stage, worker);
         self.flow.note_launch(id, allowed_result_bytes);
-        let launch = Launch { allowed_result_bytes, ..self.describe(shared, id, piece, worker, rebuild) };
+        let mut launch = Launch { allowed_result_bytes, ..self.describe(shared, id, piece, worker, rebuild) };
+        if self.is_early(task.stage) {
+            shared.counters.count(Event::EarlyLaunched);
+            if Sabotage::Overlap.is_on(shared.settings.sabotage) {
+                self.leave_out_unfinished(task.stage, &mut launch.task);
+            }
+        }
         if launch.standing.lane == Lane::Long {
             shared.counters.count(Event::LongLaunched);
         }

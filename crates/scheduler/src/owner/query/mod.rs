@@ -31,6 +31,7 @@
 //! |---|---|
 //! | `tracing` | What follows from a pass of lineage? |
 //! | `launch`, `placing` | Which task starts next, and where? |
+//! | `overlap` | Which stages start before their inputs have finished? |
 //! | `zone` | In which zone do its shuffles stay? |
 //! | `riding` | Which tasks start out of turn, beside another query's that fetches the same bytes? |
 //! | `outcomes` | What happens when an attempt ends? |
@@ -62,6 +63,7 @@ mod limits;
 mod loss;
 mod orders;
 mod outcomes;
+mod overlap;
 mod pages;
 mod pieces;
 mod placing;
@@ -87,6 +89,7 @@ mod zone;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use holdfast_protocol::{
     Acceptance, AttemptEnd, Ending, Entry, Epoch, Forecast, Lane, NodeId, Outcome, PlanStep, QueryContext, QueryError,
@@ -174,6 +177,8 @@ pub(super) struct Query {
     workload: Workload,
     zone: Option<ZoneId>,
     spread: Spread,
+    /// A copy of the setting.
+    overlap_after: Duration,
     latency: Latency,
     recorder: ProfileRecorder,
 }
@@ -216,6 +221,7 @@ impl Query {
             workload: Workload::new(&log.acceptance),
             zone: None,
             spread: Spread::default(),
+            overlap_after: shared.settings.overlap_after,
             latency: Latency::new(
                 recorder.accepted(),
                 if epoch == Epoch::FIRST { Wait::Planning } else { Wait::Takeover },
@@ -347,7 +353,7 @@ impl Query {
             self.inform_adopted(shared);
             self.restores.start_queued(shared, &mut self.graph, &mut self.orders, self.zone);
             self.send_patches(shared);
-            self.planning.ask(shared, self.orders.query(), &self.acceptance.plan, &self.graph);
+            self.ask_planner(shared);
             self.review_standing(shared);
             self.offer_scans(shared);
             self.publish(shared);

@@ -62,7 +62,8 @@ impl Query {
             self.speeds.note_progress(shared.now, id.task.stage, worker, metrics.minus(before.metrics));
             self.stealing.note_news();
             self.recorder.bill(metrics.minus(before.metrics));
-            self.latency.note(metrics.minus(before.metrics), before.rerun);
+            self.latency
+                .note(self.as_shown(id.task.stage, before.started, metrics.minus(before.metrics)), before.rerun);
         }
     }
 

@@ -45,6 +45,8 @@ pub(super) struct Placing<'a> {
     pub lane: Lane,
     /// Readers may be waiting for it.
     pub rebuild: bool,
+    /// An input of the stage is still being made, so it gets only the cores that nobody else wants.
+    pub is_early: bool,
     pub waits_for_store: bool,
     /// What a task would lose by running away from its home, if the stage has been finding its data in the caches.
     pub miss_us: u64,
@@ -196,6 +198,9 @@ impl Placing<'_> {
 
     fn has_room(&self, worker: NodeId) -> bool {
         let slots = self.placement.slots_of(worker);
+        if self.is_early {
+            return self.placement.attempts_on(worker) < slots;
+        }
         let room =
             if self.waits_for_store { slots * WAITING_TASKS_PER_SLOT } else { slots + u32::from(self.has_backlog) };
         let paused = || self.attempts.iter().filter(|(_, it)| it.paused && it.worker == worker).count() as u32;

@@ -1,10 +1,11 @@
 //! Defining stages step by step, as the sizes of earlier ones become known.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use holdfast_protocol::{Entry, ErrorCode, PlanStep, QueryError, QueryId, Repeatability, Sink, Stage, StageId};
+use holdfast_protocol::{Entry, ErrorCode, PlanStep, QueryError, Repeatability, Sink, Stage, StageId};
 
+use super::Query;
 use super::graph::Graph;
 use super::writer::Writer;
 use crate::Sabotage;
@@ -16,6 +17,31 @@ pub(super) struct Planning {
     latest: Option<Arc<PlanStep>>,
     /// While the planner works: the finished stages that it was told of.
     told: Option<Vec<StageId>>,
+    /// The stages of whose sizes it has had an estimate. Each is worth one step at most.
+    estimated: BTreeSet<StageId>,
+}
+
+impl Query {
+    /// Asks for the next step, if a stage that the planner waits for has finished or is nearly done.
+    pub(super) fn ask_planner(&mut self, shared: &mut Shared) {
+        let Some(latest) = self.planning.latest.clone().filter(|_| !self.planning.is_under_way()) else { return };
+        let has_finished = |stage: &StageId| self.graph[*stage].tally().has_finished();
+        let is_news = |stage: &&StageId| !self.planning.estimated.contains(stage) && self.can_be_estimated(**stage);
+        let estimated: Vec<_> = latest.awaited.iter().filter(is_news).copied().collect();
+        if estimated.is_empty() && !latest.awaited.iter().any(has_finished) {
+            return;
+        }
+        let finished: BTreeSet<_> = self.planning.open().filter(has_finished).collect();
+        shared.act(Action::Plan {
+            query: self.id().clone(),
+            step: self.planning.steps,
+            plan: self.acceptance.plan.clone(),
+            progress: latest.progress.clone(),
+            finished: finished.iter().chain(&estimated).map(|&stage| self.graph[stage].sizes()).collect(),
+        });
+        self.planning.told = Some(finished.into_iter().collect());
+        self.planning.estimated.extend(estimated);
+    }
 }
 
 impl Planning {
@@ -34,26 +60,6 @@ impl Planning {
             self.add_step(shared, step.clone(), 0, graph);
         }
         Ok(())
-    }
-
-    /// Asks for the next step, if a stage that the planner waits for has finished.
-    pub fn ask(&mut self, shared: &mut Shared, query: &QueryId, plan: &Bytes, graph: &Graph) {
-        let Some(latest) = self.latest.as_ref().filter(|_| !self.is_under_way()) else { return };
-        let has_finished = |stage: &StageId| graph[*stage].tally().has_finished();
-        if !latest.awaited.iter().any(has_finished) {
-            return;
-        }
-        let mut told: Vec<_> = self.open().filter(has_finished).collect();
-        told.sort_unstable();
-        told.dedup();
-        shared.act(Action::Plan {
-            query: query.clone(),
-            step: self.steps,
-            plan: plan.clone(),
-            progress: latest.progress.clone(),
-            finished: told.iter().map(|&stage| graph[stage].sizes()).collect(),
-        });
-        self.told = Some(told);
     }
 
     pub fn handle_answer(

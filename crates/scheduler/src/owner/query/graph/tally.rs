@@ -84,8 +84,11 @@ impl Tally {
         }
     }
 
+    /// Tasks that have not finished are taken to be like those that have.
     pub(super) fn sizes(&self, partitions: u32) -> StageSizes {
-        let StageProfile { tasks, rows, bytes, .. } = self.profile;
+        let StageProfile { tasks, tasks_finished, rows, bytes, .. } = self.profile;
+        let [rows, bytes] =
+            [rows, bytes].map(|sum| (u128::from(sum) * u128::from(tasks) / u128::from(tasks_finished.max(1))) as u64);
         let partition_bytes = match self.sampled_tasks {
             0 => vec![bytes / u64::from(partitions); partitions as usize],
             sampled => {
@@ -95,7 +98,15 @@ impl Tally {
         let StageProfile { metrics, slowest_task_us, tasks_rerun, started_ms, finished_ms, .. } = self.profile;
         let elapsed_ms = finished_ms.zip(started_ms).map_or(0, |(finished, started)| finished.saturating_sub(started));
         let effort = Effort { elapsed_ms, metrics, slowest_task_us, tasks_rerun, price_billionths: 0 };
-        StageSizes { stage: self.profile.id, tasks, rows, bytes, partition_bytes, effort }
+        StageSizes {
+            stage: self.profile.id,
+            tasks,
+            rows,
+            bytes,
+            partition_bytes,
+            is_estimate: !self.has_finished(),
+            effort,
+        }
     }
 }
 

@@ -1,0 +1,39 @@
+"""A stage starts while its input's last tasks still run, and no fault in that time doubles or drops a row."""
+
+import pytest
+
+from harness import paths, wait_until
+
+
+def overlapping_scan(stalled_scan, sabotage=None, **settings):
+    """Returns once readers have started on other workers than the holder, while the scan is still stalled."""
+    scan = stalled_scan("lineage", coordinator={"overlap_after_ms": 0, "sabotage": sabotage}, **settings)
+    scan.add_workers()
+    readers = [worker for worker in scan.cluster.workers if worker is not scan.holder]
+    wait_until(lambda: scan.cluster.coordinators[0].events("early_launched"), "readers to start")
+    started = {worker.id for worker in readers}.intersection
+    wait_until(lambda: started(it.worker for it in scan.client.profile(scan.query).where(stage=1)), "a peer to read")
+    assert scan.client.profile(scan.query).stages[0]["finished_ms"] is None
+    return scan
+
+
+def test_early_readers_outlive_a_zombie_holder_and_a_takeover(stalled_scan, tpch_oracle):
+    scan = overlapping_scan(stalled_scan)
+    owner = scan.cluster.coordinators[0]
+    scan.cluster.add_coordinator(overlap_after_ms=0)
+    scan.cluster.wait_ready()
+
+    scan.holder.freeze()
+    wait_until(lambda: owner.events("rebuild_launched"), "what they have read to be made again")
+    owner.kill()
+    scan.holder.thaw()
+
+    scan.client = scan.cluster.client()
+    scan.finish(tpch_oracle)
+
+
+def test_readers_that_do_not_wait_for_the_last_tasks_are_caught(stalled_scan, tpch_oracle):
+    scan = overlapping_scan(stalled_scan, binary=paths.SABOTAGE_BINARY, sabotage="overlap")
+
+    with pytest.raises(AssertionError):
+        scan.finish(tpch_oracle)
