@@ -8,7 +8,6 @@ use holdfast_protocol::{Entry, Heartbeat, NodeId, QueryLog, Record, codec};
 use holdfast_scheduler::Time;
 use holdfast_scheduler::owner::AppendOutcome;
 
-use super::data::Execution;
 use super::network::Endpoint;
 use crate::check;
 use crate::moments::Moment;
@@ -148,17 +147,13 @@ impl World {
         }
     }
 
-    /// A real collector comes later, if at all. At once is what a mistake would suffer most from.
+    /// A real collector comes later, if at all, and keeps a bundle until all of it is released.
+    /// At once is what a mistake would suffer most from.
     fn collect_released(&mut self, query: QueryIndex, record: &Record) {
         let releases = record.entries.iter().any(|entry| matches!(entry, Entry::Released(_)));
         let Some(log) = self.ledger.log(query).filter(|_| releases) else { return };
-        let is_released = |it: &Execution| it.report.as_ref().is_some_and(|report| log.has_released(report.id));
-        // A bundle stays for as long as any of its outputs does.
-        let kept = self.queries[query].executions.all().filter(|it| !is_released(it));
-        let kept: BTreeSet<_> = kept.filter_map(|it| Some(it.bundled?.bundle)).collect();
         for (_, execution) in self.queries[query].executions.all_mut() {
-            let is_kept = execution.bundled.is_some_and(|it| kept.contains(&it.bundle));
-            if execution.find().is_some() && is_released(execution) && !is_kept {
+            if execution.find().is_some_and(|report| log.has_released(report.id)) {
                 (execution.stored, execution.deleted) = (None, true);
                 self.store.usage.deleted_bytes += execution.bytes;
             }
