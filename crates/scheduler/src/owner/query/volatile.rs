@@ -25,6 +25,8 @@ const SAVE_AFTER: Duration = Duration::from_secs(5);
 const WORTH_SAVING: Duration = Duration::from_secs(1);
 /// A younger query saves a choice only if the work that rests on it is this many times that of the upload.
 const WORK_PER_UPLOAD: u64 = 50;
+/// An upload of this size takes no longer than an empty one.
+const SMALL_OUTPUT_BYTES: u64 = 128 << 10;
 /// While a rollback is put off, how often to weigh it again.
 const WEIGH_EVERY: Duration = Duration::from_millis(200);
 
@@ -39,6 +41,13 @@ struct Stake {
 impl Query {
     pub(super) fn saves_volatile_outputs(&self, now: Time) -> bool {
         self.graph.has_rolled_back() || self.recorder.age(now) >= SAVE_AFTER
+    }
+
+    /// Whether a volatile task saves its output itself, so that the stage is safe by the time that it is chosen. Small outputs
+    /// are left to go in bundles, and what remains of them takes only a moment once the winners are chosen.
+    pub(super) fn saves_before_report(&self, now: Time, stage: &StageState) -> bool {
+        let is_small = stage.tally().profile().tasks_finished > 0 && stage.tally().mean_bytes() <= SMALL_OUTPUT_BYTES;
+        stage.is_volatile() && self.saves_volatile_outputs(now) && (!is_small || self.graph.has_rolled_back())
     }
 
     pub(super) fn choose_winners(&mut self, shared: &mut Shared, stage: StageId) {
