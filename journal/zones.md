@@ -17,7 +17,7 @@ a zone is losing some workers, and no promise has a new case. The simulator's `-
 
 ## What it costs
 A large query has a third of the fleet. Two things soften that. A stage whose first tasks have moved next to nothing may use every zone, since its traffic is
-then worth less than a quarter of its cores. And a query that would keep its zone busy for over an hour spans them all.
+then worth less than a quarter of its cores. And a query that is [too large for its zone](#too-large-for-its-zone) spans them all.
 
 We expected the long queries of a busy fleet to pay for that, and they did not: at 60% there are enough of them to fill all three zones. `mix.txt`, **simulated**, 200 workers, one seed:
 
@@ -28,7 +28,26 @@ We expected the long queries of a busy fleet to pay for that, and they did not: 
 | One zone, `brief` | 0.37 | 9.8 | 124 | 2,427 | |
 | Three zones, `brief` | 0.32 | 9.3 | 131 | 2,400 | 0 |
 
-Spread at random, 1,600 GB would have crossed: $32, where the cores cost $1.19. A long query alone on an idle fleet does take up to three times as long.
+Spread at random, 1,600 GB would have crossed: $32, where the cores cost $1.19.
+
+## Too large for its zone
+At first a query left its zone only if it was an hour's work there, so no real query ever did. The wide query at SF1000 then has 21 of 64
+workers. But to let every large query cross would cost the customer's month more than all its cores do, and on a busy fleet it buys
+nothing. So there are now two limits: a minute's work if the other zones are idle, and an hour's if they are not.
+
+| **simulated**, three zones, one seed | an hour, as before | a minute, if the others are idle |
+|---|---|---|
+| `wide-terabyte.txt`, seconds (178 with all workers in one zone) | 531 | 226 |
+| Its GB between zones, and their price | 3; $0.06 | 426; $8.50 |
+| `mix.txt`, which is 60% busy: p95 of dashboard, ad hoc and long | 0.38, 9.7, 126 | the same |
+| Its GB between zones | 0 | 0 |
+
+That query's cores cost $0.07, so its speed is dear: the traffic is over a hundred times that. It is the worst case, since it shuffles
+every byte twice. An operator who would rather wait raises `--span-zones-after-seconds`. It does not reach 178 s because its first scan
+alone is too small to leave the zone.
+
+The first rule asked only whether the others were idle at the moment of a launch. In a fleet that was two thirds busy, four seeds of five
+then crossed, since among hundreds of launches one meets an idle moment. They must now have been idle for three seconds.
 
 ## What is still weak
 - A query picks its zone by the load at its start, and stays. Two huge ones may pick the same.

@@ -35,6 +35,10 @@ def add_commands(commands: Commands) -> None:
     parser.add_argument("--early", type=int, default=1, help="how many workers are there from the start")
     parser.add_argument("--after", type=float, default=2, help="the seconds after which the others start")
 
+    parser = add_command(commands, "shuffle-tails", run_shuffle_tails)
+    _add_options(parser, workers=8, links="800,600,500,400,400,300,200,150")
+    parser.add_argument("--rounds", type=int, default=3, help="how often every row is shuffled")
+
     parser = add_command(commands, "shuffle-churn", run_shuffle_churn)
     _add_options(parser, workers=16, links="100,150,200")
     parser.set_defaults(worker_cores=1, worker_memory="2GiB")
@@ -132,6 +136,17 @@ def run_late_workers(options: Options) -> bool:
     used = len({it["worker"] for it in run.attempts if it["stage"] == 0 and it["end"] == "won"})
     figures = f"{used} of {options.workers} workers used, ideal {ideal:.2f} s, {run.seconds / ideal:.3f}x the ideal"
     publish(options.out, [f"late-workers: {run}, {figures}"], asdict(run))
+    return run.is_right
+
+
+def run_shuffle_tails(options: Options) -> bool:
+    """A calm chain of shuffles on very uneven links, in which each stage has a tail. Needs root."""
+    with _open_rig(options, SMALL_TASKS) as rig:
+        for slot in range(options.workers):
+            rig.start_worker(slot)
+        rig.engine.wait_ready()
+        run = rig.run(workload.shuffles(options.rounds))
+    publish(options.out, [f"shuffle-tails: {run}"], asdict(run))
     return run.is_right
 
 

@@ -240,14 +240,14 @@ fn each_safety_rule_is_missed_when_it_is_switched_off() {
 #[test]
 fn each_rule_for_coinciding_faults_is_missed_when_it_is_switched_off() {
     use holdfast_scheduler::Sabotage::{Bundle, Orphans, Release, Search, Waiting};
-    use holdfast_simulator::check::Promise::{BoundedRework, NoNeedlessRebuilds, SafeDeletion, SlotsComeFree};
+    use holdfast_simulator::check::Promise::{BoundedRework, SafeDeletion, SlotsComeFree};
 
     for (sabotage, promise) in [
         (Orphans, SlotsComeFree),
         (Search, BoundedRework),
         (Waiting, BoundedRework),
         (Release, SafeDeletion),
-        (Bundle, NoNeedlessRebuilds),
+        (Bundle, BoundedRework),
     ] {
         let options = Options { mix: Mix::Coinciding, sabotage: Some(sabotage), ..Options::default() };
         let summary = fuzz::run_seeds(0..2000, options);
