@@ -20,7 +20,7 @@ use crate::Time;
 /// A stage is nearly done when so many of a hundred of its tasks have finished, and all the others are under way.
 const LEAST_PERCENT_FINISHED: u64 = 66;
 /// A task that has already taken this many times the mean CPU time may hold a hot key, and its output could be of any size.
-const MOST_TIMES_THE_MEAN: u64 = 3;
+const MOST_TIMES_THE_MEAN: u64 = 8;
 
 impl Query {
     /// Dashboards and short tasks leave a short tail, which is not worth a further step of planning and a patch for each output.
