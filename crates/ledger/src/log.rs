@@ -102,6 +102,35 @@ impl Ledger {
         })
     }
 
+    /// Whether [`Self::accept_records`] writes all of them or none.
+    pub fn accepts_several_records(&self) -> bool {
+        self.kv.is_atomic()
+    }
+
+    /// Accepts a query whose id nobody else knows, with its first few records. Returns how many bytes the ledger was given.
+    pub async fn accept_records(
+        &self,
+        query: &QueryId,
+        records: &[Arc<Record>],
+        share: &Share,
+    ) -> Result<u64, LedgerError> {
+        let (mut values, lifetime) = (Vec::new(), Lifetime::UntilRetired { user: &share.user });
+        for record in records {
+            values.push(format::encode(&self.pack(query, &**record, share.inline_bytes, lifetime).await?));
+        }
+        let later = (1..).zip(&values[1..]).map(|(position, it)| Write::Put(keys::record(query, position), it.clone()));
+        let create = Create {
+            key: keys::record(query, 0),
+            value: values[0].clone(),
+            fence: Some(keys::ended(query)),
+            condition: None,
+            then: later.chain([owner_hint(query, records[0].writer)]).collect(),
+        };
+        // Only an earlier copy of this request can be in the way.
+        self.create_unless_archived(query, create).await?;
+        Ok(values.iter().map(|value| value.len() as u64).sum())
+    }
+
     /// Reads all that was written of a query before the call. Only what `known` lacks is fetched.
     pub async fn read(&self, query: &QueryId, known: Option<Arc<QueryLog>>) -> Result<Found, LedgerError> {
         let known = known.filter(|known| !known.has_gap);

@@ -17,7 +17,7 @@ use crate::audit::Unaudited;
 use crate::expiry::expired_by_us;
 use crate::kv::{Create, Created, Read, Write};
 use crate::log::mark_in;
-use crate::stored::{Lifetime, Stored, Unpacked};
+use crate::stored::{Lifetime, Stored, Unpacked, pack_inline};
 use crate::{Ledger, LedgerError, format, keys, verdicts};
 
 const DIGEST_SQL_BYTES: usize = 240;
@@ -140,6 +140,23 @@ impl Ledger {
         self.replace_log(log, &remains).await
     }
 
+    /// Accepts and retires, in one write, an ended read whose id nobody else knows. Returns false, having written
+    /// nothing, if that would need the store.
+    pub async fn accept_retired(
+        &self,
+        log: &QueryLog,
+        profile: &Profile,
+        footprint: Footprint,
+    ) -> Result<bool, LedgerError> {
+        let (packed, profile) = (pack_inline(&shrink(log)).await?, pack_inline(profile).await?);
+        if !self.has_archive() || packed.len() > footprint.log_bytes() || profile.len() > footprint.profile_bytes() {
+            return Ok(false);
+        }
+        let remains = Remains::Retired { log: Stored::Inline(packed), profile: Some(Stored::Inline(profile)) };
+        let (key, value) = (keys::ended(&log.id), format::encode(&remains));
+        self.kv.create(Create { key, value, then: listings(log).into(), ..Create::default() }).await.map(|_| true)
+    }
+
     async fn pack_remains(
         &self,
         log: &QueryLog,
@@ -161,11 +178,9 @@ impl Ledger {
     }
 
     async fn replace_log(&self, log: &QueryLog, remains: &Remains) -> Result<(), LedgerError> {
-        let (query, Some(ended_at_us)) = (&log.id, log.ended_at_us()) else { return Ok(()) };
-        let digest = format::encode(&Digest::of(log));
-        let [of_user, of_all] = keys::digests(query, &log.acceptance.context.user, ended_at_us);
+        let (query, Some(_)) = (&log.id, &log.ending) else { return Ok(()) };
         let mut then = Vec::from_iter(verdicts::put(log).await?);
-        then.extend([Write::Hint(of_user, digest.clone()), Write::Put(of_all, digest)]);
+        then.extend(listings(log));
         // Otherwise the query gets its audit line from its log, when it is archived.
         if !self.has_archive() || matches!(remains, Remains::Tombstone { .. }) {
             then.push(Unaudited::of(log).put());
@@ -237,6 +252,13 @@ impl Ledger {
             pairs.iter().take_while(|pair| pair.key < end).filter_map(|pair| format::decode(&pair.value).ok());
         Ok(History { digests: digests.take(limit).collect(), is_whole })
     }
+}
+
+/// Puts an ended query in its user's history and in that of all.
+fn listings(log: &QueryLog) -> [Write; 2] {
+    let digest = format::encode(&Digest::of(log));
+    let [of_user, of_all] = keys::digests(&log.id, &log.acceptance.context.user, log.ended_at_us().unwrap_or(0));
+    [Write::Hint(of_user, digest.clone()), Write::Put(of_all, digest)]
 }
 
 /// The log of an ended query, without the plan and all else that only a scheduler needs.

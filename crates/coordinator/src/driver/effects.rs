@@ -20,6 +20,7 @@ use crate::membership::Membership;
 use crate::metrics::Metrics;
 use crate::planning::Planning;
 use crate::query_locks::QueryLocks;
+use crate::service::{Deferred, Wanted};
 
 pub struct Effects {
     pub id: NodeId,
@@ -31,6 +32,7 @@ pub struct Effects {
     pub metrics: Arc<Metrics>,
     pub driver: Driver,
     pub locks: QueryLocks,
+    pub deferred: Deferred,
     /// A step is short, so it does not queue behind the planning of new queries.
     pub steps: Planning,
     pub step_memory: StepMemory,
@@ -64,6 +66,9 @@ impl StepMemory {
 
 impl Effects {
     pub(super) async fn append(self: Arc<Self>, query: QueryId, position: u32, record: Arc<Record>) {
+        if self.deferred.takes(&query, Wanted::Append(record.clone())).await {
+            return self.driver.post(Event::Appended { query, position, outcome: AppendOutcome::Written }).await;
+        }
         let started = Instant::now();
         let share = self.quota.share_at(&query, position);
         let outcome = match self.ledger.append_within(&query, position, &record, &share).await {
@@ -144,13 +149,15 @@ impl Effects {
     /// If this fails, the query stays in the live index, and a round of failure detection retires it without its profile.
     pub(super) async fn retire(self: Arc<Self>, query: QueryId, profile: Box<Profile>) {
         self.being_planned.stop_steps(&query);
+        let profile = Arc::<Profile>::from(profile);
+        let is_retired = self.deferred.takes(&query, Wanted::Retirement(profile.clone())).await;
         let _guard = self.locks.lock(&query).await;
-        if let Err(error) = self.try_retire(&query, &profile).await {
+        if let Err(error) = self.try_retire(&query, &profile, is_retired).await {
             tracing::warn!(%query, %error, "could not retire the query yet");
         }
     }
 
-    async fn try_retire(&self, query: &QueryId, profile: &Profile) -> Result<(), LedgerError> {
+    async fn try_retire(&self, query: &QueryId, profile: &Profile, is_retired: bool) -> Result<(), LedgerError> {
         let log = match self.logs.cached(query).filter(|log| log.ending.is_some()) {
             Some(log) => log,
             None => match self.logs.read(query).await? {
@@ -162,6 +169,9 @@ impl Effects {
         let (error, stats) = (log.error().map(|error| error.to_string()), ending.stats);
         tracing::info!(%query, state = ?log.state(), error, ending.elapsed_ms, stats.tasks, stats.tasks_rerun, "ended");
         self.metrics.ended(&log);
+        if is_retired {
+            return Ok(());
+        }
         self.ledger.retire(&log, Some(profile), self.quota.footprint(&log.acceptance.context.user)).await
     }
 }

@@ -52,6 +52,7 @@ enum Event {
     Orphan(Arc<QueryLog>, Room),
     LogRead(Arc<QueryLog>),
     Expired(QueryId),
+    Abandoned(QueryId),
     EndedByAnother(QueryId),
     Listed { query: QueryId, listing: Listing },
     Read { query: QueryId, reports: Vec<(AttemptId, Option<Output>)> },
@@ -114,6 +115,11 @@ impl Driver {
             Found::Expired { .. } | Found::Nothing => Event::Expired(query.clone()),
         })
         .await;
+    }
+
+    /// The query was started before it was in the ledger, and may or may not have got there.
+    pub async fn abandon(&self, query: &QueryId) {
+        self.post(Event::Abandoned(query.clone())).await;
     }
 
     /// The query's end is in the ledger, and its owner may never tell the workers.
@@ -222,6 +228,7 @@ impl Engine {
             }
             Event::LogRead(log) => scheduler.handle_log(now, &log),
             Event::Expired(query) => scheduler.handle_expired(now, &query),
+            Event::Abandoned(query) => scheduler.handle_abandoned(now, &query),
             Event::EndedByAnother(query) => scheduler.handle_ended_by_another(now, &query),
             Event::Listed { query, listing } => scheduler.handle_listed(now, &query, listing),
             Event::Read { query, reports } => scheduler.handle_read(now, &query, reports),

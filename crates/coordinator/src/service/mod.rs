@@ -2,6 +2,7 @@
 
 mod cancel;
 mod conceal;
+mod deferred;
 mod foreign_writes;
 mod forestall;
 mod forward;
@@ -19,6 +20,7 @@ mod turned_away;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+pub use deferred::{Deferred, Wanted};
 use from_owner::OwnIds;
 use holdfast_catalog::Catalogs;
 use holdfast_ledger::{Found, Ledger, Reading};
@@ -65,6 +67,7 @@ pub struct QueryService {
     pub live_memory: LiveMemory,
     pub too_large: crate::orphan::TooLarge,
     pub locks: QueryLocks,
+    pub deferred: Deferred,
     pub in_doubt: InDoubt,
     pub own_ids: OwnIds,
     pub unsettled: crate::orphan::UnsettledSince,

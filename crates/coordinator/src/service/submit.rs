@@ -10,6 +10,7 @@ use holdfast_ledger::{Appended, Found, abridge};
 use holdfast_net::clock::wall_us;
 use holdfast_net::{Sender, User};
 use holdfast_planner::Fleet;
+use holdfast_protocol::keys::statement_id;
 use holdfast_protocol::{
     Acceptance, Class, ENGINE_VERSION, Entry, ErrorCode, Forecast, Limits, Origin, QueryContext, QueryError, QueryId,
     QueryLog, Record,
@@ -19,6 +20,7 @@ use holdfast_shuffle::Page;
 use holdfast_sql::statement::session::may_write;
 use serde::{Deserialize, Serialize};
 
+use super::deferred::LONGEST_DEFERRAL;
 use super::forward::Forwarded;
 use super::in_doubt::IdSource;
 use super::{QueryService, Status, expired, is_own_write, out_of_reach};
@@ -84,6 +86,8 @@ pub struct Request {
     pub origin: Origin,
     pub query: QueryId,
     pub submission: Submission,
+    /// Whether the query may be accepted under another id, because no client has been told this one.
+    pub may_rename: bool,
 }
 
 /// A query that lacks only its place in the ledger.
@@ -117,6 +121,7 @@ impl QueryService {
     }
 
     /// Like `submit`, under an id that this node has made up and told to no client. Refusing it costs the ledger nothing.
+    /// The query may get another id, which is in its status.
     pub async fn submit_under_own_id(
         self: &Arc<Self>,
         sender: &Sender,
@@ -140,7 +145,8 @@ impl QueryService {
             return Err(QueryError::new(ErrorCode::BadRequest, "page_rows must be at least 1"));
         }
         let started = Instant::now();
-        let request = Request { user: user.clone(), origin: sender.origin.clone(), query, submission };
+        let may_rename = source == IdSource::ThisNode;
+        let request = Request { user: user.clone(), origin: sender.origin.clone(), query, submission, may_rename };
         let submitted = match may_write(&request.submission.sql) {
             // A task of its own, so that a client that hangs up leaves no announcement behind.
             true => tokio::spawn(self.clone().submit_write(request)).await.unwrap_or_else(|panic| Err(crashed(&panic))),
@@ -264,7 +270,15 @@ impl QueryService {
             self.leftovers.expect(&self.catalogs, query, change).await?;
         }
         listed.check()?;
-        let user = &request.user.name;
+        let (user, class) = (&request.user.name, log.acceptance.context.class);
+        if log.acceptance.change.is_none() && self.is_worth_deferring(request).await {
+            let log = QueryLog { id: statement_id(wall_us(), rand::random()), ..Arc::unwrap_or_clone(log) };
+            // The next try at this request is not deferred, so that a slow ledger gets no more than two queries for it.
+            let log =
+                self.accept_deferred(log, record, forecasts, room).await.inspect_err(|_| self.in_doubt.note(query))?;
+            tracing::info!(query = %log.id, user, ?class, "accepted");
+            return Ok(Some(Status::new(&request.user, &log, None, self.view(&log).await, &self.settings.prices)));
+        }
         let appended = self.ledger.append_within(query, 0, &record, &self.quota.share(user)).await;
         if appended.is_err() {
             self.in_doubt.note(query);
@@ -274,13 +288,21 @@ impl QueryService {
             (Appended::Written, bytes) => self.quota.charge(user, query, bytes),
             (Appended::Conflict, _) => return Ok(None),
         }
-        tracing::info!(%query, user = request.user.name, class = ?log.acceptance.context.class, "accepted");
+        tracing::info!(%query, user, ?class, "accepted");
         self.logs.remember(log.clone());
         self.driver.accepted(log.clone(), forecasts, room).await;
         if listed.check().is_err() {
             return self.cancel(&request.user, query).await.map(Some);
         }
         Ok(Some(Status::new(&request.user, &log, None, self.view_here(query).await, &self.settings.prices)))
+    }
+
+    async fn is_worth_deferring(&self, request: &Request) -> bool {
+        if !request.may_rename || !self.ledger.accepts_several_records() || self.in_doubt.contains(&request.query) {
+            return false;
+        }
+        let shape = Shape::new(&request.user.name, &request.submission.sql);
+        self.driver.inspect(move |it, _| it.is_quicker_than(shape, LONGEST_DEFERRAL)).await
     }
 
     async fn plan(self: &Arc<Self>, request: &Request) -> Result<Planned, QueryError> {
@@ -336,7 +358,7 @@ impl QueryService {
     async fn plan_at(
         &self,
         seat: &Seat,
-        Request { user, origin, query, submission: Submission { sql, language, .. } }: Request,
+        Request { user, origin, query, submission: Submission { sql, language, .. }, .. }: Request,
         context: Arc<QueryContext>,
         fleet: Fleet,
     ) -> Result<Planned, QueryError> {

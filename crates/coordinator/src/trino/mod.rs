@@ -88,7 +88,9 @@ async fn start(State(service): State<Service>, session: Session, body: Result<Te
     };
     let document = Document::new(&session, &id);
     match statement::start(&service, &session, &id, text).await {
-        Ok(Started::Query(status)) => with_status(document, &status).continued_at(0).into_response(),
+        Ok(Started::Query(status)) => {
+            with_status(Document::new(&session, &status.id), &status).continued_at(0).into_response()
+        }
         Ok(Started::Held) => document.followed_by_start().into_response(),
         Ok(Started::TurnedAway(error)) => ApiError::from(error).into_response(),
         Ok(Started::Use { catalog, schema }) => {

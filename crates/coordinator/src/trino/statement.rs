@@ -172,7 +172,7 @@ pub async fn withdraw(service: &Service, user: &User, id: &QueryId, error: Query
     let may_yet_start = !is_withdrawn || held.may_yet_start(id).await?;
     if let Some(Held { user: name, origin, submission, .. }) = statement.clone().filter(|_| may_yet_start) {
         let submitter = if name == user.name { user.clone() } else { User { groups: None, ..User::named(name) } };
-        let request = Request { user: submitter, origin, query: id.clone(), submission };
+        let request = Request { user: submitter, origin, query: id.clone(), submission, may_rename: false };
         service.forestall(&request, &error).await?;
     }
     match service.status(user, id).await {

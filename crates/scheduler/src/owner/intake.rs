@@ -46,6 +46,11 @@ impl Scheduler {
         }
     }
 
+    /// Whether queries of this shape have completed before, and would take less than `time` on an idle fleet.
+    pub fn is_quicker_than(&self, shape: Shape, time: Duration) -> bool {
+        self.shared.history.of(shape).is_some_and(|need| u128::from(need.alone_us) < time.as_micros())
+    }
+
     /// How long the work that all coordinators have accepted in this lane will take.
     pub fn backlog(&self, lane: Lane) -> Duration {
         self.shared.pressure.backlog(lane)

@@ -208,6 +208,12 @@ impl Scheduler {
         self.end(id);
     }
 
+    /// Lets go of a query as if a peer had taken it. If the ledger turns out to have it, it is an orphan.
+    pub fn handle_abandoned(&mut self, now: Time, id: &QueryId) {
+        self.set_time(now);
+        self.disown(id);
+    }
+
     pub fn handle_appended(&mut self, now: Time, id: &QueryId, position: u32, outcome: AppendOutcome) {
         self.set_time(now);
         match self.with_query(id, |query, shared| query.handle_appended(shared, position, outcome)) {

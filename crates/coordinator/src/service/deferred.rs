@@ -1,0 +1,108 @@
+//! Runs a quick read before it is in the ledger, so that it takes one write there instead of three or more.
+//!
+//! The scheduler is told that the query's records are written, while they are only kept here. If the query ends within
+//! [`LONGEST_DEFERRAL`], it enters the ledger already retired. Otherwise all its records so far are written in one step,
+//! and it goes on like any other. Either way the client is answered only after that write.
+//!
+//! This is safe because nobody else can know of the query: it only reads, and runs under an id that is made up for this
+//! one try. A client's own id could be running on another coordinator, under the same names of attempts and pages.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use holdfast_ledger::LedgerError;
+use holdfast_protocol::{Forecast, Profile, QueryId, QueryLog, Record};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, timeout_at};
+
+use super::QueryService;
+use crate::live_memory::Room;
+
+pub const LONGEST_DEFERRAL: Duration = Duration::from_millis(250);
+/// So many of the largest size fit one request to etcd.
+const MOST_RECORDS: usize = 8;
+
+/// What the scheduler wants written.
+pub enum Wanted {
+    Append(Arc<Record>),
+    Retirement(Arc<Profile>),
+}
+
+/// The sender is used if the write is seen to here, and dropped if it is not.
+type Offer = (Wanted, oneshot::Sender<()>);
+
+/// The queries that are running and not yet in the ledger.
+#[derive(Clone, Default)]
+pub struct Deferred(Arc<Mutex<HashMap<QueryId, mpsc::UnboundedSender<Offer>>>>);
+
+impl Deferred {
+    /// False if the caller must make the write itself. The query's earlier records have been sent by then.
+    pub async fn takes(&self, query: &QueryId, wanted: Wanted) -> bool {
+        let (taken, is_taken) = oneshot::channel();
+        let is_deferred = self.0.lock().get(query).is_some_and(|offers| offers.send((wanted, taken)).is_ok());
+        is_deferred && is_taken.await.is_ok()
+    }
+}
+
+impl QueryService {
+    /// Starts the query, and returns its log once that is durable.
+    pub(super) async fn accept_deferred(
+        &self,
+        log: QueryLog,
+        first: Record,
+        forecasts: Vec<Forecast>,
+        room: Room,
+    ) -> Result<Arc<QueryLog>, LedgerError> {
+        let (query, (sender, mut offers)) = (log.id.clone(), mpsc::unbounded_channel());
+        // Failure detection would otherwise drop a query that the ledger does not have.
+        let _guard = self.locks.lock(&query).await;
+        self.deferred.0.lock().insert(query.clone(), sender);
+        self.driver.accepted(Arc::new(log.clone()), forecasts, room).await;
+        let written = self.gather_and_write(log, first, &mut offers).await;
+        if written.is_err() {
+            self.driver.abandon(&query).await;
+        }
+        self.deferred.0.lock().remove(&query);
+        written
+    }
+
+    async fn gather_and_write(
+        &self,
+        mut log: QueryLog,
+        first: Record,
+        offers: &mut mpsc::UnboundedReceiver<Offer>,
+    ) -> Result<Arc<QueryLog>, LedgerError> {
+        let (deadline, user) = (Instant::now() + LONGEST_DEFERRAL, log.acceptance.context.user.clone());
+        let (mut records, mut retirement) = (vec![Arc::new(first)], None);
+        while retirement.is_none()
+            && records.len() < MOST_RECORDS
+            && let Ok(Some((wanted, taken))) = timeout_at(deadline, offers.recv()).await
+        {
+            match wanted {
+                Wanted::Append(record) => {
+                    log.apply(&record);
+                    records.push(record);
+                    let _ = taken.send(());
+                }
+                Wanted::Retirement(profile) => retirement = Some((profile, taken)),
+            }
+        }
+        let is_retired = match &retirement {
+            Some((profile, _)) => self.ledger.accept_retired(&log, profile, self.quota.footprint(&user)).await?,
+            None => false,
+        };
+        let bytes = match is_retired {
+            true => 0,
+            false => self.ledger.accept_records(&log.id, &records, &self.quota.share(&user)).await?,
+        };
+        self.quota.charge(&user, &log.id, bytes);
+        let log = Arc::new(log);
+        self.logs.remember(log.clone());
+        if let Some((_, taken)) = retirement.filter(|_| is_retired) {
+            let _ = taken.send(());
+        }
+        Ok(log)
+    }
+}
