@@ -1,5 +1,6 @@
 //! A value as the ledger holds it: compressed, and moved to the store if it is large.
 
+use std::cell::RefCell;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use object_store::path::Path;
 use sha2::{Digest, Sha256};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
+use zstd::bulk::{Compressor, Decompressor};
 
 use crate::format::{self, Format};
 use crate::outline::Outline;
@@ -177,13 +179,31 @@ pub(crate) async fn pack_inline(value: &(impl Format + Sync)) -> Result<Bytes, L
 }
 
 pub(crate) async fn unpack_inline<T: Format>(packed: Bytes) -> Result<T, LedgerError> {
-    format::decode(&transform(packed, |packed| zstd::decode_all(packed)).await?)
+    format::decode(&transform(packed, decompress).await?)
+}
+
+thread_local! {
+    /// Making a context costs more than compressing a small value.
+    static COMPRESSOR: RefCell<Compressor<'static>> = RefCell::default();
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
 
 pub(crate) fn compress(plain: &[u8]) -> std::io::Result<Vec<u8>> {
-    let mut compressor = zstd::bulk::Compressor::new(1)?;
-    compressor.include_checksum(true)?;
-    compressor.compress(plain)
+    COMPRESSOR.with_borrow_mut(|compressor| {
+        compressor.set_compression_level(1)?;
+        compressor.include_checksum(true)?;
+        compressor.compress(plain)
+    })
+}
+
+pub(crate) fn decompress(packed: &[u8]) -> std::io::Result<Vec<u8>> {
+    match zstd::zstd_safe::get_frame_content_size(packed) {
+        // A larger size may be damage, and is not allocated on trust.
+        Ok(Some(bytes)) if bytes <= BLOCKING_BYTES as u64 => {
+            DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(packed, bytes as usize))
+        }
+        _ => zstd::decode_all(packed),
+    }
 }
 
 async fn transform(input: Bytes, work: fn(&[u8]) -> std::io::Result<Vec<u8>>) -> Result<Vec<u8>, LedgerError> {

@@ -9,7 +9,7 @@ use prost::Message;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::LedgerError;
-use crate::stored::compress;
+use crate::stored::{compress, decompress};
 
 /// The store's folder for retired queries.
 pub const ARCHIVE: &str = "archive";
@@ -85,7 +85,7 @@ pub fn pack(message: &impl Message) -> Vec<u8> {
 }
 
 pub fn unpack<M: Message + Default>(object: &Path, packed: &[u8]) -> Result<M, LedgerError> {
-    let plain = zstd::decode_all(packed).ok().filter(|_| !packed.is_empty());
+    let plain = decompress(packed).ok().filter(|_| !packed.is_empty());
     plain.and_then(|plain| M::decode(&plain[..]).ok()).ok_or_else(|| LedgerError::ArchiveLost(object.clone()))
 }
 

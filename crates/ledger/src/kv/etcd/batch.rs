@@ -137,6 +137,10 @@ impl Batch {
         })
     }
 
+    pub fn calls(&self) -> usize {
+        self.calls.len()
+    }
+
     pub fn request(&self) -> TxnRequest {
         let requests = self.calls.iter().map(|call| call.request.clone());
         match &self.calls[..] {

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::FutureExt;
 use holdfast_retry::{Permit, Priority, Window};
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{sleep_until, timeout};
 
 use super::batch::{Answer, Batch, Call};
 use super::members::{DEADLINE, Members};
@@ -15,6 +16,10 @@ use crate::kv::MAX_WRITES;
 
 /// etcd is behind once more calls are queued than one request takes, and the oldest has waited this long.
 const BEHIND_AFTER: Duration = Duration::from_millis(500);
+
+/// A transaction costs etcd far more than a key does. So after a request that several calls have shared, the next of
+/// its kind is sent no sooner than this, and gathers more. A lone client's calls share none, and never wait.
+pub const SPACING: Duration = Duration::from_millis(10);
 
 /// Each kind of call has a window of its own, because their usual latencies differ widely.
 #[derive(Clone, Copy)]
@@ -29,12 +34,18 @@ pub enum Kind {
 pub struct Queue {
     members: Arc<Members>,
     windows: [Mutex<Window<Call>>; 3],
+    /// For each window, when it may send again.
+    spaced_until: [Mutex<Option<Instant>>; 3],
 }
 
 impl Queue {
     pub fn new(members: Arc<Members>) -> Self {
         // One request at a time makes the largest batches. But a long scan must not hold up the short ones.
-        Self { members, windows: [1..=8, 1..=8, 4..=8].map(|bounds| Mutex::new(Window::new(bounds))) }
+        Self {
+            members,
+            windows: [1..=8, 1..=8, 4..=8].map(|bounds| Mutex::new(Window::new(bounds))),
+            spaced_until: Default::default(),
+        }
     }
 
     /// Fails after [`DEADLINE`] if etcd has answered nobody meanwhile, and otherwise after twice that.
@@ -62,8 +73,15 @@ impl Queue {
     /// Sends what the windows have room for. Room also comes with time, so all are polled whenever one has changed.
     fn dispatch(self: &Arc<Self>) {
         for kind in [Kind::Write, Kind::Lookup, Kind::Scan] {
-            let poll = || self.windows[kind as usize].lock().poll(Instant::now());
-            while let Some((batch, permit)) = poll() {
+            let mut spaced_until = self.spaced_until[kind as usize].lock();
+            let poll = || self.windows[kind as usize].lock().poll::<Batch>(Instant::now());
+            while spaced_until.is_none_or(|until| until <= Instant::now())
+                && let Some((batch, permit)) = poll()
+            {
+                if batch.calls() > 1 && !matches!(kind, Kind::Scan) {
+                    let (queue, until) = (self.clone(), *spaced_until.insert(Instant::now() + SPACING));
+                    tokio::spawn(sleep_until(until.into()).map(move |()| queue.dispatch()));
+                }
                 tokio::spawn(self.clone().send(kind, batch, permit));
             }
         }
