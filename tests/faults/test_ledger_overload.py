@@ -16,6 +16,7 @@ from harness.system.relay import Relay
 from harness.system.wire import Connections
 
 SQL = "SELECT count(*) FROM nation WHERE n_name > 'B'"
+USER = {"X-Trino-User": "anonymous"}
 
 
 @pytest.fixture
@@ -144,3 +145,46 @@ def test_a_short_statements_links_are_answered_elsewhere_without_the_ledger(clus
 
     # Until the coordinators have met, or if one is held up, the ledger is rightly read.
     wait_until(is_answered_from_memory, "answers that take less than a round trip to the ledger")
+
+
+def post(node) -> dict:
+    """Starts `SQL` by Trino's protocol."""
+    return Connections().request("POST", node.url, "/v1/statement", SQL.encode(), USER, timeout=60).json()
+
+
+def make_known_as_quick(cluster, own_etcd) -> None:
+    cluster.client().result(post(cluster.coordinators[0])["id"])
+    wait_until(lambda: not any("/ended/" in key or "/live/" in key for key in own_etcd.keys()), "it to be archived")
+
+
+def test_a_quick_read_by_trinos_protocol_is_written_once_and_before_its_client_hears_of_it(cluster, own_etcd, relay):
+    make_known_as_quick(cluster.start(1, 1), own_etcd)
+    owner = cluster.coordinators[0]
+    # On a busy machine it may not end in time, and then has a log like any other.
+    query = wait_until(lambda: f"/live/{(id := post(owner)['id'])}".encode() not in relay.sent and id, "one write")
+    owner.kill()
+    assert Client([cluster.add_coordinator().url]).result(query).rows == [(23,)]
+
+
+def test_a_quick_read_that_does_not_end_in_time_can_be_taken_over(cluster, own_etcd):
+    make_known_as_quick(cluster.start(2, 1), own_etcd)
+    owner, other = cluster.coordinators
+    cluster.workers[0].freeze()
+    query = post(owner)["id"]
+    owner.kill()
+    cluster.workers[0].thaw()
+    assert Client([other.url]).result(query).rows == [(23,)]
+
+
+def test_a_quick_read_whose_write_gets_no_answer_is_accepted_afresh(cluster, own_etcd):
+    make_known_as_quick(cluster.start(1, 1), own_etcd)
+    [owner], [worker], [member] = cluster.coordinators, cluster.workers, own_etcd.members
+    worker.freeze()
+    member.freeze()
+    with ThreadPoolExecutor() as pool:
+        document = pool.submit(post, owner)
+        wait_until(lambda: owner.events("query_lost"), "the first try to be abandoned")
+        member.thaw()
+        worker.thaw()
+        assert cluster.client().result(document.result()["id"]).rows == [(23,)]
+    wait_until(lambda: not any("/live/" in key for key in own_etcd.keys()), "the first try to end, if it has landed")

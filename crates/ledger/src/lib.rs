@@ -62,7 +62,7 @@ mod witness;
 use std::sync::Arc;
 
 pub use announcements::Announcement;
-pub use archive::{ARCHIVE, ExpiredBatch, Summary};
+pub use archive::{ExpiredBatch, Summary};
 pub use audit::{KeptRefusal, Unaudited};
 pub use clock::{Clock, Steady};
 pub use error::LedgerError;

@@ -126,9 +126,10 @@ impl Ledger {
             condition: None,
             then: later.chain([owner_hint(query, records[0].writer)]).collect(),
         };
-        // Only an earlier copy of this request can be in the way.
-        self.create_unless_archived(query, create).await?;
-        Ok(values.iter().map(|value| value.len() as u64).sum())
+        match self.create_unless_archived(query, create).await? {
+            Created::Yes => Ok(values.iter().map(|value| value.len() as u64).sum()),
+            Created::No | Created::Unmet => Err(LedgerError::Unavailable(format!("the id {query} is taken"))),
+        }
     }
 
     /// Reads all that was written of a query before the call. Only what `known` lacks is fetched.

@@ -154,7 +154,8 @@ impl Ledger {
         }
         let remains = Remains::Retired { log: Stored::Inline(packed), profile: Some(Stored::Inline(profile)) };
         let (key, value) = (keys::ended(&log.id), format::encode(&remains));
-        self.kv.create(Create { key, value, then: listings(log).into(), ..Create::default() }).await.map(|_| true)
+        let create = Create { key, value, then: listings(log).into(), ..Create::default() };
+        Ok(self.kv.create(create).await? == Created::Yes)
     }
 
     async fn pack_remains(

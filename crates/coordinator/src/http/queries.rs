@@ -91,6 +91,6 @@ pub async fn list(
     user: User,
     Query(listing): Query<Listing>,
 ) -> Result<Json<Value>, ApiError> {
-    let queries = service.list(&user, listing.limit.unwrap_or(DEFAULT_LISTED).min(MOST_LISTED)).await?;
-    Ok(Json(json!({ "queries": queries })))
+    let (queries, is_whole) = service.list(&user, listing.limit.unwrap_or(DEFAULT_LISTED).min(MOST_LISTED)).await?;
+    Ok(Json(json!({ "queries": queries, "whole": is_whole })))
 }

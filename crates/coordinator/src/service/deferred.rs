@@ -12,15 +12,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use holdfast_ledger::LedgerError;
-use holdfast_protocol::{Forecast, Profile, QueryId, QueryLog, Record};
+use holdfast_net::User;
+use holdfast_protocol::{Forecast, Profile, QueryError, QueryId, QueryLog, Record};
+use holdfast_scheduler::worker::ASK_AFTER;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
 use super::QueryService;
+use super::submit::unsettled;
 use crate::live_memory::Room;
 
 pub const LONGEST_DEFERRAL: Duration = Duration::from_millis(250);
+/// A worker that has not heard from a query's owner asks the peers about it, and drops for good one that the ledger lacks.
+/// So a query that has taken nearly that long to get there, as after a freeze, is given up unless it has ended.
+const TOO_LATE: Duration = ASK_AFTER.saturating_sub(Duration::from_secs(1));
 /// So many of the largest size fit one request to etcd.
 const MOST_RECORDS: usize = 8;
 
@@ -50,11 +56,13 @@ impl QueryService {
     /// Starts the query, and returns its log once that is durable.
     pub(super) async fn accept_deferred(
         &self,
+        user: &User,
         log: QueryLog,
         first: Record,
         forecasts: Vec<Forecast>,
         room: Room,
-    ) -> Result<Arc<QueryLog>, LedgerError> {
+    ) -> Result<Arc<QueryLog>, QueryError> {
+        let started = Instant::now();
         let (query, (sender, mut offers)) = (log.id.clone(), mpsc::unbounded_channel());
         // Failure detection would otherwise drop a query that the ledger does not have.
         let _guard = self.locks.lock(&query).await;
@@ -65,7 +73,12 @@ impl QueryService {
             self.driver.abandon(&query).await;
         }
         self.deferred.0.lock().remove(&query);
-        written
+        drop(offers);
+        let log = written?;
+        if log.ending.is_none() && started.elapsed() > TOO_LATE {
+            return self.cancel(user, &query).await.and(Err(unsettled()));
+        }
+        Ok(log)
     }
 
     async fn gather_and_write(

@@ -55,16 +55,14 @@ impl Node {
 }
 
 impl QueryService {
-    /// Up to `limit` of the queries that the user may see: the live ones, and then the newest.
-    pub async fn list(&self, user: &User, limit: usize) -> Result<Vec<Digest>, QueryError> {
+    /// Up to `limit` of the queries that the user may see: the live ones, and then the newest. Also says whether
+    /// the archive could be read. If not, its queries are left out, so that the live ones still show in an outage.
+    pub async fn list(&self, user: &User, limit: usize) -> Result<(Vec<Digest>, bool), QueryError> {
         // In this order, a query that is retired in between is seen twice rather than never.
         let live = self.ledger.live_queries().await?.into_iter().map(|query| query.id);
         let live = stream::iter(live).map(|query| self.live_digest(user, query)).buffer_unordered(READS_AT_ONCE);
         let mut digests: Vec<Digest> = live.filter_map(std::future::ready).take(limit).collect().await;
         let history = self.ledger.history((!user.admin).then_some(&user.name), limit).await?;
-        if !history.is_whole {
-            tracing::warn!("a list of queries lacks those in the archive, which cannot be read");
-        }
 
         let listed: HashSet<QueryId> = digests.iter().map(|digest| digest.id.clone()).collect();
         digests.extend(history.digests.into_iter().filter(|digest| !listed.contains(&digest.id)));
@@ -74,7 +72,7 @@ impl QueryService {
         }
         digests.sort_by_key(|digest| (digest.elapsed_ms.is_some(), Reverse(digest.accepted_at_us)));
         digests.truncate(limit);
-        Ok(digests)
+        Ok((digests, history.is_whole))
     }
 
     async fn live_digest(&self, user: &User, query: QueryId) -> Option<Digest> {

@@ -272,10 +272,12 @@ impl QueryService {
         listed.check()?;
         let (user, class) = (&request.user.name, log.acceptance.context.class);
         if log.acceptance.change.is_none() && self.is_worth_deferring(request).await {
-            let log = QueryLog { id: statement_id(wall_us(), rand::random()), ..Arc::unwrap_or_clone(log) };
+            let log = QueryLog { id: statement_id(wall_us(), self.number_for_id()), ..Arc::unwrap_or_clone(log) };
             // The next try at this request is not deferred, so that a slow ledger gets no more than two queries for it.
-            let log =
-                self.accept_deferred(log, record, forecasts, room).await.inspect_err(|_| self.in_doubt.note(query))?;
+            let log = self
+                .accept_deferred(&request.user, log, record, forecasts, room)
+                .await
+                .inspect_err(|_| self.in_doubt.note(query))?;
             tracing::info!(query = %log.id, user, ?class, "accepted");
             return Ok(Some(Status::new(&request.user, &log, None, self.view(&log).await, &self.settings.prices)));
         }

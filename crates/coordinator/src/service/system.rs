@@ -19,7 +19,12 @@ impl QueryService {
     /// As one user may see it.
     pub async fn runtime_table(&self, user: &User, name: &str) -> Result<Option<RecordBatch>, QueryError> {
         let rows = match name {
-            "queries" => queries(&self.list(user, QUERIES_LISTED).await?, &self.settings.prices),
+            "queries" => match self.list(user, QUERIES_LISTED).await? {
+                (digests, true) => queries(&digests, &self.settings.prices),
+                (_, false) => {
+                    return Err(QueryError::new(ErrorCode::StoreUnavailable, "cannot read the ended queries"));
+                }
+            },
             "nodes" => nodes(&self.nodes_for(user).await),
             _ => return Ok(None),
         };

@@ -38,7 +38,6 @@ use object_store::ObjectStore;
 use parking_lot::Mutex;
 
 pub(crate) use self::manifest::View;
-pub use self::objects::ARCHIVE;
 pub(crate) use self::run::Entry;
 use self::run::RunReader;
 use crate::kv::Pair;

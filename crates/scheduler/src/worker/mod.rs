@@ -28,6 +28,7 @@ pub use self::action::Action;
 use self::drain::Drain;
 use self::links::Link;
 use self::local_query::LocalQuery;
+pub use self::orphans::ASK_AFTER;
 use self::places::Queue;
 use self::saving::Saver;
 pub use self::settings::Settings;

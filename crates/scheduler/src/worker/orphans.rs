@@ -17,7 +17,7 @@ use super::local_query::LocalQuery;
 use crate::{Event, Sabotage};
 
 /// By then an ordinary takeover is over, so that asking adds nothing to the ledger's load when it is busiest.
-const ASK_AFTER: Duration = Duration::from_secs(5);
+pub const ASK_AFTER: Duration = Duration::from_secs(5);
 /// Ten times an ordinary takeover. Whatever holds this one up may last, and other queries need the slots.
 const STOP_AFTER: Duration = Duration::from_secs(30);
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
-use holdfast_retry::{Permit, Priority, Window};
+use holdfast_retry::{Budget, Permit, Priority, Window};
 use parking_lot::Mutex;
 use tokio::time::{sleep_until, timeout};
 
@@ -17,9 +17,12 @@ use crate::kv::MAX_WRITES;
 /// etcd is behind once more calls are queued than one request takes, and the oldest has waited this long.
 const BEHIND_AFTER: Duration = Duration::from_millis(500);
 
-/// A transaction costs etcd far more than a key does. So after a request that several calls have shared, the next of
-/// its kind is sent no sooner than this, and gathers more. A lone client's calls share none, and never wait.
+/// A transaction costs etcd far more than a key does. So a busy node leaves this much time after a request that several
+/// calls have shared, and the next gathers more. A lone client's calls share none, and never wait.
 pub const SPACING: Duration = Duration::from_millis(10);
+/// A node is busy once it has sent more shared requests than these. One dashboard's refresh takes fewer.
+const UNSPACED_AT_ONCE: u32 = 32;
+const UNSPACED_PER_SECOND: u32 = 16;
 
 /// Each kind of call has a window of its own, because their usual latencies differ widely.
 #[derive(Clone, Copy)]
@@ -36,6 +39,7 @@ pub struct Queue {
     windows: [Mutex<Window<Call>>; 3],
     /// For each window, when it may send again.
     spaced_until: [Mutex<Option<Instant>>; 3],
+    unspaced: Budget,
 }
 
 impl Queue {
@@ -45,6 +49,7 @@ impl Queue {
             members,
             windows: [1..=8, 1..=8, 4..=8].map(|bounds| Mutex::new(Window::new(bounds))),
             spaced_until: Default::default(),
+            unspaced: Budget::new(UNSPACED_AT_ONCE, UNSPACED_PER_SECOND),
         }
     }
 
@@ -78,7 +83,7 @@ impl Queue {
             while spaced_until.is_none_or(|until| until <= Instant::now())
                 && let Some((batch, permit)) = poll()
             {
-                if batch.calls() > 1 && !matches!(kind, Kind::Scan) {
+                if batch.calls() > 1 && !matches!(kind, Kind::Scan) && !self.unspaced.try_spend(Instant::now()) {
                     let (queue, until) = (self.clone(), *spaced_until.insert(Instant::now() + SPACING));
                     tokio::spawn(sleep_until(until.into()).map(move |()| queue.dispatch()));
                 }
