@@ -72,7 +72,7 @@ def contents(client: Client, table: str) -> Counter:
 
 
 def retired_keys(etcd: Etcd | None) -> list[str]:
-    keys = etcd.keys() if etcd else map(str, FOLDER.glob("ledger/*/*"))
+    keys = etcd.list_keys() if etcd else map(str, FOLDER.glob("ledger/*/*"))
     tables = {"ended", "ack", "history", "user-history", "audit", "graves", "user-graves"}
     return [key for key in keys if key.split("/")[-2] in tables]
 

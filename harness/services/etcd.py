@@ -80,7 +80,7 @@ class Etcd:
         """A ledger that nobody else uses."""
         return f"{self.url}/{uuid.uuid4().hex[:12]}"
 
-    def keys(self, url: str | None = None) -> list[str]:
+    def list_keys(self, url: str | None = None) -> list[str]:
         """Those of the ledger that `new_url` gave, or else of all ledgers."""
         prefix = f"/{url.rpartition('/')[2]}/" if url else "/"
         return wait_until(lambda: self.control("get", "--prefix", "--keys-only", prefix), "etcd's keys").split()

@@ -15,7 +15,7 @@ TABLES_OF_QUERIES = {"live", "log", "owner", "ended", "ack", "history", "user-hi
 
 def wait_until_archived(cluster: Cluster, etcd: Etcd | None = None) -> None:
     def tables() -> set[str]:
-        keys = etcd.keys(cluster.ledger) if etcd else matches(cluster.folder / "ledger", "*/*")
+        keys = etcd.list_keys(cluster.ledger) if etcd else matches(cluster.folder / "ledger", "*/*")
         return {Path(key).parent.name for key in keys}
 
     wait_until(lambda: "manifest" in (found := tables()) and not found & TABLES_OF_QUERIES, "the ledger to empty")

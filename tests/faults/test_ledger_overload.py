@@ -154,7 +154,9 @@ def post(node) -> dict:
 
 def make_known_as_quick(cluster, own_etcd) -> None:
     cluster.client().result(post(cluster.coordinators[0])["id"])
-    wait_until(lambda: not any("/ended/" in key or "/live/" in key for key in own_etcd.keys()), "it to be archived")
+    wait_until(
+        lambda: not any("/ended/" in key or "/live/" in key for key in own_etcd.list_keys()), "it to be archived"
+    )
 
 
 def test_a_quick_read_by_trinos_protocol_is_written_once_and_before_its_client_hears_of_it(cluster, own_etcd, relay):
@@ -187,4 +189,6 @@ def test_a_quick_read_whose_write_gets_no_answer_is_accepted_afresh(cluster, own
         member.thaw()
         worker.thaw()
         assert cluster.client().result(document.result()["id"]).rows == [(23,)]
-    wait_until(lambda: not any("/live/" in key for key in own_etcd.keys()), "the first try to end, if it has landed")
+    wait_until(
+        lambda: not any("/live/" in key for key in own_etcd.list_keys()), "the first try to end, if it has landed"
+    )
