@@ -66,7 +66,7 @@ pub struct Options {
     pub writes: bool,
     /// Some of the first coordinators lose the store and the catalog for good, beside one that does not.
     pub cut_off: bool,
-    /// See [`Settings::restores`].
+    /// See `Settings::restores`.
     pub restores: bool,
     /// Some of the first workers have slow cores or links.
     pub uneven: bool,
