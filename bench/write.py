@@ -57,7 +57,7 @@ def run_write(options: Options) -> bool:
                     if case == "duckdb":
                         trial, files = _by_duckdb(options, site, Path(out))
                     else:
-                        faults = _faults(case, options, run, trials["calm"])
+                        faults = faults_within(case, options, run, trials["calm"])
                         trial, files = _by_holdfast(options, site, Path(out), case, faults)
                     digest = duckdb.execute(DIGEST, [files]).fetchall()
                     trial |= {"files": len(files), "mb": sum(Path(file).stat().st_size for file in files) / 1e6}
@@ -79,7 +79,7 @@ def run_write(options: Options) -> bool:
     return not wrong
 
 
-def _faults(case: str, options: Options, run: int, calm: list[dict]) -> list[churn.Fault]:
+def faults_within(case: str, options: Options, run: int, calm: list[dict]) -> list[churn.Fault]:
     """A write is over between two faults of `harsh`, so its schedule is shifted until one falls within the write."""
     if case not in ("harsh", "vanish"):
         return []

@@ -54,7 +54,8 @@ class Trino:
     # A Trino cluster has one coordinator and does not outlive it, so it gets a stable machine.
     reclaimable_coordinators = 0
 
-    def __init__(self, options: Options, site: Site, retries: bool):
+    def __init__(self, options: Options, site: Site, retries: bool, catalogs: Mapping[str, dict] | None = None):
+        self._catalogs = {f"catalog/{name}": properties for name, properties in (catalogs or {}).items()}
         self._options, self._site, self._retries = options, site, retries
         self._cores = Cores(options.workers, options.worker_cores)
         self._logs, self._numbers = site.new_log_folder("trino"), itertools.count()
@@ -69,7 +70,7 @@ class Trino:
         site = self._site
         exchange = (f"{site.tables}-exchange" if site.s3 else site.scratch / "exchange") if self._retries else None
         places = (f"{self._address}:{self._port}", site.env, f"local://{site.scratch}/metastore", exchange)
-        trino_server.configure(folder, settings(address, port, *places))
+        trino_server.configure(folder, settings(address, port, *places) | self._catalogs)
         heap = self._options.worker_memory.removesuffix("iB") if is_worker else "8G"
         command = trino_server.command(f"-Xms{heap}", f"-Xmx{heap}", *JVM)
         coordinator_cpus = self._cores.fleet if self._options.fleet_cores_only else self._cores.spare
@@ -80,7 +81,7 @@ class Trino:
         self.nodes.append(TrinoNode(folder.name, f"http://{address}:{port}", role, process, None, host))
         return self.nodes[-1]
 
-    def wait_ready(self) -> None:
+    def wait_joined(self) -> None:
         def all_joined() -> bool:
             for node in self.nodes:
                 assert node.alive, node.process.tail()
@@ -89,6 +90,9 @@ class Trino:
             return False
 
         wait_until(all_joined, "Trino's workers", timeout=600, interval=1)
+
+    def wait_ready(self) -> None:
+        self.wait_joined()
         site = self._site
         declare_tables(self.query, Oracle(site.folder), site.tables if site.s3 else f"local://{site.tables}")
 
@@ -177,8 +181,10 @@ def settings(
 
 
 @contextlib.contextmanager
-def open_trino(options: Options, site: Site, *, retries: bool = False) -> Iterator[Trino]:
-    fleet = Trino(options, site, retries)
+def open_trino(
+    options: Options, site: Site, *, retries: bool = False, catalogs: Mapping[str, dict] | None = None
+) -> Iterator[Trino]:
+    fleet = Trino(options, site, retries, catalogs)
     try:
         fleet.start_node("coordinator", 0)
         yield fleet
