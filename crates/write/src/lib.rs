@@ -4,6 +4,7 @@
 //! catalog, and not whether its attempt will win.
 
 mod checksums;
+mod copy;
 mod deletes;
 mod file;
 mod partitions;
@@ -26,6 +27,7 @@ use holdfast_shuffle::StoreAccess;
 use holdfast_tables::error::external;
 use holdfast_tables::storage::Storage;
 
+pub use self::copy::ReadRows;
 use self::deletes::Deletions;
 pub use self::deletes::ReadDeletes;
 use self::file::Files;
@@ -43,6 +45,7 @@ pub struct Destination {
     pub access: StoreAccess,
     pub attempt: AttemptId,
     pub read_deletes: ReadDeletes,
+    pub read_rows: ReadRows,
 }
 
 /// Every file is durable by the time this returns.
