@@ -55,7 +55,7 @@ def add_commands(commands: Commands) -> None:
     add("--format-version", type=int, default=2, choices=[2, 3], help="Trino takes only 2")
     add("--mode", default="merge-on-read", choices=["merge-on-read", "copy-on-write"], help="the write.merge.mode")
     add("--cases", type=names, default="trino", help="any of trino, harsh, vanish; or calm, for none of them")
-    add("--runs", type=int, default=3, help="of each case, in turn with calm runs, after one that is not counted")
+    add("--runs", type=int, default=3, help="of each case, after one that is not counted")
     add_node_options(parser, coordinators=2)
     add_service_options(parser)
 
@@ -86,23 +86,28 @@ def run_merge(options: Options) -> bool:
         # Trino orders its joins by statistics that only it writes.
         for name in (TABLE, CHANGES) if trino else ():
             trino.query(f"ANALYZE {name} WITH (columns = ARRAY['l_orderkey', 'l_linenumber'])")
-        for run in range(options.runs + 1):
-            for case in dict.fromkeys(("calm", *options.cases)):
-                engine, send = (trino, trino.query) if case == "trino" else (fleet, client.query)
-                with _rolled_back(catalog) as files:
-                    bytes_before, played, reclaimer.start = sum(files().values()), len(reclaimer.played), time.time()
-                    faults = faults_within(case, options, run, trials["calm"])
-                    reclaimer.play([fault for fault in faults if fault.at < trials["calm"][-1]["seconds"]])
-                    trial = _measure(engine, send, merge)
-                    trial |= {"mb": (sum(files().values()) - bytes_before) / 1e6}
-                    trial |= {"faults": len(reclaimer.played) - played}
-                    for name in ("first_read_cpu_seconds", "read_cpu_seconds"):
-                        trial[name] = _measure(engine, send, READ)["cpu_seconds"]
-                    trials[case].append(trial | {"right": client.query(DIGEST.format(TABLE)).rows == expected})
-                print(f"run {run}, {case}: {trials[case][-1]}")
+        for run, case in _order(options):
+            engine, send = (trino, trino.query) if case == "trino" else (fleet, client.query)
+            with _rolled_back(catalog) as files:
+                bytes_before, played, reclaimer.start = sum(files().values()), len(reclaimer.played), time.time()
+                faults = faults_within(case, options, run, trials["calm"])
+                reclaimer.play([fault for fault in faults if fault.at < trials["calm"][-1]["seconds"]])
+                trial = _measure(engine, send, merge)
+                trial |= {"mb": (sum(files().values()) - bytes_before) / 1e6}
+                trial |= {"faults": len(reclaimer.played) - played}
+                for name in ("first_read_cpu_seconds", "read_cpu_seconds"):
+                    trial[name] = _measure(engine, send, READ)["cpu_seconds"]
+                trials[case].append(trial | {"right": client.query(DIGEST.format(TABLE)).rows == expected})
+            print(f"run {run}, {case}: {trials[case][-1]}")
     wrong = sum(not trial["right"] for its in trials.values() for trial in its)
     publish(options.out, [*_report(options, trials), f"{wrong} tables with wrong rows"], trials)
     return not wrong
+
+
+def _order(options: Options) -> list[tuple[int, str]]:
+    """The engines take turns. Faults come last, since a node that is lost stays away for longer than a run takes."""
+    runs = [(run, case) for run in range(options.runs + 1) for case in dict.fromkeys(("calm", *options.cases))]
+    return sorted(runs, key=lambda it: it[1] not in ("calm", "trino"))
 
 
 def _measure(engine: engines.Engine, send: Callable[[str], object], sql: str) -> dict[str, float]:

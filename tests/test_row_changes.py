@@ -10,6 +10,7 @@ import pyarrow.parquet as pq
 import pytest
 import trino
 
+import holdfast
 from harness import Cluster, QueryFailed
 from harness.cluster import DISTRIBUTE
 from harness.workloads.writes import EVERY_TYPE, Place, data_files, live_files
@@ -211,3 +212,12 @@ def test_trinos_clients_get_each_statements_type_and_count(place, cluster):
     ]:
         cursor.execute(sql, parameters).fetchall()
         assert (cursor.update_type, cursor.rowcount) == expected, sql
+
+
+def test_our_own_cursor_gets_the_count(place, cluster):
+    cursor = holdfast.connect(cluster.urls()[0], catalog=place.catalog, schema=place.schema).cursor()
+    assert cursor.execute("CREATE TABLE t (n) AS VALUES 1, 2, 3").rowcount == 3
+    assert cursor.execute("UPDATE t SET n = ? WHERE n > 1", [5]).rowcount == 2
+    assert cursor.execute("TABLE t").rowcount == -1
+    cursor.executemany("DELETE FROM t WHERE n = ?", [[1], [2], [5]])
+    assert cursor.rowcount == 3

@@ -14,7 +14,7 @@ if TYPE_CHECKING:
 
 class Cursor:
     arraysize = 1
-    # Rows are streamed, so their number is not known.
+    # How many rows the last statement wrote or changed. A query's rows are streamed, so their number is not known.
     rowcount = -1
 
     def __init__(self, connection: "Connection"):
@@ -31,15 +31,21 @@ class Cursor:
         """Waits for the first page, so that a statement's error is raised here as a rule, and a write has ended."""
         if self._is_closed:
             raise InterfaceError("the cursor is closed")
-        self.query, self._rows = None, None
+        self.query, self._rows, self.rowcount = None, None, -1
         self.query = self.connection.sql(sql, parameters or ())
         pages = self.query.pages(keep_zones=True)
-        self._rows = _Rows(itertools.chain([next(pages)], pages), self.query.columns)
+        first = next(pages)
+        self._rows = _Rows(itertools.chain([first], pages), self.query.columns)
+        if self.query._writes and (count := first[0][0].as_py()) is not None:
+            self.rowcount = count
         return self
 
     def executemany(self, sql: str, parameter_lists: Iterable[Sequence[Any]]) -> None:
+        counts = []
         for parameters in parameter_lists:
             self.execute(sql, parameters).fetchall()
+            counts.append(self.rowcount)
+        self.rowcount = -1 if -1 in counts else sum(counts)
 
     def fetchone(self) -> tuple | None:
         return next(iter(self), None)

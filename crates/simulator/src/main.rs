@@ -98,6 +98,9 @@ struct Setup {
     /// With --writes, some takeovers follow a restore of the ledger that nobody has declared.
     #[arg(long)]
     restores: bool,
+    /// With --writes, each write changes rows, beside other writers that do too. See journal/changing-rows.md.
+    #[arg(long)]
+    row_changes: bool,
     /// Some workers have slow cores or links. See journal/measured-speeds.md.
     #[arg(long)]
     uneven: bool,
@@ -119,6 +122,7 @@ impl Setup {
             writes,
             cut_off,
             restores,
+            row_changes,
             uneven,
             queries_at_once,
         } = self;
@@ -133,6 +137,7 @@ impl Setup {
             writes,
             cut_off,
             restores,
+            row_changes,
             uneven,
             queries_at_once,
             trace,

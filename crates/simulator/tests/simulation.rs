@@ -187,6 +187,28 @@ fn each_rule_of_the_commit_is_missed_when_it_is_switched_off() {
 }
 
 #[test]
+fn changes_of_rows_are_serializable_and_conflict_only_within_a_partition() {
+    let summary = fuzz::run_seeds(0..1000, Options { writes: true, row_changes: true, ..Options::default() });
+    println!("{summary}");
+    assert_eq!(summary.violations, []);
+}
+
+#[cfg(feature = "sabotage")]
+#[test]
+fn each_check_on_changes_of_rows_is_missed_when_it_is_switched_off() {
+    use holdfast_commit::Sabotage::{ReadAdded, ReadDeletes, ReadRemoved, TargetDeletes, TargetRemoved};
+
+    for sabotage in [TargetRemoved, TargetDeletes, ReadAdded, ReadRemoved, ReadDeletes] {
+        let options =
+            Options { writes: true, row_changes: true, commit_sabotage: Some(sabotage), ..Options::default() };
+        let summary = fuzz::run_seeds(0..500, options);
+        let caught = summary.violations.iter().filter(|(_, it)| it.detail.contains("serial order")).count();
+        println!("{sabotage:?}: {caught} of {} seeds leave rows that no serial order would", summary.seeds);
+        assert!(caught > 0);
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let run = |seeds| fuzz::run_seeds(seeds, Options::default());
     assert_eq!(run(0..200), run(0..200));

@@ -80,7 +80,7 @@ pub fn ending(log: &QueryLog, query: &Query) -> Result<(), Violation> {
         ErrorCode::ExceededResultLimit => {
             log.acceptance.change.is_some() && outgrew_a_commit(query) && error.message.contains("one commit")
         }
-        ErrorCode::CommitConflict => catalog.truth.was_moved,
+        ErrorCode::CommitConflict => catalog.truth.was_moved || catalog.may_conflict(),
         ErrorCode::TableNotFound => catalog.truth.was_moved && !adds_snapshot,
         ErrorCode::AlreadyExists | ErrorCode::SchemaNotFound | ErrorCode::SchemaNotEmpty => {
             catalog.truth.was_disturbed && !adds_snapshot

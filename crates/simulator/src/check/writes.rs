@@ -29,6 +29,8 @@ pub fn agree(world: &World, query: QueryIndex) -> Result<(), Violation> {
     let must_be_back = has_failed || (is_complete && !is_confirmed);
     let is_back = truth.displaced.is_empty();
     ExactlyOnce.requires(is_back || !must_be_back, || format!("{id} is {state:?}, but has moved another relation"))?;
+    let is_serializable = query.catalog.rows().is_none_or(|rows| rows.is_serializable);
+    ExactlyOnce.requires(is_serializable, || format!("{id} has left rows that no serial order would"))?;
     let Some(files) = truth.effects.first() else { return Ok(()) };
     for file in files {
         let is_kept = !log.has_given_up_files_of(file.output);

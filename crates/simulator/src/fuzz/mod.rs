@@ -68,6 +68,8 @@ pub struct Options {
     pub cut_off: bool,
     /// See `Settings::restores`.
     pub restores: bool,
+    /// Each write is a `DELETE`, an `UPDATE` or a `MERGE`.
+    pub row_changes: bool,
     /// Some of the first workers have slow cores or links.
     pub uneven: bool,
     /// A limit on the queries that run at once, and with it one on their execution time that only some pass.
@@ -167,7 +169,7 @@ fn play(
     world: &mut World,
     seed: u64,
     random: &mut Random,
-    Options { mix, late_readers, cut_off, uneven, .. }: Options,
+    Options { mix, late_readers, cut_off, uneven, row_changes, .. }: Options,
 ) -> Result<(), Violation> {
     world.add_workers(random.within(1..9));
     if uneven {
@@ -190,7 +192,8 @@ fn play(
     };
     if world.settings.writes {
         let mut random = Random::new(seed, Stream::Statements);
-        world.queries.iter_mut().for_each(|query| query.catalog = Catalog::any(&mut random));
+        let draw = if row_changes { Catalog::of_row_change } else { Catalog::any };
+        world.queries.iter_mut().for_each(|query| query.catalog = draw(&mut random));
     }
     // The checks of blame hold only on seeds that have no other kind of fault.
     if world.settings.writes && !world.mischief.is_single_kind {

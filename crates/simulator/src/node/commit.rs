@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use holdfast_commit::{
-    Answer, Call, Content, Machine, Note, Problem, Reply, Request, Settled, Step, Unsettled, Verdict,
+    Answer, Call, Content, Machine, Note, Problem, Reply, Request, Sabotage, Settled, Step, Unsettled, Verdict,
 };
 use holdfast_protocol::{Attempt, AttemptId, Epoch, ErrorCode, QueryError, QueryLog, Segment, StageId, TaskId, codec};
 use holdfast_scheduler::Time;
@@ -57,6 +57,17 @@ impl Try {
     fn message(&self, request: Request) -> Message {
         let main = self.current.as_ref().and_then(|table| table.history.main);
         Message { request, main, files: (self.built == Content::Rows).then(|| self.files.clone()) }
+    }
+}
+
+impl Try {
+    /// Refuses a change of rows that conflicts with the table as it was found last.
+    fn validate(&self, sabotage: Option<Sabotage>) -> Result<Reply> {
+        let table = self.current.as_ref().filter(|_| self.built == Content::Rows);
+        match table.is_some_and(|it| it.rows.as_ref().is_some_and(|rows| rows.has_conflict(&it.history, sabotage))) {
+            true => Err(failure(ErrorCode::CommitConflict)),
+            false => Ok(Reply::Done),
+        }
     }
 }
 
@@ -127,7 +138,8 @@ impl World {
                 Call::Send(request) => Reply::Answer(catalog.receive(&lost.message(request))),
                 Call::Build(content) => {
                     lost.built = content;
-                    Reply::Done
+                    let Ok(reply) = lost.validate(self.settings.commit_sabotage) else { break };
+                    reply
                 }
                 call => look(catalog, &mut lost, call),
             };
@@ -209,7 +221,7 @@ impl World {
             Call::Build(content) => {
                 this_try.built = content;
                 self.reach(Moment::TableRead, Endpoint::Coordinator(turn.from));
-                (self.random.seconds(0.001..1.0), Ok(Reply::Done))
+                (self.random.seconds(0.001..1.0), this_try.validate(self.settings.commit_sabotage))
             }
             call => {
                 self.let_rivals_act(turn.query, CHANCE_OF_DISTURBANCE);

@@ -3,6 +3,7 @@
 //! It checks the conditions that the protocol has and no others, and it records what the write's requests really did.
 
 mod rivals;
+mod rows;
 
 use std::collections::BTreeMap;
 
@@ -12,6 +13,7 @@ use holdfast_commit::{
 };
 use holdfast_protocol::{ErrorCode, QueryError, Segment};
 
+use self::rows::Rows;
 use crate::random::Random;
 
 const TOKEN: &str = "0123456789abcdef0123456789abcdef";
@@ -85,12 +87,14 @@ pub struct Entry {
     /// Whether its manifests name the write's files.
     pub has_files: bool,
     signature: Option<String>,
+    /// Present if the statement changes rows.
+    pub rows: Option<Rows>,
 }
 
 impl Entry {
     fn new(kind: Kind, uuid: &str) -> Self {
         let (version, history, metadata_log, has_mark, has_files, signature) = Default::default();
-        Self { kind, uuid: uuid.to_owned(), version, history, metadata_log, has_mark, has_files, signature }
+        Self { kind, uuid: uuid.to_owned(), version, history, metadata_log, has_mark, has_files, signature, rows: None }
     }
 
     /// `token` is that of one of Holdfast's writes.
@@ -101,6 +105,11 @@ impl Entry {
         *next_sequence_number = next_sequence_number.map(|number| number + 1);
         writes.splice(..0, token);
         self.version += 1;
+        match &mut self.rows {
+            Some(rows) if id == OWN_SNAPSHOT => rows.commit(id),
+            Some(rows) => rows.commit_as_rival(id),
+            None => {}
+        }
     }
 
     fn has_receipt(&self) -> bool {
@@ -169,6 +178,32 @@ impl Catalog {
         catalog.statement.change = change;
         catalog.relations = relation.map(|it| (place("t"), it)).into_iter().collect();
         catalog
+    }
+
+    /// Draws a statement that changes rows. Rivals have written to its table both before and since it was planned.
+    pub fn of_row_change(random: &mut Random) -> Self {
+        let (mut catalog, mut table) = (Self::default(), Entry::new(Kind::Table, MEANT));
+        table.history.next_sequence_number = Some(1);
+        table.add_snapshot(catalog.next_serial(), None);
+        table.rows = Some(Rows::any(catalog.serial, random));
+        table.add_snapshot(catalog.next_serial(), None);
+        table.rows.iter_mut().for_each(Rows::read_again);
+        catalog.statement.change = Change::Snapshot { uuid: MEANT.to_owned(), planned_on: table.history.version() };
+        catalog.relations.insert(place("t"), table);
+        (0..random.within(0..4)).for_each(|_| catalog.append_as_rival(random));
+        catalog
+    }
+
+    /// Those of the statement's table, if it changes them.
+    pub fn rows(&self) -> Option<&Rows> {
+        self.meant()?.1.rows.as_ref()
+    }
+
+    /// Whether rivals have given a change of rows any reason to fail.
+    pub fn may_conflict(&self) -> bool {
+        self.rows()
+            .zip(self.meant())
+            .is_some_and(|(rows, (_, table))| rows.was_contended || rows.is_expired(&table.history))
     }
 
     fn next_serial(&mut self) -> i64 {
