@@ -77,7 +77,7 @@ struct Written {
 impl Rows {
     /// Draws a table that has one snapshot, and a statement that has read it.
     pub fn any(snapshot: i64, random: &mut Random) -> Self {
-        let files = (0..random.within(2..6)).map(|number| ((snapshot, number), File::any(random))).collect();
+        let files = (0..random.within(3..8)).map(|number| ((snapshot, number), File::any(random))).collect();
         Self {
             seed: random.number(),
             statement: Statement::any(random),
@@ -103,10 +103,12 @@ impl Rows {
         if random.chance(0.1) {
             (self.current, self.was_contended) = (self.snapshots[&self.current].parent.unwrap_or(self.current), true);
         }
-        let (before, choice) = (self.files(self.current), random.within(0..6));
+        let (before, choice) = (self.files(self.current), random.within(0..10));
         let after = match choice {
             0 => compacted(before, random.within(0..PARTITIONS), id),
             1 => before.clone().into_iter().chain([((id, 0), File::any(random))]).collect(),
+            2..7 => Statement { kind: Kind::Delete, partition: random.within(0..PARTITIONS), ..self.statement }
+                .commit(before, before, id),
             _ => Statement::any(random).commit(before, before, id),
         };
         let differs = |(partition, _)| in_partition(before, partition).ne(in_partition(&after, partition));
