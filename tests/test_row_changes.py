@@ -199,6 +199,17 @@ def test_a_statement_that_fails_changes_nothing(place):
     assert place.run("SELECT * FROM old") == place.iceberg("old").scan().to_arrow().to_pylist() == []
 
 
+def test_a_clause_is_computed_only_for_its_own_rows(place):
+    for clause, expected in [
+        ("MATCHED AND 10 / t.n > 0 THEN UPDATE SET n = 10 / t.n, m = 10 / t.n", [(5, 5)]),
+        ("NOT MATCHED THEN INSERT (n) VALUES (40 / s.n)", [(2, 0), (8, None)]),
+    ]:
+        place.run("CREATE OR REPLACE TABLE t (n, m) AS VALUES (0, 0), (2, 0)")
+        merge = "MERGE INTO t USING (VALUES 0, 2, 5) s(n) ON t.n = s.n WHEN MATCHED AND t.n = 0 THEN DELETE"
+        assert place.run(f"{merge} WHEN {clause}") == [(2,)]
+        assert place.run("SELECT * FROM t ORDER BY n") == expected
+
+
 def test_trinos_clients_get_each_statements_type_and_count(place, cluster):
     cursor = trino.dbapi.connect(cluster.urls()[0], user="ann", catalog=place.catalog, schema=place.schema).cursor()
     place.run("CREATE TABLE t (n int)")

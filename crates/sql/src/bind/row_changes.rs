@@ -137,7 +137,7 @@ impl Binder<'_> {
         let labels = layout.columns.iter().map(|it| it.name.as_str()).chain(layout.has_row_ids.then_some("row_id"));
         let mut values = Vec::new();
         for (column, label) in labels.chain(["is_added"]).enumerate() {
-            values.push((label, self.by_clause(&number, rows.iter().map(|row| row[column].clone()))?));
+            values.push((label, self.by_clause(&number, rows.iter().map(|row| row[column].clone()).collect())?));
         }
         let stored = values.len() - 1;
         values.extend([("file", statement.old(source.file)), ("position", statement.old(source.position))]);
@@ -220,12 +220,14 @@ impl Binder<'_> {
         Ok(row)
     }
 
-    /// The value that the clause with this `number` gives.
-    fn by_clause(&self, number: &Typed, values: impl Iterator<Item = Option<Typed>>) -> Result<Typed> {
-        let mut whens =
-            values.zip(0..).filter_map(|(value, number)| Some((Typed::bigint(number), value?))).collect_vec();
-        let (_, last) = whens.pop().expect("a statement that adds no rows has no columns");
-        whens.retain(|(_, value)| value.expr != last.expr);
-        Ok(if whens.is_empty() { last } else { ops::case(Some(number.clone()), whens, Some(last), self.context)? })
+    /// The value that the clause with this `number` gives. No row computes another clause's, since that could fail.
+    fn by_clause(&self, number: &Typed, values: Vec<Option<Typed>>) -> Result<Typed> {
+        let is_plain = |value: &Typed| matches!(value.expr, Expr::Column(_) | Expr::Literal(..));
+        let first = values.iter().flatten().next().expect("a statement that adds no rows has no columns");
+        if values.iter().all(|value| value.as_ref().map_or(is_plain(first), |it| it.expr == first.expr)) {
+            return Ok(first.clone());
+        }
+        let whens = values.into_iter().zip(0..).filter_map(|(value, number)| Some((Typed::bigint(number), value?)));
+        Ok(ops::case(Some(number.clone()), whens.collect(), None, self.context)?)
     }
 }
