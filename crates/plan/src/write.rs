@@ -38,9 +38,6 @@ pub struct WriteSpec {
     pub metrics: BTreeMap<i32, Metrics>,
     /// Present if the statement changes rows that the table has.
     pub target: Option<Arc<TargetSnapshot>>,
-    /// Whether a data file that loses rows is rewritten without them. That makes reads cheaper, and is off because it
-    /// makes the write far dearer. The table property `write.merge.mode` turns it on: see journal/changing-rows.md.
-    pub copies_on_write: bool,
 }
 
 /// The snapshot whose rows a statement changes. Writers look up the files of those rows in its manifests.
@@ -85,8 +82,6 @@ pub struct WrittenFile {
     pub columns: WrittenColumns,
     /// Present if it is no data file, but deletes rows of one. `rows` then counts earlier deletes too.
     pub deletes: Option<Box<WrittenDeletes>>,
-    /// Whether its rows are unchanged ones of another data file.
-    pub is_copy: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -144,7 +139,7 @@ impl WrittenFile {
 
     /// Its share of the statement's count. An updated row counts once, in the data file that has its new values.
     pub fn changed_rows(&self) -> u64 {
-        self.deletes.as_ref().map_or(if self.is_copy { 0 } else { self.rows }, |deletes| deletes.deleted_rows)
+        self.deletes.as_ref().map_or(self.rows, |deletes| deletes.deleted_rows)
     }
 
     /// Whether it stands for a file in the write's folder.

@@ -294,14 +294,9 @@ impl Runner {
             let scans = scans.clone();
             Box::pin(async move { scans.deleted_positions(&deletes).await })
         });
-        let scans = self.scans.clone();
-        let read_rows: holdfast_write::ReadRows = Arc::new(move |spec, split| {
-            let context = Arc::<datafusion::execution::TaskContext>::default();
-            datafusion::physical_plan::ExecutionPlan::execute(&scans.scan(spec, vec![split], &context)?, 0, context)
-        });
         let files = holdfast_write::write(
             rows,
-            Destination { spec, storage: self.tables.clone(), access, attempt: launch.id, read_deletes, read_rows },
+            Destination { spec, storage: self.tables.clone(), access, attempt: launch.id, read_deletes },
             memory,
         )
         .await?;

@@ -13,8 +13,6 @@ use datafusion::common::{Result, internal_err};
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_iceberg::{Manifests, Metadata};
-use holdfast_plan::scan::ScanSpec;
-use holdfast_plan::split::Split;
 use holdfast_plan::write::{CHANGE_COLUMNS, DeleteForm, TargetSnapshot, WrittenColumns, WrittenDeletes, WrittenFile};
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_tables::error::{external, internal};
@@ -25,8 +23,8 @@ use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::file::Files;
+use crate::position_deletes;
 use crate::puffin::Vectors;
-use crate::{copy, position_deletes};
 
 /// Of how many data files the earlier deletes are read at once.
 const READS_AT_ONCE: usize = 16;
@@ -63,7 +61,6 @@ struct Listed {
     path: String,
     rows: u64,
     deletes: Vec<Deletes>,
-    scan: Option<(ScanSpec, Split)>,
 }
 
 impl Deletions {
@@ -104,22 +101,18 @@ impl Deletions {
         }
         let (io, read) = (files.destination.access.io.clone(), files.destination.read_deletes.clone());
         let (storage, ids) = (files.destination.storage.clone(), self.files.keys().copied().collect());
-        let (listed, uses_vectors) =
-            spawn(&io, look_up(self.snapshot, storage, ids, files.destination.spec.copies_on_write)).await?;
-        let with_earlier = |((id, deleted), Listed { path, rows, deletes, scan }): ((EntryId, Deleted), Listed)| {
+        let (listed, uses_vectors) = spawn(&io, look_up(self.snapshot, storage, ids)).await?;
+        let with_earlier = |((id, deleted), Listed { path, rows, deletes }): ((EntryId, Deleted), Listed)| {
             let earlier = spawn(&io, read(deletes));
             async move {
                 let positions = deleted.positions | earlier.await?;
-                Result::<_>::Ok((FileDeletes { id, path, positions, deleted_rows: deleted.rows }, rows, scan))
+                Result::<_>::Ok((FileDeletes { id, path, positions, deleted_rows: deleted.rows }, rows))
             }
         };
         let mut all = stream::iter(self.files.into_iter().zip(listed)).map(with_earlier).buffered(READS_AT_ONCE);
         let mut vectors = Vectors::default();
-        while let Some((deletes, rows, scan)) = all.try_next().await? {
+        while let Some((deletes, rows)) = all.try_next().await? {
             if deletes.positions.len() == rows && deletes.positions.max() < Some(rows) {
-                files.record([deletes.describe(String::new(), 0, DeleteForm::WholeFile)]);
-            } else if let Some(scan) = scan {
-                copy::without(&deletes.positions, scan, files).await?;
                 files.record([deletes.describe(String::new(), 0, DeleteForm::WholeFile)]);
             } else if uses_vectors {
                 vectors.add(deletes, files).await?;
@@ -151,18 +144,14 @@ async fn look_up(
     snapshot: Arc<TargetSnapshot>,
     storage: Storage,
     ids: Vec<EntryId>,
-    copies: bool,
 ) -> Result<(Vec<Listed>, bool), QueryError> {
     let table = Metadata::of_target(snapshot, &storage).await?;
     let reader = Manifests::with_capacity(storage, 0);
     let targets = table.targets(&reader, &ids).await?;
     let deletes = table.position_deletes(&reader, &Vec::from_iter(targets.values())).await?;
     let listed = targets.into_values().zip(deletes);
-    let listed = listed.map(|(target, deletes)| {
-        let scan = copies.then(|| copy::scan_of(&table, &target.entry)).transpose()?;
-        Ok(Listed { path: target.entry.path, rows: target.entry.rows, deletes, scan })
-    });
-    Ok((listed.collect::<Result<_, QueryError>>()?, table.iceberg.next_row_id().is_some()))
+    let listed = listed.map(|(target, deletes)| Listed { path: target.entry.path, rows: target.entry.rows, deletes });
+    Ok((listed.collect(), table.iceberg.next_row_id().is_some()))
 }
 
 /// Starts a read on the runtime that does the I/O. It is abandoned if the attempt is.

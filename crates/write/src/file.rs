@@ -37,7 +37,7 @@ pub struct Files {
     /// Each gives back the bytes that it held.
     uploading: FuturesUnordered<BoxFuture<'static, Result<usize>>>,
     uploading_bytes: usize,
-    pub written: Vec<WrittenFile>,
+    written: Vec<WrittenFile>,
     /// It starts anywhere. A ledger that was restored or copied names its attempts again, and no file may be overwritten.
     next_number: u32,
 }

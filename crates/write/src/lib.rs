@@ -4,7 +4,6 @@
 //! catalog, and not whether its attempt will win.
 
 mod checksums;
-mod copy;
 mod deletes;
 mod file;
 mod partitions;
@@ -27,7 +26,6 @@ use holdfast_shuffle::StoreAccess;
 use holdfast_tables::error::external;
 use holdfast_tables::storage::Storage;
 
-pub use self::copy::ReadRows;
 use self::deletes::Deletions;
 pub use self::deletes::ReadDeletes;
 use self::file::Files;
@@ -45,7 +43,6 @@ pub struct Destination {
     pub access: StoreAccess,
     pub attempt: AttemptId,
     pub read_deletes: ReadDeletes,
-    pub read_rows: ReadRows,
 }
 
 /// Every file is durable by the time this returns.

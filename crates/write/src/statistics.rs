@@ -27,7 +27,6 @@ pub fn describe(
         row_group_offsets: footer.row_groups().iter().map(|group| group.column(0).byte_range().0 as i64).collect(),
         columns: WrittenColumns::encode(&columns),
         deletes: None,
-        is_copy: false,
     }
 }
 

@@ -102,12 +102,6 @@ impl Layout {
             row_group_bytes: size(ROW_GROUP_BYTES),
             metrics: metrics::of(table),
             target: None,
-            // A copy keeps neither partitions nor row lineage, and does not apply equality deletes.
-            copies_on_write: rows == Rows::Changed
-                && table.property("write.merge.mode") == Some("copy-on-write")
-                && !has_row_ids
-                && table.partition_specs().all(|spec| spec.fields().is_empty())
-                && table.snapshots().all(|snapshot| snapshot.count("total-equality-deletes") == Some(0)),
         };
         Ok(Self { columns: fields.iter().map(column).try_collect()?, partitioning, has_row_ids, spec })
     }

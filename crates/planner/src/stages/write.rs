@@ -80,9 +80,7 @@ impl Walk<'_> {
         let stage = self.stage_at(port);
         let weights = Vec::from_iter((0..stage.partitions).map(|partition| stage.bytes_in(partition..partition + 1)));
         let total: u64 = weights.iter().sum();
-        // Copying a file is work that the size of its changes does not show.
-        let copies = self.graph.write.as_ref().is_some_and(|spec| spec.copies_on_write);
-        let tasks = self.sizing.write_tasks(total).max(if copies { 2 * self.sizing.slots() as u64 } else { 1 });
+        let tasks = self.sizing.write_tasks(total);
         let mut reads = Vec::new();
         let has_deletes = self.graph.write.as_ref().is_some_and(|spec| spec.target.is_some());
         let first_divisible = if has_deletes { weights.len() / 2 } else { 0 };
