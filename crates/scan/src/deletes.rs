@@ -167,13 +167,11 @@ impl DeleteFiles {
         let name = file.clone();
         let add = move |positions: &mut HashMap<String, RoaringTreemap>, _, batch: &RecordBatch| {
             let rows = batch.column(1).as_primitive::<Int64Type>().values();
-            // A path that is not UTF-8 is damage. With its bytes replaced it would match no file, and its rows would return.
-            let paths = batch.column(0).as_binary_view().clone().to_string_view().map_err(|it| corrupt(&name, it))?;
-            for (path, row) in paths.iter().flatten().zip(rows) {
-                match positions.get_mut(path) {
-                    Some(rows) => _ = rows.insert(*row as u64),
-                    None => _ = positions.insert(path.to_owned(), [*row as u64].into()),
-                }
+            let pairs = Vec::from_iter(batch.column(0).as_binary_view().iter().flatten().zip(rows));
+            for run in pairs.chunk_by(|a, b| a.0 == b.0) {
+                // A path that is not UTF-8 is damage. With its bytes replaced it would match no file, and its rows would return.
+                let path = str::from_utf8(run[0].0).map_err(|it| corrupt(&name, it))?;
+                positions.entry(path.to_owned()).or_default().extend(run.iter().map(|(_, row)| **row as u64));
             }
             Ok(())
         };
