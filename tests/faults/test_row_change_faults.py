@@ -3,6 +3,7 @@
 import random
 from concurrent.futures import ThreadPoolExecutor
 
+import pyarrow as pa
 import pytest
 
 from harness import Client, wait_until
@@ -130,3 +131,15 @@ def test_a_merge_takes_effect_once_when_its_workers_and_its_owner_are_killed(sta
             table = place.iceberg("t")
             committed |= {"/".join(file.file_path.split("/")[-2:]) for file in live_files(table)}
         wait_until(lambda: data_files(table) == committed, "the files of lost attempts to go")
+
+
+def test_a_truncate_whose_answer_is_lost_spares_a_later_row(start, iceberg_rest):
+    with Trap(iceberg_rest.url) as trap:
+        place = Place(start(trap.url).client(), "lake", iceberg_rest.url)
+        place.run("CREATE TABLE t AS SELECT BIGINT '1' AS n")
+        catch = trap.catch(r"^POST .*/tables/t$", "after")
+        query = place.submit("TRUNCATE TABLE t")["id"]
+        catch.wait()
+        iceberg_rest.pyiceberg().load_table((place.schema, "t")).append(pa.table({"n": [2]}))
+        catch.release(answer=False)
+        assert (outcome(place.client, query), place.run("TABLE t")) == ("complete", [(2,)])

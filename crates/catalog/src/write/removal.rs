@@ -19,8 +19,15 @@ const REWRITES_AT_ONCE: usize = 4;
 pub struct Remover<'a> {
     storage: Files<'a>,
     snapshot_id: i64,
-    /// By the path of each manifest that has been read. `None` if it stays as it is.
-    seen: HashMap<String, Option<(ManifestFile, Summary)>>,
+    /// For each manifest that has been read. `None` if it stays as it is.
+    seen: HashMap<Key, Option<(ManifestFile, Summary)>>,
+}
+
+/// A manifest's path and first row id. One from before version 3 gets that id from the next commit, which may be another's.
+type Key = (String, Option<u64>);
+
+fn key(listed: &ManifestFile) -> Key {
+    (listed.manifest_path.clone(), listed.first_row_id)
 }
 
 impl Files<'_> {
@@ -48,20 +55,19 @@ impl<'a> Remover<'a> {
         let (storage, reader) = (self.storage, Manifests::with_capacity(self.storage.storage.clone(), 0));
         let how = Rewrite { version: table.iceberg.format_version(), snapshot_id: self.snapshot_id };
         for content in [ManifestContentType::Data, ManifestContentType::Deletes] {
-            let read =
-                table.manifests(&reader, content, |it| may_list(it) && !self.seen.contains_key(&it.manifest_path));
+            let read = table.manifests(&reader, content, |it| may_list(it) && !self.seen.contains_key(&key(it)));
             let rewrites = read.map_ok(|(listed, manifest)| {
                 let removed = manifest.entries.iter().map(is_removed).collect();
                 rewrite(storage, table, how, listed.clone(), manifest, removed)
             });
             let mut rewrites = rewrites.try_buffered(REWRITES_AT_ONCE).boxed();
-            while let Some((path, rewritten)) = rewrites.try_next().await? {
-                self.seen.insert(path, rewritten);
+            while let Some((old, rewritten)) = rewrites.try_next().await? {
+                self.seen.insert(old, rewritten);
             }
         }
         let mut kept = Vec::new();
         for listed in &table.listed {
-            match self.seen.get(&listed.manifest_path).cloned().flatten() {
+            match self.seen.get(&key(listed)).cloned().flatten() {
                 Some((rewritten, removed)) => {
                     kept.push(rewritten);
                     summary.merge(removed);
@@ -94,16 +100,16 @@ async fn rewrite(
     listed: ManifestFile,
     manifest: Arc<Manifest>,
     removed: Vec<bool>,
-) -> Result<(String, Option<(ManifestFile, Summary)>)> {
-    let (old_path, mut summary) = (listed.manifest_path.clone(), Summary::default());
+) -> Result<(Key, Option<(ManifestFile, Summary)>)> {
+    let (old, mut summary) = (key(&listed), Summary::default());
     if !removed.contains(&true) {
-        return Ok((old_path, None));
+        return Ok((old, None));
     }
     manifest.entries.iter().zip(&removed).filter(|it| *it.1).for_each(|(entry, _)| summary.count_removed(entry));
-    let file = storage.read(&old_path).await?;
+    let file = storage.read(&listed.manifest_path).await?;
     let work = move || decoding(&listed.manifest_path, || how.without(&file, &listed, &manifest, &removed));
     let ((rewritten, bytes), _charge) = off_thread_for_a_while(work).await?;
     let manifest_path = manifests::path(&table.iceberg, "manifest");
     storage.put(&manifest_path, bytes).await?;
-    Ok((old_path, Some((ManifestFile { manifest_path, ..rewritten }, summary))))
+    Ok((old, Some((ManifestFile { manifest_path, ..rewritten }, summary))))
 }
