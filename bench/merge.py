@@ -53,7 +53,6 @@ def add_commands(commands: Commands) -> None:
     add("--percent", type=float, default=1, help="of the orders whose rows change")
     add("--recent", action="store_true", help="change the latest orders, and not some in every file")
     add("--format-version", type=int, default=2, choices=[2, 3], help="Trino takes only 2")
-    add("--mode", default="merge-on-read", choices=["merge-on-read", "copy-on-write"], help="the write.merge.mode")
     add("--cases", type=names, default="trino", help="any of trino, harsh, vanish; or calm, for none of them")
     add("--runs", type=int, default=3, help="of each case, after one that is not counted")
     add_node_options(parser, coordinators=2)
@@ -62,7 +61,8 @@ def add_commands(commands: Commands) -> None:
 
 def run_merge(options: Options) -> bool:
     """A MERGE of 1% of TPC-H's lineitem: calm, by Trino, and under churn."""
-    folder, oracle, trials = tpc.tables("tpch", options.scale), duckdb.connect(), defaultdict(list)
+    folder, oracle = tpc.tables("tpch", options.scale), duckdb.connect()
+    trials: dict[str, list[dict]] = defaultdict(list)
     oracle.execute(f"CREATE VIEW lineitem AS FROM '{folder}/lineitem/*.parquet'")
     chosen = f"l_orderkey * 48271 % 1000003 < {round(options.percent * 10_000.03)}"
     if options.recent:
@@ -80,14 +80,14 @@ def run_merge(options: Options) -> bool:
         trino = stack.enter_context(_trino(options, site, catalog.url)) if "trino" in options.cases else None
         client.query("CREATE SCHEMA lake.bench")
         properties = f"format_version = {options.format_version}"
-        properties += f", extra_properties = MAP(ARRAY['write.merge.mode'], ARRAY['{options.mode}'])"
         client.query(f"CREATE TABLE {TABLE} WITH ({properties}) AS TABLE lineitem")
         client.query(f"CREATE TABLE {CHANGES} AS {SOURCE.format(chosen=chosen)}")
-        # Trino orders its joins by statistics that only it writes.
-        for name in (TABLE, CHANGES) if trino else ():
-            trino.query(f"ANALYZE {name} WITH (columns = ARRAY['l_orderkey', 'l_linenumber'])")
+        if trino:
+            # It orders its joins by statistics that only it writes.
+            for name in (TABLE, CHANGES):
+                trino.query(f"ANALYZE {name} WITH (columns = ARRAY['l_orderkey', 'l_linenumber'])")
         for run, case in _order(options):
-            engine, send = (trino, trino.query) if case == "trino" else (fleet, client.query)
+            engine, send = (trino, trino.query) if trino and case == "trino" else (fleet, client.query)
             with _rolled_back(catalog) as files:
                 bytes_before, played, reclaimer.start = sum(files().values()), len(reclaimer.played), time.time()
                 faults = faults_within(case, options, run, trials["calm"])
