@@ -4,7 +4,7 @@ No row could be changed, so dbt's incremental models failed on their second run.
 All figures are from a busy 32-core machine (load 60 to 80), medians of three runs after one that is not counted. Trust the CPU times.
 
 ## Delete files, or rewriting data files
-Both were built. The loser, copy-on-write, is commit `COW`. It covers only what the comparison needed: unpartitioned tables of version 2.
+Both were built. The loser, copy-on-write, is commit `e4996158`. It covers only what the comparison needed: unpartitioned tables of version 2.
 
 `python -m bench merge --scale 1 --workers 4 --cases calm --percent P` changes that share of the rows of every file. Of ten, eight are updated, one deleted and one new.
 The read is an aggregation over four columns. Each cell has position delete files / deletion vectors / copy-on-write.
