@@ -13,7 +13,6 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
 use crate::LedgerError;
 
@@ -57,7 +56,7 @@ impl Read {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum Write {
     Put(String, Bytes),
     /// A put that a power cut may undo or leave empty.
@@ -72,7 +71,7 @@ pub enum Write {
 }
 
 /// Creates `key` if it is absent.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Create {
     pub key: String,
     pub value: Bytes,
@@ -84,7 +83,7 @@ pub struct Create {
     pub then: Vec<Write>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum Condition {
     Exists(String),
     /// The mark must have been set, and be no higher. For 0 it must not have been set.
@@ -166,9 +165,6 @@ pub fn numbered(prefix: &str, number: u32) -> String {
 pub fn open(url: &str) -> Result<Arc<dyn Kv>, LedgerError> {
     let bad_url = || LedgerError::BadUrl(url.into());
     match url.split_once("://") {
-        Some(("etcd", location)) if std::env::var_os("LEDGER_COORDINATOR_LOGS").is_some() => {
-            Ok(Arc::new(etcd::CoordinatorLogs::new(etcd::Etcd::open(location, None).ok_or_else(bad_url)?)))
-        }
         Some(("etcd", location)) => Ok(Arc::new(etcd::Etcd::open(location, None).ok_or_else(bad_url)?)),
         Some(("etcds", rest)) => {
             let (location, files) = rest.split_once('?').unwrap_or((rest, ""));

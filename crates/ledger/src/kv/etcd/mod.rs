@@ -1,7 +1,6 @@
 //! etcd v3. Every call is one transaction, or part of one; leases, watches and old revisions are not used.
 
 mod batch;
-mod coordinator_logs;
 mod members;
 mod queue;
 mod tls;
@@ -11,7 +10,6 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-pub use coordinator_logs::CoordinatorLogs;
 use holdfast_retry::Priority;
 use members::Members;
 use queue::{Kind, Queue};

@@ -19,7 +19,7 @@ const BEHIND_AFTER: Duration = Duration::from_millis(500);
 
 /// A transaction costs etcd far more than a key does. So a busy node leaves this much time after a request that several
 /// calls have shared, and the next gathers more. A lone client's calls share none, and never wait.
-pub const SPACING: Duration = Duration::from_millis(10);
+const SPACING: Duration = Duration::from_millis(10);
 /// A node is busy once it has sent more shared requests than these. One dashboard's refresh takes fewer.
 const UNSPACED_AT_ONCE: u32 = 32;
 const UNSPACED_PER_SECOND: u32 = 16;

@@ -177,8 +177,6 @@ pub struct RangeResponse {
 pub struct KeyValue {
     #[prost(string, tag = "1")]
     pub key: String,
-    #[prost(int64, tag = "3")]
-    pub mod_revision: i64,
     #[prost(bytes = "bytes", tag = "5")]
     pub value: Bytes,
 }
