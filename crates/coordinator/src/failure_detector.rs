@@ -22,12 +22,17 @@ const SUSPECT_AFTER: Duration = Duration::from_millis(1400);
 const REMEMBERED_FOR: Duration = Duration::from_secs(60);
 /// Paces a mass takeover.
 const EXAMINED_AT_ONCE: usize = 32;
+/// A backlog must not add to the ledger's load. So with this many live queries, the rare ones that have no hint of an
+/// owner are looked for only after every so many rounds.
+const MANY_LIVE: usize = 128;
+const LIGHT_ROUNDS: u32 = 15;
 
 pub struct FailureDetector {
     service: Arc<QueryService>,
     clock: Clock,
     peers: Peers,
     started: Instant,
+    light_rounds_left: u32,
     /// When a live coordinator of each engine version was last seen.
     versions: HashMap<u32, Instant>,
     /// Every coordinator in the membership, with when its heartbeat was last in the ledger.
@@ -44,6 +49,7 @@ impl FailureDetector {
             clock: service.ledger.clock().clone(),
             service,
             started: Instant::now(),
+            light_rounds_left: 0,
             versions: HashMap::new(),
             members: HashMap::new(),
             examinations: Arc::new(Semaphore::new(EXAMINED_AT_ONCE)),
@@ -68,7 +74,11 @@ impl FailureDetector {
         // In this order, every query that was owned is in the index.
         let owned = self.service.driver.inspect(|scheduler, _| scheduler.owned().cloned().collect()).await;
         let asked = Instant::now();
-        let Census { live, heartbeats } = self.service.ledger.census().await?;
+        let Census { live, heartbeats } = self.service.ledger.census(self.light_rounds_left > 0).await?;
+        self.light_rounds_left = match live.len() >= MANY_LIVE && live.iter().all(|query| query.owner.is_some()) {
+            true => self.light_rounds_left.checked_sub(1).unwrap_or(LIGHT_ROUNDS),
+            false => 0,
+        };
         self.service.commits.inherited.note(&live);
         self.judge(heartbeats).await;
         self.service.confirmed.replace(asked, self.check_ownership(&owned, &live));
@@ -80,7 +90,7 @@ impl FailureDetector {
 
     /// Learns who else is there, and takes nothing over.
     pub async fn meet_peers(&mut self) -> Result<(), LedgerError> {
-        let Census { live, heartbeats } = self.service.ledger.census().await?;
+        let Census { live, heartbeats } = self.service.ledger.census(false).await?;
         self.service.commits.inherited.note(&live);
         self.judge(heartbeats).await;
         Ok(())

@@ -7,7 +7,7 @@ use prost::Message;
 
 use crate::clock::ORIGIN;
 use crate::kv::{Pair, Read, Write};
-use crate::log::{live_queries_in, mark};
+use crate::log::{live_queries_in, mark, owners_in};
 use crate::{Ledger, LedgerError, LiveQuery, format, keys};
 
 /// All that it takes to find the queries without an owner.
@@ -36,13 +36,23 @@ impl Ledger {
     }
 
     /// Takes one round trip, and keeps the clock in step with the peers'.
-    pub async fn census(&self) -> Result<Census, LedgerError> {
+    ///
+    /// If it `may_skip_unowned`, it may leave out the queries that have no hint of an owner. That spares etcd the live
+    /// index, of which it loads every acceptance though only the keys are asked for.
+    pub async fn census(&self, may_skip_unowned: bool) -> Result<Census, LedgerError> {
         let (asked, saved) = (Instant::now(), Read::Mark(keys::TIME.into()));
-        let reads = [Read::Keys(keys::LIVE.into()), Read::all(keys::OWNER), Read::all(keys::HEARTBEAT), saved];
-        let [live, hints, heartbeats, mut saved] = self.kv.read_each(reads).await?;
+        let (hints, heartbeats) = (Read::all(keys::OWNER), Read::all(keys::HEARTBEAT));
+        let (live, heartbeats, mut saved) = if may_skip_unowned && self.kv.is_atomic() {
+            let [hints, heartbeats, saved] = self.kv.read_each([hints, heartbeats, saved]).await?;
+            (owners_in(&hints).map(|(id, owner)| LiveQuery { id, owner: Some(owner) }).collect(), heartbeats, saved)
+        } else {
+            let reads = [Read::Keys(keys::LIVE.into()), hints, heartbeats, saved];
+            let [live, hints, heartbeats, saved] = self.kv.read_each(reads).await?;
+            (live_queries_in(&live, &hints), heartbeats, saved)
+        };
         let heartbeats = heartbeats_in(&heartbeats);
         self.clock.observe(asked, latest_time(&heartbeats, saved.pop().map_or(Ok(0), mark)?));
-        Ok(Census { live: live_queries_in(&live, &hints), heartbeats })
+        Ok(Census { live, heartbeats })
     }
 
     /// The coordinators that have run on this ledger lately, or on the one that it is a copy of. It need not be paired.

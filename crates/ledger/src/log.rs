@@ -271,11 +271,12 @@ impl Ledger {
     }
 }
 
+pub(crate) fn owners_in(hints: &[Pair]) -> impl Iterator<Item = (QueryId, NodeId)> {
+    hints.iter().filter_map(|pair| Some((keys::id_in(&pair.key, keys::OWNER)?, format::decode(&pair.value).ok()?)))
+}
+
 pub(crate) fn live_queries_in(live: &[Pair], hints: &[Pair]) -> Vec<LiveQuery> {
-    let owners: HashMap<QueryId, NodeId> = hints
-        .iter()
-        .filter_map(|pair| Some((keys::id_in(&pair.key, keys::OWNER)?, format::decode(&pair.value).ok()?)))
-        .collect();
+    let owners: HashMap<QueryId, NodeId> = owners_in(hints).collect();
     let ids = live.iter().filter_map(|pair| keys::id_in::<QueryId>(&pair.key, keys::LIVE));
     ids.map(|id| LiveQuery { owner: owners.get(&id).copied(), id }).collect()
 }

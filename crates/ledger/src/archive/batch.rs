@@ -106,7 +106,7 @@ impl Ledger {
         let mut from = Some(keys::ENDED.to_owned());
         while let Some(start) = from {
             let retired;
-            (retired, from) = self.retired_among(keys::ENDED, start).await?;
+            (retired, from) = self.queries_in(keys::ENDED, start).await?;
             let (archived, waiting) = self.sort_out(&view, retired).await?;
             self.purge(&view, archived.iter().flat_map(purge_of).collect()).await?;
             is_due |= waiting.len() >= FULL_BATCH;
@@ -117,11 +117,13 @@ impl Ledger {
         if is_due { self.archive_acknowledgements(&view).await } else { Ok(()) }
     }
 
-    /// The queries that are not live among those that have a key in `table`, from one key on; and where to go on.
-    async fn retired_among(&self, table: &str, from: String) -> Result<(Vec<QueryId>, Option<String>), LedgerError> {
+    /// Some queries that have a key in `table`, from one key on; and where to go on.
+    async fn queries_in(&self, table: &str, from: String) -> Result<(Vec<QueryId>, Option<String>), LedgerError> {
         let some = Read::KeyRange { prefix: table.into(), from, limit: KEYS_AT_ONCE };
         // In a folder, a retirement is not finished until the live key has gone.
-        let [found, live] = self.kv.read_each([some, Read::Keys(keys::LIVE.into())]).await?;
+        let live = (!self.kv.is_atomic()).then(|| Read::Keys(keys::LIVE.into()));
+        let mut answers = self.kv.read([some].into_iter().chain(live).collect()).await?.into_iter();
+        let (found, live) = (answers.next().unwrap_or_default(), answers.next().unwrap_or_default());
         let live: BTreeSet<QueryId> = live.iter().filter_map(|pair| keys::id_in(&pair.key, keys::LIVE)).collect();
         let ids = found.iter().filter_map(|pair| pair.key[table.len()..].parse().ok()).filter(|id| !live.contains(id));
         Ok((ids.collect(), found.get(KEYS_AT_ONCE - 1).map(|last| format!("{}\0", last.key))))
@@ -248,7 +250,7 @@ impl Ledger {
         let mut from = Some(keys::ACK.to_owned());
         while let Some(start) = from {
             let (retired, mut raised, mut deletions);
-            ((retired, from), raised, deletions) = (self.retired_among(keys::ACK, start).await?, vec![], vec![]);
+            ((retired, from), raised, deletions) = (self.queries_in(keys::ACK, start).await?, vec![], vec![]);
             for some in self.sort_out(view, retired).await?.0.chunks(MAX_WRITES) {
                 let marks = self.kv.read(some.iter().map(|(id, _)| Read::Mark(keys::ack(id))).collect()).await?;
                 for ((id, entry), mark) in some.iter().zip(marks) {

@@ -102,6 +102,7 @@ async fn a_takeover_fences_the_old_owner() {
         let after = read(&ledger, &query, Some(&before)).await;
         assert_eq!((after.log.owner, after.log.next_position), (node(2), 2));
         assert_eq!(after.log, read(&ledger, &query, None).await.log);
+        assert_eq!(ledger.census(true).await.unwrap().live, ledger.census(false).await.unwrap().live);
         assert_eq!(ledger.live_queries().await.unwrap(), [LiveQuery { id: query, owner: Some(node(2)) }]);
     })
     .await;
@@ -217,7 +218,7 @@ async fn the_last_heartbeat_of_each_node_is_kept() {
         }
         ledger.remove_heartbeat(node(3)).await.unwrap();
         let kept = [(node(1), Some(heartbeat(1, 11))), (node(2), Some(heartbeat(2, 20)))];
-        assert_eq!(ledger.census().await.unwrap().heartbeats, kept);
+        assert_eq!(ledger.census(false).await.unwrap().heartbeats, kept);
     })
     .await;
 }
