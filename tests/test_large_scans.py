@@ -98,6 +98,11 @@ def test_a_runtime_filter_rules_out_manifests(client, oracle, kind):
     assert Counter(client.query(sql).rows) == oracle(sql)
 
 
+def test_a_scalar_subquery_rules_out_manifests(client, oracle):
+    sql = "SELECT id FROM holes WHERE part = (SELECT max(part) - 2 FROM t)"
+    assert Counter(client.query(sql).rows) == oracle(sql)
+
+
 def test_a_runtime_filter_rules_out_files_by_their_bounds(client, oracle):
     sql = "SELECT t.part FROM t JOIN parts ON id = parts.part WHERE kind = 'rare'"
     assert Counter(client.query(sql).rows) == oracle(sql)

@@ -74,7 +74,8 @@ def test_a_cluster_without_a_secret_gives_no_stranger_what_a_catalog_vends(new_c
         catalog, url, env = rest_catalog(s3)
         table = write_table(catalog, 1)
         s3.vend_credentials(s3.endpoint)
-        settings = {"catalog": f"lake={url}&vended-credentials=true"}
+        # The worker reads the manifests too, with what is vended.
+        settings = {"catalog": f"lake={url}&vended-credentials=true", "listed_files": 0}
         cluster = new_cluster(None, env=s3.env | NO_KEYS | env, worker_env=s3.env | NO_KEYS, coordinator=settings)
         assert cluster.start(1, 1).client().query(f"SELECT sum(id) FROM {TABLE}").rows == [(4950,)]
 

@@ -51,7 +51,7 @@ pub enum Action {
         schema: EncodedSchema,
     },
     /// Gives the splits that its input has to read of the task's manifests. The input is a scan without splits beneath its
-    /// runtime filters, and does not run.
+    /// runtime filters and any filter by a subquery, and does not run.
     ReadManifests(ReadManifests),
     Apply(Template),
     /// Passes its input's rows on, and nothing else in either direction.

@@ -2,7 +2,7 @@
 
 use holdfast_tables::error::Parsed;
 
-use super::shape::{MOST_TYPES, Shape};
+use super::shape::{Field, MOST_TYPES, Shape};
 
 const SKIPS_PER_BYTE: usize = 4;
 const CUT_OFF: &str = "it ends in the middle of a value";
@@ -24,6 +24,7 @@ impl<'a> Cursor<'a> {
     }
 
     /// `None` for a null, here and below.
+    #[inline(always)]
     pub fn integer<T: TryFrom<i64>>(&mut self, shape: &Shape) -> Parsed<Option<T>> {
         match self.branch(shape)? {
             Shape::Null => Ok(None),
@@ -49,6 +50,7 @@ impl<'a> Cursor<'a> {
         }
     }
 
+    #[inline(always)]
     pub fn bytes(&mut self, shape: &Shape) -> Parsed<Option<&'a [u8]>> {
         match self.branch(shape)? {
             Shape::Null => Ok(None),
@@ -101,6 +103,12 @@ impl<'a> Cursor<'a> {
             Shape::Double => self.take(8).map(drop),
             Shape::Bytes => self.sized().map(drop),
             Shape::Fixed(bytes) => self.take(*bytes).map(drop),
+            Shape::Array(item)
+                if let Some([Field { shape: Shape::Integer, .. }, Field { shape: Shape::Integer, .. }]) =
+                    item.as_pair() =>
+            {
+                self.repeat(|cursor| cursor.long().and_then(|_| cursor.long()).map(drop))
+            }
             Shape::Array(item) => self.repeat(|cursor| cursor.skip(item)),
             Shape::Map(value) => self.repeat(|cursor| cursor.sized().and_then(|_key| cursor.skip(value))),
             Shape::Record(fields) => fields.iter().try_for_each(|field| self.skip(&field.shape)),
@@ -150,8 +158,14 @@ impl<'a> Cursor<'a> {
         Ok(self.long()?.try_into().map_err(|_| "a size is negative")?)
     }
 
-    #[inline]
+    #[inline(always)]
     fn long(&mut self) -> Parsed<i64> {
+        let [byte @ ..0x80, rest @ ..] = self.rest else { return self.long_of_several_bytes() };
+        self.rest = rest;
+        Ok(i64::from(byte >> 1) ^ -i64::from(byte & 1))
+    }
+
+    fn long_of_several_bytes(&mut self) -> Parsed<i64> {
         const MOST_BYTES: usize = 10;
         let mut zigzag = 0;
         for (position, byte) in self.rest.iter().take(MOST_BYTES).enumerate() {

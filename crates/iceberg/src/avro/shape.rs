@@ -59,6 +59,12 @@ impl Shape {
         }
     }
 
+    /// The fields of a record that has exactly two.
+    #[inline]
+    pub fn as_pair(&self) -> Option<&[Field; 2]> {
+        if let Self::Record(fields) = self { fields[..].try_into().ok() } else { None }
+    }
+
     pub fn items(&mut self) -> Option<&mut Self> {
         if let Self::Array(items) = self.unless_null() { Some(items) } else { None }
     }

@@ -34,15 +34,15 @@ struct Column<'a> {
 }
 
 impl<'a> BoundsBuilder<'a> {
-    pub fn new(schema: &'a Schema) -> Self {
-        let fields = schema.as_struct().fields().iter();
+    pub fn new(schema: &'a Schema, is_wanted: impl Fn(i32) -> bool) -> Self {
+        let fields = schema.as_struct().fields().iter().filter(|field| is_wanted(field.id));
         let primitive = fields.filter_map(|field| Some((field.id, field.field_type.as_primitive_type()?)));
         let mut columns: Vec<_> = primitive.map(|(id, kind)| Column { id, kind, recorded: Vec::new() }).collect();
         columns.sort_by_key(|column| column.id);
         Self { columns, entries: 0 }
     }
 
-    /// For the entry that is being read. `None` for a field that is nested, or no longer in the schema.
+    /// For the entry that is being read. `None` for a field that is nested, not wanted, or no longer in the schema.
     pub fn column(&mut self, id: i32) -> Option<&mut Recorded<'a>> {
         let position = self.columns.binary_search_by_key(&id, |column| column.id).ok()?;
         let recorded = &mut self.columns[position].recorded;

@@ -7,8 +7,8 @@ use holdfast_tables::error::Parsed;
 use holdfast_tables::file::ColumnSizes;
 use holdfast_tables::prune::Bounds;
 use iceberg::spec::{
-    DataContentType, Datum, ManifestFile, ManifestStatus, PartitionField, PartitionSpec, PrimitiveLiteral,
-    PrimitiveType, SchemaRef, Transform,
+    DataContentType, DataFileFormat, Datum, ManifestFile, ManifestStatus, PartitionField, PartitionSpec,
+    PrimitiveLiteral, PrimitiveType, SchemaRef, Transform,
 };
 use itertools::Itertools;
 
@@ -152,8 +152,13 @@ impl Decoder {
     }
 
     pub fn decode(&self, part: &[Block]) -> Parsed<Decoded> {
+        self.decode_bounds_of(part, |_| true)
+    }
+
+    /// Like `decode`, but it keeps only the bounds of the field ids that are wanted.
+    pub fn decode_bounds_of(&self, part: &[Block], is_wanted: impl Fn(i32) -> bool) -> Parsed<Decoded> {
         let blocks = self.codec.expand(part)?;
-        let (mut entries, mut bounds) = (Vec::new(), BoundsBuilder::new(&self.schema));
+        let (mut entries, mut bounds) = (Vec::new(), BoundsBuilder::new(&self.schema, is_wanted));
         for block in &blocks {
             let mut cursor = Cursor::new(&block.bytes);
             for _ in 0..block.records {
@@ -254,7 +259,10 @@ impl Decoder {
             equality_ids: fields.equality_ids,
             target: fields.referenced_file.or(only_path.and_then(|path| str::from_utf8(path).ok())).map(str::to_owned),
             blob: blob.map(|(offset, size)| offset..offset.saturating_add(size)),
-            format: fields.format.ok_or("an entry has no format")?.parse()?,
+            format: match fields.format.ok_or("an entry has no format")? {
+                "PARQUET" => DataFileFormat::Parquet,
+                other => other.parse()?,
+            },
             id: Default::default(),
             first_row_id: fields.first_row_id,
             encrypted: fields.key_metadata.is_some_and(|key| !key.is_empty()),
@@ -384,14 +392,21 @@ fn pairs<'a, T>(
 ) -> Parsed<()> {
     cursor.array(shape, |cursor, pair| {
         let (mut key, mut value) = (None, None);
-        cursor.record(pair, |cursor, id, shape| {
-            if STATISTICS.iter().any(|(_, _, key_id)| id == *key_id) {
-                key = cursor.integer(shape)?;
-            } else {
-                value = read_value(cursor, shape)?;
+        let is_key = |id: i32| STATISTICS.iter().any(|(_, _, key_id)| id == *key_id);
+        match pair.as_pair() {
+            // Most of a manifest is such pairs, and every writer has them in this order.
+            Some([first, second]) if first.wanted_as.is_some_and(is_key) && second.wanted_as.is_some() => {
+                (key, value) = (cursor.integer(&first.shape)?, read_value(cursor, &second.shape)?);
             }
-            Ok(())
-        })?;
+            _ => cursor.record(pair, |cursor, id, shape| {
+                if is_key(id) {
+                    key = cursor.integer(shape)?;
+                } else {
+                    value = read_value(cursor, shape)?;
+                }
+                Ok(())
+            })?,
+        }
         if let Some((key, value)) = key.zip(value) {
             found(key, value);
         }

@@ -44,13 +44,15 @@ pub struct Manifest {
 }
 
 impl Manifest {
-    /// Decodes a manifest on the caller's thread, and yields between its parts.
-    pub async fn decode(file: &Bytes, listed: &ManifestFile, table: &Metadata) -> Result<Self> {
+    /// Decodes a manifest on the caller's thread, and yields between its parts. It has bounds only for the table's
+    /// columns at the positions in `read`.
+    pub async fn decode(file: &Bytes, listed: &ManifestFile, table: &Metadata, read: &[usize]) -> Result<Self> {
         let (url, types) = (table.manifest_url(listed)?, table_types(listed, table)?);
         let (decoder, parts) = decoding(&url, || Decoder::open(file, listed, &types, PART_BYTES))?;
+        let is_wanted = |id| read.iter().any(|position| table.columns[*position].key == id);
         let mut decoded = Vec::new();
         for part in parts {
-            decoded.push(decoding(&url, || decoder.decode(&part))?);
+            decoded.push(decoding(&url, || decoder.decode_bounds_of(&part, is_wanted))?);
             tokio::task::yield_now().await;
         }
         Self::concat(decoded).if_complete(listed, &url)

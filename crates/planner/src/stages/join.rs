@@ -64,6 +64,7 @@ impl<'a> Walk<'a> {
         let Kind::Scan(scan) = &self.graph.nodes[right].kind else { return false };
         !join.keys.is_empty()
             && !self.analysis.is_local(right)
+            && scan.files.listed().is_some()
             && scan.columns.iter().all(|column| column.clustering.is_none())
             && self.sizing.is_slight_beside(self.analysis.scanned(right), self.analysis.scanned(left))
     }

@@ -39,6 +39,8 @@ pub struct Unresolved {
     port: Port,
     /// Each with the stage that has its keys.
     pub filters: Vec<(KeyFilter, StageId)>,
+    /// The operator right above the scan, if it has scalar subqueries. As a filter, it may rule out files by their values.
+    pub reader: Option<NodeIndex>,
 }
 
 /// The splits in some partitions of a stage that has read manifests.
@@ -57,7 +59,8 @@ impl<'a> Walk<'a> {
         let read = Operator::new(index, Action::Read { port, schema: Layout::schema_of_splits() }, Vec::new());
         let root =
             Operator::new(index, Action::Scan { splits: SplitSource::Input, spec: scan.spec.clone() }, vec![read]);
-        let partitioning = Partitioning::Unresolved(Unresolved { scan: index, port, filters: Vec::new() });
+        let partitioning =
+            Partitioning::Unresolved(Unresolved { scan: index, port, filters: Vec::new(), reader: None });
         Fragment { partitioning, ..Fragment::single(root, Vec::new(), scan.rows as f64) }
     }
 
@@ -125,6 +128,16 @@ impl<'a> Walk<'a> {
             let keys = self.read_whole(*keys);
             whole.extend(keys.whole);
             root = Operator::new(index, Action::Filter(filter.clone()), vec![root, keys.root]);
+        }
+        if let Some(reader) = unresolved.reader {
+            let node = &self.graph.nodes[reader];
+            root = Operator::new(reader, Action::of(&node.kind), vec![root]);
+            for (number, subquery) in &node.scalars {
+                let stage = self.progress.materialized_for(*subquery, &[]).expect("the operator reads it").stage;
+                let value = self.read_whole(stage);
+                whole.extend(value.whole);
+                root.scalars.push((*number, value.root));
+            }
         }
         let run_bytes = *self.progress.run_bytes.get_or_insert(self.sizing.run_bytes());
         let action = Action::ReadManifests(ReadManifests { source: scan.source.clone(), run_bytes, partitions });

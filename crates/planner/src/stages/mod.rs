@@ -198,6 +198,12 @@ impl<'a> Walk<'a> {
             fragment.whole.extend(scalar.whole);
             fragment.root.scalars.push((*number, scalar.root));
         }
+        if let (Kind::RowWise(_), Partitioning::Unresolved(unresolved)) = (&node.kind, &mut fragment.partitioning)
+            && node.inputs == [unresolved.scan]
+            && !(node.scalars.is_empty() || node.volatile)
+        {
+            unresolved.reader = Some(index);
+        }
         fragment.volatile |= node.volatile;
         Ok(fragment)
     }

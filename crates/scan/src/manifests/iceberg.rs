@@ -129,11 +129,11 @@ impl ManifestReader {
     fn read(self: &Arc<Self>, positions: Vec<usize>) -> Manifests {
         let longest = positions.iter().map(|position| self.scan.table.listed[*position].manifest_length).max();
         let at_once = (FETCHING_BYTES / longest.unwrap_or(0).max(1) as usize).clamp(2, CONCURRENT_FETCHES);
-        let (reader, table) = (self.clone(), self.scan.table.clone());
+        let (reader, decoder) = (self.clone(), self.clone());
         let fetch = move |position| reader.fetch(position).map(move |file| Ok((position, file?)));
         let decode = move |(position, file): (usize, Bytes)| {
-            let table = table.clone();
-            async move { Ok((position, Manifest::decode(&file, &table.listed[position], &table).await?)) }
+            let (table, read) = (decoder.scan.table.clone(), decoder.scan.read.clone());
+            async move { Ok((position, Manifest::decode(&file, &table.listed[position], &table, &read).await?)) }
         };
         stream::iter(positions).map(fetch).buffered(at_once).and_then(decode).boxed()
     }
