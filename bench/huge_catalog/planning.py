@@ -78,10 +78,13 @@ def _live_scans(cluster: Cluster, per_day: int, report: Report) -> None:
     client, sql = cluster.client(), _last_days(-(-FILES_IN_LIVE_SCAN // per_day))
     idle = [_acceptance_ms(client) for _ in range(15)]
     report.add("metadata: a small query is accepted when idle, ms", statistics.median(idle))
-    with report.timed(f"metadata: {LIVE_SCANS} scans of {FILES_IN_LIVE_SCAN:,} files are all accepted"):
-        with ThreadPoolExecutor(LIVE_SCANS) as pool:
-            sent = pool.map(lambda n: client.request("PUT", f"/v1/queries/scan{n}", {"sql": sql}), range(LIVE_SCANS))
-        report.check("the submissions", {response.status for response in sent}, {201})
+    cpu_seconds = cluster.coordinators[0].cpu_seconds()
+    with (
+        report.timed(f"metadata: {LIVE_SCANS} scans of {FILES_IN_LIVE_SCAN:,} files are all accepted"),
+        ThreadPoolExecutor(LIVE_SCANS) as pool,
+    ):
+        list(pool.map(lambda n: client.submit(sql, id=f"scan{n}"), range(LIVE_SCANS)))
+    report.add("metadata: the coordinator's CPU until then, s", cluster.coordinators[0].cpu_seconds() - cpu_seconds)
     beside = [_acceptance_ms(client) for _ in range(50)]
     report.add("metadata: a small query is accepted beside them, ms", statistics.median(beside), "as when idle")
     report.add("metadata: of them have their tasks", sum(_is_scanning(client, f"scan{n}") for n in range(LIVE_SCANS)))

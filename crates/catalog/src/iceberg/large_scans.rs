@@ -34,15 +34,16 @@ impl IcebergSnapshot {
         let searched = if leaves_all { most } else { most.saturating_mul(SEARCHED_PER_LISTED_FILE) };
         if files(&of_data) <= searched
             && has_few_deletes
+            && (files(&of_data) <= most || !self.leaves_too_many(&of_data, search).await)
             && let Some(pruned) = self.list((of_data.clone(), of_deletes.clone()), search).await?
         {
             return Ok(Found::Listed(pruned));
         }
         let sample = self.sample(&of_data).await;
-        let entries = sample.iter().flat_map(|manifest| &manifest.entries);
+        let entries = sample.iter().flat_map(|(_, manifest)| &manifest.entries);
         let (bytes, rows) = entries.fold((0., 0.), |sum, it| (sum.0 + it.size as f64, sum.1 + it.rows as f64));
         let clustering = |column: &usize| {
-            sample.iter().try_fold(Clustering::default(), |found, manifest| {
+            sample.iter().try_fold(Clustering::default(), |found, (_, manifest)| {
                 let files = Vec::from_iter(spread(manifest.entries.len(), SAMPLED_FILES as usize));
                 found.extended(manifest.bounds(&table.columns[*column]), &manifest.rows, &files)
             })
@@ -55,8 +56,18 @@ impl IcebergSnapshot {
         Ok(Found::Manifests(Unlisted { scan, sampled_clusterings: read.iter().map(clustering).collect(), check: None }))
     }
 
+    /// Whether the filters leave too many files in the first few of these manifests alone. Listing would find that out
+    /// too, but only after it had begun to decode many more.
+    async fn leaves_too_many(&self, positions: &[usize], search: Search<'_>) -> bool {
+        let (table, read, pruner) = (self.table.clone(), search.read.to_vec(), search.pruner.clone());
+        let scan = Scan { table, read, pruner, deletes: Default::default(), summary_keys: None };
+        let sample = self.sample(positions).await;
+        let keep = sample.iter().flat_map(|(position, manifest)| scan.keep(&scan.table.listed[*position], manifest));
+        search.summary_keys.is_none() && keep.flatten().filter(|keep| *keep).count() as u64 > search.most_files
+    }
+
     /// The first few of these manifests. One that cannot be read is left for its task to report.
-    async fn sample(&self, positions: &[usize]) -> Vec<Arc<Manifest>> {
+    async fn sample(&self, positions: &[usize]) -> Vec<(usize, Arc<Manifest>)> {
         let (table, mut files) = (self.metadata(), 0);
         let small = positions.iter().copied().filter(|it| table.listed[*it].manifest_length <= LARGEST_SAMPLED_BYTES);
         let chosen = Vec::from_iter(small.take(SAMPLED_MANIFESTS).take_while(|position| {
@@ -65,6 +76,6 @@ impl IcebergSnapshot {
             lacks_files
         }));
         let manifests: Vec<_> = self.read(chosen, &Semaphore::new(CONCURRENT_PARSERS)).collect().await;
-        manifests.into_iter().flatten().map(|(_, manifest)| manifest).collect()
+        manifests.into_iter().flatten().collect()
     }
 }

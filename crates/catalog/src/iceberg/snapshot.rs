@@ -54,7 +54,7 @@ impl State {
 #[derive(Debug)]
 pub struct IcebergSnapshot {
     key: Key,
-    table: Arc<Metadata>,
+    pub(super) table: Arc<Metadata>,
     manifests: Manifests,
     index: FileIndex,
     footers: Footers,
