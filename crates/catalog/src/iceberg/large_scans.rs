@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::StreamExt;
-use holdfast_iceberg::Manifest;
+use holdfast_iceberg::{Manifest, Scan};
 use holdfast_plan::files::{ManifestScan, ManifestSource};
 use holdfast_tables::clustering::Clustering;
 use holdfast_tables::error::Result;
