@@ -62,6 +62,8 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [Files of a good size, at DuckDB's cost](writing-files.md)
 - [The REST commit as a state machine](rest-commit.md)
 - [A warehouse whose history cannot fork](warehouse-heads.md)
+- [When a failed write's files may go](leases-on-files.md)
+- [Changing rows](changing-rows.md)
 
 ## Scale
 - [Coordinators push tasks; workers do not pull](sharing-workers.md)
@@ -78,6 +80,7 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [What real machines showed](real-machines.md)
 - [Where the speed-up went](speed-up.md)
 - [A backlog at etcd must not feed itself](ledger-overload.md)
+- [A statement has a thread only while it computes](planning-in-steps.md)
 
 ## Speed
 - [What the first quiet timings showed](first-quiet-timings.md)
