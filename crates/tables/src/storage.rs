@@ -2,8 +2,8 @@
 
 use std::collections::HashMap;
 use std::fs::File;
+use std::io::{ErrorKind, Read, Seek, SeekFrom};
 use std::ops::{Range, RangeInclusive};
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -370,8 +370,7 @@ fn read_unchanged(
     let failed = |error: std::io::Error| -> QueryError {
         from_store(address, object_store::Error::Generic { store: "disk", source: error.into() })
     };
-    let mut buffer = vec![0; (range.end - range.start) as usize];
-    let outcome = file.read_exact_at(&mut buffer, range.start);
+    let outcome = read_exactly(file, range);
     let now = file.metadata().map_err(failed)?;
     if (is_pinned && !opened.e_tag.as_ref().is_some_and(|e_tag| disk::has_e_tag(&now, e_tag)))
         || now.len() != opened.size
@@ -379,8 +378,16 @@ fn read_unchanged(
     {
         return Err(overwritten(address));
     }
-    outcome.map_err(failed)?;
-    Ok(buffer.into())
+    Ok(outcome.map_err(failed)?.into())
+}
+
+/// Unlike `read_exact_at`, this needs no buffer that has been zeroed.
+fn read_exactly(mut file: &File, range: Range<u64>) -> std::io::Result<Vec<u8>> {
+    let length = range.end - range.start;
+    let mut bytes = Vec::with_capacity(length as usize);
+    file.seek(SeekFrom::Start(range.start))?;
+    let is_whole = file.take(length).read_to_end(&mut bytes)? as u64 == length;
+    if is_whole { Ok(bytes) } else { Err(ErrorKind::UnexpectedEof.into()) }
 }
 
 #[cfg(test)]

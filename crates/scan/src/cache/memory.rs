@@ -240,11 +240,11 @@ impl Column {
         self.decoded.as_ref().is_some_and(|blocks| blocks.len() == number)
     }
 
-    fn decoder(&mut self, chunks: Chunks) -> Result<&mut Decoder> {
-        match &mut self.decoder {
-            Some(decoder) => Ok(decoder),
-            none => Ok(none.insert(Decoder::new(self.footer.clone(), &self.row_group, self.field, chunks)?)),
-        }
+    /// A decoder that fails is dropped, so that another try starts afresh.
+    fn decode<T>(&mut self, chunks: Chunks, decode: impl FnOnce(&mut Decoder) -> Result<T>) -> Result<T> {
+        let open = || Decoder::new(self.footer.clone(), &self.row_group, self.field, chunks);
+        let mut decoder = self.decoder.take().map_or_else(open, Ok)?;
+        decode(&mut decoder).inspect(|_| self.decoder = Some(decoder))
     }
 
     /// A block in which only the `needed` rows have their values. `None` if the whole block serves better. That is so for
@@ -253,7 +253,7 @@ impl Column {
         let (rows, is_worth_caching) = (self.rows_of(number), self.is_cached && self.is_for_cache(number));
         match (&self.contents, needed) {
             (Contents::Encoded(chunks), Rows::Picked(picked)) if !is_worth_caching => {
-                self.decoder(chunks.clone())?.partial_block(rows, picked)
+                self.decode(chunks.clone(), |decoder| decoder.partial_block(rows, picked))
             }
             _ => Ok(None),
         }
@@ -264,7 +264,7 @@ impl Column {
         let (rows, is_for_cache) = (self.rows_of(number), self.is_for_cache(number));
         let block = match &self.contents {
             Contents::Decoded(blocks) => return Ok(blocks[number].clone()),
-            Contents::Encoded(chunks) => Arc::new(self.decoder(chunks.clone())?.block(rows, is_for_cache)?),
+            Contents::Encoded(chunks) => Arc::new(self.decode(chunks.clone(), |it| it.block(rows, is_for_cache))?),
         };
         let fits = |blocks: &Vec<Arc<Block>>| {
             blocks.iter().map(|block| block.memory_bytes()).sum::<usize>() < self.cache.largest_bytes

@@ -163,10 +163,10 @@ impl Filters {
     fn apply_as_written(&self, reader: &mut RowGroupReader, remaining: &mut Remaining) -> Result<()> {
         let (mut by_rows, all) = (Vec::new(), Selection::All(reader.current().len()));
         for filter @ Filter { predicate, .. } in &self.exact {
-            if remaining.len() > 0 && predicate.columns().len() == 1 {
-                reader.decode(predicate.columns(), &all.rows()).map_err(external)?;
-            }
-            if !predicate.apply_to_codes(reader, remaining, all.len().max(ROWS_PER_VALUE))? {
+            let may_have_codes = remaining.len() > 0 && predicate.columns().len() == 1;
+            // The page that cannot be decoded may have no row that is left by the time that it is needed.
+            let has_codes = may_have_codes && reader.decode(predicate.columns(), &all.rows()).is_ok();
+            if !has_codes || !predicate.apply_to_codes(reader, remaining, all.len().max(ROWS_PER_VALUE))? {
                 by_rows.push(filter);
             }
         }

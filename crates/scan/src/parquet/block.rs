@@ -23,6 +23,9 @@ use crate::vector;
 /// A domain is worth evaluating if it has at most one value for this many rows.
 pub const ROWS_PER_VALUE: usize = 4;
 
+/// Rows that leave the scan may share buffers of up to this size with their block.
+pub const NEGLIGIBLE_BYTES: usize = 64 << 10;
+
 /// Some rows of a block, in order.
 #[derive(Clone, Debug)]
 pub enum Rows<'a> {
@@ -180,7 +183,6 @@ impl Block {
             }
             _ => self.take(rows)?,
         };
-        const NEGLIGIBLE_BYTES: usize = 64 << 10;
         let held = |buffers: &[Buffer]| buffers.iter().map(Buffer::len).sum::<usize>();
         map_leaf_values(&array, &mut |array| {
             Ok(match (array.as_string_view_opt(), array.as_binary_view_opt()) {

@@ -1,5 +1,5 @@
 //! The parts of values that Arrow's decoder drops without a word: the months of an `INTERVAL`, and the nanoseconds of an
-//! `INT96` that is read in microseconds. Such a column is read once before it is decoded, to see whether it has any.
+//! `INT96` that is read in microseconds. Such a column is read once before that decoder gets it, to see whether it has any.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -66,6 +66,17 @@ pub fn exact_reader(
     } else {
         footer.nanosecond_reader(&in_nanoseconds)
     }
+}
+
+pub fn int96(bytes: [u8; 12]) -> Int96 {
+    let (mut time, word) = (Int96::new(), |n: usize| u32::from_le_bytes(bytes.as_chunks().0[n]));
+    time.set_data(word(0), word(1), word(2));
+    time
+}
+
+/// Of `INT96` values in the `PLAIN` encoding, each of which starts with the nanoseconds of its day.
+pub fn are_whole_microseconds(values: &[u8]) -> bool {
+    values.as_chunks::<12>().0.iter().all(|time| i64::from_le_bytes(time.as_chunks().0[0]) % 1000 == 0)
 }
 
 /// The nanoseconds since 1970.

@@ -63,6 +63,30 @@ fn unpack_groups<const BITS: usize>(bytes: &[u8], groups: &mut [[u32; 8]]) {
     }
 }
 
+/// Appends what `narrow` makes of each value, and gives the greatest value.
+pub fn append_narrowed<C>(values: &[u32], narrow: impl Fn(u32) -> C, out: &mut Vec<C>) -> u32 {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx2") {
+        // SAFETY: The processor has AVX2.
+        return unsafe { x86::append_narrowed(values, narrow, out) };
+    }
+    append_narrowed_portably(values, narrow, out)
+}
+
+/// The compiler makes the vector form from this too.
+#[inline(always)]
+fn append_narrowed_portably<C>(values: &[u32], narrow: impl Fn(u32) -> C, out: &mut Vec<C>) -> u32 {
+    out.reserve(values.len());
+    let mut greatest = 0;
+    for (place, value) in out.spare_capacity_mut().iter_mut().zip(values) {
+        place.write(narrow(*value));
+        greatest = greatest.max(*value);
+    }
+    // SAFETY: There was room for every value, so each has been written.
+    unsafe { out.set_len(out.len() + values.len()) };
+    greatest
+}
+
 /// Clears the flag of each row whose code is not `wanted`, which has a bit for every code.
 pub fn keep_wanted<C: Copy + Into<u32>>(codes: &[C], wanted: &BooleanBuffer, flags: &mut [u8]) {
     #[cfg(target_arch = "x86_64")]

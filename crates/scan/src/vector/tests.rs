@@ -49,6 +49,16 @@ fn the_rows_with_wanted_codes_are_kept() {
 }
 
 #[test]
+fn values_are_narrowed_and_the_greatest_is_found() {
+    let random = &mut ChaCha8Rng::seed_from_u64(1);
+    for (length, form) in itertools::iproduct!(0..200, [append_narrowed, append_narrowed_portably]) {
+        let (values, mut out): (Vec<u32>, _) = ((0..length).map(|_| random.random()).collect(), vec![3]);
+        assert_eq!(form(&values, |value| value as u16, &mut out), values.iter().copied().fold(0, u32::max));
+        assert_eq!(out, Vec::from_iter([3].iter().chain(&values).map(|value| *value as u16)));
+    }
+}
+
+#[test]
 fn set_bits_become_positions() {
     let random = &mut ChaCha8Rng::seed_from_u64(1);
     for length in 0..600 {

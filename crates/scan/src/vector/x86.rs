@@ -46,6 +46,11 @@ pub fn unpack(bits: usize, bytes: &[u8], groups: &mut [[u32; 8]]) -> usize {
     count
 }
 
+#[target_feature(enable = "avx2")]
+pub fn append_narrowed<C>(values: &[u32], narrow: impl Fn(u32) -> C, out: &mut Vec<C>) -> u32 {
+    super::append_narrowed_portably(values, narrow, out)
+}
+
 /// Holds `wanted` in pairs of vectors, and looks 32 codes up in each pair at once.
 #[target_feature(enable = "avx512f,avx512bw")]
 pub fn keep_wanted<C: Copy + Into<u32>>(codes: &[C], wanted: &BooleanBuffer, flags: &mut [u8]) -> usize {

@@ -7,6 +7,7 @@ use arrow::error::ArrowError;
 use holdfast_tables::schema::canonical;
 
 use crate::parquet::block::{Block, Meaning};
+use crate::vector::append_narrowed;
 
 pub enum Codebook {
     /// For whole numbers that lie close. Their codes are in their order, so that a range of them is quick to test.
@@ -76,11 +77,7 @@ impl Codebook {
                 }));
                 is_sound
             }
-            Self::Entries(_) => {
-                let count = self.null_code();
-                out.extend(indices.iter().map(|index| C::narrow(*index)));
-                indices.iter().fold(true, |all, index| all & (*index < count))
-            }
+            Self::Entries(_) => append_narrowed(indices, C::narrow, out) < self.null_code(),
         }
     }
 }

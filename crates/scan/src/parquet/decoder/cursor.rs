@@ -39,7 +39,9 @@ pub enum Layout {
 
 /// A dictionary as it is stored.
 pub struct Dictionary {
-    bytes: Bytes,
+    /// In the `PLAIN` encoding.
+    pub bytes: Bytes,
+    pub entries: usize,
     layout: Layout,
     /// Where each entry starts and the last one ends. Empty if the layout is fixed.
     offsets: Vec<usize>,
@@ -114,11 +116,18 @@ impl Cursor {
 
     /// The same, with the dictionary if they are indices.
     pub fn values_and_dictionary(&mut self) -> Option<(&mut Stored, Option<&Dictionary>)> {
-        let values = &mut self.page.as_mut()?.values;
-        if matches!(values, Stored::Indices(_)) && self.dictionary.is_none() {
-            self.dictionary = Some(Dictionary::read(&self.source, self.layout)?);
+        if matches!(self.values()?, Stored::Indices(_)) {
+            self.dictionary()?;
         }
-        Some((values, self.dictionary.as_ref()))
+        Some((&mut self.page.as_mut()?.values, self.dictionary.as_ref()))
+    }
+
+    /// `None` also if it is empty.
+    pub fn dictionary(&mut self) -> Option<&Dictionary> {
+        if self.dictionary.is_none() {
+            self.dictionary = Dictionary::read(&self.source, self.layout);
+        }
+        self.dictionary.as_ref()
     }
 
     /// Steps over all before `row`. To go back, it starts again from the first page.
@@ -151,8 +160,11 @@ impl Cursor {
         if row >= self.next_page_row {
             return pages.skip_next_page().ok();
         }
-        self.page = Some(OpenPage::of(pages.get_next_page().ok()??, first_row, self.max_level)?);
-        Some(())
+        let page = self.page.insert(OpenPage::of(pages.get_next_page().ok()??, first_row, self.max_level)?);
+        match &page.values {
+            Stored::Plain(bytes) if !self.source.loses_nothing(bytes) => None,
+            _ => Some(()),
+        }
     }
 }
 
@@ -181,12 +193,8 @@ impl Dictionary {
             Layout::Fixed(_) => (Vec::new(), layout.length(&bytes, entries)?),
             Layout::AfterLength => (once(Some(0)).chain((0..entries).map(next_end)).collect::<Option<_>>()?, end),
         };
-        Some(Self { bytes: bytes.slice(..length), layout, offsets })
-    }
-
-    /// All entries, in the `PLAIN` encoding.
-    pub fn bytes(&self) -> &[u8] {
-        &self.bytes
+        Some(Self { bytes: bytes.slice(..length), entries, layout, offsets })
+            .filter(|it| source.loses_nothing(&it.bytes))
     }
 
     pub fn entry(&self, index: usize) -> Option<&[u8]> {

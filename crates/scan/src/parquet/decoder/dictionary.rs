@@ -2,21 +2,10 @@
 
 use std::ops::Range;
 
-use arrow::array::ArrayRef;
-use parquet::errors::Result;
-
 use super::codebook::{Code, Codebook};
 use super::cursor::{Cursor, Stored, spread};
 use super::hybrid::Values;
-use super::page::dictionary_of;
-use super::source::Source;
 use crate::parquet::block::{Block, Codes};
-
-/// `None` unless the column has a dictionary with some values.
-pub fn entries(source: &Source) -> Result<Option<ArrayRef>> {
-    let first_page = source.pages(source.field.leaves.start)?.get_next_page()?;
-    first_page.and_then(dictionary_of).map(|(entries, count)| source.decode_plain(&entries, count)).transpose()
-}
 
 /// `None` if a page does not use the dictionary, or the cursor cannot read it.
 pub fn block(cursor: &mut Cursor, rows: Range<usize>, codebook: &Codebook) -> Option<Block> {

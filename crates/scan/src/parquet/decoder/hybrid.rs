@@ -61,6 +61,27 @@ impl Hybrid {
         Some(())
     }
 
+    /// Takes the next `count` values as indices, and appends what `convert` makes of their entries. `None` if one has none.
+    pub fn look_up<E, T: Copy>(
+        &mut self,
+        count: usize,
+        entries: &[E],
+        convert: impl Fn(&E) -> T,
+        out: &mut Vec<T>,
+    ) -> Option<()> {
+        let (end, has_entry) = (out.len() + count, |index: u32| (index as usize) < entries.len());
+        self.read(count, |indices| match indices {
+            Values::Each(indices) if indices.iter().fold(true, |all, index| all & has_entry(*index)) => {
+                out.extend(indices.iter().map(|index| convert(&entries[*index as usize])));
+            }
+            Values::Repeated(index, count) if has_entry(index) => {
+                out.resize(out.len() + count, convert(&entries[index as usize]))
+            }
+            _ => {}
+        })?;
+        (out.len() == end).then_some(())
+    }
+
     /// Steps over the next `count` values without unpacking them. `None` if there are not so many.
     pub fn skip(&mut self, count: usize) -> Option<()> {
         self.advance(count, |_, _| ())
@@ -90,15 +111,16 @@ impl Hybrid {
 
     /// Like `count_max`, and also appends a bit for each value that says whether it is `max`.
     pub fn read_is_max(&mut self, count: usize, max: u32, are_max: &mut BooleanBufferBuilder) -> Option<usize> {
-        let (first, mut greatest) = (are_max.len(), 0);
+        let (first, mut greatest, mut are_all_max) = (are_max.len(), 0, (self.bits, max) == (1, 1));
         if (self.bits, max) == (1, 1) {
             self.advance(count, |this, step| match this.run {
                 Run::Repeated(value) => {
-                    greatest = greatest.max(value);
+                    (greatest, are_all_max) = (greatest.max(value), are_all_max && value == max);
                     are_max.append_n(step, value == max);
                 }
                 Run::Packed(start, skipped) => {
-                    are_max.append_packed_range(skipped..skipped + step, &this.bytes[start..])
+                    are_all_max = false;
+                    are_max.append_packed_range(skipped..skipped + step, &this.bytes[start..]);
                 }
             })?;
         } else {
@@ -118,7 +140,9 @@ impl Hybrid {
                 }
             })?;
         }
-        (greatest <= max).then(|| UnalignedBitChunk::new(are_max.as_slice(), first, count).count_ones())
+        let found =
+            if are_all_max { count } else { UnalignedBitChunk::new(are_max.as_slice(), first, count).count_ones() };
+        (greatest <= max).then_some(found)
     }
 
     /// Before each step, `visit` is told how many values of the current run it covers.

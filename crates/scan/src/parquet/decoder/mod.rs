@@ -1,8 +1,8 @@
 //! From the pages of one field of a row group to blocks.
 //!
-//! A flat column is read here if it has a `dictionary`, or holds `numbers` that need no conversion. Where only a few rows of
-//! a block are needed, the `picker` takes them out of their pages. All three find their rows with one `cursor`. Arrow's
-//! decoder takes whatever is left, and every dictionary itself.
+//! A flat column is read here if it has a `dictionary`, or holds `numbers` or `texts`. Where only a few rows of a block are
+//! needed, the `picker` takes them out of their pages. All four find their rows with one `cursor`. Arrow's decoder takes
+//! whatever is left, and is the oracle of the tests.
 
 mod codebook;
 mod cursor;
@@ -15,15 +15,18 @@ mod snappy;
 mod source;
 #[cfg(test)]
 mod tests;
+mod texts;
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
+use arrow::datatypes::DataType;
 use holdfast_tables::error::{Result, decoding};
 use holdfast_tables::footer::{Footer, RowGroup, is_dictionary_encoded};
 use itertools::Itertools;
 use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, RowSelector};
+use parquet::basic::Type;
 use parquet::errors::ParquetError;
 
 use super::block::Block;
@@ -43,39 +46,60 @@ const COMMON_PAGE_ROWS: usize = 20_000;
 
 pub struct Decoder {
     footer: Arc<Footer>,
+    row_group: RowGroup,
     field: usize,
     source: Source,
     /// Whether the footer says that every page uses the dictionary, until one turns out not to.
     is_dictionary_encoded: bool,
     /// Made for the first whole block.
     codebook: Option<Codebook>,
+    /// The dictionary of a column of texts that not all pages use.
+    text_entries: Option<texts::Views>,
     /// Until a page turns out to be one that it cannot read.
     cursor: Option<Cursor>,
+    /// What Arrow's decoder reads whole pages from. Unlike `source`, it has been checked for [`dropped_parts`].
+    exact_source: Option<Source>,
     /// With the row that it gives next.
     general: Option<(ParquetRecordBatchReader, usize)>,
 }
 
 impl Decoder {
     pub fn new(footer: Arc<Footer>, row_group: &RowGroup, field: usize, chunks: Chunks) -> Result<Self> {
-        let reader = dropped_parts::exact_reader(&footer, row_group, field, &chunks)?;
+        let reader = footer.narrow_reader().clone();
         let source = Source { reader, row_group: row_group.index, field: footer.field(field).clone(), chunks };
         let cursor = Cursor::new(&source);
-        Ok(Self {
+        let mut decoder = Self {
             is_dictionary_encoded: cursor.is_some()
                 && footer.chunks(row_group, field).iter().all(is_dictionary_encoded),
             codebook: None,
+            text_entries: None,
             cursor,
+            exact_source: None,
             general: None,
+            row_group: *row_group,
             footer,
             field,
             source,
-        })
+        };
+        // The cursor looks for nanoseconds in each page as it goes, which saves decompressing the column twice.
+        if !decoder.source.may_drop_nanoseconds() {
+            decoder.check_dropped_parts()?;
+        }
+        Ok(decoder)
+    }
+
+    fn check_dropped_parts(&mut self) -> Result<()> {
+        if self.exact_source.is_none() {
+            let reader = dropped_parts::exact_reader(&self.footer, &self.row_group, self.field, &self.source.chunks)?;
+            self.exact_source = Some(Source { reader, ..self.source.clone() });
+        }
+        Ok(())
     }
 
     /// Runs `read`, and gives the cursor up if that fails.
-    fn with_cursor<T>(&mut self, read: impl FnOnce(&Self, &mut Cursor) -> Option<T>) -> Result<Option<T>> {
-        let Some(mut cursor) = self.cursor.take() else { return Ok(None) };
-        let found = decoding(&self.footer.file, || Ok::<_, ParquetError>(read(self, &mut cursor)))?;
+    fn with_cursor<T>(&mut self, read: impl FnOnce(&mut Self, &mut Cursor) -> Option<T>) -> Result<Option<T>> {
+        let (Some(mut cursor), footer) = (self.cursor.take(), Arc::clone(&self.footer)) else { return Ok(None) };
+        let found = decoding(&footer.file, || Ok::<_, ParquetError>(read(self, &mut cursor)))?;
         self.cursor = found.is_some().then_some(cursor);
         Ok(found)
     }
@@ -98,7 +122,7 @@ impl Decoder {
         } else {
             // Once their pages are decompressed, a whole block of such numbers costs next to nothing.
             picked.len() <= rows / ROWS_PER_PICKED_VALUE
-                && (!numbers::are_stored_as_in_arrow(&self.source) || may_skip_a_page())
+                && (numbers::reader(&self.source).is_none() || may_skip_a_page())
         }
     }
 
@@ -121,33 +145,42 @@ impl Decoder {
             }
             (self.is_dictionary_encoded, self.codebook, self.cursor) = (false, None, Cursor::new(&self.source));
         }
-        let numbers = match numbers::are_stored_as_in_arrow(&self.source) {
-            true => {
-                self.with_cursor(|this, cursor| numbers::read(cursor, rows.clone(), this.source.field.data_type()))?
-            }
-            false => None,
-        };
-        let footer = Arc::clone(&self.footer);
-        let values = numbers.map_or_else(|| decoding(&footer.file, || self.values(rows)), Ok)?;
+        let values = self.values_by_cursor(rows.clone())?.map_or_else(|| self.values_by_arrow(rows), Ok)?;
         let make = if is_for_cache { Block::for_cache } else { Block::for_one_use };
-        Ok(Block::from_stored(&footer, self.field, values, make))
+        Ok(Block::from_stored(&self.footer, self.field, values, make))
     }
 
     fn coded_block(&mut self, rows: Range<usize>, is_for_cache: bool) -> Result<Option<Block>> {
-        let file = &self.footer.file;
-        if self.codebook.is_none()
-            && let Some(entries) = decoding(file, || self.source.as_text_or_bytes(dictionary::entries))?
-            && let Ok(entries) = self.footer.as_meant(self.field, &entries)
-        {
-            self.codebook = Some(decoding(file, || Codebook::new(entries, is_for_cache))?);
-        }
         // The picker also gives the cursor up when its rows grow too large, which codes never do.
         self.cursor = self.cursor.take().or_else(|| Cursor::new(&self.source));
-        self.with_cursor(|this, cursor| dictionary::block(cursor, rows, this.codebook.as_ref()?))
+        self.with_cursor(|this, cursor| {
+            if this.codebook.is_none() {
+                let stored = cursor.dictionary()?;
+                let entries = this.source.as_text_or_bytes(|source| source.decode_plain(&stored.bytes, stored.entries));
+                let entries = this.footer.as_meant(this.field, &entries.ok()?).ok()?;
+                this.codebook = Codebook::new(entries, is_for_cache).ok();
+            }
+            dictionary::block(cursor, rows, this.codebook.as_ref()?)
+        })
     }
 
-    fn values(&mut self, rows: Range<usize>) -> Result<ArrayRef, ParquetError> {
-        self.source.as_text_or_bytes(|source| {
+    fn values_by_cursor(&mut self, rows: Range<usize>) -> Result<Option<ArrayRef>> {
+        let data_type = self.source.data_type().clone();
+        match numbers::reader(&self.source) {
+            Some(read) => self.with_cursor(|_, cursor| read(cursor, rows, &data_type)),
+            None if matches!(data_type, DataType::Utf8View | DataType::BinaryView)
+                && self.source.physical_type() == Type::BYTE_ARRAY =>
+            {
+                self.with_cursor(|this, cursor| texts::read(cursor, rows, &data_type, &mut this.text_entries))
+            }
+            None => Ok(None),
+        }
+    }
+
+    fn values_by_arrow(&mut self, rows: Range<usize>) -> Result<ArrayRef> {
+        self.check_dropped_parts()?;
+        let source = self.exact_source.as_mut().expect("it has been checked");
+        let decode = |source: &Source| {
             let mut decoder = match self.general.take() {
                 Some((decoder, next)) if next == rows.start => decoder,
                 _ => {
@@ -159,7 +192,8 @@ impl Decoder {
             let values = source.next_array(&mut decoder, rows.len())?;
             self.general = Some((decoder, rows.end));
             Ok(values)
-        })
+        };
+        decoding(&self.footer.file, || source.as_text_or_bytes(decode))
     }
 }
 

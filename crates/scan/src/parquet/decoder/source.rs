@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
+use arrow::datatypes::{DataType, TimeUnit};
 use holdfast_tables::invalid_text::bytes_reader;
 use holdfast_tables::subfields::StoredField;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReader, RowGroups, RowSelection};
 use parquet::arrow::{ProjectionMask, parquet_to_arrow_field_levels};
-use parquet::basic::Compression;
+use parquet::basic::{Compression, Type};
 use parquet::column::page::{Page, PageIterator, PageMetadata, PageReader};
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
@@ -16,6 +17,7 @@ use parquet::file::serialized_reader::SerializedPageReader;
 use super::page::plain_page;
 use super::snappy;
 use crate::parquet::chunks::Chunks;
+use crate::parquet::dropped_parts::are_whole_microseconds;
 
 pub type Pages = Box<dyn PageReader>;
 
@@ -34,6 +36,30 @@ impl Source {
 
     pub fn rows(&self) -> usize {
         self.metadata().num_rows() as usize
+    }
+
+    /// The type that the field is decoded as. A decimal's may be narrower than the field says.
+    pub fn data_type(&self) -> &DataType {
+        let root = self.reader.parquet_schema().get_column_root_idx(self.field.leaves.start);
+        Some(self.reader.schema().field(root).data_type())
+            .filter(|it| !it.is_nested())
+            .unwrap_or(self.field.data_type())
+    }
+
+    /// How the field's first Parquet column is stored.
+    pub fn physical_type(&self) -> Type {
+        self.reader.parquet_schema().column(self.field.leaves.start).physical_type()
+    }
+
+    /// Whether the field is flat, and decoded from `INT96` to a unit that may be too coarse.
+    pub fn may_drop_nanoseconds(&self) -> bool {
+        self.physical_type() == Type::INT96
+            && matches!(self.field.data_type(), DataType::Timestamp(TimeUnit::Microsecond, _))
+    }
+
+    /// Whether the field's type holds these values exactly. They are in the `PLAIN` encoding.
+    pub fn loses_nothing(&self, values: &[u8]) -> bool {
+        !self.may_drop_nanoseconds() || are_whole_microseconds(values)
     }
 
     /// Runs `decode`. If that fails on a field with text, it runs again with the text as bytes, as all later calls do.

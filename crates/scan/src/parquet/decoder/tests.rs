@@ -2,18 +2,21 @@
 
 use std::time::Duration;
 
-use arrow::array::{Array, Int64Array, ListArray, RecordBatch, StructArray, UInt32Array};
+use arrow::array::{Array, AsArray, Int64Array, ListArray, RecordBatch, StringViewArray, StructArray, UInt32Array};
 use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::compute::{cast, is_null, nullif, take};
-use arrow::datatypes::{DataType, Field, TimeUnit};
+use arrow::datatypes::{DataType, Field, Int64Type, TimeUnit};
 use bytes::Bytes;
 use holdfast_tables::file::{PinnedFile, Version};
 use holdfast_tables::footer::Footers;
 use holdfast_tables::schema::canonical;
 use holdfast_tables::storage::Storage;
 use parquet::arrow::ArrowWriter;
-use parquet::basic::Compression;
+use parquet::basic::{Compression, Encoding};
+use parquet::data_type::{DataType as StoredType, FixedLenByteArrayType, Int96Type};
 use parquet::file::properties::{WriterProperties, WriterVersion};
+use parquet::file::writer::SerializedFileWriter;
+use parquet::schema::parser::parse_message_type;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -38,6 +41,7 @@ fn column(random: &mut ChaCha8Rng) -> ArrayRef {
     let item = Arc::new(Field::new_list_field(DataType::Int64, true));
     let types = [
         DataType::Int8,
+        DataType::UInt16,
         DataType::Int32,
         DataType::UInt32,
         DataType::Int64,
@@ -52,6 +56,9 @@ fn column(random: &mut ChaCha8Rng) -> ArrayRef {
         DataType::Timestamp(TimeUnit::Nanosecond, None),
         DataType::Time64(TimeUnit::Microsecond),
         DataType::Utf8,
+        DataType::Utf8View,
+        DataType::Utf8View,
+        DataType::BinaryView,
         DataType::Dictionary(DataType::Int32.into(), DataType::Utf8.into()),
         DataType::Boolean,
         DataType::List(Arc::clone(&item)),
@@ -59,6 +66,11 @@ fn column(random: &mut ChaCha8Rng) -> ArrayRef {
     match types.choose(random).unwrap() {
         DataType::List(_) => Arc::new(ListArray::new(item, OffsetBuffer::from_repeated_length(1, rows), numbers, None)),
         DataType::Date32 => cast(&cast(&numbers, &DataType::Int32).unwrap(), &DataType::Date32).unwrap(),
+        views @ (DataType::Utf8View | DataType::BinaryView) => {
+            let text = |n: i64| format!("{n}é").repeat([0, 1, 1, 2, 3, 40][n.rem_euclid(6) as usize]);
+            let texts: StringViewArray = numbers.as_primitive::<Int64Type>().iter().map(|n| n.map(text)).collect();
+            cast(&texts, views).unwrap()
+        }
         other => cast(&numbers, other).unwrap(),
     }
 }
@@ -115,12 +127,12 @@ async fn decoder(bytes: Bytes) -> Decoder {
 
 #[tokio::test]
 async fn any_blocks_of_any_column_come_back() {
-    let (mut by_dictionary, mut as_numbers) = (0, 0);
+    let mut by_dictionary = 0;
     for seed in 0..400 {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let (stored, column) = within_structs(column(&mut random), &mut random);
         let mut decoder = decoder(file(&stored, &mut random)).await;
-        let had_dictionary = decoder.is_dictionary_encoded && dictionary::entries(&decoder.source).unwrap().is_some();
+        let had_dictionary = decoder.is_dictionary_encoded && decoder.cursor.as_mut().unwrap().dictionary().is_some();
         let plain = |array: &ArrayRef| cast(array, &canonical(column.data_type())).unwrap();
         let (block_rows, wanted) = (random.random_range(1..=column.len().div_ceil(3)), random.random_range(0.3..1.3));
         for start in (0..column.len()).step_by(block_rows).filter(|_| random.random::<f64>() < wanted) {
@@ -132,10 +144,15 @@ async fn any_blocks_of_any_column_come_back() {
         // This writer's footers say whether all pages use the dictionary.
         assert!(decoder.is_dictionary_encoded || !had_dictionary, "seed {seed}");
         by_dictionary += usize::from(had_dictionary);
-        let is_ours = numbers::are_stored_as_in_arrow(&decoder.source) && decoder.general.is_none();
-        as_numbers += usize::from(is_ours && !had_dictionary);
+        // Only a few types and encodings are left to Arrow's decoder.
+        let is_left =
+            matches!(decoder.source.data_type(), DataType::Boolean | DataType::List(_) | DataType::Decimal128(..));
+        let mut encodings = decoder.footer.chunks(&decoder.row_group, decoder.field)[0].encodings();
+        let is_left = is_left || encodings.any(|it| it.to_string().starts_with("DELTA"));
+        let has_values = column.logical_null_count() < column.len();
+        assert!(decoder.general.is_none() || is_left || !has_values, "seed {seed}, {}", decoder.source.data_type());
     }
-    assert!(by_dictionary > 150 && as_numbers > 25, "{by_dictionary}, {as_numbers}");
+    assert!(by_dictionary > 150, "{by_dictionary}");
 }
 
 #[tokio::test]
@@ -188,10 +205,11 @@ async fn a_damaged_page_gives_an_error_or_the_values_that_arrow_reads() {
             let picked = some_rows(rows.len(), &mut random);
             let values = |block: Block| {
                 let values = block.take(&Rows::Picked(&picked)).unwrap();
+                values.to_data().validate_full().unwrap();
                 let is_text = values.data_type().is_string();
                 cast(&values, &if is_text { DataType::BinaryView } else { canonical(values.data_type()) }).unwrap()
             };
-            let by_arrow = decoding("", || open().values(rows.clone())).map(|all| values(Block::Plain(all)));
+            let by_arrow = open().values_by_arrow(rows.clone()).map(|all| values(Block::Plain(all)));
             for ours in open()
                 .pick(rows.clone(), &picked)
                 .transpose()
@@ -213,6 +231,57 @@ async fn a_damaged_page_gives_an_error_or_the_values_that_arrow_reads() {
         }
     }
     assert!(errors > 500 && agreements > 500, "{errors} errors, {agreements} agreements");
+}
+
+/// A file with one column, of a type that Arrow's writer would store in another way.
+fn file_of<T: StoredType>(column: &str, values: &[T::T], random: &mut ChaCha8Rng) -> Bytes {
+    let schema = parse_message_type(&format!("message rows {{ required {column}; }}")).unwrap();
+    let properties = WriterProperties::builder()
+        .set_writer_version(WriterVersion::PARQUET_2_0)
+        .set_encoding(Encoding::PLAIN)
+        .set_dictionary_page_size_limit(*[1, 2000, 1 << 30].choose(random).unwrap())
+        .set_data_page_row_count_limit(100)
+        .set_write_batch_size(100);
+    let mut writer = SerializedFileWriter::new(Vec::new(), schema.into(), properties.build().into()).unwrap();
+    let mut row_group = writer.next_row_group().unwrap();
+    let mut column = row_group.next_column().unwrap().unwrap();
+    column.typed::<T>().write_batch(values, None, None).unwrap();
+    column.close().unwrap();
+    row_group.close().unwrap();
+    writer.into_inner().unwrap().into()
+}
+
+#[tokio::test]
+async fn big_endian_decimals_and_int96_timestamps_are_what_arrow_reads() {
+    for seed in 0..160 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let file = if seed % 2 == 0 {
+            let width = random.random_range(1..=8);
+            let values = Vec::from_iter((0..1000).map(|_| random.random::<[u8; 8]>()[..width].to_vec().into()));
+            let column = format!("fixed_len_byte_array({width}) x (DECIMAL({}, 1))", 2 * width);
+            file_of::<FixedLenByteArrayType>(&column, &values, random)
+        } else {
+            // In half of the files, one row has a nanosecond.
+            let finer = random.random_range(0..2000);
+            let time = |row| {
+                let of_day = random.random_range(0..86_400_000_000_u64) * 1000 + u64::from(row == finer);
+                vec![of_day as u32, (of_day >> 32) as u32, random.random_range(2_430_000..2_470_000)].into()
+            };
+            file_of::<Int96Type>("int96 x", &Vec::from_iter((0..1000).map(time)), random)
+        };
+        let (expected, mut ours) = (decoder(file.clone()).await.values_by_arrow(0..1000).unwrap(), decoder(file).await);
+        for start in (0..1000).step_by(250) {
+            let (rows, picked) = (start..start + 250, some_rows(250, random));
+            let partial = random.random_bool(0.3).then(|| ours.pick(rows.clone(), &picked).unwrap()).flatten();
+            let block = partial.unwrap_or_else(|| ours.block(rows, random.random()).unwrap());
+            let values = |block: Block| {
+                cast(&block.take(&Rows::Picked(&picked)).unwrap(), &canonical(expected.data_type())).unwrap()
+            };
+            assert_eq!(&values(block), &values(Block::Plain(expected.slice(start, 250))), "seed {seed}");
+        }
+        let has_nanoseconds = matches!(expected.data_type(), DataType::Timestamp(TimeUnit::Nanosecond, _));
+        assert!(ours.general.is_none() || has_nanoseconds, "seed {seed}");
+    }
 }
 
 /// The footers of some writers do not say whether all pages use the dictionary.
