@@ -25,6 +25,8 @@ pub const ROWS_PER_VALUE: usize = 4;
 
 /// Rows that leave the scan may share buffers of up to this size with their block.
 pub const NEGLIGIBLE_BYTES: usize = 64 << 10;
+/// A dictionary may be larger by this much for each of the rows, which is about what a copy of their texts would take.
+const SHARED_BYTES_PER_ROW: usize = 32;
 
 /// Some rows of a block, in order.
 #[derive(Clone, Debug)]
@@ -169,7 +171,7 @@ impl Block {
                 Ok(take_widened(decimals, rows))
             }
             (Self::Plain(array), Rows::Run(run)) => Ok(array.slice(run.start, run.len())),
-            (Self::Plain(array), Rows::Picked(rows)) => take(array, &UInt32Array::from(rows.to_vec()), None),
+            (Self::Plain(array), Rows::Picked(rows)) => gather(array, rows.iter().copied()),
             (Self::Unconverted(block), _) => block.take(rows),
         }
     }
@@ -183,11 +185,14 @@ impl Block {
             }
             _ => self.take(rows)?,
         };
-        let held = |buffers: &[Buffer]| buffers.iter().map(Buffer::len).sum::<usize>();
+        // Rows that share their dictionary have equal views for equal texts, which lets operators work once for each.
+        let shared_bytes =
+            NEGLIGIBLE_BYTES + if let Self::Coded(..) = self { rows.len() * SHARED_BYTES_PER_ROW } else { 0 };
+        let is_large = |buffers: &[Buffer]| buffers.iter().map(Buffer::len).sum::<usize>() > shared_bytes;
         map_leaf_values(&array, &mut |array| {
             Ok(match (array.as_string_view_opt(), array.as_binary_view_opt()) {
-                (Some(strings), _) if held(strings.data_buffers()) > NEGLIGIBLE_BYTES => Arc::new(strings.gc()),
-                (_, Some(bytes)) if held(bytes.data_buffers()) > NEGLIGIBLE_BYTES => Arc::new(bytes.gc()),
+                (Some(strings), _) if is_large(strings.data_buffers()) => Arc::new(strings.gc()),
+                (_, Some(bytes)) if is_large(bytes.data_buffers()) => Arc::new(bytes.gc()),
                 _ => array.clone(),
             })
         })
@@ -240,6 +245,28 @@ impl Block {
     }
 }
 
+/// Like Arrow's `take`. Numbers without NULLs are read as the positions come, so that no list of those is made.
+fn gather(array: &ArrayRef, positions: impl Iterator<Item = u32>) -> Result<ArrayRef, ArrowError> {
+    fn words<T: ArrowNativeType>(
+        data: ArrayData,
+        positions: impl Iterator<Item = u32>,
+    ) -> Result<ArrayRef, ArrowError> {
+        let all = &data.buffer::<T>(0)[..data.len()];
+        let taken: Vec<T> = positions.map(move |at| all[at as usize]).collect();
+        Ok(make_array(ArrayData::builder(data.data_type().clone()).len(taken.len()).add_buffer(taken.into()).build()?))
+    }
+    let data_type = array.data_type();
+    let are_words = array.null_count() == 0
+        && (data_type.is_numeric() || matches!(data_type, DataType::Date32 | DataType::Timestamp(..)));
+    match data_type.primitive_width().filter(|_| are_words) {
+        Some(2) => words::<u16>(array.to_data(), positions),
+        Some(4) => words::<u32>(array.to_data(), positions),
+        Some(8) => words::<u64>(array.to_data(), positions),
+        Some(16) => words::<i128>(array.to_data(), positions),
+        _ => take(array, &UInt32Array::from(positions.collect::<Vec<_>>()), None),
+    }
+}
+
 fn copy(array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
     let data = array.to_data();
     let mut copy = MutableArrayData::new(vec![&data], false, data.len());
@@ -270,7 +297,7 @@ fn widen<T: Copy + Into<u32>>(code: &T) -> u32 {
 impl Meaning {
     fn of(&self, codes: impl ExactSizeIterator<Item = u32> + Clone) -> Result<ArrayRef, ArrowError> {
         let (data_type, least, greatest, has_nulls) = match self {
-            Self::Entry(values) => return take(values, &UInt32Array::from(codes.collect::<Vec<_>>()), None),
+            Self::Entry(values) => return gather(values, codes),
             Self::Offset { data_type, least, greatest, has_nulls } => (data_type, *least, *greatest, *has_nulls),
         };
         let (rows, values) = (codes.len(), codes.clone().map(move |code| least.wrapping_add(code.into())));
