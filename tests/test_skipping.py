@@ -36,7 +36,7 @@ def shipments(rng: np.random.Generator, first: int, count: int) -> pa.Table:
 
 @pytest.fixture(scope="module")
 def lake(tmp_path_factory) -> Path:
-    """`indexed` has page indexes, `filtered` Bloom filters, and `plain` neither."""
+    """`indexed` has page indexes, `filtered` Bloom filters, and `plain` neither. `ranked` has ties and NULLs."""
     folder, rng = tmp_path_factory.mktemp("skipping"), np.random.default_rng(0)
     options = {
         "indexed": {"write_page_index": True, "write_page_checksum": True, "max_rows_per_page": 5_000},
@@ -49,6 +49,10 @@ def lake(tmp_path_factory) -> Path:
             (folder / table).mkdir(exist_ok=True)
             file = folder / table / f"{number}.parquet"
             pq.write_table(rows, file, row_group_size=GROUP_ROWS, use_dictionary=["status", "day"], **its)
+        ranks = pa.array(rows["customer"].to_numpy() % 300_000, mask=rows["id"].to_numpy() % 250_000 == 0)
+        (folder / "ranked").mkdir(exist_ok=True)
+        ranked = rows.select(["id", "note"]).append_column("threshold", ranks)
+        pq.write_table(ranked, folder / f"ranked/{number}.parquet")
     (folder / "days").mkdir()
     days = pa.table({"day": pa.array(range(1000), pa.date32()), "is_audit": [day % 990 < 3 for day in range(1000)]})
     pq.write_table(days, folder / "days/0.parquet")
@@ -110,6 +114,11 @@ def test_and_only_for_the_rows_within_a_limit(order, bytes_read):
     assert bytes_read(f"SELECT id, note FROM indexed ORDER BY {order} LIMIT 3") < 0.4
 
 
+@pytest.mark.parametrize("order", ["customer", "customer DESC", "day DESC"])
+def test_also_if_the_limit_has_a_condition(order, bytes_read):
+    assert bytes_read(f"SELECT id, note FROM indexed WHERE weight < 0.9 ORDER BY {order}, id LIMIT 3") < 0.4
+
+
 @pytest.mark.parametrize("order", ["ASC NULLS FIRST", "ASC NULLS LAST", "DESC NULLS FIRST", "DESC NULLS LAST"])
 def test_a_limits_threshold_orders_nan_and_zero_as_the_sort_does(order, client):
     for rows in (2, 8):
@@ -118,6 +127,14 @@ def test_a_limits_threshold_orders_nan_and_zero_as_the_sort_does(order, client):
         )
         assert "threshold" in str(client.query(f"EXPLAIN {wide}").rows)
         assert [row[:1] for row in client.query(wide).rows] == client.query(narrow).rows
+
+
+@pytest.mark.parametrize("order", ["ASC NULLS FIRST", "ASC NULLS LAST", "DESC NULLS FIRST"])
+def test_a_limit_that_is_joined_to_its_first_keys_keeps_ties_and_nulls(order, client, bytes_read):
+    for rows in (2, 15):
+        sql = f"SELECT * FROM ranked WHERE id > 1000 ORDER BY threshold {order}, id DESC LIMIT {rows}"
+        assert "semi" in str(client.query(f"EXPLAIN {sql}").rows).lower()
+        bytes_read(sql)
 
 
 def test_a_scalar_subquery_prunes_like_a_constant(bytes_read):

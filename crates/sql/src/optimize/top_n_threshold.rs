@@ -2,12 +2,24 @@
 //!
 //! A first scan reads only the sort key, and finds the `n`th value. The second is filtered by that, so it skips nearly
 //! all of the other columns' row groups and pages.
+//!
+//! If the scan has conditions, many rows that fail them also reach that value, and the second scan would decode their
+//! columns again. So it is joined to the first `n` keys themselves, where a runtime filter can test the key.
+//!
+//! ```text
+//! Sort at, LIMIT 20                 Sort at, LIMIT 20
+//!   Scan *, WHERE url LIKE ...  =>    Semi join on at
+//!                                       Sort at, LIMIT 20
+//!                                         Scan at, WHERE url LIKE ...
+//!                                       Scan *, WHERE url LIKE ...
+//! ```
 
 use std::collections::HashSet;
 use std::sync::Arc;
 
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{Column, Result, Spans};
+use datafusion::common::{Column, JoinType, NullEquality, Result, Spans};
 use datafusion::logical_expr::{
     Expr, ExprSchemable, Filter, LogicalPlan, LogicalPlanBuilder, Sort, SortExpr, Subquery, TableScan,
 };
@@ -22,6 +34,8 @@ const LEAST_WIDE_RATIO: f64 = 3.;
 const LEAST_ROWS_PER_WANTED: f64 = 20_000.;
 /// A key with fewer values than this leaves too many ties with the `n`th.
 const LEAST_DISTINCT_KEYS: f64 = 100.;
+
+const THRESHOLD: &str = "threshold";
 
 pub fn rewrite(plan: LogicalPlan) -> Result<LogicalPlan> {
     let rewrite = |node: LogicalPlan| {
@@ -49,6 +63,11 @@ fn filtered(plan: &LogicalPlan, key: &SortExpr, rows: usize) -> Result<Option<Lo
             input.map(|input| crate::plan::build::with_first_input(plan.clone(), input)).transpose()
         }
         LogicalPlan::TableScan(scan) if is_plain(scan, &key.expr)? && pays(plan, scan, &key.expr, rows) => {
+            if let Some(column) = key.expr.try_as_col().filter(|_| !scan.filters.is_empty())
+                && ties_are_identical(&key.expr.get_type(plan.schema())?)
+            {
+                return among_first_keys(plan, key, column, rows).map(Some);
+            }
             let predicate = reaches_threshold(plan, key, rows)?;
             Ok(Some(LogicalPlan::Filter(Filter::try_new(predicate, Arc::new(plan.clone()))?)))
         }
@@ -76,10 +95,28 @@ fn pays(plan: &LogicalPlan, scan: &TableScan, key: &Expr, rows: usize) -> bool {
         && estimate.values(key, plan.schema()).distinct >= LEAST_DISTINCT_KEYS
 }
 
+/// The join would lose a row that ties with the `n`th key but does not equal it, as a second NaN might.
+fn ties_are_identical(key: &DataType) -> bool {
+    key.is_integer() || matches!(key, DataType::Date32 | DataType::Timestamp(..) | DataType::Decimal128(..))
+}
+
+/// The keys of the first `rows`, as the column `THRESHOLD`.
+fn first_keys(scan: &LogicalPlan, key: &SortExpr, rows: usize) -> Result<LogicalPlanBuilder> {
+    let keys = LogicalPlanBuilder::new(scan.clone()).project([key.expr.clone().alias(THRESHOLD)])?;
+    keys.sort_with_limit([key.with_expr(Expr::Column(Column::new_unqualified(THRESHOLD)))], Some(rows))
+}
+
+fn among_first_keys(scan: &LogicalPlan, key: &SortExpr, column: &Column, rows: usize) -> Result<LogicalPlan> {
+    // The alias tells the keys from a column of the table that has their name.
+    let keys = prune_columns(first_keys(scan, key, rows)?.alias("$first")?.build()?)?;
+    let on = (keys.schema().columns(), vec![column.clone()]);
+    LogicalPlanBuilder::new(keys)
+        .join_detailed(scan.clone(), JoinType::RightSemi, on, None, NullEquality::NullEqualsNull)?
+        .build()
+}
+
 fn reaches_threshold(scan: &LogicalPlan, key: &SortExpr, rows: usize) -> Result<Expr> {
-    let name = Column::new_unqualified("threshold");
-    let keys = LogicalPlanBuilder::new(scan.clone()).project([key.expr.clone().alias(name.name())])?;
-    let last = keys.sort_with_limit([key.with_expr(Expr::Column(name))], Some(rows))?.limit(rows - 1, Some(1))?;
+    let last = first_keys(scan, key, rows)?.limit(rows - 1, Some(1))?;
     let subquery = Arc::new(prune_columns(last.build()?)?);
     // It is NULL if there are too few rows, and then all are kept.
     let threshold = Expr::ScalarSubquery(Subquery { subquery, outer_ref_columns: Vec::new(), spans: Spans::new() });
