@@ -135,11 +135,23 @@ fn decode_strings(
     }
     let (offsets, data) = (OffsetBuffer::from_lengths(lengths.iter().map(|length| *length as usize)), data.into());
     Ok(match data_type {
-        DataType::Utf8 => Arc::new(StringArray::try_new(offsets, data, nulls)?),
+        DataType::Utf8 => Arc::new(texts(BinaryArray::try_new(offsets, data, nulls)?)?),
         DataType::Binary => Arc::new(BinaryArray::try_new(offsets, data, nulls)?),
-        DataType::Utf8View => Arc::new(StringViewArray::from(&StringArray::try_new(offsets, data, nulls)?)),
+        DataType::Utf8View => Arc::new(StringViewArray::from(&texts(BinaryArray::try_new(offsets, data, nulls)?)?)),
         _ => Arc::new(BinaryViewArray::from(&BinaryArray::try_new(offsets, data, nulls)?)),
     })
+}
+
+/// Arrow's own check goes byte by byte through text that is not ASCII. This one uses vector instructions.
+#[allow(unsafe_code)]
+fn texts(bytes: BinaryArray) -> Result<StringArray, Corrupt> {
+    let (offsets, data, nulls) = bytes.into_parts();
+    let all = simdutf8::basic::from_utf8(&data);
+    if !all.is_ok_and(|all| offsets.iter().all(|offset| all.is_char_boundary(*offset as usize))) {
+        return Err(Corrupt("strings are not UTF-8"));
+    }
+    // SAFETY: The parts are those of a valid array. Its bytes are UTF-8, and no offset is within a character.
+    Ok(unsafe { StringArray::new_unchecked(offsets, data, nulls) })
 }
 
 pub(super) fn put_other(out: &mut Vec<u8>, column: ArrayRef) -> Result<(), ArrowError> {
@@ -160,5 +172,19 @@ fn take_other(expected: &DataType, body: &mut Body) -> Result<ArrayRef, ShuffleE
         // The names of inner fields may differ between a plan and its batches.
         Some([column]) if column.data_type().equals_datatype(expected) => Ok(cast(column, expected)?),
         _ => Err(ArrowError::SchemaError(format!("a block's column is not of type {expected}")).into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn texts_are_refused_exactly_where_arrow_refuses_them() {
+        let all = "aé€😀b".as_bytes();
+        for (middle, end) in (0..=all.len()).flat_map(|end| (0..=end).map(move |middle| (middle, end))) {
+            let bytes = BinaryArray::from_vec(vec![&all[..middle], &all[middle..end]]);
+            assert_eq!(texts(bytes.clone()).ok(), StringArray::try_from_binary(bytes).ok(), "{middle}, {end}");
+        }
     }
 }
