@@ -118,7 +118,7 @@ impl Runner {
         let fetcher = Fetcher {
             me,
             outputs: outputs.clone(),
-            transport: Box::new(peers::Joining::new(http, Duration::from_millis(settings.join_requests_ms))),
+            transport: Box::new(http),
             silent: SilentPeers::new(Fetcher::AVOID_SILENT_FOR),
             reply_times: Default::default(),
             store: store.store.clone(),

@@ -118,11 +118,6 @@ pub struct Settings {
     // Bounds what a drain has to upload. That gain was not measured by itself. Off because tasks wait for uploads:
     // simulated, the earlier rule with its cap of 2 GiB took 90.3 s calm against 77.6, and 111 s under `harsh` against
     // 103. Turn it on only if every drain must fit its notice. See journal/insurance.md.
-    // An experiment, which is off until it has shown a gain. See journal/joined-requests.md.
-    /// How long a small request for outputs waits for other tasks' requests to the same peer.
-    #[arg(long, value_name = "MS", default_value_t = 0, hide = true)]
-    pub join_requests_ms: u64,
-
     /// The most that may be needed and unsaved, whatever the risk. Beyond it, tasks wait for uploads.
     #[arg(long, value_name = "BYTES", value_parser = parse_bytes)]
     pub unsaved_cap_bytes: Option<u64>,

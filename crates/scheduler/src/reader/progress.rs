@@ -214,16 +214,6 @@ impl Progress {
         turns.rotate_left(by % turns.len().max(1));
     }
 
-    /// Gives the next turn to a holder at one of these addresses, if any has something to be read.
-    pub fn prefer(&mut self, urls: &[std::sync::Arc<str>]) {
-        let turns = &mut self.queues.turns;
-        if !urls.is_empty()
-            && let Some(at) = turns.iter().position(|holder| urls.contains(&holder.url))
-        {
-            turns.swap(0, at);
-        }
-    }
-
     pub fn next_wake(&self) -> Option<Time> {
         self.queues.paused.first().map(|(until, _)| *until)
     }

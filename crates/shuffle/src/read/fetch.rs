@@ -30,16 +30,6 @@ use crate::{Outputs, Throttle, saved};
 #[async_trait]
 pub trait Transport: Send + Sync {
     async fn request(&self, url: &str, body: Bytes) -> io::Result<Reply>;
-
-    /// As `request`, but it may wait a moment to share its way with others to the same peer.
-    async fn request_with_others(&self, url: &str, body: Bytes) -> io::Result<Reply> {
-        self.request(url, body).await
-    }
-
-    /// The peers for which such requests are waiting.
-    fn gathering(&self) -> Vec<Arc<str>> {
-        Vec::new()
-    }
 }
 
 pub struct Reply {
@@ -92,12 +82,7 @@ impl Fetcher {
             (Instant::now(), if is_urgent { self.reply_times.patience().min(patience) } else { patience });
         let heard = Arc::new(Notify::new());
         let reply = async {
-            // A reader lowers the limit only while its replies have been small, and it has many requests under way.
-            let reply = match request.limits.most_bytes < self.piece_bytes && !is_urgent {
-                true => self.transport.request_with_others(&holder.url, codec::encode(request)),
-                false => self.transport.request(&holder.url, codec::encode(request)),
-            };
-            let reply = timeout(at_first, reply).await??;
+            let reply = timeout(at_first, self.transport.request(&holder.url, codec::encode(request))).await??;
             self.reply_times.note(asked.elapsed());
             heard.notify_one();
             let heard = heard.clone();

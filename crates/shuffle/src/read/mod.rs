@@ -196,9 +196,9 @@ impl Reader {
     fn dispatch(&mut self) {
         // A holder that is being tried again is probably still down, and must not keep the others waiting.
         let counted = |flight: &&Flight| flight.fetch.holder.is_some() && !flight.fetch.again;
-        while let Some(limits) = self.pace.next(self.flights.iter().filter(counted).count()) {
-            self.progress.prefer(&self.input.fetcher.transport.gathering());
-            let Some(fetch) = self.progress.next_holder_fetch() else { break };
+        while let Some(limits) = self.pace.next(self.flights.iter().filter(counted).count())
+            && let Some(fetch) = self.progress.next_holder_fetch()
+        {
             self.launch(fetch, limits);
         }
         while let Some(limits) =

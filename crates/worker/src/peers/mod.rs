@@ -2,7 +2,6 @@
 
 pub mod cache;
 mod client;
-mod joined;
 mod speed;
 
 use std::convert::Infallible;
@@ -20,7 +19,6 @@ use futures::{StreamExt, stream};
 use holdfast_net::{ApiError, Peer};
 use holdfast_protocol::ErrorCode;
 use holdfast_shuffle::{Outputs, Throttle};
-pub use joined::Joining;
 pub use speed::LinkSpeed;
 
 const PATH: &str = "/internal/outputs";
@@ -28,7 +26,7 @@ const PATH: &str = "/internal/outputs";
 const CAPPED_STEP_BYTES: usize = 32 << 10;
 
 pub fn routes(outputs: Arc<Outputs>, sending: Throttle) -> Router {
-    Router::new().route(PATH, post(answer)).route(joined::PATH, post(answer_joined)).with_state((outputs, sending))
+    Router::new().route(PATH, post(answer)).with_state((outputs, sending))
 }
 
 async fn answer(
@@ -37,15 +35,6 @@ async fn answer(
     request: Bytes,
 ) -> Result<Response, ApiError> {
     let reply = holdfast_shuffle::serve(&outputs, &request).await;
-    Ok(paced(reply.map_err(|error| ApiError::new(ErrorCode::BadRequest, error.to_string()))?, sending))
-}
-
-async fn answer_joined(
-    _: Peer,
-    State((outputs, sending)): State<(Arc<Outputs>, Throttle)>,
-    request: Bytes,
-) -> Result<Response, ApiError> {
-    let reply = joined::serve(&outputs, &request).await;
     Ok(paced(reply.map_err(|error| ApiError::new(ErrorCode::BadRequest, error.to_string()))?, sending))
 }
 
