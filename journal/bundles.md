@@ -34,6 +34,9 @@ has waited 15 s. A drain never waits, and bundles only what does not fit its 32 
 | `harsh`, seed 1 | 28,049; 628 | | 6,318; 628 |
 | `harsh`, seed 2 | 27,435; 603 | | 5,714; 591 |
 
+On two real workers, a slow scan saved 95 outputs in 95 writes before, and 53 in 2 writes now. The machine's load made the first run
+twice as long.
+
 The simulator makes 22% more writes than the real run did. My first limit on the wait was a tenth of a worker's expected life, which
 never applied, and a third more outputs were made again under `harsh`. It is now a two-hundredth. In `one-loss.txt`, a vanished worker
 costs the same with and without bundles: 24.7 s and 24.8 s, the medians of eight seeds.

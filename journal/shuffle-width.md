@@ -66,5 +66,5 @@ from where an even spread would put the partition. `scripts/bench wide-shuffle` 
 
 ## Not done
 Outputs are not merged on the worker, and each reader still fetches for itself. With 2,500 workers that is 40 million
-requests for 5 TB. A reader whose holder is gone makes two requests to the store for each producer, unless the output is
+requests for 5 TB, and [joining them](joined-requests.md) gained nothing. A reader whose holder is gone makes two requests to the store for each producer, unless the output is
 [restored](restoring.md).

@@ -2,7 +2,8 @@
 
 import pytest
 
-from harness import paths, wait_until
+from harness import paths, tpc, wait_until
+from harness.cluster import DISTRIBUTE
 
 
 def overlapping_scan(stalled_scan, sabotage=None, **settings):
@@ -37,3 +38,13 @@ def test_readers_that_do_not_wait_for_the_last_tasks_are_caught(stalled_scan, tp
 
     with pytest.raises(AssertionError):
         scan.finish(tpch_oracle)
+
+
+def test_plans_made_from_estimates_give_the_right_answers(new_cluster, tpch, tpch_oracle):
+    cluster = new_cluster(tpch, coordinator=DISTRIBUTE | {"overlap_after_ms": 0}).start()
+    client, queries = cluster.client(), tpc.queries("tpch")
+
+    for name in ("q03", "q09", "q13", "q18", "q21"):
+        tpch_oracle.check(queries[name], client.query(queries[name]))
+
+    assert cluster.coordinators[0].events("early_launched")

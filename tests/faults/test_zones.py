@@ -61,6 +61,22 @@ def test_a_query_outlives_its_whole_zone(stalled_scan, tpch_oracle):
     assert scan.cluster.coordinators[0].events("zone_left") == 1
 
 
+def test_a_query_that_spans_the_zones_outlives_a_zombie_in_its_first(stalled_scan, tpch_oracle):
+    scan = stalled_scan("lineage", coordinator={"span_zones_after_seconds": 0}, zone="a")
+    owner = scan.cluster.coordinators[0]
+    others = {scan.cluster.add_worker(zone=zone).id for zone in "bc"}
+    scan.cluster.wait_ready()
+
+    scan.holder.freeze()
+    wait_until(lambda: owner.events("rebuild_launched"), "its outputs to be made again")
+    scan.holder.thaw()
+
+    scan.finish(tpch_oracle)
+    assert others <= {attempt.worker for attempt in scan.client.profile(scan.query).where(end="won")}
+    assert owner.events("zones_spanned") == 1
+    assert scan.client.status(scan.query)["bill"]["cross_zone_bytes"] > 0
+
+
 @pytest.mark.parametrize("cloud", ZONES)
 def test_a_worker_learns_its_zone_from_its_cloud(cloud, new_cluster, tpch):
     with MetadataService(cloud) as metadata:

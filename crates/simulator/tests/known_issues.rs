@@ -1,7 +1,6 @@
 //! Open bugs, each with an entry in `journal/bugs/`. Their scripts expect the right outcome, so these tests are expected
 //! to fail. Once one is fixed, its script goes to `scenarios`.
 
-use holdfast_simulator::fuzz::{self, Options};
 use holdfast_simulator::script;
 
 /// `journal/bugs/faults-short-hangs-go-unexamined.md`
@@ -61,8 +60,7 @@ fn a_bad_file_fails_its_query_though_no_owner_lasts() {
 #[test]
 #[should_panic(expected = "in spite of")]
 fn no_task_runs_again_while_its_output_would_do() {
-    let options = Options { unread_bytes: Some(2 << 20), late_readers: true, ..Options::default() };
-    assert_eq!(fuzz::run_seeds(1_088_700_737..1_088_700_738, options).violations, []);
+    play(include_str!("../known_issues/doomed-by-a-small-budget.txt"));
 }
 
 /// A change to the scheduler may spare one seed by luck.
