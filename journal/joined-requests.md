@@ -5,7 +5,7 @@ Each reading task asks each worker by itself. At SF1000 on 64 workers a reply ha
 120 KB, 41 million times. On the terabyte rig, replies of 128 KiB carried 39% of the best rate, though that was with Python at both ends.
 
 ## What was tried
-Commit `JOINED`, taken out by the next. A small request of a long query waited a few milliseconds before it was sent. The worker's other
+Commit `72ad8691`, taken out by the next. A small request of a long query waited a few milliseconds before it was sent. The worker's other
 readers turned first to the peers for which a request was waiting, and all their wants went as one request.
 
 24 workers of four slots shared four cores of a busy machine, and grouped 48 million distinct keys. Three runs each, alternating.
