@@ -211,6 +211,9 @@ impl Driver {
         for (query, attempt, metrics, held_bytes) in self.queries.progress() {
             self.machine.handle_progress(query, attempt, metrics, held_bytes);
         }
+        if self.queries.take_was_read() {
+            self.machine.handle_read(self.clock.now());
+        }
         self.queries.release_idle_builds();
         if let Some((bytes_per_s, is_limit)) =
             self.store_use.handle_tick(self.queries.take_store_bytes(), self.queries.is_queueing_for_store())

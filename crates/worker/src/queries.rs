@@ -344,6 +344,10 @@ impl Queries {
         self.runner.scans.fetch_pressure().waiting_bytes > 0 || self.runner.uploads.is_full()
     }
 
+    pub fn take_was_read(&self) -> bool {
+        self.runner.outputs.take_was_read()
+    }
+
     pub fn is_memory_short(&self) -> bool {
         self.runner.memory.is_short()
     }

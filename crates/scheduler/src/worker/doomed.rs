@@ -17,6 +17,12 @@ use super::saving::Reason;
 const LEAST_LEAD: Duration = Duration::from_secs(6);
 
 impl Worker {
+    /// The size of the needed outputs whose uploads have yet to begin.
+    pub(super) fn needed_upload_bytes(&self) -> u64 {
+        let needed = self.saver.backlog.iter().filter(|(reason, ..)| *reason <= Reason::Drain);
+        needed.filter_map(|(_, query, id)| self.held(query, *id)).map(Held::upload_bytes).sum()
+    }
+
     /// Takes what will not be saved off the backlog, and tells the owners of what they still need.
     pub(super) fn give_up_saves(&mut self) {
         let Some(left) = self.drain.map(|drain| drain.time_left(self.now)) else { return };
@@ -25,8 +31,7 @@ impl Worker {
         // On average, half of what is under way has been sent.
         let under_way = self.saver.uploading().map(|(query, id)| bytes(query, *id)).sum::<u64>() / 2;
         let mut room = self.saver.bytes_within(left).saturating_sub(under_way);
-        let needed = self.saver.backlog.iter().filter(|(reason, ..)| *reason <= Reason::Drain);
-        let all_fits = needed.map(|(_, query, id)| bytes(query, *id)).sum::<u64>() <= room;
+        let all_fits = self.needed_upload_bytes() <= room;
 
         let (mut kept, mut doomed) = (Vec::new(), BTreeMap::<QueryId, Vec<_>>::new());
         for (reason, query, id) in std::mem::take(&mut self.saver.backlog).into_iter().rev() {

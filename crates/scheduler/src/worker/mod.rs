@@ -50,6 +50,8 @@ pub struct Worker {
     inquiries: usize,
     queue: Queue,
     memory_is_short: bool,
+    /// When a reader last asked for one of its outputs.
+    last_read: Option<Time>,
     /// The rate lately, and whether that is all that the store will give.
     store_use: (u64, bool),
     saver: Saver,
@@ -76,6 +78,7 @@ impl Worker {
             inquiries: 0,
             queue: Queue::default(),
             memory_is_short: false,
+            last_read: None,
             store_use: (0, false),
             saver: Saver::new(now),
             drain: None,

@@ -26,6 +26,8 @@ const UPLOADS_AT_ONCE_IN_A_HURRY: usize = 32;
 const PARTS_AT_ONCE: u64 = 8;
 /// of which one upload has this many in hand at most.
 const PARTS_PER_UPLOAD: u64 = 3;
+/// While a drain gives way to readers, an upload begins only if less than this is under way.
+const YIELDING_BYTES: u64 = 4 << 20;
 const REVIEW_EVERY: Duration = Duration::from_millis(200);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 /// With no upload finishing for this long, the store is in trouble, and tasks no longer wait for it.
@@ -208,12 +210,15 @@ impl Worker {
         saver.insurance.advance(self.now, !saver.uploading.is_empty());
         saver.pacer.advance(self.now, saver.bytes_per_s);
         let part_bytes = upload_part_bytes(self.info.memory_bytes);
+        let yields = self.drain_yields();
         while let Some(&(reason, ref query, output)) = self.saver.backlog.last() {
             let (saver, bytes) = (&self.saver, self.held(query, output).map_or(0, Held::upload_bytes));
             let at_once = if reason.is_urgent() { UPLOADS_AT_ONCE_IN_A_HURRY } else { UPLOADS_AT_ONCE };
             let is_covered = reason != Reason::Bargain || saver.insurance.covers(0, bytes);
             let in_hand_bytes: u64 = saver.uploads.values().sum();
-            let has_room = saver.uploads.len() < at_once && in_hand_bytes < PARTS_AT_ONCE * part_bytes;
+            let most_bytes =
+                if yields && reason != Reason::Requested { YIELDING_BYTES } else { PARTS_AT_ONCE * part_bytes };
+            let has_room = saver.uploads.len() < at_once && in_hand_bytes < most_bytes;
             if !has_room || !is_covered || !saver.pacer.allows(saver.bytes_per_s) {
                 break;
             }

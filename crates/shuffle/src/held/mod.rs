@@ -23,6 +23,7 @@ pub struct Outputs {
     folder: PathBuf,
     usage: Arc<Usage>,
     files: AtomicU64,
+    was_read: AtomicBool,
     held: Mutex<HashMap<QueryId, BTreeMap<AttemptId, Arc<HeldOutput>>>>,
     /// The first to leave memory, oldest first.
     cool: Mutex<VecDeque<Weak<HeldOutput>>>,
@@ -48,7 +49,14 @@ impl Outputs {
     /// `folder` must exist, and is this worker's alone.
     pub fn new(folder: PathBuf, memory_limit_bytes: u64) -> Arc<Self> {
         let usage = Arc::new(Usage { limit_bytes: memory_limit_bytes, ..Usage::default() });
-        Arc::new(Self { folder, usage, files: AtomicU64::new(0), held: Mutex::default(), cool: Mutex::default() })
+        Arc::new(Self {
+            folder,
+            usage,
+            files: AtomicU64::new(0),
+            was_read: AtomicBool::new(false),
+            held: Mutex::default(),
+            cool: Mutex::default(),
+        })
     }
 
     pub fn hold(&self, query: &QueryId, id: AttemptId, output: HeldOutput) {
@@ -103,8 +111,14 @@ impl Outputs {
         self.usage.disk_bytes.load(Relaxed)
     }
 
+    /// Returns whether any reader has asked for an output since the last call.
+    pub fn take_was_read(&self) -> bool {
+        self.was_read.swap(false, Relaxed)
+    }
+
     /// Answers wants in order until the reply is large enough. The rest are left for the next request.
     pub(crate) async fn answer(&self, request: &Request) -> Vec<Answer> {
+        self.was_read.store(true, Relaxed);
         let located = self.locate(request);
         let in_memory = located.iter().flatten().flatten().all(Located::is_in_memory);
         let load = || located.into_iter().map(|it| it.map(|it| it.and_then(Located::load))).collect::<Vec<_>>();

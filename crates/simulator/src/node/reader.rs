@@ -199,6 +199,7 @@ impl World {
             } else if (execution.held && execution.worker == holder) || execution.copies.contains(&holder) {
                 let bytes = self.take_piece(turn, &mut want);
                 if holder != turn.worker {
+                    self.workers[holder].was_read = true;
                     (turn.haul.peer_pieces, turn.haul.peer_bytes) =
                         (turn.haul.peer_pieces + 1, turn.haul.peer_bytes + bytes);
                     let zone = |index: usize| self.workers[index].pool % self.settings.zones;

@@ -228,6 +228,9 @@ impl World {
         let node = &mut self.workers[worker];
         let Some(machine) = node.machine.as_mut() else { return };
         node.cpu.advance(self.now);
+        if std::mem::take(&mut node.was_read) {
+            machine.handle_read(self.now);
+        }
         for (&(query, attempt), run) in &node.runs {
             let core_wait_us = node.cpu.waited((query, attempt)).as_micros() as u64;
             let metrics = TaskMetrics { core_wait_us, ..run.metrics(self.now) };

@@ -105,6 +105,8 @@ pub struct Worker {
     pub cpu: Cpu<RunId>,
     pub(super) fetcher: Fetcher,
     pub(super) cpu_alarm: Option<Time>,
+    /// A peer has read one of its outputs since its last tick.
+    pub(super) was_read: bool,
     pub runs: BTreeMap<RunId, Box<Run>>,
     pub outputs: BTreeSet<RunId>,
     pub downloads: BTreeSet<RunId>,
@@ -148,6 +150,7 @@ impl World {
             cpu: Cpu::new(slots, self.settings.shares),
             fetcher: Fetcher::new(self.settings.shares, self.now),
             cpu_alarm: None,
+            was_read: false,
             runs: BTreeMap::new(),
             outputs: BTreeSet::new(),
             downloads: BTreeSet::new(),
