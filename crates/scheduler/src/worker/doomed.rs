@@ -5,16 +5,12 @@
 //! them, and serves what they are made from. That takes the whole fleet's links, where a drain has only one.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use holdfast_protocol::{AttemptId, QueryId, ToCoordinator};
 
 use super::Worker;
 use super::local_query::Held;
 use super::saving::Reason;
-
-/// An output is given up no sooner than this before the deadline, or than twice what it took to make.
-const LEAST_LEAD: Duration = Duration::from_secs(6);
 
 impl Worker {
     /// The size of the needed outputs whose uploads have yet to begin.
@@ -36,9 +32,8 @@ impl Worker {
         let (mut kept, mut doomed) = (Vec::new(), BTreeMap::<QueryId, Vec<_>>::new());
         for (reason, query, id) in std::mem::take(&mut self.saver.backlog).into_iter().rev() {
             let Some(held) = self.queries.get_mut(&query).and_then(|it| it.outputs.get_mut(&id)) else { continue };
-            let can_wait = left > LEAST_LEAD.max(2 * Duration::from_micros(held.output.metrics.run_us));
             let has_room = held.upload_bytes() <= room && (all_fits || self.saver.is_dear_to_make(held));
-            if can_wait || has_room || reason == Reason::Requested || held.upload_bytes() == 0 {
+            if has_room || reason == Reason::Requested || held.upload_bytes() == 0 {
                 room = room.saturating_sub(held.upload_bytes());
                 kept.push((reason, query, id));
             } else if reason == Reason::Drain {

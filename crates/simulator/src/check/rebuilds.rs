@@ -1,8 +1,8 @@
 //! No task runs again while an earlier execution would do.
 //!
 //! Pauses, cuts and lossy links can make a sound worker look lost, so work that starts during or soon after them is
-//! excused. Kills, vanishings and takeovers excuse nothing. A notice excuses only making again, just before the deadline,
-//! what its worker holds unsaved and might well not get saved by then.
+//! excused. Kills, vanishings and takeovers excuse nothing. A notice excuses only making again what its
+//! worker holds unsaved and might well not get saved by the deadline.
 
 use std::time::Duration;
 
@@ -20,8 +20,6 @@ const CONFUSION_LINGERS: Duration = Duration::from_secs(30);
 const STRAGGLER_SLACK: Duration = Duration::from_secs(5);
 /// And one beside a piece of a rebuild after this.
 const PIECE_SLACK: Duration = Duration::from_millis(500);
-/// Before a deadline, an output may be made again for this long, or for twice as long as it took.
-const LEAD: Duration = Duration::from_millis(6500);
 /// No drain is taken to be slower than this.
 const SLOWEST_DRAIN_BYTES_PER_S: f64 = 5e6;
 /// What a worker keeps of its notice for saying goodbye.
@@ -69,8 +67,5 @@ fn was_doomed(world: &World, output: &Execution, at: Time) -> bool {
     };
     let all = world.queries.iter().flat_map(|query| query.executions.all());
     let unsaved_bytes: u64 = all.filter(is_unsaved).map(|it| it.bytes).sum();
-    let took = Duration::from_micros(output.report.as_ref().map_or(0, |report| report.metrics.run_us));
-    is_unsaved(&output)
-        && left <= LEAD.max(2 * took + GOODBYE)
-        && unsaved_bytes as f64 > left.saturating_sub(GOODBYE).as_secs_f64() * SLOWEST_DRAIN_BYTES_PER_S
+    is_unsaved(&output) && unsaved_bytes as f64 > left.saturating_sub(GOODBYE).as_secs_f64() * SLOWEST_DRAIN_BYTES_PER_S
 }
