@@ -93,6 +93,7 @@ pub enum ToCoordinator {
     Doomed {
         query: QueryId,
         outputs: Vec<AttemptId>,
+        remaining_ms: u64,
     },
     /// The worker has downloaded the output, and serves it.
     Restored {

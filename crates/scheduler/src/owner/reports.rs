@@ -1,5 +1,7 @@
 //! What the scheduler does when a worker speaks, or stops speaking.
 
+use std::time::Duration;
+
 use holdfast_protocol::{Envelope, Holding, NodeId, QueryId, Symptom, ToCoordinator, ToWorker, WorkerInfo};
 
 use super::Scheduler;
@@ -64,8 +66,9 @@ impl Scheduler {
             ToCoordinator::Saved { query, outputs } => {
                 self.with_query(&query, |query, shared| query.handle_saved(shared, &outputs));
             }
-            ToCoordinator::Doomed { query, outputs } => {
-                self.with_query(&query, |query, shared| query.handle_doomed(shared, worker, outputs));
+            ToCoordinator::Doomed { query, outputs, remaining_ms } => {
+                let deadline = self.shared.now + Duration::from_millis(remaining_ms);
+                self.with_query(&query, |query, shared| query.handle_doomed(shared, worker, outputs, deadline));
             }
             ToCoordinator::Dropped { query, output } => {
                 self.with_query(&query, |query, shared| query.handle_dropped(shared, worker, output));

@@ -1,8 +1,9 @@
 //! The outputs that a notice is too short to save.
 //!
 //! Saving some of them is little use: every reader needs them all, and would stand still until the last had been made
-//! again. So the worker says at once which are *doomed*. Their owner has them made again while this worker still serves
-//! them, and serves what they are made from. That takes the whole fleet's links, where a drain has only one.
+//! again. So the worker says at once which are *doomed*. Their owner has those that it will miss made again
+//! while this worker still serves them, and what they are made from.
+//! That takes the whole fleet's links, where a drain has only one.
 
 use std::collections::BTreeMap;
 
@@ -43,7 +44,11 @@ impl Worker {
         }
         self.saver.backlog = kept.into_iter().rev().collect();
         for (query, outputs) in doomed {
-            self.report(&query, |query| ToCoordinator::Doomed { query, outputs });
+            self.report(&query, |query| ToCoordinator::Doomed {
+                query,
+                outputs,
+                remaining_ms: left.as_millis() as u64,
+            });
         }
     }
 }

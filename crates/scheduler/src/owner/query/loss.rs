@@ -72,22 +72,6 @@ impl Query {
         self.graph.review_holder(worker);
     }
 
-    /// They are made again at once. Their readers carry on meanwhile, where they would all have stood still afterwards.
-    pub fn handle_doomed(&mut self, shared: &mut Shared, worker: NodeId, outputs: Vec<AttemptId>) {
-        for id in outputs {
-            let Some(winner) = self.graph.winner(id).filter(|it| it.holder() == Some(worker) && !it.is_saved()) else {
-                continue;
-            };
-            if self.graph[id.task.stage].is_volatile() {
-                // No other attempt can stand in for it, so it is worth a try.
-                self.orders.save(&mut shared.fleet, [winner]);
-            } else {
-                shared.counters.count(Event::OutputDoomed);
-                self.graph[id.task.stage].note_doomed(id);
-            }
-        }
-    }
-
     /// A second attempt costs a dashboard less than the wait to learn whether its worker has gone.
     pub fn handle_overdue(&mut self, worker: NodeId) {
         let is_short = self.lane() == Lane::Dashboard;

@@ -14,6 +14,7 @@
 //! | `breadths` | Which workers a stage of small tasks keeps to |
 //! | `speeds` | How fast each worker runs each stage |
 //! | `restores` | Who is about to serve a saved output whose holder has gone |
+//! | `doomed` | Which outputs will go with a worker that has a notice, and when to make them again |
 //! | `search` | What the store has that nobody has told of |
 //! | `planning` | When more stages are defined |
 //! | `pages` | When pages are published |
@@ -52,6 +53,7 @@ mod blame;
 mod breadth;
 mod checkpoints;
 mod commit;
+mod doomed;
 mod flow;
 mod graph;
 mod handover;
@@ -101,6 +103,7 @@ use self::attempts::{Attempts, Running};
 use self::breadth::Breadths;
 use self::checkpoints::Checkpoints;
 use self::commit::Commit;
+use self::doomed::Doomed;
 use self::flow::Flow;
 pub(super) use self::flow::READER_GONE_AFTER;
 use self::graph::Graph;
@@ -160,6 +163,7 @@ pub(super) struct Query {
     /// The last stage whose tasks the convoys have been told of.
     offered: Option<StageId>,
     restores: Restores,
+    doomed: Doomed,
     search: Search,
     planning: Planning,
     publication: Publication,
@@ -201,6 +205,7 @@ impl Query {
             graph: Graph::default(),
             attempts: Attempts::new(log.acceptance.context.class.into(), log.stats.attempts),
             restores: Restores::default(),
+            doomed: Doomed::default(),
             search: Search::default(),
             homes: Homes::default(),
             speeds: Speeds::default(),
@@ -327,6 +332,7 @@ impl Query {
             self.find_hung_attempts(shared);
             self.repeat_grants(shared);
             self.insure_choices(shared);
+            self.replace_doomed(shared);
             self.restores.give_up_late(shared, &mut self.graph);
         }
     }
