@@ -17,7 +17,7 @@ use holdfast_protocol::{AttemptId, StageId, TaskId};
 
 use super::Query;
 use super::attempts::Running;
-use super::graph::UnderWay;
+use super::graph::{StageState, UnderWay};
 use crate::Event;
 use crate::owner::Shared;
 
@@ -28,11 +28,10 @@ const LATE_FACTOR: u64 = 3;
 const LATE_SLACK: Duration = Duration::from_millis(500);
 
 impl Query {
-    /// Cuts the stage's lost tasks, unless so many are missing that whole ones keep every slot busy.
+    /// Cuts the stage's lost tasks, unless so many are missing that whole ones keep the fleet busy.
     pub(super) fn cut_lost_tasks(&mut self, shared: &mut Shared, id: StageId, under_way: &UnderWay) {
         let stage = &self.graph[id];
-        let leaves_slots_idle = (1..shared.fleet.placement.slots()).contains(&stage.need().missing());
-        if !leaves_slots_idle || stage.tally().mean_run_us().is_none_or(|us| us < LEAST_TASK_US) {
+        if stage.tally().mean_run_us().is_none_or(|us| us < LEAST_TASK_US) || !self.leaves_fleet_idle(shared, stage) {
             return;
         }
         let is_lost = |task: TaskId| {
@@ -47,6 +46,14 @@ impl Query {
             shared.counters.count(Event::TaskCut);
             self.graph[id].cut(task.index);
         }
+    }
+
+    /// Whether the stage's missing tasks would use at most half of the links, or with all other rebuilds half of the slots.
+    fn leaves_fleet_idle(&self, shared: &Shared, stage: &StageState) -> bool {
+        let (placement, missing) = (&shared.fleet.placement, stage.need().missing());
+        let beside = self.graph.stages().iter().filter(|it| it.id() == stage.id() || it.tally().has_finished());
+        let all: u32 = beside.map(|it| it.need().missing()).sum();
+        missing > 0 && (2 * missing as usize <= placement.workers() || 2 * all <= placement.slots())
     }
 
     /// Gives a second attempt to each piece that is late. That costs little, so it need not wait as a whole task's does.
