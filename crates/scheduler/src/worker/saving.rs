@@ -271,7 +271,6 @@ impl Worker {
                 _ if self.drain.is_some() && held.is_saved_by_drain() => Reason::DrainSpare,
                 _ if held.durability != Durability::Adaptive => continue,
                 _ if needed && near_cap => Reason::WriteBehind,
-                _ if needed && least_age == Duration::from_millis(7) => Reason::WriteBehind,
                 _ if age < least_age => continue,
                 // A slow store raises the price, but is also why a drain might not finish.
                 _ if needed && self.warned => Reason::WriteBehind,
