@@ -10,25 +10,39 @@ SHUFFLE = """
     FROM (SELECT *, rank() OVER (PARTITION BY l_partkey ORDER BY l_orderkey, l_linenumber) AS place FROM lineitem)
     GROUP BY place
 """
+# Its middle stage is volatile, and is never cut. A loss has the stage before it made again in pieces, or the one after.
+VOLATILE = SHUFFLE.replace("l_extendedprice", "l_extendedprice * number").replace(
+    "FROM lineitem",
+    """FROM (
+        SELECT *, row_number() OVER (PARTITION BY l_suppkey ORDER BY l_orderkey, l_linenumber) AS number FROM lineitem
+    )""",
+)
 COORDINATOR = {"single_task_bytes": "256KiB", "durability": "lineage", "inline_result_bytes": 0}
 # Only tasks that take a while are cut, so the links are thin and every scan waits for the store.
-WORKER = {"cores": 4, "bandwidth": "12MiB", "cache_disk": 0, "cache_memory": 0}
+WORKER = {"cores": 4, "bandwidth": "6MiB", "cache_disk": 0, "cache_memory": 0}
+# With so many more, most slots are idle however many tasks the victim had, which is the other condition for cutting.
+SPARE_CORES = 96
 
 
 class Loss:
     """A query that has run up to its pages, and the worker of its result, whose loss reaches back to the scan."""
 
-    def __init__(self, cluster, proxy, history):
-        self.cluster, self.proxy = cluster, proxy
+    def __init__(self, cluster, proxy, history, sql):
+        self.cluster, self.proxy, self.sql = cluster, proxy, sql
         self.client = cluster.client(history=history)
         proxy.set(median_ms=300, p99_ms=300)
         proxy.hold("/pages/")
-        status = self.client.submit(SHUFFLE)
+        status = self.client.submit(sql)
         self.query, self.owner = status["id"], cluster.node(status["owner"])
         wait_until(lambda: proxy.count("held"), "the result's pages")
         self.stages = self.profile().stages
         self.victim = cluster.node(self.profile().where(stage=self.stages[-1]["id"], end="running")[0].worker)
         proxy.hold("/pages/", "/lineitem/")
+        self.add_spare_cores()
+
+    def add_spare_cores(self):
+        self.cluster.add_worker(cores=SPARE_CORES)
+        self.cluster.wait_ready()
 
     def profile(self):
         return self.client.profile(self.query)
@@ -45,7 +59,7 @@ class Loss:
     def finish(self, oracle):
         self.proxy.set()
         self.proxy.release()
-        oracle.check(SHUFFLE, self.client.result(self.query))
+        oracle.check(self.sql, self.client.result(self.query))
         self.client.wait_ended(self.query)
 
     def stages_made_in_pieces(self):
@@ -54,11 +68,11 @@ class Loss:
 
 @pytest.fixture
 def start(new_cluster, tpch_on_s3, services, proxy, history):
-    def start(binary=None, **settings):
+    def start(sql=SHUFFLE, binary=None, **settings):
         options = {"coordinator": COORDINATOR | settings, "worker": WORKER}
         cluster = new_cluster(tpch_on_s3, **services, worker_env=proxy.env, **options)
         cluster.binary = binary or cluster.binary
-        return Loss(cluster.start(coordinators=2, workers=4), proxy, history)
+        return Loss(cluster.start(coordinators=2, workers=4), proxy, history, sql)
 
     return start
 
@@ -68,13 +82,13 @@ def test_a_scan_and_a_shuffle_are_made_again_in_pieces_though_their_rebuilders_d
     loss.victim.kill()
     dead = []
     for _ in range(2):
-        loss.cluster.add_worker()
+        loss.add_spare_cores()
         rebuilder = loss.wait_for_pieces(other_than=dead)
         dead.append(rebuilder.id)
         rebuilder.kill()
 
     loss.finish(tpch_oracle)
-    assert loss.stages_made_in_pieces() >= {0, 1}, loss.stages
+    assert loss.stages_made_in_pieces() >= {0, 1}
     assert loss.owner.events("digest_confirmed")
 
 
@@ -99,6 +113,16 @@ def test_a_successor_adopts_the_pieces_that_are_under_way(start, tpch_oracle):
 
     loss.finish(tpch_oracle)
     assert 0 in loss.stages_made_in_pieces()
+
+
+def test_the_stages_around_a_volatile_one_are_made_again_in_pieces(start, tpch_oracle):
+    loss = start(VOLATILE)
+    loss.victim.kill()
+    wait_until(lambda: loss.owner.events("task_cut"), "a task to be cut")
+
+    loss.finish(tpch_oracle)
+    assert loss.stages[1]["repeatability"] == "Volatile"
+    assert loss.stages_made_in_pieces() in ({0}, {2}, {0, 2})
 
 
 def test_pieces_of_two_cuts_would_be_noticed(start, tpch_oracle):

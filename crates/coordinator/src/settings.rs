@@ -88,7 +88,8 @@ pub struct Settings {
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     pub version_wait_seconds: u64,
 
-    /// A worker that is silent for this long has speculative attempts started for its tasks.
+    /// A worker that is silent for this long has speculative attempts started for its tasks. Half of it is enough if its
+    /// readers do not hear it either.
     #[arg(long, value_name = "MS", default_value_t = defaults().suspect_after.as_millis() as u64)]
     pub suspect_after_ms: u64,
 

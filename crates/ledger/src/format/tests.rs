@@ -146,7 +146,13 @@ fn records_read_as_they_were_written() {
     check("planned", record(Entry::Planned(step.into())));
     check("claimed", record(Entry::Claimed { epoch: Epoch(2), serial: 3 }));
     check("chosen", record(Entry::Chosen(choice)));
+    check("saved-piece", record(Entry::Saved(vec![Output { piece: Some(0), ..output.clone() }])));
     check("saved", record(Entry::Saved(vec![output])));
+    let division = holdfast_protocol::Division { pieces: 2, units: 3, reads: 4, by_producers: true };
+    let mut divisible = stage(Repeatability::Exact, Sink::Shuffle { partitions: 8 });
+    Arc::make_mut(&mut divisible).tasks[0].division = division;
+    let step = PlanStep { stages: vec![divisible], open: vec![], awaited: vec![], progress: "".into() };
+    check("planned-divisible", record(Entry::Planned(step.into())));
     check("released", record(Entry::Released(vec![Release { stage: StageId(1), before: attempt().attempt }])));
     check("published", published());
     check("progress", record(Entry::Progress(stats())));
