@@ -31,7 +31,9 @@ impl Query {
     /// Cuts the stage's lost tasks, unless so many are missing that whole ones keep the fleet busy.
     pub(super) fn cut_lost_tasks(&mut self, shared: &mut Shared, id: StageId, under_way: &UnderWay) {
         let stage = &self.graph[id];
-        if stage.tally().mean_run_us().is_none_or(|us| us < LEAST_TASK_US) || !self.leaves_fleet_idle(shared, stage) {
+        if stage.tally().mean_run_us().is_none_or(|us| us < LEAST_TASK_US)
+            || !self.leaves_fleet_idle(shared, stage, under_way)
+        {
             return;
         }
         let is_lost = |task: TaskId| {
@@ -48,12 +50,14 @@ impl Query {
         }
     }
 
-    /// Whether the stage's missing tasks would use at most half of the links, or with all other rebuilds half of the slots.
-    fn leaves_fleet_idle(&self, shared: &Shared, stage: &StageState) -> bool {
-        let (placement, missing) = (&shared.fleet.placement, stage.need().missing());
-        let beside = self.graph.stages().iter().filter(|it| it.id() == stage.id() || it.tally().has_finished());
-        let all: u32 = beside.map(|it| it.need().missing()).sum();
-        missing > 0 && (2 * missing as usize <= placement.workers() || 2 * all <= placement.slots())
+    /// Whether the tasks that the stage has yet to launch would use at most half of the links, or with the rebuilds of other
+    /// stages half of the slots.
+    fn leaves_fleet_idle(&self, shared: &Shared, stage: &StageState, under_way: &UnderWay) -> bool {
+        let (placement, missing) =
+            (&shared.fleet.placement, stage.missing().filter(|it| !under_way.whole[it.index as usize]).count());
+        let beside = self.graph.stages().iter().filter(|it| it.id() != stage.id() && it.tally().has_finished());
+        let all = missing as u32 + beside.map(|it| it.need().missing()).sum::<u32>();
+        missing > 0 && (2 * missing <= placement.workers() || 2 * all <= placement.slots())
     }
 
     /// Gives a second attempt to each piece that is late. That costs little, so it need not wait as a whole task's does.
