@@ -31,7 +31,7 @@ A top-N within one task gains little: its threshold is weak until it has seen mo
 | | |
 |---|---|
 | Carry row ids to the top, and fetch the wide columns last | Not built. It needs a new operator and a new kind of read in the lineage. |
-| Join the table to the first N keys | Not built. A runtime filter would do the rest, but not for a float or a computed key. |
+| Join the table to the first N keys | Built [later](vector-decoding.md), for scans with conditions. A runtime filter does the rest, but not for a float or a computed key. |
 | **Find the Nth key in a narrow scan, and filter the wide one by it** | Chosen. It is a rewrite into a scalar subquery (`sql/optimize/top_n_threshold.rs`). It reads the key twice, and adds a stage. |
 
 That needed scalar subqueries to reach the scan, which they never had: `WHERE day = (SELECT max(day) ...)` read the whole

@@ -33,8 +33,8 @@ Time is wall time, so one measurement may raise a cost only by half. Decoding is
 charged a whole block for a few rows, and never come forward again.
 
 **A wrong guess:** that a filter which cannot fail may run on any row. Its *column* can fail, on a stored value that does not fit
-the table's type. So a block that fails is filtered again as written, and only that run fails the query. The reverse is left:
-such a value, in a row that a later but cheaper filter drops, may or may not fail a query.
+the table's type. So a block that fails is filtered again as written, and only that run fails the query. The reverse,
+such a value in a row that a later but cheaper filter drops, was [mended later](bugs/tables-unreadable-value-in-a-dropped-row.md).
 
 ## Only the rows that passed
 | option | |
