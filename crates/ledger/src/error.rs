@@ -23,6 +23,12 @@ pub enum LedgerError {
          and run `holdfast adopt` without --move"
     )]
     ArchiveLost(Path),
+    /// `holdfast adopt` leaves it so, since to forget the id would let a write be made again.
+    #[error(
+        "the query has ended, but the store has lost or damaged {0}, which has its status and result; restore it, or \
+         find how the query ended in the list of queries"
+    )]
+    ResultsLost(Path),
     #[error("a ledger record is damaged: {0}")]
     Damaged(String),
     #[error(
@@ -111,9 +117,10 @@ impl From<prost::DecodeError> for LedgerError {
 impl From<LedgerError> for QueryError {
     fn from(error: LedgerError) -> Self {
         let code = match error {
-            LedgerError::Store(_) | LedgerError::Unreadable(_) | LedgerError::ArchiveLost(_) => {
-                ErrorCode::StoreUnavailable
-            }
+            LedgerError::Store(_)
+            | LedgerError::Unreadable(_)
+            | LedgerError::ArchiveLost(_)
+            | LedgerError::ResultsLost(_) => ErrorCode::StoreUnavailable,
             LedgerError::BadUrl(_) | LedgerError::Tls(_) | LedgerError::Damaged(_) => ErrorCode::Internal,
             _ => ErrorCode::LedgerUnavailable,
         };

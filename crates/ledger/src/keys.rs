@@ -23,6 +23,7 @@ pub const ENDED: &str = "ended/";
 pub const ACK: &str = "ack/";
 pub const MANIFEST: &str = "manifest/";
 pub const HEARTBEAT: &str = "heartbeat/";
+pub const SILENT: &str = "silent/";
 pub const ID: &str = "cluster/id";
 pub const PAIRING: &str = "cluster/pairing";
 pub const IDENTITY: &str = "cluster/identity";

@@ -21,6 +21,7 @@
 //! | `cluster/purged` | The latest manifest whose queries may have lost their keys here. | for ever |
 //! | `cluster/expired` | The time by which a query must have ended to have expired. | for ever |
 //! | `heartbeat/<node>` | A coordinator's sign of life. | until a peer removes it |
+//! | `silent/<node>` | The last heartbeat of a coordinator of an earlier release that may yet wake. | until the archive begins |
 //! | `cluster/id`, `cluster/pairing` | The ledger's name, and the marker of its store. | for ever |
 //! | `cluster/sequence`, `cluster/time`, `cluster/condemned`, `cluster/rewound` | What shows that the ledger has not gone back in time, or that it has. | for ever |
 //! | `cluster/generation.<number>` | The id of an object that the store has taken, and that an older copy of it lacks. | until a few more coordinators have started |

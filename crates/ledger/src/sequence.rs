@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_store::SequenceNumbers;
+use object_store::ObjectStoreExt;
 use tokio::sync::Mutex;
 
 use crate::kv::{Read, Write};
@@ -19,6 +20,8 @@ use crate::{Ledger, LedgerError, keys};
 const LONGEST_STEP: u64 = 1024;
 /// The object in which earlier releases kept the store's copy.
 const EARLIER_COPY: &str = "cluster/sequence";
+/// What that object holds once earlier releases are shut out. No ledger reaches it.
+const SHUT_OUT: u64 = u64::MAX;
 
 /// What one node knows of its own writes of the number.
 #[derive(Default)]
@@ -92,8 +95,17 @@ impl Ledger {
 
     /// Refuses a ledger that was restored without its store. Returns the sequence number.
     pub(crate) async fn check_ledger_is_current(&self) -> Result<u64, LedgerError> {
-        let earlier = self.read_text(EARLIER_COPY).await?.and_then(|text| text.parse().ok()).unwrap_or(0);
+        let earlier = self.read_text(EARLIER_COPY).await?.and_then(|text| text.parse().ok());
+        let earlier = earlier.filter(|number| *number != SHUT_OUT).unwrap_or(0);
         self.sequence_of_at_least(SequenceNumbers::list(&self.store).await?.highest().max(earlier)).await
+    }
+
+    /// An earlier release reads its copy before each commit, and stops for good if that is ahead of the ledger.
+    pub(crate) async fn stop_commits_of_earlier_releases(&self) -> Result<(), LedgerError> {
+        if self.read_text(EARLIER_COPY).await?.is_some() {
+            self.store.put(&EARLIER_COPY.into(), SHUT_OUT.to_string().into()).await?;
+        }
+        Ok(())
     }
 
     async fn sequence_of_at_least(&self, in_store: u64) -> Result<u64, LedgerError> {

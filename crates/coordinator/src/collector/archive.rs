@@ -1,6 +1,7 @@
 //! The duties that move ended queries to the archive, and let them expire there.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::TryStreamExt;
 use holdfast_ledger::{LedgerError, RECORDS, Summary};
@@ -13,6 +14,10 @@ use super::duties::Duty;
 use super::{Collector, sweep_each};
 use crate::audit::write_archived_queries;
 use crate::service::QueryService;
+
+/// A coordinator of an earlier release that wakes after the archive has begun takes archived ids for new ones. But a
+/// machine that was taken away is silent for ever, and meanwhile the ledger grows and nothing expires.
+const WAIT_FOR_SILENT: Duration = Duration::from_secs(3600);
 
 impl Collector {
     pub(super) async fn archive(self: &Arc<Self>) -> Result<(), LedgerError> {
@@ -29,12 +34,23 @@ impl Collector {
         ledger.archive(self.period(Duty::Audit) / 2, on_batch).await
     }
 
-    /// One that is only silent counts as present, until its heartbeat is removed after a minute.
+    /// One that is only silent counts as present for [`WAIT_FOR_SILENT`].
     async fn earlier_releases_have_gone(&self) -> Result<bool, LedgerError> {
-        let membership = &self.service.membership;
-        for peer in self.service.ledger.heartbeats_of_earlier_releases().await? {
-            let is_gone = membership.members().iter().any(|it| it.id == peer.id && it.state == NodeState::Gone);
-            if !is_gone || !membership.has_exited(peer.id, &peer.url).await {
+        let QueryService { ledger, membership, .. } = &*self.service;
+        let mut have_gone = true;
+        for peer in ledger.heartbeats_of_earlier_releases().await? {
+            let is_silent = membership.members().iter().any(|it| it.id == peer.id && it.state == NodeState::Gone);
+            have_gone &= is_silent;
+            if is_silent && !membership.has_exited(peer.id, &peer.url).await {
+                ledger.remember_silent(peer).await?;
+            }
+        }
+        if !have_gone {
+            return Ok(false);
+        }
+        let given_up_by_us = ledger.clock().us_before(WAIT_FOR_SILENT);
+        for peer in ledger.silent_coordinators().await? {
+            if peer.ledger_time_us > given_up_by_us && !membership.has_exited(peer.id, &peer.url).await {
                 return Ok(false);
             }
         }

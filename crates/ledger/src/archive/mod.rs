@@ -96,6 +96,7 @@ impl Ledger {
             Err(LedgerError::ArchiveLost(_)) if entry.ended_at_us <= self.expired_by_us().await? => {
                 Ok(Remains::Tombstone { user: entry.user })
             }
+            Err(LedgerError::ArchiveLost(object)) => Err(LedgerError::ResultsLost(object)),
             bytes => format::decode(&bytes?),
         }
     }

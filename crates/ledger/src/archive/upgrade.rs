@@ -4,6 +4,9 @@
 //! begins when the last such coordinator has gone, and shuts them out with the one thing that they all check, at start
 //! and twice a second: the verdict that a ledger has gone back in time. What they have retired is then archived like
 //! any other query.
+//!
+//! One that wakes from a pause may work for half a second before it sees the verdict. So a silent one is remembered and
+//! waited for, and the store gets a sequence number that stops the commits of one that wakes later still.
 
 use futures::{StreamExt, TryStreamExt};
 use holdfast_protocol::{Heartbeat, QueryId};
@@ -40,12 +43,26 @@ impl Ledger {
         Ok(earlier.filter_map(|pair| format::decode(&pair.value).ok()).collect())
     }
 
+    /// Keeps a copy of a heartbeat that has stopped, dated now, since peers remove the original after a minute.
+    pub async fn remember_silent(&self, last: Heartbeat) -> Result<(), LedgerError> {
+        let copy = Heartbeat { ledger_time_us: self.clock.now_us(), ..last };
+        self.kv.write(vec![Write::Put(format!("{}{}", keys::SILENT, copy.id), format::encode(&copy))]).await
+    }
+
+    /// The copies that [`Self::remember_silent`] has made.
+    pub async fn silent_coordinators(&self) -> Result<Vec<Heartbeat>, LedgerError> {
+        let [pairs] = self.kv.read_each([Read::all(keys::SILENT)]).await?;
+        Ok(pairs.iter().filter_map(|pair| format::decode(&pair.value).ok()).collect())
+    }
+
     /// Shuts earlier releases out for good. It may be repeated or raced.
     pub async fn begin_archive(&self) -> Result<(), LedgerError> {
         // The mark goes first, since it tells this release to ignore the verdict.
         let mark = Write::Raise(keys::PURGED.into(), FIRST_VERSION);
         let verdict = Write::Put(keys::REWOUND.into(), UNNAMED_VERDICT.into());
-        self.kv.write(vec![mark, verdict, Write::DeletePrefix(GRAVES.into())]).await?;
+        let [graves, silent] = [GRAVES, keys::SILENT].map(|prefix| Write::DeletePrefix(prefix.into()));
+        self.kv.write(vec![mark, verdict, graves, silent]).await?;
+        self.stop_commits_of_earlier_releases().await?;
         self.publish(|manifest, version| (version == FIRST_VERSION + 1).then_some(manifest)).await?;
         self.latest_view().await.map(drop)
     }

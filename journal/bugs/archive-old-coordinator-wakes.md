@@ -1,0 +1,21 @@
+# A coordinator of an earlier release that woke after the archive had begun ran an `INSERT` again
+Kind: outcome. State: fixed.
+
+**Found by** a tester.
+
+**Showed.** Four coordinators of `30fea0d4` were paused for 66 s, each just after it had asked etcd for the verdict that shuts it out. Their clients repeated
+their requests at a new coordinator, which ran and archived them. Each old one then woke with the first tries in its sockets, and worked for half a second.
+All four `INSERT`s were made twice, and the pages of complete reads were overwritten, or deleted after a cancel. Paused at a random moment, sixteen others only
+answered 404 or 201 for used ids, for some milliseconds.
+
+**Cause.** The archive began after a minute's silence. An earlier release looks at the verdict twice a second, and not before it acts.
+
+**Fix.** A silent coordinator of an earlier release is remembered in `silent/`, and waited for until its port is closed or an hour has passed. And the archive begins by
+putting the highest number in the store's `cluster/sequence`, which `30fea0d4` reads before each commit.
+
+**Cost.** If an old coordinator's machine vanishes during an upgrade, nothing is archived or expires for an hour. To wait for ever would fill the ledger.
+
+No transaction can fence an earlier release, so the fix has bounds. One that wakes after over an hour, or whose peers had forgotten it before the first new coordinator started, still has its half
+second for reads, and can overwrite their pages. It commits only if it is `6e38e5b`, if the store takes over 3 s to give the number, or if it was paused while writing the number.
+
+**Test.** `tests/faults/test_archive.py::test_the_archive_waits_for_a_paused_coordinator_of_an_earlier_release_and_then_stops_its_commits`
