@@ -18,6 +18,10 @@ neighbouring splits, and the scan's tasks read ranges of its partitions.
 
 Those were reasoned, and only the chosen one was built.
 
+A large folder's columns first came from 1,024 sampled footers, and a worker refused a file with another schema. But then a column that only a few new files had was
+missing from `DESCRIBE`, and from any `SELECT *` that did not reach those files, and folders that had been readable were refused. So a coordinator reads every footer once,
+and keeps 32 bytes of hashes for each file. That costs its first query one request a file, as it did before there was a sample.
+
 ## Figures
 One run each, on four cores of a machine at a load of 110 to 160, with tables on its disk. Compare the CPU times. The table of 16 million files is metadata, but for its last day.
 
@@ -28,7 +32,7 @@ One run each, on four cores of a machine at a load of 110 to 160, with tables on
 | All manifests are read for a filter, with the decoder as it was | 2.53 µs of CPU a file |
 | The same, keeping only the bounds that the scan reads, and with shortcuts for pairs and one-byte numbers (not measured apart) | 1.82 µs, and 10 s |
 | 200,000 real files with deletes, while the owner and half the workers are killed twice | 25 s; 69 MiB in the last owner |
-| A plain folder of 120,000 files | Accepted in 0.9 s, scanned in 10 s; 234 MiB |
+| A plain folder of 120,000 files, when only a sample of its footers was read | Accepted in 0.9 s, scanned in 10 s; 234 MiB |
 
 A hundred scans of 82,000 files, sent at once, were all accepted from a store of 25 ms, with 1.9 s of the coordinator's CPU and a peak of 217 MiB. That took 8.7 s on those cores, which
 the store and etcd shared. Only three had got as far as defining their scan's tasks, because the store held their reads, so this is not the worst case for memory.

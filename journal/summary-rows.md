@@ -16,6 +16,8 @@ Outside UTC clocks go back, so there such a function does not count.
 
 Bounds count as values only for integers, decimals, dates, timestamps and booleans, and not in a table with a name mapping, whose importers may have rounded them. An identity partition counts whatever its type.
 Iceberg allows a writer to record wider bounds than the values, and a manifest does not name its writer. Such a writer would make `min` and `max` wrong.
+We found none: answers from manifests equalled those of full scans for tables of Spark 4.0, Trino 476, PyIceberg, DuckDB 1.4.4 and 1.5.5, and Holdfast. The `add_files` of Spark and of PyIceberg
+gave right answers too, with timestamps in milliseconds.
 
 ## Figures
 On 16 million files, as metadata on a disk, with four cores of a busy machine and one run: `count(*)` took 0.03 s, and `max(happened)` 10.3 s, against 10.0 s for reading the manifests alone. Both were refused before.

@@ -1,4 +1,4 @@
-//! Scans of folders and Hive tables that have too many files for a coordinator to read their footers.
+//! Scans of folders and Hive tables that have too many files for a coordinator to keep their footers.
 
 use std::sync::Arc;
 
@@ -20,7 +20,12 @@ pub fn spread(count: usize, picks: usize) -> impl Iterator<Item = usize> {
 }
 
 /// Packs the files for workers, which will apply `check` to each footer. `read` are positions among the sample's columns.
-pub fn packed(files: &[Arc<DataFile>], sample: &FolderSnapshot, read: &[usize], check: SchemaCheck) -> Result<Found> {
+pub fn packed(
+    files: &[Arc<DataFile>],
+    sample: &FolderSnapshot,
+    read: &[usize],
+    check: Option<SchemaCheck>,
+) -> Result<Found> {
     if files.is_empty() {
         return Ok(Found::Listed(Pruned { splits: Vec::new(), clusterings: Vec::new() }));
     }
@@ -29,6 +34,6 @@ pub fn packed(files: &[Arc<DataFile>], sample: &FolderSnapshot, read: &[usize], 
     Ok(Found::Manifests(Unlisted {
         scan: ManifestScan { source: ManifestSource::Listing, manifests, row_bytes },
         sampled_clusterings: sample.splits(read, &Pruner::new(&schema_of([]), [])).clusterings,
-        check: Some(check),
+        check,
     }))
 }

@@ -1,51 +1,29 @@
 //! Checks a file's schema against its table's, for tables whose format does not promise that they agree.
 
 use arrow::datatypes::{DataType, Fields};
-use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
-use crate::error::{Result, unreadable, unsupported};
+use crate::error::{Result, unreadable};
 use crate::file::DataFile;
 use crate::footer::Footer;
 use crate::schema::{TableColumn, children};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum SchemaCheck {
+pub struct SchemaCheck {
     /// Each of these columns must fit the type that a Hive metastore declares.
-    Declared(Vec<TableColumn>),
-    /// The schema must have one of these hashes, because the table's columns were inferred from those schemas alone.
-    OneOf(Vec<u64>),
+    pub declared: Vec<TableColumn>,
 }
 
 impl SchemaCheck {
-    pub fn one_of<'a>(footers: impl Iterator<Item = &'a Footer>) -> Self {
-        Self::OneOf(footers.map(hash_of_schema).unique().collect())
-    }
-
     pub fn apply(&self, file: &DataFile, footer: &Footer) -> Result<()> {
-        match self {
-            Self::Declared(columns) => {
-                let fields = footer.table_fields();
-                columns.iter().try_for_each(|column| check_declared(file, &fields, column))
-            }
-            Self::OneOf(hashes) if hashes.contains(&hash_of_schema(footer)) => Ok(()),
-            Self::OneOf(_) => Err(unsupported(format!(
-                "{} has other columns than the sampled files of its folder, which is too large for all to be looked at; \
-                 declare the table's columns in a catalog",
-                file.pinned
-            ))),
-        }
+        let fields = footer.table_fields();
+        self.declared.iter().try_for_each(|column| check_declared(file, &fields, column))
     }
 }
 
 /// Spark's own schema of the file, as JSON, if that may have an interval. The file stores those as bare integers.
 pub fn spark_schema(footer: &Footer) -> Option<&str> {
     footer.property("org.apache.spark.sql.parquet.row.metadata").filter(|json| json.contains("\"interval "))
-}
-
-fn hash_of_schema(footer: &Footer) -> u64 {
-    xxh3_64(format!("{:?}", (footer.table_fields(), spark_schema(footer))).as_bytes())
 }
 
 fn check_declared(file: &DataFile, fields: &Fields, column: &TableColumn) -> Result<()> {

@@ -1,26 +1,45 @@
-//! One listing of a folder that has too many files for a coordinator to read their footers.
+//! One listing of a folder that has too many files for a coordinator to keep their footers.
 //!
-//! Its columns come from a sample of the footers and from all the paths. A worker refuses a file whose schema was not in
-//! the sample, so no value is ever left out or taken for another type.
+//! Any file may add a column or widen a type, so each footer is still read once. Only a hash of its layout is remembered,
+//! and the first file of each layout stands for the others.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use datafusion::common::Statistics;
 use holdfast_plan::split::keep_by_constants;
+use holdfast_protocol::codec;
 use holdfast_tables::error::Result;
 use holdfast_tables::file::{DataFile, Format, PinnedFile};
 use holdfast_tables::footer::Footer;
 use holdfast_tables::schema::TableColumn;
-use holdfast_tables::schema_check::SchemaCheck;
+use holdfast_tables::schema_check::spark_schema;
 use itertools::Itertools;
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::snapshot::{self, FolderSnapshot};
 use crate::off_thread::off_thread;
 use crate::snapshot::{Found, Search, Snapshot};
 use crate::{listings, statistics};
 
+/// For the planner's estimates.
 const SAMPLED_FOOTERS: usize = 1024;
+
+/// A hash of all that a footer adds to its table's definition: its schema, and its writer, which decides how paths are read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Layout(u128);
+
+impl Layout {
+    pub fn of(footer: &Footer) -> Self {
+        Self(xxh3_128(format!("{:?}", (footer.table_fields(), spark_schema(footer), footer.writer())).as_bytes()))
+    }
+}
+
+/// Stands for one version of a file, in less memory.
+pub fn fingerprint(file: &PinnedFile) -> u128 {
+    xxh3_128(&codec::encode(file))
+}
 
 #[derive(Debug)]
 pub struct LargeFolder {
@@ -30,23 +49,24 @@ pub struct LargeFolder {
 }
 
 impl LargeFolder {
-    /// The positions of the files whose footers are needed, in order.
-    pub fn sample(files: &[PinnedFile]) -> Vec<usize> {
-        // Only its writer tells whether a folder of this name holds NULLs.
-        let is_doubtful = |position: &usize| files[*position].url.contains("=NULL/");
-        let doubtful = (0..files.len()).filter(is_doubtful).dedup_by(|a, b| are_siblings(&files[*a], &files[*b]));
-        listings::spread(files.len(), SAMPLED_FOOTERS).merge(doubtful).dedup().collect()
+    /// The positions of the files whose footers are needed, in order. `layouts` has one item for each file.
+    pub fn sample(layouts: &[Layout]) -> Vec<usize> {
+        let firsts = (0..layouts.len()).unique_by(|position| layouts[*position]);
+        listings::spread(layouts.len(), SAMPLED_FOOTERS).merge(firsts).dedup().collect()
     }
 
     /// `prefix` is what the files' URLs have in common. `footers` are of the files at the positions in `sampled`.
-    pub fn new(prefix: &str, files: Vec<PinnedFile>, sampled: &[usize], footers: Vec<Arc<Footer>>) -> Result<Self> {
-        // Neighbours in one folder have the same partitions, and count as written like the last sampled file.
-        let (mut folders, mut start) = (Vec::new(), 0);
-        for siblings in files.chunk_by(are_siblings) {
-            let footer = &footers[sampled.partition_point(|position| *position <= start) - 1];
-            folders.push((&siblings[0], siblings.len(), footer));
-            start += siblings.len();
-        }
+    pub fn new(
+        prefix: &str,
+        files: Vec<PinnedFile>,
+        layouts: &[Layout],
+        sampled: &[usize],
+        footers: Vec<Arc<Footer>>,
+    ) -> Result<Self> {
+        let examples: HashMap<_, _> = sampled.iter().map(|position| layouts[*position]).zip(&footers).collect();
+        // Neighbours of one layout in one folder have the same partitions.
+        let runs = files.iter().zip(layouts).dedup_by_with_count(|a, b| a.1 == b.1 && are_siblings(a.0, b.0));
+        let folders = runs.map(|(count, (first, layout))| (first, count, examples[layout])).collect_vec();
         let mut partitions =
             folders.iter().map(|(first, _, like)| snapshot::partitions(prefix, first, like)).collect_vec();
         let columns = snapshot::columns(prefix, &footers, &mut partitions)?;
@@ -84,8 +104,46 @@ impl Snapshot for LargeFolder {
             let columns = read.iter().map(|column| sample.columns()[*column].clone()).collect_vec();
             let kept = files.iter().zip(keep_by_constants(&files, &columns, &pruner));
             let kept = kept.filter(|(_, keep)| *keep).map(|(file, _)| file.clone()).collect_vec();
-            listings::packed(&kept, &sample, &read, SchemaCheck::one_of(sample.footers().map(AsRef::as_ref)))
+            listings::packed(&kept, &sample, &read, None)
         })
         .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use arrow::array::{RecordBatch, record_batch};
+    use holdfast_tables::storage::{Storage, parse_address};
+    use parquet::arrow::ArrowWriter;
+
+    use super::*;
+    use crate::folder::{Folders, data_files};
+
+    #[tokio::test]
+    async fn any_file_of_a_large_folder_may_add_a_column_or_widen_one() {
+        let folder = tempfile::tempdir().unwrap();
+        let write = |number: usize, rows: RecordBatch| {
+            let file = std::fs::File::create(folder.path().join(format!("{number:04}.parquet"))).unwrap();
+            let mut writer = ArrowWriter::try_new(file, rows.schema(), None).unwrap();
+            writer.write(&rows).unwrap();
+            writer.close().unwrap();
+        };
+        let count = SAMPLED_FOOTERS + 1;
+        (0..count).for_each(|number| write(number, record_batch!(("id", Int32, [1])).unwrap()));
+        let odd = (0..count).find(|it| !listings::spread(count, SAMPLED_FOOTERS).contains(it)).unwrap();
+
+        let storage = Storage::new(Duration::ZERO);
+        let (folders, location) =
+            (Folders::new(storage.clone()), parse_address(folder.path().to_str().unwrap()).unwrap());
+        for name in ["added", "rewritten"] {
+            write(odd, record_batch!(("id", Int64, [1]), (name, Boolean, [true])).unwrap());
+            let children = storage.children(&location).await.unwrap();
+            let files = data_files(&storage, &location, children, true).await.unwrap();
+            let large = folders.pin_with_sample(&location, files.clone()).await.unwrap();
+            assert_eq!(large.columns(), folders.pin_with_footers(&location, files).await.unwrap().columns());
+            assert_eq!(large.columns()[1].field.name(), name);
+        }
     }
 }

@@ -14,7 +14,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, future, stream};
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_store::{Address, Volume};
 use holdfast_tables::error::{Result, unsupported};
@@ -27,7 +27,7 @@ use moka::sync::Cache;
 use object_store::{ListResult, ObjectStore};
 use tokio::sync::{Mutex, Semaphore};
 
-use self::large::LargeFolder;
+use self::large::{LargeFolder, Layout};
 use self::listing::Listing;
 pub use self::listing::is_hidden;
 use self::pack::Pack;
@@ -47,7 +47,7 @@ const PACK_PATIENCE_PER_FILE: Duration = Duration::from_micros(500);
 const SNAPSHOT_CACHE_BYTES: u64 = 256 << 20;
 /// For the footers that belong to no snapshot yet.
 const LOADING_BYTES: u64 = 256 << 20;
-/// Of a folder with more files than this, only a sample of the footers is read.
+/// Of a folder with more files than this, only a sample of the footers is kept.
 const MOST_FOOTERS: usize = 100_000;
 const REMEMBERED_TABLES: u64 = 1_000;
 
@@ -71,12 +71,15 @@ struct Loading {
     known: KnownFooters,
     /// Those that the table's pack lacks.
     unpacked: Vec<EncodedFooter>,
+    /// Of a large folder, by the fingerprints of its files.
+    layouts: HashMap<u128, Layout>,
 }
 
 impl Loading {
     fn memory_bytes(&self) -> usize {
         let known = self.known.values().map(|footer| footer.memory_bytes());
-        known.chain(self.unpacked.iter().map(EncodedFooter::memory_bytes)).sum()
+        let layouts = self.layouts.capacity() * size_of::<(u128, Layout)>();
+        known.chain(self.unpacked.iter().map(EncodedFooter::memory_bytes)).sum::<usize>() + layouts
     }
 }
 
@@ -115,11 +118,38 @@ impl Folders {
     }
 
     async fn pin_with_sample(&self, location: &Address, files: Vec<PinnedFile>) -> Result<LargeFolder> {
-        let (sampled, prefix) = (LargeFolder::sample(&files), format!("{location}/"));
+        let (fingerprints, files) =
+            off_thread(move || Ok((Vec::from_iter(files.iter().map(large::fingerprint)), files))).await?;
+        let layouts = self.load_layouts(location, &files, &fingerprints).await?;
+        let (sampled, prefix) = (LargeFolder::sample(&layouts), format!("{location}/"));
         let reads = Vec::from_iter(sampled.iter().map(|position| self.read_footer(files[*position].clone())));
         let footers =
             stream::iter(reads).buffered(CONCURRENT_FOOTERS).map_ok(|it| Arc::new(it.0)).try_collect().await?;
-        off_thread(move || LargeFolder::new(&prefix, files, &sampled, footers)).await
+        off_thread(move || LargeFolder::new(&prefix, files, &layouts, &sampled, footers)).await
+    }
+
+    /// The layout of each file. Only the footers of new files are read.
+    async fn load_layouts(
+        &self,
+        location: &Address,
+        files: &[PinnedFile],
+        fingerprints: &[u128],
+    ) -> Result<Vec<Layout>> {
+        let (lock, _) = self.loading.get_with_by_ref(location, Default::default);
+        let mut loading = lock.lock().await;
+        loading.layouts = fingerprints.iter().filter_map(|it| Some((*it, *loading.layouts.get(it)?))).collect();
+        let unknown = Vec::from_iter((0..files.len()).filter(|it| !loading.layouts.contains_key(&fingerprints[*it])));
+        let read = |position: usize| {
+            let fingerprint = fingerprints[position];
+            self.read_footer(files[position].clone()).map_ok(move |(footer, _)| (fingerprint, Layout::of(&footer)))
+        };
+        let remember = |(fingerprint, layout)| {
+            loading.layouts.insert(fingerprint, layout);
+            future::ok(())
+        };
+        let outcome = stream::iter(unknown).map(read).buffer_unordered(CONCURRENT_FOOTERS).try_for_each(remember).await;
+        self.loading.insert(location.clone(), (lock.clone(), loading.memory_bytes()));
+        outcome.map(|()| fingerprints.iter().map(|it| loading.layouts[it]).collect())
     }
 
     async fn pin_with_footers(&self, location: &Address, files: Vec<PinnedFile>) -> Result<Arc<FolderSnapshot>> {
@@ -151,7 +181,7 @@ impl Folders {
 
     /// Makes every file's footer known: from the table's pack if many are not, and otherwise from the files.
     async fn load_footers(&self, location: &Address, files: &[PinnedFile], loading: &mut Loading) -> Result<()> {
-        let Loading { known, unpacked } = loading;
+        let Loading { known, unpacked, .. } = loading;
         let unknown = |known: &KnownFooters| -> HashSet<PinnedFile> {
             files.iter().filter(|file| !known.contains_key(file)).cloned().collect()
         };

@@ -284,14 +284,14 @@ impl Snapshot for HiveSnapshot {
         let is_large = files.len() as u64 > most_files;
         let sample = || spread(files.len(), SAMPLED_FOOTERS_OF_LARGE_SCAN).map(|it| files[it].clone()).collect();
         let opened = if is_large { sample() } else { std::mem::take(&mut files) };
-        let (opened, check) = (self.with_footers(opened).await?, SchemaCheck::Declared(columns.clone()));
+        let (opened, check) = (self.with_footers(opened).await?, SchemaCheck { declared: columns.clone() });
         let (all, pruner) = ((0..read.len()).collect_vec(), pruner.clone());
         off_thread(move || {
             let mut schemas = opened.iter().dedup_by(|(_, a), (_, b)| a.has_schema_of(b));
             schemas.try_for_each(|(file, footer)| check.apply(file, footer))?;
             let opened = FolderSnapshot::of_files(columns, opened);
             if is_large {
-                packed(&files, &opened, &all, check)
+                packed(&files, &opened, &all, Some(check))
             } else {
                 Ok(Found::Listed(opened.splits(&all, &pruner)))
             }
