@@ -148,6 +148,13 @@ def test_an_update_keeps_and_sets_every_type(place, version):
     assert repr(place.run("SELECT * FROM t ORDER BY id")) == before
 
 
+def test_a_merge_keeps_a_map_of_rows_in_one_clause_and_sets_it_in_another(place):
+    place.run("CREATE TABLE t AS SELECT 1 AS id, MAP(ARRAY['k'], ARRAY[CAST(ROW('é') AS ROW(a varchar))]) AS m")
+    place.run("""MERGE INTO t USING (SELECT k, m FROM t, UNNEST(ARRAY[1, 2]) u(k)) s ON id = k
+        WHEN MATCHED THEN UPDATE SET id = 3 WHEN NOT MATCHED THEN INSERT VALUES (k, m)""")
+    assert place.run("SELECT id, m['k'].a FROM t ORDER BY id") == [(2, "é"), (3, "é")]
+
+
 @pytest.mark.parametrize("place", ["lake"], indirect=True)
 def test_an_update_keeps_the_bytes_of_text_that_is_not_utf8(place, iceberg_rest):
     text = pa.array([b"a", b"m\xff\x80", b"z"]).view(pa.string())

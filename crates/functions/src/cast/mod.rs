@@ -118,12 +118,17 @@ pub fn coerce(value: Typed, to: &Type, context: &Context) -> Result<Typed> {
 /// A table's column, in the one layout that its SQL type has.
 pub fn import(column: Expr, data_type: &DataType) -> Result<Typed> {
     let ty = Type::from_arrow(data_type).ok_or_else(|| not_supported(format!("a column of type {data_type}")))?;
+    Ok(in_layout_of(ty, column, data_type))
+}
+
+/// Gives values of `data_type` the layout of `ty` by Arrow's cast, which unlike SQL's also turns text into its bytes.
+pub fn in_layout_of(ty: Type, column: Expr, data_type: &DataType) -> Typed {
     let canonical = ty.to_arrow();
-    Ok(match data_type {
+    match data_type {
         _ if *data_type == canonical => Typed::new(column, ty),
         _ if ty.is_nested() => IMPORT.call(vec![Typed::new(column, ty.clone())], ty, &Context::default()),
         _ => Typed::new(datafusion::logical_expr::cast(column, canonical), ty),
-    })
+    }
 }
 
 /// The nested column whose layout an expression of [`import`] changes.

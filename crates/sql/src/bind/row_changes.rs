@@ -13,11 +13,11 @@
 //! two source rows change is noticed by its writer, which gets its position twice.
 
 use datafusion::common::TableReference;
-use datafusion::logical_expr::{self, Expr, JoinType, LogicalPlan, lit};
+use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, lit};
 use holdfast_catalog::{Layout, Plan, RowSource};
 use holdfast_functions::ops::{self, literal};
 use holdfast_functions::partition::Transform;
-use holdfast_functions::{Context, Type, Typed, call};
+use holdfast_functions::{Context, Type, Typed, call, cast};
 use holdfast_protocol::QueryError;
 use itertools::Itertools;
 
@@ -207,7 +207,7 @@ impl Binder<'_> {
                 None => self.stored_value(is_update.then(|| statement.old(position)), column, span)?,
             };
             row.push(Some(match bytes.filter(|bytes| bytes.ty != value.ty) {
-                Some(Typed { ty, .. }) => Typed::new(logical_expr::cast(value.expr, ty.to_arrow()), ty),
+                Some(Typed { ty, .. }) => cast::in_layout_of(ty, value.expr, &value.ty.to_arrow()),
                 None => value,
             }));
         }
