@@ -42,7 +42,9 @@ Iceberg's library walks every snapshot since the one that was read, and believes
 manifests that they do not share. That also covers a rollback, a replacement and a gap in the history. Only compactions need the history: the comparison skips them, except for the
 files that the statement deletes from.
 
-The filters are those that the optimizer has pushed into each scan of the table. They are kept in the intent with the engine's version, and any other version does without them.
+The scans and their filters come from a copy of the plan that has had only the rules that hold for any rows. At first they came from the plan that runs, and a scan whose name had vanished
+counted as unfiltered. But the copies of a `WITH` query share their scans' names, so a filtered copy hid one whose `count(*)` was taken from metadata, and the statement committed a stale count.
+The filters are kept in the intent with the engine's version, and any other version does without them.
 A scan that only finds rows to change ignores deletes from other files, or nearly all concurrent `DELETE`s would fail. The simulator runs the same list of checks against a model of
 rows, and misses each one that is switched off (docs/simulator.md).
 

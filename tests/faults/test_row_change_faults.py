@@ -83,6 +83,18 @@ def test_a_change_conflicts_only_with_writers_of_what_it_read(start, url, versio
         assert [n for (n,) in place.run("SELECT n FROM t ORDER BY n")] == values, (sql, meanwhile)
 
 
+@pytest.mark.parametrize("url", ["warehouse"], indirect=True)
+def test_a_count_from_metadata_is_a_read_though_another_copy_of_its_scan_has_a_filter(start, url, proxy):
+    place = Place(start(url).client(), "lake", url)
+    place.run(f"CREATE TABLE t WITH (partitioning = ARRAY['part']) AS SELECT k % 2 AS part, k AS n FROM ({ORDERS})")
+    total = "WITH c AS (TABLE t) SELECT (SELECT count(*) FROM c) + (SELECT sum(n) FROM c WHERE part = 1)"
+    proxy.hold("/nation/")
+    query = place.submit(f"UPDATE t SET n = ({total}) WHERE part = 1 AND n = 1 AND {HELD}")["id"]
+    place.run("DELETE FROM t WHERE part = 0")
+    proxy.release()
+    assert outcome(place.client, query) == CONFLICT
+
+
 @pytest.mark.parametrize(("url", "version"), [("warehouse", 2), ("rest", 3)], indirect=["url"])
 def test_racing_increments_count_once_for_each_that_completed(start, url, version):
     place = Place(start(url, listed_files=0).client(), "lake", url)

@@ -165,10 +165,9 @@ async fn analyze_write(
             (WriteAction::ChangeRows(changes), _) => {
                 let bound = bind_row_changes(changes, &request.query, &mut plan, &pinned, &context);
                 let (bound, finder) = bound.map_err(|error| error.render(&request.sql))?;
-                let before = reads::scans(bound.plans.iter());
+                let as_bound = bound.plans.clone();
                 let analyzed = finish(Ok(bound))?;
-                let after = reads::scans(analyzed.shared.iter().map(|it| &it.plan).chain([&analyzed.plan]));
-                let scans = before.and_then(|before| reads::of_statement(&before, &after?, finder.as_ref()));
+                let scans = reads::of_statement(as_bound, finder.as_ref());
                 plan.intent.record_scans(&scans.map_err(|error| classify(&error))?);
                 analyzed
             }

@@ -87,9 +87,14 @@ static RULES: LazyLock<Optimizer> = LazyLock::new(|| {
     ])
 });
 
+/// The first steps of [`optimize`]. Each must be right whatever rows the tables have, since the scans that are left say
+/// what a change of rows depends on.
+pub fn push_down(plan: LogicalPlan) -> Result<LogicalPlan> {
+    RULES.optimize(nested_keys::rewrite(subfields::rewrite(plan)?)?, &context(), |_, _| {})
+}
+
 pub fn optimize(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let plan = subfields::rewrite(plan)?;
-    let plan = single_distinct::rewrite(RULES.optimize(nested_keys::rewrite(plan)?, &context(), |_, _| {})?)?;
+    let plan = single_distinct::rewrite(push_down(plan)?)?;
     let plan = summarized_files::rewrite(metadata_aggregates::rewrite(plan)?)?;
     let plan = top_n_threshold::rewrite(count_distinct::rewrite(with_joins_by_cost(plan)?)?)?;
     keep_column_of_series(plain_choices::rewrite(json_paths::rewrite(plan)?)?)

@@ -2,7 +2,7 @@
 
 use datafusion::common::Column;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct ColumnIds {
     next: u32,
 }

@@ -19,6 +19,7 @@ use crate::plan::{ColumnIds, build};
 const MAX_COPIED_OPERATORS: usize = 200;
 
 /// A query: its plan, and the subplans that it materializes.
+#[derive(Clone)]
 pub struct Plans {
     pub root: LogicalPlan,
     /// Each reads only those before it.
@@ -68,6 +69,7 @@ fn is_cheap_to_repeat(plan: &LogicalPlan) -> bool {
         }
 }
 
+#[derive(Clone)]
 pub struct SharedPlan {
     pub id: u32,
     pub plan: LogicalPlan,
