@@ -48,6 +48,11 @@ The filters are kept in the intent with the engine's version, and any other vers
 A scan that only finds rows to change ignores deletes from other files, or nearly all concurrent `DELETE`s would fail. The simulator runs the same list of checks against a model of
 rows, and misses each one that is switched off (docs/simulator.md).
 
+## One Puffin file for each vector
+A task's vectors first shared a file, as Spark's do. Then a later `DELETE` replaced one of three, and `expireSnapshots()` of Iceberg's Java library deleted the file with the other two.
+Spark's own tables broke in the same way, so the fault is the library's. But users expire our snapshots with it, and the deletes were lost for good.
+A file for each vector costs one upload for each data file, eight at a time, which version 2 pays too. That was not timed. A shared file of another engine's is still at that risk.
+
 ## Not built
 - Two statements that delete different rows of one file conflict. The commit could merge their vectors.
 - A `MERGE` whose partitions only its source names counts as reading all of them. Its tasks could report the bounds of the keys.

@@ -73,3 +73,12 @@ def test_a_row_keeps_its_id_and_its_sequence_number_tells_of_its_last_update(lak
     for key, word, row_id, sequence_number in (row for row in after if row[1] != "new"):
         old_word, old_id, old_number = before[key]
         assert (row_id, sequence_number > old_number) == (old_id, word != old_word), key
+
+
+def test_the_java_librarys_expiry_of_one_deletion_vector_spares_the_others(lakehouse):
+    table, session = create(lakehouse, 3), lakehouse.session
+    for condition in ("id < 12", "id = 12", "id = 18"):
+        lakehouse.holdfast(f"DELETE FROM {table} WHERE {condition}")
+    loaded = session._jvm.org.apache.iceberg.spark.Spark3Util.loadIcebergTable(session._jsparkSession, table)
+    loaded.expireSnapshots().expireOlderThan(2**62).commit()
+    assert sorted(lakehouse.holdfast(f"SELECT id FROM {table}")) == [[key] for key in range(13, 60) if key != 18]

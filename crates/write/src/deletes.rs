@@ -23,8 +23,7 @@ use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::file::Files;
-use crate::position_deletes;
-use crate::puffin::Vectors;
+use crate::{position_deletes, puffin};
 
 /// Of how many data files the earlier deletes are read at once.
 const READS_AT_ONCE: usize = 16;
@@ -110,17 +109,16 @@ impl Deletions {
             }
         };
         let mut all = stream::iter(self.files.into_iter().zip(listed)).map(with_earlier).buffered(READS_AT_ONCE);
-        let mut vectors = Vectors::default();
         while let Some((deletes, rows)) = all.try_next().await? {
             if deletes.positions.len() == rows && deletes.positions.max() < Some(rows) {
                 files.record([deletes.describe(String::new(), 0, DeleteForm::WholeFile)]);
             } else if uses_vectors {
-                vectors.add(deletes, files).await?;
+                puffin::write(deletes, files).await?;
             } else {
                 position_deletes::write(&deletes, files).await?;
             }
         }
-        vectors.end_file(files).await
+        Ok(())
     }
 }
 
