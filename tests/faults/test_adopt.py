@@ -114,7 +114,7 @@ def test_a_copy_leaves_alone_a_write_that_the_original_is_committing(copied, cat
                     scene.back_up()
                 scene.adopt_copy()
                 gateway.on("^(POST|PUT|DELETE) ", lambda it: changes.append(it) or it.forward(), ALWAYS)
-                with scene.restored(workers=1) as client:
+                with scene.restored(workers=1, may_defer=True) as client:
                     assert ending(client) == "COMMIT_UNKNOWN"
                 gateway.clear()
                 assert changes == []
@@ -126,7 +126,7 @@ def test_a_copy_leaves_alone_a_write_that_the_original_is_committing(copied, cat
 def test_a_copy_does_not_claim_to_have_cancelled_a_write_of_the_original(tmp_path):
     scene = Backup(tmp_path, f"warehouse:{tmp_path}/warehouse", "create")
     scene.adopt_copy()
-    with scene.restored(workers=0) as client:
+    with scene.restored(workers=0, may_defer=True) as client:
         client.cancel("w")
         assert ending(client) == "COMMIT_UNKNOWN"
     with scene.cluster("real") as real:

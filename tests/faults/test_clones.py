@@ -31,6 +31,13 @@ def age(files: list[Path], hours: float) -> None:
         os.utime(file, (file.stat().st_mtime - hours * 3600,) * 2)
 
 
+def collect_after_the_leases(scene: Backup, iceberg_rest) -> None:
+    """By then only the table itself tells the copy that the files of its failed write are in use."""
+    age(matches(iceberg_rest.warehouse / scene.schema, "**/snap-*.avro"), hours=1)
+    with scene.restored(0):
+        pass
+
+
 @pytest.mark.parametrize("kind", WRITES)
 @pytest.mark.parametrize("copy", ["cancels in a warehouse", "cancels through REST", "is refused through REST"])
 def test_a_copy_keeps_the_files_that_the_original_is_committing(kind, copy, s3, iceberg_rest, tmp_path):
@@ -41,7 +48,8 @@ def test_a_copy_keeps_the_files_that_the_original_is_committing(kind, copy, s3, 
         scene, commit = Backup(tmp_path, url, kind, env), REST_COMMIT if is_rest else r"^PUT [^ ]*/_catalog/\d"
         with scene.cluster("real") as real:
             with held_up(real, 1, gateway, commit) as request:
-                with scene.restored(int(is_refused), read_only.url + SAME_CATALOG if is_refused else None) as client:
+                its_url = read_only.url + SAME_CATALOG if is_refused else None
+                with scene.restored(int(is_refused), its_url, may_defer=True) as client:
                     is_refused or client.cancel("w")
                     assert client.wait_ended("w")["state"] == ("failed" if is_refused else "cancelled")
                 assert request.forward().status == 200
@@ -65,8 +73,9 @@ def test_the_second_history_to_create_a_table_leaves_it_its_files(may_rename, ic
             second.on(REST_COMMIT, let_the_original_finish)
             if not may_rename:
                 second.on("^POST .*/rename ", forbid, ALWAYS)
-            with scene.restored(0, second.url + SAME_CATALOG) as client:
+            with scene.restored(0, second.url + SAME_CATALOG, may_defer=not may_rename) as client:
                 state = client.wait_ended("w")["state"]
+        collect_after_the_leases(scene, iceberg_rest)
         assert len(scene.run("TABLE t")) == 3
         assert state == "complete" or not may_rename
 
@@ -102,12 +111,14 @@ def test_a_copy_of_a_prepared_write_keeps_the_files_that_the_original_is_committ
                 gateway.clear()
                 kept = freeze_at(real, gateway, REST_COMMIT)
             wait_until(lambda: kept, "the next try")
-            with scene.restored(0):
+            with scene.restored(0, may_defer=True):
                 pass
             assert kept[0].forward().status == 200
             real.coordinators[0].thaw()
             assert real.client().wait_ended("w")["state"] == "complete"
             assert len(scene.query(real.client(), "TABLE t")) == 4
+        collect_after_the_leases(scene, iceberg_rest)
+        assert len(scene.run("TABLE t")) == 4
 
 
 @pytest.mark.parametrize("copied", ["running", "prepared"])
@@ -119,12 +130,14 @@ def test_a_copy_that_is_refused_a_new_table_does_not_purge_the_originals(copied,
             with held_up(real, 1, gateway, PUBLISH):
                 if copied == "prepared":
                     scene.back_up()
-                with scene.restored(1, second.url + SAME_CATALOG) as client:
+                with scene.restored(1, second.url + SAME_CATALOG, may_defer=True) as client:
                     # A copy that has not prepared the write cannot explain the metadata in its folder.
                     code = "PERMISSION_DENIED" if copied == "prepared" else "COMMIT_UNKNOWN"
                     assert client.wait_ended("w")["error"]["code"] == code
             assert real.client().wait_ended("w")["state"] == "complete"
             assert len(scene.query(real.client(), "TABLE t")) == 3
+        collect_after_the_leases(scene, iceberg_rest)
+        assert len(scene.run("TABLE t")) == 3
 
 
 def test_what_a_lease_has_kept_goes_when_it_ends_and_the_original_does_not_claim_it(iceberg_rest, tmp_path):

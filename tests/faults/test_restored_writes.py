@@ -72,14 +72,14 @@ class Backup:
             return self.query(cluster.start(1, 1).client(), sql)
 
     @contextlib.contextmanager
-    def restored(self, workers: int, url: str | None = None) -> Iterator[Client]:
-        """It runs until the collector is done with the write, or has put it off."""
+    def restored(self, workers: int, url: str | None = None, *, may_defer: bool = False) -> Iterator[Client]:
+        """It runs until the collector is done with the write, or with `may_defer` until it has put that off."""
         with self.cluster("backup", url) as cluster:
             yield cluster.start(1, workers).client()
             ledger = self.folder / "backup" / "ledger"
             wait_until(lambda: not (ledger / "live" / "w").exists(), "the write to be retired")
             log = cluster.coordinators[0].process.log
-            wait_until(lambda: not matches(ledger, "verdict/w.*") or KEPT in log.read_text(), "the collector")
+            wait_until(lambda: not matches(ledger, "verdict/w.*") or (may_defer and KEPT in log.read_text()), "a sweep")
 
 
 class Scene(Backup):
