@@ -116,6 +116,11 @@ impl Grouping {
         self.keys.len()
     }
 
+    /// Sizes an empty table for so many groups.
+    pub fn expect(&mut self, groups: usize) {
+        self.keys.reserve(groups);
+    }
+
     pub fn has_outgrown_cache(&self) -> bool {
         self.keys.is_hashed() && self.keys.len() >= 4 * CACHED_GROUPS
     }

@@ -140,6 +140,10 @@ impl Run {
             None if self.overflow.has_begun() => self.spill().map(|()| None)?,
             None => self.grouping.drain()?,
         };
+        if ended && !self.parts.is_empty() && !self.overflow.is_in_use() {
+            // Parts have about as many groups as each other.
+            self.grouping.expect(grouped.as_ref().map_or(0, |rows| rows.count + rows.count / 8));
+        }
         if ended && let Some(bucket) = self.overflow.next_input()?.or_else(|| self.parts.pop()) {
             (self.input, ended) = (bucket, false);
         }

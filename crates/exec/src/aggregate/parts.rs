@@ -4,15 +4,16 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{RecordBatch, UInt32Array};
-use datafusion::arrow::compute::take_record_batch;
-use datafusion::common::Result;
+use datafusion::arrow::array::{
+    Array, ArrayRef, ArrowPrimitiveType, AsArray, NullBufferBuilder, PrimitiveArray, RecordBatch, downcast_primitive,
+};
+use datafusion::common::{Result, internal_err};
 use datafusion::execution::TaskContext;
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_shuffle::{hash_rows, without_slack};
 
 use crate::batches::{BATCH_ROWS, Batches, sliced};
-use crate::spill::{self, joined};
+use crate::spill;
 
 const PARTS: usize = 64;
 /// Rows are moved this many at a time, so that each part gets a fair batch.
@@ -62,21 +63,81 @@ pub async fn divide(mut input: Batches, keys: usize, context: &TaskContext) -> R
 
 fn scatter(round: Vec<RecordBatch>, keys: usize, parts: &mut [Vec<RecordBatch>]) -> Result<()> {
     let Some(schema) = round.first().map(RecordBatch::schema) else { return Ok(()) };
-    let rows = joined(schema, round.into_iter())?;
-    // The highest bits chose the task, and the low half is for the buckets of what spills.
-    let part_of = |hash: &u64| (hash >> 32) as usize % PARTS;
-    let (hashes, mut ends) = (hash_rows(&rows.columns()[..keys], rows.num_rows())?, [0; PARTS]);
-    hashes.iter().for_each(|hash| ends[part_of(hash)] += 1);
-    let (lengths, mut start) = (ends, 0);
-    ends.iter_mut().for_each(|end| start += std::mem::replace(end, start));
-    let mut order = vec![0; hashes.len()];
-    for (row, hash) in (0..).zip(&hashes) {
-        order[ends[part_of(hash)]] = row;
-        ends[part_of(hash)] += 1;
+    // First each row's part, and then its place among the rows once they are in the order of their parts.
+    let mut places = Vec::with_capacity(round.iter().map(RecordBatch::num_rows).sum());
+    for batch in &round {
+        // The highest bits chose the task, and the low half is for the buckets of what spills.
+        let hashes = hash_rows(&batch.columns()[..keys], batch.num_rows())?;
+        places.extend(hashes.iter().map(|hash| (hash >> 32) as u32 % PARTS as u32));
     }
-    let rows = take_record_batch(&rows, &UInt32Array::from(order))?;
+    let (mut ends, mut start) = ([0; PARTS], 0);
+    places.iter().for_each(|part| ends[*part as usize % PARTS] += 1);
+    let lengths = ends;
+    ends.iter_mut().for_each(|end| start += std::mem::replace(end, start));
+    for place in &mut places {
+        let end = &mut ends[*place as usize % PARTS];
+        (*place, *end) = (*end, *end + 1);
+    }
+    let column = |at| scattered(&Vec::from_iter(round.iter().map(|batch| batch.column(at).as_ref())), &places);
+    let columns = (0..schema.fields().len()).map(column).collect::<Result<_>>()?;
+    let rows = RecordBatch::try_new(schema, columns)?;
     for (part, (end, length)) in parts.iter_mut().zip(ends.into_iter().zip(lengths)) {
-        part.extend(sliced(rows.slice(end - length, length), BATCH_ROWS));
+        part.extend(sliced(rows.slice((end - length) as usize, length as usize), BATCH_ROWS));
     }
     Ok(())
+}
+
+/// One array that has the values of all `arrays`, each at its place.
+fn scattered(arrays: &[&dyn Array], places: &[u32]) -> Result<ArrayRef> {
+    macro_rules! of_type {
+        ($type:ty) => {
+            Ok(Arc::new(scattered_as::<$type>(arrays, places)))
+        };
+    }
+    downcast_primitive! {
+        arrays[0].data_type() => (of_type),
+        other => internal_err!("rows with a column of type {other} are not divided"),
+    }
+}
+
+fn scattered_as<T: ArrowPrimitiveType>(arrays: &[&dyn Array], mut places: &[u32]) -> PrimitiveArray<T> {
+    let mut values = vec![T::default_value(); places.len()];
+    let mut nulls = NullBufferBuilder::new_with_len(places.len());
+    for array in arrays {
+        let places = places.split_off(..array.len()).expect("each row has a place");
+        for (place, value) in places.iter().zip(array.as_primitive::<T>().values()) {
+            values[*place as usize] = *value;
+        }
+        if let Some(valid) = array.nulls() {
+            (!valid.inner()).set_indices().for_each(|row| nulls.set_bit(places[row] as usize, false));
+        }
+    }
+    PrimitiveArray::new(values.into(), nulls.finish()).with_data_type(arrays[0].data_type().clone())
+}
+
+#[cfg(test)]
+mod tests {
+    use datafusion::arrow::array::{Decimal128Array, Int32Array};
+    use datafusion::arrow::datatypes::{Decimal128Type, Int32Type};
+    use itertools::Itertools;
+
+    use super::*;
+
+    #[test]
+    fn each_key_goes_to_one_part_with_all_its_rows_in_order() {
+        let keys = Int32Array::from_iter((0..5000).map(|row| (row % 11 > 0).then_some(row * row % 701)));
+        let values = Decimal128Array::from_iter((0..5000).map(|row| (row % 7 > 0).then_some(-row << 70)));
+        let all = RecordBatch::try_from_iter([("k", Arc::new(keys) as ArrayRef), ("v", Arc::new(values))]).unwrap();
+        let by_key = |batches: &[RecordBatch]| {
+            let rows = batches.iter().flat_map(|batch| {
+                let keys = batch.column(0).as_primitive::<Int32Type>();
+                keys.iter().zip(batch.column(1).as_primitive::<Decimal128Type>())
+            });
+            rows.into_group_map()
+        };
+        let mut parts = vec![Vec::new(); PARTS];
+        scatter(sliced(all.clone(), 999).collect(), 1, &mut parts).unwrap();
+        let found = parts.iter().flat_map(|part| by_key(part)).sorted().collect_vec();
+        assert_eq!(found, by_key(&[all]).into_iter().sorted().collect_vec());
+    }
 }

@@ -96,6 +96,10 @@ impl Keys for Dense {
         Ok(())
     }
 
+    fn reserve(&mut self, groups: usize) {
+        self.sparse.reserve(groups);
+    }
+
     fn len(&self) -> usize {
         if self.is_sparse { self.sparse.len() } else { self.groups }
     }

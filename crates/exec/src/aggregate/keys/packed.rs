@@ -1,227 +1,217 @@
 //! Packs a row's keys into a few words, each string as a number of its own.
 //!
-//! Finding its group then takes one look at one slot, however many columns there are.
+//! Finding its group then takes one hash and one comparison, however many columns there are.
 
-use std::hint::black_box;
+use std::hint::select_unpredictable;
 use std::sync::Arc;
 
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
-use datafusion::arrow::compute::{concat, take};
+use datafusion::arrow::array::{Array, ArrayData, ArrayRef, AsArray, UInt32Array, make_array};
+use datafusion::arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
+use datafusion::arrow::compute::take;
 use datafusion::arrow::datatypes::{DataType, FieldRef, UInt32Type};
 use datafusion::common::{Result, resources_err};
+use holdfast_functions::processor::prefetch;
 
+use super::Keys;
+use super::index::{Index, Store, hash_words};
 use super::strings::{MOST_STRINGS, Strings};
-use super::{BLOCK, Keys};
 
-/// Where one column goes in a packed key.
-pub struct Lane {
+/// The numbers of strings of up to three bytes start here.
+const SHORT: u32 = MOST_STRINGS;
+
+/// Where some bits start in a packed key.
+#[derive(Clone, Copy)]
+struct Place {
     word: usize,
-    shift: u32,
+    shift: usize,
+}
+
+/// One column of a packed key.
+pub struct Lane {
+    /// In bytes.
+    width: usize,
+    /// Its bits are zero if it is NULL.
+    value: Place,
+    is_null: Place,
+    has_nulls: bool,
+    data_type: DataType,
     strings: Option<Strings>,
 }
 
 /// Also gives the number of words that they take. None if a column cannot be packed, as floats cannot: their bits
 /// differ where their values are equal.
 pub fn lanes(fields: &[FieldRef]) -> Option<(Vec<Lane>, usize)> {
-    let (mut lanes, mut words, mut half_full) = (Vec::new(), 0, None);
+    let (mut lanes, mut used_bits) = (Vec::new(), Vec::new());
+    let mut place = |bits: usize| {
+        let word = used_bits.iter().position(|used| used + bits <= 64).unwrap_or(used_bits.len());
+        used_bits.resize(used_bits.len().max(word + bits.div_ceil(64)), 0);
+        let shift = used_bits[word];
+        used_bits[word..word + bits.div_ceil(64)].fill(64.min(shift + bits));
+        Place { word, shift }
+    };
     for field in fields {
-        let is_string = field.data_type() == &DataType::Utf8View;
-        let width = if is_string { Some(4) } else { field.data_type().primitive_width() };
-        let by_bits = !field.data_type().is_floating() && !matches!(field.data_type(), DataType::Interval(_));
-        let width = width.filter(|width| *width <= 16 && by_bits)?;
-        let (word, shift) = match half_full.take_if(|_| width <= 4) {
-            Some(word) => (word, 32),
-            None => {
-                half_full = if width <= 4 { Some(words) } else { half_full };
-                words += width.div_ceil(8);
-                (words - width.div_ceil(8), 0)
-            }
-        };
-        lanes.push(Lane { word, shift, strings: is_string.then(Strings::default) });
+        let strings = (field.data_type() == &DataType::Utf8View).then(Strings::default);
+        let data_type = if strings.is_some() { DataType::UInt32 } else { field.data_type().clone() };
+        let by_bits = !data_type.is_floating() && !matches!(data_type, DataType::Interval(_));
+        let width = data_type.primitive_width().filter(|width| *width <= 16 && by_bits)?;
+        let value = place(8 * width);
+        lanes.push(Lane { width, value, is_null: value, has_nulls: false, data_type, strings });
     }
-    Some((lanes, words))
+    // The bits for NULL go in the gaps that the values leave.
+    lanes.iter_mut().for_each(|lane| lane.is_null = place(1));
+    Some((lanes, used_bits.len()))
 }
 
-/// A key's last word has a bit in its high half for each column that is NULL. In a slot, the low half is the group's
-/// number plus one, or zero if the slot is free.
-pub struct Packed<const WORDS: usize> {
-    lanes: Vec<Lane>,
-    slots: Vec<[u64; WORDS]>,
-    groups: usize,
-    /// By column, the keys of the groups that each batch added. Strings are there as their numbers.
-    firsts: Vec<Vec<ArrayRef>>,
-    firsts_bytes: usize,
-    packed: Vec<[u64; WORDS]>,
-}
-
-const SHORT: u32 = MOST_STRINGS;
-const GROUP_BITS: u64 = 0xffff_ffff;
-
-impl<const WORDS: usize> Packed<WORDS> {
-    const CACHED_BYTES: usize = 1 << 20;
-
-    pub fn new(lanes: Vec<Lane>) -> Self {
-        let firsts = vec![Vec::new(); lanes.len()];
-        Self { lanes, slots: vec![[0; WORDS]; 4 * BLOCK], groups: 0, firsts, firsts_bytes: 0, packed: Vec::new() }
-    }
-
-    fn pack(&mut self, columns: &[ArrayRef], rows: usize) {
-        self.packed.clear();
-        self.packed.resize(rows, [0; WORDS]);
-        for (index, (lane, column)) in self.lanes.iter().zip(columns).enumerate() {
-            let (data, keys, word, shift) = (column.to_data(), &mut self.packed[..], lane.word, lane.shift);
-            let width = column.data_type().primitive_width().expect("strings are numbers by now");
-            match width {
-                1 => pack_column(keys, word, shift, data.buffer::<u8>(0).iter().map(|value| u64::from(*value))),
-                2 => pack_column(keys, word, shift, data.buffer::<u16>(0).iter().map(|value| u64::from(*value))),
-                4 => pack_column(keys, word, shift, data.buffer::<u32>(0).iter().map(|value| u64::from(*value))),
-                8 => pack_column(keys, word, 0, data.buffer::<u64>(0).iter().copied()),
-                _ => {
-                    let halves = &data.buffers()[0].typed_data::<u64>()[2 * data.offset()..];
-                    pack_column(keys, word, 0, halves.iter().copied().step_by(2));
-                    pack_column(keys, word + 1, 0, halves.iter().copied().skip(1).step_by(2));
-                }
-            }
-            let own_bits = if width <= 4 { GROUP_BITS << shift } else { u64::MAX };
-            for row in column.nulls().map(|nulls| !nulls.inner()).iter().flat_map(|null| null.set_indices()) {
-                keys[row][word..word + width.div_ceil(8)].iter_mut().for_each(|word| *word &= !own_bits);
-                keys[row][WORDS - 1] |= 1 << (32 + index);
-            }
-        }
-    }
-
-    fn hash(key: &[u64; WORDS]) -> usize {
-        let fold = |a: u64, b: u64| {
-            let product = u128::from(a) * u128::from(b);
-            product as u64 ^ (product >> 64) as u64
+impl Lane {
+    fn pack<const WORDS: usize>(&mut self, column: &ArrayRef, keys: &mut [[u64; WORDS]]) -> Result<()> {
+        let data = match &mut self.strings {
+            Some(strings) => as_numbers(strings, column)?.to_data(),
+            None => column.to_data(),
         };
-        let seed = 0x2545_f491_4f6c_dd1d ^ (key[WORDS - 1] & !GROUP_BITS);
-        let state = key[..WORDS - 1].iter().fold(seed, |state, word| fold(state ^ word, 0x9e37_79b9_7f4a_7c15));
-        state.wrapping_mul(0xd6e8_feb8_6659_fd93) as usize
-    }
-
-    /// From the high bits of the hash, so that growing the table writes it from front to back.
-    fn home(slots: usize, key: &[u64; WORDS]) -> usize {
-        Self::hash(key) >> (usize::BITS - slots.trailing_zeros())
-    }
-
-    fn grow(&mut self) {
-        let factor = if size_of_val(&self.slots[..]) < 16 * Self::CACHED_BYTES { 4 } else { 2 };
-        let mut slots = vec![[0; WORDS]; self.slots.len() * factor];
-        for slot in self.slots.iter().filter(|slot| slot[WORDS - 1] & GROUP_BITS != 0) {
-            let mut index = Self::home(slots.len(), slot);
-            while slots[index][WORDS - 1] & GROUP_BITS != 0 {
-                index = (index + 1) & (slots.len() - 1);
+        let Place { word, shift } = self.value;
+        match self.width {
+            1 => pack_column(keys, self.value, data.buffer::<u8>(0).iter().map(|value| u64::from(*value))),
+            2 => pack_column(keys, self.value, data.buffer::<u16>(0).iter().map(|value| u64::from(*value))),
+            4 => pack_column(keys, self.value, data.buffer::<u32>(0).iter().map(|value| u64::from(*value))),
+            8 => pack_column(keys, self.value, data.buffer::<u64>(0).iter().copied()),
+            _ => {
+                let values = data.buffer::<i128>(0).iter();
+                pack_column(keys, self.value, values.clone().map(|value| *value as u64));
+                pack_column(keys, Place { word: word + 1, shift }, values.map(|value| (value >> 64) as u64));
             }
-            slots[index] = *slot;
         }
-        self.slots = slots;
-    }
-
-    fn find(&mut self, start: usize, groups: &mut [usize], firsts: &mut Vec<u32>) {
-        let (keys, slots) = (&self.packed[start..start + groups.len()], &mut self.slots[..]);
-        let (size, mut count) = (slots.len(), self.groups);
-        keys.iter().zip(&mut *groups).for_each(|(key, home)| *home = Self::home(size, key));
-        if size_of_val(slots) > Self::CACHED_BYTES {
-            // These loads do not depend on one another, so their cache misses overlap.
-            black_box(groups.iter().fold(0, |any, home| any | slots[*home][WORDS - 1]));
-        }
-        for (row, (key, group)) in keys.iter().zip(groups).enumerate() {
-            let mut index = *group;
-            *group = loop {
-                let slot = &mut slots[index];
-                let difference =
-                    (0..WORDS - 1).fold((slot[WORDS - 1] ^ key[WORDS - 1]) >> 32, |d, w| d | (slot[w] ^ key[w]));
-                match slot[WORDS - 1] & GROUP_BITS {
-                    0 => {
-                        count += 1;
-                        *slot = *key;
-                        slot[WORDS - 1] |= count as u64;
-                        firsts.push((start + row) as u32);
-                        break count - 1;
-                    }
-                    number if difference == 0 => break number as usize - 1,
-                    _ => index = (index + 1) & (size - 1),
-                }
-            };
-        }
-        self.groups = count;
-    }
-}
-
-impl<const WORDS: usize> Keys for Packed<WORDS> {
-    fn intern(&mut self, columns: &[ArrayRef], rows: usize, groups: &mut Vec<usize>) -> Result<()> {
-        if self.groups + rows >= SHORT as usize {
-            return resources_err!("one task has over two billion groups");
-        }
-        let numbers = |(lane, column): (&mut Lane, &ArrayRef)| match &mut lane.strings {
-            Some(strings) => as_numbers(strings, column),
-            None => Ok(Arc::clone(column)),
-        };
-        let columns = self.lanes.iter_mut().zip(columns).map(numbers).collect::<Result<Vec<_>>>()?;
-        self.pack(&columns, rows);
-        groups.resize(rows, 0);
-        let mut firsts = Vec::new();
-        for (block, groups) in groups.chunks_mut(BLOCK).enumerate() {
-            if 2 * (self.groups + BLOCK) > self.slots.len() {
-                self.grow();
-            }
-            self.find(block * BLOCK, groups, &mut firsts);
-        }
-        if !firsts.is_empty() {
-            let firsts = UInt32Array::from(firsts);
-            for (column, kept) in columns.iter().zip(&mut self.firsts) {
-                let keys = take(column, &firsts, None)?;
-                self.firsts_bytes += keys.get_buffer_memory_size();
-                kept.push(keys);
+        if let Some(nulls) = data.nulls().filter(|nulls| nulls.null_count() > 0) {
+            self.has_nulls = true;
+            let own_bits = u64::MAX >> (64 - 8 * self.width.min(8)) << shift;
+            for row in (!nulls.inner()).set_indices() {
+                keys[row][word..word + self.width.div_ceil(8)].iter_mut().for_each(|word| *word &= !own_bits);
+                keys[row][self.is_null.word] |= 1 << self.is_null.shift;
             }
         }
         Ok(())
     }
 
+    fn unpack<const WORDS: usize>(self, keys: &[[u64; WORDS]]) -> Result<ArrayRef> {
+        holdfast_interrupt::check();
+        let Place { word, shift } = self.value;
+        let values = keys.iter().map(|key| key[word] >> shift);
+        let wide = |key: &[u64; WORDS]| i128::from(key[word]) | i128::from(key[word + 1]) << 64;
+        let values = match self.width {
+            1 => Buffer::from_vec(values.map(|value| value as u8).collect()),
+            2 => Buffer::from_vec(values.map(|value| value as u16).collect()),
+            4 => Buffer::from_vec(values.map(|value| value as u32).collect()),
+            8 => Buffer::from_vec(values.collect()),
+            _ => Buffer::from_vec(keys.iter().map(wide).collect()),
+        };
+        let is_valid = |group: usize| keys[group][self.is_null.word] >> self.is_null.shift & 1 == 0;
+        let nulls = self.has_nulls.then(|| NullBuffer::new(BooleanBuffer::collect_bool(keys.len(), is_valid)));
+        let column = ArrayData::builder(self.data_type).len(keys.len()).add_buffer(values).nulls(nulls);
+        let column = make_array(column.build()?);
+        self.strings.map_or(Ok(Arc::clone(&column)), |strings| as_strings(strings, &column))
+    }
+}
+
+fn pack_column<const WORDS: usize>(keys: &mut [[u64; WORDS]], place: Place, values: impl Iterator<Item = u64>) {
+    keys.iter_mut().zip(values).for_each(|(key, value)| key[place.word] |= value << place.shift);
+}
+
+pub struct Packed<const WORDS: usize> {
+    lanes: Vec<Lane>,
+    index: Index,
+    keys: PackedKeys<WORDS>,
+}
+
+#[derive(Default)]
+struct PackedKeys<const WORDS: usize> {
+    of_groups: Vec<[u64; WORDS]>,
+    of_rows: Vec<[u64; WORDS]>,
+}
+
+impl<const WORDS: usize> Packed<WORDS> {
+    pub fn new(lanes: Vec<Lane>) -> Self {
+        Self { lanes, index: Index::default(), keys: PackedKeys::default() }
+    }
+}
+
+impl<const WORDS: usize> Keys for Packed<WORDS> {
+    fn intern(&mut self, columns: &[ArrayRef], rows: usize, groups: &mut Vec<usize>) -> Result<()> {
+        if self.len() + rows >= SHORT as usize {
+            return resources_err!("one task has over two billion groups");
+        }
+        self.keys.of_rows.clear();
+        self.keys.of_rows.resize(rows, [0; WORDS]);
+        self.lanes.iter_mut().zip(columns).try_for_each(|(lane, column)| lane.pack(column, &mut self.keys.of_rows))?;
+        let hashes = Vec::from_iter(self.keys.of_rows.iter().map(hash_words));
+        groups.clear();
+        groups.extend(self.index.numbers(&hashes, &mut self.keys).into_iter().map(|number| number as usize));
+        Ok(())
+    }
+
+    fn reserve(&mut self, groups: usize) {
+        self.index.reserve(groups);
+        self.keys.of_groups.reserve(groups);
+    }
+
     fn len(&self) -> usize {
-        self.groups
+        self.keys.of_groups.len()
     }
 
     fn bytes(&self) -> usize {
         let strings: usize = self.lanes.iter().flat_map(|lane| &lane.strings).map(Strings::bytes).sum();
-        size_of_val(&self.slots[..]) + self.firsts_bytes + strings
+        // The index is dropped before the keys are unpacked.
+        let unpacked = self.len() * self.lanes.iter().map(|lane| lane.width).sum::<usize>();
+        self.index.bytes().max(unpacked) + self.keys.of_groups.capacity() * size_of::<[u64; WORDS]>() + strings
     }
 
     fn finish(self: Box<Self>) -> Result<Vec<ArrayRef>> {
-        let Self { lanes, firsts, slots, .. } = *self;
-        drop(slots);
-        let whole = |(lane, parts): (Lane, Vec<ArrayRef>)| {
-            let keys = concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<_>>())?;
-            lane.strings.map_or(Ok(Arc::clone(&keys)), |strings| as_strings(strings, &keys))
-        };
-        lanes.into_iter().zip(firsts).map(whole).collect()
+        let Self { lanes, index, keys } = *self;
+        drop(index);
+        lanes.into_iter().map(|lane| lane.unpack(&keys.of_groups)).collect()
     }
 }
 
-fn pack_column<const WORDS: usize>(
-    keys: &mut [[u64; WORDS]],
-    word: usize,
-    shift: u32,
-    values: impl Iterator<Item = u64>,
-) {
-    keys.iter_mut().zip(values).for_each(|(key, value)| key[word] |= value << shift);
+impl<const WORDS: usize> Store for PackedKeys<WORDS> {
+    fn prefetch(&self, number: u32) {
+        prefetch(&self.of_groups, number as usize);
+    }
+
+    fn is_equal(&self, row: usize, number: u32) -> bool {
+        self.of_rows[row] == self.of_groups[number as usize]
+    }
+
+    fn push(&mut self, row: usize) {
+        self.of_groups.push(self.of_rows[row]);
+    }
+
+    fn confirm(&mut self, start: usize, numbers: &[u32], firsts: &[u32]) -> bool {
+        let (known, mut difference) = (self.of_groups.len(), 0);
+        self.of_groups.extend(firsts.iter().map(|row| self.of_rows[*row as usize]));
+        for (key, number) in self.of_rows[start..].iter().zip(numbers) {
+            let kept = &self.of_groups[*number as usize];
+            (0..WORDS).for_each(|word| difference |= kept[word] ^ key[word]);
+        }
+        if difference != 0 {
+            self.of_groups.truncate(known);
+        }
+        difference == 0
+    }
 }
 
 /// Flags and codes of up to three bytes are their own numbers, from the upper half of the range.
-fn short_number(view: u128) -> Option<u32> {
+fn short_number(view: u128) -> u32 {
     let (length, bytes) = (view as u32, (view >> 32) as u32);
-    (length < 4).then_some(SHORT | length << 24 | bytes & 0xff_ffff)
+    SHORT | length << 24 | bytes & 0xff_ffff
 }
 
 fn as_numbers(strings: &mut Strings, column: &ArrayRef) -> Result<ArrayRef> {
     let column = column.as_string_view();
     let views = column.views();
-    let numbers: Vec<u32> = if views.iter().fold(0, |lengths, view| lengths | *view as u32) < 4 {
-        views.iter().map(|view| short_number(*view).unwrap_or(0)).collect()
+    let are_short = |views: &[u128]| views.iter().fold(0, |lengths, view| lengths | *view as u32) < 4;
+    let numbers: Vec<u32> = if views.chunks(256).all(are_short) {
+        views.iter().map(|view| short_number(*view)).collect()
     } else {
         let numbers = strings.numbers(column)?.into_iter().zip(views);
-        numbers.map(|(number, view)| short_number(*view).unwrap_or(number)).collect()
+        numbers.map(|(number, view)| select_unpredictable((*view as u32) < 4, short_number(*view), number)).collect()
     };
     Ok(Arc::new(UInt32Array::new(numbers.into(), column.nulls().cloned())))
 }
@@ -232,5 +222,5 @@ fn as_strings(mut strings: Strings, numbers: &ArrayRef) -> Result<ArrayRef> {
         short => Some(strings.add_inlined(u128::from(short & 0xff_ffff) << 32 | u128::from(short >> 24 & 3))),
     };
     let places: UInt32Array = numbers.as_primitive::<UInt32Type>().iter().map(place).collect();
-    Ok(take(&strings.into_array()?, &places, None)?)
+    Ok(take(&strings.into_array(), &places, None)?)
 }

@@ -1,146 +1,93 @@
 //! Numbers distinct strings, and keeps one copy of each.
 //!
-//! Finding a known string reads its slot, its view and its text. In a large table each is a cache miss, so each is done
-//! for many rows before the next begins.
+//! Finding a known string reads its bucket, its view and its text. In a large table each is a cache miss, so each is
+//! prefetched for many rows before the next is needed.
 
-use std::hint::black_box;
+use std::ops::Deref;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, ByteView, MAX_INLINE_VIEW_LEN, StringViewArray};
-use datafusion::arrow::buffer::{Buffer, NullBuffer};
+use datafusion::arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use datafusion::common::{Result, resources_err};
+use holdfast_functions::processor::prefetch;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{BLOCK, Keys};
+use super::Keys;
+use super::index::{BLOCK, Index, Store, hash_words, shortened};
 
 /// Numbers stay below it.
 pub const MOST_STRINGS: u32 = 1 << 31;
-const CACHED_STRINGS: usize = 1 << 13;
 /// Each buffer of text is twice the one before, up to this.
 const BUFFER_BYTES: usize = 4 << 20;
-const NUMBER_BITS: u64 = 0xffff_ffff;
+/// The view that stands for NULL. No string has it, since it has bytes but no length.
+const NULL: u128 = u128::MAX << 32;
 
 #[derive(Default)]
 pub struct Strings {
-    /// The high half of a string's hash, over its number plus one. Zero if free.
-    slots: Vec<u64>,
+    index: Index,
+    kept: Kept,
+}
+
+/// Each view is `NULL`, an inlined string, or the place in `buffers` of a copy of a whole string.
+#[derive(Default)]
+struct Kept {
     /// By number.
     views: Vec<u128>,
     buffers: Vec<Vec<u8>>,
     text_bytes: usize,
-    null: Option<u32>,
+    null: Option<usize>,
+}
+
+/// The strings of some rows, beside those that have numbers.
+struct Lookup<'a> {
+    kept: &'a mut Kept,
+    views: &'a [u128],
+    buffers: &'a [Buffer],
 }
 
 impl Strings {
     /// New strings, and NULL, take the next numbers.
     pub fn numbers(&mut self, column: &StringViewArray) -> Result<Vec<u32>> {
-        if self.views.len() + column.len() >= MOST_STRINGS as usize {
+        if self.len() + column.len() >= MOST_STRINGS as usize {
             return resources_err!("one task has over two billion strings");
         }
-        let (mut places, novel) = without_repeats(column);
-        let mut numbers = Vec::with_capacity(novel.len());
-        for rows in novel.chunks(BLOCK) {
-            if 2 * (self.views.len() + BLOCK) > self.slots.len() {
-                self.grow();
-            }
-            self.find(column, rows, &mut numbers);
-        }
+        let ((mut places, views), buffers) = (without_repeats(column), &column.data_buffers()[..]);
+        let hash = |&view: &u128| match is_inlined(view) {
+            true => hash_words(&[view as u64, (view >> 64) as u64]),
+            false => shortened(xxh3_64(text(buffers, view))),
+        };
+        let hashes = Vec::from_iter(views.iter().map(hash));
+        let numbers = self.index.numbers(&hashes, &mut Lookup { kept: &mut self.kept, views: &views, buffers });
         places.iter_mut().for_each(|place| *place = numbers[*place as usize]);
         Ok(places)
     }
 
-    /// For a string of up to 12 bytes, that will never be looked for.
-    pub fn add_inlined(&mut self, view: u128) -> u32 {
-        self.views.push(view);
-        self.views.len() as u32 - 1
+    /// For a string of up to 12 bytes, that will never be looked for. The view must be one that a column had.
+    pub(super) fn add_inlined(&mut self, view: u128) -> u32 {
+        self.kept.views.push(view);
+        self.kept.views.len() as u32 - 1
     }
 
     /// By number.
-    pub fn into_array(self) -> Result<StringViewArray> {
-        let nulls = self.null.map(|null| NullBuffer::from_iter((0..self.views.len() as u32).map(|at| at != null)));
-        let buffers: Vec<_> = self.buffers.into_iter().map(Buffer::from_vec).collect();
-        Ok(StringViewArray::try_new(self.views.into(), buffers, nulls)?)
+    #[allow(unsafe_code, reason = "checking UTF-8 again costs more than finding the groups, unless it is ASCII")]
+    pub fn into_array(self) -> StringViewArray {
+        let Kept { mut views, buffers, null, .. } = self.kept;
+        let nulls = null.map(|null| {
+            views[null] = 0;
+            NullBuffer::new(BooleanBuffer::collect_bool(views.len(), |number| number != null))
+        });
+        let buffers: Arc<[Buffer]> = buffers.into_iter().map(Buffer::from_vec).collect();
+        // SAFETY: Every view is that of a string of a valid array, or zero. One that is not inlined has been pointed
+        // at a whole copy of its text by `Kept::copy`, and buffers are only appended to. `nulls` has a bit for each.
+        let array = unsafe { StringViewArray::new_unchecked(views.into(), buffers, nulls) };
+        debug_assert!(array.to_data().validate_full().is_ok());
+        array
     }
+}
 
-    /// From the high bits, so that growing the table writes it from front to back.
-    fn home(slots: &[u64], hash: u64) -> usize {
-        (hash >> (u64::BITS - slots.len().trailing_zeros())) as usize
-    }
-
-    fn grow(&mut self) {
-        let factor = if self.slots.len() < 1 << 20 { 4 } else { 2 };
-        let mut slots = vec![0; (self.slots.len() * factor).max(4 * BLOCK)];
-        let last = slots.len() - 1;
-        for slot in self.slots.iter().filter(|slot| **slot != 0) {
-            let mut index = Self::home(&slots, *slot);
-            while slots[index] != 0 {
-                index = (index + 1) & last;
-            }
-            slots[index] = *slot;
-        }
-        self.slots = slots;
-    }
-
-    fn find(&mut self, column: &StringViewArray, rows: &[u32], numbers: &mut Vec<u32>) {
-        let views = column.views();
-        let text = |row: u32| column.value(row as usize).as_bytes();
-        let mut hashes = [0; BLOCK];
-        for (hash, &row) in hashes.iter_mut().zip(rows) {
-            let view = views[row as usize];
-            *hash = if is_inlined(view) { xxh3_64(&view.to_le_bytes()) } else { xxh3_64(text(row)) } & !NUMBER_BITS;
-        }
-        if self.views.len() > CACHED_STRINGS {
-            self.touch(&hashes[..rows.len()]);
-        }
-        for (&row, hash) in rows.iter().zip(hashes) {
-            if column.is_null(row as usize) {
-                let null = self.null.unwrap_or_else(|| self.add_inlined(0));
-                numbers.push(*self.null.insert(null));
-                continue;
-            }
-            let (view, mut index) = (views[row as usize], Self::home(&self.slots, hash));
-            // The low half of a view has the length and the first four bytes.
-            let is_it = |known: u128| match is_inlined(view) {
-                true => known == view,
-                false => known as u64 == view as u64 && self.text(known) == text(row),
-            };
-            let number = |slot: u64| (slot & NUMBER_BITS) as u32 - 1;
-            while let slot @ 1.. = self.slots[index]
-                && !(slot & !NUMBER_BITS == hash && is_it(self.views[number(slot) as usize]))
-            {
-                index = (index + 1) & (self.slots.len() - 1);
-            }
-            if self.slots[index] == 0 {
-                let view = if is_inlined(view) { view } else { self.keep(view, text(row)) };
-                self.views.push(view);
-                self.slots[index] = hash | self.views.len() as u64;
-            }
-            numbers.push(number(self.slots[index]));
-        }
-    }
-
-    /// The loads of each pass do not depend on one another, so their cache misses overlap.
-    fn touch(&self, hashes: &[u64]) {
-        let (mut found, mut count) = ([0; BLOCK], 0);
-        black_box(hashes.iter().fold(0, |any, hash| any | self.slots[Self::home(&self.slots, *hash)]));
-        for hash in hashes {
-            let slot = self.slots[Self::home(&self.slots, *hash)];
-            found[count] = (slot & NUMBER_BITS).wrapping_sub(1) as usize;
-            count += usize::from((slot & !NUMBER_BITS == *hash) & (slot != 0));
-        }
-        let views = found[..count].iter().map(|number| self.views[*number]);
-        black_box(views.clone().fold(0, |any, view| any | view as u64));
-        let texts = views.filter(|view| !is_inlined(*view)).map(|view| self.text(view));
-        black_box(texts.fold(0, |any, text| any | text[0] | text[text.len() - 1]));
-    }
-
-    fn text(&self, view: u128) -> &[u8] {
-        let ByteView { length, buffer_index, offset, .. } = view.into();
-        &self.buffers[buffer_index as usize][offset as usize..][..length as usize]
-    }
-
+impl Kept {
     /// Gives the view of the copy.
-    fn keep(&mut self, view: u128, text: &[u8]) -> u128 {
+    fn copy(&mut self, view: u128, text: &[u8]) -> u128 {
         if self.buffers.last().is_none_or(|last| last.capacity() - last.len() < text.len()) {
             let capacity = self.text_bytes.clamp(256, BUFFER_BYTES).max(text.len());
             self.buffers.push(Vec::with_capacity(capacity));
@@ -153,25 +100,87 @@ impl Strings {
     }
 }
 
+impl Store for Lookup<'_> {
+    fn prefetch(&self, number: u32) {
+        prefetch(&self.kept.views, number as usize);
+    }
+
+    fn is_equal(&self, row: usize, number: u32) -> bool {
+        let (view, known) = (self.views[row], self.kept.views[number as usize]);
+        may_be_equal(view, known) && (is_inlined(view) || text(self.buffers, view) == text(&self.kept.buffers, known))
+    }
+
+    #[inline]
+    fn push(&mut self, row: usize) {
+        let view = self.views[row];
+        if view == NULL {
+            self.kept.null = Some(self.kept.views.len());
+        }
+        let view = if is_inlined(view) { view } else { self.kept.copy(view, text(self.buffers, view)) };
+        self.kept.views.push(view);
+    }
+
+    fn confirm(&mut self, start: usize, numbers: &[u32], firsts: &[u32]) -> bool {
+        // Until they are confirmed, the views of new strings point into the column's own buffers.
+        let known = self.kept.views.len();
+        self.kept.views.extend(firsts.iter().map(|row| self.views[*row as usize]));
+        // The rows whose texts must be compared: those that are not inlined, nor the first of their number.
+        let (mut long, mut count, mut next, mut all_equal) = ([0; BLOCK], 0, known as u32, true);
+        for (row, (&view, &number)) in self.views[start..].iter().zip(numbers).enumerate() {
+            all_equal &= may_be_equal(view, self.kept.views[number as usize]);
+            long[count] = row;
+            count += usize::from(!is_inlined(view) & (number != next));
+            next += u32::from(number == next);
+        }
+        let text_of_number = |row: usize| match numbers[row] as usize {
+            number if number < known => text(&self.kept.buffers, self.kept.views[number]),
+            number => text(self.buffers, self.kept.views[number]),
+        };
+        if all_equal {
+            for text in long[..count].iter().map(|row| text_of_number(*row)) {
+                [0, text.len() / 2, text.len() - 1].into_iter().for_each(|byte| prefetch(text, byte));
+            }
+            all_equal =
+                long[..count].iter().all(|row| text(self.buffers, self.views[start + row]) == text_of_number(*row));
+        }
+        self.kept.views.truncate(known);
+        if all_equal {
+            firsts.iter().for_each(|row| self.push(*row as usize));
+        }
+        all_equal
+    }
+}
+
+/// Compares all that two views say of their strings: the whole if it is inlined, and else its length and first bytes.
+fn may_be_equal(view: u128, other: u128) -> bool {
+    let difference = view ^ other;
+    (difference as u64 == 0) & (!is_inlined(view) | ((difference >> 64) as u64 == 0))
+}
+
+/// For a view that is not inlined.
+fn text(buffers: &[impl Deref<Target = [u8]>], view: u128) -> &[u8] {
+    let ByteView { length, buffer_index, offset, .. } = view.into();
+    &buffers[buffer_index as usize][offset as usize..][..length as usize]
+}
+
 fn is_inlined(view: u128) -> bool {
     view as u32 <= MAX_INLINE_VIEW_LEN
 }
 
 /// Strings that come from a dictionary or a join repeat as the very same view, so most rows need no look at the text.
-/// Gives the rows that do, and for each row the place among those of one that it equals.
-fn without_repeats(column: &StringViewArray) -> (Vec<u32>, Vec<u32>) {
+/// Gives for each row a place among the views that do, and those views.
+fn without_repeats(column: &StringViewArray) -> (Vec<u32>, Vec<u128>) {
     const RECENT: usize = 1024;
-    // No view has all its bits set, or all but one: that string would not fit its buffer.
-    const NULL: u128 = u128::MAX - 1;
+    // No view has all its bits set: that string would not fit its buffer.
     let mut recent = [(u128::MAX, 0); RECENT];
-    let (nulls, mut novel) = (column.nulls(), Vec::new());
+    let (nulls, mut novel) = (column.nulls(), Vec::with_capacity(column.len()));
     let place = |(row, &view): (usize, &u128)| {
         let view = if nulls.is_some_and(|nulls| nulls.is_null(row)) { NULL } else { view };
         let hash = (view as u64 ^ ((view >> 64) as u64).rotate_left(7)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         let entry = &mut recent[(hash >> (u64::BITS - RECENT.trailing_zeros())) as usize];
         if entry.0 != view {
             *entry = (view, novel.len() as u32);
-            novel.push(row as u32);
+            novel.push(view);
         }
         entry.1
     };
@@ -186,14 +195,14 @@ impl Keys for Strings {
     }
 
     fn len(&self) -> usize {
-        self.views.len()
+        self.kept.views.len()
     }
 
     fn bytes(&self) -> usize {
-        size_of_val(&self.slots[..]) + self.views.capacity() * size_of::<u128>() + self.text_bytes
+        self.index.bytes() + self.kept.views.capacity() * size_of::<u128>() + self.kept.text_bytes
     }
 
     fn finish(self: Box<Self>) -> Result<Vec<ArrayRef>> {
-        Ok(vec![Arc::new(self.into_array()?)])
+        Ok(vec![Arc::new(self.into_array())])
     }
 }

@@ -3,7 +3,9 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use datafusion::arrow::array::{Int32Array, Int64Array, StringViewArray, UInt32Array};
+use datafusion::arrow::array::{
+    Decimal128Array, Int8Array, Int16Array, Int32Array, Int64Array, StringViewArray, UInt32Array,
+};
 use datafusion::arrow::compute::take;
 use datafusion::arrow::datatypes::Field;
 use datafusion::common::ScalarValue;
@@ -17,9 +19,12 @@ use super::*;
 fn domain(random: &mut ChaCha8Rng) -> ArrayRef {
     let (count, longest) = (*[2, 40, 30_000].choose(random).unwrap(), *[3, 14, 60].choose(random).unwrap());
     let numbers = (0..count).map(|number| (number != 1).then_some(number));
-    match random.random_range(0..5) {
+    match random.random_range(0..9) {
         0 => Arc::new(Int32Array::from_iter(numbers)),
         1 => Arc::new(Int64Array::from_iter(numbers.map(|number| Some(i64::from(number?) << 40)))),
+        2 => Arc::new(Int8Array::from_iter(numbers.map(|number| Some(-number? as i8)))),
+        3 => Arc::new(Int16Array::from_iter(numbers.map(|number| Some(-number? as i16)))),
+        4 => Arc::new(Decimal128Array::from_iter(numbers.map(|number| Some(i128::from(number? - 20) << 60)))),
         _ => {
             let text = |number: Option<i32>| {
                 let (digits, length) = (format!("{:0>60}", number?), random.random_range(0..=longest));
@@ -32,9 +37,9 @@ fn domain(random: &mut ChaCha8Rng) -> ArrayRef {
 
 #[test]
 fn equal_keys_get_one_group_and_come_back() {
-    for seed in 0..60 {
+    for seed in 0..40 {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let domains: Vec<_> = (0..random.random_range(1..4)).map(|_| domain(&mut random)).collect();
+        let domains: Vec<_> = (0..random.random_range(1..6)).map(|_| domain(&mut random)).collect();
         let field = |domain: &ArrayRef| Arc::new(Field::new("", domain.data_type().clone(), true));
         let mut table = new(&domains.iter().map(field).collect::<Vec<_>>()).unwrap();
         let key = |columns: &[ArrayRef], row| -> Vec<_> {

@@ -9,14 +9,13 @@ use arrow::datatypes::Int64Type;
 use datafusion::common::Result;
 use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 
+use super::subtotals::{self, FEW_GROUPS, Subtotals};
 use super::{Kind, Terms, Totaling, totals_array};
 
 /// The total of a group without values. A mark in the total itself saves a second cache miss for each row, and no
 /// legal total has this value.
 const EMPTY: i128 = i128::MIN;
 
-/// Up to this many groups, a batch is summed up by itself first.
-const FEW_GROUPS: usize = 64;
 /// The totals of this many fit the core's own cache.
 const CACHED_GROUPS: usize = 1 << 15;
 
@@ -34,9 +33,13 @@ impl GroupTotals {
 
     fn add(&mut self, terms: &ArrayRef, groups: &[usize], wanted: Option<&NullBuffer>, len: usize) -> Result<()> {
         self.totals.resize(len, EMPTY);
-        let overflowed = match Terms::of(terms)? {
-            Terms::Narrow(terms) => add_terms(&mut self.totals, groups, &terms, wanted),
-            Terms::Wide(terms) => add_terms(&mut self.totals, groups, &terms, wanted),
+        let terms = Terms::of(terms)?;
+        // Subtotals do not tell which groups had no term at all.
+        let is_plain = wanted.is_none() && len <= FEW_GROUPS && !self.totals.iter().any(|total| is_marked(*total));
+        let subtotals = is_plain.then(|| terms.subtotals(groups, len)).flatten();
+        let overflowed = match terms {
+            Terms::Narrow(terms) => add_terms(&mut self.totals, groups, &terms, wanted, subtotals),
+            Terms::Wide(terms) => add_terms(&mut self.totals, groups, &terms, wanted, subtotals),
         };
         self.totaling.check(overflowed)
     }
@@ -66,10 +69,8 @@ fn add_terms<T: Copy + Into<i128>>(
     groups: &[usize],
     terms: &[T],
     wanted: Option<&NullBuffer>,
+    subtotals: Option<Subtotals>,
 ) -> bool {
-    // Subtotals do not tell which groups had no term at all.
-    let is_plain = wanted.is_none() && totals.len() <= FEW_GROUPS && !totals.iter().any(|total| is_marked(*total));
-    let subtotals = is_plain.then(|| subtotals(groups, terms)).flatten();
     let (mut any_overflowed, len) = (false, totals.len());
     if len > CACHED_GROUPS {
         // These loads do not depend on one another, or on any store, so their cache misses overlap.
@@ -88,35 +89,8 @@ fn add_terms<T: Copy + Into<i128>>(
     any_overflowed
 }
 
-/// The sums of one batch in 64 bits, unless a term is too large for that.
-///
-/// With few groups, a row would mostly wait for the row before it to be added to the same total. So neighbours go to
-/// different lanes.
-fn subtotals<T: Copy + Into<i128>>(groups: &[usize], terms: &[T]) -> Option<[i64; FEW_GROUPS]> {
-    const LANES: usize = 4;
-    const TERM_BITS: u32 = 48;
-    if !(LANES * FEW_GROUPS..1 << (63 - TERM_BITS)).contains(&groups.len()) {
-        return None;
-    }
-    let (mut lanes, mut spread) = ([[0_i64; FEW_GROUPS]; LANES], 0);
-    let mut add = |lane: usize, group: usize, term: T| {
-        let term: i128 = term.into();
-        spread |= term.wrapping_add(1 << (TERM_BITS - 1));
-        let sum = &mut lanes[lane][group % FEW_GROUPS];
-        *sum = sum.wrapping_add(term as i64);
-    };
-    let ((groups, last_groups), (terms, last_terms)) = (groups.as_chunks::<LANES>(), terms.as_chunks::<LANES>());
-    for (groups, terms) in groups.iter().zip(terms) {
-        (0..LANES).for_each(|lane| add(lane, groups[lane], terms[lane]));
-    }
-    last_groups.iter().zip(last_terms).for_each(|(group, term)| add(0, *group, *term));
-    (spread >> TERM_BITS == 0).then(|| std::array::from_fn(|group| lanes.iter().map(|lane| lane[group]).sum()))
-}
-
-/// The same lanes, for counting.
 pub(super) fn count_rows(counts: &mut [i64], groups: &[usize], wanted: Option<&NullBuffer>) {
-    let is_plain = wanted.is_none() && counts.len() <= FEW_GROUPS;
-    match is_plain.then(|| subtotals(groups, &vec![1_u8; groups.len()])).flatten() {
+    match wanted.is_none().then(|| subtotals::counts(groups, counts.len())).flatten() {
         Some(rows) => counts.iter_mut().zip(rows).for_each(|(count, rows)| *count += rows),
         None => for_each_row(groups, groups, wanted, |group, _| counts[group] += 1),
     }
@@ -195,25 +169,5 @@ impl GroupsAccumulator for GroupTotals {
     fn shrink_to_fit(&mut self) {
         self.totals.shrink_to_fit();
         self.counts.shrink_to_fit();
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn few_groups_get_the_same_totals_from_terms_of_any_size() {
-        let groups: Vec<usize> = (0..1003).map(|row| row * row % 7).collect();
-        for large in [0, (1 << 47) - 1, 1 << 47, -(1 << 47), -(1 << 47) - 1, i64::MAX.into(), 1 << 64, -(1 << 100)] {
-            let terms: Vec<i128> = (0..1003).map(|row| if row % 5 == 2 { large } else { row - 500 }).collect();
-            let (mut totals, mut counts) = ([3; 8], [0; 8]);
-            assert!(!add_terms(&mut totals, &groups, &terms, None));
-            count_rows(&mut counts, &groups, None);
-            for group in 0..8 {
-                let own = || groups.iter().zip(&terms).filter(|row| *row.0 == group).map(|row| row.1);
-                assert_eq!((totals[group], counts[group]), (3 + own().sum::<i128>(), own().count() as i64));
-            }
-        }
     }
 }

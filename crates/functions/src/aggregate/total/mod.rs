@@ -5,6 +5,7 @@
 
 mod accumulator;
 mod groups;
+mod subtotals;
 mod wide;
 
 use std::sync::Arc;
@@ -165,6 +166,13 @@ impl Terms {
             }
             _ => Self::of(&cast(array, &DataType::Int64)?)?,
         })
+    }
+
+    fn subtotals(&self, groups: &[usize], len: usize) -> Option<subtotals::Subtotals> {
+        match self {
+            Self::Narrow(values) => subtotals::sums(groups, values, len),
+            Self::Wide(values) => subtotals::sums(groups, subtotals::as_words(values), len),
+        }
     }
 
     fn widen(self) -> ScalarBuffer<i128> {

@@ -9,7 +9,7 @@ use datafusion::common::Result;
 use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 
 use super::groups::{count_rows, for_each_row, wanted_rows};
-use super::{Kind, Totaling, totals_array};
+use super::{Kind, Totaling, subtotals, totals_array};
 use crate::cast::numbers::divide_rounding;
 
 pub const WIDE_TOTAL: DataType = DataType::Decimal256(76, 0);
@@ -79,9 +79,12 @@ impl GroupsAccumulator for WideTotals {
         self.resize(len);
         let (wanted, totals) = (wanted_rows(&values[0], filter), self.totals.as_mut_slice());
         count_rows(&mut self.counts, groups, wanted.as_ref());
-        for_each_row(groups, values[0].as_primitive::<Decimal128Type>().values(), wanted.as_ref(), |group, term| {
-            totals[group] = totals[group].wrapping_add(i256::from_i128(term));
-        });
+        let terms = values[0].as_primitive::<Decimal128Type>().values();
+        let mut add = |group: usize, term| totals[group] = totals[group].wrapping_add(i256::from_i128(term));
+        match wanted.is_none().then(|| subtotals::sums(groups, subtotals::as_words(terms), len)).flatten() {
+            Some(sums) => (0..len).for_each(|group| add(group, sums[group].into())),
+            None => for_each_row(groups, terms, wanted.as_ref(), add),
+        }
         Ok(())
     }
 

@@ -1,0 +1,134 @@
+//! The sums of one batch in 64 bits, for a few groups.
+//!
+//! With few groups, a row would mostly wait for the row before it to be added to the same total. Summing a batch by
+//! itself avoids that wait, and the carries of wider totals.
+
+use arrow::buffer::ScalarBuffer;
+
+use crate::processor::Vectors;
+
+pub const FEW_GROUPS: usize = 64;
+/// Terms may have this many bits with their sign, and the other bits of a sum bound the number of rows.
+const TERM_BITS: u32 = 48;
+const LEAST_ROWS: usize = 256;
+
+pub type Subtotals = [i64; FEW_GROUPS];
+
+/// A signed number as words of 64 bits, with the lowest first. Unlike an `i128`, these fit vector instructions.
+pub trait Term: Copy {
+    /// Its lowest word, and a word that is zero if the number has at most `TERM_BITS` bits.
+    fn narrowed(self) -> (i64, i64);
+}
+
+impl Term for i64 {
+    #[inline(always)]
+    fn narrowed(self) -> (i64, i64) {
+        (self, self.wrapping_add(1 << (TERM_BITS - 1)) & !0 << TERM_BITS)
+    }
+}
+
+impl Term for [i64; 2] {
+    #[inline(always)]
+    fn narrowed(self) -> (i64, i64) {
+        (self[0], self[0].narrowed().1 | self[1] ^ self[0] >> 63)
+    }
+}
+
+/// Stands for a row when rows are counted.
+#[derive(Clone, Copy)]
+struct One;
+
+impl Term for One {
+    #[inline(always)]
+    fn narrowed(self) -> (i64, i64) {
+        (1, 0)
+    }
+}
+
+pub fn as_words(terms: &ScalarBuffer<i128>) -> &[[i64; 2]] {
+    const { assert!(cfg!(target_endian = "little")) };
+    terms.inner().typed_data().as_chunks().0
+}
+
+/// The sum for each of `len` groups. `None` if groups are too many, terms too large, or rows too few to gain anything.
+pub fn sums(groups: &[usize], terms: &[impl Term], len: usize) -> Option<Subtotals> {
+    sums_with(Vectors::widest(), groups, terms, len)
+}
+
+/// The number of rows of each group, on the same conditions.
+pub fn counts(groups: &[usize], len: usize) -> Option<Subtotals> {
+    sums(groups, &vec![One; groups.len()], len)
+}
+
+fn sums_with(vectors: Vectors, groups: &[usize], terms: &[impl Term], len: usize) -> Option<Subtotals> {
+    if len > FEW_GROUPS || !(LEAST_ROWS..1 << (63 - TERM_BITS)).contains(&groups.len()) {
+        return None;
+    }
+    let (sums, excess) = match (len, vectors.lanes()) {
+        (..=4, 4..) => by_comparing::<4>(vectors, groups, terms),
+        (..=8, 8..) => by_comparing::<8>(vectors, groups, terms),
+        _ => by_indexing(groups, terms),
+    };
+    (excess == 0).then_some(sums)
+}
+
+/// Offers each term to every group, so that all sums stay in vector registers.
+fn by_comparing<const GROUPS: usize>(vectors: Vectors, groups: &[usize], terms: &[impl Term]) -> (Subtotals, i64) {
+    let (sums, excess) = vectors.run(
+        #[inline(always)]
+        || {
+            let (mut sums, mut excess) = ([0_i64; GROUPS], 0);
+            for (own, term) in groups.iter().zip(terms) {
+                let (term, own_excess) = term.narrowed();
+                excess |= own_excess;
+                for (group, sum) in sums.iter_mut().enumerate() {
+                    *sum = sum.wrapping_add(if *own == group { term } else { 0 });
+                }
+            }
+            (sums, excess)
+        },
+    );
+    (std::array::from_fn(|group| sums.get(group).copied().unwrap_or(0)), excess)
+}
+
+/// Adds neighbouring rows to different copies of the sums, so that they do not wait for each other.
+fn by_indexing<T: Term>(groups: &[usize], terms: &[T]) -> (Subtotals, i64) {
+    const COPIES: usize = 4;
+    let (mut copies, mut excess) = ([[0_i64; FEW_GROUPS]; COPIES], 0);
+    let mut add = |copy: usize, group: usize, term: T| {
+        let (term, own_excess) = term.narrowed();
+        excess |= own_excess;
+        let sum = &mut copies[copy][group % FEW_GROUPS];
+        *sum = sum.wrapping_add(term);
+    };
+    let ((groups, last_groups), (terms, last_terms)) = (groups.as_chunks::<COPIES>(), terms.as_chunks::<COPIES>());
+    for (groups, terms) in groups.iter().zip(terms) {
+        (0..COPIES).for_each(|copy| add(copy, groups[copy], terms[copy]));
+    }
+    last_groups.iter().zip(last_terms).for_each(|(group, term)| add(0, *group, *term));
+    (std::array::from_fn(|group| copies.iter().fold(0_i64, |sum, copy| sum.wrapping_add(copy[group]))), excess)
+}
+
+#[cfg(test)]
+mod tests {
+    use itertools::iproduct;
+
+    use super::*;
+
+    #[test]
+    fn sums_are_exact_or_refused_with_any_instructions() {
+        let limit = 1_i128 << (TERM_BITS - 1);
+        let extremes = [0, limit - 1, limit, -limit, -limit - 1, i64::MAX.into(), 1 << 64, -(1 << 64), -(1 << 100)];
+        for (vectors, len, extreme) in iproduct!(Vectors::available(), [1, 4, 5, 8, 9, FEW_GROUPS], extremes) {
+            let groups = Vec::from_iter((0..1003).map(|row| row * row / 3 % len));
+            let terms = ScalarBuffer::from_iter((0..1003).map(|row| if row % 5 == 2 { extreme } else { row - 500 }));
+            let own = |group| groups.iter().zip(&terms).filter(move |row| *row.0 == group).map(|row| *row.1 as i64);
+            let expected = (-limit..limit).contains(&extreme).then(|| std::array::from_fn(|group| own(group).sum()));
+            assert_eq!(sums_with(vectors, &groups, as_words(&terms), len), expected, "{vectors:?}");
+            if let Ok(narrow) = terms.iter().map(|term| i64::try_from(*term)).collect::<Result<Vec<_>, _>>() {
+                assert_eq!(sums_with(vectors, &groups, &narrow, len), expected, "{vectors:?}");
+            }
+            assert_eq!(counts(&groups, len), Some(std::array::from_fn(|group| own(group).count() as i64)));
+        }
+    }
+}
