@@ -86,3 +86,9 @@ pub fn prefetch<T>(items: &[T], index: usize) {
     }
     let _unused_on_other_processors = address;
 }
+
+/// Prefetches all of a text of up to three cache lines. The processor follows a longer one by itself.
+#[inline(always)]
+pub fn prefetch_text(text: &[u8]) {
+    [0, text.len() / 2, text.len().saturating_sub(1)].into_iter().for_each(|byte| prefetch(text, byte));
+}

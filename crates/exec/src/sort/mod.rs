@@ -3,6 +3,7 @@
 mod merge;
 pub mod normalized_keys;
 mod order;
+mod text_ranks;
 
 use std::sync::Arc;
 

@@ -5,11 +5,13 @@ use datafusion::arrow::array::{Array, ArrayRef, AsArray};
 use datafusion::arrow::compute::{SortColumn, SortOptions};
 use datafusion::arrow::datatypes::{ArrowNativeType, DataType, Decimal128Type};
 
+use super::text_ranks;
+
 /// A word holds this many bytes of a string, and then how many of them there are.
 const STRING_BYTES: usize = 7;
 
-/// Strings that agree for longer are compared whole.
-const MAX_STRING_DIGITS: usize = 8;
+/// Strings that would need more digits have their rank as their only one.
+const MAX_STRING_DIGITS: usize = 2;
 
 /// Gives one word for each of some rows.
 pub type Digit<'a> = Box<dyn Fn(&[u32]) -> Vec<u64> + 'a>;
@@ -31,7 +33,10 @@ pub fn of(keys: &[SortColumn]) -> (Vec<Digit<'_>>, bool) {
         if let Some(nulls) = nulls {
             all.push(each(move |row| u64::from(nulls.is_valid(row) == options.nulls_first)));
         }
-        let (digits, complete) = of_values(values);
+        let (digits, complete) = match (of_values(values), values.as_string_view_opt()) {
+            ((_, false), Some(texts)) => (vec![Box::new(|rows: &[u32]| text_ranks::of(texts, rows)) as Digit], true),
+            (digits, _) => digits,
+        };
         for digit in digits {
             all.push(Box::new(move |rows| {
                 let mut words = digit(rows);

@@ -90,7 +90,7 @@ fn break_ties<K: Ord + Copy + Into<u128>>(
 }
 
 /// A comparison of two numbers is too short to check for an interrupt in, and a sort of millions is too long not to.
-fn sort_in_pieces<K: Ord>(keys: &mut [K]) {
+pub fn sort_in_pieces<K: Ord>(keys: &mut [K]) {
     holdfast_interrupt::check();
     if keys.len() <= PIECE_ROWS {
         return keys.sort_unstable();

@@ -2,7 +2,7 @@
 
 mod dense;
 mod general;
-mod index;
+pub mod index;
 mod packed;
 mod strings;
 #[cfg(test)]

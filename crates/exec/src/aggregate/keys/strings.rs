@@ -9,7 +9,7 @@ use std::sync::Arc;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, ByteView, MAX_INLINE_VIEW_LEN, StringViewArray};
 use datafusion::arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use datafusion::common::{Result, resources_err};
-use holdfast_functions::processor::prefetch;
+use holdfast_functions::processor::{prefetch, prefetch_text};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Keys;
@@ -137,9 +137,7 @@ impl Store for Lookup<'_> {
             number => text(self.buffers, self.kept.views[number]),
         };
         if all_equal {
-            for text in long[..count].iter().map(|row| text_of_number(*row)) {
-                [0, text.len() / 2, text.len() - 1].into_iter().for_each(|byte| prefetch(text, byte));
-            }
+            long[..count].iter().for_each(|row| prefetch_text(text_of_number(*row)));
             all_equal =
                 long[..count].iter().all(|row| text(self.buffers, self.views[start + row]) == text_of_number(*row));
         }
