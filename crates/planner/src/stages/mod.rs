@@ -23,6 +23,7 @@ mod progress;
 mod range_partitioned;
 mod runtime_filters;
 mod sizing;
+mod slices;
 mod values;
 mod waves;
 mod weights;
