@@ -98,7 +98,7 @@ impl Scan {
                     constants.push(Constant { column: column.key, value: extreme(bounds, group, end)? });
                 }
                 let file = Arc::new(DataFile { constants, ..DataFile::new(pinned.clone(), Format::SummaryRow) });
-                summary.push(Split { file, extents: vec![Extent::new(0..1, 1)] });
+                summary.push(Split { file, extents: vec![Extent { bytes: 0..1, rows: 1 }] });
             }
         }
         Ok((files, summary))

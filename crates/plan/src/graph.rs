@@ -210,12 +210,7 @@ impl Scan {
 
     /// A guess at the stored bytes that it reads. However few columns those are, the rows must be worked on.
     pub fn read_bytes(&self) -> u64 {
-        self.read_bytes_of(self.stored_bytes())
-    }
-
-    /// The same for some of its splits, which have so many stored bytes.
-    pub fn read_bytes_of(&self, stored_bytes: u64) -> u64 {
-        (stored_bytes as f64 * f64::from(self.share_of_columns.max(0.25))).ceil() as u64
+        (self.stored_bytes() as f64 * f64::from(self.share_of_columns.max(0.25))).ceil() as u64
     }
 }
 

@@ -23,7 +23,7 @@ pub fn pack(files: &[Arc<DataFile>], row_bytes: f64) -> Result<ManifestRef> {
         let size = file.pinned.size.max(1);
         let extent = |start: u64| {
             let end = size.min(start + EXTENT_BYTES);
-            Extent::new(start..end, ((end - start) as f64 / row_bytes).ceil() as u64)
+            Extent { bytes: start..end, rows: ((end - start) as f64 / row_bytes).ceil() as u64 }
         };
         Split { file: file.clone(), extents: (0..size).step_by(EXTENT_BYTES as usize).map(extent).collect() }
     };

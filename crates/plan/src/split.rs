@@ -12,7 +12,6 @@ use holdfast_protocol::codec;
 use holdfast_tables::file::{Constant, DataFile, DeleteKind, DeleteList, Deletes, Format, ManifestEntry, PinnedFile};
 use holdfast_tables::prune::{Bounds, Pruner};
 use holdfast_tables::schema::{MetadataColumn, TableColumn};
-use holdfast_tables::slice::Slice;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -24,17 +23,11 @@ pub const OPEN_COST_BYTES: u64 = 256 << 10;
 pub struct Extent {
     pub bytes: Range<u64>,
     pub rows: u64,
-    /// The part of each of those row groups that is meant. The other fields are of the whole.
-    pub slice: Slice,
 }
 
 impl Extent {
-    pub fn new(bytes: Range<u64>, rows: u64) -> Self {
-        Self { bytes, rows, slice: Slice::WHOLE }
-    }
-
-    pub fn stored_bytes(&self) -> u64 {
-        self.slice.size_of(self.bytes.end - self.bytes.start)
+    fn len(&self) -> u64 {
+        self.bytes.end - self.bytes.start
     }
 }
 
@@ -48,7 +41,7 @@ pub struct Split {
 impl Split {
     /// The stored size of all columns, whichever a query reads, so that every query groups a table into the same tasks.
     pub fn bytes(&self) -> u64 {
-        self.extents.iter().map(Extent::stored_bytes).sum()
+        self.extents.iter().map(Extent::len).sum()
     }
 
     /// How many files are opened for it alone: its own, and one for each list of position deletes.
@@ -59,12 +52,11 @@ impl Split {
 
     /// An estimate, before filters and deletes.
     pub fn rows(&self) -> u64 {
-        self.extents.iter().map(|extent| extent.slice.size_of(extent.rows)).sum()
+        self.extents.iter().map(|extent| extent.rows).sum()
     }
 
     fn start(&self) -> u64 {
-        let start = |Extent { bytes, slice, .. }: &Extent| bytes.start + slice.share_of(bytes.end - bytes.start).start;
-        self.extents.first().map_or(0, start)
+        self.extents.first().map_or(0, |first| first.bytes.start)
     }
 
     /// Equal for splits that start at the same data, which a worker may have cached.
@@ -83,19 +75,10 @@ impl Split {
         self.extents.iter().map(|extent| Self { file: self.file.clone(), extents: vec![extent.clone()] })
     }
 
-    /// Its extents, which must be whole, each cut into slices of about one block.
-    pub fn slices(&self) -> impl Iterator<Item = Self> {
-        let slices = self.extents.iter().flat_map(|it| Slice::cut(it.rows).map(|slice| Extent { slice, ..it.clone() }));
-        slices.map(|extent| Self { file: self.file.clone(), extents: vec![extent] })
-    }
-
     /// The same extents in as few splits as their order allows.
     pub fn joined<'a>(parts: impl IntoIterator<Item = &'a Self>) -> Vec<Self> {
         let mut splits: Vec<Self> = Vec::new();
         for part in parts {
-            if splits.last_mut().is_some_and(|last| last.extend_last_slice(part)) {
-                continue;
-            }
             match splits.last_mut() {
                 Some(last) if last.comes_before(part) => last.extents.extend_from_slice(&part.extents),
                 _ => splits.push(part.clone()),
@@ -104,24 +87,16 @@ impl Split {
         splits
     }
 
-    /// Takes in `next`, if that is only the slice that follows its last.
-    fn extend_last_slice(&mut self, next: &Self) -> bool {
-        let (Some(last), [only]) = (self.extents.last_mut(), &next.extents[..]) else { return false };
-        let is_same_extent = Arc::ptr_eq(&self.file, &next.file) && last.bytes == only.bytes;
-        last.slice.followed_by(only.slice).filter(|_| is_same_extent).map(|both| last.slice = both).is_some()
-    }
-
     fn comes_before(&self, other: &Self) -> bool {
         let ends = self.extents.last().zip(other.extents.first());
         Arc::ptr_eq(&self.file, &other.file) && ends.is_some_and(|(last, first)| last.bytes.end <= first.bytes.start)
     }
 
-    /// The part that it holds of the row group that starts at this offset.
-    pub fn slice_of_row_group_at(&self, offset: u64) -> Option<Slice> {
+    pub fn holds_row_group_at(&self, offset: u64) -> bool {
         // A manifest may understate the size. The last extent then holds the row groups beyond it.
         let offset = offset.min(self.file.pinned.size.saturating_sub(1));
         let candidate = self.extents.partition_point(|extent| extent.bytes.end <= offset);
-        self.extents.get(candidate).filter(|extent| extent.bytes.contains(&offset)).map(|extent| extent.slice)
+        self.extents.get(candidate).is_some_and(|extent| extent.bytes.contains(&offset))
     }
 }
 
@@ -308,14 +283,14 @@ mod tests {
             grant: None,
         };
         let starts = [4, 100, 110, 500, 900, 1000];
-        let extents = starts.windows(2).map(|pair| Extent::new(pair[0]..pair[1], 1)).collect();
+        let extents = starts.windows(2).map(|pair| Extent { bytes: pair[0]..pair[1], rows: 1 }).collect();
         let split = Split { file: Arc::new(DataFile::new(pinned, Format::Parquet)), extents };
         let parts: Vec<Split> = split.extents().collect();
         for (order, count) in [([0, 1, 2, 3, 4], 1), ([0, 2, 4, 1, 3], 2), ([4, 3, 2, 1, 0], 5)] {
             let pieces = Split::joined(order.map(|part| &parts[part]));
             assert_eq!(pieces.len(), count);
             for start in &starts[..5] {
-                assert_eq!(pieces.iter().filter(|piece| piece.slice_of_row_group_at(*start).is_some()).count(), 1);
+                assert_eq!(pieces.iter().filter(|piece| piece.holds_row_group_at(*start)).count(), 1);
             }
         }
     }

@@ -128,12 +128,11 @@ impl Scan {
             .into_iter()
             .zip(keep(&Pruner::new(&self.read, &self.dynamic)))
             .map(|(a, b)| a && b);
-        let own = |group: &RowGroup| Some(RowGroup { slice: split.slice_of_row_group_at(group.offset)?, ..*group });
-        let in_split = file.footer.row_groups.iter().zip(keep).filter_map(|(group, keep)| Some((own(group)?, keep)));
-        let in_split = in_split.filter(|(group, _)| !group.blocks().is_empty());
+        let in_split =
+            file.footer.row_groups.iter().zip(keep).filter(|(group, _)| split.holds_row_group_at(group.offset));
         let (kept, pruned): (Vec<_>, Vec<_>) = in_split.partition(|(_, keep)| *keep);
         self.pruned_row_groups.add(pruned.len());
-        kept.into_iter().map(|(row_group, _)| (file.clone(), row_group)).collect()
+        kept.into_iter().map(|(row_group, _)| (file.clone(), *row_group)).collect()
     }
 
     /// The fetch runs by itself, whatever the task is doing, as soon as there is memory for it.
@@ -146,7 +145,6 @@ impl Scan {
         let wanted = Wanted::new(file.clone(), row_group, &reader.columns);
         wanted.note_read(&self.exec.spec.readers);
         let (bytes, missing_bytes) = wanted.bytes();
-        let bytes = row_group.slice.size_of(bytes);
         self.scanned_bytes.add(bytes as usize);
         let is_cached = missing_bytes == 0 && file.data.deletes.is_empty();
         let early = self.early.lock().take(&file, row_group);

@@ -33,7 +33,6 @@ use crate::memory::ReadMemory;
 use crate::prune::Bounds;
 use crate::resized::{Resized, resized};
 use crate::schema::{MetadataColumn, TableColumn, canonical, field_id};
-use crate::slice::Slice;
 use crate::storage::Storage;
 use crate::subfields::StoredField;
 
@@ -155,15 +154,6 @@ pub struct RowGroup {
     /// Its number in the file.
     pub first_row: u64,
     pub rows: u64,
-    /// The part that a scan reads. The other fields are of the whole.
-    pub slice: Slice,
-}
-
-impl RowGroup {
-    /// The numbers of the blocks that a scan reads.
-    pub fn blocks(&self) -> std::ops::Range<usize> {
-        self.slice.blocks(self.rows)
-    }
 }
 
 /// Where a file's values for a column of its table come from.

@@ -7,7 +7,6 @@ use parquet::file::metadata::{
 };
 
 use crate::footer::{RowGroup, byte_range};
-use crate::slice::Slice;
 use crate::stored_schema::with_three_level_lists;
 use crate::thrift::{BINARY, BYTE, FALSE, I16, I32, I64, LIST, STRUCT, TRUE, Thrift};
 
@@ -98,7 +97,7 @@ pub fn row_groups(metadata: &ParquetMetaData, data_bytes: u64) -> Result<Vec<Row
             return Err(malformed(format!("the footer misplaces row group {index}")));
         }
         let offset = group.columns().iter().map(|chunk| byte_range(chunk).start).min().unwrap_or(0);
-        row_groups.push(RowGroup { index, offset, first_row, rows, slice: Slice::WHOLE });
+        row_groups.push(RowGroup { index, offset, first_row, rows });
         first_row += rows;
     }
     // Early writers in Rust left the total at 0.

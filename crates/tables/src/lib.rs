@@ -23,7 +23,6 @@ pub mod resized;
 pub mod schema;
 pub mod schema_check;
 pub mod shared_looks;
-pub mod slice;
 pub mod storage;
 mod stored_schema;
 pub mod subfields;

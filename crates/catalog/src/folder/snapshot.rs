@@ -195,7 +195,7 @@ impl File {
     fn extents(&self) -> impl Iterator<Item = Extent> {
         let groups = &self.footer.row_groups;
         let ends = groups.iter().skip(1).map(|next| next.offset).chain([self.footer.file.size]);
-        groups.iter().zip(ends).map(|(group, end)| Extent::new(group.offset..end, group.rows))
+        groups.iter().zip(ends).map(|(group, end)| Extent { bytes: group.offset..end, rows: group.rows })
     }
 }
 

@@ -63,7 +63,7 @@ impl Entry {
         cuts.sort_unstable();
         cuts.dedup();
         let rows = self.rows.div_ceil(cuts.len() as u64 - 1);
-        cuts.windows(2).map(|pair| Extent::new(pair[0]..pair[1], rows)).collect()
+        cuts.windows(2).map(|pair| Extent { bytes: pair[0]..pair[1], rows }).collect()
     }
 
     /// The path of the one data file that a delete file applies to, if it applies to no other.

@@ -7,7 +7,6 @@ mod queries;
 mod range_partitioned;
 mod repeatability;
 mod shapes;
-mod slices;
 mod spilling;
 mod split_sources;
 mod traps;

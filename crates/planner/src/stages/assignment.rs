@@ -173,7 +173,7 @@ impl<'a> Walk<'a> {
         let mut weights = Vec::new();
         for split in splits {
             let least = split.opened_files() * self.sizing.open_cost() / split.extents.len().max(1) as u64;
-            weights.extend(split.extents.iter().map(|extent| least.max(extent.stored_bytes())));
+            weights.extend(split.extents.iter().map(|extent| least.max(extent.bytes.end - extent.bytes.start)));
         }
         weights
     }
@@ -187,18 +187,14 @@ impl<'a> Walk<'a> {
         let forecast = self.progress.forecast_tasks.get(&index).copied();
         let forecast = forecast.filter(|forecast| (tasks / 2..=tasks * 2).contains(forecast));
         let tasks = forecast.unwrap_or(tasks);
-        let may_be_uneven = self.thinned.contains(&index)
-            && forecast.is_none()
-            && self.sizing.is_one_round(tasks)
-            && pieces.len() as u64 > tasks;
-        let runs: Vec<Vec<usize>> = if may_be_uneven {
+        let may_be_uneven = self.thinned.contains(&index) && forecast.is_none() && self.sizing.is_one_round(tasks);
+        let runs: Vec<Vec<usize>> = if may_be_uneven && pieces.len() as u64 > tasks {
             // The filter may leave only one region of the table. Every task should have a part of that region.
             in_turn(&weights, tasks)
         } else {
             even_runs(&weights, tasks).into_iter().map(Vec::from_iter).collect()
         };
-        let whole = Vec::from_iter(runs.iter().map(|run| Split::joined(run.iter().map(|piece| &pieces[*piece]))));
-        (!may_be_uneven).then(|| self.in_slices(index, &whole)).flatten().unwrap_or(whole)
+        runs.into_iter().map(|run| Split::joined(run.into_iter().map(|piece| &pieces[piece]))).collect()
     }
 
     fn assign_manifests(&self, scan: NodeIndex, manifests: Range<usize>) -> Vec<Share> {

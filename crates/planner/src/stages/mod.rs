@@ -23,7 +23,6 @@ mod progress;
 mod range_partitioned;
 mod runtime_filters;
 mod sizing;
-mod slices;
 mod values;
 mod waves;
 mod weights;

@@ -141,12 +141,6 @@ impl Sizing {
             .max((rounds * self.slots).min(extents / 2))
     }
 
-    /// How many tasks should share a scan's bytes, if they would end well before a task of `longest_bytes`.
-    pub fn sliced_scan_tasks(self, read_bytes: u64, longest_bytes: u64) -> Option<u64> {
-        let tasks = self.tasks(read_bytes, self.small_bytes(), u64::MAX);
-        (read_bytes / tasks <= longest_bytes / 4 * 3).then_some(tasks)
-    }
-
     /// How many tasks read manifests with so many entries.
     pub fn manifest_tasks(self, entries: u64) -> u64 {
         self.tasks(entries, 1 << 13, 1 << 18)

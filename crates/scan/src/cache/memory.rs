@@ -8,8 +8,6 @@ use futures::future::join_all;
 use holdfast_sharing::Ticket;
 use holdfast_tables::error::Result;
 use holdfast_tables::footer::{Footer, RowGroup};
-pub use holdfast_tables::slice::BLOCK_ROWS;
-use holdfast_tables::slice::Slice;
 use moka::sync::Cache;
 
 use crate::cache::disk::DiskCache;
@@ -22,6 +20,9 @@ use crate::parquet::block::{Block, Rows};
 use crate::parquet::chunks::{Chunks, Key};
 use crate::parquet::decoder::Decoder;
 
+/// Makes one block of most writers' row groups, and bounds what is decoded at once from a huge one.
+pub const BLOCK_ROWS: usize = 1 << 17;
+
 /// A column that would take more than this part of the cache is only streamed through.
 const LARGEST_SHARE: u64 = 8;
 
@@ -32,8 +33,7 @@ const REMEMBERED_PARTIAL_READS: u64 = 10_000;
 #[derive(Clone)]
 pub enum Contents {
     Encoded(Chunks),
-    /// The blocks of a slice, after the number of the first.
-    Decoded(usize, Arc<[Arc<Block>]>),
+    Decoded(Arc<[Arc<Block>]>),
 }
 
 impl Contents {
@@ -42,7 +42,7 @@ impl Contents {
         OVERHEAD_BYTES
             + match self {
                 Self::Encoded(chunks) => chunks.bytes(),
-                Self::Decoded(_, blocks) => blocks.iter().map(|block| block.memory_bytes()).sum(),
+                Self::Decoded(blocks) => blocks.iter().map(|block| block.memory_bytes()).sum(),
             }
     }
 }
@@ -51,8 +51,7 @@ impl Contents {
 /// than the one that it would push out, so one huge scan does not empty the cache.
 #[derive(Clone)]
 pub struct ColumnCache {
-    /// Only decoded blocks are ever of less than a whole row group.
-    entries: Cache<(Key, Slice), Contents>,
+    entries: Cache<Key, Contents>,
     largest_bytes: usize,
     disk: Option<Arc<DiskCache>>,
     fetcher: Arc<Fetcher>,
@@ -75,7 +74,7 @@ impl std::fmt::Debug for ColumnCache {
 
 impl ColumnCache {
     pub fn new(capacity_bytes: u64, disk: Option<DiskCache>, fetcher: Arc<Fetcher>) -> Self {
-        let weigh = |_: &_, contents: &Contents| contents.memory_bytes().try_into().unwrap_or(u32::MAX);
+        let weigh = |_: &Key, contents: &Contents| contents.memory_bytes().try_into().unwrap_or(u32::MAX);
         let entries = Cache::builder().max_capacity(capacity_bytes).weigher(weigh).build();
         let largest_bytes = (capacity_bytes / LARGEST_SHARE) as usize;
         let (flights, stash, cache_peers, ticket) = Default::default();
@@ -132,10 +131,7 @@ impl ColumnCache {
     pub fn get(&self, footer: &Footer, row_group: &RowGroup, field: usize) -> Option<Contents> {
         let key = (footer.fingerprint, row_group.index, field);
         self.disk.iter().for_each(|disk| disk.note_use(&key));
-        let of_slice =
-            Some(row_group.slice).filter(|it| *it != Slice::WHOLE).and_then(|it| self.entries.get(&(key, it)));
-        let cached = of_slice.or_else(|| self.entries.get(&(key, Slice::WHOLE)));
-        cached.or_else(|| self.stash.get(&key).map(Contents::Encoded))
+        self.entries.get(&key).or_else(|| self.stash.get(&key).map(Contents::Encoded))
     }
 
     pub fn requester(&self) -> Requester {
@@ -195,7 +191,7 @@ impl ColumnCache {
         self.entries.run_pending_tasks();
     }
 
-    fn insert(&self, key: (Key, Slice), contents: Contents) {
+    fn insert(&self, key: Key, contents: Contents) {
         if contents.memory_bytes() <= self.largest_bytes {
             self.entries.insert(key, contents);
             // Left to itself the cache evicts in batches, and would overshoot by dozens of columns.
@@ -231,7 +227,7 @@ impl Column {
         // Decoded values take a byte for each row, and hardly ever less than half of their compressed size.
         let least_bytes = (row_group.rows as usize).max(contents.memory_bytes() / 2);
         let decoded = (least_bytes <= cache.largest_bytes).then(Vec::new);
-        let is_cached = cache.entries.contains_key(&((footer.fingerprint, row_group.index, field), Slice::WHOLE));
+        let is_cached = cache.entries.contains_key(&(footer.fingerprint, row_group.index, field));
         Self { footer, row_group, field, cache, contents, decoder: None, decoded, is_cached }
     }
 
@@ -241,7 +237,7 @@ impl Column {
 
     /// Whether the column may still be cached decoded, if this block and all later ones are decoded.
     fn is_for_cache(&self, number: usize) -> bool {
-        self.decoded.as_ref().is_some_and(|blocks| self.row_group.blocks().start + blocks.len() == number)
+        self.decoded.as_ref().is_some_and(|blocks| blocks.len() == number)
     }
 
     /// A decoder that fails is dropped, so that another try starts afresh.
@@ -267,13 +263,13 @@ impl Column {
     pub fn block(&mut self, number: usize) -> Result<Arc<Block>> {
         let (rows, is_for_cache) = (self.rows_of(number), self.is_for_cache(number));
         let block = match &self.contents {
-            Contents::Decoded(first, blocks) => return Ok(blocks[number - first].clone()),
+            Contents::Decoded(blocks) => return Ok(blocks[number].clone()),
             Contents::Encoded(chunks) => Arc::new(self.decode(chunks.clone(), |it| it.block(rows, is_for_cache))?),
         };
         let fits = |blocks: &Vec<Arc<Block>>| {
             blocks.iter().map(|block| block.memory_bytes()).sum::<usize>() < self.cache.largest_bytes
         };
-        self.decoded = self.decoded.take().filter(|blocks| is_for_cache && fits(blocks));
+        self.decoded = self.decoded.take().filter(|blocks| blocks.len() == number && fits(blocks));
         self.decoded.iter_mut().for_each(|blocks| blocks.push(block.clone()));
         Ok(block)
     }
@@ -281,13 +277,11 @@ impl Column {
     /// Leaves the column in the cache: decoded if all of it was wanted, or else as it was fetched.
     pub fn finish(self) {
         let key = (self.footer.fingerprint, self.row_group.index, self.field);
-        let whole = self.decoded.filter(|blocks| blocks.len() == self.row_group.blocks().len());
+        let whole = self.decoded.filter(|blocks| blocks.len() * BLOCK_ROWS >= self.row_group.rows as usize);
         match (whole, self.contents) {
-            (_, Contents::Decoded(..)) => {}
-            (Some(blocks), _) => self
-                .cache
-                .insert((key, self.row_group.slice), Contents::Decoded(self.row_group.blocks().start, blocks.into())),
-            (None, encoded) => self.cache.insert((key, Slice::WHOLE), encoded),
+            (_, Contents::Decoded(_)) => {}
+            (Some(blocks), _) => self.cache.insert(key, Contents::Decoded(blocks.into())),
+            (None, encoded) => self.cache.insert(key, encoded),
         }
     }
 }

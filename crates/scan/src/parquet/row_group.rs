@@ -197,8 +197,8 @@ impl Wanted {
             partial: Vec::new(),
             file: self.file.clone(),
             first_row: self.row_group.first_row,
-            rows: (self.row_group.rows as usize).min(self.row_group.blocks().end * BLOCK_ROWS),
-            number: self.row_group.blocks().start,
+            rows: self.row_group.rows as usize,
+            number: 0,
             _subscriptions: Vec::new(),
         }
     }
@@ -214,12 +214,11 @@ enum Stored {
     Pages(Arc<SomePages>),
 }
 
-/// Stands at one block of rows at a time, beginning with the first of its slice.
+/// Stands at one block of rows at a time, beginning with the first.
 pub struct RowGroupReader {
     file: Arc<OpenFile>,
     /// The position of the row group's first row in its file.
     first_row: u64,
-    /// The rows of the row group up to the end of its slice.
     rows: usize,
     /// `None` for a constant, and for a column that will not be asked for.
     columns: Vec<Option<Stored>>,

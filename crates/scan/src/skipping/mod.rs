@@ -64,14 +64,12 @@ impl Scan {
 
     fn passing_rows(&self, mut reader: RowGroupReader, candidates: &BooleanBuffer) -> Result<BooleanBuffer> {
         let mut passing = BooleanBufferBuilder::new(candidates.len());
-        passing.append_n(reader.current().start, false);
         while !reader.current().is_empty() {
             let (block, selection) = (reader.current(), self.filters.select(&mut reader, Some(candidates))?);
             self.strategist.observe(block.len(), selection.len());
             selection.append_to(&mut passing, block.len());
             reader.advance();
         }
-        passing.resize(candidates.len());
         Ok(passing.finish())
     }
 
