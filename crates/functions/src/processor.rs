@@ -70,6 +70,9 @@ impl Vectors {
     }
 }
 
+/// How many rows ahead of its use something is prefetched.
+pub const PREFETCH_ROWS: usize = 32;
+
 /// Starts to bring `items[index]` into the cache, and does not wait for it. The index may be out of range.
 #[inline(always)]
 pub fn prefetch<T>(items: &[T], index: usize) {

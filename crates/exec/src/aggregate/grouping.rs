@@ -10,6 +10,7 @@ use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 use datafusion::physical_expr::GroupsAccumulatorAdapter;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
+use holdfast_functions::aggregate::GroupCounts;
 
 use super::keys::{self, Keys};
 
@@ -116,15 +117,6 @@ impl Grouping {
         self.keys.len()
     }
 
-    /// Sizes an empty table for so many groups.
-    pub fn expect(&mut self, groups: usize) {
-        self.keys.reserve(groups);
-    }
-
-    pub fn has_outgrown_cache(&self) -> bool {
-        self.keys.is_hashed() && self.keys.len() >= 4 * CACHED_GROUPS
-    }
-
     /// Whether it has been refused memory. A partial one never stays so.
     pub fn is_full(&self) -> bool {
         self.lacking_bytes > 0
@@ -191,6 +183,9 @@ impl Grouping {
 
 fn accumulators(functions: &[Arc<AggregateFunctionExpr>]) -> Result<Vec<Box<dyn GroupsAccumulator>>> {
     let accumulator = |function: &Arc<AggregateFunctionExpr>| {
+        if GroupCounts::can_run(function) {
+            return Ok(Box::new(GroupCounts::default()) as _);
+        }
         if function.groups_accumulator_supported() {
             return function.create_groups_accumulator();
         }

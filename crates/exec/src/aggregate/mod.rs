@@ -6,7 +6,6 @@
 mod grouping;
 pub mod keys;
 mod overflow;
-mod parts;
 mod sets;
 
 use std::sync::Arc;
@@ -21,12 +20,11 @@ use datafusion::physical_plan::{ExecutionPlan, collect};
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_plan::template::{Exec, Expr};
 
-use super::batches::{BATCH_ROWS, Batches, coalesced, sliced};
+use super::batches::{Batches, coalesced, sliced};
 use super::spill;
 use super::stand_in::{self, with_inputs};
 use grouping::{Grouping, Rows, Terms};
 use overflow::Overflow;
-use parts::Divided;
 use sets::Sets;
 
 /// For every aggregate with keys, though some are then left to DataFusion.
@@ -81,9 +79,6 @@ struct Run {
     sets: Option<Sets>,
     overflow: Overflow,
     saw_rows: bool,
-    /// Whether the input may yet be divided in memory, and the parts of it that have yet to be read.
-    may_divide: bool,
-    parts: Vec<Batches>,
 }
 
 impl Run {
@@ -101,10 +96,6 @@ impl Run {
             sets,
             overflow: Overflow::default(),
             saw_rows: false,
-            // Texts would stay where they are, and cost a cache miss more.
-            may_divide: mode == AggregateMode::Final
-                && aggregate.input().schema().fields().iter().all(|field| field.data_type().is_primitive()),
-            parts: Vec::new(),
             aggregate,
             context,
         })
@@ -124,9 +115,6 @@ impl Run {
         {
             return Ok((self.batches(rows.slice(0, self.enough_groups))?, None));
         }
-        if self.may_divide && self.grouping.has_outgrown_cache() && !self.overflow.is_in_use() {
-            self.divide().await?;
-        }
         let batch = self.input.try_next().await?;
         let mut ended = batch.is_none();
         let grouped = match batch {
@@ -140,11 +128,7 @@ impl Run {
             None if self.overflow.has_begun() => self.spill().map(|()| None)?,
             None => self.grouping.drain()?,
         };
-        if ended && !self.parts.is_empty() && !self.overflow.is_in_use() {
-            // Parts have about as many groups as each other.
-            self.grouping.expect(grouped.as_ref().map_or(0, |rows| rows.count + rows.count / 8));
-        }
-        if ended && let Some(bucket) = self.overflow.next_input()?.or_else(|| self.parts.pop()) {
+        if ended && let Some(bucket) = self.overflow.next_input()? {
             (self.input, ended) = (bucket, false);
         }
         if let Some(sets) = &mut self.sets {
@@ -158,20 +142,6 @@ impl Run {
     fn batches(&self, rows: Rows) -> Result<Vec<RecordBatch>> {
         let all = RecordBatch::try_new(self.aggregate.schema(), rows.into_columns())?;
         Ok(Vec::from_iter(sliced(all, self.context.session_config().batch_size())))
-    }
-
-    /// The groups so far are divided with the rest, as the states that they were made from were.
-    async fn divide(&mut self) -> Result<()> {
-        self.may_divide = false;
-        let Some(states) = self.grouping.drain_states()? else { return Ok(()) };
-        let (keys, schema) = (states.keys.len(), self.aggregate.input().schema());
-        let states = stream::iter(sliced(RecordBatch::try_new(schema, states.into_columns())?, BATCH_ROWS)).map(Ok);
-        let all = states.chain(std::mem::replace(&mut self.input, stream::empty().boxed())).boxed();
-        match parts::divide(all, keys, &self.context).await? {
-            Divided::Parts(parts) => self.parts = parts,
-            Divided::Whole(all) => self.input = all,
-        }
-        Ok(())
     }
 
     fn spill(&mut self) -> Result<()> {

@@ -10,8 +10,8 @@ use super::text_ranks;
 /// A word holds this many bytes of a string, and then how many of them there are.
 const STRING_BYTES: usize = 7;
 
-/// Strings that would need more digits have their rank as their only one.
-const MAX_STRING_DIGITS: usize = 2;
+/// Strings that still agree after so many digits are told apart by their ranks.
+const MAX_STRING_DIGITS: usize = 4;
 
 /// Gives one word for each of some rows.
 pub type Digit<'a> = Box<dyn Fn(&[u32]) -> Vec<u64> + 'a>;
@@ -33,10 +33,17 @@ pub fn of(keys: &[SortColumn]) -> (Vec<Digit<'_>>, bool) {
         if let Some(nulls) = nulls {
             all.push(each(move |row| u64::from(nulls.is_valid(row) == options.nulls_first)));
         }
-        let (digits, complete) = match (of_values(values), values.as_string_view_opt()) {
-            ((_, false), Some(texts)) => (vec![Box::new(|rows: &[u32]| text_ranks::of(texts, rows)) as Digit], true),
-            (digits, _) => digits,
-        };
+        let (mut digits, mut complete) = of_values(values);
+        if let Some(texts) = values.as_string_view_opt().filter(|_| digits.len() > 2) {
+            let has_repeats = text_ranks::has_repeats(texts);
+            if has_repeats {
+                digits.clear();
+            }
+            if has_repeats || !complete {
+                digits.push(Box::new(|rows| text_ranks::of(texts, rows)));
+            }
+            complete = true;
+        }
         for digit in digits {
             all.push(Box::new(move |rows| {
                 let mut words = digit(rows);

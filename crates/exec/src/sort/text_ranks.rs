@@ -3,12 +3,13 @@
 //! Equal texts are the costly ones to sort, since every byte of them must be compared again and again, and the keys of
 //! a window's partitions are mostly equal. So a hash table finds the distinct texts, and only those are sorted.
 
-use datafusion::arrow::array::StringViewArray;
-use holdfast_functions::processor::{prefetch, prefetch_text};
+use datafusion::arrow::array::{Array, StringViewArray};
+use holdfast_functions::processor::{PREFETCH_ROWS, prefetch, prefetch_text};
+use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::order::sort_in_pieces;
-use crate::aggregate::keys::index::{Index, PREFETCH_ROWS, Store, shortened};
+use crate::aggregate::keys::index::{Index, Store, shortened};
 use crate::batches::BATCH_ROWS;
 
 /// Each round sorts by this many bytes, beside a text's number.
@@ -16,6 +17,14 @@ const ROUND_BYTES: usize = 12;
 /// Texts are compared whole once so few are tied, or once they agree in so many bytes.
 const FEW_TEXTS: usize = 8;
 const MOST_BYTES_IN_ROUNDS: usize = 20 * ROUND_BYTES;
+
+/// Whether a sample finds that texts repeat. It may miss texts that are each there only a few times.
+pub fn has_repeats(column: &StringViewArray) -> bool {
+    let step = (column.len().isqrt() / 16).max(1);
+    let sample = (0..column.len()).step_by(step).filter(|row| column.is_valid(*row)).map(|row| column.value(row));
+    // So large a sample has about 128 pairs of equal texts for each further copy that a text has.
+    sample.clone().count() - sample.unique().count() > 128
+}
 
 /// For each of these rows, how many distinct texts among them are less than its own.
 pub fn of(column: &StringViewArray, rows: &[u32]) -> Vec<u64> {
@@ -97,7 +106,6 @@ impl Store for Texts<'_> {
 
 #[cfg(test)]
 mod tests {
-    use itertools::Itertools;
     use rand::seq::IndexedRandom;
     use rand::{Rng, SeedableRng};
     use rand_chacha::ChaCha8Rng;

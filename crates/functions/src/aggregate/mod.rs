@@ -1,7 +1,7 @@
 //! Aggregate functions. `calls` says what each SQL call stands for; the rest are the functions that plans then hold.
 //!
-//! `count`, `min` and `max` are DataFusion's. `sum` and `avg` have loops of their own, in `total`. Every other is a
-//! `state::State`.
+//! `count`, `min` and `max` are DataFusion's. `sum` and `avg` have loops of their own in `total`, which also counts
+//! the rows of groups. Every other is a `state::State`.
 
 mod accumulators;
 mod bag;
@@ -34,7 +34,7 @@ use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use function::{Aggregate, Repeatable};
 pub use moving::MovingFrames;
 pub(crate) use percentile::checked_fraction;
-pub use total::MEAN;
+pub use total::{GroupCounts, MEAN};
 pub(crate) use values::maps;
 
 use crate::Registry;

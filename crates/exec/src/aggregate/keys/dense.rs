@@ -96,16 +96,8 @@ impl Keys for Dense {
         Ok(())
     }
 
-    fn reserve(&mut self, groups: usize) {
-        self.sparse.reserve(groups);
-    }
-
     fn len(&self) -> usize {
         if self.is_sparse { self.sparse.len() } else { self.groups }
-    }
-
-    fn is_hashed(&self) -> bool {
-        self.is_sparse
     }
 
     fn bytes(&self) -> usize {

@@ -7,12 +7,10 @@
 use std::hint::select_unpredictable;
 use std::num::NonZeroU32;
 
-use holdfast_functions::processor::prefetch;
+use holdfast_functions::processor::{PREFETCH_ROWS, prefetch};
 
 /// Rows are numbered this many at a time, and the table has room for that many more keys at the start of each.
 pub const BLOCK: usize = 128;
-/// How many rows ahead of its use something is prefetched.
-pub const PREFETCH_ROWS: usize = 24;
 
 const SLOTS: usize = 8;
 /// At this mean, one bucket in twenty is full.
@@ -24,18 +22,20 @@ const SMALL_BUCKETS: usize = 1 << 14;
 pub type Hash = NonZeroU32;
 
 /// Keeps the high bits of a hash. Tests keep fewer, so that keys collide.
-#[inline]
+#[inline(always)]
 pub fn shortened(hash: u64) -> Hash {
     NonZeroU32::MIN | (hash >> 32) as u32 & if cfg!(test) { !0xfff } else { !0 }
 }
 
-#[inline]
-pub fn hash_words<const WORDS: usize>(words: &[u64; WORDS]) -> Hash {
-    let fold = |state: u64, word: &u64| {
-        let product = u128::from(state ^ word) * 0x9e37_79b9_7f4a_7c15;
-        product as u64 ^ (product >> 64) as u64
-    };
-    shortened(words.iter().fold(0x2545_f491_4f6c_dd1d, fold).wrapping_mul(0xd6e8_feb8_6659_fd93))
+/// It takes only steps that vector instructions have.
+#[inline(always)]
+pub fn hash_words<const WORDS: usize>(words: [u64; WORDS]) -> Hash {
+    let mut state: u64 = 0x2545_f491_4f6c_dd1d;
+    for word in words {
+        state = (state ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        state ^= state >> 29;
+    }
+    shortened(state.wrapping_mul(0xd6e8_feb8_6659_fd93))
 }
 
 /// The keys that have numbers, together with the keys of the rows that are being numbered.
@@ -102,7 +102,7 @@ impl Index {
 
     /// Makes room for so many keys in all.
     #[inline]
-    pub fn reserve(&mut self, keys: usize) {
+    fn reserve(&mut self, keys: usize) {
         if keys > self.buckets.len() * MOST_KEYS_PER_BUCKET {
             let factor = if self.buckets.len() < SMALL_BUCKETS { 4 } else { 2 };
             self.grow(keys.div_ceil(MOST_KEYS_PER_BUCKET).next_power_of_two().max(self.buckets.len() * factor));

@@ -10,10 +10,10 @@ use datafusion::arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use datafusion::arrow::compute::take;
 use datafusion::arrow::datatypes::{DataType, FieldRef, UInt32Type};
 use datafusion::common::{Result, resources_err};
-use holdfast_functions::processor::prefetch;
+use holdfast_functions::processor::{Vectors, prefetch};
 
 use super::Keys;
-use super::index::{Index, Store, hash_words};
+use super::index::{Hash, Index, Store, hash_words};
 use super::strings::{MOST_STRINGS, Strings};
 
 /// The numbers of strings of up to three bytes start here.
@@ -63,29 +63,29 @@ pub fn lanes(fields: &[FieldRef]) -> Option<(Vec<Lane>, usize)> {
 }
 
 impl Lane {
-    fn pack<const WORDS: usize>(&mut self, column: &ArrayRef, keys: &mut [[u64; WORDS]]) -> Result<()> {
+    fn pack(&mut self, column: &ArrayRef, keys: &mut [Vec<u64>], vectors: Vectors) -> Result<()> {
         let data = match &mut self.strings {
-            Some(strings) => as_numbers(strings, column)?.to_data(),
+            Some(strings) => as_numbers(strings, column, vectors)?.to_data(),
             None => column.to_data(),
         };
         let Place { word, shift } = self.value;
+        let words = &mut keys[word];
         match self.width {
-            1 => pack_column(keys, self.value, data.buffer::<u8>(0).iter().map(|value| u64::from(*value))),
-            2 => pack_column(keys, self.value, data.buffer::<u16>(0).iter().map(|value| u64::from(*value))),
-            4 => pack_column(keys, self.value, data.buffer::<u32>(0).iter().map(|value| u64::from(*value))),
-            8 => pack_column(keys, self.value, data.buffer::<u64>(0).iter().copied()),
+            1 => pack_column(vectors, words, data.buffer::<u8>(0), move |value| u64::from(value) << shift),
+            2 => pack_column(vectors, words, data.buffer::<u16>(0), move |value| u64::from(value) << shift),
+            4 => pack_column(vectors, words, data.buffer::<u32>(0), move |value| u64::from(value) << shift),
+            8 => pack_column(vectors, words, data.buffer::<u64>(0), |value| value),
             _ => {
-                let values = data.buffer::<i128>(0).iter();
-                pack_column(keys, self.value, values.clone().map(|value| *value as u64));
-                pack_column(keys, Place { word: word + 1, shift }, values.map(|value| (value >> 64) as u64));
+                pack_column(vectors, words, data.buffer::<i128>(0), |value| value as u64);
+                pack_column(vectors, &mut keys[word + 1], data.buffer::<i128>(0), |value| (value >> 64) as u64);
             }
         }
         if let Some(nulls) = data.nulls().filter(|nulls| nulls.null_count() > 0) {
             self.has_nulls = true;
             let own_bits = u64::MAX >> (64 - 8 * self.width.min(8)) << shift;
             for row in (!nulls.inner()).set_indices() {
-                keys[row][word..word + self.width.div_ceil(8)].iter_mut().for_each(|word| *word &= !own_bits);
-                keys[row][self.is_null.word] |= 1 << self.is_null.shift;
+                keys[word..word + self.width.div_ceil(8)].iter_mut().for_each(|words| words[row] &= !own_bits);
+                keys[self.is_null.word][row] |= 1 << self.is_null.shift;
             }
         }
         Ok(())
@@ -111,25 +111,86 @@ impl Lane {
     }
 }
 
-fn pack_column<const WORDS: usize>(keys: &mut [[u64; WORDS]], place: Place, values: impl Iterator<Item = u64>) {
-    keys.iter_mut().zip(values).for_each(|(key, value)| key[place.word] |= value << place.shift);
+fn pack_column<T: Copy>(vectors: Vectors, words: &mut [u64], values: &[T], bits: impl Fn(T) -> u64) {
+    vectors.run(
+        #[inline(always)]
+        move || {
+            for (word, value) in words.iter_mut().zip(values) {
+                *word |= bits(*value);
+            }
+        },
+    );
 }
 
 pub struct Packed<const WORDS: usize> {
     lanes: Vec<Lane>,
     index: Index,
     keys: PackedKeys<WORDS>,
+    vectors: Vectors,
 }
 
-#[derive(Default)]
 struct PackedKeys<const WORDS: usize> {
     of_groups: Vec<[u64; WORDS]>,
-    of_rows: Vec<[u64; WORDS]>,
+    /// By word and then by row, as vector instructions need them.
+    of_rows: [Vec<u64>; WORDS],
 }
 
 impl<const WORDS: usize> Packed<WORDS> {
-    pub fn new(lanes: Vec<Lane>) -> Self {
-        Self { lanes, index: Index::default(), keys: PackedKeys::default() }
+    pub fn new(lanes: Vec<Lane>, vectors: Vectors) -> Self {
+        let keys = PackedKeys { of_groups: Vec::new(), of_rows: [const { Vec::new() }; WORDS] };
+        Self { lanes, index: Index::default(), keys, vectors }
+    }
+}
+
+impl<const WORDS: usize> PackedKeys<WORDS> {
+    /// The words of some rows, cut to one length so that a loop over them needs no bounds checks.
+    #[inline(always)]
+    fn words(of_rows: &[Vec<u64>; WORDS], start: usize, rows: usize) -> [&[u64]; WORDS] {
+        let mut words = [&[][..]; WORDS];
+        for word in 0..WORDS {
+            words[word] = &of_rows[word][start..][..rows];
+        }
+        words
+    }
+
+    #[inline(always)]
+    fn key(words: [&[u64]; WORDS], row: usize) -> [u64; WORDS] {
+        let mut key = [0; WORDS];
+        for word in 0..WORDS {
+            key[word] = words[word][row];
+        }
+        key
+    }
+
+    #[inline(always)]
+    #[allow(clippy::needless_range_loop, reason = "the compiler vectorizes this form")]
+    fn hash_rows(&self, hashes: &mut [Hash]) {
+        let words = Self::words(&self.of_rows, 0, hashes.len());
+        for row in 0..hashes.len() {
+            hashes[row] = hash_words(Self::key(words, row));
+        }
+    }
+
+    /// Compares each row with every group, of which there are at most `GROUPS`. Gives false if some row's key is new.
+    #[inline(always)]
+    #[allow(clippy::needless_range_loop, reason = "the compiler vectorizes this form")]
+    fn find_among_few<const GROUPS: usize>(&self, groups: &mut [usize]) -> bool {
+        let (words, mut any_bits) = (Self::words(&self.of_rows, 0, groups.len()), 0);
+        // The last key stands in for those that are missing, and the first of equal ones wins.
+        let known: [_; GROUPS] = std::array::from_fn(|group| self.of_groups[group.min(self.of_groups.len() - 1)]);
+        for row in 0..groups.len() {
+            let (key, mut found) = (Self::key(words, row), usize::MAX);
+            for group in (0..GROUPS).rev() {
+                let mut is_equal = true;
+                for word in 0..WORDS {
+                    is_equal &= key[word] == known[group][word];
+                }
+                found = if is_equal { group } else { found };
+            }
+            groups[row] = found;
+            any_bits |= found;
+        }
+        any_bits != usize::MAX
     }
 }
 
@@ -138,18 +199,33 @@ impl<const WORDS: usize> Keys for Packed<WORDS> {
         if self.len() + rows >= SHORT as usize {
             return resources_err!("one task has over two billion groups");
         }
-        self.keys.of_rows.clear();
-        self.keys.of_rows.resize(rows, [0; WORDS]);
-        self.lanes.iter_mut().zip(columns).try_for_each(|(lane, column)| lane.pack(column, &mut self.keys.of_rows))?;
-        let hashes = Vec::from_iter(self.keys.of_rows.iter().map(hash_words));
-        groups.clear();
-        groups.extend(self.index.numbers(&hashes, &mut self.keys).into_iter().map(|number| number as usize));
+        let Self { lanes, index, keys, vectors } = self;
+        for words in &mut keys.of_rows {
+            words.clear();
+            words.resize(rows, 0);
+        }
+        lanes.iter_mut().zip(columns).try_for_each(|(lane, column)| lane.pack(column, &mut keys.of_rows, *vectors))?;
+        groups.resize(rows, 0);
+        let are_all_found = match (keys.of_groups.len(), vectors.lanes(), WORDS) {
+            (1..=4, 4.., ..=2) => vectors.run(
+                #[inline(always)]
+                || keys.find_among_few::<4>(groups),
+            ),
+            (1..=12, 8.., ..=2) => vectors.run(
+                #[inline(always)]
+                || keys.find_among_few::<12>(groups),
+            ),
+            _ => false,
+        };
+        if !are_all_found {
+            let mut hashes = vec![Hash::MAX; rows];
+            vectors.run(
+                #[inline(always)]
+                || keys.hash_rows(&mut hashes),
+            );
+            groups.iter_mut().zip(index.numbers(&hashes, keys)).for_each(|(group, number)| *group = number as usize);
+        }
         Ok(())
-    }
-
-    fn reserve(&mut self, groups: usize) {
-        self.index.reserve(groups);
-        self.keys.of_groups.reserve(groups);
     }
 
     fn len(&self) -> usize {
@@ -164,7 +240,7 @@ impl<const WORDS: usize> Keys for Packed<WORDS> {
     }
 
     fn finish(self: Box<Self>) -> Result<Vec<ArrayRef>> {
-        let Self { lanes, index, keys } = *self;
+        let Self { lanes, index, keys, .. } = *self;
         drop(index);
         lanes.into_iter().map(|lane| lane.unpack(&keys.of_groups)).collect()
     }
@@ -176,18 +252,19 @@ impl<const WORDS: usize> Store for PackedKeys<WORDS> {
     }
 
     fn is_equal(&self, row: usize, number: u32) -> bool {
-        self.of_rows[row] == self.of_groups[number as usize]
+        self.of_rows.each_ref().map(|words| words[row]) == self.of_groups[number as usize]
     }
 
     fn push(&mut self, row: usize) {
-        self.of_groups.push(self.of_rows[row]);
+        self.of_groups.push(self.of_rows.each_ref().map(|words| words[row]));
     }
 
     fn confirm(&mut self, start: usize, numbers: &[u32], firsts: &[u32]) -> bool {
         let (known, mut difference) = (self.of_groups.len(), 0);
-        self.of_groups.extend(firsts.iter().map(|row| self.of_rows[*row as usize]));
-        for (key, number) in self.of_rows[start..].iter().zip(numbers) {
-            let kept = &self.of_groups[*number as usize];
+        let words = Self::words(&self.of_rows, start, numbers.len());
+        self.of_groups.extend(firsts.iter().map(|row| Self::key(words, *row as usize - start)));
+        for (row, number) in numbers.iter().enumerate() {
+            let (key, kept) = (Self::key(words, row), &self.of_groups[*number as usize]);
             (0..WORDS).for_each(|word| difference |= kept[word] ^ key[word]);
         }
         if difference != 0 {
@@ -198,21 +275,42 @@ impl<const WORDS: usize> Store for PackedKeys<WORDS> {
 }
 
 /// Flags and codes of up to three bytes are their own numbers, from the upper half of the range.
-fn short_number(view: u128) -> u32 {
-    let (length, bytes) = (view as u32, (view >> 32) as u32);
+#[inline(always)]
+fn short_number(low_half_of_view: u64) -> u32 {
+    let (length, bytes) = (low_half_of_view as u32, (low_half_of_view >> 32) as u32);
     SHORT | length << 24 | bytes & 0xff_ffff
 }
 
-fn as_numbers(strings: &mut Strings, column: &ArrayRef) -> Result<ArrayRef> {
+/// Gives false as soon as it finds that not all the strings are so short.
+#[inline(always)]
+fn fill_with_short_numbers(views: &[[u64; 2]], numbers: &mut [u32]) -> bool {
+    const STEP_ROWS: usize = 1024;
+    for (views, numbers) in views.chunks(STEP_ROWS).zip(numbers.chunks_mut(STEP_ROWS)) {
+        let mut lengths = 0;
+        for (view, number) in views.iter().zip(numbers) {
+            lengths |= view[0];
+            *number = short_number(view[0]);
+        }
+        if lengths as u32 >= 4 {
+            return false;
+        }
+    }
+    true
+}
+
+fn as_numbers(strings: &mut Strings, column: &ArrayRef, vectors: Vectors) -> Result<ArrayRef> {
     let column = column.as_string_view();
-    let views = column.views();
-    let are_short = |views: &[u128]| views.iter().fold(0, |lengths, view| lengths | *view as u32) < 4;
-    let numbers: Vec<u32> = if views.chunks(256).all(are_short) {
-        views.iter().map(|view| short_number(*view)).collect()
-    } else {
-        let numbers = strings.numbers(column)?.into_iter().zip(views);
-        numbers.map(|(number, view)| select_unpredictable((*view as u32) < 4, short_number(*view), number)).collect()
-    };
+    let (views, mut numbers) = (column.views().inner().typed_data::<u64>().as_chunks().0, vec![0; column.len()]);
+    let are_all_short = vectors.run(
+        #[inline(always)]
+        || fill_with_short_numbers(views, &mut numbers),
+    );
+    if !are_all_short {
+        numbers = strings.numbers(column)?;
+        for (number, [view, _]) in numbers.iter_mut().zip(views) {
+            *number = select_unpredictable((*view as u32) < 4, short_number(*view), *number);
+        }
+    }
     Ok(Arc::new(UInt32Array::new(numbers.into(), column.nulls().cloned())))
 }
 

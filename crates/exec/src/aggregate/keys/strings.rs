@@ -53,7 +53,7 @@ impl Strings {
         }
         let ((mut places, views), buffers) = (without_repeats(column), &column.data_buffers()[..]);
         let hash = |&view: &u128| match is_inlined(view) {
-            true => hash_words(&[view as u64, (view >> 64) as u64]),
+            true => hash_words([view as u64, (view >> 64) as u64]),
             false => shortened(xxh3_64(text(buffers, view))),
         };
         let hashes = Vec::from_iter(views.iter().map(hash));

@@ -16,8 +16,8 @@ use rand_chacha::ChaCha8Rng;
 use super::*;
 
 /// The values that a column draws from. Texts have every length around 3 and 12, and share their beginnings.
-fn domain(random: &mut ChaCha8Rng) -> ArrayRef {
-    let (count, longest) = (*[2, 40, 30_000].choose(random).unwrap(), *[3, 14, 60].choose(random).unwrap());
+fn domain(random: &mut ChaCha8Rng, counts: [i32; 3]) -> ArrayRef {
+    let (count, longest) = (*counts.choose(random).unwrap(), *[3, 14, 60].choose(random).unwrap());
     let numbers = (0..count).map(|number| (number != 1).then_some(number));
     match random.random_range(0..9) {
         0 => Arc::new(Int32Array::from_iter(numbers)),
@@ -37,11 +37,12 @@ fn domain(random: &mut ChaCha8Rng) -> ArrayRef {
 
 #[test]
 fn equal_keys_get_one_group_and_come_back() {
-    for seed in 0..40 {
+    for (seed, vectors) in (0..90).zip(Vec::from_iter(Vectors::available()).into_iter().cycle()) {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let domains: Vec<_> = (0..random.random_range(1..6)).map(|_| domain(&mut random)).collect();
+        let (columns, counts) = if seed % 2 == 0 { (1..3, [2, 3, 4]) } else { (1..6, [2, 40, 30_000]) };
+        let domains: Vec<_> = (0..random.random_range(columns)).map(|_| domain(&mut random, counts)).collect();
         let field = |domain: &ArrayRef| Arc::new(Field::new("", domain.data_type().clone(), true));
-        let mut table = new(&domains.iter().map(field).collect::<Vec<_>>()).unwrap();
+        let mut table = with_vectors(&domains.iter().map(field).collect::<Vec<_>>(), vectors).unwrap();
         let key = |columns: &[ArrayRef], row| -> Vec<_> {
             columns.iter().map(|column| ScalarValue::try_from_array(column, row).unwrap()).collect()
         };

@@ -1,6 +1,6 @@
 //! The exact totals of many groups: the hot loop of `GROUP BY`.
 
-use std::hint::black_box;
+use std::hint::select_unpredictable;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Int64Array};
@@ -11,13 +11,14 @@ use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 
 use super::subtotals::{self, FEW_GROUPS, Subtotals};
 use super::{Kind, Terms, Totaling, totals_array};
+use crate::processor::{PREFETCH_ROWS, prefetch};
 
 /// The total of a group without values. A mark in the total itself saves a second cache miss for each row, and no
 /// legal total has this value.
 const EMPTY: i128 = i128::MIN;
 
-/// The totals of this many fit the core's own cache.
-const CACHED_GROUPS: usize = 1 << 15;
+/// States of up to this many bytes in all stay in the core's own cache.
+const CACHED_BYTES: usize = 128 << 10;
 
 pub struct GroupTotals {
     totaling: Totaling,
@@ -63,7 +64,7 @@ impl GroupTotals {
     }
 }
 
-/// Whether any total overflowed. The loop never branches on that, so the check costs next to nothing.
+/// Whether any total overflowed.
 fn add_terms<T: Copy + Into<i128>>(
     totals: &mut [i128],
     groups: &[usize],
@@ -71,20 +72,19 @@ fn add_terms<T: Copy + Into<i128>>(
     wanted: Option<&NullBuffer>,
     subtotals: Option<Subtotals>,
 ) -> bool {
-    let (mut any_overflowed, len) = (false, totals.len());
-    if len > CACHED_GROUPS {
-        // These loads do not depend on one another, or on any store, so their cache misses overlap.
-        black_box(groups.iter().fold(0, |any, group| any | totals[*group] as i64));
-    }
-    let mut add = |group: usize, term: i128| {
-        let before = totals[group];
-        let (after, overflowed) = (if is_marked(before) { 0 } else { before }).overflowing_add(term);
-        totals[group] = after;
-        any_overflowed |= overflowed | is_marked(after);
+    let mut any_overflowed = false;
+    let mut add = |total: &mut i128, term: i128| {
+        let (after, overflowed) = select_unpredictable(is_marked(*total), 0, *total).overflowing_add(term);
+        *total = after;
+        // A branch that is never taken is cheaper than a store that each row must wait for.
+        if overflowed | is_marked(after) {
+            std::hint::cold_path();
+            any_overflowed = true;
+        }
     };
     match subtotals {
-        Some(subtotals) => (0..len).for_each(|group| add(group, subtotals[group].into())),
-        None => for_each_row(groups, terms, wanted, |group, term| add(group, term.into())),
+        Some(subtotals) => totals.iter_mut().zip(subtotals).for_each(|(total, term)| add(total, term.into())),
+        None => update_states(totals, groups, terms, wanted, |total, term| add(total, term.into())),
     }
     any_overflowed
 }
@@ -92,7 +92,7 @@ fn add_terms<T: Copy + Into<i128>>(
 pub(super) fn count_rows(counts: &mut [i64], groups: &[usize], wanted: Option<&NullBuffer>) {
     match wanted.is_none().then(|| subtotals::counts(groups, counts.len())).flatten() {
         Some(rows) => counts.iter_mut().zip(rows).for_each(|(count, rows)| *count += rows),
-        None => for_each_row(groups, groups, wanted, |group, _| counts[group] += 1),
+        None => update_states(counts, groups, groups, wanted, |count, _| *count += 1),
     }
 }
 
@@ -102,23 +102,35 @@ fn is_marked(total: i128) -> bool {
     (total >> 64) as i64 == (EMPTY >> 64) as i64
 }
 
+/// Gives `update` the state of each wanted row's group, with the row's value.
 #[inline(always)]
-pub(super) fn for_each_row<T: Copy>(
+pub(super) fn update_states<S, T: Copy>(
+    states: &mut [S],
     groups: &[usize],
     values: &[T],
     wanted: Option<&NullBuffer>,
-    mut visit: impl FnMut(usize, T),
+    mut update: impl FnMut(&mut S, T),
 ) {
+    if wanted.is_none() && size_of_val(states) <= CACHED_BYTES {
+        return groups.iter().zip(values).for_each(|(group, value)| update(&mut states[*group], *value));
+    }
+    let visit = |row: usize| {
+        // These rows take less work than those of a hash table, so it looks further ahead.
+        if let Some(ahead) = groups.get(row + 2 * PREFETCH_ROWS) {
+            prefetch(states, *ahead);
+        }
+        update(&mut states[groups[row]], values[row]);
+    };
     match wanted {
-        None => groups.iter().zip(values).for_each(|(&group, &value)| visit(group, value)),
-        Some(wanted) => wanted.valid_indices().for_each(|row| visit(groups[row], values[row])),
+        None => (0..groups.len()).for_each(visit),
+        Some(wanted) => wanted.valid_indices().for_each(visit),
     }
 }
 
 /// The rows that are not NULL and pass the aggregate's `FILTER`; `None` for all.
 pub(super) fn wanted_rows(values: &ArrayRef, filter: Option<&BooleanArray>) -> Option<NullBuffer> {
     let passing = filter.and_then(|filter| NullBuffer::union(Some(&filter.values().clone().into()), filter.nulls()));
-    NullBuffer::union(values.nulls(), passing.as_ref()).filter(|wanted| wanted.null_count() > 0)
+    NullBuffer::union(values.logical_nulls().as_ref(), passing.as_ref()).filter(|wanted| wanted.null_count() > 0)
 }
 
 impl GroupsAccumulator for GroupTotals {
@@ -142,7 +154,7 @@ impl GroupsAccumulator for GroupTotals {
         if let Some(partial_counts) = states.get(1) {
             self.counts.resize(len, 0);
             let (counts, partial_counts) = (self.counts.as_mut_slice(), partial_counts.as_primitive::<Int64Type>());
-            for_each_row(groups, partial_counts.values(), wanted.as_ref(), |group, count| counts[group] += count);
+            update_states(counts, groups, partial_counts.values(), wanted.as_ref(), |count, more| *count += more);
         }
         self.add(&states[0], groups, wanted.as_ref(), len)
     }

@@ -4,6 +4,7 @@
 //! alone, not on how the rows were split among tasks, and `avg` is the same in every attempt.
 
 mod accumulator;
+mod counts;
 mod groups;
 mod subtotals;
 mod wide;
@@ -15,6 +16,7 @@ use arrow::array::{ArrayRef, AsArray, Decimal128Array, Float64Array, Int32Array,
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Decimal128Type, Field, FieldRef, Int64Type, IntervalYearMonthType};
+pub use counts::GroupCounts;
 use datafusion::common::Result;
 use datafusion::functions_aggregate::{average::avg_udaf, sum::sum_udaf};
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};

@@ -8,7 +8,7 @@ use arrow::datatypes::{DataType, Decimal128Type, Decimal256Type, Int64Type, i256
 use datafusion::common::Result;
 use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 
-use super::groups::{count_rows, for_each_row, wanted_rows};
+use super::groups::{count_rows, update_states, wanted_rows};
 use super::{Kind, Totaling, subtotals, totals_array};
 use crate::cast::numbers::divide_rounding;
 
@@ -80,10 +80,10 @@ impl GroupsAccumulator for WideTotals {
         let (wanted, totals) = (wanted_rows(&values[0], filter), self.totals.as_mut_slice());
         count_rows(&mut self.counts, groups, wanted.as_ref());
         let terms = values[0].as_primitive::<Decimal128Type>().values();
-        let mut add = |group: usize, term| totals[group] = totals[group].wrapping_add(i256::from_i128(term));
+        let add = |total: &mut i256, term| *total = total.wrapping_add(i256::from_i128(term));
         match wanted.is_none().then(|| subtotals::sums(groups, subtotals::as_words(terms), len)).flatten() {
-            Some(sums) => (0..len).for_each(|group| add(group, sums[group].into())),
-            None => for_each_row(groups, terms, wanted.as_ref(), add),
+            Some(sums) => totals.iter_mut().zip(sums).for_each(|(total, sum)| add(total, sum.into())),
+            None => update_states(totals, groups, terms, wanted.as_ref(), add),
         }
         Ok(())
     }
@@ -91,11 +91,13 @@ impl GroupsAccumulator for WideTotals {
     fn merge_batch(&mut self, states: &[ArrayRef], groups: &[usize], len: usize) -> Result<()> {
         self.resize(len);
         let totals = states[0].as_primitive::<Decimal256Type>();
-        for_each_row(groups, totals.values(), totals.nulls(), |group, total| {
-            self.totals[group] = self.totals[group].wrapping_add(total);
+        update_states(&mut self.totals, groups, totals.values(), totals.nulls(), |total, more| {
+            *total = total.wrapping_add(more);
         });
         match states.get(1).map(|counts| counts.as_primitive::<Int64Type>().values()) {
-            Some(counts) => for_each_row(groups, counts, totals.nulls(), |group, count| self.counts[group] += count),
+            Some(counts) => {
+                update_states(&mut self.counts, groups, counts, totals.nulls(), |count, more| *count += more)
+            }
             None => count_rows(&mut self.counts, groups, totals.nulls()),
         }
         Ok(())
