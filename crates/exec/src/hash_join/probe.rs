@@ -9,6 +9,7 @@ use datafusion::arrow::buffer::BooleanBuffer;
 use datafusion::arrow::compute::take;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::{JoinType, Result};
+use holdfast_functions::processor::PREFETCH_ROWS;
 use holdfast_plan::template::Expr;
 
 use super::keys::{are_equal, key_columns};
@@ -195,6 +196,9 @@ impl Prober {
         let tests_table_rows = !self.spec.gives_pairs();
         let (mut table, mut probe) = (Vec::with_capacity(BATCH_PAIRS), Vec::with_capacity(BATCH_PAIRS));
         while self.row < self.links.len() && table.len() < BATCH_PAIRS {
+            if let Some(ahead) = self.links.get(self.row + PREFETCH_ROWS) {
+                self.table.prefetch_after(*ahead);
+            }
             let mut link = self.links[self.row];
             while link != END && table.len() < BATCH_PAIRS {
                 if tests_table_rows && self.table_matched[link as usize - 1] {

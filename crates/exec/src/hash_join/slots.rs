@@ -1,93 +1,105 @@
-//! A hash table from a code to its first row, with linear probing.
+//! A hash table from a code to its first row.
+//!
+//! A bucket is one cache line, which is prefetched. All its slots are compared without a branch, since which of them has
+//! the code cannot be predicted.
 
-use std::hint::black_box;
+use std::hint::select_unpredictable;
 
-use super::table::{BLOCK, CACHED_BYTES, END, Link};
+use holdfast_functions::processor::{PREFETCH_ROWS, prefetch};
 
-const _: () = assert!(BLOCK <= 256, "a byte numbers the rows of a block");
+use super::table::{END, Link};
 
-/// `u32` if the codes fit, which halves the table. No code that is present has all its bits set.
-pub trait Code: Copy + Default + Eq {
-    fn of(code: u64) -> Self;
+/// Keeps only the low half of each code, which halves the table. If codes are larger than that, it may take two for
+/// the same, about once in a billion lookups.
+pub type NarrowSlots = Slots<1, 8>;
+pub type WideSlots = Slots<2, 5>;
+
+/// Slots fill from the front. A code whose bucket is full goes to the next.
+#[derive(Clone, Copy, Debug)]
+#[repr(align(64))]
+struct Bucket<const HALVES: usize, const SLOTS: usize> {
+    /// The low halves of the codes, and then perhaps the high ones. Any processor compares several of those at once.
+    halves: [[u32; SLOTS]; HALVES],
+    /// `END` if the slot is free.
+    links: [Link; SLOTS],
 }
 
-impl Code for u64 {
-    fn of(code: u64) -> Self {
-        code
-    }
-}
-
-impl Code for u32 {
-    fn of(code: u64) -> Self {
-        code as Self
+impl<const HALVES: usize, const SLOTS: usize> Bucket<HALVES, SLOTS> {
+    #[inline(always)]
+    fn link_of(&self, code: u64) -> Link {
+        const { assert!(END == 0, "a free slot adds no bits") };
+        let difference = |slot: usize| {
+            (0..HALVES).fold(0, |bits, half| bits | self.halves[half][slot] ^ (code >> (32 * half)) as u32)
+        };
+        (0..SLOTS).fold(END, |link, slot| link | select_unpredictable(difference(slot) == 0, self.links[slot], END))
     }
 }
 
 #[derive(Debug)]
-pub struct Slots<C>(Vec<(C, Link)>);
+pub struct Slots<const HALVES: usize, const SLOTS: usize>(Vec<Bucket<HALVES, SLOTS>>);
 
-impl<C: Code> Slots<C> {
-    fn count(rows: usize) -> usize {
-        2 * rows + 2
+impl<const HALVES: usize, const SLOTS: usize> Slots<HALVES, SLOTS> {
+    fn buckets(rows: usize) -> usize {
+        rows / (SLOTS / 2) + 1
     }
 
     pub fn bytes(rows: usize) -> usize {
-        Self::count(rows) * size_of::<(C, Link)>()
+        Self::buckets(rows) * size_of::<Bucket<HALVES, SLOTS>>()
     }
 
     pub fn new(rows: usize) -> Self {
-        Self(vec![(C::default(), END); Self::count(rows)])
+        Self(vec![Bucket { halves: [[0; SLOTS]; HALVES], links: [END; SLOTS] }; Self::buckets(rows)])
     }
 
     /// Gives the row that was first before.
+    #[inline]
     pub fn insert(&mut self, code: u64, link: Link) -> Link {
-        let slot = self.slot_of(C::of(code), self.home(code));
-        std::mem::replace(&mut self.0[slot], (C::of(code), link)).1
+        let (at, before) = self.search(code);
+        let bucket = &mut self.0[at];
+        let slot = match before {
+            END => bucket.links.iter().filter(|link| **link != END).count(),
+            _ => (0..SLOTS).map(|slot| slot * usize::from(bucket.links[slot] == before)).sum(),
+        };
+        (0..HALVES).for_each(|half| bucket.halves[half][slot] = (code >> (32 * half)) as u32);
+        bucket.links[slot] = link;
+        before
     }
 
-    /// Each round takes one step for all the rows that are still searching, since whether one is cannot be predicted.
     pub fn find(&self, codes: &[u64]) -> Vec<Link> {
         let mut links = vec![END; codes.len()];
-        for (codes, links) in codes.chunks(BLOCK).zip(links.chunks_mut(BLOCK)) {
-            let (mut places, mut count) = (self.touch(codes), codes.len());
-            let mut searching: [u8; BLOCK] = std::array::from_fn(|row| row as u8);
-            while count > 0 {
-                for at in 0..std::mem::take(&mut count) {
-                    let row = usize::from(searching[at]);
-                    let (code, link) = self.0[places[row]];
-                    (links[row], places[row], searching[count]) = (link, self.after(places[row]), row as u8);
-                    count += usize::from((code != C::of(codes[row])) & (link != END));
-                }
+        for (row, (link, code)) in links.iter_mut().zip(codes).enumerate() {
+            if let Some(ahead) = codes.get(row + PREFETCH_ROWS) {
+                self.prefetch(*ahead);
             }
+            *link = self.search(*code).1;
         }
         links
     }
 
-    /// Reads the first slot of each of up to a block of codes, in a loop that does nothing else, and gives those.
-    pub fn touch(&self, codes: &[u64]) -> [usize; BLOCK] {
-        let mut homes = [0; BLOCK];
-        homes.iter_mut().zip(codes).for_each(|(home, code)| *home = self.home(*code));
-        if size_of_val(&self.0[..]) > CACHED_BYTES {
-            black_box(homes[..codes.len()].iter().fold(0, |any, home| any | self.0[*home].1));
-        }
-        homes
+    #[inline(always)]
+    pub fn prefetch(&self, code: u64) {
+        prefetch(&self.0, self.home(code));
     }
 
+    #[inline(always)]
     fn home(&self, code: u64) -> usize {
         let mixed = code.wrapping_mul(0xd6e8_feb8_6659_fd93);
         let hash = (mixed ^ mixed >> 32).wrapping_mul(0xbf58_476d_1ce4_e5b9);
         ((u128::from(hash) * self.0.len() as u128) >> u64::BITS) as usize
     }
 
-    /// The slot that has the code, or the free one where it would go.
-    fn slot_of(&self, code: C, mut slot: usize) -> usize {
-        while (self.0[slot].0 != code) & (self.0[slot].1 != END) {
-            slot = self.after(slot);
+    /// The bucket that has the code or would take it, and the code's first row.
+    #[inline(always)]
+    fn search(&self, code: u64) -> (usize, Link) {
+        let mut at = self.home(code);
+        loop {
+            let link = self.0[at].link_of(code);
+            // One test, so that there is no branch on whether the code was found.
+            if link | Link::from(self.0[at].links[SLOTS - 1] == END) != 0 {
+                return (at, link);
+            }
+            std::hint::cold_path();
+            at = if at + 1 == self.0.len() { 0 } else { at + 1 };
         }
-        slot
-    }
-
-    fn after(&self, slot: usize) -> usize {
-        if slot + 1 == self.0.len() { 0 } else { slot + 1 }
     }
 }

@@ -1,16 +1,17 @@
 //! The side of a join that is held in memory. Once built it never changes, so any number of tasks can probe it.
 
-use std::hint::black_box;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, RecordBatch};
 use datafusion::common::{Result, resources_err};
 use datafusion::execution::memory_pool::MemoryReservation;
+use holdfast_functions::processor::{PREFETCH_ROWS, prefetch};
 
 use super::codes::{Coder, NO_MATCH};
 use super::keys::key_columns;
 use super::ranks::Ranks;
-use super::slots::Slots;
+use super::slots::{NarrowSlots, WideSlots};
+use crate::batches::BATCH_ROWS;
 use crate::broadcast::Charged;
 
 /// A row's number plus one, or `END`.
@@ -24,10 +25,6 @@ const SLOTS_PER_ROW: u64 = 4;
 const CACHED_SLOTS: u64 = 1 << 17;
 /// Up to this many possible codes for each row, their ranks take no more room than a hash table.
 const CODES_PER_RANKED_ROW: u64 = 128;
-
-/// Slots are looked at this many at a time, so that their cache misses overlap.
-pub const BLOCK: usize = 256;
-pub const CACHED_BYTES: usize = 512 << 10;
 
 #[derive(Debug)]
 pub struct Table {
@@ -47,8 +44,8 @@ pub struct Table {
 enum Index {
     /// The last slot is for all codes that are out of range.
     Direct(Vec<Link>),
-    Narrow(Slots<u32>),
-    Wide(Slots<u64>),
+    Narrow(NarrowSlots),
+    Wide(WideSlots),
 }
 
 impl Table {
@@ -70,33 +67,33 @@ impl Table {
         let keys = key_columns(&rows.value, keys);
         let coder = Coder::for_table(&keys, nulls_match);
         let within = |codes: u64| coder.range().filter(|range| *range <= (count as u64 * codes).max(CACHED_SLOTS));
-        let (direct, is_narrow) = (within(SLOTS_PER_ROW), coder.range().is_some_and(|range| range <= u32::MAX.into()));
+        // Hashes need not be kept whole, since the keys of the rows that they find are compared anyway.
+        let (direct, is_narrow) = (within(SLOTS_PER_ROW), coder.range().is_none_or(|range| range <= u32::MAX.into()));
         let ranked = within(CODES_PER_RANKED_ROW).filter(|_| direct.is_none());
         let index_bytes = match (direct, ranked) {
             (Some(range), _) => range as usize * size_of::<Link>(),
             (_, Some(range)) => Ranks::bytes(range) + count * size_of::<Link>(),
-            _ if is_narrow => Slots::<u32>::bytes(count),
-            _ => Slots::<u64>::bytes(count),
+            _ if is_narrow => NarrowSlots::bytes(count),
+            _ => WideSlots::bytes(count),
         };
         reservation.try_grow(index_bytes + count * (size_of::<Link>() + size_of::<u64>()))?;
         let (mut codes, mut next) = (coder.codes(&keys, count)?, Vec::new());
         let ranks = ranked.map(|range| Ranks::new(&codes, range)).inspect(|ranks| ranks.replace(&mut codes));
         let mut index = match direct.or(ranks.as_ref().map(Ranks::count)) {
             Some(range) => Index::Direct(vec![END; range as usize + 1]),
-            None if is_narrow => Index::Narrow(Slots::new(count)),
-            None => Index::Wide(Slots::new(count)),
+            None if is_narrow => Index::Narrow(NarrowSlots::new(count)),
+            None => Index::Wide(WideSlots::new(count)),
         };
         // Backwards, so that chains run forwards through memory.
-        for (block, codes) in codes.chunks(BLOCK).enumerate().rev() {
-            holdfast_interrupt::check();
-            index.touch(codes);
-            for (offset, code) in codes.iter().enumerate().rev().filter(|(_, code)| **code != NO_MATCH) {
-                let row = block * BLOCK + offset;
-                let later = index.insert(*code, row as Link + 1);
-                if later != END {
-                    next.resize(count, END);
-                    next[row] = later;
-                }
+        for (row, code) in codes.iter().enumerate().rev() {
+            if row % BATCH_ROWS == 0 {
+                holdfast_interrupt::check();
+            }
+            index.prefetch(codes[row.saturating_sub(PREFETCH_ROWS)]);
+            let later = if *code == NO_MATCH { END } else { index.insert(*code, row as Link + 1) };
+            if later != END {
+                next.resize(count, END);
+                next[row] = later;
             }
         }
         reservation.resize(index_bytes + size_of_val(&next[..]));
@@ -133,6 +130,11 @@ impl Table {
         })
     }
 
+    /// Prefetches what `after` will read. The link may be `END`.
+    pub fn prefetch_after(&self, link: Link) {
+        prefetch(&self.next, (link as usize).saturating_sub(1));
+    }
+
     pub fn after(&self, link: Link) -> Link {
         self.next.get(link as usize - 1).copied().unwrap_or(END)
     }
@@ -148,15 +150,11 @@ impl Index {
         }
     }
 
-    /// Reads the slots of up to a block of codes, in a loop that does nothing else.
-    fn touch(&self, codes: &[u64]) {
+    fn prefetch(&self, code: u64) {
         match self {
-            Self::Direct(slots) if size_of_val(&slots[..]) <= CACHED_BYTES => {}
-            Self::Direct(slots) => {
-                black_box(codes.iter().fold(0, |any, code| any | slots[(*code as usize).min(slots.len() - 1)]));
-            }
-            Self::Narrow(slots) => _ = slots.touch(codes),
-            Self::Wide(slots) => _ = slots.touch(codes),
+            Self::Direct(slots) => prefetch(slots, code as usize),
+            Self::Narrow(slots) => slots.prefetch(code),
+            Self::Wide(slots) => slots.prefetch(code),
         }
     }
 }
