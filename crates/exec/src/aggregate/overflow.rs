@@ -37,10 +37,6 @@ impl Overflow {
         self.buckets.is_some()
     }
 
-    pub fn is_in_use(&self) -> bool {
-        self.has_begun() || self.is_merging()
-    }
-
     pub fn can_divide(&self) -> bool {
         self.level < Buckets::LEVELS
     }
