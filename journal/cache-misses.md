@@ -45,6 +45,8 @@ hashed groups now divides its rows into 64 parts in memory, and takes one after 
 
 Texts stay where they are when their rows move, and cost a miss more. So only rows of fixed width are divided. I had first reckoned the gain too small to build.
 
+(The parts are gone, since [tables with prefetches](hash-buckets.md) do as well without them.)
+
 ## What a quiet machine said
 Less. TPC-H SF10 in random order with warm caches, on 8 workers of 2 cores, took 4.39 s (4.20 to 4.76) against 4.58 (3.85 to 4.60) before, and 37.5 CPU seconds against 39.5: within the noise. q18 took 0.66 s against 0.63 warm, and 0.84
 against 0.94 cold. The gains above were measured while other programs thrashed the shared cache. Whether a full fleet at SF100 is nearer to the one or the other was not measured.

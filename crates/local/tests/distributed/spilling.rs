@@ -127,9 +127,9 @@ async fn groups_go_to_the_disk_as_states_and_are_merged() {
     check(&world, single(), ("groups", 1), &one_large_group).await;
 }
 
-/// One task gets all the partial groups, which are enough for it to divide them.
+/// One task gets all the partial groups, so its table grows many times before it spills.
 #[tokio::test(flavor = "multi_thread")]
-async fn many_groups_are_divided_in_memory_for_as_long_as_that_lasts() {
+async fn many_groups_stay_in_memory_for_as_long_as_that_lasts() {
     let world = World::new().await;
     let rows = "(select nullif((id * 100 + n) % 170003, 5) * 1000003 as i, * from facts, unnest(sequence(0, 99)) t(n))";
     let mut runner = partitioned();
@@ -139,7 +139,7 @@ async fn many_groups_are_divided_in_memory_for_as_long_as_that_lasts() {
         format!("i, count(*) a, min(f) b, cast(i % 7 as double) c from {rows} group by i, 4"),
     ] {
         let sql = format!("select count(*), count(i), checksum(row(i, a, b, c)) from (select {groups})");
-        let (tight, pool) = with_pool(runner.clone(), 16 << 20);
+        let (tight, pool) = with_pool(runner.clone(), 4 << 20);
         world.check_with([("ample", runner.clone()), ("tight", tight)], &sql).await;
         assert!(pool.refusals[0].load(Relaxed) > 0, "{sql}");
     }
