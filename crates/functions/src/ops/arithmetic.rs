@@ -11,10 +11,12 @@ use arrow::datatypes::*;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Expr, Operator, binary_expr};
 
+use super::narrow::Operation;
 use crate::cast::numbers::{POWERS_OF_TEN, divide_rounding, ten_to};
 use crate::error::{division_by_zero, invalid_query, overflow};
 use crate::failure::rules::{CallSite, Failures, Rule, never, on_overflow};
 use crate::kernel::Run;
+use crate::processor::Vectors;
 use crate::types::MAX_DECIMAL_PRECISION;
 use crate::{Call, Context, Invocation, Registry, Type, Typed};
 
@@ -251,6 +253,16 @@ pub fn decimal_modulus(call: &Invocation) -> Result<ArrayRef> {
     })
 }
 
+/// The call's operation, if it is one that can be tried in 64 bits first.
+fn narrow_operation(call: &Invocation, symbol: &str) -> Option<Operation> {
+    match (symbol, call.arg_count()) {
+        ("+", 2) => Some(Operation::Sum(factors(call))),
+        ("-", 2) => Some(Operation::Sum([factors(call)[0], -factors(call)[1]])),
+        ("*", 2) => Some(Operation::Product),
+        _ => None,
+    }
+}
+
 /// Applies `lane`, which gives a value and whether it failed, to each pair of the first and the last argument.
 fn zip<T: ArrowPrimitiveType>(
     call: &Invocation,
@@ -259,6 +271,14 @@ fn zip<T: ArrowPrimitiveType>(
 ) -> Result<ArrayRef> {
     let sides = [call.raw(0), call.raw(call.arg_count() - 1)];
     let [left, right] = sides.map(|side| side.as_primitive::<T>().values());
+    // A constant is not NULL, or the kernel would not have been called.
+    let [left_nulls, right_nulls] = sides.map(|side| side.nulls().filter(|nulls| nulls.null_count() > 0));
+    let (nulls, vectors) = (NullBuffer::union(left_nulls, right_nulls), Vectors::widest());
+    // Without vector instructions, the loop below is as quick.
+    let narrow = narrow_operation(call, symbol).filter(|_| vectors.lanes() > 1);
+    if let Some(values) = narrow.and_then(|operation| operation.apply([left, right], vectors)) {
+        return Ok(Arc::new(PrimitiveArray::<T>::new(values, nulls).with_data_type(call.returns().to_arrow())));
+    }
     let mut any_failed = false;
     let mut noting = |a, b| {
         let (value, failed) = lane(a, b);
@@ -274,9 +294,7 @@ fn zip<T: ArrowPrimitiveType>(
         (left, &[b]) => left.iter().map(|&a| noting(a, b)).collect(),
         (left, right) => left.iter().zip(right).map(|(&a, &b)| noting(a, b)).collect(),
     };
-    // A constant is not NULL, or the kernel would not have been called.
-    let [left_nulls, right_nulls] = sides.map(|side| side.nulls().filter(|nulls| nulls.null_count() > 0));
-    let result = PrimitiveArray::<T>::new(values.into(), NullBuffer::union(left_nulls, right_nulls));
+    let result = PrimitiveArray::<T>::new(values.into(), nulls);
     let pair = |row: usize| (left[row % left.len()], right[row % right.len()]);
     let mut valid = (0..result.len()).filter(|row| result.is_valid(*row)).map(pair);
     match if any_failed { valid.find(|(a, b)| lane(*a, *b).1) } else { None } {

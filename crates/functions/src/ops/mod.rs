@@ -10,6 +10,7 @@ mod like;
 mod like_search;
 pub mod literal;
 mod logic;
+mod narrow;
 mod operands;
 mod order;
 mod range_key;
