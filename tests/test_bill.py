@@ -29,8 +29,12 @@ def test_a_bill_agrees_with_what_the_workers_did(new_cluster, tpch_on_s3, servic
 def test_saves_in_the_background_are_billed_too(stalled_scan):
     scan = stalled_scan("drain")
     scan.holder.notice(600)
+    scan.wait_until_saved()
 
-    wait_until(lambda: scan.client.status(scan.query)["bill"]["store_puts"] >= len(scan.won), "the saves to be billed")
+    def each_object_is_billed_once():
+        return scan.client.status(scan.query)["bill"]["store_puts"] == len(scan.saved_objects()) > 0
+
+    wait_until(each_object_is_billed_once, "the saves to be billed")
 
 
 def test_up_grows_with_the_work_and_drains_what_is_no_longer_wanted(tmp_path, tpch):
