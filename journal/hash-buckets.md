@@ -35,7 +35,7 @@ Five whole codes of 64 bits in a bucket took 9.4 ns at 2,000 keys, which was wor
 
 ## No second scatter
 A final aggregate divided its rows into 64 parts that fit the cache. I first made that cheaper, with one copy less and each part's table sized from the last
-(the commit "Number groups in buckets of one cache line"), and then switched it off.
+(f973f3f0), and then switched it off.
 
 | CPU s of the final stage | parts | one table |
 |---|---:|---:|
@@ -59,6 +59,18 @@ are sorted by ranks. The sorting stage of `window_by_long_text` went from 3.0 CP
 
 Ranking every long text doubled that of `window_by_unique_text` (0.58 to 1.13). So texts are ranked at once only if a sample finds repeats, and otherwise only those
 that still tie after 28 bytes.
+
+## All together
+Whole queries, the two builds in turn, medians of three. Both have the scan's vector decoding, and neither has the 64-bit arithmetic.
+
+| CPU s | before | after |
+|---|---:|---:|
+| c07; c14; c28 | 5.24; 3.52; 5.12 | 4.09; 2.45; 3.84 |
+| With 512 MiB: c05; c13; c15; c27 | 0.98; 1.01; 9.13; 4.05 | 0.79; 0.76; 4.19; 3.29 |
+| TPC-H SF10 q1; q13; q18 | 3.24; 1.52; 4.88 | 2.39; 1.60; 4.32 |
+| `join_short_text`; `window_by_long_text`; `window_by_unique_text` | 2.27; 6.44; 2.03 | 1.67; 4.06; 2.00 |
+
+Nineteen queries of TPC-DS SF1 took 0.94 of the CPU. The worst of them, q37 at 1.3, took 0.9 over fifteen runs.
 
 ## What is left
 A table far larger than the cache still costs 9 to 15 ns a row, and each of its states 3 to 5. Writing and reading the shuffle now cost about as much as grouping does.

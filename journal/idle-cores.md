@@ -14,8 +14,8 @@ seconds are calculated from each stage's CPU. The suite takes about 6 s by the s
 The rest is planning, the gaps between stages, and tasks of equal size that run at unequal speeds.
 
 ## Tried: slices of row groups
-A task could get some of a row group's blocks, if that shortened the longest task by a fifth. It stepped over the pages before them, and cached its own blocks. The code is in the
-commit "Cut large local row groups into slices where whole ones leave cores idle". It gave no error on TPC-H, but its own test was never run.
+A task could get some of a row group's blocks, if that shortened the longest task by a fifth. It stepped over the pages before them, and cached its own blocks. The code is in
+3ac8c5a2. It gave no error on TPC-H, but its own test was never run.
 
 | CPU ms of the stage that scans `customer`; its longest task | 2 row groups | 4 slices |
 |---|---:|---:|
