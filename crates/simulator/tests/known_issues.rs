@@ -1,6 +1,7 @@
 //! Open bugs, each with an entry in `journal/bugs/`. Their scripts expect the right outcome, so these tests are expected
 //! to fail. Once one is fixed, its script goes to `scenarios`.
 
+use holdfast_simulator::fuzz::{self, Mix, Options};
 use holdfast_simulator::script;
 
 /// `journal/bugs/faults-short-hangs-go-unexamined.md`
@@ -61,6 +62,14 @@ fn a_bad_file_fails_its_query_though_no_owner_lasts() {
 #[should_panic(expected = "in spite of")]
 fn no_task_runs_again_while_its_output_would_do() {
     play(include_str!("../known_issues/doomed-by-a-small-budget.txt"));
+}
+
+/// `journal/bugs/writes-owners-pause-counts-against-the-catalog.md`
+#[test]
+#[should_panic(expected = "failed with CATALOG_UNAVAILABLE")]
+fn an_owners_pause_is_not_held_against_the_catalog() {
+    let options = Options { mix: Mix::Coinciding, writes: true, ..Options::default() };
+    assert_eq!(fuzz::run_seeds(7_310_451_343..7_310_451_344, options).violations, []);
 }
 
 /// A change to the scheduler may spare one seed by luck.

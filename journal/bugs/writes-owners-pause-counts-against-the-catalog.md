@@ -1,0 +1,12 @@
+# An owner's own pause shortens the time that a commit waits for a failing catalog
+Kind: promise. State: open.
+
+**Found by** the simulator, in seed 7310451343 with `--writes --mix coinciding`.
+
+**Showed.** The stall limit was 30 s, and the owner was frozen for 29.5 s just as it prepared a `CREATE TABLE`. When it woke, the catalog failed some of its requests. The write ended with `CATALOG_UNAVAILABLE` after only 20 s of that. The error is retryable, and the table was indeed not made.
+
+**Cause.** In `scheduler/owner/query/commit.rs`, a commit is overdue once it has *lasted* as long as the stall limit, and that includes its owner's pauses. The next request that breaks is then taken for a refusal.
+
+**Fix.** Not tried. `put_off_for` leaves such pauses out, but it also leaves out the time for which a catalog hangs.
+
+**Test.** `crates/simulator/tests/known_issues.rs::an_owners_pause_is_not_held_against_the_catalog`
