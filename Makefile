@@ -8,10 +8,14 @@ CARGO_DENY := .cache/cargo-deny-0.22.3/bin/cargo-deny
 SABOTAGE := --release --workspace --features holdfast/sabotage,holdfast-simulator/sabotage
 SWEEPS := ten_thousand_seeds the_promises_hold_when manifest::tests::damage joins_of_every_type windows::frames_of
 
-.PHONY: build check quick demo docs engine-version wheel install prepare lint test programs sabotage test-rust test-python test-check
+.PHONY: build dist check quick demo docs engine-version wheel install prepare lint test programs sabotage test-rust test-python test-check
 
 build:
 	$(CARGO) build --release
+
+# The binary that ships, in target/dist/.
+dist:
+	$(CARGO) build --profile dist --package holdfast
 
 # A contributor's loop. It leaves the long sweeps to `make test`.
 check:
@@ -32,7 +36,7 @@ docs: build install
 	$(VENV)/python -m harness.bug_index
 
 # The package for `pip install`, in dist/: the Python client, and the binary without its symbols.
-wheel: build
+wheel: dist
 	python3 -m pip wheel --quiet --disable-pip-version-check --no-deps --wheel-dir dist ./python
 	@ls dist/*.whl
 

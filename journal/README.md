@@ -55,6 +55,8 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [Faults that coincide, and why 300,000 seeds missed them](coinciding-faults.md)
 - [A full store: large records, and a status that named the wrong wait](full-store.md)
 - [A slow ledger, a long sleep, and a 429 that was not true](slow-ledger.md)
+- [A lost worker's tasks are made again in pieces](rebuild-in-pieces.md)
+- [Many outputs in one object](bundles.md)
 
 ## Writing
 - [A write happens once: prepare in the ledger, then commit by token](exactly-once-writes.md)
@@ -81,6 +83,10 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [Where the speed-up went](speed-up.md)
 - [A backlog at etcd must not feed itself](ledger-overload.md)
 - [A statement has a thread only while it computes](planning-in-steps.md)
+- [Planning large scans on the workers](planning-on-workers.md)
+- [Ended queries leave the ledger](archive.md)
+- [Fewer writes to the ledger, and a log for each query or each coordinator](ledger-writes.md)
+- [A worker's requests to one peer are not joined](joined-requests.md)
 
 ## Speed
 - [What the first quiet timings showed](first-quiet-timings.md)
@@ -121,6 +127,10 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [The cliffs of scalar functions](scalar-function-cliffs.md)
 - [Cliffs that were the plan's](cliffs-of-plans.md)
 - [The cliffs, the scans' tails and the ledger's window, timed together](cliffs-tails-and-overload-timed.md)
+- [`count`, `min` and `max` from manifests](summary-rows.md)
+- [Snappy was still a quarter of TPC-H](vector-decoding.md)
+- [Hash tables of cache-line buckets](hash-buckets.md)
+- [Idle cores, and why row groups are not cut](idle-cores.md)
 
 ## Right answers, and how we know
 - [Arithmetic that is exact or fails](exact-arithmetic.md)

@@ -12,7 +12,7 @@ from hatchling.builders.hooks.plugin.interface import BuildHookInterface
 
 class AddBinary(BuildHookInterface):
     def initialize(self, version: str, build_data: dict) -> None:
-        binary = os.environ.get("WHEEL_BINARY", Path(self.root, "../target/release/holdfast"))
+        binary = os.environ.get("WHEEL_BINARY", Path(self.root, "../target/dist/holdfast"))
         self._scratch = tempfile.TemporaryDirectory()
         stripped = Path(self._scratch.name, "holdfast")
         subprocess.run(["strip", "-o", stripped, binary], check=True)

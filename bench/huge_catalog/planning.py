@@ -34,7 +34,12 @@ def measure(options: Options, report: Report) -> None:
         for _ in range(options.runs):
             with nodes(options, place) as cluster:
                 _answers(cluster.start(1, options.workers), per_day, report)
+            with nodes(options, place) as cluster:
+                client = cluster.start(1, options.workers).client()
+                with report.timed("metadata: a scan of all files is accepted by a cold coordinator", "0.5"):
+                    client.submit(ALL_FILES)
             # The store keeps the reads of files that do not exist waiting, so these scans stay live.
+            # A first acceptance then waits seconds for its sample of footers.
             place.proxy.hold("events/data/")
             with nodes(options, place) as cluster:
                 _takeover(cluster.start(1, options.workers), "all files", ALL_FILES, report)
@@ -63,8 +68,7 @@ def _answers(cluster: Cluster, per_day: int, report: Report) -> None:
 
 def _takeover(cluster: Cluster, name: str, sql: str, report: Report) -> None:
     client = cluster.client()
-    with report.timed(f"metadata: a scan of {name} is accepted by a cold coordinator", "0.5"):
-        query = client.submit(sql)["id"]
+    query = client.submit(sql)["id"]
     owner = client.wait_for(query, lambda _: _is_scanning(client, query))["owner"]
     cluster.add_coordinator()
     cluster.wait_ready()
@@ -78,6 +82,7 @@ def _live_scans(cluster: Cluster, per_day: int, report: Report) -> None:
     client, sql = cluster.client(), _last_days(-(-FILES_IN_LIVE_SCAN // per_day))
     idle = [_acceptance_ms(client) for _ in range(15)]
     report.add("metadata: a small query is accepted when idle, ms", statistics.median(idle))
+    client.cancel(client.submit(sql)["id"])
     cpu_seconds = cluster.coordinators[0].cpu_seconds()
     with (
         report.timed(f"metadata: {LIVE_SCANS} scans of {FILES_IN_LIVE_SCAN:,} files are all accepted"),

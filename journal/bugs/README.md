@@ -74,6 +74,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 ## A write that is not what its client was told
 - **Open:** [Through REST, a failed `INSERT` takes effect if a gateway replays its refused commit after the cause of the refusal has gone](writes-refused-commit-is-replayed.md)
 - **Open:** [Through REST, a ledger that is restored without `holdfast adopt` repeats a statement that was made and undone since the backup](writes-undone-before-a-restore.md)
+- [A coordinator of an earlier release that woke after the archive had begun ran an `INSERT` again](archive-old-coordinator-wakes.md)
 - [A folder ledger that was restored from a backup by hard links was not refused, and a write was made twice](faults-backup-by-hard-links.md)
 - [The shell and Python said to run a write again that went on to commit, and gave no id](promises-07-clients-invite-a-second-write.md)
 - [Through REST a `RENAME` or `DROP` that is long delayed moves the next table of its name, and a `RENAME` that another engine undoes may be made twice](writes-07-late-rename.md)
@@ -349,8 +350,10 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - **Open:** [An Iceberg table whose totals Spark has left too high fails with `CORRUPT_FILE` once only PyIceberg's snapshots are left](tables-high-totals-after-expiry.md)
 - **Open:** [The files of lost attempts stay if their table cannot be read, or through REST is gone and has left a metadata file and a manifest](writes-garbage-beside-stray-metadata.md)
 - **Open:** [Through REST a `RENAME` that is in doubt ends with `COMMIT_UNKNOWN` if another engine renames or drops its table first](writes-overtaken-rename-is-unknown.md)
+- **Open:** [An owner's own pause shortens the time that a commit waits for a failing catalog](writes-owners-pause-counts-against-the-catalog.md)
 - **Open:** [After an outage, a write can wait minutes on coordinators that are still cut off, beside a sound one](writes-slow-round-after-an-outage.md)
 - **Open:** [Trino cannot read a view of Holdfast's that has a `char(n)`, a time with over six digits, or an extension of the SQL](writes-views-that-trino-cannot-read.md)
+- [After a restore, queries whose archived results were missing told the operator to run `holdfast adopt` again](archive-adopt-is-advised-in-vain.md)
 - [`holdfast demo` left its cluster running after SIGTERM](clients-demo-outlives-sigterm.md)
 - [An expression failed on a part of a group that a join was about to drop](exec-02-filter-leaves-half-a-group.md)
 - [One lost worker failed a plain join with `NOT_REPEATABLE`](exec-03-filtered-scan-is-not-repeatable.md)
@@ -466,6 +469,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A table from which Spark had deleted a file that was listed twice failed with `CORRUPT_FILE` for good](tables-totals-that-are-too-high.md)
 - [A key with two slashes in a row stopped its table](tables-two-slashes-in-a-key.md)
 - [One bound that did not decode stopped an Iceberg table](tables-undecodable-bound.md)
+- [An unreadable value in a dropped row failed the query or not, by timing](tables-unreadable-value-in-a-dropped-row.md)
 - [An Iceberg table whose totals Spark has left too high failed with `CORRUPT_FILE` after PyIceberg adds to it](tables-whole-list-taken-for-cut.md)
 - [A file whose size in its manifest was wrong gave `SNAPSHOT_GONE` for ever](tables-wrong-size-in-a-manifest.md)
 - [Ten valid statements that write failed](writes-18-valid-writes-fail.md)
