@@ -17,6 +17,7 @@ class AddBinary(BuildHookInterface):
         stripped = Path(self._scratch.name, "holdfast")
         subprocess.run(["strip", "-o", stripped, binary], check=True)
         needs = subprocess.check_output(["readelf", "--version-info", stripped], text=True)
+        needs = needs.replace("GLIBC_ABI_DT_RELR", "GLIBC_2.36")
         glibc = max(map(int, re.findall(r"GLIBC_2\.(\d+)", needs)))
         build_data["shared_scripts"][str(stripped)] = "holdfast"
         build_data["pure_python"] = False

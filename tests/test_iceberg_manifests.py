@@ -122,7 +122,9 @@ def test_an_overwrite_that_keeps_the_figures_of_a_manifest_fails_only_earlier_qu
     before = [client.submit(f"TABLE {name}")["id"] for name in overwritten]
     for file in overwritten.values():
         old = pq.read_table(path := file.file_path.removeprefix("file://"))
-        pq.write_table(pa.table([*old.columns[:-1], [1] * len(old)], schema=old.schema), path, compression="gzip")
+        schema = old.schema.with_metadata({"padding": "x" * 5000})
+        pq.write_table(pa.table([*old.columns[:-1], [1] * len(old)], schema=schema), path)
+        assert Path(path).stat().st_size != file.file_size_in_bytes
     cluster.add_worker()
 
     for query in before:

@@ -122,7 +122,10 @@ def test_what_does_not_fit_is_spilled(name, cluster):
 
 
 @pytest.mark.parametrize("name", ["sort in one task", "aggregate"])
-def test_a_damaged_spill_costs_an_attempt_and_nothing_else(name, cluster):
+def test_a_damaged_spill_costs_an_attempt_and_nothing_else(name, new_cluster):
+    # Without the small allowance, the aggregate fits and leaves no file to damage.
+    worker = {"memory": LIMIT} | ({"spill_bytes": "8MiB"} if name == "aggregate" else {})
+    cluster = new_cluster(tpc.tables("tpch", 1), worker=worker).start(workers=2)
     client, workers, damaged = cluster.client(), cluster.workers, set()
 
     def damage_until_noticed() -> bool:

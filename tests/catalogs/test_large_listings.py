@@ -15,20 +15,19 @@ from tests.test_large_scans import plan
 lake, pytestmark = test_two_slashes.lake, pytest.mark.xdist_group("large-listings")
 
 
-def test_a_folder_takes_its_columns_from_a_sample_and_refuses_a_file_with_others(new_cluster, tables):
+def test_a_large_folder_has_the_columns_of_all_its_files(new_cluster, tables):
     parts, files_in_part = 101, 1000
     for part in range(parts):
         (folder := tables / f"t/part={'NULL' if part == 7 else part}").mkdir(parents=True)
         pq.write_table(pa.table({"id": [part]} | ({"late": ["x"]} if part == 50 else {})), folder / "0.parquet")
         for file in range(1, files_in_part):
             os.link(f"{folder}/0.parquet", f"{folder}/{file}.parquet")
-    pq.write_table(pa.table({"id": [0.5]}), tables / "t/part=0/1-odd.parquet")
+    pq.write_table(pa.table({"id": [5], "odd": ["y"]}), tables / "t/part=0/1-odd.parquet")
     client = new_cluster(tables).start(workers=1).client()
 
     sql = "SELECT part, late, count(*), sum(id) FROM t WHERE part IN ('50', 'NULL') GROUP BY 1, 2 ORDER BY 1"
     assert client.query(sql).rows == [("50", "x", 1000, 50_000), ("NULL", None, 1000, 7000)]
-    with pytest.raises(QueryFailed, match=r"NOT_SUPPORTED.*1-odd\.parquet has other columns"):
-        client.query("SELECT sum(id) FROM t WHERE part = '0'")
+    assert client.query("SELECT sum(id), max(odd) FROM t WHERE part = '0'").rows == [(5, "y")]
 
 
 def test_workers_check_the_files_of_a_hive_table_against_its_columns(new_cluster, lake):
