@@ -131,6 +131,8 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [Snappy was still a quarter of TPC-H](vector-decoding.md)
 - [Hash tables of cache-line buckets](hash-buckets.md)
 - [Idle cores, and why row groups are not cut](idle-cores.md)
+- [Recovery, the ledger, planning on workers, the scan and `MERGE`, timed together](redesigns-timed.md)
+- [The binary that ships has a profile of its own](dist-profile.md)
 
 ## Right answers, and how we know
 - [Arithmetic that is exact or fails](exact-arithmetic.md)
