@@ -2,6 +2,7 @@
 //! everything after it know only queries.
 
 mod describe;
+pub mod procedure;
 pub mod session;
 mod show;
 pub(crate) mod write;
@@ -64,6 +65,7 @@ fn request(statement: Statement, sql: &str, context: &Context) -> Result<Request
         Statement::Write(write, None) => {
             Ok(Request { write: Some(write), ..run(resolve(write::COUNT, context)?.query) })
         }
+        Statement::Call(call) => Err(procedure::unknown(&call).render(sql)),
         Statement::DescribeQuery(query) => describe(Statement::Query(query), Description::Query),
         Statement::DescribeResult(statement) => describe(*statement, Description::Output),
         Statement::Explain { kind, statement } => {

@@ -6,6 +6,7 @@ use super::{Expr, Ident, Name, Query, Write};
 pub enum Statement {
     Query(Box<Query>),
     Write(Box<Write>, Option<Box<Query>>),
+    Call(ProcedureCall),
     Explain {
         kind: ExplainKind,
         statement: Box<Statement>,
@@ -42,6 +43,21 @@ pub enum Statement {
     DescribeOutput(Ident),
     /// An extension: `DESCRIBE OUTPUT (statement)`, for a statement that is not prepared.
     DescribeResult(Box<Statement>),
+}
+
+/// `CALL name(arguments)`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct ProcedureCall {
+    pub name: Name,
+    /// Either all of them have names, or none has.
+    pub arguments: Vec<ProcedureArgument>,
+}
+
+/// `name => value`, or a value alone.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct ProcedureArgument {
+    pub name: Option<Ident>,
+    pub value: Expr,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -11,6 +11,7 @@ mod json_table;
 mod literal;
 mod pipe;
 mod primary;
+mod procedure;
 mod query;
 mod relation;
 mod row_changes;

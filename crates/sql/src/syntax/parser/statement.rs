@@ -16,6 +16,9 @@ impl Parser<'_> {
         if matches!(self.key(0), "delete" | "update" | "merge") {
             return self.row_changes();
         }
+        if self.eat("call") {
+            return Ok(Statement::Call(self.procedure_call()?));
+        }
         self.refuse_writing()?;
         self.refuse(&[
             ("set session authorization", "SET SESSION AUTHORIZATION"),
@@ -80,7 +83,7 @@ impl Parser<'_> {
         Ok(query)
     }
 
-    fn root_expr(&mut self) -> Result<Expr> {
+    pub(super) fn root_expr(&mut self) -> Result<Expr> {
         let expr = self.expr()?;
         limits::check(Node::Expr(&expr))?;
         Ok(expr)
