@@ -1,4 +1,5 @@
 import argparse
+import os
 import signal
 import sys
 
@@ -70,6 +71,8 @@ def main() -> int:
     for module in MODULES:
         module.add_commands(commands)
     options = parser.parse_args()
+    # Benchmarks repeat queries to have their work done again. A variable suits builds that have no such flag, too.
+    os.environ.setdefault("HOLDFAST_REUSE", "off")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     sys.stdout.reconfigure(line_buffering=True)
     return 0 if options.run(options) else 1

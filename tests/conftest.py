@@ -45,6 +45,10 @@ PATIENT_DETECTORS_IN = {
     "test_shapes_in_flight.py",
     "test_write_behind.py",
 }
+# The tests of these files and folders repeat queries in order to have their work done again, so their nodes reuse none.
+NO_REUSE_IN = {
+    "faults",
+}
 
 
 def pytest_configure() -> None:
@@ -55,12 +59,14 @@ def pytest_configure() -> None:
 
 @pytest.hookimpl(wrapper=True)
 def pytest_runtest_protocol(item: pytest.Item) -> Iterator[None]:
-    """Chooses the failure detectors' settings. A fixture would come too late for clusters that tests share."""
+    """Chooses the settings of failure detectors and of reuse. A fixture would come too late for shared clusters."""
     keeps_defaults = {item.path.name, item.path.parent.name} & DEFAULT_DETECTORS_IN
     is_patient = item.path.name in PATIENT_DETECTORS_IN or not keeps_defaults
     with pytest.MonkeyPatch.context() as patch:
         for name, value in PATIENT_DETECTORS.items() if is_patient else ():
             patch.setenv(name, value)
+        if {item.path.name, item.path.parent.name} & NO_REUSE_IN:
+            patch.setenv("HOLDFAST_REUSE", "off")
         return (yield)
 
 

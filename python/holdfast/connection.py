@@ -29,6 +29,7 @@ class Connection:
     time_zone: such as Europe/Paris or +05:30. The default is UTC.
     query_class: "dashboard" is served before "adhoc".
     page_rows: the most rows in a page.
+    reuse: with False, each query does all of its work itself.
     retry_seconds: give up once no coordinator has answered for this long. The query carries on.
     progress: whether a slow query shows a bar. By default it does on a terminal and in a notebook.
     """
@@ -44,6 +45,7 @@ class Connection:
         time_zone: str | None = None,
         query_class: str = "adhoc",
         page_rows: int | None = None,
+        reuse: bool | None = None,
         retry_seconds: float = 300,
         progress: bool | None = None,
     ):
@@ -55,7 +57,7 @@ class Connection:
             retry_seconds,
         )
         settings = {"catalog": catalog, "schema": schema, "time_zone": time_zone}
-        settings |= {"class": query_class, "page_rows": page_rows}
+        settings |= {"class": query_class, "page_rows": page_rows, "reuse": reuse}
         self._settings = {name: value for name, value in settings.items() if value is not None}
         self._progress = progress
 

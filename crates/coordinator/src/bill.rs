@@ -34,14 +34,17 @@ pub struct Bill {
     pub store_puts: u64,
     #[serde(default)]
     pub cross_zone_bytes: u64,
+    /// Table data that earlier work spared it from scanning. It is free.
+    #[serde(default)]
+    pub reused_bytes: u64,
     pub price: f64,
 }
 
 impl Prices {
     pub fn bill(&self, stats: &QueryStats) -> Bill {
-        let QueryStats { billed_cpu_us: cpu_us, store_gets, store_puts, cross_zone_bytes, .. } = *stats;
+        let QueryStats { billed_cpu_us: cpu_us, store_gets, store_puts, cross_zone_bytes, reused_bytes, .. } = *stats;
         let price = self.of(TaskMetrics { cpu_us, store_gets, store_puts, cross_zone_bytes, ..TaskMetrics::default() });
-        Bill { core_seconds: cpu_us as f64 / 1e6, store_gets, store_puts, cross_zone_bytes, price }
+        Bill { core_seconds: cpu_us as f64 / 1e6, store_gets, store_puts, cross_zone_bytes, reused_bytes, price }
     }
 
     pub fn of(&self, used: TaskMetrics) -> f64 {

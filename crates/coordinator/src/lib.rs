@@ -39,6 +39,7 @@ mod orphan;
 mod planning;
 mod positions;
 mod query_locks;
+mod reuse;
 mod schema_room;
 mod service;
 mod settings;
@@ -47,5 +48,5 @@ mod trino;
 
 pub use limits::is_limit;
 pub use node::{StartError, run};
-pub use service::parse_zone;
+pub use service::{parse_reuse, parse_zone};
 pub use settings::Settings;

@@ -60,6 +60,11 @@ pub struct Settings {
     #[arg(long, value_name = "MODE", default_value = "adaptive", value_parser = durability)]
     pub durability: Durability,
 
+    /// Whose earlier work a query may use: that of its own account; with shared, anybody's on tables that it may read
+    /// whole; or, with off, none. Answers are the same in each mode.
+    #[arg(long, value_name = "MODE", value_enum, default_value = "account", hide_possible_values = true)]
+    pub reuse: crate::reuse::Reuse,
+
     /// The most rows in a page, for a query that does not say.
     #[arg(long, value_name = "N", default_value_t = 20_000, value_parser = value_parser!(u32).range(1..))]
     pub page_rows: u32,

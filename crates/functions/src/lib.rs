@@ -6,6 +6,7 @@
 pub mod aggregate;
 pub mod cast;
 mod classify;
+mod clock;
 mod codec;
 pub mod datetime;
 mod environment;
@@ -31,6 +32,7 @@ pub mod window;
 
 pub use aggregate::is_repeatable_aggregate;
 pub use classify::{causes, classify};
+pub use clock::{Clock, Flag};
 pub use codec::Codec;
 pub use kernel::{Invocation, Kernel, ascending_argument};
 pub use locale::Locale;

@@ -48,8 +48,9 @@ pub struct Context {
     pub zone: Zone,
     /// It decides only whether a call is refused, so no worker learns it.
     pub locale: Locale,
-    /// The value of `now()`, in microseconds since 1970.
-    pub now_us: i64,
+    pub clock: crate::Clock,
+    /// Raised once a function such as `random()` or `uuid()` has been bound.
+    pub is_random: crate::Flag,
     pub user: String,
     /// The user's groups. `None` if they are not known.
     pub groups: Option<std::sync::Arc<[String]>>,

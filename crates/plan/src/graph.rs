@@ -23,6 +23,8 @@ pub struct Graph {
     pub explain: bool,
     /// Where the root's rows go, if not to the client.
     pub write: Option<WriteSpec>,
+    /// Whether its tasks may use the work of other queries, and keep their own for later ones.
+    pub may_reuse: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -67,6 +67,7 @@ pub fn effort(sizes: &StageSizes) -> Option<String> {
         format!("  [{elapsed_ms} ms, {} ms of CPU, skew {skew:.1}x, {tasks_rerun} re-run", metrics.cpu_us / 1000);
     for (what, bytes) in [
         ("scanned", metrics.scanned_bytes),
+        ("reused", metrics.reused_bytes),
         ("spilled", metrics.spilled_bytes),
         ("from other zones", metrics.cross_zone_bytes),
     ] {

@@ -47,6 +47,8 @@ pub struct Planned {
     pub access: Access,
     /// Whether the statement or one of its views calls `current_groups()`.
     pub reads_groups: bool,
+    /// See [`holdfast_sql::Analyzed::may_reuse`].
+    pub may_reuse: bool,
     /// The scans that `first` leaves for later, in the order in which they will be wanted.
     pub forecasts: Vec<Forecast>,
 }
@@ -84,6 +86,7 @@ pub async fn plan(
             forecasts: Vec::new(),
             change: analyzed.change,
             reads_groups: analyzed.reads_groups,
+            may_reuse: false,
             access: analyzed.access,
         });
     }
@@ -99,6 +102,7 @@ pub async fn plan(
         forecasts: sendable_forecasts(forecasts),
         change: analyzed.change,
         reads_groups: analyzed.reads_groups,
+        may_reuse: analyzed.may_reuse,
         access: analyzed.access,
     })
 }

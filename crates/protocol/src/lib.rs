@@ -17,6 +17,7 @@ mod message;
 mod output;
 mod profile;
 mod query;
+mod reuse_key;
 mod size;
 mod stage;
 mod standing;
@@ -41,6 +42,7 @@ pub use profile::{
     AttemptEnd, AttemptSpan, Mark, MarkKind, OperatorProfile, Profile, QueryStats, StageProfile, Wait, Waits,
 };
 pub use query::{Class, Column, Durability, QueryContext, QueryState};
+pub use reuse_key::{KeyBuilder, ReuseKey};
 pub use size::{InvalidSize, parse_bytes};
 pub use stage::{Effort, ExpectedTask, Forecast, PlanStep, Read, Repeatability, Sink, Stage, StageSizes, Task};
 pub use standing::{Lane, Standing, work_us};

@@ -170,6 +170,7 @@ pub struct Usage {
     pub stage: StageId,
     pub cpu_us: u64,
     pub scanned_bytes: u64,
+    pub reused_bytes: u64,
     pub fetched_bytes: u64,
 }
 

@@ -72,6 +72,8 @@ pub struct TaskMetrics {
     /// Time in which its pages were too far ahead of their reader.
     pub paused_us: u64,
     pub scanned_bytes: u64,
+    /// Table data that it did not scan, because it reused earlier work.
+    pub reused_bytes: u64,
     pub fetched_bytes: u64,
     /// Those of `fetched_bytes` that came from workers in other zones.
     pub cross_zone_bytes: u64,
@@ -131,6 +133,7 @@ impl TaskMetrics {
             blocked_us: combine(self.blocked_us, other.blocked_us),
             paused_us: combine(self.paused_us, other.paused_us),
             scanned_bytes: combine(self.scanned_bytes, other.scanned_bytes),
+            reused_bytes: combine(self.reused_bytes, other.reused_bytes),
             fetched_bytes: combine(self.fetched_bytes, other.fetched_bytes),
             cross_zone_bytes: combine(self.cross_zone_bytes, other.cross_zone_bytes),
             spilled_bytes: combine(self.spilled_bytes, other.spilled_bytes),

@@ -20,6 +20,10 @@ pub struct QueryStats {
     pub wasted_ms: u64,
     pub cpu_ms: u64,
     pub scanned_bytes: u64,
+    /// Table data that it did not scan, because it reused earlier work.
+    pub reused_bytes: u64,
+    /// Its pages are a copy of another query's, and it ran no task.
+    pub reused_result: bool,
     pub shuffled_bytes: u64,
     /// What it is billed for. Unlike `cpu_ms`, these count every attempt of every owner, whatever came of it.
     pub billed_cpu_us: u64,

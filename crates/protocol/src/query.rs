@@ -1,5 +1,6 @@
 //! What is fixed about a query when it is accepted.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::Limits;
@@ -64,6 +65,8 @@ pub struct QueryContext {
     /// A name such as `Europe/Paris`, or an offset such as `+05:30`.
     pub time_zone: String,
     pub limits: Limits,
+    /// Whose work it may reuse: these bytes are part of every key. With `None` it neither uses nor keeps any.
+    pub reuse_scope: Option<Bytes>,
 }
 
 impl Default for QueryContext {
@@ -79,6 +82,7 @@ impl Default for QueryContext {
             schema: "default".into(),
             time_zone: "UTC".into(),
             limits: Limits::default(),
+            reuse_scope: None,
         }
     }
 }

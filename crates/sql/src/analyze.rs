@@ -3,7 +3,7 @@
 use datafusion::logical_expr::LogicalPlan;
 use holdfast_catalog::Request::CreateView;
 use holdfast_catalog::{Intent, Plan, TableName};
-use holdfast_functions::{Context, Locale, Zone};
+use holdfast_functions::{Clock, Context, Flag, Locale, Zone};
 use holdfast_plan::write::WriteSpec;
 use holdfast_protocol::{Access, Change, Column, ErrorCode, QueryContext, QueryError};
 use itertools::Itertools;
@@ -34,6 +34,8 @@ pub struct Analyzed {
     pub access: Access,
     /// Whether it or one of its views calls `current_groups()`, so that any group of its user may have shaped the result.
     pub reads_groups: bool,
+    /// Whether it has a reuse scope, only reads, and has no barrier. A hit would tell that nothing has changed beneath one.
+    pub may_reuse: bool,
     listings: Vec<metadata::Demand>,
 }
 
@@ -76,7 +78,8 @@ pub async fn analyze(
     for listing in &analyzed.listings {
         listing.fill(tables, &memory).await.map_err(|error| access.conceal(error))?;
     }
-    Ok(Analyzed { access, reads_groups, ..analyzed })
+    let may_reuse = query.reuse_scope.is_some() && access.target.is_none() && !access.has_barrier;
+    Ok(Analyzed { access, reads_groups, may_reuse, ..analyzed })
 }
 
 /// By the name that is given, which asks no catalog, and then by the table's other names.
@@ -198,7 +201,7 @@ fn record_reads(
     context: &Context,
 ) -> Result<(), QueryError> {
     for (mention, table) in reached(pinned) {
-        if mention.as_of.as_ref().is_none_or(|as_of| as_of.is_current(context.now_us.div_euclid(1000))) {
+        if mention.as_of.as_ref().is_none_or(|as_of| as_of.is_current(context.clock.now_us().div_euclid(1000))) {
             let has_same_name = table.path.iter().eq([&target.catalog, &target.schema, &target.table]);
             intent.record_read(table.provider.as_ref(), has_same_name)?;
         }
@@ -237,7 +240,8 @@ fn context_of(query: &QueryContext, tables: &dyn Tables) -> Result<Context, Quer
         is_strict: false,
         zone: Zone::parse(&query.time_zone).ok_or_else(unknown)?,
         locale: Locale::default(),
-        now_us: query.accepted_at_us,
+        clock: Clock::at(query.accepted_at_us),
+        is_random: Flag::default(),
         user: query.user.clone(),
         groups: tables.user_groups().map(Into::into),
         catalog: query.catalog.to_lowercase(),
@@ -285,6 +289,17 @@ fn optimized(Bound { plans, columns }: Bound, mode: Mode, capacity: Capacity) ->
     let all = || shared.iter().map(|shared| &shared.plan).chain([&root]);
     limits::check_constants(all())?;
     let listings = metadata::demands(all())?;
-    let (access, reads_groups) = Default::default();
-    Ok(Analyzed { plan: root, shared, columns, mode, change: None, write: None, access, reads_groups, listings })
+    let (access, reads_groups, may_reuse) = Default::default();
+    Ok(Analyzed {
+        plan: root,
+        shared,
+        columns,
+        mode,
+        change: None,
+        write: None,
+        access,
+        reads_groups,
+        may_reuse,
+        listings,
+    })
 }

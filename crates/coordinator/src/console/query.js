@@ -29,6 +29,7 @@ const STAGE_COLUMNS = [
   ["Rows out", (stage) => number(stage.rows), "number"],
   ["Bytes out", (stage) => bytes(stage.bytes), "number"],
   ["Scanned", (stage) => (stage.metrics.scanned_bytes ? bytes(stage.metrics.scanned_bytes) : ""), "number"],
+  ["Reused", (stage) => (stage.metrics.reused_bytes ? bytes(stage.metrics.reused_bytes) : ""), "number"],
   ["Spilled", (stage) => (stage.metrics.spilled_bytes ? bytes(stage.metrics.spilled_bytes) : ""), "number"],
   ["CPU", (stage) => duration(stage.metrics.cpu_us / 1000), "number"],
   ["Slowest task", (stage) => duration(stage.slowest_task_us / 1000), "number"],
@@ -48,13 +49,17 @@ export async function showQuery(main, signal, id) {
       title(status, cancel),
       status.error && failure(status.error),
       summary(status, profile),
-      card("Timeline", legend(), profile.attempts.length ? timeline(profile, elapsed(status), width) : note("No task is on record.")),
+      card("Timeline", legend(), profile.attempts.length ? timeline(profile, elapsed(status), width) : note(whyNoTasks(status))),
       profile.stages.length > 0 && card("Stages", null, stageGraph(profile.stages), table(STAGE_COLUMNS, profile.stages)),
       operators(profile.stages),
       html("div", { class: "pair" }, card("SQL", null, html("pre", { class: "scroll" }, profile.sql)), waits(profile.waits, status.waiting_for)));
     if (status.state === "complete") await showResults(results, signal, id);
     return isLive(status);
   });
+}
+
+function whyNoTasks({ stats }) {
+  return stats.reused_result ? "It ran no task: the result of an equal query was reused." : "No task is on record.";
 }
 
 function title(status, cancel) {
@@ -73,7 +78,7 @@ function summary(status, { marks }) {
   return figures(
     ["Time", duration(elapsed(status)), `${duration(stats.cpu_ms)} of CPU`],
     ["Tasks", `${number(stats.tasks_finished)} / ${number(stats.tasks)}`, `${count(status.pages, "page")} published`],
-    ["Scanned", bytes(stats.scanned_bytes), `${bytes(stats.shuffled_bytes)} shuffled`],
+    ["Scanned", bytes(stats.scanned_bytes), `${bytes(stats.shuffled_bytes)} shuffled${stats.reused_bytes ? `, ${bytes(stats.reused_bytes)} reused` : ""}`],
     ["Cost", money(bill.price), `${duration(1000 * bill.core_seconds)} of a core, ${count(bill.store_gets + bill.store_puts, "store request")}`],
     ["Re-run", count(stats.tasks_rerun, "task"), happened || "no churn", kind],
     ["Churn cost", duration(stats.wasted_ms), "of task time, lost or spent again", kind],

@@ -30,7 +30,7 @@ pub use in_doubt::InDoubt;
 pub use page_reader::PageReader;
 pub use pages::{NumberedPage, PageReply};
 pub use status::Status;
-pub use submit::{Request, Submission, parse_zone};
+pub use submit::{Request, Submission, parse_reuse, parse_zone};
 use tokio_util::sync::CancellationToken;
 use turned_away::TurnedAway;
 

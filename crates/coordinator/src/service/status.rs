@@ -59,6 +59,8 @@ pub struct Stats {
     pub wasted_ms: u64,
     pub cpu_ms: u64,
     pub scanned_bytes: u64,
+    pub reused_bytes: u64,
+    pub reused_result: bool,
     pub shuffled_bytes: u64,
 }
 
@@ -114,6 +116,8 @@ impl Status {
                 wasted_ms,
                 cpu_ms,
                 scanned_bytes,
+                reused_bytes: stats.reused_bytes,
+                reused_result: stats.reused_result,
                 shuffled_bytes,
             },
             bill: prices.bill(&stats),

@@ -12,8 +12,8 @@ use holdfast_net::{Sender, User};
 use holdfast_planner::Fleet;
 use holdfast_protocol::keys::statement_id;
 use holdfast_protocol::{
-    Acceptance, Class, ENGINE_VERSION, Entry, ErrorCode, Forecast, Limits, Origin, QueryContext, QueryError, QueryId,
-    QueryLog, Record,
+    Acceptance, Access, Class, ENGINE_VERSION, Entry, ErrorCode, Forecast, Limits, Origin, QueryContext, QueryError,
+    QueryId, QueryLog, Record,
 };
 use holdfast_scheduler::owner::{Refusal, Shape};
 use holdfast_shuffle::Page;
@@ -37,6 +37,8 @@ pub struct Submission {
     pub catalog: Option<String>,
     pub schema: Option<String>,
     pub time_zone: Option<String>,
+    /// With `false`, it neither uses the work of other queries nor leaves any for them.
+    pub reuse: Option<bool>,
     /// That of a client of Trino's. It matters only to planning, so the ledger does not keep it.
     pub language: Option<String>,
     /// By the names of the session properties.
@@ -64,6 +66,11 @@ impl Submission {
         let zone = self.time_zone.as_deref().map_or(Ok(Zone::UTC), parse_zone)?;
         Ok([name(&self.catalog, CATALOG)?, name(&self.schema, SCHEMA)?, zone.to_string()])
     }
+}
+
+/// The value of the session property `reuse`.
+pub fn parse_reuse(value: &str) -> Result<bool, QueryError> {
+    value.to_lowercase().parse().map_err(|_| QueryError::new(ErrorCode::BadRequest, "reuse is true or false"))
 }
 
 pub fn parse_zone(name: &str) -> Result<Zone, QueryError> {
@@ -317,7 +324,7 @@ impl QueryService {
             return Err(QueryError::new(ErrorCode::Overloaded, SHARE_IS_FULL));
         }
         let [catalog, schema, time_zone] = request.submission.session()?;
-        let Submission { ref sql, class, page_rows, .. } = request.submission;
+        let Submission { ref sql, class, page_rows, reuse, .. } = request.submission;
         let class = class.unwrap_or_default();
         let limits = self.rules.borrow().limits(&request.user, &request.submission.limits)?;
         let (user, shape) = (request.user.name.clone(), Shape::new(&request.user.name, sql));
@@ -333,6 +340,8 @@ impl QueryService {
             schema,
             time_zone,
             limits,
+            // Planning may narrow it.
+            reuse_scope: self.settings.reuse_scope(&request.user, &Access::default()).filter(|_| reuse != Some(false)),
         });
         let planning = |seat: Arc<Seat>| {
             let (service, request) = (self.clone(), request.clone());
@@ -375,6 +384,8 @@ impl QueryService {
         }
         let no_schema =
             |error| QueryError::new(ErrorCode::NotSupported, format!("the result has no Arrow form: {error}"));
+        let reuse_scope = self.settings.reuse_scope(&user, &planned.access).filter(|_| planned.may_reuse);
+        let context = Arc::new(QueryContext { reuse_scope, ..Arc::unwrap_or_clone(context) });
         let context = if planned.access.has_barrier { self.without_probes(&user, &context)? } else { context };
         planned.access.groups.extend(planned.reads_groups.then(|| user.group_set_fingerprint()));
         let acceptance = Acceptance {

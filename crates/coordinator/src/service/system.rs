@@ -61,6 +61,7 @@ fn queries(rows: &[Digest], prices: &Prices) -> Result<RecordBatch, ArrowError> 
         ("cross_zone_bytes", counts(rows, |row| row.stats.cross_zone_bytes)),
         ("price", billed(|bill| bill.price)),
         ("sql", texts(rows, |row| &row.sql)),
+        ("reused_bytes", counts(rows, |row| row.stats.reused_bytes)),
     ])
 }
 

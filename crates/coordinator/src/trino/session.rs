@@ -12,7 +12,7 @@ use url::form_urlencoded;
 
 use super::Service;
 use crate::limits::is_limit;
-use crate::service::{Submission, parse_zone};
+use crate::service::{Submission, parse_reuse, parse_zone};
 
 /// Clients state their capabilities only in the `POST`, so each `nextUri` repeats the one that matters.
 pub const IN_MILLISECONDS: &str = "times=ms";
@@ -95,6 +95,7 @@ fn apply(name: &str, value: &str, submission: &mut Submission) -> Result<bool, Q
         ("query_class", "dashboard") => submission.class = Some(Class::Dashboard),
         ("query_class", _) => return Err(bad("query_class is 'adhoc' or 'dashboard'")),
         ("page_rows", _) => submission.page_rows = Some(value.parse().map_err(|_| bad("page_rows is a number"))?),
+        ("reuse", _) => submission.reuse = Some(parse_reuse(value)?),
         (TIME_ZONE, _) => submission.time_zone = Some(parse_zone(value)?.to_string()),
         _ if is_limit(name, value)? => drop(submission.limits.insert(name.to_owned(), value.to_owned())),
         _ => return Ok(false),

@@ -78,7 +78,7 @@ fn cannot_read(text: &str, to: &Type) -> datafusion::common::DataFusionError {
 
 /// The offset that a zone has as the query starts. A time of day has no date from which to take another.
 pub fn present_offset(zone: Zone, context: &Context) -> Zone {
-    Zone::from_offset(zone.offset(context.now_us.div_euclid(1000)) / MINUTE).unwrap_or_default()
+    Zone::from_offset(zone.offset(context.clock.now_us().div_euclid(1000)) / MINUTE).unwrap_or_default()
 }
 
 /// The moment at which the clocks of a zone with a fixed offset show `local`.
@@ -110,7 +110,7 @@ pub(super) fn read(text: &str, to: &Type, context: &Context) -> Option<Moment> {
 fn convert(moment: Moment, from: &Type, to: &Type, context: &Context) -> Moment {
     let zone = context.zone;
     let today = |moment: Moment| {
-        let midnight = Moment { zone, ..Moment::utc(context.now_us.div_euclid(1000)) }.days() * DAY;
+        let midnight = context.clock.today(zone) * DAY;
         Moment::utc(midnight + moment.local().rem_euclid(DAY)).with_nanos(moment.nanos)
     };
     match (from, to) {

@@ -133,7 +133,7 @@ fn to_date(call: &Invocation) -> Result<ArrayRef> {
 }
 
 fn joda(call: &Invocation) -> impl Fn(&str) -> Result<Pattern> + use<> {
-    let this_year = Civil::from_millis(call.context().now_us / 1000).year;
+    let this_year = Civil::from_millis(call.context().clock.year_us() / 1000).year;
     move |format| Pattern::joda(format, this_year)
 }
 

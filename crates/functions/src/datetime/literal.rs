@@ -92,10 +92,12 @@ pub fn is_standard_literal(text: &str, value: &Typed, context: &Context) -> bool
 /// `current_date`, `current_time`, `current_timestamp`, `localtime` or `localtimestamp`.
 pub fn current(name: &str, precision: Option<u8>, context: &Context) -> Result<Typed> {
     let precision = checked_precision(precision.unwrap_or(3).into())?;
-    let (now_us, zone) = (context.now_us, context.zone);
+    if name == "current_date" {
+        return constant(Moment::utc(context.clock.today(context.zone) * DAY), Type::Date);
+    }
+    let (now_us, zone) = (context.clock.now_us(), context.zone);
     let now = Moment { millis: now_us.div_euclid(1000), nanos: now_us.rem_euclid(1000) as i32 * 1000, zone };
     match name {
-        "current_date" => constant(now, Type::Date),
         "current_time" => constant(Moment { zone: present_offset(zone, context), ..now }, Type::TimeTz(precision)),
         "current_timestamp" => constant(now, Type::TimestampTz { precision, zone: Some(zone) }),
         "localtime" => constant(now, Type::Time(precision)),

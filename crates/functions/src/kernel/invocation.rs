@@ -114,7 +114,7 @@ impl<'a> Invocation<'a> {
     /// The zone and the clock. The user, catalog and schema are folded while binding, and do not reach workers.
     pub fn context(&self) -> Context {
         let Binding { zone, now_us, is_tried, .. } = *self.binding;
-        Context { zone, now_us, is_tried, ..Context::default() }
+        Context { zone, clock: crate::Clock::at(now_us), is_tried, ..Context::default() }
     }
 
     pub fn is_constant(&self, position: usize) -> bool {

@@ -61,7 +61,8 @@ pub struct Binding {
     pub args: Vec<Type>,
     pub returns: Type,
     pub zone: Zone,
-    /// The start of the query, in microseconds since 1970. A time of day takes its offset from it.
+    /// The start of the query, in microseconds since 1970. A time of day takes its date and its offset from it.
+    /// A call without such a type gets only the year, so that equal queries have equal plans.
     pub now_us: i64,
     /// It fails on the values on which Trino does.
     pub is_tried: bool,
@@ -74,13 +75,15 @@ pub struct Binding {
 }
 
 impl Binding {
-    pub fn new(args: Vec<Type>, returns: Type, context: &Context) -> Self {
-        let (Context { zone, now_us, is_strict, .. }, is_tried) = (context, context.fails_as_trino());
+    fn new(args: Vec<Type>, returns: Type, context: &Context) -> Self {
+        let (Context { zone, clock, is_strict, .. }, is_tried) = (context, context.fails_as_trino());
+        let is_time = |ty: &Type| matches!(ty, Type::Time(_) | Type::TimeTz(_));
+        let has_time = args.iter().chain([&returns]).any(|ty| ty.contains(&is_time));
         Self {
             args,
             returns,
             zone: *zone,
-            now_us: *now_us,
+            now_us: if has_time { clock.now_us() } else { clock.year_us() },
             is_tried,
             is_strict: *is_strict,
             place: 0,
@@ -148,7 +151,14 @@ impl Kernel {
 
     pub fn call(self, args: Vec<Typed>, returns: Type, context: &Context) -> Typed {
         let (exprs, args) = args.into_iter().map(|arg| (arg.expr, arg.ty)).unzip();
-        self.call_bound(Binding::new(args, returns, context), exprs)
+        self.call_bound(self.binding(args, returns, context), exprs)
+    }
+
+    pub(crate) fn binding(self, args: Vec<Type>, returns: Type, context: &Context) -> Binding {
+        if self.is_volatile {
+            context.is_random.raise();
+        }
+        Binding::new(args, returns, context)
     }
 
     pub(crate) fn call_bound(self, binding: Binding, args: Vec<Expr>) -> Typed {

@@ -18,7 +18,6 @@ use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::expr::{Lambda as LambdaExpr, LambdaVariable};
 use datafusion::logical_expr::{Expr, lit};
 
-use crate::kernel::Binding;
 pub use crate::registry::{Argument, call_with_lambdas as call};
 use crate::{Context, Kernel, Registry, Type, Typed};
 
@@ -62,7 +61,7 @@ impl From<Lambda> for Typed {
 /// Calls a kernel, some of whose arguments may be lambdas. In each one's place stands its text, for `EXPLAIN`.
 pub fn call_kernel(kernel: Kernel, args: Vec<Typed>, returns: Type, context: &Context) -> Result<Typed> {
     let (mut exprs, types): (Vec<_>, _) = args.into_iter().map(|arg| (arg.expr, arg.ty)).unzip();
-    let (mut binding, mut captures) = (Binding::new(types, returns, context), Vec::new());
+    let (mut binding, mut captures) = (kernel.binding(types, returns, context), Vec::new());
     for expr in &mut exprs {
         if let Expr::Lambda(lambda) = expr {
             let (closure, captured) = Closure::close(&lambda.params, std::mem::take(&mut lambda.body))?;

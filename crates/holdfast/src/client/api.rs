@@ -38,6 +38,7 @@ pub struct Submission {
     pub catalog: Option<String>,
     pub schema: Option<String>,
     pub time_zone: Option<String>,
+    pub reuse: Option<bool>,
     pub limits: BTreeMap<String, String>,
 }
 

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use anyhow::bail;
-use holdfast_coordinator::{is_limit, parse_zone};
+use holdfast_coordinator::{is_limit, parse_reuse, parse_zone};
 use holdfast_sql::statement::session::{Command, Session, TIME_ZONE, interpret, may_concern_session};
 
 use super::api::Submission;
@@ -44,6 +44,7 @@ impl State {
                 ("query_class" | "page_rows", _) => {
                     bail!("query_class is 'adhoc' or 'dashboard', and page_rows a number")
                 }
+                ("reuse", _) => current.reuse = Some(parse_reuse(&value)?),
                 (TIME_ZONE, _) => current.time_zone = Some(parse_zone(&value)?.to_string()),
                 _ if is_limit(&name, &value)? => _ = current.limits.insert(name, value),
                 _ => bail!("there is no such session property; SHOW SESSION lists them"),
@@ -51,6 +52,7 @@ impl State {
             Command::ResetProperty { name } => match name.as_str() {
                 "query_class" => current.class = initial.class.clone(),
                 "page_rows" => current.page_rows = initial.page_rows,
+                "reuse" => current.reuse = initial.reuse,
                 TIME_ZONE => current.time_zone = initial.time_zone.clone(),
                 _ => _ = current.limits.remove(&name),
             },
@@ -68,6 +70,7 @@ impl Session for State {
         match name {
             "query_class" => Some(self.current.class.clone()),
             "page_rows" => self.current.page_rows.map(|rows| rows.to_string()),
+            "reuse" => self.current.reuse.map(|reuse| reuse.to_string()),
             TIME_ZONE => self.current.time_zone.clone(),
             _ => self.current.limits.get(name).cloned(),
         }

@@ -176,6 +176,7 @@ message!(QueryContext for live::QueryContext {
     schema: String = (string, tag = "8"),
     time_zone: String = (string, tag = "9"),
     limits: Limits = (message, required, tag = "10"),
+    reuse_scope: Option<Bytes> = (bytes = "bytes", optional, tag = "40"),
 });
 
 message!(Limits for live::Limits {
@@ -249,6 +250,7 @@ message!(Usage for live::Usage {
     cpu_us: u64 = (uint64, tag = "2"),
     scanned_bytes: u64 = (uint64, tag = "3"),
     fetched_bytes: u64 = (uint64, tag = "4"),
+    reused_bytes: u64 = (uint64, tag = "40"),
 });
 
 #[derive(Clone, PartialEq, Message)]

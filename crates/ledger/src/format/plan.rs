@@ -127,6 +127,7 @@ message!(TaskMetrics for live::TaskMetrics {
     cpu_us: u64 = (uint64, tag = "2"),
     blocked_us: u64 = (uint64, tag = "3"),
     scanned_bytes: u64 = (uint64, tag = "4"),
+    reused_bytes: u64 = (uint64, tag = "40"),
     fetched_bytes: u64 = (uint64, tag = "5"),
     spilled_bytes: u64 = (uint64, tag = "6"),
     queued_us: u64 = (uint64, tag = "7"),

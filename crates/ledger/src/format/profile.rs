@@ -26,6 +26,8 @@ message!(QueryStats for live::QueryStats {
     wasted_ms: u64 = (uint64, tag = "5"),
     cpu_ms: u64 = (uint64, tag = "6"),
     scanned_bytes: u64 = (uint64, tag = "7"),
+    reused_bytes: u64 = (uint64, tag = "40"),
+    reused_result: bool = (bool, tag = "41"),
     shuffled_bytes: u64 = (uint64, tag = "8"),
     attempts: u64 = (uint64, tag = "9"),
     billed_cpu_us: u64 = (uint64, tag = "10"),

@@ -81,6 +81,7 @@ fn accepted() -> Record {
         catalog: "lake".into(),
         schema: "sales".into(),
         time_zone: "Asia/Kolkata".into(),
+        reuse_scope: None,
     };
     record(Entry::Accepted(Arc::new(Acceptance {
         sql: "SELECT 1".into(),
@@ -164,7 +165,13 @@ fn records_read_as_they_were_written() {
     check("crashed", record(Entry::Crashed(attempt())));
     check(
         "used",
-        record(Entry::Used(vec![Usage { stage: StageId(1), cpu_us: 2, scanned_bytes: 3, fetched_bytes: 4 }])),
+        record(Entry::Used(vec![Usage {
+            stage: StageId(1),
+            cpu_us: 2,
+            scanned_bytes: 3,
+            reused_bytes: 0,
+            fetched_bytes: 4,
+        }])),
     );
     check("reprieved", record(Entry::Reprieved(Reprieve { attempt: attempt(), age_ms: 7 })));
     check("acquitted", record(Entry::Acquitted));

@@ -55,7 +55,7 @@ impl Binder<'_> {
         let in_utc = call("at_timezone", vec![instant, holdfast_functions::Typed::text("UTC")], self.context)?;
         let micros = DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()));
         match build::constant(&in_utc.expr)?.ok_or_else(no_time)?.cast_to(&micros)? {
-            ScalarValue::TimestampMicrosecond(Some(us), _) if us <= self.context.now_us => {
+            ScalarValue::TimestampMicrosecond(Some(us), _) if us <= self.context.clock.now_us() => {
                 Ok(AsOf::Time(us.div_euclid(1000)))
             }
             // The same query would give other rows later on.

@@ -46,7 +46,7 @@ pub trait Session {
 /// The property in which Trino's clients keep what `SET TIME ZONE` said.
 pub const TIME_ZONE: &str = "time_zone_id";
 /// Each one's name, default, type and description.
-const PROPERTIES: [[&str; 4]; 9] = [
+const PROPERTIES: [[&str; 4]; 10] = [
     ["page_rows", "", "integer", "The most rows in a page of a result"],
     ["query_class", "adhoc", "varchar", "'dashboard' is served before 'adhoc'"],
     ["query_max_cpu_time", "", "varchar", "Lowers the limit on a query's CPU time"],
@@ -55,6 +55,7 @@ const PROPERTIES: [[&str; 4]; 9] = [
     ["query_max_run_time", "", "varchar", "Lowers the limit on a query's time, from its acceptance"],
     ["query_max_scan_physical_bytes", "", "varchar", "Lowers the limit on the bytes that a query scans"],
     ["result_max_unread_size", "1GB", "varchar", "How far a result may get ahead of its reader before it pauses"],
+    ["reuse", "true", "boolean", "Whether a query may use the work of earlier ones"],
     [TIME_ZONE, "", "varchar", "The time zone, if not the client's own"],
 ];
 

@@ -21,8 +21,8 @@ pub(super) struct Usages {
 
 impl Usages {
     pub fn new(log: &QueryLog) -> Self {
-        let metrics = |&Usage { stage, cpu_us, scanned_bytes, fetched_bytes }| {
-            (stage, TaskMetrics { cpu_us, scanned_bytes, fetched_bytes, ..TaskMetrics::default() })
+        let metrics = |&Usage { stage, cpu_us, scanned_bytes, reused_bytes, fetched_bytes }| {
+            (stage, TaskMetrics { cpu_us, scanned_bytes, reused_bytes, fetched_bytes, ..TaskMetrics::default() })
         };
         let inherited = log.used.values().map(metrics).collect();
         Self { inherited, recorded: BTreeSet::new(), published: TaskMetrics::default() }
@@ -73,6 +73,9 @@ impl Query {
     }
 }
 
-fn usage(stage: &StageState, TaskMetrics { cpu_us, scanned_bytes, fetched_bytes, .. }: TaskMetrics) -> Usage {
-    Usage { stage: stage.id(), cpu_us, scanned_bytes, fetched_bytes }
+fn usage(
+    stage: &StageState,
+    TaskMetrics { cpu_us, scanned_bytes, reused_bytes, fetched_bytes, .. }: TaskMetrics,
+) -> Usage {
+    Usage { stage: stage.id(), cpu_us, scanned_bytes, reused_bytes, fetched_bytes }
 }

@@ -64,6 +64,7 @@ impl Query {
             attempts: self.attempts.total(),
             cpu_ms: (used.cpu_us / 1000).max(base.cpu_ms),
             scanned_bytes: used.scanned_bytes.max(base.scanned_bytes),
+            reused_bytes: used.reused_bytes.max(base.reused_bytes),
             shuffled_bytes: used
                 .fetched_bytes
                 .saturating_sub(self.attempts.counted().fetched_bytes)

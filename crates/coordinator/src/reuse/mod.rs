@@ -1,0 +1,5 @@
+//! Reuse of work between queries.
+
+mod scope;
+
+pub use scope::Reuse;
