@@ -32,6 +32,18 @@ allow = ["read", "write"]
 
 [[rule]]
 catalog = "local"
+schema = "joint"
+table = "pay"
+allow = ["read"]
+hidden_columns = ["note"]
+
+[[rule]]
+catalog = "local"
+schema = "joint"
+allow = ["read", "write"]
+
+[[rule]]
+catalog = "local"
 table = "forms"
 allow = ["read", "write"]
 hidden_columns = ["note"]
@@ -244,6 +256,27 @@ def test_writing_needs_its_own_right_and_is_no_way_round_reading(ann, bob):
     assert dict(zip(denied, codes(bob, denied), strict=True)) == dict.fromkeys(denied, "PERMISSION_DENIED")
     assert "note" not in refusal(bob, "INSERT INTO local.default.forms (nate) VALUES ''").message
     assert ann.query("TABLE local.default.forms").rows == [(1, None, None)]
+
+
+def test_altering_needs_the_right_to_replace_the_table(ann, bob):
+    statements = ["ALTER TABLE {} RENAME COLUMN note TO shown", "ALTER TABLE {} ADD COLUMN IF NOT EXISTS n int"]
+    statements += ["ALTER TABLE {} SET PROPERTIES partitioning = ARRAY['id']", "COMMENT ON COLUMN {}.id IS ''"]
+    ann.query("CREATE SCHEMA local.altered")
+    for table in (f"local.altered.{name}" for name in ("edits", "erasures", "forms", "inbox", "shared_one")):
+        ann.query(f"CREATE TABLE {table} (id, note) AS VALUES (1, 'secret')")
+        assert codes(bob, [sql.format(table) for sql in statements]) == ["PERMISSION_DENIED"] * len(statements)
+    assert codes(ann, [sql.format("local.altered.edits") for sql in statements]) == [None] * len(statements)
+
+
+def test_like_and_cascade_reach_no_further_than_their_users_rights(ann, bob):
+    bob.query("CREATE SCHEMA local.joint")
+    ann.query("CREATE TABLE local.joint.pay (id int, note varchar) WITH (sorted_by = ARRAY['note'])")
+    bob.query("CREATE TABLE local.joint.alike (LIKE local.joint.pay INCLUDING PROPERTIES)")
+    assert "note" not in bob.query("SHOW CREATE TABLE local.joint.alike").rows[0][0]
+    denied = ["CREATE TABLE local.joint.other (LIKE supplier)", "DROP SCHEMA local.joint CASCADE"]
+    assert codes(bob, denied) == ["PERMISSION_DENIED"] * 2
+    ann.query("DROP TABLE local.joint.pay")
+    bob.query("DROP SCHEMA local.joint CASCADE")
 
 
 def test_changing_rows_needs_its_own_right_or_that_to_replace_the_table(ann, bob):

@@ -138,6 +138,8 @@ def test_a_line_names_the_tables_whatever_is_cut_from_its_text(new_cluster, tpch
         ("merge", "MERGE INTO copy USING v ON false WHEN MATCHED THEN DELETE", 3),
         ("delete", "DELETE FROM copy", 1),
         ("truncate", "TRUNCATE TABLE copy", 0),
+        ("alter", "ALTER TABLE copy DROP COLUMN n_name", 0),
+        ("comment", "COMMENT ON COLUMN copy.n_comment IS 'free text'", 0),
     ]:
         client.query(sql, id=key, catalog="local")
         [line] = wait_until(lambda: [it for it in audit_log(client) if it["id"] == key], key, interval=0.2)  # noqa: B023

@@ -276,7 +276,7 @@ def test_what_cannot_be_done_is_refused_by_name(place):
     place.run("CREATE VIEW v AS SELECT 1 AS n")
     for sql, code, words in [
         ("CREATE TABLE u WITH (partitioning = ARRAY['id']) AS SELECT uuid() AS id", "NOT_SUPPORTED", "field id"),
-        ("ALTER TABLE t ADD COLUMN m bigint", "NOT_SUPPORTED", "ADD COLUMN"),
+        ("ALTER TABLE t ADD COLUMN m bigint NOT NULL", "NOT_SUPPORTED", "NOT NULL"),
         ("CREATE MATERIALIZED VIEW m AS SELECT 1", "NOT_SUPPORTED", "MATERIALIZED VIEW"),
         ("CREATE TABLE holdfast.default.x (n bigint)", "NOT_SUPPORTED", "read-only"),
         ("CREATE TABLE x (n bigint) WITH (location = '/tmp')", "NOT_SUPPORTED", "location"),

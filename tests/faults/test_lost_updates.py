@@ -44,6 +44,7 @@ def test_a_replacement_conflicts_if_rows_that_it_read_as_current_have_changed(cl
         (filled, "t FOR VERSION AS OF 'main'", insert, CONFLICT, [1, 2]),
         (filled, "(SELECT n FROM t FOR VERSION AS OF {snapshot} UNION SELECT n FROM t)", insert, CONFLICT, [1, 2]),
         (filled, "t", "CREATE OR REPLACE TABLE t (n int)", CONFLICT, []),
+        (filled, "t", "ALTER TABLE t ADD COLUMN m int", CONFLICT, [1]),
         ("(n int)", "t", insert, CONFLICT, [2]),
         (filled, "t", "INSERT INTO t SELECT 2 WHERE false", "complete", [10]),
         (filled, "t FOR VERSION AS OF {snapshot}", insert, "complete", [10]),
@@ -87,3 +88,23 @@ def test_a_replacement_beside_a_feed_loses_no_acknowledged_row(cluster, url):
         feed.result()
     place.run(replace)
     assert place.run("SELECT n FROM t ORDER BY n") == [(n,) for n in range(15)]
+
+
+def test_a_write_in_flight_across_an_alteration_commits_if_its_columns_are_unchanged(cluster, url, proxy):
+    insert, update = f"INSERT INTO t SELECT 3, 'c' WHERE {HELD}", f"UPDATE t SET n = 3 WHERE n = 2 AND {HELD}"
+    harmless = ["ADD COLUMN z int FIRST", "SET PROPERTIES partitioning = ARRAY['s'], sorted_by = ARRAY['z']"]
+    for sql, changes, expected, rows in [
+        (insert, [*harmless, "SET PROPERTIES format_version = 3"], "complete", [(1, "a"), (2, "b"), (3, "c")]),
+        (update, harmless, "complete", [(1, "a"), (3, "b")]),
+        (insert, ["DROP COLUMN s", "ADD COLUMN s varchar"], CONFLICT, [(1, None), (2, None)]),
+        (update, ["ALTER COLUMN n SET DATA TYPE bigint"], CONFLICT, [(1, "a"), (2, "b")]),
+    ]:
+        place = Place(cluster.client(), "lake", url)
+        place.run("CREATE TABLE t (n, s) AS VALUES (1, 'a'), (2, 'b')")
+        proxy.hold("/nation/")
+        query = place.submit(sql)["id"]
+        for change in changes:
+            place.run(f"ALTER TABLE t {change}")
+        proxy.release()
+        assert outcome(place.client, query) == expected, changes
+        assert place.run("SELECT n, s FROM t ORDER BY n") == rows, changes

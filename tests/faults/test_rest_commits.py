@@ -500,6 +500,42 @@ def test_a_table_is_created_in_a_schema_that_takes_no_properties(lake):
     assert (lake.run(table(1)), lake.contents()) == ("complete", {"t": [1]})
 
 
+@pytest.mark.parametrize("fault", ["late", "overtaking", "unanswered, and again late", "twice"])
+def test_an_alteration_is_made_once_and_no_late_copy_undoes_the_next(fault, lake):
+    late: list[Request] = []
+    lake.direct(table(1))
+    for sql in ("ALTER TABLE t ADD COLUMN m int", "COMMENT ON TABLE t IS 'first'"):
+        lake.gateway.on(COMMIT, lambda request: spoil(fault, request, late, lake.gateway))
+        assert lake.run(sql) == "complete"
+    lake.direct("ALTER TABLE t DROP COLUMN m", "COMMENT ON TABLE t IS 'second'")
+    assert all(request.forward().status == 409 for request in late)
+    assert (lake.direct("TABLE t"), lake.table().properties["comment"]) == ([(1,)], "second")
+    assert not lake.leftovers()
+
+
+def test_a_cascade_goes_on_after_lost_answers(lake):
+    lake.direct(table(1, "a"), table(2, "b"), view(3))
+    for pattern in (TAKE, TAKE, TAKE, f"^DELETE .*/{lake.schema} "):
+        lake.lose_answer(pattern)
+    assert lake.run(f"DROP SCHEMA {lake.schema} CASCADE") == "complete"
+    assert not lake.other.namespace_exists(lake.schema)
+
+
+@pytest.mark.parametrize(("kept", "ending"), [("a", "PERMISSION_DENIED"), ("b", "COMMIT_UNKNOWN")])
+def test_a_cascade_fails_for_certain_only_if_it_has_dropped_nothing(kept, ending, lake):
+    lake.direct(table(1, "a"), table(2, "b"))
+    lake.gateway.on(f'{RENAME}.*"name":"{kept}"', lambda _: Answer.of_catalog(403, "ForbiddenException"), ALWAYS)
+    assert lake.run(f"DROP SCHEMA {lake.schema} CASCADE") == ending
+    assert min(lake.contents()) == kept
+    lake.wait_until_tidy()
+
+
+def test_a_cascade_spares_a_table_that_is_created_meanwhile(lake):
+    lake.direct(table(1, "a"))
+    lake.gateway.on(TAKE, lambda request: lake.direct(table(2, "b")) and request.forward())
+    assert (lake.run(f"DROP SCHEMA {lake.schema} CASCADE"), lake.contents()) == ("COMMIT_UNKNOWN", {"b": [2]})
+
+
 def test_a_schema_with_another_in_it_is_not_empty(lake):
     lake.direct(f'CREATE SCHEMA "{lake.schema}.child"')
     assert lake.run(f"DROP SCHEMA {lake.schema}") == "SCHEMA_NOT_EMPTY"

@@ -38,8 +38,9 @@ pub use table::{
 };
 pub use view::View;
 pub use write::{
-    Collected, ColumnDefinition, Commit, Ended, Fence, IfExists, Intent, Kind, Layout, Plan, Positions, Property,
-    Request, RowSource, Settled, StoredColumn, TableDefinition, TableRead, Unsettled, Verdict,
+    Alteration, Collected, ColumnChange, ColumnDefinition, ColumnPosition, Commit, Ended, Fence, IfExists, Intent,
+    Kind, Layout, Plan, Positions, Property, Request, RowSource, Settled, StoredColumn, TableDefinition, TableRead,
+    Unsettled, Verdict,
 };
 
 /// The catalog of `--tables`. A bare name is looked for there, unless its query names another.

@@ -174,8 +174,11 @@ pub fn comment_of(pinned: &dyn TableProvider) -> Option<&str> {
     }
 }
 
-/// Of an Iceberg table that was pinned.
+/// Of an Iceberg table or a view that was pinned.
 pub fn declaration_of(pinned: &dyn TableProvider) -> Option<Declaration> {
+    if let Some(view) = pinned.downcast_ref::<View>() {
+        return Some(Declaration::of_view(view));
+    }
     let table = pinned.downcast_ref::<Table>()?.snapshot.as_iceberg()?.metadata();
     Some(Declaration::of(&table.iceberg, &table.schema))
 }

@@ -10,19 +10,23 @@ use datafusion::common::internal_err;
 use datafusion::logical_expr::{Expr, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use holdfast_functions::Type;
-use holdfast_tables::error::{Result, corrupt, unsupported};
+use holdfast_protocol::{ErrorCode, QueryError};
+use holdfast_tables::error::{Result, corrupt, internal, unsupported};
 use iceberg::spec::Schema;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::write::types::to_sql;
+use crate::{Alteration, ColumnChange};
 
 const DIALECT: &str = "trino";
 pub const OWNER: &str = "trino.run-as-owner";
 pub const COMMENT: &str = "comment";
 const MAY_LOSE_DIALECTS: &str = "replace.drop-dialect.allowed";
 const TOKEN: &str = "holdfast.token";
+/// The property that has the token of the latest `COMMENT ON`.
+pub const COMMENTED_BY: &str = "holdfast.commented-by";
 
 /// It comes out of a pin like a table. The binder puts its query in its place.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,6 +39,27 @@ pub struct View {
     /// With whose permissions its tables are read. `None` for `SECURITY INVOKER`.
     pub owner: Option<String>,
     pub comment: Option<String>,
+    /// By the names of the columns that have one.
+    pub column_comments: HashMap<String, String>,
+}
+
+/// A `COMMENT ON` a view, or on one of its columns.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ViewComment {
+    pub column: Option<String>,
+    pub text: Option<String>,
+}
+
+impl ViewComment {
+    pub fn of<T>(alteration: Alteration<T>) -> Result<Self> {
+        match alteration {
+            Alteration::Comment(text) => Ok(Self { column: None, text }),
+            Alteration::Column { path, change: ColumnChange::Comment(text), .. } => {
+                Ok(Self { column: Some(path.join(".")), text })
+            }
+            _ => Err(unsupported("only the name and the comments of a view can be altered")),
+        }
+    }
 }
 
 #[async_trait]
@@ -118,7 +143,35 @@ impl ViewMetadata {
     /// A server may make up a first version's summary by itself, and a later version replaces the property.
     pub fn has_version_by(&self, token: &str) -> bool {
         let mut places = self.versions.iter().map(|version| &version.summary).chain([&self.properties]);
-        places.any(|place| place.get(TOKEN).is_some_and(|it| it == token))
+        places.any(|place| [TOKEN, COMMENTED_BY].iter().any(|key| place.get(*key).is_some_and(|it| it == token)))
+    }
+
+    /// The view with this comment, and with the same query and owner. It has one version, which is new.
+    pub fn commented(&self, ViewComment { column, text }: &ViewComment, token: &str) -> Result<Self> {
+        let (version, schema) = self.current(&self.location)?;
+        let (mut version, mut view, mut fields) = (version.clone(), self.clone(), schema.as_struct().fields().to_vec());
+        match (column, text) {
+            (None, None) => _ = view.properties.remove(COMMENT),
+            (None, Some(text)) => _ = view.properties.insert(COMMENT.into(), text.clone()),
+            (Some(name), _) => {
+                let missing = || QueryError::new(ErrorCode::ColumnNotFound, format!("column '{name}' does not exist"));
+                let field = fields.iter_mut().find(|it| it.name.to_lowercase() == *name).ok_or_else(missing)?;
+                Arc::make_mut(field).doc = text.clone();
+            }
+        }
+        view.schemas =
+            vec![Schema::builder().with_schema_id(version.schema_id).with_fields(fields).build().map_err(internal)?];
+        (version.version_id, version.timestamp_ms) = (version.version_id + 1, chrono::Utc::now().timestamp_millis());
+        version.summary.insert(COMMENTED_BY.into(), token.into());
+        view.properties.insert(COMMENTED_BY.into(), token.into());
+        let version_log = vec![json!({"timestamp-ms": version.timestamp_ms, "version-id": version.version_id})];
+        Ok(Self { current_version_id: version.version_id, version_log, versions: vec![version], ..view })
+    }
+
+    fn current(&self, name: &str) -> Result<(&Version, &Schema)> {
+        let damaged = || corrupt(format!("the view {name}"), "its metadata lacks its current version");
+        let version = self.versions.iter().find(|it| it.version_id == self.current_version_id).ok_or_else(damaged)?;
+        Ok((version, self.schemas.iter().find(|it| it.schema_id() == version.schema_id).ok_or_else(damaged)?))
     }
 
     /// Iceberg's servers refuse a version that lacks a dialect of the current one, unless the view allows that.
@@ -136,9 +189,7 @@ impl ViewMetadata {
 
     /// Another engine's SQL may parse as Trino's and mean something else, so it is never tried.
     pub fn view(&self, name: &str) -> Result<View> {
-        let damaged = || corrupt(format!("the view {name}"), "its metadata lacks its current version");
-        let version = self.versions.iter().find(|it| it.version_id == self.current_version_id).ok_or_else(damaged)?;
-        let schema = self.schemas.iter().find(|it| it.schema_id() == version.schema_id).ok_or_else(damaged)?;
+        let (version, schema) = self.current(name)?;
         let dialect = |it: &Value| it["dialect"].as_str().unwrap_or("another dialect").to_lowercase();
         let sql = version.representations.iter().find(|it| dialect(it) == DIALECT).and_then(|it| it["sql"].as_str());
         let sql = sql.ok_or_else(|| {
@@ -150,6 +201,7 @@ impl ViewMetadata {
             sql: sql.to_owned(),
             catalog: version.default_catalog.clone(),
             schema: Some(version.default_namespace.join(".")).filter(|schema| !schema.is_empty()),
+            column_comments: columns.clone().filter_map(|it| Some((it.name.to_lowercase(), it.doc.clone()?))).collect(),
             columns: columns.map(|it| to_sql(&it.field_type).map(|ty| (it.name.to_lowercase(), ty))).try_collect()?,
             owner: self.properties.get(OWNER).cloned(),
             comment: self.properties.get(COMMENT).cloned(),

@@ -29,6 +29,8 @@ pub struct Note {
     pub settled: Option<Settled>,
     /// Whether the receipt could not be removed, and is left to the collector.
     pub is_untidy: bool,
+    /// For a query that commits several statements in turn: the one that this note is about, counted from 0.
+    pub step: usize,
 }
 
 /// How far the statement's one request without a condition has got.

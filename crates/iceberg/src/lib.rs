@@ -27,8 +27,8 @@ pub use deletes::{DeleteFiles, DeleteIndex};
 pub use difference::Difference;
 pub use locator::Locator;
 pub use manifest::{
-    DELETED_PATH, DELETED_POSITION, Entry, Manifest, Manifests, Partition, Rewrite, count_entries, for_each_path,
-    manifest_id,
+    DELETED_PATH, DELETED_POSITION, Entry, Manifest, Manifests, Original, Partition, Rewrite, count_entries,
+    for_each_path, manifest_id,
 };
 pub use manifest_list::{ManifestList, Unverified};
 pub use metadata::{FIRST_PARTITION_FIELD_ID, Reference, Snapshot, TableMetadata};

@@ -249,8 +249,12 @@ impl TableMetadata {
         self.plain.last_partition_id.or_else(highest).unwrap_or(FIRST_PARTITION_FIELD_ID - 1)
     }
 
-    pub fn sort_order_by_id(&self, id: i64) -> Option<&SortOrder> {
-        self.plain.sort_orders.iter().flatten().find(|order| order.order_id == id)
+    pub fn sort_orders(&self) -> &[SortOrder] {
+        self.plain.sort_orders.as_deref().unwrap_or_default()
+    }
+
+    fn sort_order_by_id(&self, id: i64) -> Option<&SortOrder> {
+        self.sort_orders().iter().find(|order| order.order_id == id)
     }
 
     pub fn default_sort_order(&self) -> SortOrder {

@@ -19,6 +19,9 @@ const PREVIOUS_FILES_KEPT: (&str, usize) = ("write.metadata.previous-versions-ma
 #[derive(Clone, Debug, Serialize)]
 #[serde(tag = "action", rename_all = "kebab-case", rename_all_fields = "kebab-case")]
 pub enum Update {
+    UpgradeFormatVersion {
+        format_version: FormatVersion,
+    },
     AddSchema {
         schema: Box<Schema>,
         last_column_id: i32,
@@ -63,7 +66,7 @@ impl TableMetadata {
         let edit = || -> Parsed<Self> {
             let mut table = parse::exactly(self.json().get())?;
             updates.iter().for_each(|update| update.apply(&mut table));
-            if self.format_version() == FormatVersion::V1 {
+            if table["format-version"] == json!(FormatVersion::V1) {
                 table["schema"] = with_id(&table["schemas"], "schema-id", &table["current-schema-id"]).clone();
                 let spec = with_id(&table["partition-specs"], "spec-id", &table["default-spec-id"]);
                 table["partition-spec"] = spec["fields"].clone();
@@ -88,6 +91,19 @@ impl Update {
             _ => id.into(),
         };
         match self {
+            Self::UpgradeFormatVersion { format_version } => {
+                table["format-version"] = json!(format_version);
+                for (since, counter) in
+                    [(FormatVersion::V2, "last-sequence-number"), (FormatVersion::V3, "next-row-id")]
+                {
+                    if *format_version >= since && table[counter].is_null() {
+                        table[counter] = 0.into();
+                    }
+                }
+                if let Some(members) = table.as_object_mut() {
+                    members.retain(|name, _| name != "schema" && name != "partition-spec");
+                }
+            }
             Self::AddSchema { schema, last_column_id } => {
                 push(&mut table["schemas"], json!(schema));
                 table["last-column-id"] = json!(last_column_id);

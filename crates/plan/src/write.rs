@@ -31,6 +31,8 @@ pub struct WriteSpec {
     /// As the files have it, with Iceberg's field ids.
     pub schema: EncodedSchema,
     pub partition_fields: usize,
+    /// The order of the rows within each data file.
+    pub sorting: Vec<SortKey>,
     pub compression: Compression,
     pub file_bytes: u64,
     pub row_group_bytes: u64,
@@ -38,6 +40,14 @@ pub struct WriteSpec {
     pub metrics: BTreeMap<i32, Metrics>,
     /// Present if the statement changes rows that the table has.
     pub target: Option<Arc<TargetSnapshot>>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SortKey {
+    /// Its position among the table's columns.
+    pub column: usize,
+    pub descending: bool,
+    pub nulls_first: bool,
 }
 
 /// The snapshot whose rows a statement changes. Writers look up the files of those rows in its manifests.

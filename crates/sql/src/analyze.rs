@@ -138,7 +138,8 @@ async fn analyze_write(
             )));
         }
         let columns = write.takes_columns().then(|| output_columns(&request.query, &pinned, &context)).transpose();
-        let mut asked = columns.and_then(|it| write.request(&it.unwrap_or_default(), &context)).map_err(render)?;
+        let mut asked =
+            columns.and_then(|it| write.request(&it.unwrap_or_default(), &pinned, &context)).map_err(render)?;
         if let (CreateView { view, .. }, Some(words)) = (&mut asked, &request.query.join_words) {
             let (reading, _) = reading_of(&request.query, &pinned, &context).map_err(render)?;
             words.spell_out(&mut view.sql, reading.join_words.is_none());
@@ -149,6 +150,10 @@ async fn analyze_write(
     let planned = match metadata::check_catalog(&target.catalog, tables) {
         Ok(()) => tables.plan_write(&target, asked).await,
         Err(missing) => Err(missing),
+    };
+    let planned = match planned {
+        Ok(plan) => check_cascade(&plan.intent, tables).await.map(|()| plan),
+        failed => failed,
     };
     let planned = planned.and_then(|plan| match request.write.as_ref().is_some_and(|write| write.inserts()) {
         true => check_unfilled_columns(&target, &plan, tables).map(|()| plan),
@@ -205,6 +210,17 @@ fn record_reads(
             let has_same_name = table.path.iter().eq([&target.catalog, &target.schema, &target.table]);
             intent.record_read(table.provider.as_ref(), has_same_name)?;
         }
+    }
+    Ok(())
+}
+
+/// To drop a schema with all in it takes the right to drop each. The error names none, since the user may not see it.
+async fn check_cascade(intent: &Intent, tables: &dyn Tables) -> Result<(), QueryError> {
+    for name in intent.cascades_to() {
+        tables.find_aliases(&name).await?;
+        tables.check_write(WriteTarget::Table(&name)).map_err(|denied| {
+            QueryError::new(denied.code, format!("the schema {intent} has a table or a view that you may not drop"))
+        })?;
     }
     Ok(())
 }

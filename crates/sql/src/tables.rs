@@ -32,7 +32,7 @@ pub struct Definer {
 pub enum WriteTarget<'a> {
     /// It is made or dropped.
     Schema { catalog: &'a str, schema: &'a str },
-    /// A table or view that is made, replaced, dropped or renamed, or the name that it gets.
+    /// A table or view that is made, replaced, altered, dropped or renamed, or the name that it gets.
     Table(&'a TableName),
     /// An `INSERT`, with the columns that it names.
     Rows { table: &'a TableName, columns: Option<&'a [String]> },

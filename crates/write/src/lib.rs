@@ -9,6 +9,7 @@ mod file;
 mod partitions;
 mod position_deletes;
 mod puffin;
+mod sorting;
 mod statistics;
 mod values;
 
@@ -52,21 +53,22 @@ pub async fn write(
     memory: MemoryReservation,
 ) -> Result<Vec<WrittenFile>> {
     let mut deletions = destination.spec.target.clone().map(Deletions::new);
-    let (mut files, mut waiting) = (Files::new(destination)?, Partitions::default());
+    let sorting = destination.spec.sorting.clone();
+    let (mut files, mut waiting) = (Files::new(destination)?, Partitions::new(&sorting));
     let schema = files.schema();
     while let Some(mut batch) = rows.try_next().await? {
         if let Some(deletions) = &mut deletions {
             batch = deletions.take_from(&batch)?;
         }
         let (stored, keys) = (as_stored(&batch, &schema)?, &batch.columns()[schema.fields().len()..]);
-        if keys.is_empty() {
+        if keys.is_empty() && sorting.is_empty() {
             files.append(&[], &stored).await?;
         } else {
             waiting.add(stored, keys)?;
         }
         let bytes = waiting.bytes() + files.memory_bytes() + deletions.as_ref().map_or(0, Deletions::memory_bytes);
         if waiting.bytes() > MOST_WAITING_BYTES || memory.try_resize(bytes.saturating_sub(LEAST_BYTES)).is_err() {
-            std::mem::take(&mut waiting).write_row_groups(&mut files).await?;
+            std::mem::replace(&mut waiting, Partitions::new(&sorting)).write_part(&mut files).await?;
             files.shrink_to(LEAST_BYTES).await?;
             memory.free();
         }

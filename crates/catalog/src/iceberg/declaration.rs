@@ -2,10 +2,15 @@
 
 use std::collections::HashMap;
 
-use iceberg::spec::{NestedField, NestedFieldRef, PartitionField, Schema, Transform, Type};
+use iceberg::spec::{
+    NestedField, NestedFieldRef, NullOrder, PartitionField, Schema, SortDirection, SortField, Transform, Type,
+};
+use itertools::Itertools;
 
 use super::TableMetadata;
+use crate::View;
 
+#[derive(Default)]
 pub struct Declaration {
     /// By their names, in lower case.
     pub columns: HashMap<String, DeclaredColumn>,
@@ -13,23 +18,45 @@ pub struct Declaration {
     pub format_version: u8,
 }
 
+#[derive(Default)]
 pub struct DeclaredColumn {
     pub is_required: bool,
     pub comment: Option<String>,
     /// The partition fields that are made from it or from a field within it, as `partitioning` spells them. Each has its
     /// position there.
     pub partition_fields: Vec<(usize, String)>,
+    /// Its position in `sorted_by`, and how that spells it.
+    pub sort_key: Option<(usize, String)>,
 }
 
 impl Declaration {
+    /// The values of `partitioning` and `sorted_by`, as far as they are made from these columns. So a hidden one is not named.
+    pub fn arrangement<'a>(&self, columns: impl Iterator<Item = &'a str>) -> Vec<(&'static str, Vec<String>)> {
+        let columns = Vec::from_iter(columns.filter_map(|name| self.columns.get(&name.to_lowercase())));
+        let partitioning = columns.iter().flat_map(|it| &it.partition_fields).sorted();
+        let sorting = columns.iter().flat_map(|it| &it.sort_key).sorted();
+        let lists = [("partitioning", partitioning), ("sorted_by", sorting)].into_iter().filter(|(_, it)| it.len() > 0);
+        lists.map(|(name, fields)| (name, fields.map(|(_, text)| text.clone()).collect())).collect()
+    }
+
+    pub(crate) fn of_view(view: &View) -> Self {
+        let column = |text: &String| DeclaredColumn { comment: Some(text.clone()), ..DeclaredColumn::default() };
+        let columns = view.column_comments.iter().map(|(name, text)| (name.clone(), column(text))).collect();
+        Self { columns, ..Self::default() }
+    }
+
     pub(crate) fn of(table: &TableMetadata, schema: &Schema) -> Self {
+        let order = table.default_sort_order();
         let column = |column: &NestedFieldRef| {
             let fields = table.default_partition_spec().fields().iter().enumerate();
             let own = fields.filter(|(_, field)| holds(column, field.source_id));
             let partition_fields =
                 own.filter_map(|(position, field)| Some((position, spell(field, schema)?))).collect();
+            let sort_key =
+                order.fields.iter().position(|it| it.source_id == column.id && it.transform == Transform::Identity);
+            let sort_key = sort_key.map(|position| (position, spell_sort_key(&order.fields[position], &column.name)));
             let (is_required, comment) = (column.required, column.doc.clone());
-            (column.name.to_lowercase(), DeclaredColumn { is_required, comment, partition_fields })
+            (column.name.to_lowercase(), DeclaredColumn { is_required, comment, partition_fields, sort_key })
         };
         Self {
             columns: schema.as_struct().fields().iter().map(column).collect(),
@@ -46,10 +73,7 @@ fn holds(field: &NestedField, id: i32) -> bool {
 
 /// `None` for a void field, which divides no rows.
 fn spell(field: &PartitionField, schema: &Schema) -> Option<String> {
-    let name = schema.name_by_field_id(field.source_id)?.to_lowercase();
-    let is_plain = name.starts_with(|first: char| !first.is_ascii_digit())
-        && name.chars().all(|letter| letter.is_ascii_alphanumeric() || letter == '_');
-    let name = if is_plain { name } else { format!("\"{}\"", name.replace('"', "\"\"")) };
+    let name = spell_name(schema.name_by_field_id(field.source_id)?);
     Some(match field.transform {
         Transform::Void => return None,
         Transform::Identity => name,
@@ -57,4 +81,17 @@ fn spell(field: &PartitionField, schema: &Schema) -> Option<String> {
         Transform::Truncate(width) => format!("truncate({name}, {width})"),
         other => format!("{other}({name})"),
     })
+}
+
+fn spell_sort_key(field: &SortField, column: &str) -> String {
+    let direction = if field.direction == SortDirection::Ascending { "ASC" } else { "DESC" };
+    let nulls = if field.null_order == NullOrder::First { "FIRST" } else { "LAST" };
+    format!("{} {direction} NULLS {nulls}", spell_name(column))
+}
+
+fn spell_name(name: &str) -> String {
+    let name = name.to_lowercase();
+    let is_plain = name.starts_with(|first: char| !first.is_ascii_digit())
+        && name.chars().all(|letter| letter.is_ascii_alphanumeric() || letter == '_');
+    if is_plain { name } else { format!("\"{}\"", name.replace('"', "\"\"")) }
 }

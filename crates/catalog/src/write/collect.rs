@@ -141,12 +141,20 @@ impl Catalog {
         self.writable(&intent.catalog)?.tidy(intent, ended, &self.readers.storage).await
     }
 
-    /// Removes the files of a table or view that the intent has dropped, unless its catalog does that itself.
+    /// Removes the files of each table or view that the intent has dropped, unless its catalog does that itself.
     pub async fn purge(&self, intent: &Intent) -> Result<usize> {
-        let Operation::Drop(dropped) = &intent.operation else { return Ok(0) };
-        let Some(folder) = self.writable(&intent.catalog)?.abandoned_folder(dropped).await? else { return Ok(0) };
-        let files = self.readers.storage.descendants(&folder).await?;
-        self.delete(&folder, files.into_iter().map(|file| file.location).collect()).await
+        let dropped = match &intent.operation {
+            Operation::Drop(relation) => vec![relation],
+            Operation::DropSchemaCascade(members) => members.values().collect(),
+            _ => Vec::new(),
+        };
+        let mut count = 0;
+        for relation in dropped {
+            let Some(folder) = self.writable(&intent.catalog)?.abandoned_folder(relation).await? else { continue };
+            let files = self.readers.storage.descendants(&folder).await?;
+            count += self.delete(&folder, files.into_iter().map(|file| file.location).collect()).await?;
+        }
+        Ok(count)
     }
 
     async fn delete(&self, folder: &Address, files: Vec<Path>) -> Result<usize> {

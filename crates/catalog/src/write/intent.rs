@@ -1,6 +1,6 @@
 //! What a statement is going to do, as it is kept in the query's log.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fmt;
 use std::sync::Arc;
 
@@ -9,12 +9,14 @@ pub use holdfast_commit::Kind;
 use holdfast_commit::Version;
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_tables::error::{Result, internal};
-use iceberg::spec::{PartitionSpec, Schema};
+use iceberg::spec::{PartitionSpec, Schema, SortField, Type};
 use serde::{Deserialize, Serialize};
 
+use super::Alteration;
 use super::rows::RowChange;
+use crate::TableName;
 use crate::iceberg::TableMetadata;
-use crate::view::ViewMetadata;
+use crate::view::{ViewComment, ViewMetadata};
 
 pub(crate) const SHORT_TOKEN_DIGITS: usize = 16;
 
@@ -51,10 +53,16 @@ pub(crate) enum Operation {
     Nothing,
     CreateSchema,
     DropSchema,
+    /// Drops a schema with these tables and views, which are all that it had when the statement was planned.
+    DropSchemaCascade(BTreeMap<String, Identity>),
     Write(Box<TableWrite>),
     PutView {
         view: Box<ViewMetadata>,
         replaces: bool,
+    },
+    CommentOnView {
+        uuid: String,
+        comment: ViewComment,
     },
     Drop(Identity),
     Rename {
@@ -117,6 +125,8 @@ pub(crate) enum Base {
     ChangeRows(RowChange),
     /// Removes whatever files the table has by then.
     Truncate,
+    /// Changes the table's definition, and keeps its files.
+    Alter(Alteration<Type>),
 }
 
 /// What `CREATE OR REPLACE TABLE` needs to give a table a new definition. The table keeps its history.
@@ -128,19 +138,21 @@ pub(crate) struct Replacement {
     /// Earlier releases do not write it.
     #[serde(default)]
     pub has_other_writers: bool,
+    #[serde(default)]
+    pub sort_order: Vec<SortField>,
 }
 
 impl Base {
     pub fn replacement(&self) -> Option<&Replacement> {
         match self {
             Self::Replace(replacement) | Self::Rewrite { replacement, .. } => Some(replacement),
-            Self::New(_) | Self::Append | Self::ChangeRows(_) | Self::Truncate => None,
+            Self::New(_) | Self::Append | Self::ChangeRows(_) | Self::Truncate | Self::Alter(_) => None,
         }
     }
 
-    /// Whether its snapshot is a child of the table's current one, and has the same definition.
+    /// Whether its snapshot is a child of the table's current one.
     pub fn has_parent(&self) -> bool {
-        matches!(self, Self::Append | Self::ChangeRows(_) | Self::Truncate)
+        matches!(self, Self::Append | Self::ChangeRows(_) | Self::Truncate | Self::Alter(_))
     }
 }
 
@@ -175,7 +187,14 @@ impl Intent {
     }
 
     pub fn drops(&self) -> bool {
-        matches!(self.operation, Operation::Drop(_))
+        matches!(self.operation, Operation::Drop(_) | Operation::DropSchemaCascade(_))
+    }
+
+    /// The tables and views that a `DROP SCHEMA ... CASCADE` drops with its schema.
+    pub fn cascades_to(&self) -> Vec<TableName> {
+        let Operation::DropSchemaCascade(members) = &self.operation else { return Vec::new() };
+        let schema = self.schema.to_lowercase();
+        members.keys().map(|name| TableName::new(&self.catalog, &schema, &name.to_lowercase())).collect()
     }
 
     pub(crate) fn exists(&self, kind: Kind) -> QueryError {

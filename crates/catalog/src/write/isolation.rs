@@ -6,6 +6,7 @@ use std::iter::successors;
 use datafusion::catalog::TableProvider;
 use holdfast_tables::error::Result;
 
+use super::alter::ALTERED;
 use super::{Base, Intent, Operation};
 use crate::iceberg::{Snapshot, TableMetadata};
 use crate::table::iceberg_metadata_of;
@@ -53,8 +54,10 @@ fn has_rows_of(table: &TableMetadata, read: Option<i64>) -> bool {
 }
 
 /// Whether a snapshot has the rows of its parent: it is a compaction, which Iceberg calls `replace`, or appends no file.
+/// An alteration counts as a change, since a replacement would undo it too.
 fn keeps_rows(table: &TableMetadata, snapshot: &Snapshot) -> bool {
     match snapshot.summary.get("operation").map(String::as_str) {
+        _ if snapshot.summary.contains_key(ALTERED) => false,
         Some("replace") => true,
         Some("append") if let Some(added) = snapshot.count("added-data-files") => added == 0,
         // Other engines leave out a count of zero, but so may a writer that counts nothing.

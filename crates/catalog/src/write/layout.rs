@@ -5,7 +5,7 @@ use std::sync::Arc;
 use holdfast_functions::Type;
 use holdfast_functions::partition::Transform;
 use holdfast_plan::template::EncodedSchema;
-use holdfast_plan::write::{Compression, WriteSpec};
+use holdfast_plan::write::{Compression, SortKey, WriteSpec};
 use holdfast_tables::error::{Result, internal, unsupported};
 use iceberg::spec;
 use itertools::Itertools;
@@ -97,6 +97,7 @@ impl Layout {
             grant,
             schema: EncodedSchema::encode(&arrow::datatypes::Schema::new(stored)).map_err(internal)?,
             partition_fields: partitioning.len(),
+            sorting: table.default_sort_order().fields.iter().map_while(|key| sort_key(key, fields)).collect(),
             compression: properties.get(COMPRESSION).and_then(|codec| compression(codec)).unwrap_or(Compression::Zstd),
             file_bytes: size(FILE_BYTES),
             row_group_bytes: size(ROW_GROUP_BYTES),
@@ -105,6 +106,13 @@ impl Layout {
         };
         Ok(Self { columns: fields.iter().map(column).try_collect()?, partitioning, has_row_ids, spec })
     }
+}
+
+/// `None` for a key that is not a column's own value, as other engines may declare. Rows are sorted by those before it.
+fn sort_key(key: &spec::SortField, columns: &[spec::NestedFieldRef]) -> Option<SortKey> {
+    let column = columns.iter().position(|it| it.id == key.source_id && key.transform == spec::Transform::Identity)?;
+    let descending = key.direction == spec::SortDirection::Descending;
+    Some(SortKey { column, descending, nulls_first: key.null_order == spec::NullOrder::First })
 }
 
 /// The column in which a data file keeps the ids of rows that were first written to another.

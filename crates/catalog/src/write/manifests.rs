@@ -22,8 +22,8 @@ use crate::iceberg::avro::writer::{Encoder, Writer, list, optional, record, requ
 use crate::off_thread::off_thread;
 
 /// A manifest ends with whichever comes first: so many files, or descriptions of so many bytes.
-const FILES_IN_A_MANIFEST: usize = 2000;
-const BYTES_IN_A_MANIFEST: usize = 4 << 20;
+pub const FILES_IN_A_MANIFEST: usize = 2000;
+pub const BYTES_IN_A_MANIFEST: usize = 4 << 20;
 const MANIFESTS_AT_ONCE: usize = 4;
 /// Version 1 demands it, and nothing reads it.
 const BLOCK_SIZE: i64 = 64 << 20;

@@ -6,6 +6,7 @@
 //!    effect once.
 //! 3. [`Catalog::collect`] removes the files that no snapshot will ever name.
 
+mod alter;
 mod collect;
 mod commit;
 mod definition;
@@ -18,9 +19,11 @@ mod layout;
 mod lease;
 mod manifest_list;
 mod manifests;
+mod merging;
 mod metrics;
 mod partitions;
 mod plan;
+mod properties;
 mod removal;
 mod replace;
 mod rows;
@@ -37,6 +40,7 @@ use holdfast_store::Address;
 use holdfast_tables::error::{Result, unsupported};
 use holdfast_tables::storage::Storage;
 
+pub use self::alter::{Alteration, ColumnChange, ColumnPosition};
 pub use self::collect::{Collected, Ended};
 pub use self::commit::{Commit, Fence, Settled, Unsettled, Verdict};
 pub(crate) use self::commit::{Turns, will_pass};
@@ -88,6 +92,11 @@ pub(crate) trait Writable: Send + Sync {
 
     /// Refuses a statement that gives or frees a name, if the server is known to lose tables when such requests race.
     async fn check_safe_to_rename_or_drop(&self) -> Result<()> {
+        Ok(())
+    }
+
+    /// Fails with `SCHEMA_NOT_EMPTY` if schemas can nest, and the intent's has another within it.
+    async fn check_no_schema_within(&self, _intent: &Intent) -> Result<()> {
         Ok(())
     }
 

@@ -35,6 +35,11 @@ impl PartitionColumn {
         spec.fields().iter().map(column).collect()
     }
 
+    /// Whether Iceberg's libraries agree on the order of its values, which they do not for UUIDs.
+    pub fn has_agreed_order(&self) -> bool {
+        self.kind != PrimitiveType::Uuid
+    }
+
     pub fn avro_field(&self) -> Result<Value> {
         use PrimitiveType::*;
         // Avro allows a name to be defined only once.
@@ -114,8 +119,13 @@ impl PartitionColumn {
     }
 
     pub fn summary(&self, files: &[&WrittenFile]) -> Result<FieldSummary> {
+        self.summary_of(files.iter().map(|file| self.value(file)))
+    }
+
+    /// Summarizes values that are in their binary form.
+    pub fn summary_of<'a>(&self, given: impl Iterator<Item = Option<&'a Bytes>>) -> Result<FieldSummary> {
         let (mut contains_null, mut contains_nan, mut values) = (false, false, Vec::new());
-        for value in files.iter().map(|file| self.value(file)) {
+        for value in given {
             let typed = |bytes| Datum::try_from_bytes(bytes, self.kind.clone()).map(|datum| (datum, bytes));
             match value.map(|bytes| typed(bytes)).transpose().map_err(internal)? {
                 None => contains_null = true,

@@ -1,5 +1,7 @@
 //! From what a statement asks for, and the catalog as it is now, to an intent.
 
+use std::collections::BTreeMap;
+
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_store::Address;
 use holdfast_tables::error::{Result, unsupported};
@@ -10,12 +12,13 @@ use super::definition::{invalid, schema};
 use super::intent::Replacement;
 use super::layout::Rows;
 use super::rows::RowChange;
+use super::types::to_iceberg;
+use super::{Alteration, manifests, replace};
 use super::{Base, ColumnDefinition, Intent, Kind, Layout, Operation, Relation, TableDefinition, TableWrite, Writable};
-use super::{manifests, replace};
 use crate::catalog::meant;
-use crate::iceberg::TableMetadata;
+use crate::iceberg::{TableMetadata, Update};
 use crate::metastore::refuse_overlap;
-use crate::view::ViewMetadata;
+use crate::view::{ViewComment, ViewMetadata};
 use crate::{Catalog, TableName, View};
 
 const LONGEST_NAME_BYTES: usize = 255;
@@ -27,6 +30,7 @@ pub enum Request {
     },
     DropSchema {
         if_exists: bool,
+        cascades: bool,
     },
     CreateTable {
         definition: TableDefinition,
@@ -39,6 +43,12 @@ pub enum Request {
         adds_rows: bool,
     },
     Truncate,
+    Alter {
+        /// `None` for a comment on a column, which may be a table's or a view's.
+        kind: Option<Kind>,
+        if_exists: bool,
+        alteration: Alteration<holdfast_functions::Type>,
+    },
     CreateView {
         view: View,
         if_exists: IfExists,
@@ -74,7 +84,8 @@ impl Request {
     fn is_lenient(&self) -> bool {
         match *self {
             Self::CreateSchema { if_not_exists: lenient }
-            | Self::DropSchema { if_exists: lenient }
+            | Self::DropSchema { if_exists: lenient, .. }
+            | Self::Alter { if_exists: lenient, .. }
             | Self::Drop { if_exists: lenient, .. }
             | Self::Rename { if_exists: lenient, .. } => lenient,
             Self::CreateTable { if_exists, .. } | Self::CreateView { if_exists, .. } => if_exists == IfExists::Keep,
@@ -108,8 +119,12 @@ impl Catalog {
             uses_private_names: true,
             logs_requests: true,
         };
+        let cascades = matches!(request, Request::DropSchema { cascades: true, .. });
         let mut planner = Planner { metastore, plan: Plan { intent, layout: None }, metadata_folder: None };
         planner.plan.intent.operation = planner.operation(request).await?;
+        if cascades && planner.plan.intent.changes_anything() {
+            planner.plan.intent.operation = self.plan_cascade(metastore, &planner.plan.intent).await?;
+        }
         if let Some((layout, store)) = planner.plan.layout.as_ref().zip(self.readers.store.as_ref()) {
             refuse_overlap(&parse_address(&layout.spec.folder)?, store)?;
         }
@@ -117,6 +132,17 @@ impl Catalog {
             layout.spec.landmark = self.landmark(&planner.plan.intent, planner.metadata_folder).await?;
         }
         Ok(planner.plan)
+    }
+
+    /// Finds what a schema holds. Only that is dropped with it, because only that is checked against the user's rights.
+    async fn plan_cascade(&self, metastore: &dyn Writable, intent: &Intent) -> Result<Operation> {
+        let (schema, mut members) = (&intent.schema, BTreeMap::new());
+        metastore.check_no_schema_within(intent).await?;
+        for name in [self.metastore.table_names(schema).await?, self.metastore.view_names(schema).await?].concat() {
+            metastore.check_name(schema, &name)?;
+            members.extend(metastore.relation(schema, &name).await?.map(|relation| (name, relation.identity())));
+        }
+        Ok(if members.is_empty() { Operation::DropSchema } else { Operation::DropSchemaCascade(members) })
     }
 
     /// Another engine may have given a name that we cannot ask for. It must not pass for one that is absent.
@@ -205,12 +231,15 @@ impl Planner<'_> {
             (Request::Truncate, found) => self.write(&self.table(found, "truncating")?, Base::Truncate, Rows::None),
             (Request::ChangeRows { adds_rows }, found) => self.change_rows(&self.table(found, "changing")?, adds_rows),
             (Request::Drop { kind, .. } | Request::Rename { kind, .. }, None) => forestalled(intent.missing(kind)),
-            (Request::Drop { kind, .. } | Request::Rename { kind, .. }, Some(other))
-                if other.identity().kind != kind =>
-            {
+            (
+                Request::Drop { kind, .. } | Request::Rename { kind, .. } | Request::Alter { kind: Some(kind), .. },
+                Some(other),
+            ) if other.identity().kind != kind => {
                 let message = format!("'{intent}' is a {}, not a {kind}", other.identity().kind);
                 Err(QueryError::new(ErrorCode::TableNotFound, message))
             }
+            (Request::Alter { kind, .. }, None) => forestalled(intent.missing(kind.unwrap_or(Kind::Table))),
+            (Request::Alter { alteration, .. }, found) => self.alter(found, alteration),
             (Request::Drop { .. }, Some(relation)) => {
                 self.metastore.check_safe_to_rename_or_drop().await.map(|()| Operation::Drop(relation.identity()))
             }
@@ -258,10 +287,33 @@ impl Planner<'_> {
         // It must be fit to be a new table.
         shape.draft()?;
         let (last_column_id, has_other_writers) = (table.last_column_id(), self.metastore.has_other_writers());
-        let updates =
-            replace::updates(table, &shape.schema, shape.spec.fields(), &shape.properties, has_other_writers)?;
-        let base = Base::Replace(Replacement { properties: shape.properties, last_column_id, has_other_writers });
-        self.write(&table.updated(&updates, None)?, base, Rows::New)
+        let (properties, sort_order) = (shape.properties, shape.sort_order);
+        let replacement = Replacement { properties, sort_order, last_column_id, has_other_writers };
+        let updates = replace::updates(table, &shape.schema, shape.spec.fields(), &replacement)?;
+        self.write(&table.updated(&updates, None)?, Base::Replace(replacement), Rows::New)
+    }
+
+    fn alter(
+        &mut self,
+        found: Option<Relation>,
+        alteration: Alteration<holdfast_functions::Type>,
+    ) -> Result<Operation> {
+        if let Some(Relation::View(view)) = found {
+            let comment = ViewComment::of(alteration)?;
+            view.commented(&comment, &self.plan.intent.token)?;
+            return Ok(Operation::CommentOnView { uuid: view.view_uuid, comment });
+        }
+        let table = &self.table(found, "altering")?;
+        let alteration = alteration.map_type(|ty| to_iceberg(ty, &mut 0))?;
+        let updates = alteration.updates(table)?;
+        if updates.is_empty() {
+            return Ok(Operation::Nothing);
+        }
+        if updates.iter().any(|update| matches!(update, Update::SetDefaultSpec { .. })) {
+            // Later writes must be able to follow the new partitioning.
+            Layout::of(&table.updated(&updates, None)?, Rows::New, &self.plan.intent.token, None)?;
+        }
+        self.write(table, Base::Alter(alteration), Rows::None)
     }
 
     fn change_rows(&mut self, table: &TableMetadata, adds_rows: bool) -> Result<Operation> {

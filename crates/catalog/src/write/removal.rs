@@ -24,9 +24,9 @@ pub struct Remover<'a> {
 }
 
 /// A manifest's path and first row id. One from before version 3 gets that id from the next commit, which may be another's.
-type Key = (String, Option<u64>);
+pub type Key = (String, Option<u64>);
 
-fn key(listed: &ManifestFile) -> Key {
+pub fn key(listed: &ManifestFile) -> Key {
     (listed.manifest_path.clone(), listed.first_row_id)
 }
 

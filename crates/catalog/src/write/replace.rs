@@ -7,29 +7,37 @@ use std::collections::{BTreeMap, HashMap};
 
 use holdfast_tables::error::{Result, internal, unsupported};
 use iceberg::spec::{
-    FormatVersion, PartitionField, PartitionSpec, Schema, SortOrder, Transform, UnboundPartitionField,
+    FormatVersion, PartitionField, PartitionSpec, Schema, SortField, SortOrder, Transform, UnboundPartitionField,
 };
 use itertools::Itertools;
 
 use super::definition::invalid;
+use super::intent::Replacement;
 use super::metrics;
 use crate::iceberg::{FIRST_PARTITION_FIELD_ID, LAST_ADDED, TableMetadata, Update, parse};
 
-/// The ids of the fields of `partitioning` do not count.
+/// All the updates of a `CREATE OR REPLACE TABLE`.
 pub fn updates(
     table: &TableMetadata,
     schema: &Schema,
     partitioning: &[UnboundPartitionField],
-    properties: &HashMap<String, String>,
-    has_other_writers: bool,
+    Replacement { properties, sort_order, has_other_writers, .. }: &Replacement,
 ) -> Result<Vec<Update>> {
-    check_names(table, schema)?;
+    let mut updates = schema_updates(table, schema)?;
     // Without such a column Trino cannot even read a table of version 1.
-    if has_other_writers || table.format_version() == FormatVersion::V1 {
+    if *has_other_writers || table.format_version() == FormatVersion::V1 {
         check_columns(table, schema)?;
     }
-    let mut updates = Vec::new();
-    let is_same = |known: &Schema| known.as_struct() == schema.as_struct() && known.identifier_field_ids().len() == 0;
+    updates.extend(spec_updates(table, schema, partitioning)?);
+    updates.extend(sort_order_updates(table, sort_order));
+    updates.extend(property_updates(metrics::stale_properties(table, schema), properties.clone()));
+    Ok(updates)
+}
+
+pub fn schema_updates(table: &TableMetadata, schema: &Schema) -> Result<Vec<Update>> {
+    check_names(table, schema)?;
+    let (mut updates, key) = (Vec::new(), |it: &Schema| it.identifier_field_ids().sorted().collect_vec());
+    let is_same = |known: &Schema| known.as_struct() == schema.as_struct() && key(known) == key(schema);
     let schema_id = match [table.current_schema()].into_iter().chain(table.schemas()).find(|known| is_same(known)) {
         Some(known) => known.schema_id(),
         None => {
@@ -41,22 +49,40 @@ pub fn updates(
         }
     };
     updates.extend((schema_id != table.current_schema_id()).then_some(Update::SetCurrentSchema { schema_id }));
+    Ok(updates)
+}
 
+/// The ids of the fields of `partitioning` do not count.
+pub fn spec_updates(
+    table: &TableMetadata,
+    schema: &Schema,
+    partitioning: &[UnboundPartitionField],
+) -> Result<Vec<Update>> {
     let spec = spec(table, schema, partitioning)?;
     let mut known = [table.default_partition_spec()].into_iter().chain(table.partition_specs());
     let spec_id = known.find(|known| known.is_compatible_with(&spec)).map_or(LAST_ADDED, PartitionSpec::spec_id);
-    updates.extend((spec_id == LAST_ADDED).then_some(Update::AddSpec { spec }));
+    let mut updates = Vec::from_iter((spec_id == LAST_ADDED).then_some(Update::AddSpec { spec }));
     updates.extend((spec_id != table.default_partition_spec_id()).then_some(Update::SetDefaultSpec { spec_id }));
-
-    if !table.default_sort_order().is_unsorted() {
-        let (sort_order, sort_order_id) = (SortOrder::unsorted_order(), SortOrder::unsorted_order().order_id);
-        updates.extend(table.sort_order_by_id(sort_order_id).is_none().then_some(Update::AddSortOrder { sort_order }));
-        updates.push(Update::SetDefaultSortOrder { sort_order_id });
-    }
-    let removals = metrics::stale_properties(table, schema);
-    updates.extend((!removals.is_empty()).then_some(Update::RemoveProperties { removals }));
-    updates.extend((!properties.is_empty()).then(|| Update::SetProperties { updates: properties.clone() }));
     Ok(updates)
+}
+
+pub fn sort_order_updates(table: &TableMetadata, fields: &[SortField]) -> Vec<Update> {
+    if table.default_sort_order().fields == fields {
+        return Vec::new();
+    }
+    if let Some(known) = table.sort_orders().iter().find(|known| known.fields == fields) {
+        return vec![Update::SetDefaultSortOrder { sort_order_id: known.order_id }];
+    }
+    // The id 0 is reserved for no order.
+    let highest = table.sort_orders().iter().map(|order| order.order_id).max().unwrap_or(0);
+    let sort_order_id = if fields.is_empty() { 0 } else { highest + 1 };
+    let sort_order = SortOrder { order_id: sort_order_id, fields: fields.to_vec() };
+    vec![Update::AddSortOrder { sort_order }, Update::SetDefaultSortOrder { sort_order_id }]
+}
+
+pub fn property_updates(removals: Vec<String>, updates: HashMap<String, String>) -> Vec<Update> {
+    let removal = (!removals.is_empty()).then_some(Update::RemoveProperties { removals });
+    removal.into_iter().chain((!updates.is_empty()).then_some(Update::SetProperties { updates })).collect()
 }
 
 /// The fields, of old specs too, without whose columns other engines cannot write the table: Trino if a field has its
@@ -71,7 +97,12 @@ pub fn needing_their_columns(table: &TableMetadata) -> impl Iterator<Item = &Par
 /// Java cannot load a table in which a column has the name of a partition field, of any spec, and is not its source.
 fn check_names(table: &TableMetadata, schema: &Schema) -> Result<()> {
     let mut fields = table.partition_specs().flat_map(PartitionSpec::fields);
-    match fields.find(|field| schema.field_by_name(&field.name).is_some_and(|column| column.id != field.source_id)) {
+    let may_share_name = |field: &PartitionField, column: i32| {
+        let does_already = table.current_schema().field_id_by_name(&field.name) == Some(column);
+        column == field.source_id && (does_already || matches!(field.transform, Transform::Identity | Transform::Void))
+    };
+    match fields.find(|field| schema.field_by_name(&field.name).is_some_and(|column| !may_share_name(field, column.id)))
+    {
         Some(PartitionField { name, .. }) => Err(unsupported(format!(
             "the table has had a partition field '{name}', and other engines could not read it with this column of that \
             name; name the column otherwise, or drop the table and create it again"

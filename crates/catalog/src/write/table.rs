@@ -12,7 +12,9 @@ use holdfast_tables::storage::Storage;
 use iceberg::spec::{FormatVersion, MAIN_BRANCH, ManifestFile, PartitionSpec, Transform};
 use itertools::Itertools;
 
+use super::alter::ALTERED;
 use super::lease::{Lease, list_stem};
+use super::merging::{Merger, Merging};
 use super::removal::Remover;
 use super::rows::RowCommitter;
 use super::summary::Summary;
@@ -38,6 +40,7 @@ pub(crate) struct TableCommitter<'a> {
     manifests: Option<((PartitionSpec, FormatVersion), Vec<ManifestFile>)>,
     rows: RowCommitter<'a>,
     remover: Remover<'a>,
+    merger: Merger<'a>,
     /// The manifests of this write that each list names.
     named_by: HashMap<String, Vec<String>>,
     /// The manifest list of each round.
@@ -55,6 +58,7 @@ impl<'a> TableCommitter<'a> {
         Self {
             rows,
             remover,
+            merger: Merger::new(write.files(storage), commit.intent.snapshot_id()),
             named_by: HashMap::new(),
             storage: write.files(storage),
             commit,
@@ -98,8 +102,9 @@ impl<'a> TableCommitter<'a> {
             }
             _ => kept,
         };
+        let kept = self.merger.merge(&shaped, kept, Merging::WhenMany).await?;
         let mut listed = Vec::from_iter(self.manifests(&shaped, &files).await?.into_iter().chain(kept));
-        let (sequence_number, mut own) = (current.next_sequence_number().unwrap_or(0), Vec::new());
+        let (sequence_number, mut own) = (shaped.next_sequence_number().unwrap_or(0), Vec::new());
         for manifest in listed.iter_mut().filter(|it| it.added_snapshot_id == self.snapshot_id()) {
             manifest.sequence_number = sequence_number;
             manifest.min_sequence_number = manifest.min_sequence_number.min(sequence_number);
@@ -109,16 +114,19 @@ impl<'a> TableCommitter<'a> {
         let mut snapshot = Snapshot {
             snapshot_id: self.snapshot_id(),
             parent_snapshot_id: parent.map(|parent| parent.snapshot_id),
-            sequence_number: current.next_sequence_number(),
+            sequence_number: shaped.next_sequence_number(),
             timestamp_ms: 0,
             manifest_list: manifests::path(&shaped, &list_stem(self.snapshot_id(), self.commit.owner)),
             summary: summary.finish(self.commit.query, parent.map(Arc::as_ref), &listed),
             schema_id: Some(shaped.current_schema_id()),
-            first_row_id: current.next_row_id(),
-            added_rows: current.next_row_id().map(|first| manifest_list::number_rows(&mut listed, first)),
+            first_row_id: shaped.next_row_id(),
+            added_rows: shaped.next_row_id().map(|first| manifest_list::number_rows(&mut listed, first)),
             key_id: None,
         };
-        let (version, header) = (current.format_version(), snapshot.clone());
+        if matches!(self.write.base, Base::Alter(_)) {
+            snapshot.summary.insert(ALTERED.to_owned(), true.to_string());
+        }
+        let (version, header) = (shaped.format_version(), snapshot.clone());
         let (list, began) =
             (off_thread(move || manifest_list::encode(version, &header, &listed)).await?, Instant::now());
         let lease = Lease::begin();
@@ -196,7 +204,7 @@ impl<'a> TableCommitter<'a> {
                 .is_some_and(|(ours, theirs)| ours.name == theirs.name && ours.field_type == theirs.field_type)
         };
         let fits = match &self.write.base {
-            Base::New(_) | Base::Truncate => true,
+            Base::New(_) | Base::Truncate | Base::Alter(_) => true,
             Base::Append | Base::ChangeRows(_) => {
                 let is_filled = |id| ours.field_by_id(id).is_some_and(|field| field.required);
                 ours.as_struct().fields().iter().all(|field| is_there(field.id))
@@ -212,10 +220,13 @@ impl<'a> TableCommitter<'a> {
     }
 
     fn reshaping(&self, current: &TableMetadata) -> Result<Vec<Update>> {
+        if let Base::Alter(alteration) = &self.write.base {
+            return alteration.updates(current);
+        }
         let Some(new) = self.write.base.replacement() else { return Ok(Vec::new()) };
         let fields = self.write.spec.fields().iter().filter(|field| field.transform != Transform::Void);
         let partitioning = Vec::from_iter(fields.map(|field| field.clone().into_unbound()));
-        replace::updates(current, &self.write.schema, &partitioning, &new.properties, new.has_other_writers)
+        replace::updates(current, &self.write.schema, &partitioning, new)
             .map_err(|error| self.commit.intent.conflict(&format!("changed ({})", error.message)))
     }
 
@@ -236,7 +247,7 @@ impl<'a> TableCommitter<'a> {
     fn take_manifests(&mut self) -> Vec<String> {
         let of_data = self.manifests.take().into_iter().flat_map(|(_, all)| all);
         let all = of_data.chain(self.rows.take_manifests()).chain(self.remover.take_manifests());
-        all.map(|manifest| manifest.manifest_path).collect()
+        all.chain(self.merger.take_manifests()).map(|manifest| manifest.manifest_path).collect()
     }
 
     /// For when the table is known to have the write, as `table` shows. Removes what the rounds that lost have made.

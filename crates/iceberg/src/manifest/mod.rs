@@ -20,7 +20,7 @@ use tokio::sync::Semaphore;
 pub use self::decode::{DELETED_PATH, DELETED_POSITION, count_entries, for_each_path};
 use self::decode::{Decoded, Decoder, TableTypes};
 pub use self::entry::{Entry, Partition};
-pub use self::rewrite::Rewrite;
+pub use self::rewrite::{Original, Rewrite};
 use super::avro::Block;
 use super::snapshot::Metadata;
 use super::types;

@@ -1,4 +1,4 @@
-//! Rewrites a manifest so that some of its files leave the table.
+//! Rewrites manifests: one, so that some of its files leave the table, or several into one.
 //!
 //! What an entry says of its file is copied as bytes, under its writer's own schema, so nothing is lost that our decoder
 //! skips. Whatever the entry inherited from the old manifest is written out, as the new one would give it other values.
@@ -8,19 +8,27 @@ use holdfast_tables::error::Parsed;
 use iceberg::spec::{FormatVersion, ManifestContentType, ManifestFile, ManifestStatus};
 use serde_json::{Value, json};
 
-use super::Manifest;
 use super::decode::{CONTENT, DATA_FILE, FIRST_ROW_ID, SEQUENCE_NUMBER, SNAPSHOT_ID, STATUS};
+use super::{Entry, Manifest};
 use crate::avro::writer::{Encoder, Writer, optional, record, required};
 use crate::avro::{Container, Cursor, Shape};
 
 const FILE_SEQUENCE_NUMBER: i32 = 4;
 const COPIED: i32 = -1;
 
-/// What all the rewritten manifests of one snapshot have in common. The table is of format version 2 or later.
+/// What all the rewritten manifests of one snapshot have in common.
 #[derive(Clone, Copy)]
 pub struct Rewrite {
     pub version: FormatVersion,
     pub snapshot_id: i64,
+}
+
+/// A manifest that is to be rewritten.
+pub struct Original<'a> {
+    pub listed: &'a ManifestFile,
+    pub file: &'a Bytes,
+    /// The file as decoded.
+    pub manifest: &'a Manifest,
 }
 
 /// What is needed of an entry's record, beyond what the decoded entry has.
@@ -44,39 +52,75 @@ impl Rewrite {
         manifest: &Manifest,
         removed: &[bool],
     ) -> Parsed<(ManifestFile, Bytes)> {
-        let mut container = Container::open(file, super::PART_BYTES)?;
-        let lacks_content = want_fields(&mut container.shape)?;
-        let mut writer = self.writer(&container, listed.content, lacks_content)?;
-        let mut live = manifest.entries.iter().zip(removed);
-        container.for_each_record(|cursor, shape| {
-            let stored = Stored::read(cursor, shape)?;
-            if stored.status == Some(ManifestStatus::Deleted as i32) {
-                return Ok(());
-            }
-            let (entry, is_removed) = live.next().ok_or("it has changed since it was read")?;
-            let inherits = stored.status == Some(ManifestStatus::Added as i32) || listed.sequence_number == 0;
-            let out = writer.record();
-            out.long(if *is_removed { ManifestStatus::Deleted } else { ManifestStatus::Existing } as i64);
-            out.option(Some(if *is_removed { self.snapshot_id } else { entry.added_by }), Encoder::long);
-            out.option(Some(entry.sequence), Encoder::long);
-            out.option(stored.file_sequence_number.or(inherits.then_some(listed.sequence_number)), Encoder::long);
-            out.fixed(&stored.file);
-            if lacks_content {
-                out.long(entry.content as i64);
-            }
-            if self.version > FormatVersion::V2 {
-                out.option(entry.first_row_id.map(|id| id as i64), Encoder::long);
-            }
-            Ok(())
-        })?;
-        if live.next().is_some() {
-            return Err("it has changed since it was read".into());
-        }
-        let bytes = writer.finish();
-        Ok((self.describe(listed, manifest, removed, &bytes), bytes))
+        self.rewrite(&[Original { listed, file, manifest }], |position| removed[position])
     }
 
-    fn writer(self, old: &Container, content: ManifestContentType, lacks_content: bool) -> Parsed<Writer> {
+    /// Lists the live files of several manifests in one. They must have the same [encoding](Self::encoding).
+    ///
+    /// The caller gives the result its path, its sequence number and its summary of partitions.
+    pub fn merge(self, originals: &[Original]) -> Parsed<(ManifestFile, Bytes)> {
+        self.rewrite(originals, |_| false)
+    }
+
+    /// A hash of what gives the bytes of a manifest's entries their meaning: their Avro type, and the table's schema.
+    pub fn encoding(self, file: &Bytes) -> Parsed<u128> {
+        let mut container = Container::open(file, super::PART_BYTES)?;
+        let lacks_content = self.want_fields(&mut container.shape)?;
+        let mut text = self.file_type(&container, lacks_content)?.to_string().into_bytes();
+        text.extend(container.properties.get("schema").into_iter().flatten());
+        Ok(xxhash_rust::xxh3::xxh3_128(&text))
+    }
+
+    /// `is_removed` takes the position of an entry in its manifest.
+    fn rewrite(self, originals: &[Original], is_removed: impl Fn(usize) -> bool) -> Parsed<(ManifestFile, Bytes)> {
+        let (mut writer, mut written) = (None, Vec::new());
+        for Original { listed, file, manifest } in originals {
+            let mut container = Container::open(file, super::PART_BYTES)?;
+            let lacks_content = self.want_fields(&mut container.shape)?;
+            let writer = match &mut writer {
+                Some(writer) => writer,
+                none => none.insert(self.writer(&container, listed.content, lacks_content)?),
+            };
+            let mut live = manifest.entries.iter().zip((0..).map(&is_removed));
+            container.for_each_record(|cursor, shape| {
+                let stored = Stored::read(cursor, shape)?;
+                if stored.status == Some(ManifestStatus::Deleted as i32) {
+                    return Ok(());
+                }
+                let (entry, is_removed) = live.next().ok_or("it has changed since it was read")?;
+                let inherits = stored.status == Some(ManifestStatus::Added as i32) || listed.sequence_number == 0;
+                let (out, snapshot_id) = (writer.record(), if is_removed { self.snapshot_id } else { entry.added_by });
+                out.long(if is_removed { ManifestStatus::Deleted } else { ManifestStatus::Existing } as i64);
+                if self.version == FormatVersion::V1 {
+                    out.long(snapshot_id);
+                } else {
+                    out.option(Some(snapshot_id), Encoder::long);
+                    out.option(Some(entry.sequence), Encoder::long);
+                    out.option(
+                        stored.file_sequence_number.or(inherits.then_some(listed.sequence_number)),
+                        Encoder::long,
+                    );
+                }
+                out.fixed(&stored.file);
+                if lacks_content {
+                    out.long(entry.content as i64);
+                }
+                if self.version > FormatVersion::V2 {
+                    out.option(entry.first_row_id.map(|id| id as i64), Encoder::long);
+                }
+                written.push((entry, is_removed));
+                Ok(())
+            })?;
+            if live.next().is_some() {
+                return Err("it has changed since it was read".into());
+            }
+        }
+        let bytes = writer.ok_or("there is no manifest to rewrite")?.finish();
+        Ok((self.describe(originals[0].listed, &written, &bytes), bytes))
+    }
+
+    /// The Avro type that the files of the entries have once they are rewritten.
+    fn file_type(self, old: &Container, lacks_content: bool) -> Parsed<Value> {
         let schema: Value = serde_json::from_slice(&old.properties["avro.schema"])?;
         let is = |field: &Value, id: i32, name: &str| field["name"] == name || field["field-id"] == id;
         let file = schema["fields"].as_array().into_iter().flatten().find(|it| is(it, DATA_FILE, "data_file"));
@@ -85,13 +129,20 @@ impl Rewrite {
         fields.retain(|field| !is(field, FIRST_ROW_ID, "first_row_id"));
         fields.extend(lacks_content.then(|| required(CONTENT, "content", "int")));
         fields.extend((self.version > FormatVersion::V2).then(|| optional(FIRST_ROW_ID, "first_row_id", "long")));
-        let entry = [
-            required(STATUS, "status", "int"),
-            optional(SNAPSHOT_ID, "snapshot_id", "long"),
-            optional(SEQUENCE_NUMBER, "sequence_number", "long"),
-            optional(FILE_SEQUENCE_NUMBER, "file_sequence_number", "long"),
-            required(DATA_FILE, "data_file", file),
-        ];
+        Ok(file)
+    }
+
+    fn writer(self, old: &Container, content: ManifestContentType, lacks_content: bool) -> Parsed<Writer> {
+        let file = required(DATA_FILE, "data_file", self.file_type(old, lacks_content)?);
+        let numbers = match self.version {
+            FormatVersion::V1 => vec![required(SNAPSHOT_ID, "snapshot_id", "long")],
+            _ => vec![
+                optional(SNAPSHOT_ID, "snapshot_id", "long"),
+                optional(SEQUENCE_NUMBER, "sequence_number", "long"),
+                optional(FILE_SEQUENCE_NUMBER, "file_sequence_number", "long"),
+            ],
+        };
+        let entry = [required(STATUS, "status", "int")].into_iter().chain(numbers).chain([file]);
         let mut properties =
             vec![("format-version", json!(self.version).to_string()), ("content", content.to_string())];
         for (name, value) in &old.properties {
@@ -102,10 +153,9 @@ impl Rewrite {
         Ok(Writer::new(&record("manifest_entry", entry), properties))
     }
 
-    /// The old summary of partitions still holds, since no entry is new.
-    fn describe(self, listed: &ManifestFile, manifest: &Manifest, removed: &[bool], file: &Bytes) -> ManifestFile {
-        let entries =
-            |wanted: bool| manifest.entries.iter().zip(removed).filter(move |it| *it.1 == wanted).map(|it| it.0);
+    /// Each of the `written` entries comes with whether it is removed. It keeps the old summary of partitions.
+    fn describe(self, listed: &ManifestFile, written: &[(&Entry, bool)], file: &Bytes) -> ManifestFile {
+        let entries = |wanted: bool| written.iter().filter(move |it| it.1 == wanted).map(|it| it.0);
         let [existing_files_count, deleted_files_count] = [false, true].map(|it| Some(entries(it).count() as u32));
         let [existing_rows_count, deleted_rows_count] =
             [false, true].map(|it| Some(entries(it).map(|it| it.rows).sum()));
@@ -123,17 +173,17 @@ impl Rewrite {
             ..listed.clone()
         }
     }
-}
 
-/// Returns whether the entries lack `content`, as those of version 1 do.
-fn want_fields(entry: &mut Shape) -> Parsed<bool> {
-    entry.want(STATUS, "status");
-    entry.want(FILE_SEQUENCE_NUMBER, "file_sequence_number");
-    let file = entry.want(DATA_FILE, "data_file").ok_or("its entries have no file")?;
-    file.want(FIRST_ROW_ID, "first_row_id");
-    let lacks_content = file.want(CONTENT, "content").is_none();
-    file.want_others(COPIED);
-    Ok(lacks_content)
+    /// Returns whether the entries must be given a `content`, which those of version 1 lack.
+    fn want_fields(self, entry: &mut Shape) -> Parsed<bool> {
+        entry.want(STATUS, "status");
+        entry.want(FILE_SEQUENCE_NUMBER, "file_sequence_number");
+        let file = entry.want(DATA_FILE, "data_file").ok_or("its entries have no file")?;
+        file.want(FIRST_ROW_ID, "first_row_id");
+        let lacks_content = file.want(CONTENT, "content").is_none();
+        file.want_others(COPIED);
+        Ok(lacks_content && self.version > FormatVersion::V1)
+    }
 }
 
 impl Stored {

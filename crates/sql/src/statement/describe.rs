@@ -79,12 +79,11 @@ fn create_table(name: &str, columns: &[Column], comment: Option<&str>, declarati
     };
     let lines = columns.iter().map(line).join(",\n");
     let plain = format!("CREATE TABLE {name} (\n{lines}\n){}", comment_clause("\n", comment));
-    let Some(Declaration { format, format_version, .. }) = declaration else { return plain };
+    let Some(declaration @ Declaration { format, format_version, .. }) = declaration else { return plain };
     let mut properties = vec![format!("format = {}", quote(format)), format!("format_version = {format_version}")];
-    // By way of the columns, so that a hidden one is not named.
-    let fields = columns.iter().filter_map(|column| declared(declaration, column)).flat_map(|it| &it.partition_fields);
-    let fields = fields.sorted().map(|(_, text)| quote(text)).join(",");
-    properties.extend((!fields.is_empty()).then(|| format!("partitioning = ARRAY[{fields}]")));
+    for (name, fields) in declaration.arrangement(columns.iter().map(|column| column.name.as_str())) {
+        properties.push(format!("{name} = ARRAY[{}]", fields.iter().map(|text| quote(text)).join(",")));
+    }
     format!("{plain}\nWITH (\n   {}\n)", properties.join(",\n   "))
 }
 

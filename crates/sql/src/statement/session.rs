@@ -69,7 +69,7 @@ pub fn may_concern_session(sql: &str) -> bool {
 /// Whether the text, if it is valid, writes. It takes no time, and no stack.
 pub fn writes(sql: &str) -> bool {
     let first = first_token(sql);
-    let words = ["create", "drop", "alter", "insert", "delete", "update", "merge", "truncate"];
+    let words = ["create", "drop", "alter", "comment", "insert", "delete", "update", "merge", "truncate"];
     words.iter().any(|word| word.eq_ignore_ascii_case(first))
 }
 

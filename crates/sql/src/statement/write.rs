@@ -1,14 +1,19 @@
 //! What a statement that writes asks of its catalog.
 
-use holdfast_catalog::{ColumnDefinition, Kind, Request, TableDefinition, TableName, View};
+use holdfast_catalog::{
+    Alteration, ColumnChange, ColumnDefinition, Kind, Property, Request, TableDefinition, TableName, View,
+    declaration_of,
+};
 use holdfast_functions::{Context, Type};
 use holdfast_protocol::{ErrorCode, QueryError};
 use itertools::Itertools;
 
-use crate::bind::{OutputColumn, type_of};
+use crate::bind::{OutputColumn, PinnedTables, type_of};
 use crate::pin::resolve;
 use crate::syntax::SqlError;
-use crate::syntax::ast::{CreateTable, Ident, Name, NewColumns, RowAction, RowChanges, Span, Write, WriteAction};
+use crate::syntax::ast::{
+    CreateTable, DeclaredColumn, Ident, Name, NewColumns, RowAction, RowChanges, Span, Write, WriteAction,
+};
 use crate::{Tables, WriteTarget};
 
 /// Has the columns of every write's result.
@@ -26,6 +31,15 @@ impl Write {
             WriteAction::Insert { .. } => "INSERT",
             WriteAction::ChangeRows(RowChanges { verb, .. }) => verb,
             WriteAction::Truncate => "TRUNCATE TABLE",
+            WriteAction::Alter { ref alteration, .. } => match alteration {
+                Alteration::Column { change: ColumnChange::Add { .. }, .. } => "ADD COLUMN",
+                Alteration::Column { change: ColumnChange::Rename(_), .. } => "RENAME COLUMN",
+                Alteration::Column { change: ColumnChange::Drop, .. } => "DROP COLUMN",
+                Alteration::Column { change: ColumnChange::SetType(_), .. } => "SET COLUMN TYPE",
+                Alteration::Column { change: ColumnChange::DropNotNull, .. } => "DROP NOT NULL",
+                Alteration::Column { change: ColumnChange::Comment(_), .. } | Alteration::Comment(_) => "COMMENT",
+                Alteration::SetProperties(_) => "SET PROPERTIES",
+            },
             WriteAction::CreateView { .. } => "CREATE VIEW",
             WriteAction::Drop { kind: Kind::Table, .. } => "DROP TABLE",
             WriteAction::Drop { kind: Kind::View, .. } => "DROP VIEW",
@@ -61,7 +75,7 @@ impl Write {
     /// Whether what it creates has the columns of its query.
     pub fn takes_columns(&self) -> bool {
         match &self.action {
-            WriteAction::CreateTable(create) => matches!(create.columns, NewColumns::OfQuery { .. }),
+            WriteAction::CreateTable(create) => !matches!(create.columns, NewColumns::Declared(_)),
             action => matches!(action, WriteAction::CreateView { .. }),
         }
     }
@@ -107,9 +121,10 @@ impl Write {
                 tables.check_write(WriteTarget::Table(&name))?;
                 tables.check_write(WriteTarget::Table(&self.new_name(to, context).map_err(|it| it.render(sql))?))
             }
-            WriteAction::CreateTable(_) | WriteAction::CreateView { .. } | WriteAction::Drop { .. } => {
-                tables.check_write(WriteTarget::Table(&name))
-            }
+            WriteAction::CreateTable(_)
+            | WriteAction::CreateView { .. }
+            | WriteAction::Alter { .. }
+            | WriteAction::Drop { .. } => tables.check_write(WriteTarget::Table(&name)),
         }
     }
 
@@ -122,23 +137,27 @@ impl Write {
             .ok_or_else(|| SqlError::not_supported(to.span(), "renaming into another catalog"))
     }
 
-    /// `columns` are its query's, if it takes them.
-    pub fn request(&self, columns: &[OutputColumn], context: &Context) -> Result<Request> {
+    /// `columns` are its query's, if it takes them, and `pinned` is what that reads.
+    pub fn request(&self, columns: &[OutputColumn], pinned: &PinnedTables, context: &Context) -> Result<Request> {
         let span = self.name.span();
         Ok(match self.action.clone() {
             WriteAction::CreateSchema { if_not_exists } => Request::CreateSchema { if_not_exists },
-            WriteAction::DropSchema { if_exists } => Request::DropSchema { if_exists },
+            WriteAction::DropSchema { if_exists, cascades } => Request::DropSchema { if_exists, cascades },
+            WriteAction::Alter { kind, if_exists, alteration } => {
+                Request::Alter { kind, if_exists, alteration: alteration.map_type(type_of)? }
+            }
             WriteAction::Insert { .. } => Request::Insert,
             WriteAction::ChangeRows(changes) => {
                 Request::ChangeRows { adds_rows: changes.has(RowAction::Insert) || changes.has(RowAction::Update) }
             }
             WriteAction::Truncate => Request::Truncate,
             WriteAction::Drop { kind, if_exists } => Request::Drop { kind, if_exists },
-            WriteAction::CreateTable(create) => create_table(create, columns, span)?,
+            WriteAction::CreateTable(create) => create_table(create, columns, pinned, span)?,
             WriteAction::CreateView { if_exists, comment, runs_as_invoker, sql } => {
                 let (catalog, schema) = (Some(context.catalog.clone()), Some(context.schema.clone()));
                 let owner = (!runs_as_invoker).then(|| context.user.clone());
-                let view = View { sql, catalog, schema, columns: named(columns, &[], span)?, owner, comment };
+                let columns = named(columns, &[], span)?;
+                let view = View { sql, catalog, schema, columns, owner, comment, column_comments: [].into() };
                 Request::CreateView { view, if_exists }
             }
             WriteAction::Rename { kind, if_exists, to } => {
@@ -149,25 +168,55 @@ impl Write {
     }
 }
 
-fn create_table(create: CreateTable, of_query: &[OutputColumn], span: Span) -> Result<Request> {
+fn create_table(create: CreateTable, of_query: &[OutputColumn], pinned: &PinnedTables, span: Span) -> Result<Request> {
     let CreateTable { if_exists, columns, comment, properties } = create;
-    let columns: Vec<_> = match columns {
+    check_unique(properties.iter().map(|(name, _)| name), "property")?;
+    let mut inherited = Vec::new();
+    let columns = match columns {
         NewColumns::OfQuery { aliases, .. } => {
             let column = |(name, ty)| ColumnDefinition { name, ty, is_required: false, comment: None };
             named(of_query, &aliases, span)?.into_iter().map(column).collect()
         }
         NewColumns::Declared(declared) => {
             check_unique(declared.iter().map(|column| &column.name), "column")?;
-            let columns = declared.into_iter().map(|it| {
-                let (ty, is_required) = (type_of(&it.ty)?, it.is_required);
-                Ok(ColumnDefinition { name: it.name.name, ty, is_required, comment: it.comment })
-            });
-            columns.collect::<Result<_>>()?
+            definitions(declared)?
+        }
+        NewColumns::Like { before, after, with_properties } => {
+            let declared = before.iter().chain(&after).map(|column| &column.name);
+            check_unique(of_query.iter().filter_map(|column| column.name.as_ref()).chain(declared), "column")?;
+            let like = definition_like(named(of_query, &[], span)?, pinned);
+            inherited.extend(like.properties.into_iter().filter(|_| with_properties));
+            [definitions(before)?, like.columns, definitions(after)?].concat()
         }
     };
-    check_unique(properties.iter().map(|(name, _)| name), "property")?;
-    let properties = properties.into_iter().map(|(name, value)| (name.name, value)).collect();
-    Ok(Request::CreateTable { definition: TableDefinition { columns, comment, properties }, if_exists })
+    inherited.retain(|(name, _)| properties.iter().all(|(given, _)| given.name != *name));
+    let given = properties.into_iter().filter_map(|(name, value)| Some((name.name, value?)));
+    let definition = TableDefinition { columns, comment, properties: given.chain(inherited).collect() };
+    Ok(Request::CreateTable { definition, if_exists })
+}
+
+fn definitions(declared: Vec<DeclaredColumn>) -> Result<Vec<ColumnDefinition>> {
+    let definition = |DeclaredColumn { name, ty, is_required, comment }| {
+        Ok(ColumnDefinition { name: name.name, ty: type_of(&ty)?, is_required, comment })
+    };
+    declared.into_iter().map(definition).collect()
+}
+
+/// The definition of the one table that is `pinned`, as far as it concerns `columns`, which are those that the user sees.
+fn definition_like(columns: Vec<(String, Type)>, pinned: &PinnedTables) -> TableDefinition {
+    let declaration = pinned.values().next().and_then(|it| declaration_of(it.provider.as_ref())).unwrap_or_default();
+    let lists = declaration.arrangement(columns.iter().map(|(name, _)| name.as_str()));
+    let mut properties =
+        Vec::from_iter(lists.into_iter().map(|(name, items)| (name.to_owned(), Property::List(items))));
+    if declaration.format_version > 0 {
+        properties.push(("format_version".to_owned(), Property::Text(declaration.format_version.to_string())));
+    }
+    let column = |(name, ty): (String, Type)| {
+        let declared = declaration.columns.get(&name);
+        let (is_required, comment) = declared.map(|it| (it.is_required, it.comment.clone())).unwrap_or_default();
+        ColumnDefinition { name, ty, is_required, comment }
+    };
+    TableDefinition { columns: columns.into_iter().map(column).collect(), comment: None, properties }
 }
 
 fn named(columns: &[OutputColumn], aliases: &[Ident], span: Span) -> Result<Vec<(String, Type)>> {

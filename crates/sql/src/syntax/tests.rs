@@ -146,7 +146,7 @@ fn what_we_do_not_do_is_refused_by_name() {
         ("UPDATE t SET a = 1 FROM u", "UPDATE ... FROM"),
         ("WITH a AS (SELECT 1) INSERT INTO t TABLE a", "INSERT within a query"),
         ("EXPLAIN CREATE OR REPLACE MATERIALIZED VIEW t AS SELECT 1", "CREATE MATERIALIZED VIEW"),
-        ("ALTER TABLE t DROP COLUMN a", "ALTER TABLE ... DROP COLUMN"),
+        ("ALTER TABLE t SET AUTHORIZATION a", "ALTER TABLE ... SET AUTHORIZATION"),
         ("WITH d AS (DELETE FROM t) SELECT 1", "DELETE within a query"),
         ("SELECT * FROM t MATCH_RECOGNIZE (PATTERN (a+) DEFINE a AS true)", "MATCH_RECOGNIZE"),
         ("WITH FUNCTION f() RETURNS int RETURN 1 SELECT f()", "WITH FUNCTION"),

@@ -91,7 +91,7 @@ impl Found {
             Operation::Write(write) if self.uuid.eq_ignore_ascii_case(&write.uuid) => {
                 self.has_ref(&private_mark(&intent.token)) || self.table().is_ok_and(|table| intent.is_in(table))
             }
-            Operation::PutView { .. } => {
+            Operation::PutView { .. } | Operation::CommentOnView { .. } => {
                 self.parse().is_ok_and(|view: ViewMetadata| view.has_version_by(&intent.token))
             }
             _ => false,

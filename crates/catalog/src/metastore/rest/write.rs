@@ -15,15 +15,16 @@ use serde_json::{Value, json};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::client::Request;
-use super::commit::{self, locks, tidy};
-use super::place::route;
+use super::commit::{self, cascade, locks, tidy};
+use super::place::{levels_of, route};
 use super::search::Sought;
 use super::vending::{Access, StorageCredential};
 use super::{Identifier, LoadedTable, Page, RestCatalog, is_plain};
 use crate::iceberg::TableMetadata;
 use crate::view::ViewMetadata;
 use crate::write::{
-    Base, Commit, Ended, Intent, Kind, Relation, Settled, TableWrite, Unsettled, Whereabouts, Writable, will_pass,
+    Base, Commit, Ended, Intent, Kind, Operation, Relation, Settled, TableWrite, Unsettled, Whereabouts, Writable,
+    will_pass,
 };
 
 #[derive(Deserialize)]
@@ -215,6 +216,15 @@ impl Writable for RestCatalog {
         )))
     }
 
+    async fn check_no_schema_within(&self, intent: &Intent) -> Result<()> {
+        let namespace = self.place(&intent.schema, "")?.namespace;
+        let (levels, children): (_, Vec<Vec<String>>) =
+            (levels_of(&namespace), self.list(&["namespaces"], Some(&namespace)).await?);
+        let child = children.iter().find(|it| it.len() > levels.len() && it[..levels.len()] == levels[..]);
+        let message = child.map(|child| format!("schema '{intent}' still has the schema {}", child.join(".")));
+        message.map_or(Ok(()), |message| Err(QueryError::new(ErrorCode::SchemaNotEmpty, message)))
+    }
+
     fn check_replaceable(&self, view: &ViewMetadata, name: &str) -> Result<()> {
         view.check_no_dialect_is_lost(name)
     }
@@ -225,7 +235,7 @@ impl Writable for RestCatalog {
         properties.insert("format-version".to_owned(), (draft.format_version() as u8).to_string());
         let request = json!({
             "name": private_name(name, token), "schema": draft.current_schema(), "partition-spec": draft.default_partition_spec(),
-            "properties": properties, "stage-create": true,
+            "write-order": draft.default_sort_order(), "properties": properties, "stage-create": true,
         });
         let Staged { metadata, config, storage_credentials } =
             self.send_staging(&self.place(schema, name)?.namespace, request).await?;
@@ -274,6 +284,9 @@ impl Writable for RestCatalog {
     }
 
     async fn tidy(&self, intent: &Intent, ended: Ended<'_>, storage: &Storage) -> Result<()> {
-        tidy::sweep(self, storage, intent, ended).await
+        match &intent.operation {
+            Operation::DropSchemaCascade(members) => cascade::sweep(self, storage, intent, members, ended).await,
+            _ => tidy::sweep(self, storage, intent, ended).await,
+        }
     }
 }

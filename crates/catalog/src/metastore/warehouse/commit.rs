@@ -172,6 +172,16 @@ impl<'a> Committer<'a> {
                     Some(_) => Err(intent.schema_not_empty()),
                 };
             }
+            Operation::DropSchemaCascade(planned) => {
+                let is_planned = |(name, it): (&String, &Pointer)| planned.get(name) == Some(&it.identity);
+                return match members {
+                    None => forestalled(intent.missing_schema(&intent.schema)),
+                    Some(members) if members.iter().all(is_planned) => {
+                        Ok(vec![Edit::DropSchema(intent.schema.clone())])
+                    }
+                    Some(_) => Err(intent.conflict("got another table or view")),
+                };
+            }
             Operation::Drop(relation) | Operation::Rename { relation, .. } if meant(&relation.uuid).is_none() => {
                 return forestalled(intent.missing(relation.kind));
             }
@@ -185,6 +195,7 @@ impl<'a> Committer<'a> {
             }
             Operation::Write(write) => (!matches!(write.base, Base::New(_))).then_some(&write.uuid),
             Operation::PutView { view, replaces } => replaces.then_some(&view.view_uuid),
+            Operation::CommentOnView { uuid, .. } => Some(uuid),
         };
         match (replaced, found) {
             (None, _) if members.is_none() => return Err(intent.missing_schema(&intent.schema)),
@@ -202,6 +213,12 @@ impl<'a> Committer<'a> {
         let (identity, json) = match &self.intent.operation {
             Operation::Write(write) => self.next_table(write, current).await?,
             Operation::PutView { view, .. } => self.next_view(view)?,
+            Operation::CommentOnView { comment, .. }
+                if let Some(pointer) = current
+                    && let Relation::View(view) = self.warehouse.follow(pointer).await? =>
+            {
+                self.next_view(&view.commented(comment, &self.intent.token)?)?
+            }
             _ => return Err(internal("only a table or a view has metadata")),
         };
         let version = current.and_then(|it| it.metadata.rsplit('/').next()?.split('-').next()?.parse::<u64>().ok());

@@ -1,6 +1,6 @@
 //! The statements that change a catalog.
 
-use holdfast_catalog::{IfExists, Kind, Property};
+use holdfast_catalog::{Alteration, IfExists, Kind, Property};
 
 use super::{Ident, Name, TypeName};
 
@@ -19,6 +19,7 @@ pub enum WriteAction {
     },
     DropSchema {
         if_exists: bool,
+        cascades: bool,
     },
     CreateTable(CreateTable),
     Insert {
@@ -26,6 +27,12 @@ pub enum WriteAction {
     },
     ChangeRows(RowChanges),
     Truncate,
+    /// `ALTER TABLE` or `COMMENT ON`. A comment on a column has no `kind`, as that may be a table's or a view's.
+    Alter {
+        kind: Option<Kind>,
+        if_exists: bool,
+        alteration: Alteration<TypeName>,
+    },
     /// `sql` is the text of its query.
     CreateView {
         if_exists: IfExists,
@@ -49,12 +56,19 @@ pub struct CreateTable {
     pub if_exists: IfExists,
     pub columns: NewColumns,
     pub comment: Option<String>,
-    pub properties: Vec<(Ident, Property)>,
+    /// A value of `None` stands for `DEFAULT`.
+    pub properties: Vec<(Ident, Option<Property>)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum NewColumns {
     Declared(Vec<DeclaredColumn>),
+    /// The columns of the table after `LIKE`, which the query reads, among any that are declared.
+    Like {
+        before: Vec<DeclaredColumn>,
+        after: Vec<DeclaredColumn>,
+        with_properties: bool,
+    },
     /// Without aliases they keep the query's names.
     OfQuery {
         aliases: Vec<Ident>,

@@ -3,6 +3,7 @@
 //! Where a word may be a keyword or a name, a few tokens of lookahead decide. Where a bracket may open a query, a
 //! join, a row or a lambda's parameters, what follows its partner decides, and partners are found beforehand.
 
+mod alter;
 mod call;
 mod expr;
 mod join_words;

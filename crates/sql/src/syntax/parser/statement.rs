@@ -19,6 +19,9 @@ impl Parser<'_> {
         if self.eat("call") {
             return Ok(Statement::Call(self.procedure_call()?));
         }
+        if self.at("comment") {
+            return self.comment_on();
+        }
         self.refuse_writing()?;
         self.refuse(&[
             ("set session authorization", "SET SESSION AUTHORIZATION"),

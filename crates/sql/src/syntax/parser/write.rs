@@ -26,9 +26,8 @@ impl Parser<'_> {
             }
             ("drop", None) if self.eat("schema") => {
                 let (if_exists, name) = (self.eat("if exists"), self.name()?);
-                self.refuse(&[("cascade", "DROP SCHEMA ... CASCADE")])?;
-                self.eat("restrict");
-                (name, WriteAction::DropSchema { if_exists }, None)
+                let cascades = self.choose(&[("cascade", true), ("restrict", false)]) == Some(true);
+                (name, WriteAction::DropSchema { if_exists, cascades }, None)
             }
             ("drop", Some(kind)) => {
                 let if_exists = self.eat("if exists");
@@ -36,10 +35,15 @@ impl Parser<'_> {
             }
             ("alter", Some(kind)) => {
                 let (if_exists, name) = (self.eat("if exists"), self.name()?);
-                if !self.eat("rename to") {
+                if self.eat("rename to") {
+                    (name, WriteAction::Rename { kind, if_exists, to: self.name()? }, None)
+                } else if kind == RelationKind::Table
+                    && let Some(alteration) = self.alteration()?
+                {
+                    (name, WriteAction::Alter { kind: Some(kind), if_exists, alteration }, None)
+                } else {
                     return Err(self.unsupported_form(self.span(), &format!("alter {kind} ..."), 2));
                 }
-                (name, WriteAction::Rename { kind, if_exists, to: self.name()? }, None)
             }
             _ => return Err(self.unsupported_form(start, verb, if self.at("materialized") { 2 } else { 1 })),
         };
@@ -79,12 +83,12 @@ impl Parser<'_> {
         if self.at("(") && matches!(self.key(2), "," | ")") {
             aliases = self.idents()?;
         } else if self.at("(") {
-            declared = Some(self.bracketed(|p| p.list(Self::declared_column))?);
+            declared = Some(self.bracketed(Self::table_elements)?);
         }
         let comment = self.after("comment", Self::string)?;
         let properties = self.after("with", |p| p.bracketed(|p| p.list(Self::property)))?.unwrap_or_default();
         let (columns, query) = match declared {
-            Some(columns) => (NewColumns::Declared(columns), None),
+            Some(declared) => declared,
             None => {
                 self.expect("as")?;
                 let query = self.root_query()?;
@@ -95,8 +99,24 @@ impl Parser<'_> {
         Ok((name, WriteAction::CreateTable(CreateTable { if_exists, columns, comment, properties }), query))
     }
 
+    /// With a `LIKE` among them, it also returns a query of that table.
+    fn table_elements(&mut self) -> Result<(NewColumns, Option<Box<Query>>)> {
+        let mut before = Vec::new();
+        while !self.eat("like") {
+            before.push(self.declared_column()?);
+            if !self.eat(",") {
+                return Ok((NewColumns::Declared(before), None));
+            }
+        }
+        let query = Query::of_table(self.name()?).into();
+        let with_properties =
+            self.choose(&[("including properties", true), ("excluding properties", false)]) == Some(true);
+        let after = self.after(",", |p| p.list(Self::declared_column))?.unwrap_or_default();
+        Ok((NewColumns::Like { before, after, with_properties }, Some(query)))
+    }
+
     fn declared_column(&mut self) -> Result<DeclaredColumn> {
-        self.refuse(&[("like", "CREATE TABLE ... (LIKE ...)"), ("primary key", "a PRIMARY KEY")])?;
+        self.refuse(&[("like", "a second LIKE in a CREATE TABLE"), ("primary key", "a PRIMARY KEY")])?;
         let (name, ty) = (self.ident()?, self.type_name()?);
         self.refuse(&[("default", "a column's DEFAULT"), ("primary key", "a PRIMARY KEY")])?;
         Ok(DeclaredColumn {
@@ -107,10 +127,11 @@ impl Parser<'_> {
         })
     }
 
-    fn property(&mut self) -> Result<(Ident, Property)> {
+    pub(super) fn property(&mut self) -> Result<(Ident, Option<Property>)> {
         let name = self.label()?;
         self.expect("=")?;
         let value = match self.key(0) {
+            _ if self.eat("default") => return Ok((name, None)),
             "array" => Property::List(self.texts()?),
             "map" => {
                 self.expect("map (")?;
@@ -128,7 +149,7 @@ impl Parser<'_> {
                 _ => return Err(SqlError::not_supported(name.span, "a property whose value is no literal")),
             },
         };
-        Ok((name, value))
+        Ok((name, Some(value)))
     }
 
     fn texts(&mut self) -> Result<Vec<String>> {

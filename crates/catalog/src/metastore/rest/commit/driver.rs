@@ -24,7 +24,8 @@ use super::super::{RestCatalog, client};
 use super::tidy::{Tidier, private_places};
 use super::{RENAMED_BY, TOKEN, find, requests};
 use crate::iceberg::{TableMetadata, read_metadata};
-use crate::write::{Base, Commit, Intent, Kind, Operation, TableCommitter, TableWrite, Verdict, will_pass};
+use crate::view::ViewMetadata;
+use crate::write::{Base, Commit, Intent, Kind, Operation, TableCommitter, TableWrite, Verdict, Writable, will_pass};
 
 const BACKOFF: Backoff = Backoff::from_millis(10, 500);
 /// A check of the ledger that took longer is made again, as the coordinator may have been paused.
@@ -205,10 +206,7 @@ impl<'a> Driver<'a> {
         let levels = levels_of(namespace);
         let not_empty =
             |what| Err(QueryError::new(ErrorCode::SchemaNotEmpty, format!("schema '{intent}' still has {what}")));
-        let children: Vec<Vec<String>> = catalog.list(&["namespaces"], Some(namespace)).await?;
-        if let Some(child) = children.iter().find(|it| it.len() > levels.len() && it[..levels.len()] == levels[..]) {
-            return not_empty(format!("the schema {}", child.join(".")));
-        }
+        catalog.check_no_schema_within(intent).await?;
         // A table that was renamed out of the schema keeps its files in the schema's folder, which may be deleted too.
         // SeaweedFS stores any location that it is given for a schema, and heeds none.
         let folder = match catalog.client.seaweed_bucket().await?.filter(|bucket| !bucket.is_empty()) {
@@ -287,6 +285,10 @@ impl<'a> Driver<'a> {
             (Request::Create(place), Operation::PutView { view, .. }) => requests::create_view(place, view),
             (Request::ReplaceView(place), Operation::PutView { view, .. }) => {
                 requests::replace_view(place, view, &self.current()?.parse()?)
+            }
+            (Request::ReplaceView(place), Operation::CommentOnView { comment, .. }) => {
+                let old: ViewMetadata = self.current()?.parse()?;
+                requests::comment_on_view(place, comment, &old.commented(comment, token)?, &old)
             }
             (Request::Rename { kind, from, to }, _) => requests::rename(*kind, from, to),
             (Request::Sign { kind, place, uuid, signature }, _) => requests::sign(*kind, place, uuid, signature),

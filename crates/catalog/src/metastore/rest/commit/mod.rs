@@ -1,5 +1,6 @@
 //! Committing to a REST catalog. [`holdfast_commit`] makes every decision, and this module does the I/O that it asks for.
 
+pub mod cascade;
 mod driver;
 pub mod find;
 pub mod locks;
@@ -22,6 +23,13 @@ const RENAMED_BY: &str = "holdfast.renamed-by";
 
 /// Makes one try.
 pub async fn run(catalog: &RestCatalog, storage: &Storage, commit: &Commit<'_>) -> Result<Settled, Unsettled> {
+    match &commit.intent.operation {
+        Operation::DropSchemaCascade(members) => cascade::run(catalog, storage, commit, members).await,
+        _ => run_one(catalog, storage, commit).await,
+    }
+}
+
+async fn run_one(catalog: &RestCatalog, storage: &Storage, commit: &Commit<'_>) -> Result<Settled, Unsettled> {
     let (intent, mut note) = (commit.intent, Note::decode(&commit.note).map_err(Unsettled::InDoubt)?);
     // Several receipts are an absence, which any other catalog shows too. The scheduler offers the commit to peers.
     if let Err(error) = catalog.check_id(intent) {
@@ -66,6 +74,8 @@ fn statement(catalog: &RestCatalog, intent: &Intent) -> Result<Statement> {
         Operation::Nothing => return Err(internal("a statement that changes nothing has no commit")),
         Operation::CreateSchema => Change::CreateSchema,
         Operation::DropSchema => Change::DropSchema,
+        Operation::DropSchemaCascade(_) => return Err(internal("a cascade is committed step by step")),
+        Operation::CommentOnView { uuid, .. } => Change::ReplaceView { uuid: uuid.clone() },
         Operation::Write(write) if matches!(write.base, Base::New(_)) => Change::Create(Kind::Table),
         Operation::Write(write) => Change::Snapshot { uuid: write.uuid.clone(), planned_on: write.planned_on() },
         Operation::PutView { replaces: false, .. } => Change::Create(Kind::View),
@@ -97,7 +107,7 @@ fn describe(catalog: &RestCatalog, intent: &Intent, problem: Problem) -> QueryEr
 
 fn kind_of(operation: &Operation) -> Kind {
     match operation {
-        Operation::PutView { .. } => Kind::View,
+        Operation::PutView { .. } | Operation::CommentOnView { .. } => Kind::View,
         Operation::Drop(relation) | Operation::Rename { relation, .. } => relation.kind,
         _ => Kind::Table,
     }

@@ -8,7 +8,7 @@ use super::super::client::Request;
 use super::super::place::{collection, levels_of, route};
 use super::{RENAMED_BY, TOKEN};
 use crate::iceberg::{LAST_ADDED, TableMetadata};
-use crate::view::{COMMENT, OWNER, ViewMetadata};
+use crate::view::{COMMENT, COMMENTED_BY, OWNER, ViewComment, ViewMetadata};
 use crate::write::{Base, Kind};
 
 /// Applies the updates if the table is still as `table` shows it.
@@ -18,11 +18,12 @@ pub fn commit(place: &Place, table: &TableMetadata, base: &Base, updates: &[Valu
         json!({"type": "assert-ref-snapshot-id", "ref": MAIN_BRANCH, "snapshot-id": table.current_snapshot_id()}),
         json!({"type": "assert-current-schema-id", "current-schema-id": table.current_schema_id()}),
     ];
-    if base.replacement().is_some() {
+    if base.replacement().is_some() || matches!(base, Base::Alter(_)) {
         requirements.extend([
             json!({"type": "assert-last-assigned-field-id", "last-assigned-field-id": table.last_column_id()}),
             json!({"type": "assert-last-assigned-partition-id", "last-assigned-partition-id": table.last_partition_id()}),
             json!({"type": "assert-default-spec-id", "default-spec-id": table.default_partition_spec_id()}),
+            json!({"type": "assert-default-sort-order-id", "default-sort-order-id": table.default_sort_order().order_id}),
         ]);
     }
     Request::post(&route(Kind::Table, place), json!({"requirements": requirements, "updates": updates}))
@@ -61,19 +62,35 @@ pub fn create_view(place: &Place, ViewMetadata { schemas, versions, properties, 
 }
 
 pub fn replace_view(place: &Place, view: &ViewMetadata, old: &ViewMetadata) -> Request {
+    let removals = Vec::from_iter([OWNER, COMMENT].into_iter().filter(|it| !view.properties.contains_key(*it)));
+    let mut updates = add_view_version(view, old);
+    updates.push(json!({"action": "remove-properties", "removals": removals}));
+    updates.push(json!({"action": "set-properties", "updates": view.properties}));
+    update(Kind::View, place, &view.view_uuid, updates.into())
+}
+
+/// `view` is `old` with the comment. The request changes nothing else, and so needs a version only for a column's.
+pub fn comment_on_view(place: &Place, comment: &ViewComment, view: &ViewMetadata, old: &ViewMetadata) -> Request {
+    let mut updates = match (&comment.column, &comment.text) {
+        (Some(_), _) => add_view_version(view, old),
+        (None, Some(text)) => vec![json!({"action": "set-properties", "updates": {COMMENT: text}})],
+        (None, None) => vec![json!({"action": "remove-properties", "removals": [COMMENT]})],
+    };
+    updates.push(json!({"action": "set-properties", "updates": {COMMENTED_BY: view.properties[COMMENTED_BY]}}));
+    update(Kind::View, place, &view.view_uuid, updates.into())
+}
+
+/// The updates that make the only version of `view` the current one.
+fn add_view_version(view: &ViewMetadata, old: &ViewMetadata) -> Vec<Value> {
     let (schema, mut version) = (&view.schemas[0], view.versions[0].clone());
     // Apache's server does not count a schema that it has already as the last one added.
     let known = old.schemas.iter().find(|known| known.as_struct() == schema.as_struct());
     version.schema_id = known.map_or(LAST_ADDED, |known| known.schema_id());
-    let removals = Vec::from_iter([OWNER, COMMENT].into_iter().filter(|it| !view.properties.contains_key(*it)));
-    let updates = json!([
-        {"action": "add-schema", "schema": schema, "last-column-id": schema.highest_field_id()},
-        {"action": "add-view-version", "view-version": version},
-        {"action": "set-current-view-version", "view-version-id": LAST_ADDED},
-        {"action": "remove-properties", "removals": removals},
-        {"action": "set-properties", "updates": view.properties},
-    ]);
-    update(Kind::View, place, &view.view_uuid, updates)
+    vec![
+        json!({"action": "add-schema", "schema": schema, "last-column-id": schema.highest_field_id()}),
+        json!({"action": "add-view-version", "view-version": version}),
+        json!({"action": "set-current-view-version", "view-version-id": LAST_ADDED}),
+    ]
 }
 
 pub fn sign(kind: Kind, place: &Place, uuid: &str, signature: &str) -> Request {

@@ -1,0 +1,103 @@
+//! `DROP SCHEMA ... CASCADE`, which the REST protocol cannot do in one step.
+//!
+//! It is a series of ordinary statements, each with a token of its own: a `DROP ... IF EXISTS` of every table and view
+//! that was planned, and then the drop of the schema. They share the query's note, which says whose it is. So a
+//! successor goes on with that step, and repeats none of the earlier ones.
+//!
+//! A query that has failed must have changed nothing. So any failure after the first step is `COMMIT_UNKNOWN`.
+
+use std::collections::BTreeMap;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use holdfast_commit::Note;
+use holdfast_protocol::Lock;
+use holdfast_tables::error::Result;
+use holdfast_tables::storage::Storage;
+use xxhash_rust::xxh3::xxh3_128_with_seed;
+
+use super::super::RestCatalog;
+use super::tidy;
+use crate::write::{Commit, Ended, Fence, Identity, Intent, Operation, Settled, Unsettled, Verdict};
+
+type Members = BTreeMap<String, Identity>;
+
+fn steps(whole: &Intent, members: &Members) -> Vec<Intent> {
+    let last = Intent { operation: Operation::DropSchema, ..whole.clone() };
+    let drop = |((name, relation), number): ((&String, &Identity), u64)| Intent {
+        token: format!("{:032x}", xxh3_128_with_seed(whole.token.as_bytes(), number)),
+        name: name.clone(),
+        operation: Operation::Drop(relation.clone()),
+        is_lenient: true,
+        ..last.clone()
+    };
+    // Some servers drop a namespace with its last table, so it is no error if the schema is gone by then.
+    members.iter().zip(0..).map(drop).chain([Intent { is_lenient: true, ..last.clone() }]).collect()
+}
+
+/// Makes one try, of as many steps as succeed.
+pub async fn run(
+    catalog: &RestCatalog,
+    storage: &Storage,
+    whole: &Commit<'_>,
+    members: &Members,
+) -> Result<Settled, Unsettled> {
+    let first = Note::decode(&whole.note).map_err(Unsettled::InDoubt)?.step;
+    for (step, intent) in steps(whole.intent, members).iter().enumerate().skip(first) {
+        let note = if step == first { whole.note.clone() } else { Bytes::new() };
+        let fence = &StepFence { query: whole.fence, step };
+        let commit = Commit { intent, note, fence, files: whole.files.clone(), ..*whole };
+        match super::run_one(catalog, storage, &commit).await {
+            Ok(Settled { verdict: Verdict::Applied | Verdict::Skipped, .. }) => {}
+            failure if step == 0 => return failure,
+            Ok(Settled { verdict: Verdict::Refused(error), .. }) => {
+                let why = format!("some of its tables and views may have been dropped, and then {}", error.message);
+                return Ok(whole.intent.unknown(&why));
+            }
+            Err(unsettled) => return Err(Unsettled::InDoubt(unsettled.into_error())),
+        }
+    }
+    Ok(Verdict::Applied.into())
+}
+
+/// Removes what the steps have left in the catalog, once the statement has ended.
+pub async fn sweep(
+    catalog: &RestCatalog,
+    storage: &Storage,
+    whole: &Intent,
+    members: &Members,
+    ended: Ended<'_>,
+) -> Result<()> {
+    let last = Note::decode(ended.note)?.step;
+    // The step after that of the note may have begun too.
+    for (step, intent) in steps(whole, members).iter().enumerate().take(last + 2) {
+        let ended = if step == last { ended } else { Ended { is_applied: step < last, note: &[], ..ended } };
+        tidy::sweep(catalog, storage, intent, ended).await?;
+    }
+    Ok(())
+}
+
+/// The query's fence, which marks each note with the number of its step.
+struct StepFence<'a> {
+    query: &'a dyn Fence,
+    step: usize,
+}
+
+#[async_trait]
+impl Fence for StepFence<'_> {
+    async fn check(&self) -> Result<()> {
+        self.query.check().await
+    }
+
+    async fn note(&self, note: Bytes) -> Result<()> {
+        self.query.note(Note { step: self.step, ..Note::decode(&note)? }.encode()?.into()).await
+    }
+
+    async fn lock(&self, token: &str, locks: &[Lock]) -> Result<()> {
+        self.query.lock(token, locks).await
+    }
+
+    async fn doubts_denial(&self) -> bool {
+        self.query.doubts_denial().await
+    }
+}
