@@ -16,7 +16,7 @@ def test_an_alteration_means_what_it_does_in_trino(lakehouse):
     ours, theirs = new_name(), new_name()
     holdfast, spark, trino = lakehouse.holdfast, lakehouse.spark, lakehouse.trino
     create = "(k int NOT NULL, s varchar, r row(a int, b varchar)) WITH (format_version = 1, partitioning = ARRAY['k']"
-    holdfast(f"CREATE TABLE {ours} {create}, {EAGER})")
+    holdfast(f"CREATE TABLE {ours} {create}, max_commit_retry = 4, {EAGER})")
     trino(f"CREATE TABLE {theirs} {create})")
     for sql in [
         "INSERT INTO {} VALUES (1, 'one', ROW(1, 'x')), (2, 'two', NULL)",
