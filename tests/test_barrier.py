@@ -96,6 +96,18 @@ def test_nothing_of_the_readers_meets_a_hidden_row(bob, view):
     assert bob.query(huge, catalog="local").rows == [(0,)]
 
 
+def test_no_statistic_or_estimate_tells_of_what_is_hidden(bob, root):
+    for sql in ("SHOW STATS FOR plain", "SHOW STATS FOR (SELECT salary FROM nested)", "EXPLAIN (TYPE IO) TABLE plain"):
+        assert failure(bob, sql, catalog="local").code == "PERMISSION_DENIED"
+        assert root.query(sql, catalog="local").rows
+    assert bob.query("DESCRIBE OUTPUT (SELECT id FROM plain)", catalog="local").rows[0][3] == "plain"
+    table = "local.hr.people_in_partitions"
+    root.query(f"CREATE TABLE {table} WITH (partitioning = ARRAY['ssn']) AS SELECT 1 id, 77 ssn")
+    assert [row[0] for row in bob.query(f"SHOW STATS FOR {table}").rows] == ["id", None]
+    rejected = failure(bob, f"TABLE {table}", limits={"query_partition_filter_required": "true"})
+    assert rejected.code == "QUERY_REJECTED" and "ssn" not in str(rejected)
+
+
 def test_no_path_shows_through_a_view_or_beside_a_hidden_column(bob, root):
     root.query("""CREATE VIEW local.default.by_path AS SELECT * FROM local.hr.pay WHERE "$path" <> '' AND id < 3""")
     root.query("CREATE TABLE local.hr.people_by_ssn WITH (partitioning = ARRAY['ssn']) AS SELECT 1 id, 'SECRET' ssn")

@@ -6,6 +6,7 @@ import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
+import pyarrow.parquet as pq
 import pytest
 
 from harness import Cluster, paths, wait_until
@@ -38,6 +39,30 @@ def shell(cluster: Cluster, history: Path, *options: object, pager: str = "") ->
     with Terminal(["env", f"PAGER={pager}", *command(cluster, "sql", "--history", history, *options)]) as terminal:
         terminal.expect("holdfast> ")
         yield terminal
+
+
+def test_a_result_of_many_pages_becomes_one_parquet_file(cluster, tmp_path):
+    def export(sql: str):
+        with (tmp_path / "out.parquet").open("wb") as file:
+            words = command(cluster, "sql", "--format", "parquet", "--page-rows", 100, "-c", sql)
+            subprocess.run(words, stdout=file, check=True, timeout=120)
+        return pq.read_table(tmp_path / "out.parquet")
+
+    sql = """SELECT o_orderkey k, o_comment k, o_totalprice, o_orderdate, ARRAY[o_custkey] a, NULL nothing
+        FROM orders WHERE o_orderkey < 4000 ORDER BY 1"""
+    table = export(sql)
+    assert table.column_names[:2] == ["k", "k_2"] and table.num_rows > 100
+    assert [tuple(row.values()) for row in table.to_pylist()] == cluster.client().query(sql).rows
+    assert export(f"{KEYS} LIMIT 0").to_pydict() == {"o_orderkey": []}
+    assert "one query" in run(cluster, "sql", "--format", "parquet", "-c", "SELECT 1; SELECT 2", code=1)
+
+
+def test_the_catalog_and_the_user_can_be_given(cluster, monkeypatch):
+    ask = ["sql", "--format", "csv", "-c", "SELECT current_catalog c, current_user u"]
+    assert run(cluster, *ask, "--catalog", "system", "--user", "ann") == "c,u\nsystem,ann\n"
+    # That is how a coordinator on the same machine gets its catalog.
+    monkeypatch.setenv("HOLDFAST_CATALOG", "lake=warehouse:/somewhere")
+    assert run(cluster, *ask).startswith("c,u\nholdfast,")
 
 
 def test_formats(cluster):

@@ -11,6 +11,7 @@ public class Jdbc {
                 case "query" -> print(connection.createStatement().executeQuery(arguments[2]));
                 case "types" -> printTypes(connection.createStatement().executeQuery(arguments[2]));
                 case "write" -> write(connection);
+                case "transaction" -> transaction(connection, arguments[2]);
                 case "browse" -> browse(connection);
                 case "prepare" -> prepare(connection);
                 case "cancel" -> cancel(connection, arguments[2]);
@@ -69,6 +70,22 @@ public class Jdbc {
         }
         System.out.println(statement.executeUpdate("ALTER TABLE local.default.t RENAME TO u"));
         print(statement.executeQuery("SELECT sum(n) FROM local.default.u"));
+    }
+
+    static void transaction(Connection connection, String table) throws SQLException {
+        Statement statement = connection.createStatement();
+        connection.setAutoCommit(false);
+        print(statement.executeQuery("SELECT count(*) FROM " + table));
+        connection.commit();
+        try {
+            statement.executeUpdate("DELETE FROM " + table);
+        } catch (SQLException error) {
+            System.out.println(error.getMessage());
+        }
+        connection.rollback();
+        connection.setAutoCommit(true);
+        System.out.println(statement.executeUpdate("ANALYZE " + table));
+        System.out.println(statement.executeUpdate("DELETE FROM " + table));
     }
 
     /** Cancels when a line arrives on standard input. */

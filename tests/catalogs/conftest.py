@@ -58,9 +58,11 @@ class Lakehouse:
             self.cluster.client().query(sql)
         return raised.value
 
+    def connect(self, engine: str):
+        return trino.dbapi.connect(self._urls[engine], user="ann", timezone="UTC")
+
     def _ask(self, engine: str, sql: str) -> list:
-        connection = trino.dbapi.connect(self._urls[engine], user="ann", timezone="UTC")
-        return self._sorted(connection.cursor().execute(sql).fetchall())
+        return self._sorted(self.connect(engine).cursor().execute(sql).fetchall())
 
     @staticmethod
     def _sorted(rows: list) -> list:

@@ -37,7 +37,7 @@ def test_jdbc_types(server):
 
 def test_jdbc_browses(server):
     first, *names = lines(server.jdbc("browse"))
-    assert first.startswith("true ")
+    assert first == "true 476"
     catalogs, tables = ["holdfast", "system"], ["kinds", "nation", "orders"]
     assert names == [*catalogs, "default", *tables, "n_nationkey|bigint|-5", "n_regionkey|bigint|-5"]
 

@@ -127,7 +127,7 @@ def test_the_session_chooses_class_and_page_size_and_ids_work_in_both_protocols(
         ("SELEC 1", "SYNTAX_ERROR"),
         ("SELECT * FROM nations", "TABLE_NOT_FOUND"),
         ("SELECT 1 / n_nationkey FROM nation", "DIVISION_BY_ZERO"),
-        ("START TRANSACTION", "NOT_SUPPORTED"),
+        ("START TRANSACTION ISOLATION LEVEL SERIALIZABLE", "NOT_SUPPORTED"),
         ("SET SESSION page_size = 1", "BAD_REQUEST"),
     ],
 )

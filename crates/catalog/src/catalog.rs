@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use datafusion::catalog::{MemTable, TableProvider};
 use holdfast_protocol::ErrorCode;
@@ -116,7 +117,8 @@ impl Catalog {
     ) -> Result<Option<Arc<dyn TableProvider>>> {
         let mut pauses = PIN_BACKOFF.pauses().take(PIN_RETRIES);
         let wanted = match selection {
-            Selection::Current | Selection::Metadata(MetadataTable::Files) => Wanted::Current,
+            Selection::Current => Wanted::Current,
+            Selection::Metadata(kind) if kind.reads_manifests() => Wanted::Current,
             Selection::AsOf(_) | Selection::Metadata(_) => Wanted::History,
         };
         let current = loop {
@@ -145,13 +147,15 @@ impl Catalog {
             }
         };
         let Some(current) = current else { return Ok(None) };
+        let in_memory = |rows: RecordBatch| {
+            Ok(Some(Arc::new(MemTable::try_new(rows.schema(), vec![vec![rows]]).map_err(internal)?) as _))
+        };
         let snapshot = match (selection, current.as_iceberg()) {
             (Selection::Current, _) => current,
             (Selection::AsOf(as_of), Some(table)) => self.readers.iceberg.as_of(table, name, as_of).await?,
-            (Selection::Metadata(kind), Some(table)) => {
-                let rows = metadata_tables::rows(table, *kind).await?;
-                let rows = MemTable::try_new(rows.schema(), vec![vec![rows]]).map_err(internal)?;
-                return Ok(Some(Arc::new(rows)));
+            (Selection::Metadata(kind), Some(table)) => return in_memory(metadata_tables::rows(table, *kind).await?),
+            (Selection::Metadata(MetadataTable::Partitions), None) if let Some(rows) = current.hive_partitions()? => {
+                return in_memory(rows);
             }
             (_, None) => return Err(unsupported(format!("{name} is no Iceberg table, and so has no snapshots"))),
         };

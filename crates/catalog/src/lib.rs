@@ -16,6 +16,7 @@ mod iceberg;
 mod listings;
 mod metastore;
 mod name;
+mod rows;
 mod snapshot;
 mod statistics;
 mod summaries;
@@ -34,7 +35,8 @@ pub use iceberg::{Declaration, DeclaredColumn};
 pub use metastore::WarehouseSetup;
 pub use name::{AsOf, MetadataTable, Selection, TableName};
 pub use table::{
-    comment_of, declaration_of, exact_statistic, with_metadata_columns, with_subfields, with_summary_rows,
+    comment_of, declaration_of, exact_statistic, is_same_snapshot, unfiltered_partition_columns, with_all_statistics,
+    with_metadata_columns, with_subfields, with_summary_rows,
 };
 pub use view::View;
 pub use write::{

@@ -55,13 +55,36 @@ impl AsOf {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum MetadataTable {
     Files,
+    History,
+    Manifests,
     MetadataLogEntries,
+    Partitions,
+    Properties,
+    Refs,
     Snapshots,
+    /// One that Trino has under this suffix, and that is refused here.
+    Unsupported(&'static str),
 }
 
 impl MetadataTable {
-    const SUFFIXES: [(&str, Self); 3] =
-        [("files", Self::Files), ("metadata_log_entries", Self::MetadataLogEntries), ("snapshots", Self::Snapshots)];
+    const SUFFIXES: [(&str, Self); 11] = [
+        ("files", Self::Files),
+        ("history", Self::History),
+        ("manifests", Self::Manifests),
+        ("metadata_log_entries", Self::MetadataLogEntries),
+        ("partitions", Self::Partitions),
+        ("properties", Self::Properties),
+        ("refs", Self::Refs),
+        ("snapshots", Self::Snapshots),
+        ("all_entries", Self::Unsupported("all_entries")),
+        ("all_manifests", Self::Unsupported("all_manifests")),
+        ("entries", Self::Unsupported("entries")),
+    ];
+
+    /// Whether its rows come from the current snapshot's manifests, and not from the metadata file alone.
+    pub(crate) fn reads_manifests(self) -> bool {
+        matches!(self, Self::Files | Self::Manifests | Self::Partitions)
+    }
 
     /// `orders$files` is about `orders`.
     pub fn split(name: &str) -> Option<(&str, Self)> {

@@ -3,6 +3,7 @@
 use std::fmt::Debug;
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use datafusion::common::{ScalarValue, Statistics};
 use holdfast_plan::files::ManifestScan;
@@ -36,6 +37,14 @@ pub trait Snapshot: Debug + Send + Sync {
     /// Why a query may not read this column, if it may not. Its type is then only a stand-in.
     fn refusal(&self, _column: usize) -> Option<&str> {
         None
+    }
+
+    /// The positions of the columns from which its partitions are made.
+    fn partition_columns(&self) -> Vec<usize>;
+
+    /// The rows of `"t$partitions"`, if it is a partitioned Hive table.
+    fn hive_partitions(&self) -> Result<Option<RecordBatch>> {
+        Ok(None)
     }
 
     fn comment(&self) -> Option<&str> {

@@ -38,6 +38,8 @@ pub struct Table {
     added: Vec<AddedColumn>,
     /// If present, summary rows may stand for rows that are equal in these, and that pass the same filters.
     summarized_by: Option<Vec<Expr>>,
+    /// If present, these replace the snapshot's own. See [`with_all_statistics`].
+    statistics: Option<Arc<Statistics>>,
 }
 
 /// A metadata column or a subfield, which a query reads beside the snapshot's own columns.
@@ -51,7 +53,15 @@ struct AddedColumn {
 impl Table {
     pub fn new(origin: Box<dyn Origin>, name: &str, snapshot: Arc<dyn Snapshot>) -> Self {
         let schema = schema_of(snapshot.columns());
-        Self { origin: origin.into(), name: name.to_owned(), schema, snapshot, added: Vec::new(), summarized_by: None }
+        Self {
+            origin: origin.into(),
+            name: name.to_owned(),
+            schema,
+            snapshot,
+            added: Vec::new(),
+            summarized_by: None,
+            statistics: None,
+        }
     }
 
     fn with_added(&self, added: Vec<AddedColumn>) -> Arc<dyn TableProvider> {
@@ -61,7 +71,7 @@ impl Table {
     fn extended(&self, added: Vec<AddedColumn>) -> Self {
         let schema = schema_of(self.snapshot.columns().iter().chain(added.iter().map(|it| &it.column)));
         let (origin, name, snapshot) = (self.origin.clone(), self.name.clone(), self.snapshot.clone());
-        Self { origin, name, schema, snapshot, added, summarized_by: None }
+        Self { origin, name, schema, snapshot, added, summarized_by: None, statistics: self.statistics.clone() }
     }
 
     /// The snapshot's columns that these columns are, or are part of.
@@ -79,7 +89,7 @@ impl Table {
     }
 
     fn estimates(&self) -> Statistics {
-        let mut estimates = self.snapshot.statistics().clone();
+        let mut estimates = self.statistics.as_deref().unwrap_or(self.snapshot.statistics()).clone();
         for AddedColumn { column, root } in &self.added {
             let byte_size = match (root, column.field.data_type().primitive_width()) {
                 (None, _) => Precision::Absent,
@@ -153,6 +163,33 @@ pub fn with_summary_rows(
         && summaries::are_likely(iceberg, names, &alike);
     let added = vec![AddedColumn { column, root: None }];
     fits.then(|| Arc::new(Table { summarized_by: Some(alike), ..table.extended(added) }) as _)
+}
+
+/// The same table, with the statistics of all its files instead of a sample's. That reads every manifest. `None` unless
+/// `pinned` is an Iceberg table.
+pub async fn with_all_statistics(pinned: &dyn TableProvider) -> Result<Option<Arc<dyn TableProvider>>> {
+    let Some((table, iceberg)) = pinned.downcast_ref::<Table>().zip(iceberg_snapshot_of(pinned)) else {
+        return Ok(None);
+    };
+    let statistics = Some(Arc::new(iceberg.all_statistics().await?));
+    Ok(Some(Arc::new(Table { statistics, ..table.extended(table.added.clone()) })))
+}
+
+/// Whether both are one snapshot of a table of files, whatever columns have been added to either.
+pub fn is_same_snapshot(one: &dyn TableProvider, other: &dyn TableProvider) -> bool {
+    let both = one.downcast_ref::<Table>().zip(other.downcast_ref::<Table>());
+    both.is_some_and(|(one, other)| Arc::ptr_eq(&one.snapshot, &other.snapshot))
+}
+
+/// The names of a table's partition columns, or none if one of the filters mentions any of them.
+pub fn unfiltered_partition_columns(pinned: &dyn TableProvider, filters: &[Expr]) -> Vec<String> {
+    let Some(table) = pinned.downcast_ref::<Table>() else { return Vec::new() };
+    let mentioned = filters.iter().flat_map(Expr::column_refs).filter_map(|it| table.schema.index_of(&it.name).ok());
+    let (filtered, columns) = (table.roots(&mentioned.collect_vec()), table.snapshot.partition_columns());
+    if columns.iter().any(|column| filtered.contains(column)) {
+        return Vec::new();
+    }
+    columns.into_iter().map(|column| table.schema.field(column).name().to_lowercase()).collect()
 }
 
 /// Drops the files that a filter on their path rules out. `columns` are those of the pruner's schema.

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use holdfast_net::{SetupError, User, watch_file};
 use holdfast_protocol::{Concurrency, ErrorCode, Limits, QueryError, parse_bytes};
+use holdfast_sql::statement::guards;
 use serde::Deserialize;
 use tokio::sync::watch;
 
@@ -12,6 +14,8 @@ const DEFAULT_RESULT_BYTES: u64 = 64 << 30;
 const DEFAULT_UNREAD_BYTES: u64 = 1 << 30;
 /// It is a convenience and no protection, so a session may raise it too.
 const UNREAD: &str = "result_max_unread_size";
+/// Only a session sets it, and it is not accepted with the query, whose planning is over by then.
+const PLANNING_TIME: &str = "query_max_planning_time";
 const AT_ONCE: &str = "queries_at_once";
 
 type Field = fn(&mut Limits) -> &mut Option<u64>;
@@ -85,6 +89,9 @@ impl Rules {
             *field(&mut limits) = set.or(*field(&mut limits));
         }
         for (name, value) in session {
+            if limits_planning(name, value)? {
+                continue;
+            }
             let (field, asked) = property(name, value)?
                 .ok_or_else(|| QueryError::new(ErrorCode::BadRequest, format!("there is no limit '{name:.100}'")))?;
             let limit = field(&mut limits);
@@ -120,7 +127,34 @@ impl Rule {
 
 /// Whether a session property is one of the limits. It is an error if so and its value makes no sense.
 pub fn is_limit(name: &str, value: &str) -> Result<bool, QueryError> {
-    Ok(property(name, value)?.is_some())
+    Ok(limits_planning(name, value)? || property(name, value)?.is_some())
+}
+
+/// Likewise, for those that are checked while a query is planned.
+fn limits_planning(name: &str, value: &str) -> Result<bool, QueryError> {
+    match name {
+        PLANNING_TIME => planning_time(value).map(|_| true),
+        _ if guards::is_guard(name) => guards::check_value(name, value).map(|()| true),
+        _ => Ok(false),
+    }
+}
+
+fn planning_time(value: &str) -> Result<Duration, QueryError> {
+    let wrong = || QueryError::new(ErrorCode::BadRequest, format!("{PLANNING_TIME} is a time such as '30s'"));
+    milliseconds(value.trim()).map(Duration::from_millis).ok_or_else(wrong)
+}
+
+/// Gives up `planning` if it takes longer than the session allows.
+pub async fn within_planning_time<T>(
+    session: &BTreeMap<String, String>,
+    planning: impl Future<Output = Result<T, QueryError>>,
+) -> Result<T, QueryError> {
+    let Some(value) = session.get(PLANNING_TIME) else { return planning.await };
+    let (limit, started) = (planning_time(value)?, Instant::now());
+    match tokio::time::timeout(limit, planning).await {
+        Ok(planned) if started.elapsed() <= limit => planned,
+        _ => Err(QueryError::new(ErrorCode::ExceededTimeLimit, format!("planning took longer than {PLANNING_TIME}"))),
+    }
 }
 
 fn property(name: &str, value: &str) -> Result<Option<(Field, u64)>, QueryError> {

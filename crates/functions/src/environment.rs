@@ -9,7 +9,7 @@ use crate::kernel::Output;
 use crate::{Call, Context, Registry, Type, Typed};
 
 /// The release of Trino whose SQL we speak. Clients choose their statements by it.
-const DIALECT_VERSION: &str = "476";
+pub const DIALECT_VERSION: &str = "476";
 
 type Fact = fn(&Context) -> &str;
 

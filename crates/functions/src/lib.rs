@@ -34,6 +34,7 @@ pub use aggregate::is_repeatable_aggregate;
 pub use classify::{causes, classify};
 pub use clock::{Clock, Flag};
 pub use codec::Codec;
+pub use environment::DIALECT_VERSION;
 pub use kernel::{Invocation, Kernel, ascending_argument};
 pub use locale::Locale;
 pub use only_row::only_row;

@@ -99,6 +99,12 @@ pub struct Reference {
     settings: Map<String, Value>,
 }
 
+impl Reference {
+    pub fn setting(&self, name: &str) -> Option<&Value> {
+        self.settings.get(name)
+    }
+}
+
 impl Snapshot {
     /// One of the summary's figures.
     pub fn count(&self, name: &str) -> Option<u64> {
@@ -191,6 +197,12 @@ impl TableMetadata {
 
     pub fn properties(&self) -> HashMap<String, String> {
         self.plain.properties.clone().unwrap_or_default()
+    }
+
+    /// The branches and tags by their names, with `main` even if the file leaves that out.
+    pub fn all_references(&self) -> BTreeMap<String, Reference> {
+        let main = self.current_snapshot_id().map(|id| (MAIN_BRANCH.to_owned(), self.main_at(id)));
+        main.into_iter().chain(self.plain.refs.clone().into_iter().flatten()).collect()
     }
 
     pub fn last_updated_ms(&self) -> i64 {

@@ -81,6 +81,8 @@ pub struct Digest {
     pub elapsed_ms: Option<u64>,
     pub rows: u64,
     pub stats: QueryStats,
+    /// What its client calls itself.
+    pub source: Option<String>,
     #[serde(skip)]
     pub clearance: Clearance,
     #[serde(skip)]
@@ -93,7 +95,7 @@ pub struct Digest {
 
 impl Digest {
     pub fn of(log: &QueryLog) -> Self {
-        let Acceptance { sql, context, access, .. } = &*log.acceptance;
+        let Acceptance { sql, context, access, origin, .. } = &*log.acceptance;
         Self {
             id: log.id.clone(),
             user: context.user.clone(),
@@ -106,6 +108,7 @@ impl Digest {
             elapsed_ms: log.ending.as_ref().map(|ending| ending.elapsed_ms),
             rows: log.segments.iter().map(|(_, segment)| segment.rows).sum(),
             stats: log.stats,
+            source: origin.as_ref().map(|origin| origin.source.clone()),
             clearance: access.clearance,
             credential: access.credential,
             groups: access.groups.clone(),

@@ -6,7 +6,7 @@ use datafusion::common::human_readable_size;
 use holdfast_plan::body::{Action, Body, JoinDistribution, Operator, Routing, text_schema};
 use holdfast_plan::graph::Graph;
 use holdfast_plan::template::EncodedSchema;
-use holdfast_protocol::{Effort, Repeatability, Stage, StageSizes};
+use holdfast_protocol::{Effort, OperatorProfile, Repeatability, Stage, StageSizes};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +29,8 @@ pub struct Account {
     /// Rows and bytes.
     pub made: Option<(u64, u64)>,
     pub effort: Option<String>,
+    /// The lines of [`by_operator`].
+    pub by_operator: Vec<String>,
 }
 
 impl Account {
@@ -55,13 +57,13 @@ impl Account {
             }
         };
         let heading = format!("Stage {} ({}): {tasks}, {repeatability}", stage.id.0, stage.label);
-        Self { heading, routing, operators: outline.lines, made: None, effort: None }
+        Self { heading, routing, operators: outline.lines, made: None, effort: None, by_operator: Vec::new() }
     }
 }
 
 /// `None` for a stage that has not really run.
 pub fn effort(sizes: &StageSizes) -> Option<String> {
-    let Effort { elapsed_ms, metrics, slowest_task_us, tasks_rerun, price_billionths } = sizes.effort;
+    let Effort { elapsed_ms, metrics, slowest_task_us, tasks_rerun, price_billionths, .. } = sizes.effort;
     let skew = (slowest_task_us * u64::from(sizes.tasks)) as f64 / NonZero::new(metrics.run_us)?.get() as f64;
     let mut line =
         format!("  [{elapsed_ms} ms, {} ms of CPU, skew {skew:.1}x, {tasks_rerun} re-run", metrics.cpu_us / 1000);
@@ -81,6 +83,15 @@ pub fn effort(sizes: &StageSizes) -> Option<String> {
     Some(format!("{line}, price {:.6}]", price_billionths as f64 / 1e9))
 }
 
+/// A table of the operators that a stage's tasks really ran, which may be more or fewer than were planned.
+pub fn by_operator(sizes: &StageSizes) -> Vec<String> {
+    let line = |OperatorProfile { name, rows, time_us, peak_memory_bytes }: &OperatorProfile| {
+        let (ms, memory) = (*time_us as f64 / 1e3, human_readable_size(*peak_memory_bytes as usize));
+        format!("  | {rows:>12} rows {ms:>10.1} ms {memory:>10}  {name}")
+    };
+    sizes.effort.operators.iter().rev().map(line).collect()
+}
+
 /// The last stage first, as the root of a plan comes first.
 pub fn lines(accounts: &[Account], figures: Figures) -> Vec<String> {
     let about = if figures == Figures::Guessed { "about " } else { "" };
@@ -96,7 +107,7 @@ pub fn lines(accounts: &[Account], figures: Figures) -> Vec<String> {
         let destination = if index + 1 == accounts.len() { "as the result" } else { &account.routing };
         lines.push(format!("{}; makes {made} {destination}", account.heading));
         lines.extend(account.effort.clone());
-        lines.extend(account.operators.iter().cloned());
+        lines.extend(account.operators.iter().chain(&account.by_operator).cloned());
     }
     lines
 }

@@ -96,6 +96,8 @@ error_codes! {
     TooLateToCancel = "TOO_LATE_TO_CANCEL", retryable: false;
     /// A bug: it keeps ending the coordinators that own it.
     QueryCrashesCoordinators = "QUERY_CRASHES_COORDINATORS", retryable: false;
+    /// A guard of its session forbids it.
+    QueryRejected = "QUERY_REJECTED", retryable: false;
 }
 
 /// Why a request or a query failed. It crosses DataFusion as an external error and is found again by type.

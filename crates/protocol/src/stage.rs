@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Division, StageId, TaskMetrics};
+use crate::{Division, OperatorProfile, StageId, TaskMetrics};
 
 /// What two attempts of a task have in common, given the same inputs in any order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -131,7 +131,7 @@ pub struct StageSizes {
 }
 
 /// What a stage took. It is only ever shown, by EXPLAIN ANALYZE.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Effort {
     pub elapsed_ms: u64,
     pub metrics: TaskMetrics,
@@ -139,4 +139,7 @@ pub struct Effort {
     pub tasks_rerun: u32,
     /// In billionths of the operator's currency. The coordinator fills it in, since the scheduler knows no prices.
     pub price_billionths: u64,
+    /// The planner keeps the sizes of every query in the ledger. These it turns into text at once, or does not need.
+    #[serde(skip)]
+    pub operators: Vec<OperatorProfile>,
 }

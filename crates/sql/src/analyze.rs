@@ -2,18 +2,20 @@
 
 use datafusion::logical_expr::LogicalPlan;
 use holdfast_catalog::Request::CreateView;
-use holdfast_catalog::{Intent, Plan, TableName};
+use holdfast_catalog::{Intent, Plan, TableName, with_all_statistics};
 use holdfast_functions::{Clock, Context, Flag, Locale, Zone};
 use holdfast_plan::write::WriteSpec;
 use holdfast_protocol::{Access, Change, Column, ErrorCode, QueryContext, QueryError};
 use itertools::Itertools;
 
-use crate::bind::{Bound, PinnedTables, bind, bind_row_changes, bind_write, mentions, output_columns, reading_of};
+use crate::bind::{
+    Bound, PinnedTables, bind, bind_row_changes, bind_with_signature, bind_write, mentions, output_columns, reading_of,
+};
 use crate::limits::Memory;
 use crate::optimize::{Capacity, avoid_cliffs, guard_risky_conditions, optimize, share_scans};
 use crate::pin::{pin, reached};
 use crate::plan::{Plans, SharedPlan};
-use crate::statement::{self, Description, Mode, Request};
+use crate::statement::{self, Description, Mode, Request, guards};
 use crate::syntax::ast::WriteAction;
 use crate::syntax::{SqlError, calls};
 use crate::{Tables, WriteTarget, classify, limits, metadata, reads};
@@ -64,6 +66,7 @@ pub async fn analyze(
         Ok(()) => pin(names, tables, &context, &request.sql, &memory).await,
         Err(denied) => Err(denied),
     };
+    let (pinned, shows_plan) = (with_statistics(pinned, &request).await, request.shows_plan());
     let access = pinned.as_ref().map(|pinned| access(&request, pinned, &context)).unwrap_or_default();
     let reads_groups = pinned.as_ref().is_ok_and(|pinned| reads_groups(&request, pinned));
     let analyzed = match request.write {
@@ -71,7 +74,7 @@ pub async fn analyze(
         // Even dropping the tree is recursive, so it is a step whatever became of the tables.
         None => memory.run(move || plan(&request, &pinned?, &context, capacity))?,
     };
-    if access.has_barrier && analyzed.mode != Mode::Run {
+    if access.has_barrier && shows_plan {
         let message = "a plan would tell of what a view leaves out; explaining it needs the right to read its tables";
         return Err(QueryError::new(ErrorCode::PermissionDenied, message));
     }
@@ -80,6 +83,22 @@ pub async fn analyze(
     }
     let may_reuse = query.reuse_scope.is_some() && access.target.is_none() && !access.has_barrier;
     Ok(Analyzed { access, reads_groups, may_reuse, ..analyzed })
+}
+
+/// `SHOW STATS` is worth reading all the metadata of the tables that it names.
+async fn with_statistics(
+    mut pinned: Result<PinnedTables, QueryError>,
+    request: &Request,
+) -> Result<PinnedTables, QueryError> {
+    if let (Ok(tables), Some(Description::Statistics)) = (&mut pinned, &request.description) {
+        for table in tables.values_mut() {
+            let conceal = |error: QueryError| if table.denied.is_empty() { error } else { error.concealed() };
+            if let Some(provider) = with_all_statistics(&*table.provider).await.map_err(conceal)? {
+                table.provider = provider;
+            }
+        }
+    }
+    pinned
 }
 
 /// By the name that is given, which asks no catalog, and then by the table's other names.
@@ -159,9 +178,9 @@ async fn analyze_write(
         true => check_unfilled_columns(&target, &plan, tables).map(|()| plan),
         false => Ok(plan),
     });
-    let planned = planned.and_then(|plan| match request.mode {
-        Mode::Run => Ok(plan),
-        _ => check_explained_columns(&target, &plan, tables).map(|()| plan),
+    let planned = planned.and_then(|plan| match request.shows_plan() {
+        false => Ok(plan),
+        true => check_explained_columns(&target, &plan, tables).map(|()| plan),
     });
     memory.run(move || {
         let (mut plan, write) = (planned?, request.write.as_ref().expect("the caller has checked"));
@@ -272,6 +291,8 @@ fn plan(
     context: &Context,
     capacity: Capacity,
 ) -> Result<Analyzed, QueryError> {
+    let is_prepared = matches!(request.description, Some(Description::Input | Description::Output));
+    let bind = if is_prepared { bind_with_signature } else { bind };
     let bound = bind(&request.query, tables, context).map_err(|error| error.render(&request.sql))?;
     answer(request, bound, tables, context, capacity)
 }
@@ -284,20 +305,23 @@ fn answer(
     capacity: Capacity,
 ) -> Result<Analyzed, QueryError> {
     let render = |error: SqlError| error.render(&request.sql);
+    if matches!(request.description, None | Some(Description::Io)) {
+        guards::check_partition_filters(&bound.plans, tables)?;
+    }
     match &request.description {
         Some(description) => {
             let table = tables.values().next();
             if matches!(description, Description::View(_)) && table.is_some_and(|table| !table.denied.is_empty()) {
                 return Err(QueryError::new(ErrorCode::PermissionDenied, "you may not read all of the view's columns"));
             }
-            let answer = statement::resolve(&description.query(&bound.columns, table)?, context)?;
+            let answer = statement::resolve(&description.query(request, &bound, tables, context)?, context)?;
             plan(&Request { mode: request.mode, ..answer }, tables, context, capacity)
         }
         None => optimized(bound, request.mode, capacity).map_err(render),
     }
 }
 
-fn optimized(Bound { plans, columns }: Bound, mode: Mode, capacity: Capacity) -> Result<Analyzed, SqlError> {
+fn optimized(Bound { plans, columns, .. }: Bound, mode: Mode, capacity: Capacity) -> Result<Analyzed, SqlError> {
     plans.iter().try_for_each(limits::check_plan)?;
     let plans = share_scans(plans.optimize(optimize)?)?;
     let plans = plans.rewrite(|plan, materializer| avoid_cliffs(plan, materializer, capacity))?;

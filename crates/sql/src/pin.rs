@@ -120,7 +120,11 @@ impl Pins<'_> {
                 None => None,
             };
             let is_hidden = reader.hides(name, context);
-            pinned.insert(mention, PinnedTable { path, provider, denied, is_hidden, hides_text, expansion });
+            let needs_partition_filter = reader.user.guards().is_some_and(|it| it.require_partition_filter(name));
+            pinned.insert(
+                mention,
+                PinnedTable { path, needs_partition_filter, provider, denied, is_hidden, hides_text, expansion },
+            );
         }
         Ok(pinned)
     }

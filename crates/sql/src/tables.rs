@@ -9,6 +9,7 @@ use datafusion::catalog::TableProvider;
 use holdfast_catalog::{Catalogs, Plan, Request, Selection, TableName};
 use holdfast_protocol::{ErrorCode, QueryError};
 
+use crate::statement::guards::Guards;
 use crate::{CATALOG, SCHEMA};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -92,6 +93,11 @@ pub trait Tables: Send + Sync {
     /// Whether another user may see more of the table. If so, another's view of it is a barrier.
     fn hides_any_of(&self, _table: &TableName) -> bool {
         false
+    }
+
+    /// Those of the statement's session.
+    fn guards(&self) -> Option<Guards<'_>> {
+        None
     }
 
     /// The rows of `system.runtime.<name>`, which only a coordinator knows.

@@ -128,6 +128,8 @@ pub struct Footer {
     pub file: PinnedFile,
     /// The file's size in the store. An Iceberg manifest, and so `file`, may have it wrong.
     pub size: u64,
+    /// When the store says that the file was written, in milliseconds since 1970.
+    modified_ms: i64,
     /// Present if `file` has another size.
     pub resized: Option<Arc<Resized>>,
     /// Stands for these contents of the file in the keys of a cache.
@@ -185,6 +187,7 @@ impl Footer {
                 resized: (size != file.size).then(|| Arc::new(Resized::new(file.clone(), size, modified))),
                 file,
                 size,
+                modified_ms: modified.timestamp_millis(),
                 fingerprint,
                 reader,
                 narrow_reader,
@@ -383,6 +386,10 @@ impl Footer {
         Ok(match (column.metadata, file.constant(column)) {
             (Some(MetadataColumn::Path), _) => ColumnOrigin::Constant(ScalarValue::Utf8View(Some(file.path().into()))),
             (Some(MetadataColumn::Position), _) => ColumnOrigin::Position,
+            (Some(MetadataColumn::FileModifiedTime), _) => {
+                ColumnOrigin::Constant(ScalarValue::TimestampMillisecond(Some(self.modified_ms), Some("UTC".into())))
+            }
+            (Some(MetadataColumn::FileSize), _) => ColumnOrigin::Constant((self.size as i64).into()),
             (Some(MetadataColumn::Entry), _) => {
                 ColumnOrigin::Constant(ScalarValue::BinaryView(file.entry.map(|entry| entry.id.to_bytes())))
             }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, Fields, Schema, SchemaRef};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, Fields, Schema, SchemaRef, TimeUnit};
 use datafusion::scalar::ScalarValue;
 use itertools::Itertools;
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
@@ -97,15 +97,24 @@ pub enum MetadataColumn {
     Entry,
     /// The row id of the first row of that file.
     FirstRowId,
+    /// When that file was written, as its store says.
+    FileModifiedTime,
+    /// The size of that file in bytes.
+    FileSize,
 }
 
 impl MetadataColumn {
+    /// Those that SQL may name.
+    pub const IN_SQL: [Self; 3] = [Self::Path, Self::FileModifiedTime, Self::FileSize];
+
     pub fn name(self) -> &'static str {
         match self {
             Self::Path => "$path",
             Self::Position => "$pos",
             Self::Entry => "$entry",
             Self::FirstRowId => "$first_row_id",
+            Self::FileModifiedTime => "$file_modified_time",
+            Self::FileSize => "$file_size",
         }
     }
 
@@ -116,6 +125,8 @@ impl MetadataColumn {
             Self::Position => (i32::MAX - 2, DataType::Int64),
             Self::Entry => (i32::MAX - 198, DataType::BinaryView),
             Self::FirstRowId => (i32::MAX - 199, DataType::Int64),
+            Self::FileModifiedTime => (i32::MAX - 190, DataType::Timestamp(TimeUnit::Millisecond, Some("UTC".into()))),
+            Self::FileSize => (i32::MAX - 191, DataType::Int64),
         };
         let field = Field::new(self.name(), data_type, matches!(self, Self::Entry | Self::FirstRowId));
         TableColumn { metadata: Some(self), ..TableColumn::by_name(key, field) }

@@ -94,6 +94,10 @@ impl Snapshot for LargeFolder {
         self.sample.columns()
     }
 
+    fn partition_columns(&self) -> Vec<usize> {
+        self.sample.partition_columns()
+    }
+
     fn statistics(&self) -> &Statistics {
         &self.statistics
     }

@@ -118,6 +118,10 @@ impl Snapshot for FolderSnapshot {
         &self.columns
     }
 
+    fn partition_columns(&self) -> Vec<usize> {
+        self.columns.iter().positions(|column| self.files.iter().any(|it| it.data.constant(column).is_some())).collect()
+    }
+
     fn statistics(&self) -> &Statistics {
         &self.statistics
     }

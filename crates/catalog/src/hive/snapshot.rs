@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use arrow::array::UInt64Array;
 use arrow::datatypes::{DataType, Field, TimeUnit};
+use arrow::record_batch::RecordBatch;
 use async_trait::async_trait;
 use datafusion::common::Statistics;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -29,6 +30,7 @@ use crate::folder::{self, FolderSnapshot, SinkLog};
 use crate::listings::{packed, spread};
 use crate::metastore::refuse_overlap;
 use crate::off_thread::off_thread;
+use crate::rows;
 use crate::snapshot::{Found, Search, Snapshot};
 use crate::statistics;
 
@@ -260,6 +262,20 @@ impl HiveSnapshot {
 impl Snapshot for HiveSnapshot {
     fn columns(&self) -> &[TableColumn] {
         &self.columns
+    }
+
+    fn partition_columns(&self) -> Vec<usize> {
+        (self.columns.len() - self.table.description.partition_columns.len()..self.columns.len()).collect()
+    }
+
+    fn hive_partitions(&self) -> Result<Option<RecordBatch>> {
+        let mut columns = Vec::new();
+        for (key, position) in self.partition_columns().into_iter().enumerate() {
+            let (field, values) =
+                (&self.columns[position].field, self.constants.iter().map(|it| Some(it[key].value.clone())));
+            columns.push((field.name().as_str(), rows::array(field.data_type(), values)?));
+        }
+        (!columns.is_empty()).then(|| rows::batch(columns)).transpose()
     }
 
     fn statistics(&self) -> &Statistics {

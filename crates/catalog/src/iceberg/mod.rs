@@ -13,6 +13,7 @@ mod snapshot;
 mod statistics;
 #[cfg(test)]
 mod tests;
+mod totals;
 
 use std::sync::Arc;
 

@@ -12,10 +12,11 @@ use holdfast_tables::error::{Result, corrupt, unsupported};
 use holdfast_tables::footer::Footers;
 use holdfast_tables::schema::TableColumn;
 use iceberg::spec::SchemaRef;
+use itertools::Itertools;
 use tokio::sync::Semaphore;
 
 use super::index::{FileIndex, Part};
-use super::{Iceberg, Key, ManifestList, TableMetadata, Wanted, row_groups, statistics};
+use super::{Declaration, Iceberg, Key, ManifestList, TableMetadata, Wanted, row_groups, statistics};
 use crate::ExactStatistic;
 use crate::off_thread::off_thread;
 use crate::snapshot::{Found, Pruned, Search, Snapshot};
@@ -170,6 +171,14 @@ impl IcebergSnapshot {
 impl Snapshot for IcebergSnapshot {
     fn columns(&self) -> &[TableColumn] {
         &self.table.columns
+    }
+
+    fn partition_columns(&self) -> Vec<usize> {
+        let declared = Declaration::of(&self.table.iceberg, &self.table.schema).columns;
+        let is_source = |column: &TableColumn| {
+            declared.get(&column.field.name().to_lowercase()).is_some_and(|it| !it.partition_fields.is_empty())
+        };
+        self.table.columns.iter().positions(is_source).collect()
     }
 
     fn statistics(&self) -> &Statistics {

@@ -9,6 +9,7 @@ use datafusion::catalog::TableProvider;
 use holdfast_catalog::{Alias, Catalogs, Plan, Request, Selection, TableName};
 use holdfast_net::User;
 use holdfast_protocol::{ErrorCode, QueryError};
+use holdfast_sql::statement::guards::Guards;
 use holdfast_sql::{CatalogEntry, Definer, Tables, WriteTarget, is_own};
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -26,6 +27,7 @@ pub struct VisibleTables<'a> {
     name: String,
     rights: Rights,
     seat: Option<&'a Seat>,
+    guards: Option<Guards<'a>>,
     /// Of the tables that the statement has pinned or writes, with whoever's rights: the others that have the same files.
     aliases: Arc<Mutex<HashMap<TableName, Vec<Alias>>>>,
 }
@@ -40,12 +42,18 @@ impl<'a> VisibleTables<'a> {
             rights: rules.of(user),
             rules,
             seat: None,
+            guards: None,
             aliases: Arc::default(),
         }
     }
 
     pub fn planned_at(self, seat: &'a Seat) -> Self {
         Self { seat: Some(seat), ..self }
+    }
+
+    pub fn guarded_by(self, guards: Guards<'a>) -> Result<Self, QueryError> {
+        guards.check_catalogs(&self)?;
+        Ok(Self { guards: Some(guards), ..self })
     }
 
     /// For a call to that catalog.
@@ -265,6 +273,10 @@ impl Tables for VisibleTables<'_> {
     fn hides_any_of(&self, name: &TableName) -> bool {
         let is_open = self.is_sure(name) && self.on_table(Right::Read, name).is_some_and(|it| it.shows_all_columns());
         !self.reader.admin && (!is_open || is_own(name))
+    }
+
+    fn guards(&self) -> Option<Guards<'_>> {
+        self.guards
     }
 
     async fn runtime_table(&self, name: &str) -> Result<Option<RecordBatch>, QueryError> {

@@ -17,6 +17,7 @@ use holdfast_protocol::{
 };
 use holdfast_scheduler::owner::{Refusal, Shape};
 use holdfast_shuffle::Page;
+use holdfast_sql::statement::guards::Guards;
 use holdfast_sql::statement::session::may_write;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +26,7 @@ use super::forward::Forwarded;
 use super::in_doubt::IdSource;
 use super::{QueryService, Status, expired, is_own_write, out_of_reach};
 use crate::access::VisibleTables;
+use crate::limits::within_planning_time;
 use crate::live_memory::{Room, Size};
 use crate::membership::calls;
 use crate::planning::{Seat, crashed};
@@ -347,7 +349,8 @@ impl QueryService {
             let (service, request) = (self.clone(), request.clone());
             async move { service.plan_at(&seat, request, context, fleet).await }
         };
-        self.within_budget(&request.user, &request.query, class, sql.len(), planning).await
+        let planning = self.within_budget(&request.user, &request.query, class, sql.len(), planning);
+        within_planning_time(&request.submission.limits, planning).await
     }
 
     /// Does some of a submission's planning: on the threads for that, within its memory and deadline, and until a cancel.
@@ -369,11 +372,11 @@ impl QueryService {
     async fn plan_at(
         &self,
         seat: &Seat,
-        Request { user, origin, query, submission: Submission { sql, language, .. }, .. }: Request,
+        Request { user, origin, query, submission: Submission { sql, language, limits, .. }, .. }: Request,
         context: Arc<QueryContext>,
         fleet: Fleet,
     ) -> Result<Planned, QueryError> {
-        let tables = VisibleTables::new(self, &user).planned_at(seat);
+        let tables = VisibleTables::new(self, &user).planned_at(seat).guarded_by(Guards(&limits))?;
         let locale = Locale(language.unwrap_or_default());
         let mut planned =
             holdfast_planner::plan(&sql, &tables, &context, locale, &self.settings.planner, fleet).await?;

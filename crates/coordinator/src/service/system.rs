@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray};
+use arrow::array::{
+    ArrayRef, BooleanArray, Float64Array, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray,
+    TimestampMillisecondArray,
+};
 use arrow::error::ArrowError;
 use holdfast_ledger::Digest;
 use holdfast_net::User;
@@ -37,6 +40,10 @@ fn queries(rows: &[Digest], prices: &Prices) -> Result<RecordBatch, ArrowError> 
     let billed = |item: fn(Bill) -> f64| -> ArrayRef {
         Arc::new(Float64Array::from_iter_values(rows.iter().map(|row| item(prices.bill(&row.stats)))))
     };
+    let times = |age_ms: fn(&Digest) -> Option<u64>| -> ArrayRef {
+        let times = rows.iter().map(|row| Some(row.accepted_at_us / 1000 + age_ms(row)? as i64));
+        Arc::new(TimestampMillisecondArray::from_iter(times).with_timezone("UTC"))
+    };
     table([
         ("id", texts(rows, |row| &row.id)),
         ("user", texts(rows, |row| &row.user)),
@@ -62,6 +69,14 @@ fn queries(rows: &[Digest], prices: &Prices) -> Result<RecordBatch, ArrowError> 
         ("price", billed(|bill| bill.price)),
         ("sql", texts(rows, |row| &row.sql)),
         ("reused_bytes", counts(rows, |row| row.stats.reused_bytes)),
+        ("source", texts(rows, |row| &row.source)),
+        // The rest have Trino's names.
+        ("query_id", texts(rows, |row| &row.id)),
+        ("query", texts(rows, |row| &row.sql)),
+        ("queued_time_ms", counts(rows, |row| row.stats.admitted_ms)),
+        ("created", times(|_| Some(0))),
+        ("started", times(|row| row.stats.admitted_ms)),
+        ("end", times(|row| row.elapsed_ms)),
     ])
 }
 
@@ -77,6 +92,11 @@ fn nodes(rows: &[Node]) -> Result<RecordBatch, ArrowError> {
         ("memory_bytes", counts(rows, |row| row.worker().map(|worker| worker.memory_bytes))),
         ("attempts", counts(rows, |row| row.worker().map(|worker| u64::from(worker.attempts)))),
         ("unsaved_bytes", counts(rows, |row| row.worker().map(|worker| worker.unsaved_bytes))),
+        // The rest have Trino's names. Clients choose their statements by the version.
+        ("node_id", texts(rows, |row| row.id)),
+        ("http_uri", texts(rows, |row| &row.url)),
+        ("node_version", texts(rows, |_| holdfast_functions::DIALECT_VERSION)),
+        ("coordinator", Arc::new(BooleanArray::from_iter(rows.iter().map(|row| Some(row.worker().is_none()))))),
     ])
 }
 

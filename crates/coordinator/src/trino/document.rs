@@ -37,7 +37,9 @@ impl Document {
     /// The last document of a statement that went well.
     pub fn new(session: &Session, query: &QueryId) -> Self {
         let (base_url, knows_precisions) = (&session.base_url, session.knows_precisions);
-        let fields = json!({ "id": query, "infoUri": format!("{base_url}/#/queries/{query}"), "warnings": [] });
+        let warning = |text| json!({ "warningCode": { "code": 0, "name": "IGNORED_PROPERTY" }, "message": text });
+        let warnings = Vec::from_iter(session.warnings().into_iter().map(warning));
+        let fields = json!({ "id": query, "infoUri": format!("{base_url}/#/queries/{query}"), "warnings": warnings });
         let statement_url = format!("{base_url}/v1/statement/{query}");
         let stats = Stats::new(QueryState::Complete, &QueryStats::default(), 0, 0);
         Self { fields, stats, data: Bytes::new(), statement_url, knows_precisions }
@@ -88,8 +90,12 @@ impl Document {
 
     /// For a statement that changes the session, such as `PREPARE`.
     pub fn update(mut self, kind: &str) -> Self {
-        self.fields["updateType"] = kind.into();
         self.fields["columns"] = json!([]);
+        self.update_type(kind)
+    }
+
+    pub fn update_type(mut self, kind: &str) -> Self {
+        self.fields["updateType"] = kind.into();
         self
     }
 
@@ -164,6 +170,7 @@ fn trino_error(code: ErrorCode) -> (u32, &'static str, &'static str) {
         ErrorCode::AlreadyExists => (12, code.name(), USER),
         ErrorCode::ConstraintViolation => (16, code.name(), USER),
         ErrorCode::SchemaNotEmpty => (30, code.name(), USER),
+        ErrorCode::QueryRejected => (31, code.name(), USER),
         ErrorCode::NotSupported => (13, code.name(), USER),
         ErrorCode::NumericOverflow => (19, "NUMERIC_VALUE_OUT_OF_RANGE", USER),
         ErrorCode::SchemaNotFound => (45, code.name(), USER),

@@ -8,11 +8,13 @@ mod ahead;
 mod document;
 mod held;
 mod held_quota;
+mod kill_query;
 mod outcome;
 mod retry_queue;
 mod session;
 mod statement;
 mod stats;
+mod transaction;
 mod types;
 
 use std::sync::Arc;
@@ -30,6 +32,7 @@ use holdfast_net::{ApiError, Paid, TextBody, User};
 use holdfast_protocol::{ErrorCode, QueryError, QueryId, QueryLog, QueryState, QueryStats, keys};
 use holdfast_retry::Backoff;
 use holdfast_shuffle::Page;
+use holdfast_sql::statement::session::is_analyze;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -71,7 +74,7 @@ pub fn router() -> Router<Service> {
 }
 
 async fn info() -> Json<Value> {
-    let version = json!({ "version": env!("CARGO_PKG_VERSION") });
+    let version = json!({ "version": holdfast_functions::DIALECT_VERSION });
     Json(json!({ "nodeVersion": version, "environment": "holdfast", "coordinator": true, "starting": false }))
 }
 
@@ -270,6 +273,7 @@ fn batches_of(page: &Page, number: u64) -> Result<Vec<RecordBatch>, QueryError> 
 fn with_log(document: Document, log: &QueryLog) -> Document {
     let elapsed_ms =
         log.ending.as_ref().map_or_else(|| since_ms(log.acceptance.context.accepted_at_us), |end| end.elapsed_ms);
+    let document = if is_analyze(&log.acceptance.sql) { document.update_type("ANALYZE") } else { document };
     document.progress(log.state(), &log.stats, 0, elapsed_ms)
 }
 

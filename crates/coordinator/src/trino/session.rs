@@ -7,15 +7,20 @@ use axum::http::{HeaderMap, Method};
 use holdfast_net::{ApiError, Sender};
 use holdfast_protocol::{Class, ErrorCode, QueryError};
 use holdfast_sql::statement;
+use holdfast_sql::statement::guards::Guards;
+use holdfast_sql::statement::properties::{self, Ignored};
 use holdfast_sql::statement::session::TIME_ZONE;
 use url::form_urlencoded;
 
-use super::Service;
+use super::{Service, transaction};
+use crate::access::VisibleTables;
 use crate::limits::is_limit;
 use crate::service::{Submission, parse_reuse, parse_zone};
 
 /// Clients state their capabilities only in the `POST`, so each `nextUri` repeats the one that matters.
 pub const IN_MILLISECONDS: &str = "times=ms";
+
+const MOST_WARNINGS: usize = 10;
 
 #[derive(Clone)]
 pub struct Session {
@@ -53,20 +58,38 @@ impl statement::session::Session for Session {
     }
 
     fn property(&self, name: &str) -> Option<String> {
-        self.pairs("x-trino-session").find(|(other, _)| other == name).map(|(_, value)| value)
+        self.properties().find(|(other, _)| other == name).map(|(_, value)| value)
+    }
+
+    fn property_names(&self) -> Vec<String> {
+        self.properties().map(|(name, _)| name).filter(|name| name != transaction::PROPERTY).collect()
     }
 }
 
 impl Session {
-    /// Properties that are Trino's and not ours are ignored, since tools set them unasked.
     pub fn submission(&self, sql: String) -> Result<Submission, QueryError> {
         let [catalog, schema] = ["x-trino-catalog", "x-trino-schema"].map(|name| self.header(name));
         let [time_zone, language] = ["x-trino-time-zone", "x-trino-language"].map(|name| self.header(name));
         let mut submission = Submission { sql, catalog, schema, time_zone, language, ..Submission::default() };
-        for (name, value) in self.pairs("x-trino-session") {
+        for (name, value) in self.properties() {
             apply(&name, &value, &mut submission)?;
         }
         Ok(submission)
+    }
+
+    /// One for each property that is ignored, and that may be more than a hint.
+    pub fn warnings(&self) -> Vec<String> {
+        let warning =
+            |(name, value): (String, String)| match apply(&name, &value, &mut Submission::default()).ok()?? {
+                Ignored::Hint => None,
+                Ignored::NotEnforced(warning) => Some(warning),
+                Ignored::Unknown => Some(format!("{}, so it is ignored", properties::unknown(&name).message)),
+            };
+        self.properties().filter_map(warning).take(MOST_WARNINGS).collect()
+    }
+
+    fn properties(&self) -> impl Iterator<Item = (String, String)> {
+        self.pairs("x-trino-session").map(|(name, value)| (name.trim().to_lowercase(), value))
     }
 
     pub fn header(&self, name: &str) -> Option<String> {
@@ -81,15 +104,17 @@ impl Session {
     }
 }
 
-pub fn check_property(name: &str, value: &str) -> Result<(), QueryError> {
-    match apply(name, value, &mut Submission::default())? {
-        true => Ok(()),
-        false => Err(bad("there is no such session property; SHOW SESSION lists them")),
+/// For `SET SESSION`, which refuses an unknown name. In a header that only gets a warning, since tools send some unasked.
+pub fn check_property(name: &str, value: &str, tables: VisibleTables) -> Result<(), QueryError> {
+    let mut submission = Submission::default();
+    match apply(name, value, &mut submission)? {
+        Some(Ignored::Unknown) => Err(properties::unknown(name)),
+        _ => Guards(&submission.limits).check_catalogs(&tables),
     }
 }
 
-/// Returns whether there is such a property.
-fn apply(name: &str, value: &str, submission: &mut Submission) -> Result<bool, QueryError> {
+/// Returns `None` if the property has an effect.
+fn apply(name: &str, value: &str, submission: &mut Submission) -> Result<Option<Ignored>, QueryError> {
     match (name, value) {
         ("query_class", "adhoc") => submission.class = Some(Class::Adhoc),
         ("query_class", "dashboard") => submission.class = Some(Class::Dashboard),
@@ -98,9 +123,10 @@ fn apply(name: &str, value: &str, submission: &mut Submission) -> Result<bool, Q
         ("reuse", _) => submission.reuse = Some(parse_reuse(value)?),
         (TIME_ZONE, _) => submission.time_zone = Some(parse_zone(value)?.to_string()),
         _ if is_limit(name, value)? => drop(submission.limits.insert(name.to_owned(), value.to_owned())),
-        _ => return Ok(false),
+        (transaction::PROPERTY, _) => {}
+        _ => return properties::ignore(name, value).map(Some),
     }
-    Ok(true)
+    Ok(None)
 }
 
 pub fn encode(text: &str) -> String {

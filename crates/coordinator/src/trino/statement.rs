@@ -6,15 +6,18 @@ use holdfast_ledger::{Clock, Found};
 use holdfast_net::clock::wall_us;
 use holdfast_net::{MAX_HEAD_BYTES, Sender, User};
 use holdfast_protocol::{Class, ErrorCode, QueryError, QueryId, keys};
-use holdfast_sql::statement::session::{Command, TIME_ZONE, interpret, may_concern_session, writes};
+use holdfast_sql::statement::session::{
+    Command, TIME_ZONE, check_in_transaction, interpret, may_concern_session, writes,
+};
 use holdfast_sql::{CATALOG, check_schema};
 use object_store::path::Path;
 use tokio_util::sync::CancellationToken;
 
 use super::held::{Held, Kept};
+use super::kill_query::kill_query;
 use super::retry_queue::TurnedAway;
 use super::session::{Session, check_property, encode};
-use super::{Service, will_pass};
+use super::{Service, transaction, will_pass};
 use crate::access::VisibleTables;
 use crate::audit::Statement;
 use crate::leftovers::unavailable;
@@ -198,6 +201,11 @@ async fn try_to_start(
     let user = session.sender.permitted()?;
     let set = |name: &str, value: &str| vec![("x-trino-set-session", format!("{name}={}", encode(value)))];
     let clear = |name: &str| vec![("x-trino-clear-session", encode(name))];
+    if let Command::Query(sql) = &command
+        && transaction::is_open(session)
+    {
+        check_in_transaction(sql)?;
+    }
     let (kind, headers) = match command {
         Command::Query(sql) if writes(&sql) => {
             let (origin, submission) = (session.sender.origin.clone(), session.submission(sql)?);
@@ -217,12 +225,15 @@ async fn try_to_start(
         }
         Command::Deallocate { name } => ("DEALLOCATE", vec![("x-trino-deallocated-prepare", encode(&name))]),
         Command::SetProperty { name, value } => {
-            check_property(&name, &value)?;
+            check_property(&name, &value, VisibleTables::new(service, user))?;
             ("SET SESSION", set(&name, &value))
         }
         Command::ResetProperty { name } => ("RESET SESSION", clear(&name)),
         Command::SetTimeZone(Some(zone)) => ("SET TIME ZONE", set(TIME_ZONE, zone.name())),
         Command::SetTimeZone(None) => ("SET TIME ZONE", clear(TIME_ZONE)),
+        Command::StartTransaction => ("START TRANSACTION", transaction::start(session, id)?),
+        Command::EndTransaction { kind } => (kind, transaction::end(session)?),
+        Command::KillQuery(query) => kill_query(service, user, &query).await.map(|()| ("CALL", Vec::new()))?,
         Command::Use { catalog, schema } => {
             let catalog = catalog.or_else(|| session.header("x-trino-catalog")).unwrap_or_else(|| CATALOG.to_owned());
             check_schema(&catalog, &schema, &VisibleTables::new(service, user)).await?;

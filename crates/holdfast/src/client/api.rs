@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use holdfast_net::ErrorBody;
 use holdfast_protocol::{Column, QueryId, QueryState};
 use holdfast_retry::Backoff;
-use reqwest::header::RETRY_AFTER;
+use reqwest::header::{ACCEPT, HeaderMap, HeaderValue, RETRY_AFTER};
 use reqwest::{Method, StatusCode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -28,6 +28,8 @@ const FIRST_PROBE: Duration = Duration::from_millis(500);
 const FIRST_CONNECTION_WITHIN: Duration = Duration::from_secs(15);
 /// Between rounds in which every coordinator has failed.
 const BACKOFF: Backoff = Backoff::steady(330);
+const JSON: &str = "application/json";
+const ARROW: &str = "application/vnd.apache.arrow.stream";
 
 #[derive(Clone, Default, Serialize)]
 pub struct Submission {
@@ -100,6 +102,8 @@ pub enum Error {
 
 pub struct Api {
     http: reqwest::Client,
+    /// Sent with every request.
+    headers: HeaderMap,
     urls: Vec<String>,
     retry_for: Duration,
     current: Cell<usize>,
@@ -110,6 +114,7 @@ pub struct Api {
 struct Reply {
     status: StatusCode,
     retry_after: Option<Duration>,
+    is_last_page: bool,
     body: Vec<u8>,
 }
 
@@ -117,12 +122,20 @@ impl Api {
     pub fn new(http: reqwest::Client, urls: Vec<String>, retry_for: Duration) -> Self {
         Self {
             http,
+            headers: HeaderMap::new(),
             urls,
             retry_for,
             current: Cell::new(0),
             has_connected: Cell::new(false),
             has_sent: Cell::new(false),
         }
+    }
+
+    pub fn acting_as(mut self, user: Option<HeaderValue>) -> Self {
+        if let Some(user) = user {
+            self.headers.insert("holdfast-user", user);
+        }
+        self
     }
 
     /// Whether any request can have reached a coordinator.
@@ -140,10 +153,19 @@ impl Api {
 
     /// Waits for as long as the query takes.
     pub async fn page(&self, id: &QueryId, number: u64) -> Result<Page, Error> {
+        self.page_as(JSON, id, number).await?.json()
+    }
+
+    /// The page as an Arrow stream, and whether it is the last.
+    pub async fn arrow_page(&self, id: &QueryId, number: u64) -> Result<(Vec<u8>, bool), Error> {
+        self.page_as(ARROW, id, number).await.map(|reply| (reply.body, reply.is_last_page))
+    }
+
+    async fn page_as(&self, media_type: &str, id: &QueryId, number: u64) -> Result<Reply, Error> {
         loop {
-            let reply = self.call(Method::GET, format!("queries/{id}/pages/{number}"), None).await?;
+            let reply = self.call_for(media_type, Method::GET, format!("queries/{id}/pages/{number}"), None).await?;
             if reply.status != StatusCode::ACCEPTED {
-                return reply.json();
+                return Ok(reply);
             }
         }
     }
@@ -172,6 +194,16 @@ impl Api {
     }
 
     async fn call(&self, method: Method, path: String, body: Option<Value>) -> Result<Reply, Error> {
+        self.call_for(JSON, method, path, body).await
+    }
+
+    async fn call_for(
+        &self,
+        media_type: &str,
+        method: Method,
+        path: String,
+        body: Option<Value>,
+    ) -> Result<Reply, Error> {
         let (started, mut timeout, mut failures) = (Instant::now(), FIRST_TIMEOUT, 0);
         let (mut pauses, mut probe) = (BACKOFF.pauses(), FIRST_PROBE);
         // A coordinator that is frozen, or behind a gateway, may get to it after another has said no.
@@ -179,6 +211,7 @@ impl Api {
         loop {
             let index = self.current.get();
             let request = self.http.request(method.clone(), format!("{}/v1/{path}", self.urls[index]));
+            let request = request.headers(self.headers.clone()).header(ACCEPT, media_type);
             let request = body.iter().fold(request, |request, body| request.json(body));
             let outcome = tokio::select! {
                 outcome = exchange(request.timeout(timeout)) => outcome,
@@ -233,7 +266,8 @@ async fn exchange(request: reqwest::RequestBuilder) -> reqwest::Result<Reply> {
     let response = request.send().await?;
     let retry_after = response.headers().get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
     let (status, retry_after) = (response.status(), retry_after.map(Duration::from_secs));
-    Ok(Reply { status, retry_after, body: response.bytes().await?.into() })
+    let is_last_page = response.headers().get("holdfast-last").is_some_and(|value| value == "true");
+    Ok(Reply { status, retry_after, is_last_page, body: response.bytes().await?.into() })
 }
 
 impl Reply {

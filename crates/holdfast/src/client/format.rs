@@ -3,15 +3,15 @@
 use std::borrow::Cow;
 use std::collections::HashSet;
 
-use holdfast_protocol::Column;
 use itertools::Itertools;
+use serde_json::Value;
 use serde_json::value::RawValue;
 
 use super::api::{Page, text};
 use super::screen::Size;
 use super::table::{Records, Table};
 
-#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Format {
     /// A table, or vertical if that would be wider than the terminal
     Auto,
@@ -23,6 +23,8 @@ pub enum Format {
     Csv,
     /// One object for each row, on a line of its own
     Json,
+    /// One Parquet file, on standard output
+    Parquet,
 }
 
 pub enum Printer {
@@ -33,14 +35,16 @@ pub enum Printer {
 }
 
 impl Printer {
-    pub fn new(format: Format) -> Self {
-        match format {
+    /// `None` for a format that is not text.
+    pub fn new(format: Format) -> Option<Self> {
+        Some(match format {
             Format::Auto => Self::Table(Table::within(Size::of_terminal().map(|size| size.columns))),
             Format::Table => Self::Table(Table::within(None)),
             Format::Vertical => Self::Vertical(Records::default()),
             Format::Csv => Self::Csv { header_printed: false },
             Format::Json => Self::Json,
-        }
+            Format::Parquet => return None,
+        })
     }
 
     /// The text of this page and any that were held back, or `None` to hold it back. The last is never held.
@@ -82,20 +86,21 @@ fn csv_line<'a>(out: &mut String, fields: impl Iterator<Item = Option<Cow<'a, st
 }
 
 fn json_lines(page: &Page) -> String {
-    let keys = distinct_keys(&page.columns);
+    let keys =
+        distinct_names(page.columns.iter().map(|column| &column.name)).into_iter().map(Value::from).collect_vec();
     let members = |row: &[Box<RawValue>]| keys.iter().zip(row).map(|(key, value)| format!("{key}:{value}")).join(",");
     page.rows.iter().map(|row| format!("{{{}}}\n", members(row))).collect()
 }
 
-/// A parser would keep only one of two members of the same name, so a repeated name gets a number.
-fn distinct_keys(columns: &[Column]) -> Vec<serde_json::Value> {
-    let (own, mut taken): (HashSet<_>, _) = (columns.iter().map(|column| &column.name).collect(), HashSet::new());
-    let key = |Column { name, .. }: &Column| {
+/// A reader would keep only one of two columns of the same name, so a repeated name gets a number.
+pub fn distinct_names<'a>(names: impl Iterator<Item = &'a String> + Clone) -> Vec<String> {
+    let (own, mut taken): (HashSet<_>, _) = (names.clone().collect(), HashSet::new());
+    let key = |name: &String| {
         let numbered = (2..).map(|n| format!("{name}_{n}")).filter(|other| !own.contains(other));
         let mut candidates = std::iter::once(name.clone()).chain(numbered);
-        candidates.find(|candidate| taken.insert(candidate.clone())).into()
+        candidates.find(|candidate| taken.insert(candidate.clone())).expect("the numbers have no end")
     };
-    columns.iter().map(key).collect()
+    names.map(key).collect()
 }
 
 #[cfg(test)]
@@ -107,7 +112,7 @@ mod tests {
         "rows": [[9007199254740993, "a,\"b\"\n", ""], [null, "日本", "\u001b[2J"]]}"#;
 
     fn render(format: Format) -> String {
-        Printer::new(format).render(&serde_json::from_str(PAGE).unwrap()).unwrap()
+        Printer::new(format).unwrap().render(&serde_json::from_str(PAGE).unwrap()).unwrap()
     }
 
     #[test]

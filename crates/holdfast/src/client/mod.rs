@@ -4,6 +4,7 @@ pub mod api;
 mod complete;
 pub mod format;
 mod names;
+mod parquet;
 pub mod progress;
 mod screen;
 mod session;
@@ -24,13 +25,17 @@ use holdfast_protocol::QueryId;
 use self::api::{Api, Submission};
 use self::format::Format;
 use self::session::Session;
-use self::state::State;
+use self::state::{Request, State};
 
 #[derive(clap::Args)]
 struct Credentials {
     /// Your token, if the cluster has --users. Prefer the variable: a command line is visible to the whole machine.
     #[arg(long)]
     token: Option<Secret>,
+
+    /// Whom to act as. With --users on the cluster, that is the token's own user or one whom it may impersonate.
+    #[arg(long, value_name = "NAME")]
+    user: Option<String>,
 
     /// Trust only these PEM certificates, instead of the system's.
     #[arg(long, value_name = "FILE")]
@@ -41,7 +46,8 @@ impl Credentials {
     fn connect(&self, urls: &[String], retry_for: Duration) -> anyhow::Result<Api> {
         let urls: Vec<String> = urls.iter().map(|url| base_url(url)).collect::<Result<_, _>>()?;
         let http = holdfast_net::user_client(&urls, self.token.as_ref(), self.tls_ca.as_deref())?;
-        Ok(Api::new(http, urls, retry_for))
+        let user = self.user.as_deref().map(str::parse).transpose().context("--user")?;
+        Ok(Api::new(http, urls, retry_for).acting_as(user))
     }
 }
 
@@ -75,6 +81,8 @@ struct SessionSettings {
 
 impl SessionSettings {
     fn open(&self) -> anyhow::Result<Session> {
+        let is_unreadable = self.format == Format::Parquet && std::io::stdout().is_terminal();
+        ensure!(!is_unreadable, "--format parquet writes a file to standard output, so add `> FILE`");
         let api = self.credentials.connect(&self.url, Duration::from_secs(self.retry_seconds.into()))?;
         Ok(Session { api, format: self.format, row_limit: None, pager: None })
     }
@@ -112,6 +120,10 @@ pub struct SqlSettings {
     #[arg(long, value_name = "N")]
     page_rows: Option<u32>,
 
+    /// The catalog of --schema. `USE` changes it. A NAME=URL is meant for a coordinator, and is passed over. [default: holdfast]
+    #[arg(long, value_name = "NAME")]
+    catalog: Vec<String>,
+
     /// Where a table is looked for, unless its name says. `USE` changes it. [default: default]
     #[arg(long, value_name = "NAME")]
     schema: Option<String>,
@@ -132,7 +144,9 @@ pub struct SqlSettings {
 impl SqlSettings {
     fn state(&self) -> State {
         let (class, schema, time_zone) = (self.class.clone(), self.schema.clone(), self.time_zone.clone());
-        State::new(Submission { class, page_rows: self.page_rows, schema, time_zone, ..Submission::default() })
+        // Coordinators read the same variable, and the same key of a file that all commands share.
+        let catalog = self.catalog.iter().rfind(|name| !name.is_empty() && !name.contains('=')).cloned();
+        State::new(Submission { class, catalog, page_rows: self.page_rows, schema, time_zone, ..Submission::default() })
     }
 
     /// `None` if the statements are to be typed.
@@ -155,23 +169,29 @@ pub async fn sql(settings: SqlSettings) -> anyhow::Result<ExitCode> {
     let session = settings.session.open()?;
     let Some(script) = settings.script()? else {
         ensure!(settings.id.is_none() && !settings.detach, "--id and --detach need a statement, from -c or -f");
+        ensure!(session.format != Format::Parquet, "--format parquet needs a query, from -c or -f");
         return shell::run(session, &settings).await;
     };
     let statements = statements::split(&script).all();
     ensure!(!statements.is_empty(), "there is no statement to run");
     ensure!(settings.id.is_none() || statements.len() == 1, "--id names one query, so give one statement");
-    if settings.detach {
+    if settings.detach || session.format == Format::Parquet {
         let mut state = settings.state();
         let queries: Vec<_> = statements.iter().map(|sql| state.apply(sql)).collect::<Result<_, _>>()?;
-        ensure!(queries.iter().flatten().count() <= 1, "with --detach they would run side by side, so give one query");
+        let reason = if settings.detach {
+            "with --detach they would run side by side"
+        } else {
+            "a Parquet file holds one result"
+        };
+        ensure!(queries.iter().flatten().count() <= 1, "{reason}, so give one query");
     }
     let mut state = settings.state();
     for sql in statements {
-        let Some(submission) = state.apply(sql)? else { continue };
+        let Some(request) = state.apply(sql)? else { continue };
         let id = settings.id.clone().unwrap_or_else(fresh_id);
-        let ending = match settings.detach {
-            true => session.detach(&id, &submission).await?,
-            false => session.run(&id, &submission).await?,
+        let ending = match request {
+            Request::Submit(submission) if settings.detach => session.detach(&id, &submission).await?,
+            request => session.run(&id, &request).await?,
         };
         if let Some(code) = ending.exit_code() {
             return Ok(code);

@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::process::ExitCode;
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use holdfast_protocol::{ErrorCode, QueryId, QueryState};
 use holdfast_sql::statement::session::may_write;
 use tokio::signal::ctrl_c;
@@ -12,6 +12,7 @@ use super::api::{Api, Error, Status, Submission};
 use super::format::{Format, Printer};
 use super::progress::Progress;
 use super::screen::Screen;
+use super::state::Request;
 
 pub struct Session {
     pub api: Api,
@@ -49,12 +50,25 @@ impl Ending {
 }
 
 impl Session {
-    pub async fn run(&self, id: &QueryId, submission: &Submission) -> anyhow::Result<Ending> {
+    pub async fn run(&self, id: &QueryId, request: &Request) -> anyhow::Result<Ending> {
+        let submission = match request {
+            Request::Submit(submission) => submission,
+            Request::Kill(other) => return self.kill(other).await,
+        };
         self.supervise(id, may_write(&submission.sql), async |progress, screen| {
             self.api.submit(id, submission).await?;
             self.print_pages(id, 0, progress, screen).await
         })
         .await
+    }
+
+    async fn kill(&self, id: &QueryId) -> anyhow::Result<Ending> {
+        let status = tokio::select! {
+            _ = ctrl_c() => return Ok(Ending::Interrupted),
+            status = self.api.cancel(id) => status?,
+        };
+        ensure!(status.state == QueryState::Cancelled, "it is too late to kill {id}: it has ended, or is committing");
+        Ok(Ending::Complete)
     }
 
     /// Prints the id once the query is accepted.
@@ -138,7 +152,10 @@ impl Session {
         progress: &Progress,
         screen: &mut Screen<'_>,
     ) -> anyhow::Result<Printed> {
-        let mut printer = Printer::new(self.format);
+        let Some(mut printer) = Printer::new(self.format) else {
+            let rows = super::parquet::write(&self.api, id, first).await?;
+            return Ok(Printed { rows, is_cut_short: false });
+        };
         let (mut number, mut rows) = (first, 0);
         let mut page = self.api.page(id, number).await?;
         loop {

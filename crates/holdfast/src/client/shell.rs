@@ -70,7 +70,10 @@ fn shell_command(input: &str) -> Option<Vec<&str>> {
 
 async fn run_shell_command(session: &mut Session, words: &[&str]) -> anyhow::Result<()> {
     match words {
-        ["format", name] => session.format = Format::from_str(name, true).map_err(anyhow::Error::msg)?,
+        ["format", name] => match Format::from_str(name, true).map_err(anyhow::Error::msg)? {
+            Format::Parquet => anyhow::bail!("for a Parquet file, run `holdfast sql --format parquet -c SQL > FILE`"),
+            format => session.format = format,
+        },
         ["limit", rows] => session.row_limit = unless_zero(rows.parse().context("the limit is a number of rows")?),
         ["pager", "on"] => session.pager = Some(default_pager().context("set PAGER, or install less")?),
         ["pager", "off"] => session.pager = None,
@@ -82,9 +85,9 @@ async fn run_shell_command(session: &mut Session, words: &[&str]) -> anyhow::Res
 
 async fn run_statements(session: &Session, state: &mut State, input: &str) -> anyhow::Result<()> {
     for sql in statements::split(input).complete {
-        let Some(submission) = state.apply(sql)? else { continue };
+        let Some(request) = state.apply(sql)? else { continue };
         let id = fresh_id();
-        let ending = session.run(&id, &submission).await?;
+        let ending = session.run(&id, &request).await?;
         if matches!(ending, Ending::CutShort | Ending::OutputClosed) {
             // Nobody will read the rest, which may be most of the work.
             tokio::select! {

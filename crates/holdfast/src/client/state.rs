@@ -4,32 +4,53 @@ use std::collections::HashMap;
 
 use anyhow::bail;
 use holdfast_coordinator::{is_limit, parse_reuse, parse_zone};
-use holdfast_sql::statement::session::{Command, Session, TIME_ZONE, interpret, may_concern_session};
+use holdfast_protocol::QueryId;
+use holdfast_sql::statement::properties::{self, Ignored};
+use holdfast_sql::statement::session::{
+    Command, Session, TIME_ZONE, check_in_transaction, interpret, may_concern_session,
+};
 
 use super::api::Submission;
+
+/// What a statement asks of the cluster.
+pub enum Request {
+    Submit(Submission),
+    Kill(QueryId),
+}
 
 pub struct State {
     /// As the command line gave it.
     initial: Submission,
     current: Submission,
     prepared: HashMap<String, String>,
+    is_in_transaction: bool,
 }
 
 impl State {
     pub fn new(initial: Submission) -> Self {
-        Self { current: initial.clone(), initial, prepared: HashMap::new() }
+        Self { current: initial.clone(), initial, prepared: HashMap::new(), is_in_transaction: false }
     }
 
     pub fn current(&self) -> &Submission {
         &self.current
     }
 
-    /// What to submit for a statement, or `None` if it only changes the state.
-    pub fn apply(&mut self, sql: &str) -> anyhow::Result<Option<Submission>> {
+    /// `None` if the statement only changes the state.
+    pub fn apply(&mut self, sql: &str) -> anyhow::Result<Option<Request>> {
         let command = if may_concern_session(sql) { interpret(sql, self)? } else { Command::Query(sql.to_owned()) };
-        let Self { initial, current, prepared } = self;
+        let Self { initial, current, prepared, is_in_transaction } = self;
         match command {
-            Command::Query(sql) => return Ok(Some(Submission { sql, ..current.clone() })),
+            Command::Query(sql) => {
+                if *is_in_transaction {
+                    check_in_transaction(&sql)?;
+                }
+                return Ok(Some(Request::Submit(Submission { sql, ..current.clone() })));
+            }
+            Command::KillQuery(id) => return Ok(Some(Request::Kill(id))),
+            Command::StartTransaction if *is_in_transaction => bail!("a transaction is in progress already"),
+            Command::EndTransaction { .. } if !*is_in_transaction => bail!("no transaction is in progress"),
+            Command::StartTransaction => *is_in_transaction = true,
+            Command::EndTransaction { .. } => *is_in_transaction = false,
             Command::Prepare { name, sql } => _ = prepared.insert(name.to_lowercase(), sql),
             Command::Deallocate { name } => _ = prepared.remove(&name.to_lowercase()),
             Command::Use { catalog, schema } => {
@@ -47,7 +68,11 @@ impl State {
                 ("reuse", _) => current.reuse = Some(parse_reuse(&value)?),
                 (TIME_ZONE, _) => current.time_zone = Some(parse_zone(&value)?.to_string()),
                 _ if is_limit(&name, &value)? => _ = current.limits.insert(name, value),
-                _ => bail!("there is no such session property; SHOW SESSION lists them"),
+                _ => match properties::ignore(&name, &value)? {
+                    Ignored::Hint => {}
+                    Ignored::NotEnforced(warning) => eprintln!("warning: {warning}"),
+                    Ignored::Unknown => bail!(properties::unknown(&name)),
+                },
             },
             Command::ResetProperty { name } => match name.as_str() {
                 "query_class" => current.class = initial.class.clone(),
@@ -64,6 +89,10 @@ impl State {
 impl Session for State {
     fn prepared(&self, name: &str) -> Option<String> {
         self.prepared.get(&name.to_lowercase()).cloned()
+    }
+
+    fn property_names(&self) -> Vec<String> {
+        self.current.limits.keys().cloned().collect()
     }
 
     fn property(&self, name: &str) -> Option<String> {

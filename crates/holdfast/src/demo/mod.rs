@@ -111,7 +111,8 @@ impl Show<'_> {
     }
 
     async fn read(&self) -> anyhow::Result<(Answer, String)> {
-        let (mut answer, mut table, mut printer) = (Answer::new(), String::new(), Printer::new(Format::Table));
+        let (mut answer, mut table, mut printer) =
+            (Answer::new(), String::new(), Printer::new(Format::Table).expect("a table is text"));
         for number in 0.. {
             let page = self.api.page(&self.id, number).await?;
             answer.extend(

@@ -96,6 +96,7 @@ message!(Digest for retire::Digest {
     has_barrier: bool = (bool, tag = "31"),
     credential: Option<u64> = (fixed64, optional, tag = "32"),
     groups: Vec<u64> = (fixed64, repeated, tag = "33"),
+    source: Option<String> = (string, optional, tag = "46"),
 });
 
 impl Format for audit::Unaudited {

@@ -98,6 +98,7 @@ impl Progress {
             if let Some(account) = self.accounts.get_mut(sizes.stage.index()).filter(|_| !sizes.is_estimate) {
                 account.made = Some((sizes.rows, sizes.bytes));
                 account.effort = explain::effort(sizes);
+                account.by_operator = explain::by_operator(sizes);
             }
         }
     }

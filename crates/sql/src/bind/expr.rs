@@ -27,6 +27,9 @@ impl Binder<'_> {
             return Ok(key.value.clone());
         }
         let value = self.operation(expr, scope).map_err(at(expr.span))?;
+        if let Some(signature) = &mut self.signature {
+            signature.note_expr(expr, &value.ty, self.block.clause);
+        }
         if value.ty.is_nested() {
             crate::limits::check_value_type(&value.ty.to_arrow()).map_err(at(expr.span))?;
         }

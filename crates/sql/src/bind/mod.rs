@@ -28,6 +28,7 @@ mod scope;
 mod select;
 mod series;
 mod set_operation;
+mod signature;
 mod subquery;
 mod unnest;
 mod values;
@@ -52,6 +53,8 @@ pub use join_words::reading_of;
 pub use period::{Mention, mentions};
 pub use row_changes::bind_row_changes;
 use scope::Relation;
+use signature::Signature;
+pub use signature::bind_with_signature;
 pub use view::Expansion;
 pub use write::{OutputColumn, bind_write, output_columns};
 
@@ -70,6 +73,8 @@ pub struct PinnedTable {
     pub hides_text: bool,
     /// Whether a view names it that may read more of it than the query's user.
     pub is_hidden: bool,
+    /// Whether the session forbids a scan of all its partitions.
+    pub needs_partition_filter: bool,
     /// Present if it is a view.
     pub expansion: Option<Arc<Expansion>>,
 }
@@ -78,6 +83,8 @@ pub struct Bound {
     pub plans: Plans,
     /// One for each column of the root.
     pub columns: Vec<holdfast_protocol::Column>,
+    /// Only [`bind_with_signature`] gives one.
+    pub signature: Option<Box<Signature>>,
 }
 
 pub fn bind(query: &ast::Query, tables: &PinnedTables, context: &Context) -> Result<Bound> {
@@ -97,6 +104,7 @@ struct Binder<'a> {
     lambda_bytes: usize,
     /// Whether the statement or the view that is being bound names `"$path"`. Only then do its tables get that column.
     names_path: bool,
+    signature: Option<Box<Signature>>,
 }
 
 /// What the expressions of one `SELECT` may use, and what they need beneath them.
@@ -126,6 +134,7 @@ impl<'a> Binder<'a> {
             block: Block::default(),
             lambda_bytes: 0,
             names_path: false,
+            signature: None,
         }
     }
 
@@ -136,15 +145,16 @@ impl<'a> Binder<'a> {
             name: field.name.map_or_else(|| format!("_col{index}"), |name| name.text),
             sql_type: field.ty.to_string(),
         });
-        Ok(Bound { plans, columns: columns.collect() })
+        Ok(Bound { plans, columns: columns.collect(), signature: self.signature })
     }
 
     fn in_context<T>(&mut self, context: &Context, bind: impl FnOnce(&mut Binder) -> T) -> T {
         let own = std::mem::replace(self, Self::new(self.tables, self.context));
         let mut inner = Binder { context, ..own };
         let bound = bind(&mut inner);
-        let Binder { ids, ctes, block, lambda_bytes, names_path, .. } = inner;
-        *self = Self { context: self.context, tables: self.tables, ids, ctes, block, lambda_bytes, names_path };
+        let Binder { ids, ctes, block, lambda_bytes, names_path, signature, .. } = inner;
+        *self =
+            Self { context: self.context, tables: self.tables, ids, ctes, block, lambda_bytes, names_path, signature };
         bound
     }
 

@@ -63,6 +63,9 @@ impl Binder<'_> {
             Some(expansion) => self.expand(pinned, expansion, name.span())?,
             None => self.scan(pinned, name.span())?,
         };
+        if let Some(signature) = &mut self.signature {
+            signature.note_table(&pinned.path, &relation.fields);
+        }
         Ok(self.deny(relation, &pinned.denied))
     }
 
@@ -83,9 +86,9 @@ impl Binder<'_> {
         self.scan_of(self.provider(table), table, span)
     }
 
-    /// The table, with `"$path"` if the statement names that.
+    /// The table, with `"$path"` and its like if the statement names one of them.
     pub(super) fn provider(&self, table: &PinnedTable) -> Arc<dyn TableProvider> {
-        let with_path = self.names_path.then(|| with_metadata_columns(&*table.provider, &[MetadataColumn::Path]));
+        let with_path = self.names_path.then(|| with_metadata_columns(&*table.provider, &MetadataColumn::IN_SQL));
         with_path.flatten().unwrap_or_else(|| Arc::clone(&table.provider))
     }
 
@@ -128,8 +131,9 @@ impl Binder<'_> {
 }
 
 pub fn names_path(query: &ast::Query) -> bool {
-    let path = MetadataColumn::Path.name();
-    syntax::names(query).iter().any(|name| name.last().name == path) || syntax::joins_using(query, path)
+    let names = syntax::names(query);
+    let is_named = |column| names.iter().any(|name| name.last().name == column) || syntax::joins_using(query, column);
+    MetadataColumn::IN_SQL.map(MetadataColumn::name).into_iter().any(is_named)
 }
 
 pub fn with_alias(Relation { plan, mut fields }: Relation, alias: &Alias) -> Result<Relation> {

@@ -60,6 +60,9 @@ impl Binder<'_> {
         let scope = groups.as_ref().map_or(rows, |groups| outer.nested(Names::Grouped(&from, groups)));
 
         self.block.aliases = aliases(&select.items);
+        if let Some(signature) = &mut self.signature {
+            signature.note_aliases(self.block.aliases.iter().map(|(alias, _)| alias));
+        }
         let having = select.having.as_ref().map(|having| self.conjuncts(having, "HAVING", &scope)).transpose()?;
         self.block.aliases.clear();
         self.block.windows = Some(Windows::default());

@@ -108,6 +108,7 @@ impl Binder<'_> {
         self.scan(
             &PinnedTable {
                 is_hidden: false,
+                needs_partition_filter: false,
                 expansion: None,
                 path: Arc::new([function.name().to_owned()]),
                 provider,

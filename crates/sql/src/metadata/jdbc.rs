@@ -1,6 +1,8 @@
 //! `system.jdbc`, from which Trino's JDBC driver answers `DatabaseMetaData`. JDBC fixes the columns.
 
-use arrow::array::RecordBatch;
+use std::sync::Arc;
+
+use arrow::array::{BooleanArray, RecordBatch};
 use holdfast_functions::Type;
 use holdfast_protocol::QueryError;
 
@@ -8,10 +10,11 @@ use super::{Rows, TableColumn, all_catalogs, all_columns, all_schemas, all_table
 use crate::Tables;
 
 /// Each type's name, and its number in `java.sql.Types`.
-const TYPES: [(&str, i64); 14] = [
+const TYPES: [(&str, i64); 15] = [
     ("array", 2003),
     ("bigint", -5),
     ("boolean", 16),
+    ("char", 1),
     ("date", 91),
     ("decimal", 3),
     ("double", 8),
@@ -23,6 +26,25 @@ const TYPES: [(&str, i64); 14] = [
     ("tinyint", -6),
     ("varbinary", -3),
     ("varchar", 12),
+];
+/// The types that `java.sql.Types` has no number for, or that have more than one word in their name.
+const OTHER_TYPES: [(&str, i64); 16] = [
+    ("HyperLogLog", JAVA_OBJECT),
+    ("P4HyperLogLog", JAVA_OBJECT),
+    ("SetDigest", JAVA_OBJECT),
+    ("color", JAVA_OBJECT),
+    ("interval day to second", JAVA_OBJECT),
+    ("interval year to month", JAVA_OBJECT),
+    ("ipaddress", JAVA_OBJECT),
+    ("json", JAVA_OBJECT),
+    ("map", JAVA_OBJECT),
+    ("qdigest", JAVA_OBJECT),
+    ("row", JAVA_OBJECT),
+    ("tdigest", JAVA_OBJECT),
+    ("time with time zone", TIME_WITH_TIMEZONE),
+    ("timestamp with time zone", TIMESTAMP_WITH_TIMEZONE),
+    ("unknown", JAVA_OBJECT),
+    ("uuid", JAVA_OBJECT),
 ];
 /// Tables of things that there are none of, each with its columns. Tools ask for them all the same.
 const ALWAYS_EMPTY: [(&str, &str); 7] = [
@@ -48,6 +70,7 @@ const ALWAYS_EMPTY: [(&str, &str); 7] = [
     ("super_types", "type_cat type_schem type_name supertype_cat supertype_schem supertype_name"),
     ("udts", "type_cat type_schem type_name class_name data_type remarks base_type"),
 ];
+const TIME_WITH_TIMEZONE: i64 = 2013;
 const TIMESTAMP_WITH_TIMEZONE: i64 = 2014;
 const JAVA_OBJECT: i64 = 2000;
 
@@ -88,13 +111,15 @@ fn columns(columns: &[TableColumn]) -> RecordBatch {
         .number("column_size", |column| size(&column.ty))
         .number("buffer_length", |_| Some(0))
         .number("decimal_digits", |column| fraction_digits(&column.ty))
-        .number("num_prec_radix", |column| column.ty.is_numeric().then_some(if column.ty.is_float() { 2 } else { 10 }))
+        .number("num_prec_radix", |column| radix(&column.ty))
         .number("nullable", |column| Some(column.is_nullable.into()))
         .optional_text("remarks", |column| column.comment.as_deref())
         .blank(&["column_def"])
         .number("sql_data_type", |_| None)
         .number("sql_datetime_sub", |_| None)
-        .number("char_octet_length", |_| None)
+        .number("char_octet_length", |column| {
+            size(&column.ty).filter(|_| matches!(column.ty, Type::Varchar(_) | Type::Char(_) | Type::Varbinary))
+        })
         .number("ordinal_position", |column| Some(column.position))
         .text("is_nullable", |column| yes_or_no(column.is_nullable))
         .blank(&["scope_catalog", "scope_schema", "scope_table"])
@@ -106,21 +131,32 @@ fn columns(columns: &[TableColumn]) -> RecordBatch {
 fn types() -> RecordBatch {
     const NULLABLE: i64 = 1;
     const SEARCHABLE: i64 = 3;
-    Rows::of(&TYPES)
+    let all = [&TYPES[..], &OTHER_TYPES].concat();
+    let booleans = |value: Option<bool>| Arc::new(BooleanArray::from(vec![value; all.len()]));
+    // Where a type has a parameter, that decides its precision.
+    let without_parameters = |name: &str| Type::parse(name).filter(|ty| ty.to_string() == name && name != "varchar");
+    Rows::of(&all)
         .text("type_name", |(name, _)| name)
         .number("data_type", |(_, number)| Some(*number))
-        .number("precision", |_| None)
+        .number("precision", |(name, _)| size(&without_parameters(name)?))
         .blank(&["literal_prefix", "literal_suffix", "create_params"])
         .number("nullable", |_| Some(NULLABLE))
-        .blank(&["case_sensitive"])
+        .with("case_sensitive", booleans(Some(false)))
         .number("searchable", |_| Some(SEARCHABLE))
-        .blank(&["unsigned_attribute", "fixed_prec_scale", "auto_increment", "local_type_name"])
+        .with("unsigned_attribute", booleans(None))
+        .with("fixed_prec_scale", booleans(Some(false)))
+        .with("auto_increment", booleans(None))
+        .blank(&["local_type_name"])
         .number("minimum_scale", |_| Some(0))
         .number("maximum_scale", |_| Some(0))
         .number("sql_data_type", |_| None)
         .number("sql_datetime_sub", |_| None)
-        .number("num_prec_radix", |_| None)
+        .number("num_prec_radix", |(name, _)| radix(&without_parameters(name)?))
         .finish()
+}
+
+fn radix(ty: &Type) -> Option<i64> {
+    ty.is_numeric().then_some(if ty.is_float() { 2 } else { 10 })
 }
 
 /// In digits for a number, and otherwise in the characters of its longest text.
@@ -134,11 +170,13 @@ fn size(ty: &Type) -> Option<i64> {
         Type::Real => 24,
         Type::Double => 53,
         Type::Decimal { precision, .. } => precision.into(),
-        Type::Varchar(_) | Type::Varbinary => i32::MAX.into(),
+        Type::Varchar(Some(length)) | Type::Char(length) => length.into(),
+        Type::Varchar(None) | Type::Varbinary => i32::MAX.into(),
         Type::Date => 14,
         Type::Time(digits) => 8 + fraction(digits),
+        Type::TimeTz(digits) => 14 + fraction(digits),
         Type::Timestamp(digits) => 21 + fraction(digits),
-        Type::TimestampTz { precision, .. } => 27 + fraction(precision),
+        Type::TimestampTz { precision, .. } => 55 + fraction(precision),
         _ => return None,
     })
 }
@@ -156,6 +194,9 @@ fn fraction_digits(ty: &Type) -> Option<i64> {
 fn type_number(ty: &Type) -> i64 {
     if matches!(ty, Type::TimestampTz { .. }) {
         return TIMESTAMP_WITH_TIMEZONE;
+    }
+    if matches!(ty, Type::TimeTz(_)) {
+        return TIME_WITH_TIMEZONE;
     }
     let name = ty.to_string();
     let base = name.split('(').next();

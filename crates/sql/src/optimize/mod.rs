@@ -49,7 +49,7 @@ use datafusion::optimizer::push_down_limit::PushDownLimit;
 use datafusion::optimizer::simplify_expressions::SimplifyExpressions;
 use datafusion::optimizer::{Optimizer, OptimizerContext, OptimizerRule};
 
-pub use cardinality::Estimate;
+pub use cardinality::{Estimate, column_index, position};
 use empty_scans::EliminateEmptyScans;
 pub use patches::ExactExpr;
 use patches::{

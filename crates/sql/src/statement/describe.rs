@@ -1,14 +1,18 @@
-//! The statements that ask about a query's columns instead of its rows. Once the query is bound, each is answered by
+//! The statements that ask about a query instead of for its rows. Once the query is bound, each is answered by
 //! another query, of literals.
 
 use holdfast_catalog::{Declaration, DeclaredColumn, View, comment_of, declaration_of};
-use holdfast_functions::Type;
+use holdfast_functions::{Context, Type};
 use holdfast_protocol::{Column, ErrorCode, QueryError};
 use itertools::Itertools;
 
 use super::show::{matches, quote, quote_name};
-use crate::bind::PinnedTable;
+use super::{Request, explain_io, show_stats};
+use crate::bind::{Bound, PinnedTables};
+use crate::classify;
+use crate::limits::check_plan;
 use crate::syntax::ast::LikePattern;
+use crate::syntax::count_parameters;
 
 pub enum Description {
     /// `DESCRIBE` of a table, and `SHOW COLUMNS`.
@@ -23,11 +27,30 @@ pub enum Description {
     Output,
     /// `EXPLAIN (TYPE VALIDATE)`.
     Validity,
+    /// `DESCRIBE INPUT`.
+    Input,
+    /// `EXPLAIN (TYPE IO)`.
+    Io,
+    /// `SHOW STATS`.
+    Statistics,
+    /// `ANALYZE`, with the columns that it names.
+    Analysis(Vec<String>),
 }
 
 impl Description {
-    /// `table` is what the query reads, if that is just one table or view. `columns` has none that its user may not read.
-    pub(crate) fn query(&self, columns: &[Column], table: Option<&PinnedTable>) -> Result<String, QueryError> {
+    /// The query that gives the answer. `bound` has no column that its user may not read.
+    pub(crate) fn query(
+        &self,
+        request: &Request,
+        bound: &Bound,
+        tables: &PinnedTables,
+        context: &Context,
+    ) -> Result<String, QueryError> {
+        // It is what the query reads, for the descriptions that are of one table or view.
+        let (table, columns) = (tables.values().next(), &bound.columns[..]);
+        if request.shows_plan() {
+            bound.plans.iter().try_for_each(check_plan).map_err(|error| classify(&error))?;
+        }
         let view = table.and_then(|table| table.expansion.as_ref()).map(|it| &it.view);
         let is_of_table = matches!(self, Self::Columns(_) | Self::Definition(_));
         let provider = table.filter(|_| is_of_table).map(|table| table.provider.as_ref());
@@ -35,10 +58,13 @@ impl Description {
         let row = |(position, column): (usize, &Column)| {
             let comment = declared(declaration.as_ref(), column).and_then(|it| it.comment.as_deref());
             let [name, ty, comment] = [&column.name, &column.sql_type, comment.unwrap_or_default()].map(quote);
-            format!("({position}, {name}, {ty}, {}, {comment})", fixed_size(column))
+            let source = bound.signature.as_ref().map(|it| it.source_of(position)).unwrap_or_default();
+            let (table, is_aliased) = (source.table.iter().map(|part| quote(part)).join(", "), source.is_aliased);
+            format!("({position}, {name}, {ty}, {}, {comment}, {table}, {is_aliased})", fixed_size(column))
         };
         let rows = columns.iter().enumerate().map(row).join(", ");
-        let rows = format!("(VALUES {rows}) t(position, name, type, size, remark)");
+        let rows =
+            format!("(VALUES {rows}) t(position, name, type, size, remark, in_catalog, in_schema, in_table, aliased)");
         let listing = |like: Option<&LikePattern>| {
             format!(
                 r#"SELECT CAST(name AS varchar) "Column", CAST(type AS varchar) "Type", VARCHAR '' "Extra",
@@ -50,8 +76,8 @@ impl Description {
             Self::Columns(like) => listing(like.as_ref()),
             Self::Query => listing(None),
             Self::Output => format!(
-                r#"SELECT name "Column Name", '' "Catalog", '' "Schema", '' "Table", type "Type", size "Type Size",
-                   false "Aliased" FROM {rows} ORDER BY position"#
+                r#"SELECT name "Column Name", in_catalog "Catalog", in_schema "Schema", in_table "Table", type "Type",
+                   size "Type Size", aliased "Aliased" FROM {rows} ORDER BY position"#
             ),
             Self::Definition(table) if view.is_some() => return Err(other_kind(table, "view", "table")),
             Self::View(name) => {
@@ -66,8 +92,30 @@ impl Description {
                 format!(r#"SELECT {} "Create Table""#, quote(&definition))
             }
             Self::Validity => r#"SELECT true "Valid""#.to_owned(),
+            Self::Input => {
+                let count = count_parameters(&request.sql).map_err(|error| error.render(&request.sql))?;
+                parameter_types((0..count).map(|it| bound.signature.as_ref()?.parameters.get(&it)))
+            }
+            Self::Io => {
+                let target = request.write.as_ref().and_then(|write| write.target(context).ok());
+                explain_io::query(&bound.plans, tables, target).map_err(|error| classify(&error))?
+            }
+            Self::Statistics => show_stats::query(bound).map_err(|error| classify(&error))?,
+            Self::Analysis(_) if view.is_some() => {
+                return Err(QueryError::new(ErrorCode::NotSupported, "ANALYZE of a view is not supported"));
+            }
+            Self::Analysis(named) => show_stats::analysis(named, columns)?,
         })
     }
+}
+
+/// The answer to `DESCRIBE INPUT`.
+fn parameter_types<'a>(types: impl Iterator<Item = Option<&'a Type>>) -> String {
+    let types = types.map(|ty| quote(&ty.unwrap_or(&Type::Unknown).to_string())).join(", ");
+    format!(
+        r#"SELECT CAST(n - 1 AS integer) "Position", type "Type"
+           FROM UNNEST(CAST(ARRAY[{types}] AS array(varchar))) WITH ORDINALITY t(type, n) ORDER BY 1"#
+    )
 }
 
 fn create_table(name: &str, columns: &[Column], comment: Option<&str>, declaration: Option<&Declaration>) -> String {

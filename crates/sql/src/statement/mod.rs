@@ -2,9 +2,13 @@
 //! everything after it know only queries.
 
 mod describe;
+mod explain_io;
+pub mod guards;
 pub mod procedure;
+pub mod properties;
 pub mod session;
 mod show;
+mod show_stats;
 pub(crate) mod write;
 
 pub(crate) use describe::Description;
@@ -33,6 +37,13 @@ pub(crate) struct Request {
     pub schema: Option<[String; 2]>,
     /// What is done with the query, if it is not to be answered. A statement without one has a stand-in.
     pub write: Option<Box<Write>>,
+}
+
+impl Request {
+    /// Whether its answer tells of the query's plan or of the estimates for that.
+    pub fn shows_plan(&self) -> bool {
+        self.mode != Mode::Run || matches!(self.description, Some(Description::Io | Description::Statistics))
+    }
 }
 
 /// It parses, so it needs a planning thread's stack.
@@ -67,12 +78,18 @@ fn request(statement: Statement, sql: &str, context: &Context) -> Result<Request
         }
         Statement::Call(call) => Err(procedure::unknown(&call).render(sql)),
         Statement::DescribeQuery(query) => describe(Statement::Query(query), Description::Query),
+        Statement::DescribeParameters(query) => describe(Statement::Query(query), Description::Input),
+        Statement::ShowStats(query) => describe(Statement::Query(query), Description::Statistics),
+        Statement::Analyze(table, columns) => {
+            describe(Statement::Query(Query::of_table(table).into()), Description::Analysis(columns))
+        }
         Statement::DescribeResult(statement) => describe(*statement, Description::Output),
         Statement::Explain { kind, statement } => {
             let mode = match kind {
                 ExplainKind::Plan { verbose } => Mode::Explain { verbose },
                 ExplainKind::Analyze => Mode::ExplainAnalyze,
                 ExplainKind::Validate => return describe(*statement, Description::Validity),
+                ExplainKind::Io => return describe(*statement, Description::Io),
             };
             Ok(Request { mode, ..request(*statement, sql, context)? })
         }

@@ -4,8 +4,9 @@
 //! reads the session becomes the text of a query that needs none, since that text is what is accepted and stored.
 
 use holdfast_functions::Zone;
-use holdfast_protocol::{ErrorCode, QueryError};
+use holdfast_protocol::{ErrorCode, QueryError, QueryId};
 
+use super::procedure::{is_kill_query, query_to_kill};
 use super::show::{matches, quote};
 use crate::limits::Memory;
 use crate::syntax::ast::*;
@@ -34,26 +35,40 @@ pub enum Command {
     ResetProperty {
         name: String,
     },
+    /// A transaction only ever reads. See [`check_in_transaction`].
+    StartTransaction,
+    /// `kind` is `COMMIT` or `ROLLBACK`.
+    EndTransaction {
+        kind: &'static str,
+    },
+    KillQuery(QueryId),
 }
 
 pub trait Session {
     fn prepared(&self, name: &str) -> Option<String>;
 
-    /// The value of one of `PROPERTIES`, if it is set.
+    /// The value of a property, if it is set.
     fn property(&self, name: &str) -> Option<String>;
+
+    /// The names of the properties that are set. Those among `PROPERTIES` may be left out.
+    fn property_names(&self) -> Vec<String> {
+        Vec::new()
+    }
 }
 
 /// The property in which Trino's clients keep what `SET TIME ZONE` said.
 pub const TIME_ZONE: &str = "time_zone_id";
 /// Each one's name, default, type and description.
-const PROPERTIES: [[&str; 4]; 10] = [
+pub(super) const PROPERTIES: &[[&str; 4]] = &[
     ["page_rows", "", "integer", "The most rows in a page of a result"],
     ["query_class", "adhoc", "varchar", "'dashboard' is served before 'adhoc'"],
     ["query_max_cpu_time", "", "varchar", "Lowers the limit on a query's CPU time"],
     ["query_max_execution_time", "", "varchar", "Lowers the limit on a query's time, from its leaving the queue"],
+    ["query_max_planning_time", "", "varchar", "Lowers the limit on the time to plan a query"],
     ["query_max_result_size", "", "varchar", "Lowers the limit on the size of a result"],
     ["query_max_run_time", "", "varchar", "Lowers the limit on a query's time, from its acceptance"],
     ["query_max_scan_physical_bytes", "", "varchar", "Lowers the limit on the bytes that a query scans"],
+    ["query_partition_filter_required", "false", "boolean", "Refuses to scan all partitions of a table"],
     ["result_max_unread_size", "1GB", "varchar", "How far a result may get ahead of its reader before it pauses"],
     ["reuse", "true", "boolean", "Whether a query may use the work of earlier ones"],
     [TIME_ZONE, "", "varchar", "The time zone, if not the client's own"],
@@ -63,7 +78,19 @@ const PROPERTIES: [[&str; 4]; 10] = [
 pub fn may_concern_session(sql: &str) -> bool {
     let words = ["use", "set", "reset", "show", "prepare", "deallocate", "execute", "describe", "desc", "explain"];
     let first = first_token(sql);
-    words.iter().any(|word| word.eq_ignore_ascii_case(first))
+    words.iter().chain(&["call", "start", "commit", "rollback"]).any(|word| word.eq_ignore_ascii_case(first))
+}
+
+/// Refuses a write within a transaction, since it would take effect at once and no `ROLLBACK` could undo it.
+pub fn check_in_transaction(sql: &str) -> Result<(), QueryError> {
+    let message =
+        "a write within a transaction is not supported, since it could not be rolled back; turn auto-commit on";
+    if may_write(sql) { Err(QueryError::new(ErrorCode::NotSupported, message)) } else { Ok(()) }
+}
+
+/// Whether the text is an `ANALYZE`, which Trino's clients expect to be reported like a write.
+pub fn is_analyze(sql: &str) -> bool {
+    first_token(sql).eq_ignore_ascii_case("analyze")
 }
 
 /// Whether the text, if it is valid, writes. It takes no time, and no stack.
@@ -96,6 +123,7 @@ fn resolve(sql: &str, session: &dyn Session) -> Result<Command, QueryError> {
                 ExplainKind::Plan { verbose: true } => "EXPLAIN VERBOSE ",
                 ExplainKind::Analyze => "EXPLAIN ANALYZE ",
                 ExplainKind::Validate => "EXPLAIN (TYPE VALIDATE) ",
+                ExplainKind::Io => "EXPLAIN (TYPE IO) ",
             };
             prepared(name, session).and_then(|text| Ok(explain.to_owned() + &bind_parameters(&text, parameters, sql)?))
         }
@@ -129,7 +157,16 @@ fn command(statement: Statement, sql: &str, session: &dyn Session) -> Result<Com
         Statement::SetSession(name, value) => Command::SetProperty { name: property(name), value: constant(value)? },
         Statement::ResetSession(name) => Command::ResetProperty { name: property(name) },
         Statement::Show { what: Show::Session, like } => Command::Query(show_session(session, like.as_ref())),
-        // A parameter takes its type from its value, so before there is one it is unknown.
+        Statement::StartTransaction => Command::StartTransaction,
+        Statement::Commit => Command::EndTransaction { kind: "COMMIT" },
+        Statement::Rollback => Command::EndTransaction { kind: "ROLLBACK" },
+        Statement::Call(call) if is_kill_query(&call) => Command::KillQuery(query_to_kill(&call)?),
+        Statement::DescribeInput(name)
+            if let text = prepared(&name, session)?
+                && matches!(parse(&text), Ok(Statement::Query(_))) =>
+        {
+            Command::Query(format!("DESCRIBE INPUT ({text}\n)"))
+        }
         Statement::DescribeInput(name) => Command::Query(format!(
             r#"SELECT CAST(n - 1 AS integer) AS "Position", 'unknown' AS "Type"
                FROM generate_series(1, {}) t(n) ORDER BY 1"#,
@@ -153,9 +190,12 @@ fn show_session(session: &dyn Session, like: Option<&LikePattern>) -> String {
         let value = session.property(name).unwrap_or_else(|| default.to_owned());
         format!("({})", [name, &value, default, kind, description].map(quote).join(", "))
     };
+    let set = session.property_names();
+    let others = set.iter().filter(|name| PROPERTIES.iter().all(|[own, ..]| own != name));
+    let others = others.map(|name| [name.as_str(), "", "varchar", super::properties::description(name)]);
     format!(
         r#"SELECT * FROM (VALUES {}) t("Name", "Value", "Default", "Type", "Description") WHERE {} ORDER BY 1"#,
-        PROPERTIES.map(row).join(", "),
+        PROPERTIES.iter().copied().chain(others).map(row).collect::<Vec<_>>().join(", "),
         matches("name", like),
     )
 }
@@ -165,7 +205,10 @@ fn constant(value: Expr) -> Result<String, SqlError> {
         ExprKind::Literal(Literal::String(text) | Literal::Decimal(text)) => Ok(text),
         ExprKind::Literal(Literal::Integer(number)) => Ok(number.to_string()),
         ExprKind::Literal(Literal::Boolean(truth)) => Ok(truth.to_string()),
-        _ => Err(SqlError::not_supported(value.span, "a session property that is no number, boolean or string")),
+        ExprKind::Array(items) => {
+            Ok(serde_json::Value::from(items.into_iter().map(constant).collect::<Result<Vec<_>, _>>()?).to_string())
+        }
+        _ => Err(SqlError::not_supported(value.span, "a session property that is no number, boolean, string or array")),
     }
 }
 

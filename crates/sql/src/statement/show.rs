@@ -28,10 +28,11 @@ pub fn request(what: &Show, like: Option<&LikePattern>, context: &Context) -> Re
             let tables = format!("{}.information_schema.tables", quote_name(catalog));
             (r#"table_name "Table""#, format!("{tables} WHERE lower(table_schema) = {}", quote(name)), "table_name")
         }
-        Show::Functions => {
+        Show::Functions | Show::StoredFunctions => {
             let columns = r#"name "Function", return_type "Return Type", argument_types "Argument Types",
                 kind "Function Type", deterministic "Deterministic", description "Description""#;
-            (columns, "system.metadata.functions WHERE true".to_owned(), "name")
+            // All functions are built in, so no schema has any.
+            (columns, format!("system.metadata.functions WHERE {}", *what == Show::Functions), "name")
         }
         _ => return Err(needs_session()),
     };

@@ -150,7 +150,7 @@ fn what_we_do_not_do_is_refused_by_name() {
         ("WITH d AS (DELETE FROM t) SELECT 1", "DELETE within a query"),
         ("SELECT * FROM t MATCH_RECOGNIZE (PATTERN (a+) DEFINE a AS true)", "MATCH_RECOGNIZE"),
         ("WITH FUNCTION f() RETURNS int RETURN 1 SELECT f()", "WITH FUNCTION"),
-        ("SHOW STATS FOR t", "SHOW STATS"),
+        ("SHOW GRANTS", "SHOW GRANTS"),
     ] {
         let (code, message) = failure(sql);
         assert!(code == ErrorCode::NotSupported && message.contains(&format!("{name} is not")), "{message}");

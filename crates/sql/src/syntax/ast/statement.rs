@@ -21,6 +21,13 @@ pub enum Statement {
         catalog: Option<Ident>,
         schema: Ident,
     },
+    StartTransaction,
+    Commit,
+    Rollback,
+    /// `ANALYZE` of a table, with the columns that it names.
+    Analyze(Name, Vec<String>),
+    /// `SHOW STATS`, for a table or a query.
+    ShowStats(Box<Query>),
     /// `None` for `LOCAL`.
     SetTimeZone(Option<Expr>),
     SetSession(Name, Expr),
@@ -43,6 +50,8 @@ pub enum Statement {
     DescribeOutput(Ident),
     /// An extension: `DESCRIBE OUTPUT (statement)`, for a statement that is not prepared.
     DescribeResult(Box<Statement>),
+    /// Likewise `DESCRIBE INPUT (query)`.
+    DescribeParameters(Box<Query>),
 }
 
 /// `CALL name(arguments)`.
@@ -68,6 +77,8 @@ pub enum ExplainKind {
     Analyze,
     /// `EXPLAIN (TYPE VALIDATE)`.
     Validate,
+    /// `EXPLAIN (TYPE IO)`.
+    Io,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -82,6 +93,8 @@ pub enum Show {
     CreateTable(Name),
     CreateView(Name),
     Functions,
+    /// Those that are stored in a schema.
+    StoredFunctions,
     Session,
 }
 

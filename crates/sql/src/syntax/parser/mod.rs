@@ -18,6 +18,8 @@ mod relation;
 mod row_changes;
 mod select;
 mod statement;
+mod statistics;
+mod transaction;
 mod types;
 mod write;
 

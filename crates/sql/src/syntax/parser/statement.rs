@@ -1,7 +1,5 @@
 //! Statements. Those that manage what we do not have are refused at their first words.
 
-use holdfast_protocol::ErrorCode;
-
 use super::Parser;
 use crate::syntax::ast::*;
 use crate::syntax::lexer::Kind;
@@ -55,10 +53,8 @@ impl Parser<'_> {
             "set" | "reset" => {
                 return Err(SqlError::not_supported(self.span(), "SET of anything but SESSION or TIME ZONE"));
             }
-            "start" | "begin" | "commit" | "rollback" => {
-                let message = "transactions are not supported: each query has its own snapshot; turn auto-commit on";
-                return Err(SqlError::new(ErrorCode::NotSupported, self.span(), message));
-            }
+            "start" | "begin" | "commit" | "rollback" => self.transaction()?,
+            "analyze" => self.analyze()?,
             _ => return Err(self.expected("SELECT, WITH, VALUES, INSERT, CREATE, EXPLAIN, SHOW or DESCRIBE")),
         })
     }
@@ -68,8 +64,8 @@ impl Parser<'_> {
             what @ ("create" | "drop" | "alter" | "insert" | "delete" | "update" | "merge" | "truncate") => {
                 Err(SqlError::not_supported(self.span(), format!("{} within a query", what.to_ascii_uppercase())))
             }
-            what @ ("comment" | "analyze" | "refresh" | "call" | "grant" | "revoke" | "deny" | "copy" | "attach"
-            | "install" | "load" | "unload" | "vacuum" | "lock" | "pragma") => {
+            what @ ("comment" | "refresh" | "call" | "grant" | "revoke" | "deny" | "copy" | "attach" | "install"
+            | "load" | "unload" | "vacuum" | "lock" | "pragma") => {
                 Err(SqlError::not_supported(self.span(), what.to_ascii_uppercase()))
             }
             _ => Ok(()),
@@ -99,29 +95,39 @@ impl Parser<'_> {
             (false, verbose) => ExplainKind::Plan { verbose },
         };
         if self.at("( type") || self.at("( format") {
-            let options = self.bracketed(|p| p.list(Self::explain_option))?;
+            let mut json = None;
+            let options = self.bracketed(|p| {
+                p.list(|p| {
+                    json = json.or(p.at("format json").then(|| p.span()));
+                    p.explain_option()
+                })
+            })?;
             kind = options.into_iter().flatten().last().unwrap_or(kind);
+            if let Some(span) = json.filter(|_| !matches!(kind, ExplainKind::Io | ExplainKind::Validate)) {
+                return Err(SqlError::not_supported(span, "EXPLAIN (FORMAT JSON) without TYPE IO"));
+            }
         }
         Ok(Statement::Explain { kind, statement: Box::new(self.statement()?) })
     }
 
     fn explain_option(&mut self) -> Result<Option<ExplainKind>> {
-        self.refuse(&[
-            ("type io", "EXPLAIN (TYPE IO)"),
-            ("format json", "EXPLAIN (FORMAT JSON)"),
-            ("format graphviz", "EXPLAIN (FORMAT GRAPHVIZ)"),
-        ])?;
+        self.refuse(&[("format graphviz", "EXPLAIN (FORMAT GRAPHVIZ)")])?;
         let options = [
             ("type validate", Some(ExplainKind::Validate)),
             ("type logical", Some(ExplainKind::Plan { verbose: true })),
             ("type distributed", None),
+            ("type io", Some(ExplainKind::Io)),
             ("format text", None),
+            ("format json", None),
         ];
-        self.choose(&options).ok_or_else(|| self.expected("TYPE LOGICAL, DISTRIBUTED or VALIDATE, or FORMAT TEXT"))
+        self.choose(&options).ok_or_else(|| self.expected("TYPE LOGICAL, DISTRIBUTED, IO or VALIDATE, or FORMAT TEXT"))
     }
 
     fn show(&mut self) -> Result<Statement> {
         let start = self.advance().span;
+        if self.eat("stats") {
+            return self.show_stats();
+        }
         let what = if self.eat("catalogs") {
             Show::Catalogs
         } else if self.eat("schemas") {
@@ -135,8 +141,7 @@ impl Parser<'_> {
         } else if self.eat("create view") {
             Show::CreateView(self.name()?)
         } else if self.eat("functions") {
-            self.refuse(&[("from", "SHOW FUNCTIONS FROM"), ("in", "SHOW FUNCTIONS IN")])?;
-            Show::Functions
+            self.parent(Self::name)?.map_or(Show::Functions, |_| Show::StoredFunctions)
         } else if self.eat("session") {
             Show::Session
         } else if self.kind(0) == Kind::Word {
@@ -158,6 +163,9 @@ impl Parser<'_> {
         self.advance();
         Ok(match self.key(0) {
             _ if self.is_ident(1) && self.eat("input") => Statement::DescribeInput(self.ident()?),
+            _ if self.key(1) == "(" && self.eat("input") => {
+                Statement::DescribeParameters(self.bracketed(Self::root_query)?)
+            }
             _ if self.key(1) == "(" && self.eat("output") => {
                 Statement::DescribeResult(Box::new(self.bracketed(Self::statement)?))
             }

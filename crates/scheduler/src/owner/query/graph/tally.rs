@@ -97,7 +97,8 @@ impl Tally {
         };
         let StageProfile { metrics, slowest_task_us, tasks_rerun, started_ms, finished_ms, .. } = self.profile;
         let elapsed_ms = finished_ms.zip(started_ms).map_or(0, |(finished, started)| finished.saturating_sub(started));
-        let effort = Effort { elapsed_ms, metrics, slowest_task_us, tasks_rerun, price_billionths: 0 };
+        let operators = self.profile.operators.clone();
+        let effort = Effort { elapsed_ms, metrics, slowest_task_us, tasks_rerun, price_billionths: 0, operators };
         StageSizes {
             stage: self.profile.id,
             tasks,

@@ -1,24 +1,23 @@
-//! `"t$snapshots"`, `"t$metadata_log_entries"` and `"t$files"`, with the names and types that Trino gives their columns.
+//! `"t$snapshots"`, `"t$files"` and their like, with the names and types that Trino gives their columns.
 
+mod manifests;
+mod partitions;
+
+use std::collections::HashSet;
 use std::sync::Arc;
 
-use arrow::array::{
-    ArrayRef, Int32Array, Int64Array, ListArray, MapBuilder, RecordBatch, StringBuilder, StringViewArray, StructArray,
-    TimestampMillisecondArray,
-};
-use arrow::datatypes::{DataType, Field, Int32Type, Int64Type};
-use datafusion::scalar::ScalarValue;
+use arrow::array::{ArrayRef, BooleanArray, Int32Array, ListArray, MapBuilder, RecordBatch, StringBuilder};
+use arrow::datatypes::{Int32Type, Int64Type};
 use futures::TryStreamExt;
-use holdfast_iceberg::{Entry, Metadata, types};
+use holdfast_iceberg::Metadata;
 use holdfast_tables::error::{Result, internal, unsupported};
-use holdfast_tables::schema::null;
-use iceberg::spec::{PartitionField, PartitionSpec, Transform};
 use itertools::Itertools;
 use tokio::sync::Semaphore;
 
 use super::snapshot::{CONCURRENT_PARSERS, IcebergSnapshot};
 use super::{Snapshot, TableMetadata, history};
 use crate::MetadataTable;
+use crate::rows::{self, bigints, integers, texts, times};
 
 /// The rows become a part of the query's plan.
 const MOST_FILES: usize = 200_000;
@@ -30,12 +29,17 @@ pub async fn rows(snapshot: &IcebergSnapshot, kind: MetadataTable) -> Result<Rec
         MetadataTable::Snapshots => snapshots(&table.iceberg)?,
         MetadataTable::MetadataLogEntries => log_entries(table),
         MetadataTable::Files => files(snapshot).await?,
+        MetadataTable::History => ancestry(&table.iceberg),
+        MetadataTable::Manifests => manifests::columns(table)?,
+        MetadataTable::Partitions => partitions::columns(snapshot).await?,
+        MetadataTable::Properties => properties(&table.iceberg),
+        MetadataTable::Refs => references(&table.iceberg),
+        MetadataTable::Unsupported(name) => return Err(unsupported(format!("the table ${name} is not supported"))),
     };
-    RecordBatch::try_from_iter_with_nullable(columns.into_iter().map(|(name, values)| (name, values, true)))
-        .map_err(internal)
+    rows::batch(columns)
 }
 
-type Columns = Vec<(&'static str, ArrayRef)>;
+type Columns = rows::Columns<'static>;
 
 fn snapshots(table: &TableMetadata) -> Result<Columns> {
     let all = table.snapshots().sorted_by_key(|it| (it.timestamp_ms, it.sequence_number)).collect_vec();
@@ -55,6 +59,49 @@ fn snapshots(table: &TableMetadata) -> Result<Columns> {
         ("manifest_list", texts(all.iter().map(|it| &it.manifest_list))),
         ("summary", Arc::new(summaries.finish())),
     ])
+}
+
+/// A snapshot that was rolled back, or that is on another branch, is no ancestor of the current one.
+fn ancestry(table: &TableMetadata) -> Columns {
+    let line = std::iter::successors(table.current_snapshot(), |it| table.snapshot_by_id(it.parent_snapshot_id?));
+    let ancestors: HashSet<i64> = line.take(table.snapshots().len()).map(|it| it.snapshot_id).collect();
+    let all = table.snapshots().sorted_by_key(|it| (it.timestamp_ms, it.sequence_number)).collect_vec();
+    let are_ancestors = all.iter().map(|it| Some(ancestors.contains(&it.snapshot_id)));
+    vec![
+        ("made_current_at", times(all.iter().map(|it| it.timestamp_ms))),
+        ("snapshot_id", bigints(all.iter().map(|it| Some(it.snapshot_id)))),
+        ("parent_id", bigints(all.iter().map(|it| it.parent_snapshot_id))),
+        ("is_current_ancestor", Arc::new(are_ancestors.collect::<BooleanArray>())),
+    ]
+}
+
+fn references(table: &TableMetadata) -> Columns {
+    let all = table.all_references();
+    let numbers = |name: &'static str| all.values().map(move |it| it.setting(name)?.as_i64());
+    let kinds = all.values().map(|it| it.setting("type").and_then(|kind| kind.as_str()).unwrap_or("branch"));
+    vec![
+        ("name", texts(all.keys())),
+        ("type", texts(kinds.map(str::to_uppercase))),
+        ("snapshot_id", bigints(all.values().map(|it| Some(it.snapshot_id)))),
+        ("max_reference_age_in_ms", bigints(numbers("max-ref-age-ms"))),
+        ("min_snapshots_to_keep", integers(numbers("min-snapshots-to-keep").map(|it| it?.try_into().ok()))),
+        ("max_snapshot_age_in_ms", bigints(numbers("max-snapshot-age-ms"))),
+    ]
+}
+
+/// Trino lists some facts of the table before its stored properties.
+fn properties(table: &TableMetadata) -> Columns {
+    let facts = [
+        ("format", format!("iceberg/{}", table.property("write.format.default").unwrap_or("parquet"))),
+        ("provider", "iceberg".to_owned()),
+        ("current-snapshot-id", table.current_snapshot_id().map_or("none".to_owned(), |id| id.to_string())),
+        ("location", table.location().to_owned()),
+        ("format-version", (table.format_version() as u8).to_string()),
+    ];
+    let all =
+        facts.map(|(key, value)| (key.to_owned(), value)).into_iter().chain(table.properties().into_iter().sorted());
+    let (keys, values): (Vec<_>, Vec<_>) = all.unique_by(|(key, _)| key.clone()).unzip();
+    vec![("key", texts(keys.iter())), ("value", texts(values.iter()))]
 }
 
 fn log_entries(Metadata { iceberg: table, file, .. }: &Metadata) -> Columns {
@@ -93,7 +140,10 @@ async fn files(snapshot: &IcebergSnapshot) -> Result<Columns> {
         ("file_format", texts(entries().map(|it| it.format.to_string().to_uppercase()))),
         ("spec_id", Arc::new(all.iter().map(|(spec, _)| spec.spec_id()).collect::<Int32Array>())),
     ];
-    columns.extend(partitions(table, &all)?.map(|values| ("partition", values)));
+    columns.extend(
+        partitions::values(table, all.iter().map(|(spec, entry)| (*spec, &entry.partition)))?
+            .map(|values| ("partition", values)),
+    );
     columns.extend([
         ("record_count", bigints(entries().map(|it| Some(it.rows as i64)))),
         ("file_size_in_bytes", bigints(entries().map(|it| Some(it.size as i64)))),
@@ -103,46 +153,6 @@ async fn files(snapshot: &IcebergSnapshot) -> Result<Columns> {
     Ok(columns)
 }
 
-/// A row with the fields of every spec that the table has had. `None` if it has never been partitioned.
-fn partitions(table: &Metadata, files: &[(&PartitionSpec, &Entry)]) -> Result<Option<ArrayRef>> {
-    let specs = table.iceberg.partition_specs();
-    let fields = specs.flat_map(|spec| spec.fields()).filter(|field| field.transform != Transform::Void);
-    let typed = |field: &PartitionField| match field.transform {
-        Transform::Day => Some(DataType::Date32),
-        transform => {
-            let stored = transform.result_type(&table.schema.field_by_id(field.source_id)?.field_type).ok()?;
-            Some(types::data_type(stored.as_primitive_type()?))
-        }
-    };
-    let mut members = Vec::new();
-    for field in fields.unique_by(|field| field.field_id) {
-        let Some(data_type) = typed(field) else { continue };
-        let value = |(spec, entry): &(&PartitionSpec, &Entry)| {
-            let position = spec.fields().iter().position(|other| other.field_id == field.field_id)?;
-            types::scalar(entry.partition.get(position)?.as_ref()?, &data_type)
-        };
-        let values = files.iter().map(|file| value(file).unwrap_or_else(|| null(&data_type)));
-        let values = match files {
-            [] => arrow::array::new_empty_array(&data_type),
-            _ => ScalarValue::iter_to_array(values).map_err(internal)?,
-        };
-        members.push((Arc::new(Field::new(&field.name, data_type, true)), values));
-    }
-    Ok((!members.is_empty()).then(|| Arc::new(StructArray::from(members)) as ArrayRef))
-}
-
 fn listed<T: Copy>(values: &[T]) -> Option<Vec<Option<T>>> {
     (!values.is_empty()).then(|| values.iter().copied().map(Some).collect())
-}
-
-fn times(ms: impl Iterator<Item = i64>) -> ArrayRef {
-    Arc::new(TimestampMillisecondArray::from_iter_values(ms).with_timezone("UTC"))
-}
-
-fn bigints(values: impl Iterator<Item = Option<i64>>) -> ArrayRef {
-    Arc::new(values.collect::<Int64Array>())
-}
-
-fn texts(values: impl Iterator<Item = impl AsRef<str>>) -> ArrayRef {
-    Arc::new(StringViewArray::from_iter_values(values))
 }

@@ -1,0 +1,30 @@
+//! `CALL system.runtime.kill_query`, by which Superset stops a query. Whoever may cancel a query may kill it.
+
+use holdfast_net::User;
+use holdfast_protocol::{ErrorCode, QueryError, QueryId, QueryState};
+
+use super::Service;
+use super::statement::{Fate, not_started, withdraw};
+
+/// Succeeds only if the query is cancelled, so that nobody takes a write that has taken effect for stopped.
+pub async fn kill_query(service: &Service, user: &User, id: &QueryId) -> Result<(), QueryError> {
+    let too_late = || {
+        QueryError::new(ErrorCode::TooLateToCancel, format!("it is too late to kill {id}: the write may take effect"))
+    };
+    let status = match service.cancel(user, id).await {
+        Err(error) if error.code == ErrorCode::NotFound && service.held_writes.find(user, id).await?.is_some() => {
+            match withdraw(service, user, id, not_started()).await? {
+                Fate::Accepted(_) => service.cancel(user, id).await?,
+                Fate::NeverStarts(_) => return Ok(()),
+                Fate::Unsettled => return Err(too_late()),
+            }
+        }
+        status => status?,
+    };
+    match status.state {
+        QueryState::Cancelled => Ok(()),
+        _ if status.committing => Err(too_late()),
+        // Trino has this code for it too.
+        _ => Err(QueryError::new(ErrorCode::NotSupported, format!("the query {id} is not running: it has ended"))),
+    }
+}
