@@ -39,6 +39,8 @@ use crate::snapshot::Snapshot;
 
 /// Over all tables. Each takes a connection.
 const CONCURRENT_FOOTERS: usize = 256;
+/// Over all tables. A decoder may take some more MiB after its plan has run out of memory, and this bounds their sum.
+const CONCURRENT_DECODERS: usize = 16;
 /// Fewer footers than this cost one round trip, which a pack would not save.
 const FOOTERS_WORTH_PACKING: usize = 64;
 /// A pack is waited for about as long as it would take to do without.
@@ -58,6 +60,7 @@ pub struct Folders {
     storage: Storage,
     reader: FooterReader,
     reads: Arc<Semaphore>,
+    decoders: Arc<Semaphore>,
     packs: Option<Arc<dyn ObjectStore>>,
     /// Each table's latest snapshot. It is used again only if a fresh listing shows the very same files.
     latest: Cache<Address, Arc<FolderSnapshot>>,
@@ -94,6 +97,7 @@ impl Folders {
             reader: FooterReader::new(storage.clone()),
             storage,
             reads: Arc::new(Semaphore::new(CONCURRENT_FOOTERS)),
+            decoders: Arc::new(Semaphore::new(CONCURRENT_DECODERS)),
             packs: None,
             latest: Cache::builder().max_capacity(SNAPSHOT_CACHE_BYTES).weigher(weigh).build(),
             loading: Cache::builder()
@@ -218,7 +222,13 @@ impl Folders {
     async fn read_footer(&self, file: PinnedFile) -> Result<(Footer, EncodedFooter)> {
         let _turn = self.reads.acquire().await;
         let encoded = self.reader.read(&file).await?;
-        off_thread(move || Ok((Footer::decode(&encoded)?, encoded))).await
+        let decoder = self.decoders.clone().acquire_owned().await;
+        off_thread(move || {
+            // The thread may outlive a plan that is stopped.
+            let _until_the_end = decoder;
+            Ok((Footer::decode(&encoded)?, encoded))
+        })
+        .await
     }
 }
 
