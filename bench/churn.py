@@ -5,7 +5,7 @@ A slot stands for a place in the fleet: a node and then each of its replacements
 
 import math
 import random
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, replace
 
 Draw = random.Random
@@ -85,10 +85,15 @@ def _zombies(span: Span, draw: Draw) -> Iterator[Fault]:
     return _steadily(span, draw, 15, silences)
 
 
-def _large_fleet(span: Span, draw: Draw) -> Iterator[Fault]:
+def _large_fleet(span: Span, draw: Draw, more: Iterable[Fault] = ()) -> Iterator[Fault]:
     """What a query on 2,500 workers meets under `brief`: every 12 s one worker vanishes, and another gets a notice."""
-    up_from = [0.0] * span.workers
+    up_from, more = [0.0] * span.workers, list(more)
     for at in range(6, math.ceil(span.duration), 12):
+        for fault in (fault for fault in more if at - 12 <= fault.at < at):
+            if up := [slot for slot in range(span.workers) if up_from[slot] <= fault.at]:
+                fault = replace(fault, slot=draw.choice(up))
+                up_from[fault.slot] = fault.over + 1
+                yield fault
         for kind, seconds in (("vanish", 0), ("notice", 30)):
             if up := [slot for slot in range(span.workers) if up_from[slot] <= at]:
                 fault = Fault(kind, seconds, refill=draw.uniform(2, 6), at=at, slot=draw.choice(up))
@@ -119,6 +124,7 @@ PROFILES = {
     "harsh": _harsh,
     "large-fleet": _large_fleet,
     "storm": _storm,
+    "large-fleet-storm": lambda span, draw: _large_fleet(span, draw, _storm(span, draw)),
     "dry-pool": _dry_pool,
     # Its victims depend on where a query's outputs are, so cascade.py chooses them as the query runs.
     "cascade": _nothing,

@@ -26,7 +26,7 @@ from harness.trino import server as trino_server
 
 from ..engines import trino
 from ..options import Commands, Options, absolute, add_command, names
-from . import ceiling, measure, queries, tpch_answers
+from . import ceiling, largest, measure, queries, tpch_answers
 from .exchange import Exchange
 from .one_machine import add_query_options, add_table_options, query_names, tables_of
 from .s3_files import S3Files
@@ -182,6 +182,8 @@ def run_queries(options: Options) -> bool:
 
 
 def stored_answer(options: Options, name: str) -> Expected:
+    if name in largest.ROUNDS:
+        return largest.answer(name, stored_answer(options, "wide"))
     key = _answer_key(options, name)
     return pickle.loads((options.answers / key).read_bytes() if options.answers else _store(options).get(key))
 

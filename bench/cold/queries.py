@@ -8,6 +8,8 @@ from pyarrow.parquet import FileMetaData, RowGroupMetaData
 
 from harness import tpc
 
+from . import largest
+
 # Every line with its order, then each customer's lines in time order: two shuffles of wide rows that nothing reduces.
 WIDE = """
 SELECT o_custkey % 64 AS bucket, count(*) AS lines, sum(n * l_linenumber) AS places,
@@ -46,6 +48,8 @@ def text(name: str, scale: float, suite: str = "tpch") -> str:
         return tpc.queries(suite)[name]
     if name == "wide":
         return WIDE
+    if name in largest.ROUNDS:
+        return largest.text(name, WIDE)
     # The specification scales the fraction of query 11.
     sql = tpc.queries("tpch")[name].replace("0.0001000000", f"{0.0001 / scale:.10f}")
     # Query 22 compares with a mean, which Trino's dialect would round to cents and DuckDB's would not.
@@ -56,6 +60,7 @@ def needed_bytes(name: str, footers: Iterable[FileMetaData], suite: str = "tpch"
     """The stored size of the columns that it names, once each, in the row groups that its dates do not rule out.
 
     TPC-DS has its dates in another table, so for it this is what a reader that skips nothing would need.
+    The largest query stands for one over larger tables, so each of its scans counts.
     """
     named = set(re.findall(r"\w+", text(name, 1, suite).lower()))
     dates = DATE_RANGES.get(name, {}) if suite == "tpch" else {}
@@ -66,6 +71,8 @@ def needed_bytes(name: str, footers: Iterable[FileMetaData], suite: str = "tpch"
             first, last = map(datetime.date.fromisoformat, dates[column])
             if chunks[column].statistics.max < first or last < chunks[column].statistics.min:
                 return 0
-        return sum(chunks[column].total_compressed_size for column in named & chunks.keys())
+        table = "lineitem" if "l_orderkey" in chunks else "orders"
+        scans = largest.scans(name, table) if name in largest.ROUNDS else 1
+        return scans * sum(chunks[column].total_compressed_size for column in named & chunks.keys())
 
     return sum(of_row_group(footer.row_group(n)) for footer in footers for n in range(footer.num_row_groups))

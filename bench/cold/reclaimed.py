@@ -4,6 +4,7 @@ Each worker's machine and the client compute the same faults from the same seed,
 """
 
 import contextlib
+import json
 import os
 import signal
 import socket
@@ -40,6 +41,7 @@ def add_commands(commands: Commands) -> None:
     add = parser.add_argument
     add("--query", default="wide")
     add("--calm-runs", type=int, default=3, help="at most, before --start-at")
+    add("--calm-seconds", type=float, help="what the query takes when calm; with it there is no calm run")
 
 
 def _add_churn_options(parser) -> None:
@@ -76,10 +78,18 @@ def run_client(options: Options) -> bool:
     """Runs the query calm, and then back to back while the workers' machines play the churn. Checks every answer."""
     client = Client(options.join, patience=3600)
     answers = {options.query: many_machines.stored_answer(options, options.query)}
+    options.out.mkdir(parents=True, exist_ok=True)
 
     def ask(sql: str, timing: measure.Timing):
         started = time.perf_counter()
-        result = client.query(sql)
+        query = client.submit(sql)["id"]
+        while (status := client.status(query))["state"] in ("queued", "running"):
+            with open(options.out / "progress.jsonl", "a") as progress:
+                print(
+                    json.dumps({"time": time.time(), "id": query} | status["stats"] | {"workers": None}), file=progress
+                )
+            time.sleep(0.25)
+        result = client.result(query)
         timing.seconds = time.perf_counter() - started
         client.wait_ended(result.id)
         timing.profile = client.request("GET", f"/v1/queries/{result.id}/profile").json()
@@ -88,15 +98,16 @@ def run_client(options: Options) -> bool:
     def run(label: str) -> tuple[float, measure.Timing]:
         return time.time() - options.start_at, measure.one_pass(label, ask, options.scale, answers, options.suite)[0]
 
-    runs = [run("calm")]
-    while len(runs) < options.calm_runs and time.time() + runs[-1][1].seconds < options.start_at:
+    runs = [] if options.calm_seconds else [run("calm")]
+    while 0 < len(runs) < options.calm_runs and time.time() + runs[-1][1].seconds < options.start_at:
         runs.append(run("calm"))
-    calm = statistics.median(timing.seconds for _, timing in runs)
+    calm = options.calm_seconds or statistics.median(timing.seconds for _, timing in runs)
     time.sleep(max(options.start_at - time.time(), 0))
     while time.time() + calm < options.start_at + options.duration:
         runs.append(run(options.profile))
     header = ["churn", "seconds", "over calm", "ideal", "ideal from the notices", "notices", "vanished"]
-    header += ["tasks run again", "core-seconds", "writes to the store"]
+    header += ["tasks run again", "core-seconds", "writes to the store", "takeovers"]
+    header += ["scanned, GB", "shuffled as Arrow, GB", "as sent, GB"]
     rows = [_row(options, began, timing, calm) for began, timing in runs if not timing.fault]
     faults = [f"FAILED OR WRONG: {timing.fault}" for _, timing in runs if timing.fault]
     where = f"{options.query}, SF{options.scale:g} {options.layout}, {options.count} workers, seed {options.seed}"
@@ -127,4 +138,8 @@ def _row(options: Options, began: float, timing: measure.Timing, calm: float) ->
         stats["tasks_rerun"],
         round(stats.get("billed_cpu_us", 1000 * stats["cpu_ms"]) / 1e6),
         stats.get("store_puts", ""),
+        stats["takeovers"],
+        round(stats["scanned_bytes"] / 1e9),
+        round(sum(stage["bytes"] for stage in timing.profile["stages"]) / 1e9),
+        round(stats["shuffled_bytes"] / 1e9),
     ]
