@@ -176,6 +176,9 @@ impl Assembler {
                 Action::PartialTopN(top) => Ok(top_n::of(self.operator(&operator.inputs[0]).await?, top)),
                 Action::NotNull(column) => runtime_filter::not_null(self.operator(&operator.inputs[0]).await?, *column),
                 Action::Keys(column) => runtime_filter::keys(self.operator(&operator.inputs[0]).await?, *column),
+                Action::BloomPart { column, words } => {
+                    runtime_filter::bloom::part(self.operator(&operator.inputs[0]).await?, *column, *words)
+                }
                 Action::KeyRange { port, column, joins } => {
                     let scan = self.operator(&operator.inputs[0]).await?;
                     self.key_range(scan, *port, *column, joins)

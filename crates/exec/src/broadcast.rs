@@ -5,23 +5,26 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::array::{ArrayRef, RecordBatch};
 use datafusion::common::{DataFusionError, Result, internal_datafusion_err};
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
 use futures::{StreamExt, TryStreamExt};
+use holdfast_plan::body::KeySource;
 use holdfast_plan::graph::NodeIndex;
 use holdfast_plan::template::Exec;
 use holdfast_protocol::{Generation, StageId};
 use parking_lot::Mutex;
 
 use super::hash_join::Table;
+use super::runtime_filter::bloom::Combined;
 use super::runtime_filter::key_set::KeySet;
 use super::spill::Hoard;
 
-/// The task that is fetching may be waiting for a rebuild. The worker knows that of it, and lends its slot out, but
-/// cannot know it of a task that waits here. So that one soon fetches for itself.
-const PATIENCE: Duration = Duration::from_secs(1);
+/// A task waits for another's build without a core. If the builder is blocked on a lost input, the worker counts those that
+/// wait as blocked too, since they have the same read. If the builder is stopped, one of them takes over. So this limit is
+/// only for a builder whose thread has crashed, and will never let go.
+const PATIENCE: Duration = Duration::from_secs(60);
 
 /// What no task holds is kept this long for the next task of its stage.
 const LINGER: Duration = Duration::from_millis(500);
@@ -37,7 +40,7 @@ pub struct Broadcast {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Product {
     Rows,
-    KeySet { column: usize },
+    KeySet(KeySource),
     Table { join: NodeIndex },
 }
 
@@ -69,25 +72,35 @@ impl SharedBuilds {
         self.once(broadcast, Product::Rows, collect(&broadcast.plan, &broadcast.context, &self.pool)).await
     }
 
-    pub(crate) async fn key_set(&self, broadcast: &Broadcast, column: usize) -> Result<Arc<KeySet>> {
+    pub(crate) async fn key_set(&self, broadcast: &Broadcast, source: KeySource) -> Result<Arc<KeySet>> {
         let build = async {
-            let key = |batch: &RecordBatch| Arc::clone(batch.column(column));
-            let (stage, history) = broadcast.producer;
-            let wanted_whole = self.slots.lock().contains_key(&(stage, history, Product::Rows));
-            let whole = if wanted_whole { unless_too_large(self.rows(broadcast).await)? } else { None };
-            let keys: Vec<_> = if let Some(whole) = whole {
-                vec![key(&whole.value)]
-            } else {
-                broadcast
-                    .plan
-                    .execute(0, Arc::clone(&broadcast.context))?
-                    .map_ok(|batch| key(&batch))
-                    .try_collect()
-                    .await?
-            };
-            Ok(Arc::new(KeySet::new(&keys)?))
+            Ok(Arc::new(match source {
+                KeySource::Column(column) => KeySet::new(&self.keys(broadcast, column).await?)?,
+                KeySource::Bloom { words } => self.combine_parts(broadcast, words as usize).await?,
+            }))
         };
-        self.once(broadcast, Product::KeySet { column }, build).await
+        self.once(broadcast, Product::KeySet(source), build).await
+    }
+
+    async fn keys(&self, broadcast: &Broadcast, column: usize) -> Result<Vec<ArrayRef>> {
+        let key = |batch: &RecordBatch| Arc::clone(batch.column(column));
+        let (stage, history) = broadcast.producer;
+        let wanted_whole = self.slots.lock().contains_key(&(stage, history, Product::Rows));
+        if wanted_whole && let Some(whole) = unless_too_large(self.rows(broadcast).await)? {
+            return Ok(vec![key(&whole.value)]);
+        }
+        broadcast.plan.execute(0, Arc::clone(&broadcast.context))?.map_ok(|batch| key(&batch)).try_collect().await
+    }
+
+    async fn combine_parts(&self, parts: &Broadcast, words: usize) -> Result<KeySet> {
+        // Every attempt must drop the same rows, so the filter cannot be refused its memory. Other operators spill instead.
+        let reservation = MemoryConsumer::new("runtime filter").register(&self.pool);
+        reservation.grow(words * 8);
+        let (mut combined, mut batches) = (Combined::new(words), parts.plan.execute(0, Arc::clone(&parts.context))?);
+        while let Some(rows) = batches.try_next().await? {
+            combined.add(&rows)?;
+        }
+        Ok(KeySet::of_parts(combined, Some(reservation)))
     }
 
     pub(crate) async fn table(

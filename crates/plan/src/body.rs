@@ -106,6 +106,11 @@ pub enum Action {
         template: Template,
         groups: u64,
     },
+    /// Gives the bits that the keys in `column` set in a Bloom filter of so many 64-bit words. See [`bloom_part_schema`].
+    BloomPart {
+        column: usize,
+        words: u32,
+    },
 }
 
 /// Where a task finds the splits of a scan.
@@ -142,13 +147,21 @@ pub enum JoinDistribution {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyFilter {
     pub column: usize,
-    /// The column of the broadcast.
-    pub key: usize,
+    pub keys: KeySource,
     pub nulls_match: bool,
     /// A guess at the number of values in `column`.
     pub distinct: u64,
     /// Whether it may be left out if it drops too little. Not if it is also applied elsewhere, to rows that these meet.
     pub is_optional: bool,
+}
+
+/// What a runtime filter's broadcast holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum KeySource {
+    /// The keys themselves, in this column.
+    Column(usize),
+    /// All parts of a Bloom filter, from [`Action::BloomPart`].
+    Bloom { words: u32 },
 }
 
 /// How rows find their partition: always by what they hold, never by when they arrive.
@@ -200,6 +213,17 @@ pub struct Assignment {
 /// Of the rows that [`Action::Text`] makes.
 pub fn text_schema() -> SchemaRef {
     Arc::new(Schema::new(vec![Field::new("Query Plan", DataType::Utf8, true)]))
+}
+
+/// The rows that [`Action::BloomPart`] makes. Each has a run of the filter's words, and the bounds of its task's keys if those
+/// are whole numbers.
+pub fn bloom_part_schema() -> SchemaRef {
+    Arc::new(Schema::new(vec![
+        Field::new("first_word", DataType::UInt32, false),
+        Field::new("bits", DataType::Binary, false),
+        Field::new("least", DataType::Int64, true),
+        Field::new("greatest", DataType::Int64, true),
+    ]))
 }
 
 impl Action {

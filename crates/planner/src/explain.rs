@@ -133,6 +133,7 @@ impl Outline<'_> {
             }
             Action::Filter(filter) => format!("RuntimeFilter: {}", column_name(schema, filter.column)),
             Action::Keys(column) => format!("Keys: {}", column_name(schema, *column)),
+            Action::BloomPart { words, .. } => format!("BloomFilter: {}", human_readable_size(*words as usize * 8)),
             Action::NotNull(column) => format!("NotNull: {}", column_name(schema, *column)),
             Action::KeyRange { column, .. } => format!("KeyRange: {}", column_name(schema, *column)),
             Action::PartialTopN(top) => format!("PartialTopN: the first {} of each partition", top.rows),

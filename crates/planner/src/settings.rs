@@ -16,7 +16,7 @@ pub struct PlannerSettings {
     /// The largest side of a join that may be sent to every worker.
     #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value_t = Self::default().broadcast_bytes)]
     pub broadcast_bytes: u64,
-    /// The largest side of a join whose keys may filter the other side's scans. 0 turns runtime filters off.
+    /// The most that each worker may fetch for one runtime filter, as keys or as a Bloom filter's bits. 0 turns runtime filters off.
     #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value_t = Self::default().filter_bytes)]
     pub filter_bytes: u64,
     /// A query, or a part of one, that reads no more table data than this runs as one task.
@@ -33,7 +33,7 @@ impl Default for PlannerSettings {
             split_bytes: 256 * MIB,
             partition_bytes: 64 * MIB,
             broadcast_bytes: 64 * MIB,
-            filter_bytes: 128 * MIB,
+            filter_bytes: 1024 * MIB,
             single_task_bytes: 8 * MIB,
             listed_files: 10_000,
         }

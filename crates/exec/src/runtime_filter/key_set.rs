@@ -11,11 +11,13 @@ use datafusion::arrow::array::{Array, ArrayRef, BooleanArray, RecordBatch};
 use datafusion::arrow::buffer::BooleanBuffer;
 use datafusion::arrow::datatypes::{DataType, Schema};
 use datafusion::common::Result;
+use datafusion::execution::memory_pool::MemoryReservation;
 use datafusion::logical_expr::ColumnarValue;
 use datafusion::physical_plan::PhysicalExpr;
 use holdfast_plan::template::Expr;
 use holdfast_shuffle::hash_rows;
 
+use super::bloom::{self, Bounds, Combined};
 use super::runs::SortedKeys;
 use crate::integers::Integers;
 
@@ -32,17 +34,18 @@ pub struct KeySet {
     words: Vec<u64>,
     /// If so, bit `n` stands for the least key plus `n`. If not, the words are a Bloom filter.
     is_bitmap: bool,
-    /// Of keys that are whole numbers.
-    bounds: Option<(i64, i64)>,
+    bounds: Bounds,
     sorted: SortedKeys,
     distinct: u64,
+    /// The memory of a filter that came in parts, which may be large.
+    _reservation: Option<MemoryReservation>,
 }
 
 impl KeySet {
     pub fn new(keys: &[ArrayRef]) -> Result<Self> {
         let count: usize = keys.iter().map(|keys| keys.len() - keys.logical_null_count()).sum();
         let integers: Vec<Integers> = keys.iter().filter_map(Integers::of).collect();
-        let bounds = integers.iter().filter_map(Integers::bounds).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
+        let bounds = keys.iter().fold(None, bloom::widened);
         let sorted = bounds.map(|bounds| SortedKeys::new(&integers, count, bounds)).unwrap_or_default();
         let worth = (count as u64 * BITMAP_BITS_PER_KEY).clamp(CACHED_BITS, MAX_BITMAP_BITS);
         if let Some((min, max)) = bounds.filter(|(min, max)| max.abs_diff(*min) < worth) {
@@ -54,23 +57,24 @@ impl KeySet {
             return Ok(Self::of_words(words, true, bounds, sorted));
         }
         let mut words = vec![0; (count * BLOOM_BITS_PER_KEY / 64).next_power_of_two()];
-        let last = words.len() - 1;
-        let mut insert = |hash: u64| words[(hash >> 32) as usize & last] |= bloom_bits(hash);
         for keys in keys {
-            if let Some(keys) = Integers::of(keys) {
-                keys.for_each(|key| insert(mix(key)));
-            } else {
-                let (hashes, nulls) = (hash_rows(std::slice::from_ref(keys), keys.len())?, keys.logical_nulls());
-                let valid = (0..keys.len()).filter(|row| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(*row)));
-                valid.for_each(|row| insert(hashes[row]));
+            for hash in bloom::hashes_of(keys)? {
+                let word = bloom::word_of(hash, words.len());
+                words[word] |= bloom::bits_of(hash);
             }
         }
         Ok(Self::of_words(words, false, bounds, sorted))
     }
 
-    fn of_words(words: Vec<u64>, is_bitmap: bool, bounds: Option<(i64, i64)>, sorted: SortedKeys) -> Self {
+    pub fn of_parts(Combined { words, bounds }: Combined, reservation: Option<MemoryReservation>) -> Self {
+        let sorted = bounds.map(SortedKeys::between).unwrap_or_default();
+        Self { _reservation: reservation, ..Self::of_words(words, false, bounds, sorted) }
+    }
+
+    fn of_words(words: Vec<u64>, is_bitmap: bool, bounds: Bounds, sorted: SortedKeys) -> Self {
         let bits: u64 = words.iter().map(|word| u64::from(word.count_ones())).sum();
-        Self { words, is_bitmap, bounds, sorted, distinct: if is_bitmap { bits } else { bits.div_ceil(4) } }
+        let distinct = if is_bitmap { bits } else { bits.div_ceil(4) };
+        Self { words, is_bitmap, bounds, sorted, distinct, _reservation: None }
     }
 
     /// Exact for a bitmap, and a little low for a Bloom filter. Zero only if there are no keys.
@@ -85,26 +89,24 @@ impl KeySet {
 
     /// What it says of NULLs means nothing.
     fn test(&self, values: &ArrayRef) -> Result<BooleanBuffer> {
-        let last = self.words.len() - 1;
-        let in_bloom = |hashes: &[u64]| {
-            self.look_up(hashes, |hash| (hash >> 32) as usize & last, |word, hash| !word & bloom_bits(hash) == 0)
-        };
-        let (Some(integers), Some((min, _))) = (Integers::of(values), self.bounds) else {
-            return Ok(in_bloom(&hash_rows(std::slice::from_ref(values), values.len())?));
-        };
-        let mut codes = vec![0; values.len()];
-        if self.is_bitmap {
-            integers.zip_into(&mut codes, |offset, value| *offset = value.wrapping_sub(min) as u64);
-            let place = |offset| ((offset / 64) as usize).min(last);
-            return Ok(self.look_up(&codes, place, |word, offset| word >> (offset % 64) & 1 == 1));
+        let (integers, words) = (Integers::of(values).zip(self.bounds), self.words.len());
+        if let (true, Some((integers, (min, _)))) = (self.is_bitmap, &integers) {
+            let mut offsets = vec![0; values.len()];
+            integers.zip_into(&mut offsets, |offset, value| *offset = value.wrapping_sub(*min) as u64);
+            let place = |offset| ((offset / 64) as usize).min(words - 1);
+            return Ok(self.look_up(&offsets, place, |word, offset| word >> (offset % 64) & 1 == 1));
         }
-        integers.zip_into(&mut codes, |hash, value| *hash = mix(value));
-        let in_bloom = in_bloom(&codes);
+        let mut codes = hash_rows(std::slice::from_ref(values), values.len())?;
+        let in_bloom =
+            self.look_up(&codes, |hash| bloom::word_of(hash, words), |word, hash| !word & bloom::bits_of(hash) == 0);
+        let Some((integers, _)) = integers else { return Ok(in_bloom) };
         // A scan may skip what is outside the keys' runs, or may not. So nothing that is outside them may pass.
         integers.zip_into(&mut codes, |code, value| *code = value as u64);
-        Ok(BooleanBuffer::collect_bool(codes.len(), |row| {
-            in_bloom.value(row) && self.sorted.may_have(codes[row] as i64)
-        }))
+        let mut passed = vec![0u64; codes.len().div_ceil(64)];
+        for row in in_bloom.set_indices() {
+            passed[row / 64] |= u64::from(self.sorted.may_have(codes[row] as i64)) << (row % 64);
+        }
+        Ok(BooleanBuffer::new(passed.into(), 0, codes.len()))
     }
 
     /// The words are fetched in a loop that does nothing else. Far more of its cache misses overlap than if each word
@@ -121,15 +123,6 @@ impl KeySet {
         }
         BooleanBuffer::new(bits.into(), 0, codes.len())
     }
-}
-
-fn mix(key: i64) -> u64 {
-    let product = u128::from(key as u64 ^ 0x2545_f491_4f6c_dd1d) * 0x9e37_79b9_7f4a_7c15;
-    product as u64 ^ (product >> 64) as u64
-}
-
-fn bloom_bits(hash: u64) -> u64 {
-    1 << (hash % 64) | 1 << ((hash >> 6) % 64) | 1 << ((hash >> 12) % 64) | 1 << ((hash >> 18) % 64)
 }
 
 /// True for every value that is in the set, and for few others.
@@ -195,12 +188,67 @@ impl Hash for MayMatch {
 
 #[cfg(test)]
 mod tests {
-    use datafusion::arrow::array::{Int64Array, StringViewArray};
+    use datafusion::arrow::array::{AsArray, Int64Array, StringViewArray};
+    use holdfast_shuffle::Route;
 
     use super::*;
 
     fn integers(values: impl IntoIterator<Item = i64>) -> ArrayRef {
         Arc::new(Int64Array::from_iter_values(values))
+    }
+
+    fn mix(key: i64) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(&key.to_le_bytes())
+    }
+
+    /// The filter that tasks with these keys build, and the bytes of bits that they send.
+    fn in_parts(tasks: &[ArrayRef], words: usize) -> (KeySet, usize) {
+        let (mut combined, mut bytes) = (Combined::new(words), 0);
+        for keys in tasks {
+            let mut part = bloom::Part::new(words);
+            part.insert(keys).unwrap();
+            for rows in part.into_rows().map(Result::unwrap) {
+                bytes += rows.column(1).as_binary::<i32>().values().len();
+                combined.add(&rows).unwrap();
+            }
+        }
+        (KeySet::of_parts(combined, None), bytes)
+    }
+
+    #[test]
+    fn a_filter_is_the_same_however_its_keys_are_divided_and_parts_by_hash_hardly_overlap() {
+        let keys = integers((0..200_000).map(|key| key * 32));
+        let Ok(Route::PerRow(partitions)) = Route::by_hash(std::slice::from_ref(&keys), keys.len(), 0..8) else {
+            panic!("several partitions")
+        };
+        let partition = |own| integers((0..).zip(&partitions).filter(|(_, to)| **to == own).map(|(key, _)| key * 32));
+        for words in [1, 127, 129, 25_001, 200_000] {
+            let (whole, _) = in_parts(std::slice::from_ref(&keys), words);
+            let (hashed, bytes) = in_parts(&Vec::from_iter((0..8).rev().map(partition)), words);
+            let (sliced, _) = in_parts(&[keys.slice(9, 199_991), keys.slice(0, 0), keys.slice(0, 9)], words);
+            assert!(bytes <= words * 8 + 7 * 1024, "{bytes} bytes for {words} words");
+            for set in [hashed, sliced] {
+                assert!(set.words == whole.words && set.bounds == Some((0, 199_999 * 32)));
+                assert_eq!(set.test(&keys).unwrap().count_set_bits(), keys.len());
+            }
+        }
+    }
+
+    #[test]
+    fn false_positives_are_as_rare_as_the_planner_assumes() {
+        let every = |step: i64, offset| integers((0..100_000).map(|key| key * step + offset));
+        for (bits, rate) in [(4, 0.175), (8, 0.033), (16, 0.0053)] {
+            for step in [2, 32, 1000, 1 << 32] {
+                let (set, _) = in_parts(&[every(step, 0)], 100_000 * bits / 64);
+                let passed = set.test(&every(step, step / 2)).unwrap().count_set_bits();
+                assert!(passed as f64 <= 100_000. * rate * 1.25, "{passed} with {bits} bits and steps of {step}");
+            }
+        }
+    }
+
+    #[test]
+    fn nulls_set_no_bits() {
+        assert_eq!(in_parts(&[Arc::new(Int64Array::new_null(5))], 100).0.distinct(), 0);
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! Drops rows before they reach a join that would drop them, within the scan if there is one.
 
+pub mod bloom;
 pub mod key_set;
 mod runs;
 
@@ -12,7 +13,7 @@ use datafusion::physical_expr::expressions::{BinaryExpr, Column, IsNotNullExpr, 
 use datafusion::physical_plan::empty::EmptyExec;
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::projection::ProjectionExec;
-use holdfast_plan::body::{KeyFilter, LeftKey, Operator, Port};
+use holdfast_plan::body::{KeyFilter, KeySource, LeftKey, Operator, Port};
 use holdfast_plan::template::{Exec, Expr};
 use holdfast_scan::ScanExec;
 
@@ -26,7 +27,7 @@ const MAX_SELECTIVITY: f64 = 0.9;
 impl Assembler {
     pub(crate) async fn filter(&mut self, operator: &Operator, filter: &KeyFilter) -> Result<Exec> {
         let keys = self.broadcast(&operator.inputs[1]).await?;
-        let set = self.env.shared.key_set(&keys, filter.key).await?;
+        let set = self.env.shared.key_set(&keys, filter.keys).await?;
         let input = self.operator(&operator.inputs[0]).await?;
         matching(input, filter, set)
     }
@@ -45,7 +46,7 @@ impl Assembler {
             let set = KeySet::new(std::slice::from_ref(held.value.column(key)))?;
             let filter = KeyFilter {
                 column,
-                key,
+                keys: KeySource::Column(key),
                 nulls_match: false,
                 distinct: key_range.end().abs_diff(*key_range.start()),
                 // The join's right side may have other scans.

@@ -32,15 +32,20 @@ pub struct Overlap {
 
 impl SortedKeys {
     /// `count` is that of the keys, and `bounds` are the least and the greatest.
-    pub fn new(keys: &[Integers], count: usize, (min, max): (i64, i64)) -> Self {
+    pub fn new(keys: &[Integers], count: usize, bounds: (i64, i64)) -> Self {
         if count > MOST_KEYS {
-            return Self { keys: vec![min, max], is_complete: false };
+            return Self::between(bounds);
         }
         let mut sorted = Vec::with_capacity(count);
         keys.iter().for_each(|keys| keys.for_each(|key| sorted.push(key)));
         sorted.sort_unstable();
         sorted.dedup();
         Self { keys: sorted, is_complete: true }
+    }
+
+    /// For keys of which only the least and the greatest are known.
+    pub fn between((min, max): (i64, i64)) -> Self {
+        Self { keys: vec![min, max], is_complete: false }
     }
 
     /// False for every value that [`Self::overlap`] can leave out of its runs, whatever the range.

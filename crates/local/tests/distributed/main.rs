@@ -1,5 +1,6 @@
 //! Queries spread over many tasks must answer as single-node DataFusion does.
 
+mod bloom_filters;
 mod colocated;
 mod distinct_limit;
 mod harness;

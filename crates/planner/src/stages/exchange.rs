@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use holdfast_plan::body::{Action, Body, Operator, Port, Routing};
+use holdfast_plan::body::{Action, Body, Operator, Port, Routing, bloom_part_schema};
 use holdfast_plan::graph::{Kind, NodeIndex, Shrink};
 use holdfast_plan::template::EncodedSchema;
 use holdfast_protocol::{Division, Repeatability, Sink, Stage, StageId, StageSizes, codec};
@@ -179,7 +179,10 @@ impl Walk<'_> {
     fn schema_of(&self, node: NodeIndex, layout: &Layout) -> EncodedSchema {
         let schema = &self.graph.nodes[node].schema;
         match layout {
-            Layout::Keys(column) => schema.project(*column).expect("a part of a schema that was encoded can be"),
+            Layout::Bloom { .. } => EncodedSchema::encode(&bloom_part_schema()).expect("bytes and numbers encode"),
+            Layout::Keys(column) | Layout::HashedKeys(column) => {
+                schema.project(*column).expect("a part of a schema that was encoded can be")
+            }
             Layout::Splits { .. } => Layout::schema_of_splits(),
             _ => schema.clone(),
         }
@@ -203,6 +206,7 @@ impl Walk<'_> {
             Action::Read { port, .. } => ports.push(*port),
             Action::Filter(_) | Action::NotNull(_) | Action::KeyRange { .. } => {}
             Action::Keys(_) => labels.push("keys of a filter"),
+            Action::BloomPart { .. } => labels.push("build a filter"),
             Action::ReadManifests(_) => labels = vec!["read manifests"],
             Action::Sample { .. } => labels.push("sample"),
             Action::Bounds { .. } => labels.push("choose ranges"),

@@ -119,8 +119,8 @@ impl<'a> Walk<'a> {
         let (index, scan) = (unresolved.scan, self.manifest_scan(unresolved.scan));
         // A filter must drop all rows with a doomed key or none, so a stage that had other filters will not do.
         let layout = Layout::Splits { manifests: manifests.clone(), filters: unresolved.filters.clone() };
-        if let Some(known) = self.progress.materialized.iter().find(|it| it.node == index && it.layout == layout) {
-            return known.stage;
+        if let Some(known) = self.progress.find(index, &layout) {
+            return known;
         }
         let action = Action::Scan { splits: SplitSource::Empty, spec: self.scan(index).spec.clone() };
         let (mut root, mut whole) = (Operator::new(index, action, Vec::new()), Vec::new());

@@ -12,6 +12,7 @@ mod assignment;
 mod cells;
 mod colocated;
 mod exchange;
+mod filter_costs;
 mod forecast;
 mod fragment;
 mod group;

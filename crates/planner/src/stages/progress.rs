@@ -10,6 +10,7 @@ use holdfast_plan::template::EncodedSchema;
 use holdfast_protocol::{StageId, StageSizes};
 use serde::{Deserialize, Serialize};
 
+use super::filter_costs::Form;
 use super::sizing::guessed_bytes;
 use crate::explain::{self, Account};
 
@@ -25,6 +26,9 @@ pub struct Progress {
     pub(super) forecast_tasks: BTreeMap<NodeIndex, u64>,
     /// The size of the runs into which manifests are cut. It must not change between the waves of a scan.
     pub(super) run_bytes: Option<u64>,
+    /// The runtime filter, if any, that was chosen for each pair of keys of a join. Scans that are defined in different steps
+    /// must get the same one, though the fleet may have changed.
+    pub(super) filters: BTreeMap<(NodeIndex, [usize; 2]), Option<Form>>,
     /// Of every stage, if the query is being explained.
     pub(super) accounts: Vec<Account>,
 }
@@ -66,6 +70,13 @@ pub(super) enum Layout {
         manifests: Range<usize>,
         filters: Vec<(KeyFilter, StageId)>,
     },
+    /// As `Keys`, but partitioned by their hash.
+    HashedKeys(usize),
+    /// The parts of a Bloom filter of this column.
+    Bloom {
+        key: usize,
+        words: u32,
+    },
 }
 
 impl Layout {
@@ -76,7 +87,7 @@ impl Layout {
 
 impl Materialized {
     fn has_node_rows(&self) -> bool {
-        !matches!(self.layout, Layout::Aside | Layout::Keys(_) | Layout::Wave { .. } | Layout::Splits { .. })
+        matches!(self.layout, Layout::Plain | Layout::Hashed(_) | Layout::Ranges | Layout::KeyRanges { .. })
     }
 
     pub fn is_hashed_by(&self, keys: &[usize]) -> bool {
@@ -125,6 +136,11 @@ impl Progress {
             .iter()
             .find(|materialized| materialized.stage == stage)
             .expect("a walk meets only materialized stages")
+    }
+
+    /// The stage that has been defined for the node with this layout.
+    pub(super) fn find(&self, node: NodeIndex, layout: &Layout) -> Option<StageId> {
+        self.materialized.iter().find(|it| it.node == node && it.layout == *layout).map(|it| it.stage)
     }
 
     pub(super) fn all_for(&self, node: NodeIndex) -> impl DoubleEndedIterator<Item = &Materialized> {

@@ -2,14 +2,16 @@
 //!
 //! A filter is not a value that the coordinator holds. A task that applies it reads the left side's stage, as it
 //! would a broadcast, so the filter comes from the same winners as the join's rows, and lineage covers it. Where those
-//! rows are many and wide, one more stage cuts them down to their keys first.
+//! rows are wide, one more stage cuts them down to their keys first. Where they are many, a stage builds a Bloom filter of
+//! them, each task a part, and the scans read that. To lineage these are stages like any other.
 
-use holdfast_plan::body::{Action, KeyFilter, Operator, Routing};
+use holdfast_plan::body::{Action, KeyFilter, KeySource, Operator, Routing};
 use holdfast_plan::graph::{Join, Kind, NodeIndex, Origin, ScanColumn};
 use holdfast_protocol::{Repeatability, StageId};
 
 use super::exchange::Size;
-use super::fragment::{Fragment, Partitioning};
+use super::filter_costs::{Candidate, Form};
+use super::fragment::{Fragment, HashKeys, Partitioning};
 use super::progress::Layout;
 use super::values::Reach;
 use super::{Decided, Waiting, Walk};
@@ -40,6 +42,12 @@ impl Pushed {
         Self { column, test, is_copied: false }
     }
 
+    fn selectivity(&self) -> f64 {
+        let (Test::Keys(BuildKeys { selectivity, .. }) | Test::Awaited(selectivity) | Test::NotNull(selectivity)) =
+            self.test;
+        selectivity
+    }
+
     fn thins(self, column: &ScanColumn) -> bool {
         match self.test {
             Test::Keys(BuildKeys { selectivity, .. }) | Test::Awaited(selectivity) => {
@@ -62,8 +70,7 @@ const DOUBTED_SELECTIVITY: f64 = 0.1;
 struct BuildKeys {
     stage: StageId,
     key: usize,
-    /// Whether the keys get a stage of their own.
-    is_apart: bool,
+    form: Form,
     nulls_match: bool,
     reach: Reach,
     /// A guess at the share of rows that pass.
@@ -92,27 +99,37 @@ impl Walk<'_> {
         if !join.sides[1].needs_match || self.analysis.is_shared(right) {
             return;
         }
+        let from_above = self.pushed[right].iter().map(Pushed::selectivity).fold(1.0, f64::min);
         for &[key, column] in &join.keys {
             let reach = self.columns[right][column].reach;
             if reach.rows == 0 {
                 continue;
             }
-            let keys = left.map(|(stage, size)| {
-                let keys = self.most_values(left_input, key).unwrap_or(u64::MAX);
-                let guess = (keys as f64 / reach.distinct.max(1) as f64).min(1.0);
-                let has_all_keys =
-                    guess >= DOUBTED_SELECTIVITY && self.is_whole_table_spanning(left_input, key, size, reach);
-                let selectivity = if has_all_keys { 1.0 } else { guess };
-                let apart = self.size_of_keys_apart(left_input, key, join, size);
-                let (is_apart, nulls_match) = (apart.is_some(), join.nulls_match);
-                (BuildKeys { stage, key, is_apart, nulls_match, reach, selectivity }, apart.unwrap_or(size))
-            });
-            let pays = |(keys, size): (BuildKeys, Size)| self.sizing.filters(size, keys.selectivity, reach.rows);
-            let test = match keys {
-                Ok(keys) => pays(keys).then_some(Test::Keys(keys.0)),
-                Err(Waiting) => Some(Test::Awaited(self.analysis.share_of_keys(left_input))),
+            let Ok((stage, side)) = left else {
+                self.pushed[right].push(Pushed::new(column, Test::Awaited(self.analysis.share_of_keys(left_input))));
+                continue;
             };
-            self.pushed[right].extend(test.map(|test| Pushed::new(column, test)));
+            let distinct = self.most_values(left_input, key).unwrap_or(u64::MAX);
+            let guess = (distinct as f64 / reach.distinct.max(1) as f64).min(1.0);
+            let has_all_keys =
+                guess >= DOUBTED_SELECTIVITY && self.is_whole_table_spanning(left_input, key, side, reach);
+            let selectivity = if has_all_keys { 1.0 } else { guess };
+            // The joins within the right side have filters of their own.
+            let joined_rows = self.analysis.scanned(right).rows as f64 * self.analysis.share_of_keys(right);
+            let candidate = Candidate {
+                side,
+                is_replicable: join.sides[0].replicable,
+                key_bytes: self.key_bytes(left_input, key),
+                distinct,
+                scanned: Size { rows: reach.rows, bytes: self.bytes(right, reach.rows as f64) },
+                share_left: from_above * (joined_rows / reach.rows as f64).min(1.0),
+                selectivity,
+            };
+            let chosen = self.progress.filters.entry((index, [key, column]));
+            if let Some(form) = *chosen.or_insert_with(|| self.sizing.filter_form(candidate)) {
+                let keys = BuildKeys { stage, key, form, nulls_match: join.nulls_match, reach, selectivity };
+                self.pushed[right].push(Pushed::new(column, Test::Keys(keys)));
+            }
         }
     }
 
@@ -128,27 +145,58 @@ impl Walk<'_> {
             && ends.is_some_and(|(own, other)| own.0 <= other.0 && other.1 <= own.1)
     }
 
-    /// `None` unless that saves every worker more than the stage costs. A side that is broadcast is fetched whole anyway.
-    fn size_of_keys_apart(&self, left: NodeIndex, key: usize, join: &Join, size: Size) -> Option<Size> {
-        if self.sizing.is_filter_of_whole_rows(size.bytes, join.sides[0].replicable) {
-            return None;
-        }
+    /// `None` for a text, whose length is a guess that must not let too large a filter through.
+    fn key_bytes(&self, left: NodeIndex, key: usize) -> Option<u64> {
         let column = self.graph.nodes[left].schema.decode().ok()?.project(&[key]).ok()?;
-        // The length of a text is a guess, which must not let too large a filter through.
-        column.field(0).data_type().primitive_width()?;
-        let bytes = size.rows.saturating_mul(row_bytes(&column).into());
-        (bytes <= size.bytes / 3 * 2).then_some(Size { bytes, ..size })
+        column.field(0).data_type().primitive_width().map(|_| row_bytes(&column).into())
+    }
+
+    /// The stage that a filter's tasks read, and what they find there.
+    fn source_of_filter(&mut self, rows: StageId, key: usize, form: Form) -> Decided<(StageId, KeySource)> {
+        Ok(match form {
+            Form::Rows => (rows, KeySource::Column(key)),
+            Form::Keys => (self.keys_apart(rows, key, (Routing::Single, Layout::Keys(key), 1))?, KeySource::Column(0)),
+            Form::Bloom { words } => (self.bloom_filter(rows, key, words)?, KeySource::Bloom { words }),
+        })
     }
 
     /// A stage with only this column of another's rows.
-    fn keys_apart(&mut self, rows: StageId, key: usize) -> Decided<StageId> {
-        let (node, layout) = (self.progress.get(rows).node, Layout::Keys(key));
-        if let Some(known) = self.progress.materialized.iter().find(|it| it.node == node && it.layout == layout) {
-            return Ok(known.stage);
+    fn keys_apart(&mut self, rows: StageId, key: usize, how: (Routing, Layout, u32)) -> Decided<StageId> {
+        let node = self.progress.get(rows).node;
+        if let Some(known) = self.progress.find(node, &how.1) {
+            return Ok(known);
         }
         let rows = self.read(rows)?;
         let keys = Fragment { root: Operator::new(node, Action::Keys(key), vec![rows.root]), ..rows };
-        Ok(self.materialize(node, keys, (Routing::Single, layout, 1), Repeatability::Exact))
+        Ok(self.materialize(node, keys, how, Repeatability::Exact))
+    }
+
+    /// A stage that builds a Bloom filter of this column of another's rows. Each task reads one range of the keys' hashes, so
+    /// that the parts do not overlap. The rows are usually partitioned in that way already, for their join.
+    fn bloom_filter(&mut self, rows: StageId, key: usize, words: u32) -> Decided<StageId> {
+        let (size, side) = (self.sizes(rows)?, self.progress.get(rows));
+        let (node, layout) = (side.node, Layout::Bloom { key, words });
+        if let Some(known) = self.progress.find(node, &layout) {
+            return Ok(known);
+        }
+        let (keys, column) = if side.is_hashed_by(&[key]) && self.sizing.enough_partitions(side.partitions, size.bytes)
+        {
+            (rows, key)
+        } else {
+            let partitions = self.sizing.partitions(size.rows.saturating_mul(8).min(size.bytes));
+            let how = (Routing::Hash { keys: vec![0], partitions }, Layout::HashedKeys(key), partitions);
+            (self.keys_apart(rows, key, how)?, 0)
+        };
+        self.rough_sizes(keys)?;
+        let hashed = |port| Partitioning::Hashed { reads: vec![port], keys: HashKeys::new(&[column]) };
+        let keys = self.read_partitioned(keys, hashed);
+        let root = Operator::new(node, Action::BloomPart { column, words }, vec![keys.root]);
+        Ok(self.materialize(
+            node,
+            Fragment { root, rows: 1.0, ..keys },
+            (Routing::Single, layout, 1),
+            Repeatability::Exact,
+        ))
     }
 
     /// A guess at the most values that the column can have, from what has run.
@@ -203,11 +251,11 @@ impl Walk<'_> {
         }
         ready.sort_by(|a, b| a.1.selectivity.total_cmp(&b.1.selectivity));
         let mut seen = Vec::new();
-        for (column, BuildKeys { stage, key, is_apart, nulls_match, reach, selectivity }, is_copied) in ready {
-            let (source, key) = if is_apart { (self.keys_apart(stage, key)?, 0) } else { (stage, key) };
+        for (column, BuildKeys { stage, key, form, nulls_match, reach, selectivity }, is_copied) in ready {
+            let (source, keys) = self.source_of_filter(stage, key, form)?;
+            let filter = KeyFilter { column, keys, nulls_match, distinct: reach.distinct, is_optional: !is_copied };
             let keys = self.read_whole(source);
             fragment.whole.extend(keys.whole);
-            let filter = KeyFilter { column, key, nulls_match, distinct: reach.distinct, is_optional: !is_copied };
             if let Partitioning::Unresolved(unresolved) = &mut fragment.partitioning
                 && unresolved.scan == index
             {

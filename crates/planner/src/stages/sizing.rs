@@ -15,7 +15,7 @@ pub(super) const WIDE: u64 = 4096;
 const ASSUMED_SLOTS: u32 = 8;
 
 /// In a larger fleet most slots are busy with other queries, and do not wait for this one's broadcast.
-const SLOTS_THAT_COUNT: u64 = 64;
+pub(super) const SLOTS_THAT_COUNT: u64 = 64;
 
 /// Every reader of a shuffle asks every producer, so its requests grow as the square of its width. Beyond this many
 /// tasks a stage widens only as the square root of its data, and what one request brings stops shrinking.
@@ -54,11 +54,11 @@ pub(super) fn guessed_bytes(node: &Node, rows: f64) -> u64 {
 pub struct Sizing {
     split_bytes: u64,
     partition_bytes: u64,
-    broadcast_bytes: u64,
-    filter_bytes: u64,
+    pub(super) broadcast_bytes: u64,
+    pub(super) filter_bytes: u64,
     single_task_bytes: u64,
     slots: u64,
-    workers: u64,
+    pub(super) workers: u64,
     scan_rounds: u64,
     shares_scans: bool,
 }
@@ -119,7 +119,7 @@ impl Sizing {
         bytes <= self.small_bytes()
     }
 
-    fn small_bytes(self) -> u64 {
+    pub(super) fn small_bytes(self) -> u64 {
         (self.single_task_bytes / 4).min(self.partition_bytes)
     }
 
@@ -244,29 +244,19 @@ impl Sizing {
             && scan.bytes <= other.bytes / 4
     }
 
-    /// Whether a runtime filter from a side of this size saves more than it costs every worker to fetch and build.
-    /// One from a small side is always tried, because its tasks can count the keys and so know better.
-    pub(super) fn filters(self, keys: Size, selectivity: f64, filtered_rows: u64) -> bool {
-        /// How many keys can be fetched and put in a set for the cost of shuffling and joining one row.
-        const KEYS_PER_ROW: f64 = 6.0;
-        let cost = (keys.rows * self.slots.min(SLOTS_THAT_COUNT)) as f64 / KEYS_PER_ROW;
-        let pays = selectivity < 0.6 && cost <= (1.0 - selectivity) * filtered_rows as f64;
-        keys.bytes <= self.filter_bytes && (pays || (self.is_small(keys.bytes) && keys.rows < filtered_rows))
-    }
-
-    /// Whether workers may as well fetch all of a join's side for its keys, because it is small or may be broadcast.
-    pub(super) fn is_filter_of_whole_rows(self, bytes: u64, is_replicable: bool) -> bool {
-        bytes <= if is_replicable { self.broadcast_bytes } else { self.broadcast_bytes / 4 }
-    }
-
     /// A broadcast has each worker with a task fetch and build the whole table, while its slots wait. A shuffle moves
     /// and stages the other side, which costs about twice as much for a row, but all slots share that.
     pub(super) fn broadcasts(self, table: Size, other: Size) -> bool {
         let tasks = self.read_tasks(other.bytes / 4);
         let quicker = table.rows.saturating_mul(tasks.min(self.slots).min(SLOTS_THAT_COUNT)) / 2 <= other.rows;
-        let lighter = table.bytes.saturating_mul(tasks.min(self.workers)) / 2 <= other.bytes;
+        let lighter = self.is_lighter_to_broadcast(table.bytes, other.bytes);
         table.bytes <= self.broadcast_bytes
             && ((quicker && lighter) || table.bytes <= self.worth_of_shuffle(other.bytes))
+    }
+
+    /// Whether sending so many bytes to each worker with a task loads the links less than shuffling `other_bytes`.
+    pub(super) fn is_lighter_to_broadcast(self, bytes: u64, other_bytes: u64) -> bool {
+        bytes.saturating_mul(self.read_tasks(other_bytes / 4).min(self.workers)) / 2 <= other_bytes
     }
 
     /// The bytes that a task takes in for the fixed cost of one more shuffle. That grows with the shuffle's width,
