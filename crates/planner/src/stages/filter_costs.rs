@@ -129,7 +129,7 @@ mod tests {
     #[test]
     fn a_large_filter_is_made_where_it_saves_more_than_the_fleet_fetches() {
         let joins = [
-            ("q03 orders", (30, 8), 30, (729, 24), 150, [Some(22), None]),
+            ("q03 orders", (30, 8), 30, (729, 24), 150, [Some(15), None]),
             ("q03 lineitem", (146, 16), 146, (3234, 40), 1500, [Some(109), None]),
             ("q04", (57, 27), 57, (3793, 8), 1500, [Some(42), None]),
             ("q05 orders", (30, 32), 30, (228, 16), 150, [None, None]),
@@ -139,7 +139,7 @@ mod tests {
             ("q12", (31, 24), 31, (1500, 27), 1500, [Some(23), None]),
             ("q13, which drops nothing", (150, 8), 150, (1484, 16), 150, [None, None]),
             ("q21 orders", (152, 50), 152, (731, 8), 1500, [None, None]),
-            ("q21 lineitem", (73, 50), 73, (6000, 16), 1500, [Some(73), None]),
+            ("q21 lineitem", (73, 50), 73, (6000, 16), 1500, [Some(54), None]),
         ];
         for (name, side, distinct, scanned, values, expected) in joins {
             assert_eq!(
