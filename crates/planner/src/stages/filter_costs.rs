@@ -10,8 +10,8 @@ use super::Sizing;
 use super::exchange::Size;
 use super::sizing::SLOTS_THAT_COUNT;
 
-/// Each worker builds its own set from this many keys in about the time that one more stage takes.
-const FEW_KEYS: u64 = 1 << 20;
+/// A worker sorts up to this many keys, and can then prune by the gaps between them.
+const SORTED_KEYS: u64 = 1 << 16;
 /// A filter that is guessed to pass this share of rows, or more, is only tried if it is small.
 const MOST_SELECTIVITY: f64 = 0.6;
 /// The bits that a Bloom filter may have for each key, with the rate of false positives that they give.
@@ -55,6 +55,11 @@ impl Sizing {
         self.built_by_each_worker(filter).or_else(|| self.built_in_parts(filter))
     }
 
+    /// Each worker builds its own set from this many keys in about the time that one more stage takes: a million by default.
+    fn few_keys(self) -> u64 {
+        SORTED_KEYS.max(self.broadcast_bytes / 64)
+    }
+
     /// A set that is built from the keys themselves is often exact, and prunes more. One from a small side is always tried,
     /// because its tasks can count the keys and so know better.
     fn built_by_each_worker(self, filter: Candidate) -> Option<Form> {
@@ -65,7 +70,7 @@ impl Sizing {
         let is_light = side.bytes <= self.broadcast_bytes / if filter.is_replicable { 1 } else { 4 };
         let (form, bytes) = match filter.key_bytes.map(|bytes| side.rows.saturating_mul(bytes)) {
             _ if is_light => (Form::Rows, side.bytes),
-            _ if side.rows > FEW_KEYS => return None,
+            _ if side.rows > self.few_keys() => return None,
             Some(bytes) if bytes <= side.bytes / 3 * 2 => (Form::Keys, bytes),
             _ => (Form::Rows, side.bytes),
         };
@@ -80,7 +85,7 @@ impl Sizing {
     fn built_in_parts(self, filter: Candidate) -> Option<Form> {
         let Candidate { side, scanned, selectivity, share_left, .. } = filter;
         // The number of distinct keys may be guessed far too low, so a filter that is cheap anyway has room for every row.
-        let least_bytes = side.rows.saturating_mul(2).min(CACHED_BYTES).min(self.filter_bytes / 8 * 8).max(8);
+        let least_bytes = side.rows.saturating_mul(2).min(self.few_keys()).min(self.filter_bytes / 8 * 8).max(8);
         let gain = |(bits, false_positives): (u64, f64)| {
             let words = (filter.distinct.min(side.rows).saturating_mul(bits) / 8).max(least_bytes).div_ceil(8);
             let saved = sent_bytes(scanned) * (1.0 - selectivity) * (1.0 - false_positives);
