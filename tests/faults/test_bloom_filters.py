@@ -1,4 +1,4 @@
-"""A runtime filter that the fleet builds in parts drops no row of its join, though parts and keys are lost and made again.
+"""A runtime filter that the fleet builds in parts drops no row of its join, whatever is lost and made again.
 
 The scan that it filters is held at its last file. Then a worker dies that has the keys and the parts.
 """
@@ -18,7 +18,7 @@ REPEATABLE, VOLATILE = "p_size <= 5", "random() < 0.1"
 
 @pytest.fixture
 def run_with_a_loss(new_cluster, tpch_on_s3, services, proxy, tpch_oracle):
-    """Returns the keys that have the wrong number of lines, the query's profile, and the stage that built the filter."""
+    """Returns the keys with the wrong number of lines, the query's profile, and the stage that built the filter."""
 
     def run(condition, binary=paths.BINARY, **settings):
         options = {"binary": binary, "worker_env": proxy.env, "coordinator": SETTINGS | settings}
