@@ -5,6 +5,7 @@ Every command wants the AWS_* variables, which should give each machine a gatewa
 
 import argparse
 import contextlib
+import csv
 import functools
 import json
 import os
@@ -14,12 +15,13 @@ import socket
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
 from pathlib import Path
 
 import pyarrow.parquet as pq
 
 from harness import Client, Oracle, tpc
-from harness.answers.compare import Expected
+from harness.answers.compare import Expected, Run
 from harness.services.s3 import BUCKET, S3Part
 from harness.system.process import Process
 from harness.trino import server as trino_server
@@ -184,6 +186,10 @@ def run_queries(options: Options) -> bool:
 def stored_answer(options: Options, name: str) -> Expected:
     if name in largest.ROUNDS:
         return largest.answer(name, stored_answer(options, "wide"))
+    if (name, options.scale) == ("wide", 1000):
+        # As `cold-prepare answer` gave it. To make it again takes 30 core-hours.
+        _, *rows = csv.reader(Path(__file__).with_name("wide-sf1000.csv").read_text().splitlines())
+        return Expected([Run([tuple(map(Decimal, row))], 1) for row in rows])
     key = _answer_key(options, name)
     return pickle.loads((options.answers / key).read_bytes() if options.answers else _store(options).get(key))
 

@@ -55,7 +55,7 @@ def ask_holdfast(client: Client) -> Ask:
         timing.seconds = time.perf_counter() - started
         client.wait_ended(result.id)
         timing.store_bytes, timing.store_gets = (now - then for now, then in zip(counters(), before, strict=True))
-        timing.profile = client.request("GET", f"/v1/queries/{result.id}/profile").json()
+        timing.profile = client.profile(result.id).body
         timing.cpu_seconds = timing.profile["stats"]["cpu_ms"] / 1000
         return result.table
 

@@ -8,20 +8,24 @@ import urllib.request
 from collections import Counter
 from pathlib import Path
 
+from harness.cluster.nodes import ready_line
 from harness.system.process import cpu_seconds, memory_bytes
 
 from ..options import Commands, Options, add_command
 
 
 def add_commands(commands: Commands) -> None:
-    add_command(commands, "meter", run_meter).add_argument("--node", metavar="URL", help="also read its metrics")
+    add = add_command(commands, "meter", run_meter).add_argument
+    add("--node", metavar="URL", help="also read its metrics")
+    add("--dir", type=Path, help="that of `cold-worker`: also read the metrics of its latest worker")
 
 
 def run_meter(options: Options) -> bool:
     """Prints this machine's counters as a line of JSON each second, until interrupted."""
     with contextlib.suppress(KeyboardInterrupt):
         while True:
-            node = _node(options.node) if options.node else {}
+            url = _latest_worker(options.dir) if options.dir else options.node
+            node = _node(url) if url else {}
             print(json.dumps({"time": round(time.time(), 2)} | _machine() | _programs() | node))
             time.sleep(1 - time.time() % 1)
     return True
@@ -57,6 +61,13 @@ def _programs() -> dict[str, float]:
                 totals[f"{name}_cpu_ms"] += round(1000 * cpu_seconds(int(process.name)))
                 totals[f"{name}_memory_bytes"] += memory_bytes(int(process.name))
     return dict(totals)
+
+
+def _latest_worker(folder: Path) -> str | None:
+    with contextlib.suppress(OSError, ValueError):
+        log = max(folder.glob("logs/worker-*.log"), key=lambda it: int(it.stem.removeprefix("worker-")))
+        return (ready_line(log) or {}).get("url")
+    return None
 
 
 def _node(url: str) -> dict[str, float]:

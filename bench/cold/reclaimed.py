@@ -92,7 +92,7 @@ def run_client(options: Options) -> bool:
         result = client.result(query)
         timing.seconds = time.perf_counter() - started
         client.wait_ended(result.id)
-        timing.profile = client.request("GET", f"/v1/queries/{result.id}/profile").json()
+        timing.profile = client.profile(result.id).body
         return result.table
 
     def run(label: str) -> tuple[float, measure.Timing]:

@@ -21,6 +21,7 @@ class Attempt:
 
 class Profile:
     def __init__(self, body: dict):
+        self.body = body
         self.stats: dict = body["stats"]
         self.stages: list[dict] = body["stages"]
         self.marks: list[dict] = body["marks"]
