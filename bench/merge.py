@@ -1,6 +1,6 @@
-"""What a MERGE into TPC-H's lineitem costs, beside Trino's on the same cores, and what it costs later reads.
+"""What a MERGE into TPC-H's lineitem and its compaction cost beside Trino's, and what the MERGE costs later reads.
 
-Both engines change one Iceberg table, through Apache's REST catalog. It is rolled back after each MERGE, so that all
+Both engines change one Iceberg table, through Apache's REST catalog. It is rolled back after each run, so that all
 begin with the same files.
 """
 
@@ -43,7 +43,19 @@ MERGED = """(
 )"""
 DIGEST = "SELECT count(*), sum(l_orderkey % 1009 * l_quantity), sum(l_suppkey * length(l_comment)) FROM {}"
 READ = f"SELECT l_returnflag, sum(l_quantity), sum(l_extendedprice * (1 - l_discount)) FROM {TABLE} GROUP BY 1"
-FIGURES = {"seconds": 2, "cpu_seconds": 1, "mb": 1, "first_read_cpu_seconds": 2, "read_cpu_seconds": 2, "faults": 0}
+OPTIMIZE = f"ALTER TABLE {TABLE} EXECUTE optimize"
+# Each figure's heading and digits.
+FIGURES = {
+    "seconds": ("seconds", 2),
+    "cpu_seconds": ("CPU s", 1),
+    "mb": ("MB written", 1),
+    "first_read_cpu_seconds": ("first read, CPU s", 2),
+    "read_cpu_seconds": ("next read", 2),
+    "faults": ("faults", 0),
+    "optimize_seconds": ("optimize, seconds", 2),
+    "optimize_cpu_seconds": ("CPU s", 1),
+    "files": ("files left", 0),
+}
 
 
 def add_commands(commands: Commands) -> None:
@@ -60,7 +72,7 @@ def add_commands(commands: Commands) -> None:
 
 
 def run_merge(options: Options) -> bool:
-    """A MERGE of 1% of TPC-H's lineitem: calm, by Trino, and under churn."""
+    """A MERGE of 1% of TPC-H's lineitem, and then its compaction: calm, by Trino, and under churn."""
     folder, oracle = tpc.tables("tpch", options.scale), duckdb.connect()
     trials: dict[str, list[dict]] = defaultdict(list)
     oracle.execute(f"CREATE VIEW lineitem AS FROM '{folder}/lineitem/*.parquet'")
@@ -97,7 +109,11 @@ def run_merge(options: Options) -> bool:
                 trial |= {"faults": len(reclaimer.played) - played}
                 for name in ("first_read_cpu_seconds", "read_cpu_seconds"):
                     trial[name] = _measure(engine, send, READ)["cpu_seconds"]
-                trials[case].append(trial | {"right": client.query(DIGEST.format(TABLE)).rows == expected})
+                trial["right"] = client.query(DIGEST.format(TABLE)).rows == expected
+                trial |= {f"optimize_{name}": it for name, it in _measure(engine, send, OPTIMIZE).items()}
+                trial["right"] = trial["right"] and client.query(DIGEST.format(TABLE)).rows == expected
+                [(trial["files"],)] = client.query('SELECT count(*) FROM lake.bench."lineitem$files"').rows
+                trials[case].append(trial)
             print(f"run {run}, {case}: {trials[case][-1]}")
     wrong = sum(not trial["right"] for its in trials.values() for trial in its)
     publish(options.out, [*_report(options, trials), f"{wrong} tables with wrong rows"], trials)
@@ -118,15 +134,19 @@ def _measure(engine: engines.Engine, send: Callable[[str], object], sql: str) ->
 
 def _report(options: Options, trials: dict[str, list[dict]]) -> list[str]:
     counted = {case: its[1:] for case, its in trials.items()}
-    calm = statistics.median(trial["seconds"] for trial in counted["calm"])
+
+    def over_calm(its: list[dict], *times: str) -> str:
+        calm = statistics.median(sum(trial[name] for name in times) for trial in counted["calm"])
+        return spread([sum(trial[name] for name in times) / calm for trial in its])
+
     rows = [
-        [case, spread([it["seconds"] / calm for it in its])]
-        + [spread([it[name] for it in its], digits) for name, digits in FIGURES.items()]
+        [case, over_calm(its, "seconds"), over_calm(its, "seconds", "optimize_seconds")]
+        + [spread([it[name] for it in its], digits) for name, (_, digits) in FIGURES.items()]
         for case, its in counted.items()
     ]
     return [
         f"{Cores(options.workers, options.worker_cores).describe()}; median (range) of {options.runs} runs",
-        table(["case", "/ calm", "seconds", "CPU s", "MB written", "first read, CPU s", "next read", "faults"], rows),
+        table(["case", "/ calm", "with optimize", *(heading for heading, _ in FIGURES.values())], rows),
     ]
 
 

@@ -291,6 +291,10 @@ def test_changing_rows_needs_its_own_right_or_that_to_replace_the_table(ann, bob
         "update": ["UPDATE {} SET id = 2", merge + "MATCHED THEN UPDATE SET id = 3"],
         "insert": [merge + "NOT MATCHED THEN INSERT (id) VALUES (k)"],
         "delete": ["DELETE FROM {} WHERE id = 9", merge + "MATCHED THEN DELETE", "TRUNCATE TABLE {}"],
+        "replace": [
+            f"ALTER TABLE {{}} EXECUTE {it}"
+            for it in ("optimize", "optimize_manifests", "expire_snapshots", "remove_orphan_files")
+        ],
     }
     ann.query("CREATE SCHEMA local.rights")
     for name, rights in {"edits": ["update"], "erasures": ["delete"], "forms": ["insert"], "inbox": []}.items():
@@ -307,6 +311,8 @@ def test_changing_rows_needs_its_own_right_or_that_to_replace_the_table(ann, bob
         'id = length("$path")',
     ]
     denied = [f"UPDATE local.rights.edits SET {end}" for end in ends] + ["EXPLAIN UPDATE local.rights.edits SET id = 1"]
+    denied.append("ALTER TABLE local.rights.erasures EXECUTE rollback_to_snapshot(1)")
+    denied.append("CALL local.system.rollback_to_snapshot('RIGHTS', 'erasures', 1)")
     assert dict(zip(denied, codes(bob, denied), strict=True)) == dict.fromkeys(denied, "PERMISSION_DENIED")
     assert codes(bob, ['UPDATE local.rights.edits SET id = length("note$bytes")']) == ["COLUMN_NOT_FOUND"]
     assert ann.query("TABLE local.rights.edits").rows == [(2, True, "secret")]

@@ -136,6 +136,8 @@ def test_a_line_names_the_tables_whatever_is_cut_from_its_text(new_cluster, tpch
     for key, sql, tables in [
         ("update", "UPDATE copy SET n_name = (SELECT max(r_name) FROM holdfast.default.region)", 2),
         ("merge", "MERGE INTO copy USING v ON false WHEN MATCHED THEN DELETE", 3),
+        ("optimize", "ALTER TABLE copy EXECUTE optimize", 1),
+        ("orphans", "ALTER TABLE copy EXECUTE remove_orphan_files", 0),
         ("delete", "DELETE FROM copy", 1),
         ("truncate", "TRUNCATE TABLE copy", 0),
         ("alter", "ALTER TABLE copy DROP COLUMN n_name", 0),

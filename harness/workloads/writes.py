@@ -77,6 +77,20 @@ def data_files(table: StaticTable) -> set[str]:
     return {f"{Path(folder).name}/{name}" for folder, _, names in os.walk(data) for name in names}
 
 
+def stored_files(table: StaticTable) -> set[str]:
+    """The names of all the files of a table on disk, but for its metadata files and Hadoop's checksums."""
+    names = (name for _, _, names in os.walk(table.location().removeprefix("file:")) for name in names)
+    return {name for name in names if not name.endswith((".json", ".crc"))}
+
+
+def reachable_files(table: StaticTable) -> set[str]:
+    """The names of the manifest lists, manifests, data files and delete files that its snapshots have."""
+    manifests = [manifest for snapshot in table.snapshots() for manifest in snapshot.manifests(table.io)]
+    files = [entry.data_file.file_path for manifest in manifests for entry in manifest.fetch_manifest_entry(table.io)]
+    lists = [snapshot.manifest_list for snapshot in table.snapshots()]
+    return {Path(path).name for path in lists + [manifest.manifest_path for manifest in manifests] + files}
+
+
 def init_warehouse(url: str, *options: str, env: dict[str, str] | None = None) -> subprocess.CompletedProcess[str]:
     """Runs `holdfast init`."""
     command = [str(paths.BINARY), "init", url, *options]

@@ -82,3 +82,26 @@ def test_the_java_librarys_expiry_of_one_deletion_vector_spares_the_others(lakeh
     loaded = session._jvm.org.apache.iceberg.spark.Spark3Util.loadIcebergTable(session._jsparkSession, table)
     loaded.expireSnapshots().expireOlderThan(2**62).commit()
     assert sorted(lakehouse.holdfast(f"SELECT id FROM {table}")) == [[key] for key in range(13, 60) if key != 18]
+
+
+@pytest.mark.parametrize("version", [2, 3])
+def test_all_three_read_the_same_rows_and_lineage_after_each_procedure(lakehouse, version):
+    table, spark = create(lakehouse, version), lakehouse.spark
+    # This release of Trino does not read version 3.
+    readers = [lakehouse.holdfast, spark, lakehouse.trino][: 5 - version]
+    query = f"SELECT *{', _row_id, _last_updated_sequence_number' * (version == 3)} FROM {table}"
+    for turn, alteration in enumerate(["WRITE ORDERED BY word", "DROP PARTITION FIELD price"]):
+        spark(*changes(table, turn), f"ALTER TABLE {table} {alteration}")
+        [[snapshot]], before = spark(f"SELECT snapshot_id FROM {table}.refs"), spark(query)
+        lakehouse.holdfast(f"DELETE FROM {table} WHERE id > 30")
+        for procedure in [
+            f"rollback_to_snapshot({snapshot})",
+            "optimize_manifests",
+            "optimize",
+            "expire_snapshots('0s')",
+        ]:
+            lakehouse.holdfast(f"ALTER TABLE {table} EXECUTE {procedure}")
+            assert spark(query) == before, procedure
+        for reader in readers:
+            assert reader(f"SELECT * FROM {table}") == [row[:4] for row in before]
+        assert spark(f"SELECT count(*) FROM {table}.delete_files") == [[0]]

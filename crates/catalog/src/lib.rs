@@ -35,10 +35,11 @@ pub use iceberg::{Declaration, DeclaredColumn};
 pub use metastore::WarehouseSetup;
 pub use name::{AsOf, MetadataTable, Selection, TableName};
 pub use table::{
-    comment_of, declaration_of, exact_statistic, is_same_snapshot, unfiltered_partition_columns, with_all_statistics,
-    with_metadata_columns, with_subfields, with_summary_rows,
+    comment_of, declaration_of, exact_statistic, is_same_snapshot, snapshot_id_of, unfiltered_partition_columns,
+    with_all_statistics, with_metadata_columns, with_subfields, with_summary_rows,
 };
 pub use view::View;
+pub use write::upkeep::{CompactionSource, InUse, LiveWrite, Procedure};
 pub use write::{
     Alteration, Collected, ColumnChange, ColumnDefinition, ColumnPosition, Commit, Ended, Fence, IfExists, Intent,
     Kind, Layout, Plan, Positions, Property, Request, RowSource, Settled, StoredColumn, TableDefinition, TableRead,

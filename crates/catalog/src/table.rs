@@ -192,6 +192,15 @@ pub fn unfiltered_partition_columns(pinned: &dyn TableProvider, filters: &[Expr]
     columns.into_iter().map(|column| table.schema.field(column).name().to_lowercase()).collect()
 }
 
+/// The same table with another snapshot of the same columns, which is made from its own.
+pub(crate) fn with_snapshot(
+    pinned: &dyn TableProvider,
+    make: impl FnOnce(Arc<dyn Snapshot>) -> Arc<dyn Snapshot>,
+) -> Option<Arc<dyn TableProvider>> {
+    let table: &Table = pinned.downcast_ref()?;
+    Some(Arc::new(Table { snapshot: make(table.snapshot.clone()), ..table.extended(Vec::new()) }))
+}
+
 /// Drops the files that a filter on their path rules out. `columns` are those of the pruner's schema.
 fn prune_by_path(pruned: &mut Pruned, pruner: &Pruner, columns: &[TableColumn]) {
     let keep = keep_by_path(&pruned.splits, columns, pruner);
@@ -223,6 +232,11 @@ pub fn declaration_of(pinned: &dyn TableProvider) -> Option<Declaration> {
 /// A figure of a table that was pinned, if its metadata gives that for certain.
 pub fn exact_statistic(pinned: &dyn TableProvider, statistic: ExactStatistic) -> Option<ScalarValue> {
     pinned.downcast_ref::<Table>()?.snapshot.exact_statistic(statistic)
+}
+
+/// The id of the Iceberg snapshot that was pinned, if one was.
+pub fn snapshot_id_of(pinned: &dyn TableProvider) -> Option<i64> {
+    iceberg_snapshot_of(pinned)?.id()
 }
 
 /// The metadata in which an Iceberg table was pinned.

@@ -104,6 +104,15 @@ impl BeingPlanned {
         Listed { all: self.clone(), job }
     }
 
+    /// Returns once each submission that is under way now has been accepted or refused.
+    pub async fn await_submissions(&self) {
+        let weakly = |job: &Arc<Job>| job.submitter.is_some().then(|| Arc::downgrade(job));
+        let jobs = Vec::from_iter(self.jobs.lock().values().flatten().filter_map(weakly));
+        while jobs.iter().any(|job| job.strong_count() > 0) {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    }
+
     /// Stops the planning of a query's next stages.
     pub fn stop_steps(&self, query: &QueryId) {
         self.stop(query, |job| job.submitter.is_none());

@@ -25,6 +25,7 @@ mod failure_detector;
 mod fleet_log;
 mod heartbeat;
 mod http;
+mod in_use;
 mod json;
 mod ledger_quota;
 mod ledger_watch;

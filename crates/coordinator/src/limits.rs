@@ -5,7 +5,9 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use holdfast_net::{SetupError, User, watch_file};
-use holdfast_protocol::{Concurrency, ErrorCode, Limits, QueryError, parse_bytes};
+use holdfast_protocol::{
+    Concurrency, ErrorCode, Limits, QueryError, trino_bytes as bytes, trino_milliseconds as milliseconds,
+};
 use holdfast_sql::statement::guards;
 use serde::Deserialize;
 use tokio::sync::watch;
@@ -163,21 +165,6 @@ fn property(name: &str, value: &str) -> Result<Option<(Field, u64)>, QueryError>
     let limit =
         parse(value.trim()).ok_or_else(|| QueryError::new(ErrorCode::BadRequest, format!("{name} is {example}")))?;
     Ok(Some((field, limit)))
-}
-
-fn milliseconds(text: &str) -> Option<u64> {
-    let (number, unit) = text.split_at(text.find(|c: char| c.is_ascii_alphabetic())?);
-    let units = [("ns", 1e-6), ("us", 1e-3), ("ms", 1.0), ("s", 1e3), ("m", 60e3), ("h", 3_600e3), ("d", 86_400e3)];
-    let (_, unit_ms) = units.into_iter().find(|(name, _)| *name == unit)?;
-    number.trim().parse::<f64>().ok().filter(|number| *number >= 0.0).map(|number| (number * unit_ms) as u64)
-}
-
-/// As in Trino, a kB is 1,024 bytes.
-fn bytes(text: &str) -> Option<u64> {
-    match text.strip_suffix("PB") {
-        Some(number) => Some(parse_bytes(&format!("{number}T")).ok()?.saturating_mul(1024)),
-        None => parse_bytes(text.strip_suffix('B').unwrap_or(text)).ok(),
-    }
 }
 
 #[cfg(test)]

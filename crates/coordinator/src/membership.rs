@@ -38,6 +38,7 @@ pub mod calls {
     pub const INHERITED: &str = "inherited";
     pub const CAN_PLAN: &str = "can-plan";
     pub const CAN_WRITE: &str = "can-write";
+    pub const AWAIT_SUBMISSIONS: &str = "await-submissions";
 }
 
 /// How long a client waits for a coordinator that may be frozen.

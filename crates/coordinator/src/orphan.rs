@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use async_trait::async_trait;
 use bytes::Bytes;
 use holdfast_catalog::{Fence, Unsettled};
+use holdfast_catalog::{InUse, Intent};
 use holdfast_ledger::{Appended, Found, LedgerError};
 use holdfast_protocol::{
     ENGINE_VERSION, Entry, Epoch, ErrorCode, Lock, NodeId, Outcome, QueryError, QueryId, QueryLog, Record,
@@ -15,6 +16,7 @@ use moka::sync::Cache;
 use tokio::sync::Mutex;
 
 use crate::driver::{Try, lock};
+use crate::in_use::LiveQueries;
 use crate::live_memory::Size;
 use crate::membership::Member;
 use crate::service::inherited::BRIEF_LOOK;
@@ -268,6 +270,11 @@ impl Fence for Executor<'_> {
 
     async fn note(&self, note: Bytes) -> Result<(), QueryError> {
         self.append_as_owner(Entry::Noted(note)).await
+    }
+
+    async fn in_use(&self, intent: &Intent) -> Result<InUse, QueryError> {
+        let QueryService { ledger, logs, membership, being_planned, commits, .. } = self.service;
+        LiveQueries { ledger, logs, membership, being_planned, commits }.in_use(intent).await
     }
 
     /// The next round of failure detection tries again.

@@ -49,6 +49,10 @@ pub struct Settings {
     #[arg(long, value_name = "CATALOG", value_delimiter = ';')]
     pub trust_manifest_lists: Vec<String>,
 
+    /// The least retention_threshold that remove_orphan_files takes. No write of another engine or cluster may last as long.
+    #[arg(long, value_name = "SECONDS", default_value_t = 86_400)]
+    pub least_orphan_age_seconds: u64,
+
     // Gains an address that outlasts reclaims, for clients that never try a second one. With two spot coordinators it
     // spent 9 to 10 ms of CPU on a query, against 27 to 30 alone. Off because a node cannot know that its machine will
     // stay. Turn it on for those that do. See journal/trino-protocol.md.

@@ -69,15 +69,10 @@ async fn unshared<'a>(
 }
 
 fn compare<'a>(own: &Read<'a>, other: &Read) -> Vec<Unshared<'a>> {
-    let known = HashSet::<_>::from_iter(other.iter().flat_map(|(_, manifest)| &manifest.entries).map(identity));
+    let known = HashSet::<_>::from_iter(other.iter().flat_map(|(_, manifest)| &manifest.entries).map(Entry::identity));
     let mark = |(listed, manifest): &(&'a ManifestFile, Arc<Manifest>)| {
-        let differs = manifest.entries.iter().map(|entry| !known.contains(&identity(entry))).collect();
+        let differs = manifest.entries.iter().map(|entry| !known.contains(&entry.identity())).collect();
         Unshared { listed, manifest: manifest.clone(), differs }
     };
     own.iter().map(mark).collect()
-}
-
-/// A file that is added again gets another sequence number, and so other deletes. A Puffin file holds many vectors.
-fn identity(entry: &Entry) -> (&str, i64, Option<u64>) {
-    (&entry.path, entry.sequence, entry.blob.as_ref().map(|bytes| bytes.start))
 }

@@ -49,6 +49,8 @@ struct Plain {
     sort_orders: Option<Vec<SortOrder>>,
     default_sort_order_id: Option<i64>,
     refs: Option<HashMap<String, Reference>>,
+    statistics: Option<Vec<Value>>,
+    partition_statistics: Option<Vec<Value>>,
     next_row_id: Option<u64>,
 }
 
@@ -65,7 +67,7 @@ struct Numbered {
     snapshots: Option<Vec<Snapshot>>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub struct Snapshot {
     pub snapshot_id: i64,
@@ -109,6 +111,17 @@ impl Snapshot {
     /// One of the summary's figures.
     pub fn count(&self, name: &str) -> Option<u64> {
         self.summary.get(name)?.parse().ok()
+    }
+}
+
+impl Reference {
+    pub fn is_branch(&self) -> bool {
+        self.settings.get("type").and_then(Value::as_str).is_none_or(|kind| !kind.eq_ignore_ascii_case("tag"))
+    }
+
+    /// One of the numbers that say how long its snapshots are kept, such as `min-snapshots-to-keep`.
+    pub fn limit(&self, name: &str) -> Option<u64> {
+        self.settings.get(name)?.as_u64()
     }
 }
 
@@ -302,6 +315,25 @@ impl TableMetadata {
         } else {
             self.snapshot_by_id(self.reference(name)?.snapshot_id)
         }
+    }
+
+    /// The branches and tags, by name. `main` need not be among them.
+    pub fn references(&self) -> impl Iterator<Item = (&String, &Reference)> {
+        self.plain.refs.iter().flatten()
+    }
+
+    /// A snapshot and its ancestors, newest first, as far as the table still has them.
+    pub fn ancestors(&self, id: i64) -> impl Iterator<Item = &Arc<Snapshot>> {
+        let all = std::iter::successors(self.snapshot_by_id(id), |it| self.snapshot_by_id(it.parent_snapshot_id?));
+        // The bound is for damaged metadata whose parents form a cycle.
+        all.take(self.snapshots.len())
+    }
+
+    /// The path of each file of statistics, after the id of its snapshot.
+    pub fn statistics_files(&self) -> impl Iterator<Item = (i64, &str)> {
+        let files = self.plain.statistics.iter().chain(&self.plain.partition_statistics).flatten();
+        files
+            .filter_map(|it| Some((it["snapshot-id"].as_i64().unwrap_or(NO_SNAPSHOT), it["statistics-path"].as_str()?)))
     }
 
     /// `main` as it is now in all but its snapshot.

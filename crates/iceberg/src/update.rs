@@ -1,6 +1,6 @@
 //! Changes to a table's metadata. A REST catalog is sent them, and for a warehouse they are carried out here.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use holdfast_tables::error::{Parsed, Result, internal};
 use iceberg::spec::{FormatVersion, MAIN_BRANCH, PartitionSpec, Schema, SortOrder};
@@ -57,6 +57,13 @@ pub enum Update {
         ref_name: String,
         #[serde(flatten)]
         reference: Reference,
+    },
+    RemoveSnapshots {
+        snapshot_ids: BTreeSet<i64>,
+    },
+    /// The time of a commit that adds no snapshot. REST lacks it, since its servers use their own clocks.
+    SetTime {
+        timestamp_ms: i64,
     },
 }
 
@@ -148,7 +155,22 @@ impl Update {
                     push(&mut table["snapshot-log"], entry);
                 }
             }
+            Self::RemoveSnapshots { snapshot_ids } => remove_snapshots(table, snapshot_ids),
+            Self::SetTime { timestamp_ms } => table["last-updated-ms"] = json!(timestamp_ms),
         }
+    }
+}
+
+fn remove_snapshots(table: &mut Value, snapshot_ids: &BTreeSet<i64>) {
+    let is_removed = |it: &Value| it["snapshot-id"].as_i64().is_some_and(|id| snapshot_ids.contains(&id));
+    for list in ["snapshots", "statistics", "partition-statistics"] {
+        if let Some(items) = table.get_mut(list).and_then(Value::as_array_mut) {
+            items.retain(|item| !is_removed(item));
+        }
+    }
+    // A gap in the log would send time travel to a snapshot that was no longer current.
+    if let Some(log) = table.get_mut("snapshot-log").and_then(Value::as_array_mut) {
+        log.drain(..log.iter().rposition(is_removed).map_or(0, |last| last + 1));
     }
 }
 

@@ -40,6 +40,10 @@ pub struct WriteSpec {
     pub metrics: BTreeMap<i32, Metrics>,
     /// Present if the statement changes rows that the table has.
     pub target: Option<Arc<TargetSnapshot>>,
+    /// Whether the rows have their text as bytes. What they keep of stored rows need not be UTF-8.
+    pub has_text_as_bytes: bool,
+    /// For a compaction whose rows stay in their partitions: how many consecutive splits of its scan each partition has.
+    pub splits_in_partitions: Vec<usize>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -43,7 +43,7 @@ pub use profile::{
 };
 pub use query::{Class, Column, Durability, QueryContext, QueryState};
 pub use reuse_key::{KeyBuilder, ReuseKey};
-pub use size::{InvalidSize, parse_bytes};
+pub use size::{InvalidSize, parse_bytes, trino_bytes, trino_milliseconds};
 pub use stage::{Effort, ExpectedTask, Forecast, PlanStep, Read, Repeatability, Sink, Stage, StageSizes, Task};
 pub use standing::{Lane, Standing, work_us};
 

@@ -91,6 +91,8 @@ pub struct Access {
     pub has_hidden_columns: bool,
     /// The tables and views that it reads, those within views too.
     pub tables: Vec<String>,
+    /// The ids of the Iceberg snapshots that it has pinned. Expiry spares them while it is live.
+    pub snapshots: Vec<i64>,
     /// What it writes.
     pub target: Option<String>,
 }

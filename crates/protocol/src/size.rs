@@ -21,6 +21,22 @@ pub fn parse_bytes(text: &str) -> Result<u64, InvalidSize> {
     Ok((number.parse::<f64>().map_err(|_| InvalidSize)? * unit_bytes as f64) as u64)
 }
 
+/// A duration as Trino spells it, such as `1.5h`.
+pub fn trino_milliseconds(text: &str) -> Option<u64> {
+    let (number, unit) = text.split_at(text.find(|c: char| c.is_ascii_alphabetic())?);
+    let units = [("ns", 1e-6), ("us", 1e-3), ("ms", 1.0), ("s", 1e3), ("m", 60e3), ("h", 3_600e3), ("d", 86_400e3)];
+    let (_, unit_ms) = units.into_iter().find(|(name, _)| *name == unit)?;
+    number.trim().parse::<f64>().ok().filter(|number| *number >= 0.0).map(|number| (number * unit_ms) as u64)
+}
+
+/// A size as Trino spells it, where a kB is 1,024 bytes.
+pub fn trino_bytes(text: &str) -> Option<u64> {
+    match text.strip_suffix("PB") {
+        Some(number) => Some(parse_bytes(&format!("{number}T")).ok()?.saturating_mul(1024)),
+        None => parse_bytes(text.strip_suffix('B').unwrap_or(text)).ok(),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -2,14 +2,15 @@
 
 use datafusion::logical_expr::LogicalPlan;
 use holdfast_catalog::Request::CreateView;
-use holdfast_catalog::{Intent, Plan, TableName, with_all_statistics};
+use holdfast_catalog::{CompactionSource, Intent, Plan, TableName, snapshot_id_of, with_all_statistics};
 use holdfast_functions::{Clock, Context, Flag, Locale, Zone};
 use holdfast_plan::write::WriteSpec;
 use holdfast_protocol::{Access, Change, Column, ErrorCode, QueryContext, QueryError};
 use itertools::Itertools;
 
 use crate::bind::{
-    Bound, PinnedTables, bind, bind_row_changes, bind_with_signature, bind_write, mentions, output_columns, reading_of,
+    Bound, PinnedTables, bind, bind_compaction, bind_row_changes, bind_with_signature, bind_write, mentions,
+    output_columns, reading_of,
 };
 use crate::limits::Memory;
 use crate::optimize::{Capacity, avoid_cliffs, guard_risky_conditions, optimize, share_scans};
@@ -119,6 +120,7 @@ fn access(request: &Request, pinned: &PinnedTables, context: &Context) -> Access
         has_barrier: tables.iter().any(|table| table.is_barrier()),
         has_hidden_columns: tables.iter().any(|table| !table.denied.is_empty()),
         tables: tables.iter().map(|table| table.path.join(".")).sorted().dedup().collect(),
+        snapshots: tables.iter().filter_map(|table| snapshot_id_of(table.provider.as_ref())).sorted().dedup().collect(),
         target: target.map(|name| [name.catalog, name.schema, name.table].iter().filter(|it| !it.is_empty()).join(".")),
         ..Access::default()
     }
@@ -166,24 +168,10 @@ async fn analyze_write(
         let target = write.target(&context).map_err(render)?;
         Ok((request, pinned, context, target, asked))
     })?;
-    let planned = match metadata::check_catalog(&target.catalog, tables) {
-        Ok(()) => tables.plan_write(&target, asked).await,
-        Err(missing) => Err(missing),
-    };
-    let planned = match planned {
-        Ok(plan) => check_cascade(&plan.intent, tables).await.map(|()| plan),
-        failed => failed,
-    };
-    let planned = planned.and_then(|plan| match request.write.as_ref().is_some_and(|write| write.inserts()) {
-        true => check_unfilled_columns(&target, &plan, tables).map(|()| plan),
-        false => Ok(plan),
-    });
-    let planned = planned.and_then(|plan| match request.shows_plan() {
-        false => Ok(plan),
-        true => check_explained_columns(&target, &plan, tables).map(|()| plan),
-    });
+    let planned = plan_change(&request, &target, asked, tables).await;
+    let planned = async { choose_files(planned?, &request, &pinned, &context, memory).await }.await;
     memory.run(move || {
-        let (mut plan, write) = (planned?, request.write.as_ref().expect("the caller has checked"));
+        let ((mut plan, compacted), write) = (planned?, request.write.as_ref().expect("the caller has checked"));
         plan.layout.take_if(|_| !write.runs_its_query());
         let finish = |bound: Result<Bound, SqlError>| {
             answer(&request, bound.map_err(|error| error.render(&request.sql))?, &pinned, &context, capacity)
@@ -197,6 +185,9 @@ async fn analyze_write(
                 let scans = reads::of_statement(as_bound, finder.as_ref());
                 plan.intent.record_scans(&scans.map_err(|error| classify(&error))?);
                 analyzed
+            }
+            (_, Some(layout)) if let Some(files) = &compacted => {
+                finish(bind_compaction(files, layout, &pinned, &context))?
             }
             (_, Some(layout)) => finish(bind_write(write, &request.query, layout, &pinned, &context))?,
             (_, None) => {
@@ -214,6 +205,47 @@ async fn analyze_write(
         let change = Change { kind, token, has_rows: write.has_rows(), intent: intent.encode()? };
         Ok(Analyzed { change: Some(change), write: layout.map(|layout| layout.spec), ..analyzed })
     })
+}
+
+/// Asks the catalog for the intent, and checks the user's rights to the columns that this shows.
+async fn plan_change(
+    request: &Request,
+    target: &TableName,
+    asked: holdfast_catalog::Request,
+    tables: &dyn Tables,
+) -> Result<Plan, QueryError> {
+    metadata::check_catalog(&target.catalog, tables)?;
+    let plan = tables.plan_write(target, asked).await?;
+    check_cascade(&plan.intent, tables).await?;
+    if request.write.as_ref().is_some_and(|write| write.inserts()) {
+        check_unfilled_columns(target, &plan, tables)?;
+    }
+    if request.shows_plan() {
+        check_explained_columns(target, &plan, tables)?;
+    }
+    Ok(plan)
+}
+
+/// For `optimize`, also gives the files to rewrite, if there are any. Its `WHERE` only serves to prune files.
+async fn choose_files(
+    mut plan: Plan,
+    request: &Request,
+    pinned: &PinnedTables,
+    context: &Context,
+    memory: &Memory,
+) -> Result<(Plan, Option<CompactionSource>), QueryError> {
+    if !request.write.as_ref().is_some_and(|it| matches!(&it.action, WriteAction::Execute(it) if it.reads_rows())) {
+        return Ok((plan, None));
+    }
+    let read = memory.run(|| {
+        let bound = bind(&request.query, pinned, context).map_err(|error| error.render(&request.sql))?;
+        let scans = reads::of_statement(bound.plans, None).map_err(|error| classify(&error))?;
+        let refused =
+            || QueryError::new(ErrorCode::NotSupported, "a subquery in the WHERE of optimize is not supported");
+        scans.into_iter().at_most_one().ok().filter(|_| pinned.len() == 1).ok_or_else(refused)
+    })?;
+    let table = pinned.values().next().expect("its query names the table");
+    plan.choose_files(table.provider.as_ref(), read).await.map(|chosen| (plan, chosen))
 }
 
 /// Tells the intent of each table whose current rows the query reads. To read an old version is a deliberate restore,

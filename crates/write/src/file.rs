@@ -62,11 +62,11 @@ impl Files {
         Ok(Self { destination, schema, open, uploading, uploading_bytes, written, next_number: rand::random() })
     }
 
-    /// Of the rows that it takes. Changed rows have their text as bytes, since what they keep need not be UTF-8.
+    /// Of the rows that it takes.
     pub fn schema(&self) -> SchemaRef {
-        match self.destination.spec.target {
-            Some(_) => Schema::new(Vec::from_iter(self.schema.fields().iter().map(|it| bytes_field(it)))).into(),
-            None => self.schema.clone(),
+        match self.destination.spec.has_text_as_bytes {
+            true => Schema::new(Vec::from_iter(self.schema.fields().iter().map(|it| bytes_field(it)))).into(),
+            false => self.schema.clone(),
         }
     }
 

@@ -3,7 +3,9 @@
 use std::cmp::Reverse;
 use std::collections::HashSet;
 use std::io::Read;
+use std::sync::Arc;
 
+use holdfast_interrupt::Charge;
 use holdfast_protocol::QueryError;
 use holdfast_store::Address;
 use holdfast_tables::error::{Result, corrupt, decoding, unsupported};
@@ -13,7 +15,7 @@ use object_store::{ListResult, ObjectMeta};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::TableMetadata;
-use crate::off_thread::off_thread;
+use crate::off_thread::off_thread_for_a_while;
 
 const HINT: &str = "version-hint.text";
 /// Of the other metadata files, so many are read to see whether one is later than the current one.
@@ -145,9 +147,16 @@ fn is_uuid(text: &str) -> bool {
 }
 
 pub async fn read_metadata(storage: &Storage, file: &Address) -> Result<TableMetadata> {
+    let (metadata, charge) = read_metadata_for_a_while(storage, file).await?;
+    charge.keep();
+    Ok(metadata)
+}
+
+/// The metadata counts against the caller's memory only until the charge is dropped.
+pub async fn read_metadata_for_a_while(storage: &Storage, file: &Address) -> Result<(TableMetadata, Arc<Charge>)> {
     const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
     let (mut bytes, file) = (storage.read(file).await?, file.clone());
-    off_thread(move || {
+    off_thread_for_a_while(move || {
         if bytes.starts_with(&GZIP_MAGIC) {
             let (mut json, decoder) = (Vec::new(), flate2::read::GzDecoder::new(bytes.as_ref()));
             if decoding(&file, || decoder.take(MOST_EXPANDED_BYTES).read_to_end(&mut json))? as u64

@@ -31,7 +31,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 pub use self::declaration::{Declaration, DeclaredColumn};
 use self::location::MetadataFiles;
-pub(crate) use self::location::read_metadata;
+pub(crate) use self::location::{read_metadata, read_metadata_for_a_while};
 pub use self::snapshot::IcebergSnapshot;
 use crate::AsOf;
 use crate::off_thread::off_thread;

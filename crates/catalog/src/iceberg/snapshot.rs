@@ -104,6 +104,13 @@ impl IcebergSnapshot {
         &self.key
     }
 
+    pub fn id(&self) -> Option<i64> {
+        match self.key.wanted {
+            Wanted::Snapshot(id) => Some(id),
+            Wanted::Current | Wanted::History => self.table.iceberg.current_snapshot_id(),
+        }
+    }
+
     /// Whether it was its table's current snapshot when it was pinned.
     pub fn was_current(&self) -> bool {
         match self.key.wanted {
@@ -114,6 +121,11 @@ impl IcebergSnapshot {
 
     pub fn metadata(&self) -> &Metadata {
         &self.table
+    }
+
+    /// Its metadata, and the reader that caches its manifests.
+    pub fn with_reader(&self) -> (&Arc<Metadata>, &Manifests) {
+        (&self.table, &self.manifests)
     }
 
     pub fn memory_bytes(&self) -> usize {

@@ -157,7 +157,7 @@ impl Catalog {
         Ok(count)
     }
 
-    async fn delete(&self, folder: &Address, files: Vec<Path>) -> Result<usize> {
+    pub(super) async fn delete(&self, folder: &Address, files: Vec<Path>) -> Result<usize> {
         let (store, count) = (self.readers.storage.store(folder).await?, files.len());
         let mut deletions = store.delete_stream(stream::iter(files).map(Ok).boxed());
         while let Some(deletion) = deletions.next().await {

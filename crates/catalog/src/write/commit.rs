@@ -14,6 +14,7 @@ use tokio::sync::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::summary::CHANGED_ROWS;
+use super::upkeep::InUse;
 use super::{Intent, Operation, Relation, Whereabouts};
 use crate::Catalog;
 
@@ -48,6 +49,11 @@ pub trait Fence: Sync {
     /// Returns once the query has them, and it keeps them until it has ended. After an error it keeps its place in the queue.
     async fn lock(&self, token: &str, locks: &[Lock]) -> Result<()>;
 
+    /// What the cluster's other queries need of the intent's table. It covers all that were submitted before the call.
+    async fn in_use(&self, _intent: &Intent) -> Result<InUse> {
+        Err(QueryError::new(ErrorCode::Internal, "only a coordinator knows what is in use"))
+    }
+
     /// Whether a denial may pass, or be meant for this coordinator alone, as when it has a stale key.
     async fn doubts_denial(&self) -> bool {
         false
@@ -76,6 +82,13 @@ pub(crate) struct Turns(Arc<[Mutex<()>; 32]>);
 
 impl Catalog {
     pub async fn commit(&self, commit: &Commit<'_>) -> Result<Settled, Unsettled> {
+        match self.commit_deleting(commit).await {
+            Some(outcome) => outcome,
+            None => self.commit_to_metastore(commit).await,
+        }
+    }
+
+    pub(super) async fn commit_to_metastore(&self, commit: &Commit<'_>) -> Result<Settled, Unsettled> {
         let intent = commit.intent;
         if matches!(intent.operation, Operation::Nothing) {
             return Ok(Verdict::Skipped.into());

@@ -10,6 +10,9 @@ use holdfast_tables::error::{Result, from_store};
 use holdfast_tables::storage::{Storage, parse_address};
 use object_store::ObjectStoreExt;
 
+use super::manifests;
+use crate::iceberg::TableMetadata;
+
 #[derive(Clone, Copy)]
 pub struct Files<'a> {
     pub storage: &'a Storage,
@@ -44,6 +47,15 @@ impl Files<'_> {
         let stored = self.written_at(file).await?.timestamp_millis();
         let now = Utc::now().timestamp_millis();
         Ok(if (stored..=stored + 1000 + since.elapsed().as_millis() as i64).contains(&now) { now } else { stored })
+    }
+
+    /// The same clock's time now. Storage tells it only of what it has just stored.
+    pub async fn now_ms(self, table: &TableMetadata) -> Result<i64> {
+        let (probe, began) = (manifests::path(table, "clock"), Instant::now());
+        self.put(&probe, Bytes::new()).await?;
+        let now_ms = self.time_ms(&probe, began).await;
+        self.remove(&probe).await;
+        now_ms
     }
 
     /// A small file that stays behind harms nobody.

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Alteration;
 use super::rows::RowChange;
+use super::upkeep::{OrphanRemoval, Upkeep};
 use crate::TableName;
 use crate::iceberg::TableMetadata;
 use crate::view::{ViewComment, ViewMetadata};
@@ -70,6 +71,7 @@ pub(crate) enum Operation {
         to_schema: String,
         to_name: String,
     },
+    RemoveOrphans(OrphanRemoval),
 }
 
 /// A name may be given to another table while a statement runs. The statement still means the one that it found.
@@ -121,6 +123,8 @@ pub(crate) enum Base {
         /// One for each name by which the query reads the table. `None` if it had no snapshot yet.
         snapshots_read: Vec<Option<i64>>,
     },
+    /// A procedure of `ALTER TABLE ... EXECUTE`.
+    Upkeep(Upkeep),
     /// A `DELETE`, an `UPDATE` or a `MERGE`.
     ChangeRows(RowChange),
     /// Removes whatever files the table has by then.
@@ -146,14 +150,21 @@ impl Base {
     pub fn replacement(&self) -> Option<&Replacement> {
         match self {
             Self::Replace(replacement) | Self::Rewrite { replacement, .. } => Some(replacement),
-            Self::New(_) | Self::Append | Self::ChangeRows(_) | Self::Truncate | Self::Alter(_) => None,
+            Self::New(_) | Self::Append | Self::Upkeep(_) | Self::ChangeRows(_) | Self::Truncate | Self::Alter(_) => {
+                None
+            }
         }
     }
 
     /// Whether its snapshot is a child of the table's current one.
     pub fn has_parent(&self) -> bool {
-        matches!(self, Self::Append | Self::ChangeRows(_) | Self::Truncate | Self::Alter(_))
+        matches!(self, Self::Append | Self::Upkeep(_) | Self::ChangeRows(_) | Self::Truncate | Self::Alter(_))
     }
+}
+
+/// The id of the snapshot that the write with this short token adds.
+pub(super) fn snapshot_id_of(short_token: &str) -> i64 {
+    (u64::from_str_radix(short_token, 16).unwrap_or_default() >> 1) as i64
 }
 
 impl Intent {
@@ -167,7 +178,7 @@ impl Intent {
 
     /// The same in every try, so that a catalog would refuse a second snapshot even if we offered it.
     pub(crate) fn snapshot_id(&self) -> i64 {
-        (u64::from_str_radix(self.short_token(), 16).unwrap_or_default() >> 1) as i64
+        snapshot_id_of(self.short_token())
     }
 
     pub fn encode(&self) -> Result<Bytes> {

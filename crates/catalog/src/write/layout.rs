@@ -38,6 +38,8 @@ pub(super) enum Rows {
     New,
     /// New ones, and new versions of those that it has.
     Changed,
+    /// Rows that it has in other files.
+    Copied,
 }
 
 #[derive(Clone, Debug)]
@@ -64,7 +66,13 @@ impl Layout {
             Rows::None => Default::default(),
             _ => (table.current_schema().as_struct().fields(), table.default_partition_spec().fields()),
         };
-        let (properties, has_row_ids) = (table.properties(), rows == Rows::Changed && table.next_row_id().is_some());
+        // A changed row inherits the sequence number of its commit, and a copied one keeps its own.
+        let lineage_columns = match rows {
+            Rows::Changed if table.next_row_id().is_some() => 1,
+            Rows::Copied if table.next_row_id().is_some() => 2,
+            _ => 0,
+        };
+        let (properties, has_row_ids) = (table.properties(), lineage_columns > 0);
         if properties.contains_key("encryption.key-id") {
             return Err(unsupported("writing to an encrypted table is not supported"));
         }
@@ -88,8 +96,8 @@ impl Layout {
         let size =
             |(name, default): (&str, u64)| properties.get(name).and_then(|it| it.parse().ok()).unwrap_or(default);
         let data = properties.get("write.data.path").cloned().unwrap_or_else(|| format!("{}/data", table.location()));
-        let row_id = has_row_ids.then(|| Arc::new(row_id_field()));
-        let stored: Vec<_> = fields.iter().chain(&row_id).map(|field| to_file_field(field)).try_collect()?;
+        let lineage = &lineage_fields().map(Arc::new)[..lineage_columns];
+        let stored: Vec<_> = fields.iter().chain(lineage).map(|field| to_file_field(field)).try_collect()?;
         let partitioning: Vec<_> = partition_fields.iter().map(partition).try_collect()?;
         let spec = WriteSpec {
             folder: format!("{}/{token}", data.trim_end_matches('/')),
@@ -103,6 +111,8 @@ impl Layout {
             row_group_bytes: size(ROW_GROUP_BYTES),
             metrics: metrics::of(table),
             target: None,
+            has_text_as_bytes: rows != Rows::New,
+            splits_in_partitions: Vec::new(),
         };
         Ok(Self { columns: fields.iter().map(column).try_collect()?, partitioning, has_row_ids, spec })
     }
@@ -115,9 +125,10 @@ fn sort_key(key: &spec::SortField, columns: &[spec::NestedFieldRef]) -> Option<S
     Some(SortKey { column, descending, nulls_first: key.null_order == spec::NullOrder::First })
 }
 
-/// The column in which a data file keeps the ids of rows that were first written to another.
-pub(super) fn row_id_field() -> spec::NestedField {
-    spec::NestedField::optional(2_147_483_540, "_row_id", spec::PrimitiveType::Long.into())
+/// The columns in which a data file keeps the id of a row that was first written to another, and its last update.
+pub(super) fn lineage_fields() -> [spec::NestedField; 2] {
+    let fields = [(2_147_483_540, "_row_id"), (2_147_483_539, "_last_updated_sequence_number")];
+    fields.map(|(id, name)| spec::NestedField::optional(id, name, spec::PrimitiveType::Long.into()))
 }
 
 fn transform(transform: spec::Transform) -> Option<Transform> {

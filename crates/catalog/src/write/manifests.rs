@@ -56,6 +56,7 @@ pub async fn write(
         snapshot_id,
         folder: write.folder.clone(),
         data_files: None,
+        sequence_number: write.base.inherited_sequence_number(),
     };
     write_as(format, storage, table, files).await
 }
@@ -115,6 +116,8 @@ pub struct Format {
     pub folder: String,
     /// For manifests of delete files: the paths of the data files that they delete from.
     pub data_files: Option<HashMap<EntryId, String>>,
+    /// The files' sequence number, if it is not that of their commit.
+    pub sequence_number: Option<i64>,
 }
 
 impl Format {
@@ -140,7 +143,7 @@ impl Format {
             partition_spec_id: self.spec.spec_id(),
             content: self.content(),
             sequence_number: 0,
-            min_sequence_number: i64::MAX,
+            min_sequence_number: self.sequence_number.unwrap_or(i64::MAX),
             added_snapshot_id: self.snapshot_id,
             added_files_count: Some(files.len() as u32),
             existing_files_count: Some(0),
@@ -199,7 +202,7 @@ impl Format {
         Ok(record("manifest_entry", entry.into_iter().filter_map(in_version)))
     }
 
-    /// Sequence numbers and row ids are left for it to inherit from the list.
+    /// Row ids, and sequence numbers that are not given, are left for it to inherit from the list.
     fn entry(&self, file: &WrittenFile, out: &mut Encoder) -> Result<()> {
         let is_v1 = self.version == FormatVersion::V1;
         let deletes = file.deletes.as_deref().zip(self.data_files.as_ref());
@@ -211,7 +214,7 @@ impl Format {
             out.long(self.snapshot_id);
         } else {
             out.option(Some(self.snapshot_id), Encoder::long);
-            out.null();
+            out.option(self.sequence_number, Encoder::long);
             out.null();
             out.long(if deletes.is_some() { DataContentType::PositionDeletes } else { DataContentType::Data } as i64);
         }

@@ -30,7 +30,6 @@ pub enum Merging {
     /// What every commit does. It writes one manifest at most, and leaves the rest to later commits.
     WhenMany,
     /// Merges all small manifests, whatever the table's properties say.
-    #[allow(dead_code)]
     All,
 }
 

@@ -31,6 +31,7 @@ mod summary;
 mod table;
 mod traces;
 pub(crate) mod types;
+pub(crate) mod upkeep;
 
 use std::sync::Arc;
 
@@ -161,6 +162,11 @@ pub(crate) trait Writable: Send + Sync {
     /// Removes what the commit of a statement that has ended may have left in the metastore itself.
     async fn tidy(&self, _intent: &Intent, _ended: Ended<'_>, _storage: &Storage) -> Result<()> {
         Ok(())
+    }
+
+    /// The folders of all its tables but the intent's. It may leave out those that cannot lie within that table's.
+    async fn folders_of_others(&self, _intent: &Intent) -> Result<Vec<String>> {
+        Ok(Vec::new())
     }
 
     /// The folder of a table or view that has been dropped for good, if it is for us to remove it.

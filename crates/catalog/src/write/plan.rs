@@ -13,6 +13,7 @@ use super::intent::Replacement;
 use super::layout::Rows;
 use super::rows::RowChange;
 use super::types::to_iceberg;
+use super::upkeep::Procedure;
 use super::{Alteration, manifests, replace};
 use super::{Base, ColumnDefinition, Intent, Kind, Layout, Operation, Relation, TableDefinition, TableWrite, Writable};
 use crate::catalog::meant;
@@ -37,6 +38,7 @@ pub enum Request {
         if_exists: IfExists,
     },
     Insert,
+    Execute(Procedure),
     /// A `DELETE`, an `UPDATE` or a `MERGE`. Its intent is complete after [`Intent::record_scans`].
     ChangeRows {
         /// False if it only deletes.
@@ -89,7 +91,7 @@ impl Request {
             | Self::Drop { if_exists: lenient, .. }
             | Self::Rename { if_exists: lenient, .. } => lenient,
             Self::CreateTable { if_exists, .. } | Self::CreateView { if_exists, .. } => if_exists == IfExists::Keep,
-            Self::Insert | Self::ChangeRows { .. } | Self::Truncate => false,
+            Self::Insert | Self::Execute(_) | Self::ChangeRows { .. } | Self::Truncate => false,
         }
     }
 }
@@ -175,9 +177,9 @@ impl Catalog {
     }
 }
 
-struct Planner<'a> {
-    metastore: &'a dyn Writable,
-    plan: Plan,
+pub(super) struct Planner<'a> {
+    pub metastore: &'a dyn Writable,
+    pub plan: Plan,
     /// Of a table that exists already. Unlike that of its data, it is never empty, and so is never removed.
     metadata_folder: Option<Address>,
 }
@@ -227,6 +229,7 @@ impl Planner<'_> {
             (Request::CreateTable { .. } | Request::CreateView { .. }, Some(other)) => {
                 forestalled(intent.exists(other.identity().kind))
             }
+            (Request::Execute(procedure), found) => self.upkeep(&self.table(found, "maintaining")?, procedure),
             (Request::Insert, found) => self.write(&self.table(found, "inserting into")?, Base::Append, Rows::New),
             (Request::Truncate, found) => self.write(&self.table(found, "truncating")?, Base::Truncate, Rows::None),
             (Request::ChangeRows { adds_rows }, found) => self.change_rows(&self.table(found, "changing")?, adds_rows),
@@ -324,7 +327,7 @@ impl Planner<'_> {
         self.write(table, Base::ChangeRows(RowChange::new(table)), if adds_rows { Rows::Changed } else { Rows::None })
     }
 
-    fn write(&mut self, table: &TableMetadata, base: Base, rows: Rows) -> Result<Operation> {
+    pub(super) fn write(&mut self, table: &TableMetadata, base: Base, rows: Rows) -> Result<Operation> {
         let Intent { schema, name, token, .. } = &self.plan.intent;
         let grant = self.metastore.grant(schema, name, table.location());
         self.metadata_folder = parse_address(&manifests::folder(table)).ok().filter(|_| !matches!(base, Base::New(_)));

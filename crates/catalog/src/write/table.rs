@@ -19,6 +19,7 @@ use super::removal::Remover;
 use super::rows::RowCommitter;
 use super::summary::Summary;
 use super::traces::TOKENS;
+use super::upkeep::{Compactor, Upkeep};
 use super::{Base, Commit, Files, TableWrite, manifest_list, manifests, replace};
 use crate::iceberg::{ManifestList, Snapshot, TableMetadata, Update, count_entries};
 use crate::off_thread::off_thread;
@@ -39,6 +40,7 @@ pub(crate) struct TableCommitter<'a> {
     /// With the partition spec and the format that they were written for.
     manifests: Option<((PartitionSpec, FormatVersion), Vec<ManifestFile>)>,
     rows: RowCommitter<'a>,
+    compactor: Option<Compactor<'a>>,
     remover: Remover<'a>,
     merger: Merger<'a>,
     /// The manifests of this write that each list names.
@@ -57,6 +59,7 @@ impl<'a> TableCommitter<'a> {
         );
         Self {
             rows,
+            compactor: None,
             remover,
             merger: Merger::new(write.files(storage), commit.intent.snapshot_id()),
             named_by: HashMap::new(),
@@ -85,24 +88,20 @@ impl<'a> TableCommitter<'a> {
         let mut updates = self.reshaping(current)?;
         let shaped =
             if updates.is_empty() { Cow::Borrowed(current) } else { Cow::Owned(current.updated(&updates, None)?) };
-        let parent = current.current_snapshot().filter(|_| self.write.base.has_parent());
-        let kept = match parent {
-            Some(parent) => self.manifests_of(current, parent).await?,
-            None => Vec::new(),
-        };
+        updates.extend(self.write.base.history_updates(self.storage, self.commit.intent, current).await?);
+        let tokens = [self.commit.intent.short_token()].into_iter().chain(latest_writes(current));
+        let receipt =
+            Update::SetProperties { updates: [(TOKENS.to_owned(), tokens.take(TOKENS_KEPT).join(","))].into() };
+        if !self.write.base.adds_snapshot() {
+            updates.push(receipt);
+            return Ok(updates);
+        }
+        let parent = self.write.base.restored_snapshot().or(current.current_snapshot_id());
+        let parent = parent.and_then(|id| current.snapshot_by_id(id)).filter(|_| self.write.base.has_parent());
         let mut summary = Summary::of_added(&files);
-        let kept = match &self.write.base {
-            Base::ChangeRows(change) => {
-                let table = self.storage.snapshot(Arc::new(current.clone()), kept)?;
-                self.rows.apply(change, table, &files, &mut self.remover, &mut summary).await?
-            }
-            Base::Truncate => {
-                let table = self.storage.snapshot(Arc::new(current.clone()), kept)?;
-                self.remover.remove_all(&table, &mut summary).await?
-            }
-            _ => kept,
-        };
-        let kept = self.merger.merge(&shaped, kept, Merging::WhenMany).await?;
+        let kept = self.kept_manifests(current, parent.map(Arc::as_ref), &files, &mut summary).await?;
+        let merges_all = matches!(self.write.base, Base::Upkeep(Upkeep::MergeManifests));
+        let kept = self.merger.merge(&shaped, kept, if merges_all { Merging::All } else { Merging::WhenMany }).await?;
         let mut listed = Vec::from_iter(self.manifests(&shaped, &files).await?.into_iter().chain(kept));
         let (sequence_number, mut own) = (shaped.next_sequence_number().unwrap_or(0), Vec::new());
         for manifest in listed.iter_mut().filter(|it| it.added_snapshot_id == self.snapshot_id()) {
@@ -126,6 +125,9 @@ impl<'a> TableCommitter<'a> {
         if matches!(self.write.base, Base::Alter(_)) {
             snapshot.summary.insert(ALTERED.to_owned(), true.to_string());
         }
+        if self.write.base.only_rearranges() {
+            snapshot.summary.insert("operation".to_owned(), "replace".to_owned());
+        }
         let (version, header) = (shaped.format_version(), snapshot.clone());
         let (list, began) =
             (off_thread(move || manifest_list::encode(version, &header, &listed)).await?, Instant::now());
@@ -138,14 +140,42 @@ impl<'a> TableCommitter<'a> {
         snapshot.timestamp_ms = self.storage.time_ms(&snapshot.manifest_list, began).await?.max(earliest);
         self.check_files(&files, lease).await?;
 
-        let earlier = latest_writes(current);
-        let tokens = [self.commit.intent.short_token()].into_iter().chain(earlier).take(TOKENS_KEPT).join(",");
         updates.extend([
             Update::AddSnapshot { snapshot },
             Update::SetSnapshotRef { ref_name: MAIN_BRANCH.into(), reference: current.main_at(self.snapshot_id()) },
-            Update::SetProperties { updates: [(TOKENS.to_owned(), tokens)].into() },
+            receipt,
         ]);
         Ok(updates)
+    }
+
+    /// The parent's manifests, with the write's deletes and without the files that it removes. Fails if the write conflicts.
+    async fn kept_manifests(
+        &mut self,
+        current: &TableMetadata,
+        parent: Option<&Snapshot>,
+        files: &[WrittenFile],
+        summary: &mut Summary,
+    ) -> Result<Vec<ManifestFile>> {
+        let kept = match parent {
+            Some(parent) => self.manifests_of(current, parent).await?,
+            None => Vec::new(),
+        };
+        let (storage, write) = (self.storage, self.write);
+        let table = |kept| storage.snapshot(Arc::new(current.clone()), kept);
+        match &write.base {
+            Base::ChangeRows(change) => self.rows.apply(change, table(kept)?, files, &mut self.remover, summary).await,
+            Base::Truncate => self.remover.remove_all(&*table(kept)?, summary).await,
+            Base::Upkeep(Upkeep::Compaction(compaction)) => {
+                let compactor =
+                    self.compactor.get_or_insert_with(|| Compactor::new(storage, self.commit.intent, write));
+                compactor.apply(compaction, table(kept)?, files, &mut self.remover, summary).await
+            }
+            // One that lists only what an earlier snapshot removed is of no use any more.
+            Base::Upkeep(_) => {
+                Ok(kept.into_iter().filter(|it| it.has_added_files() || it.has_existing_files()).collect())
+            }
+            _ => Ok(kept),
+        }
     }
 
     /// Fails if the files may no longer be safe from collectors. Call it just before a commit is sent.
@@ -205,12 +235,13 @@ impl<'a> TableCommitter<'a> {
         };
         let fits = match &self.write.base {
             Base::New(_) | Base::Truncate | Base::Alter(_) => true,
-            Base::Append | Base::ChangeRows(_) => {
+            Base::Append | Base::ChangeRows(_) | Base::Upkeep(Upkeep::Compaction(_)) => {
                 let is_filled = |id| ours.field_by_id(id).is_some_and(|field| field.required);
                 ours.as_struct().fields().iter().all(|field| is_there(field.id))
                     && theirs.as_struct().fields().iter().all(|field| !field.required || is_filled(field.id))
                     && current.partition_spec_by_id(self.write.spec.spec_id()).is_some_and(|it| *it == self.write.spec)
             }
+            Base::Upkeep(_) => true,
             Base::Replace(replacement) | Base::Rewrite { replacement, .. } => {
                 let is_taken = |id: &&i32| (replacement.last_column_id + 1..=current.last_column_id()).contains(*id);
                 ours.field_id_to_fields().keys().filter(is_taken).all(|id| is_there(*id))

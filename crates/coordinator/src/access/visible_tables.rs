@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use datafusion::catalog::TableProvider;
-use holdfast_catalog::{Alias, Catalogs, Plan, Request, Selection, TableName};
+use holdfast_catalog::{Alias, Catalogs, Plan, Procedure, Request, Selection, TableName};
 use holdfast_net::User;
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_sql::statement::guards::Guards;
@@ -166,6 +166,13 @@ impl Tables for VisibleTables<'_> {
     }
 
     async fn plan_write(&self, name: &TableName, request: Request) -> Result<Plan, QueryError> {
+        let least = self.service.settings.least_orphan_age_seconds;
+        if matches!(request, Request::Execute(Procedure::RemoveOrphanFiles { retention }) if retention.as_secs() < least)
+        {
+            let why = "another engine may yet commit younger files (--least-orphan-age-seconds)";
+            let message = format!("retention_threshold is shorter than the minimum of {least}s: {why}");
+            return Err(QueryError::new(ErrorCode::InvalidQuery, message));
+        }
         self.reach(&name.catalog)?.plan_write(name, request).await
     }
 

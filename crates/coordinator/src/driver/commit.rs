@@ -7,7 +7,7 @@ use arrow::array::{Int64Array, RecordBatch};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use holdfast_catalog::{Catalog, Catalogs, Commit, Fence, Intent, Settled, Unsettled, Verdict};
+use holdfast_catalog::{Catalog, Catalogs, Commit, Fence, InUse, Intent, Settled, Unsettled, Verdict};
 use holdfast_ledger::{Found, Ledger};
 use holdfast_plan::write::{WrittenFile, count_schema};
 use holdfast_protocol::{
@@ -22,6 +22,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::{Effects, Event, crash};
 use crate::commit_memory::{Allowance, CommitMemory, too_large};
+use crate::in_use::LiveQueries;
 use crate::membership::calls;
 use crate::schema_room::SchemaRoom;
 use crate::service::inherited::Inherited;
@@ -128,6 +129,11 @@ impl Fence for Turn<'_> {
 
     async fn lock(&self, token: &str, locks: &[Lock]) -> Result<(), QueryError> {
         lock(&self.effects.ledger, self.query, token, locks, LONGEST_WAIT_FOR_LOCKS).await
+    }
+
+    async fn in_use(&self, intent: &Intent) -> Result<InUse, QueryError> {
+        let Effects { ledger, logs, membership, being_planned, commits, .. } = self.effects;
+        LiveQueries { ledger, logs, membership, being_planned, commits }.in_use(intent).await
     }
 
     async fn doubts_denial(&self) -> bool {

@@ -44,6 +44,10 @@ pub fn router() -> Router<Service> {
             call(async |service: Service, (request, rules): (Request, u64)| service.can_plan(&request, rules).await),
         )
         .route(&path(calls::CAN_WRITE), call(async |service: Service, name: String| service.can_write(&name).await))
+        .route(
+            &path(calls::AWAIT_SUBMISSIONS),
+            call(async |service: Service, (): ()| service.being_planned.await_submissions().await),
+        )
         .route(&path(calls::INHERITED), call(async |service: Service, peer| service.inherited_for_peer(peer).await))
         .route(&path(calls::DETECT), call(async |service: Service, (): ()| service.detect_now.notify_one()))
         .route(

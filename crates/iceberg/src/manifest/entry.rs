@@ -71,6 +71,12 @@ impl Entry {
         self.target.as_deref().filter(|_| self.content == DataContentType::PositionDeletes)
     }
 
+    /// What tells it from the table's other entries, in any manifest. A file that is added again gets another sequence
+    /// number, and so other deletes. A Puffin file holds many vectors.
+    pub fn identity(&self) -> (&str, i64, Option<u64>) {
+        (&self.path, self.sequence, self.blob.as_ref().map(|bytes| bytes.start))
+    }
+
     fn metrics(&self) -> Metrics {
         // Spark's `rewrite_table_path` changes the paths within position delete files, and keeps their old sizes.
         let column_sizes = match self.content {

@@ -67,6 +67,16 @@ impl ManifestList {
         Self::read_with(storage, table, snapshot, locate, Unverified::Refuse).await
     }
 
+    /// Like [`Self::read`], for a caller that soon drops the list. It does not count against that caller's memory.
+    pub async fn read_briefly(
+        storage: &Storage,
+        table: &TableMetadata,
+        snapshot: &Snapshot,
+        locate: impl Fn(&str) -> Result<Address>,
+    ) -> Result<Self> {
+        Self::verified(History { storage, table, snapshot, locate, is_kept: false }, Unverified::Refuse).await
+    }
+
     /// Reads a snapshot's list, and refuses one that is truncated.
     pub async fn read_with(
         storage: &Storage,
@@ -75,8 +85,12 @@ impl ManifestList {
         locate: impl Fn(&str) -> Result<Address>,
         unverified: Unverified,
     ) -> Result<Self> {
-        let url = locate(&snapshot.manifest_list)?.to_string();
-        let history = History { storage, table, snapshot, locate };
+        Self::verified(History { storage, table, snapshot, locate, is_kept: true }, unverified).await
+    }
+
+    async fn verified(history: History<'_, impl Fn(&str) -> Result<Address>>, unverified: Unverified) -> Result<Self> {
+        let snapshot = history.snapshot;
+        let url = (history.locate)(&snapshot.manifest_list)?.to_string();
         let list = history.list_of(snapshot).await?;
         if list.ends_in_final_block {
             return Ok(list);
@@ -158,6 +172,8 @@ struct History<'a, Locate> {
     table: &'a TableMetadata,
     snapshot: &'a Snapshot,
     locate: Locate,
+    /// Whether the caller keeps the snapshot's own list.
+    is_kept: bool,
 }
 
 impl<'a, Locate: Fn(&str) -> Result<Address>> History<'a, Locate> {
@@ -171,7 +187,7 @@ impl<'a, Locate: Fn(&str) -> Result<Address>> History<'a, Locate> {
         let (list, charge) =
             off_thread_for_a_while(move || decoding(address, || ManifestList::decode(&file, &owned))).await?;
         // An ancestor's list is dropped at once, so it need not count against the memory for planning.
-        if snapshot.snapshot_id == self.snapshot.snapshot_id {
+        if self.is_kept && snapshot.snapshot_id == self.snapshot.snapshot_id {
             charge.keep();
         }
         Ok(list)

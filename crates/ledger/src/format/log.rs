@@ -148,6 +148,7 @@ message!(Access for live::Access {
     has_hidden_columns: bool = (bool, tag = "5"),
     credential: Option<u64> = (fixed64, optional, tag = "6"),
     groups: Vec<u64> = (fixed64, repeated, tag = "7"),
+    snapshots: Vec<i64> = (sfixed64, repeated, tag = "8"),
 });
 
 enumeration!(live::Clearance { Name = 0, Groups = 1, Admin = 2, } unknown: Admin);

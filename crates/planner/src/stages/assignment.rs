@@ -108,6 +108,15 @@ impl<'a> Walk<'a> {
             Partitioning::Files(port) => {
                 self.reads_for_files(*port).into_iter().map(|read| Share::reading([(*port, read)])).collect()
             }
+            // These shares have no units, since pieces of one would make small files again.
+            Partitioning::Compacted(port) => {
+                let share = |splits| {
+                    let mut share = Share::default();
+                    share.add_splits(*port, splits);
+                    share
+                };
+                self.splits_for_compaction(*port).into_iter().map(share).collect()
+            }
             Partitioning::Hashed { reads, .. } => self.assign_hashes(reads),
             Partitioning::Ranges(port) => {
                 let materialized = self.stage_at(*port);

@@ -60,6 +60,8 @@ pub enum Partitioning {
     },
     /// Each task gets enough of a stage for files of a good size, in whole partitions where those are small enough.
     Files(Port),
+    /// Each task gets splits of a compaction's scan that make files of a good size.
+    Compacted(Port),
     /// Each task gets one range of the sort keys, and the tasks are in their order.
     Ranges(Port),
     /// Each task runs one input of a union, which has a partitioning and whole ports of its own.

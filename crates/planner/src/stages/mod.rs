@@ -11,6 +11,7 @@ mod analysis;
 mod assignment;
 mod cells;
 mod colocated;
+mod compaction;
 mod exchange;
 mod filter_costs;
 mod forecast;

@@ -31,6 +31,12 @@ impl Walk<'_> {
             Some(materialized) => materialized.stage,
             None => {
                 let fragment = self.compute(root)?;
+                if let Partitioning::Splits(port, splits) = &fragment.partitioning
+                    && !splits.is_empty()
+                    && splits.len() == spec.splits_in_partitions.iter().sum::<usize>()
+                {
+                    return Ok(Fragment { partitioning: Partitioning::Compacted(*port), ..fragment });
+                }
                 let bytes = self.guess_bytes(root, &fragment);
                 let tasks = || self.tasks(&fragment.partitioning, &fragment.whole, &[]).0.len() as u64;
                 let is_plenty = self.has_known_rows(root) && self.sizing.fills_a_file(bytes / tasks());

@@ -9,6 +9,7 @@
 //! operators that make those columns beneath its own.
 
 mod call;
+mod compaction;
 mod cte;
 mod doubt;
 mod equivalence;
@@ -48,6 +49,7 @@ use crate::plan::build::{self, Definition};
 use crate::plan::{self, ColumnIds, Plans};
 use crate::syntax::SqlError;
 use crate::syntax::ast::{self, Ident, Span};
+pub use compaction::bind_compaction;
 pub use expr::type_of;
 pub use join_words::reading_of;
 pub use period::{Mention, mentions};

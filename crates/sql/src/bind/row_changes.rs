@@ -145,17 +145,20 @@ impl Binder<'_> {
 
         let mut partition = Vec::new();
         for (column, transform) in &layout.partitioning {
-            let mut value = fields[*column].value();
-            if statement.kept_bytes(*column).is_some()
-                && matches!(transform, Transform::Identity | Transform::Truncate(_))
-            {
-                value = call("from_utf8", vec![value], self.context)?;
-            }
-            partition.push(("partition", transform.apply(value, self.context)?));
+            let is_text = statement.kept_bytes(*column).is_some();
+            partition.push(("partition", self.partition_of(fields[*column].value(), is_text, *transform)?));
         }
         let partitioned = self.define(plan, fields.clone(), partition)?;
         fields.splice(stored..stored, partitioned.fields);
         Ok(Relation { plan: partitioned.plan, fields })
+    }
+
+    /// The partition of a value, which may be text as its stored bytes. A bucket is of those bytes, and any other is text.
+    pub(super) fn partition_of(&self, mut value: Typed, is_text_as_bytes: bool, transform: Transform) -> Result<Typed> {
+        if is_text_as_bytes && matches!(transform, Transform::Identity | Transform::Truncate(_)) {
+            value = call("from_utf8", vec![value], self.context)?;
+        }
+        Ok(transform.apply(value, self.context)?)
     }
 
     /// Keeps the rows for which some clause holds, and returns the number of the first.

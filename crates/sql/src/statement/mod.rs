@@ -9,6 +9,7 @@ pub mod properties;
 pub mod session;
 mod show;
 mod show_stats;
+mod upkeep;
 pub(crate) mod write;
 
 pub(crate) use describe::Description;
@@ -75,6 +76,9 @@ fn request(statement: Statement, sql: &str, context: &Context) -> Result<Request
         Statement::Write(write, Some(query)) => Ok(Request { write: Some(write), ..run(query) }),
         Statement::Write(write, None) => {
             Ok(Request { write: Some(write), ..run(resolve(write::COUNT, context)?.query) })
+        }
+        Statement::Call(call) if let Some(write) = upkeep::write_of(&call) => {
+            request(Statement::Write(write.map_err(|error| error.render(sql))?.into(), None), sql, context)
         }
         Statement::Call(call) => Err(procedure::unknown(&call).render(sql)),
         Statement::DescribeQuery(query) => describe(Statement::Query(query), Description::Query),

@@ -15,7 +15,7 @@ const HINT_PREFIX: &str = "fault_tolerant_execution_";
 const SPILLS: &str = "a query that outgrows its share of a worker's memory spills to disk instead";
 const FIXED: &str = "the engine has a fixed limit of its own";
 /// Limits that people raise so that Trino will finish a query. Each has the reason why it does not apply.
-const NOT_ENFORCED: [(&str, &str); 7] = [
+const NOT_ENFORCED: [(&str, &str); 9] = [
     ("query_max_memory", SPILLS),
     ("query_max_memory_per_node", SPILLS),
     ("query_max_total_memory", SPILLS),
@@ -23,18 +23,18 @@ const NOT_ENFORCED: [(&str, &str); 7] = [
     ("max_grouping_sets", FIXED),
     ("max_recursion_depth", FIXED),
     (".max_partitions_per_writer", "a task may write any number of partitions"),
+    (".expire_snapshots_min_retention", "expiry takes any threshold, and spares the snapshots of running queries"),
+    (".remove_orphan_files_min_retention", "only --least-orphan-age-seconds sets the least threshold"),
 ];
 
 /// Properties that change what a statement gives or does. Each has the one value that says what happens here, if any does.
-const UNCHANGEABLE: [(&str, Option<&str>); 9] = [
+const UNCHANGEABLE: [(&str, Option<&str>); 7] = [
     ("omit_datetime_type_precision", Some("false")),
-    (".expire_snapshots_min_retention", None),
     (".ignore_absent_partitions", Some("false")),
     (".insert_existing_partitions_behavior", Some("append")),
     (".orc_use_column_names", None),
     (".parquet_ignore_statistics", Some("false")),
     (".parquet_use_column_names", Some("true")),
-    (".remove_orphan_files_min_retention", None),
     (".timestamp_precision", None),
 ];
 

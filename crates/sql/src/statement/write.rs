@@ -12,7 +12,7 @@ use crate::bind::{OutputColumn, PinnedTables, type_of};
 use crate::pin::resolve;
 use crate::syntax::SqlError;
 use crate::syntax::ast::{
-    CreateTable, DeclaredColumn, Ident, Name, NewColumns, RowAction, RowChanges, Span, Write, WriteAction,
+    CreateTable, DeclaredColumn, Execution, Ident, Name, NewColumns, RowAction, RowChanges, Span, Write, WriteAction,
 };
 use crate::{Tables, WriteTarget};
 
@@ -28,6 +28,8 @@ impl Write {
             WriteAction::CreateSchema { .. } => "CREATE SCHEMA",
             WriteAction::DropSchema { .. } => "DROP SCHEMA",
             WriteAction::CreateTable(_) => "CREATE TABLE",
+            WriteAction::Execute(Execution { is_call: true, .. }) => "CALL",
+            WriteAction::Execute(_) => "ALTER TABLE EXECUTE",
             WriteAction::Insert { .. } => "INSERT",
             WriteAction::ChangeRows(RowChanges { verb, .. }) => verb,
             WriteAction::Truncate => "TRUNCATE TABLE",
@@ -50,16 +52,14 @@ impl Write {
 
     /// Whether it counts rows, though there may be none.
     pub fn has_rows(&self) -> bool {
-        use WriteAction::{ChangeRows, CreateTable as Create, Insert};
-        matches!(
-            self.action,
-            Insert { .. } | ChangeRows(_) | Create(CreateTable { columns: NewColumns::OfQuery { .. }, .. })
-        )
+        self.runs_its_query()
+            || matches!(self.action, WriteAction::CreateTable(CreateTable { columns: NewColumns::OfQuery { .. }, .. }))
     }
 
     pub fn runs_its_query(&self) -> bool {
         match &self.action {
             WriteAction::CreateTable(create) => matches!(create.columns, NewColumns::OfQuery { with_data: true, .. }),
+            WriteAction::Execute(execution) => execution.reads_rows(),
             action => matches!(action, WriteAction::Insert { .. } | WriteAction::ChangeRows(_)),
         }
     }
@@ -112,6 +112,8 @@ impl Write {
             WriteAction::CreateSchema { .. } | WriteAction::DropSchema { .. } => {
                 tables.check_write(WriteTarget::Schema { catalog: &name.catalog, schema: &name.schema })
             }
+            // Only for whoever may replace the table, and so could do the same by other means.
+            WriteAction::Execute(_) => tables.check_write(WriteTarget::Table(&name)),
             WriteAction::Insert { columns } => check_rows(RowAction::Insert, columns),
             WriteAction::ChangeRows(changes) => {
                 changes.clauses.iter().try_for_each(|it| check_rows(it.action, &it.columns))
@@ -147,6 +149,7 @@ impl Write {
                 Request::Alter { kind, if_exists, alteration: alteration.map_type(type_of)? }
             }
             WriteAction::Insert { .. } => Request::Insert,
+            WriteAction::Execute(execution) => Request::Execute(execution.resolve()?),
             WriteAction::ChangeRows(changes) => {
                 Request::ChangeRows { adds_rows: changes.has(RowAction::Insert) || changes.has(RowAction::Update) }
             }

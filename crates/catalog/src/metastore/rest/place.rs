@@ -125,6 +125,11 @@ impl RestCatalog {
         self.client.get_surely(&route(kind, place)).await?.map(Found::new).transpose()
     }
 
+    /// Like [`Self::load_at`], but a table that has lost its metadata file counts as absent.
+    pub(super) async fn load_if_whole(&self, place: &Place) -> Result<Option<Found>> {
+        self.client.get(&route(Kind::Table, place), &[]).await?.map(Found::new).transpose()
+    }
+
     pub(super) async fn load_if_meant(&self, kind: Kind, place: &Place, uuid: &str) -> Result<Option<Found>> {
         Ok(self.load_at(kind, place).await?.filter(|found| found.uuid.eq_ignore_ascii_case(uuid)))
     }

@@ -13,6 +13,7 @@ use itertools::Itertools;
 
 use super::place::Found;
 use super::{LEVEL_SEPARATOR, RestCatalog};
+use crate::write::upkeep::folders_of;
 use crate::write::{Base, Intent, Kind, Operation, will_pass};
 
 const NAMESPACES_AT_ONCE: usize = 4;
@@ -62,10 +63,7 @@ impl RestCatalog {
         }
         let mut last = None::<Pass>;
         for _ in 0..MOST_PASSES {
-            let namespaces = match self.namespaces(true).await {
-                Err(error) if error.code == ErrorCode::PermissionDenied => vec![near.namespace.clone()],
-                all => all?.iter().map(|levels| levels.join(LEVEL_SEPARATOR)).collect(),
-            };
+            let namespaces = self.readable_namespaces(near).await?;
             let searches = Vec::from_iter(namespaces.iter().map(|namespace| self.search_in(sought, namespace)));
             let (mut searches, mut pass) =
                 (stream::iter(searches).buffer_unordered(NAMESPACES_AT_ONCE), Pass::default());
@@ -85,12 +83,54 @@ impl RestCatalog {
         Ok(None)
     }
 
+    /// The folders of every table but the one at `home`. One that is broken, or that we may not read, is passed over.
+    pub(super) async fn folders_beside(&self, home: &Place) -> Result<Vec<String>> {
+        let mut folders = Vec::new();
+        for namespace in self.readable_namespaces(home).await? {
+            // A private copy of a new table has that table's folder, and no file of its own.
+            let mut places = self.readable_tables(&namespace).await?;
+            places.retain(|place| place != home && !is_private(&place.name));
+            let loads = Vec::from_iter(places.iter().map(|place| self.load_unless_broken(place, home)));
+            let mut loads = stream::iter(loads).buffer_unordered(LOADS_AT_ONCE);
+            while let Some(loaded) = loads.try_next().await? {
+                let Some(it) = loaded else { continue };
+                folders.extend(folders_of(&it.location, |name| it.properties.get(name)?.as_str()));
+            }
+        }
+        Ok(folders)
+    }
+
+    /// A table is broken if it fails twice, though the catalog answers for the `sound` one after each failure.
+    async fn load_unless_broken(&self, place: &Place, sound: &Place) -> Result<Option<Found>> {
+        for _ in 0..2 {
+            match self.load_if_whole(place).await {
+                Err(error) if error.code == ErrorCode::PermissionDenied => break,
+                Err(error) => tracing::warn!(%error, place.namespace, place.name, "cannot tell where a table is"),
+                loaded => return loaded,
+            }
+            self.load_at(Kind::Table, sound).await?;
+        }
+        Ok(None)
+    }
+
+    /// If they may not be listed, only that of `near`.
+    async fn readable_namespaces(&self, near: &Place) -> Result<Vec<String>> {
+        match self.namespaces(true).await {
+            Err(error) if error.code == ErrorCode::PermissionDenied => Ok(vec![near.namespace.clone()]),
+            all => Ok(all?.iter().map(|levels| levels.join(LEVEL_SEPARATOR)).collect()),
+        }
+    }
+
+    async fn readable_tables(&self, namespace: &str) -> Result<Vec<Place>> {
+        match self.places_in(Kind::Table, namespace).await {
+            Err(error) if error.code == ErrorCode::PermissionDenied => Ok(Vec::new()),
+            places => places,
+        }
+    }
+
     /// Loads each table of a namespace. What we may not read is passed over.
     async fn search_in(&self, sought: Sought<'_>, namespace: &str) -> Result<Pass> {
-        let places = match self.places_in(Kind::Table, namespace).await {
-            Err(error) if error.code == ErrorCode::PermissionDenied => Vec::new(),
-            places => places?,
-        };
+        let places = self.readable_tables(namespace).await?;
         let loads = places.into_iter().map(|place| async move { (self.load_at(Kind::Table, &place).await, place) });
         let (mut loads, mut pass) =
             (stream::iter(Vec::from_iter(loads)).buffer_unordered(LOADS_AT_ONCE), Pass::default());

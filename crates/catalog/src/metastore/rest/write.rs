@@ -279,6 +279,10 @@ impl Writable for RestCatalog {
         })
     }
 
+    async fn folders_of_others(&self, intent: &Intent) -> Result<Vec<String>> {
+        self.folders_beside(&self.home_of(intent)?).await
+    }
+
     async fn has_made(&self, intent: &Intent, write: &TableWrite, storage: &Storage) -> Result<bool> {
         commit::find::has_made(self, storage, intent, write).await
     }

@@ -116,7 +116,16 @@ impl<'a> RowCommitter<'a> {
         let (schema, partition) = fitting.find_or_first(Result::is_ok).expect("a table has a schema")?;
         let (snapshot_id, folder) = (self.intent.snapshot_id(), self.write.folder.clone());
         let (version, spec) = (table.format_version(), spec.clone());
-        Ok(Format { version, schema, spec, partition, snapshot_id, folder, data_files: Some(paths) })
+        Ok(Format {
+            version,
+            schema,
+            spec,
+            partition,
+            snapshot_id,
+            folder,
+            data_files: Some(paths),
+            sequence_number: None,
+        })
     }
 
     /// Removes the data files that have no row left, and the delete files that speak of nothing but a target. The new

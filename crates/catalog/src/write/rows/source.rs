@@ -7,10 +7,12 @@ use holdfast_iceberg::types::{self, Names};
 use holdfast_tables::error::{Result, internal, unsupported};
 use holdfast_tables::invalid_text::bytes_column;
 use holdfast_tables::schema::{MetadataColumn, TableColumn};
+use iceberg::spec::{FormatVersion, NestedField};
 
+use crate::iceberg::IcebergSnapshot;
 use crate::table::{iceberg_snapshot_of, with_columns};
-use crate::write::layout::row_id_field;
-use crate::write::{Base, Operation, Plan};
+use crate::write::layout::lineage_fields;
+use crate::write::{Base, Intent, Operation, Plan};
 
 /// The numbers are positions among the columns of `table`.
 pub struct RowSource {
@@ -28,47 +30,80 @@ impl Plan {
     /// Makes `pinned` the snapshot whose rows the statement changes. It was pinned before the write was planned, so the
     /// name may have changed hands since, or the table its columns.
     pub fn change_rows_of(&mut self, pinned: &dyn TableProvider) -> Result<RowSource> {
+        let intent = self.intent.clone();
         let (Operation::Write(write), Some(layout)) = (&mut self.intent.operation, &mut self.layout) else {
             return Err(internal("the statement writes no table"));
         };
         let Base::ChangeRows(change) = &mut write.base else { return Err(internal("the statement changes no rows")) };
-        let Some(table) =
-            iceberg_snapshot_of(pinned).map(|it| it.metadata()).filter(|it| it.iceberg.uuid() == write.uuid)
-        else {
-            return Err(self.intent.conflict("was dropped or renamed"));
-        };
-        if table.schema.as_struct() != write.schema.as_struct()
-            || table.iceberg.format_version() != change.format_version
-        {
-            return Err(self.intent.conflict("got other columns, or another format version,"));
-        }
+        let table = pinned_target(&intent, pinned, change.format_version)?.metadata();
         change.snapshot = table.iceberg.current_snapshot_id();
         layout.spec.target = Some(Arc::new(table.as_target()?));
 
-        let (first, mut added) = (pinned.schema().fields().len(), Vec::new());
-        let mut add = |column: TableColumn, root: Option<usize>| {
-            added.push((column, root));
-            first + added.len() - 1
-        };
-        let [file, position] = [MetadataColumn::Entry, MetadataColumn::Position].map(|it| add(it.column(), None));
-        let row_ids =
-            layout.has_row_ids.then(|| [stored_row_id(), MetadataColumn::FirstRowId.column()].map(|it| add(it, None)));
-        let mut bytes = Vec::new();
-        for (root, column) in table.columns.iter().enumerate().take(layout.columns.len()) {
+        let mut added = AddedColumns::to(pinned);
+        let [file, position] = [MetadataColumn::Entry, MetadataColumn::Position].map(|it| added.add(it.column()));
+        let row_ids = [stored_column(&lineage_fields()[0], "$row_id"), MetadataColumn::FirstRowId.column()];
+        let row_ids = layout.has_row_ids.then(|| row_ids.map(|it| added.add(it)));
+        let bytes = added.add_bytes(&table.columns[..layout.columns.len()]);
+        Ok(RowSource { table: added.finish()?, file, position, row_ids, bytes })
+    }
+}
+
+/// The snapshot of `pinned`, if that is the table which the write was planned on, and has the same columns and version.
+pub fn pinned_target<'a>(
+    intent: &Intent,
+    pinned: &'a dyn TableProvider,
+    version: FormatVersion,
+) -> Result<&'a IcebergSnapshot> {
+    let Operation::Write(write) = &intent.operation else { return Err(internal("the statement writes no table")) };
+    let snapshot = iceberg_snapshot_of(pinned).filter(|it| it.metadata().iceberg.uuid() == write.uuid);
+    let snapshot = snapshot.ok_or_else(|| intent.conflict("was dropped or renamed"))?;
+    let table = snapshot.metadata();
+    match table.schema.as_struct() == write.schema.as_struct() && table.iceberg.format_version() == version {
+        true => Ok(snapshot),
+        false => Err(intent.conflict("got other columns, or another format version,")),
+    }
+}
+
+/// Columns for a table to have after its own. Each method that adds some returns their positions.
+pub struct AddedColumns<'a> {
+    table: &'a dyn TableProvider,
+    added: Vec<(TableColumn, Option<usize>)>,
+}
+
+impl<'a> AddedColumns<'a> {
+    pub fn to(table: &'a dyn TableProvider) -> Self {
+        Self { table, added: Vec::new() }
+    }
+
+    pub fn add(&mut self, column: TableColumn) -> usize {
+        self.push(column, None)
+    }
+
+    /// For each of the table's first `columns` that has text, adds one with the stored bytes.
+    pub fn add_bytes(&mut self, columns: &[TableColumn]) -> Vec<Option<usize>> {
+        let add = |(root, column): (usize, &TableColumn)| {
             let stored = bytes_column(column);
-            let has_text = stored.field != column.field;
             let field = stored.field.clone().with_name(format!("{}$bytes", column.field.name()));
-            bytes.push(has_text.then(|| add(TableColumn { field, ..stored }, Some(root))));
-        }
+            (stored.field != column.field).then(|| self.push(TableColumn { field, ..stored }, Some(root)))
+        };
+        columns.iter().enumerate().map(add).collect()
+    }
+
+    fn push(&mut self, column: TableColumn, root: Option<usize>) -> usize {
+        self.added.push((column, root));
+        self.table.schema().fields().len() + self.added.len() - 1
+    }
+
+    pub fn finish(self) -> Result<Arc<dyn TableProvider>> {
         let is_taken = || unsupported("the table has a column with a name that the engine needs, such as $pos");
-        Ok(RowSource { table: with_columns(pinned, added).ok_or_else(is_taken)?, file, position, row_ids, bytes })
+        with_columns(self.table, self.added).ok_or_else(is_taken)
     }
 }
 
 /// Only its field id finds it, so a file that has no such ids lacks it.
-fn stored_row_id() -> TableColumn {
-    let (mut column, _) = types::column(&row_id_field(), &Names::default());
+pub fn stored_column(field: &NestedField, name: &str) -> TableColumn {
+    let (mut column, _) = types::column(field, &Names::default());
     column.identity.names = Some(Vec::new());
-    column.field.set_name("$row_id");
+    column.field.set_name(name);
     column
 }

@@ -1,7 +1,6 @@
 //! Answers the checks of [`holdfast_commit::validation`] from a table's manifests.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
-use std::iter::successors;
 use std::sync::Arc;
 
 use futures::TryStreamExt;
@@ -131,15 +130,13 @@ impl<'a> Validator<'a> {
 }
 
 /// A delete file that we cannot read counts too.
-fn may_apply(deletes: &DeleteIndex, spec: &PartitionSpec, data: &Entry) -> bool {
+pub fn may_apply(deletes: &DeleteIndex, spec: &PartitionSpec, data: &Entry) -> bool {
     !deletes.applying_to(spec, data).is_ok_and(|found| found.is_empty())
 }
 
 fn ancestors(current: &Metadata) -> Vec<Commit> {
     let table = &current.iceberg;
-    let all = successors(table.current_snapshot(), |it| table.snapshot_by_id(it.parent_snapshot_id?));
-    // The bound is for damaged metadata whose parents form a cycle.
-    let commits = all.take(table.snapshots().len()).map(|it| Commit {
+    let commits = table.current_snapshot_id().into_iter().flat_map(|id| table.ancestors(id)).map(|it| Commit {
         snapshot: it.snapshot_id,
         is_compaction: it.summary.get("operation").is_some_and(|operation| operation == "replace"),
     });

@@ -2,7 +2,7 @@
 
 use holdfast_catalog::{Alteration, IfExists, Kind, Property};
 
-use super::{Ident, Name, TypeName};
+use super::{Ident, Name, ProcedureArgument, TypeName};
 
 /// The query that it has, if any, is kept beside it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -25,6 +25,7 @@ pub enum WriteAction {
     Insert {
         columns: Vec<Ident>,
     },
+    Execute(Execution),
     ChangeRows(RowChanges),
     Truncate,
     /// `ALTER TABLE` or `COMMENT ON`. A comment on a column has no `kind`, as that may be a table's or a view's.
@@ -111,6 +112,21 @@ pub enum RowAction {
     Insert,
     Update,
     Delete,
+}
+
+/// A procedure that is run on a table. The query of `optimize` is `SELECT true FROM table [WHERE condition]`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Execution {
+    pub procedure: Ident,
+    pub arguments: Vec<ProcedureArgument>,
+    /// Whether it was written as a `CALL`, and not as `ALTER TABLE ... EXECUTE`.
+    pub is_call: bool,
+}
+
+impl Execution {
+    pub fn reads_rows(&self) -> bool {
+        self.procedure.name == "optimize"
+    }
 }
 
 impl RowChanges {

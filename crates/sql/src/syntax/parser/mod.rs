@@ -21,6 +21,7 @@ mod statement;
 mod statistics;
 mod transaction;
 mod types;
+mod upkeep;
 mod write;
 
 use super::ast::{Ident, Name, Span, Statement};

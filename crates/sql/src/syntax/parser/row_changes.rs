@@ -107,7 +107,7 @@ fn clause(action: RowAction, columns: Vec<Ident>, values: Vec<Expr>, select: &mu
     Clause { action, condition: None, columns, values: values.into_iter().map(|it| add_item(select, it)).collect() }
 }
 
-fn add_item(select: &mut Select, expr: Expr) -> usize {
+pub(super) fn add_item(select: &mut Select, expr: Expr) -> usize {
     select.items.push(SelectItem::Expr { expr, alias: None });
     select.items.len() - 1
 }

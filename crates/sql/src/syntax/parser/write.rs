@@ -37,6 +37,8 @@ impl Parser<'_> {
                 let (if_exists, name) = (self.eat("if exists"), self.name()?);
                 if self.eat("rename to") {
                     (name, WriteAction::Rename { kind, if_exists, to: self.name()? }, None)
+                } else if kind == RelationKind::Table && !if_exists && self.eat("execute") {
+                    return self.execution(name);
                 } else if kind == RelationKind::Table
                     && let Some(alteration) = self.alteration()?
                 {

@@ -71,7 +71,9 @@ async fn drive(
 
 fn statement(catalog: &RestCatalog, intent: &Intent) -> Result<Statement> {
     let change = match &intent.operation {
-        Operation::Nothing => return Err(internal("a statement that changes nothing has no commit")),
+        Operation::Nothing | Operation::RemoveOrphans(_) => {
+            return Err(internal("a statement that changes no catalog has no commit"));
+        }
         Operation::CreateSchema => Change::CreateSchema,
         Operation::DropSchema => Change::DropSchema,
         Operation::DropSchemaCascade(_) => return Err(internal("a cascade is committed step by step")),

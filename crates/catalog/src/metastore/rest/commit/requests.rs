@@ -1,6 +1,6 @@
 //! The requests that change a catalog, as the REST protocol spells them.
 
-use holdfast_commit::Place;
+use holdfast_commit::{Place, is_private};
 use iceberg::spec::MAIN_BRANCH;
 use serde_json::{Value, json};
 
@@ -25,6 +25,15 @@ pub fn commit(place: &Place, table: &TableMetadata, base: &Base, updates: &[Valu
             json!({"type": "assert-default-spec-id", "default-spec-id": table.default_partition_spec_id()}),
             json!({"type": "assert-default-sort-order-id", "default-sort-order-id": table.default_sort_order().order_id}),
         ]);
+    }
+    // The server would remove a branch or a tag that has since been moved to an expired snapshot.
+    if base.expires_snapshots() {
+        let others = table.references().filter(|(name, _)| *name != MAIN_BRANCH && !is_private(name));
+        requirements.extend(
+            others.map(
+                |(name, it)| json!({"type": "assert-ref-snapshot-id", "ref": name, "snapshot-id": it.snapshot_id}),
+            ),
+        );
     }
     Request::post(&route(Kind::Table, place), json!({"requirements": requirements, "updates": updates}))
 }

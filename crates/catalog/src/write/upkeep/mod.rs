@@ -1,0 +1,205 @@
+//! The procedures that keep a table in shape: `ALTER TABLE ... EXECUTE`.
+//!
+//! All but one are writes like any other, with the same intent, receipt and commit. `selection` chooses the files of a
+//! compaction, `source` gives their rows to its query, and `compaction` swaps them at the commit. `expiry` and `rollback`
+//! change only metadata.
+//!
+//! Two of them delete files, which no commit can undo. `purge` deletes what only expired snapshots had, and `orphans` what
+//! no snapshot has. Both go by `reachable`, and both spare what live queries have [in use](InUse).
+
+mod compaction;
+mod expiry;
+mod orphans;
+mod purge;
+mod reachable;
+mod rollback;
+mod selection;
+mod source;
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use holdfast_tables::error::{Result, unsupported};
+use serde::{Deserialize, Serialize};
+
+pub(super) use self::compaction::{Compaction, Compactor};
+use self::expiry::Expiry;
+pub(crate) use self::orphans::{OrphanRemoval, folders_of};
+pub use self::source::CompactionSource;
+use super::layout::Rows;
+use super::plan::Planner;
+use super::{Base, Commit, Files, Intent, Operation, Settled, Unsettled};
+use crate::Catalog;
+use crate::iceberg::{TableMetadata, Update};
+
+#[derive(Clone, Copy, Debug)]
+pub enum Procedure {
+    /// Its intent is complete after [`Plan::choose_files`](super::Plan::choose_files).
+    Optimize {
+        file_size_threshold: u64,
+    },
+    OptimizeManifests,
+    ExpireSnapshots {
+        retention: Duration,
+        retain_last: Option<usize>,
+    },
+    RemoveOrphanFiles {
+        retention: Duration,
+    },
+    RollbackToSnapshot {
+        snapshot_id: i64,
+    },
+}
+
+/// What a procedure's commit does.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Upkeep {
+    Compaction(Compaction),
+    MergeManifests,
+    /// It changes which snapshots the table has, or which is current.
+    History {
+        change: HistoryChange,
+        /// Whether it also adds a snapshot without files. Through REST, only moving `main` to a snapshot that it has never
+        /// been at shuts out late requests. A warehouse has its log for that.
+        adds_snapshot: bool,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum HistoryChange {
+    Expiry(Expiry),
+    Rollback { to: i64 },
+}
+
+/// What the cluster's other live queries need of one table.
+#[derive(Clone, Debug, Default)]
+pub struct InUse {
+    /// The snapshots that they have pinned, of any table.
+    pub snapshots: HashSet<i64>,
+    pub writes: Vec<LiveWrite>,
+}
+
+/// A write to the table that has not ended.
+#[derive(Clone, Debug)]
+pub struct LiveWrite {
+    pub intent: Intent,
+    /// The snapshots that it has pinned, of any table.
+    pub snapshots: Vec<i64>,
+    /// How long ago it was accepted.
+    pub age: Duration,
+}
+
+impl Planner<'_> {
+    pub(super) fn upkeep(&mut self, table: &TableMetadata, procedure: Procedure) -> Result<Operation> {
+        let (intent, adds_snapshot) = (&self.plan.intent, self.metastore.has_other_writers());
+        let of_history = |change| (Upkeep::History { change, adds_snapshot }, Rows::None);
+        let (upkeep, rows) = match procedure {
+            Procedure::Optimize { file_size_threshold } => {
+                (Upkeep::Compaction(Compaction::new(table, file_size_threshold)), Rows::Copied)
+            }
+            Procedure::OptimizeManifests if table.current_snapshot().is_none() => return Ok(Operation::Nothing),
+            Procedure::OptimizeManifests => (Upkeep::MergeManifests, Rows::None),
+            Procedure::ExpireSnapshots { retention, retain_last } => {
+                check_owns_files(intent, table)?;
+                let Some(expiry) = Expiry::new(table, retention, retain_last) else { return Ok(Operation::Nothing) };
+                of_history(HistoryChange::Expiry(expiry))
+            }
+            Procedure::RollbackToSnapshot { snapshot_id } => {
+                rollback::check_target(intent, table, snapshot_id)?;
+                of_history(HistoryChange::Rollback { to: snapshot_id })
+            }
+            Procedure::RemoveOrphanFiles { retention } => {
+                check_owns_files(intent, table)?;
+                let grant = self.metastore.grant(&intent.schema, &intent.name, table.location());
+                return Ok(Operation::RemoveOrphans(OrphanRemoval { uuid: table.uuid().into(), grant, retention }));
+            }
+        };
+        self.write(table, Base::Upkeep(upkeep), rows)
+    }
+}
+
+impl Base {
+    fn history_change(&self) -> Option<&HistoryChange> {
+        if let Self::Upkeep(Upkeep::History { change, .. }) = self { Some(change) } else { None }
+    }
+
+    /// The snapshot that a rollback goes back to.
+    pub(super) fn restored_snapshot(&self) -> Option<i64> {
+        if let HistoryChange::Rollback { to } = self.history_change()? { Some(*to) } else { None }
+    }
+
+    /// The sequence number that a compaction's files take over from the snapshot which it read.
+    pub(super) fn inherited_sequence_number(&self) -> Option<i64> {
+        if let Self::Upkeep(Upkeep::Compaction(compaction)) = self { Some(compaction.sequence_number) } else { None }
+    }
+
+    pub(crate) fn expires_snapshots(&self) -> bool {
+        matches!(self.history_change(), Some(HistoryChange::Expiry(_)))
+    }
+
+    pub(super) fn adds_snapshot(&self) -> bool {
+        !matches!(self, Self::Upkeep(Upkeep::History { adds_snapshot: false, .. }))
+    }
+
+    /// Whether its snapshot has the rows of its parent in other files or manifests, which Iceberg calls `replace`.
+    pub(super) fn only_rearranges(&self) -> bool {
+        matches!(self, Self::Upkeep(Upkeep::Compaction(_) | Upkeep::MergeManifests))
+    }
+
+    /// What an expiry or a rollback does to the table, apart from adding a snapshot.
+    pub(super) async fn history_updates(
+        &self,
+        files: Files<'_>,
+        intent: &Intent,
+        table: &TableMetadata,
+    ) -> Result<Vec<Update>> {
+        let Some(change) = self.history_change() else { return Ok(Vec::new()) };
+        let (now_ms, is_for_rest) = (files.now_ms(table).await?, self.adds_snapshot());
+        let time = Update::SetTime { timestamp_ms: now_ms.max(table.last_updated_ms() + 1) };
+        let remove = |snapshot_ids| Update::RemoveSnapshots { snapshot_ids };
+        Ok(match change {
+            HistoryChange::Expiry(expiry) => match expiry.snapshots_to_remove(files, table, now_ms).await? {
+                // Older releases of Apache's server take only one snapshot in each update.
+                ids if is_for_rest => ids.into_iter().map(|id| remove([id].into())).collect(),
+                ids => vec![time, remove(ids)],
+            },
+            HistoryChange::Rollback { to } => match rollback::move_main(files, intent, table, *to).await? {
+                _ if is_for_rest => Vec::new(),
+                update => vec![time, update],
+            },
+        })
+    }
+}
+
+impl Intent {
+    /// Whether it writes to the table that `other` changes, under whichever name or catalog.
+    pub fn writes_table_of(&self, other: &Self) -> bool {
+        let uuid = match &other.operation {
+            Operation::Write(write) => &write.uuid,
+            Operation::RemoveOrphans(removal) => &removal.uuid,
+            _ => return false,
+        };
+        matches!(&self.operation, Operation::Write(write) if write.uuid.eq_ignore_ascii_case(uuid))
+    }
+}
+
+impl Catalog {
+    /// Makes one try at a procedure that deletes files. `None` if the statement is another.
+    pub(super) async fn commit_deleting(&self, commit: &Commit<'_>) -> Option<Result<Settled, Unsettled>> {
+        Some(match &commit.intent.operation {
+            Operation::RemoveOrphans(removal) => Box::pin(self.remove_orphans(commit, removal)).await,
+            Operation::Write(write) if let Some(HistoryChange::Expiry(expiry)) = write.base.history_change() => {
+                Box::pin(self.expire_and_purge(commit, write, expiry)).await
+            }
+            _ => return None,
+        })
+    }
+}
+
+/// Iceberg's way to say that a table shares its files with another, as one that Spark's `snapshot` has made does.
+fn check_owns_files(intent: &Intent, table: &TableMetadata) -> Result<()> {
+    match table.property("gc.enabled").is_none_or(|it| it.eq_ignore_ascii_case("true")) {
+        true => Ok(()),
+        false => Err(unsupported(format!("'{intent}' has gc.enabled = false, so other tables may have its files"))),
+    }
+}
