@@ -48,6 +48,24 @@ PATIENT_DETECTORS_IN = {
 # The tests of these files and folders repeat queries in order to have their work done again, so their nodes reuse none.
 NO_REUSE_IN = {
     "faults",
+    "known_issues",
+    "test_acceptance.py",
+    "test_admission.py",
+    "test_bill.py",
+    "test_bounds.py",
+    "test_cache.py",
+    "test_compression.py",
+    "test_console.py",
+    "test_deploy.py",
+    "test_failover.py",
+    "test_limits.py",
+    "test_lineage.py",
+    "test_memory.py",
+    "test_planning_limits.py",
+    "test_runaways.py",
+    "test_sharing.py",
+    "test_under_load.py",
+    "test_upgrade.py",
 }
 
 

@@ -37,6 +37,7 @@ mod membership;
 mod metrics;
 mod node;
 mod orphan;
+mod partials;
 mod planning;
 mod positions;
 mod query_locks;

@@ -118,6 +118,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     parts.spawn(ledger_watch::follow_archive(service.ledger.clone()));
     parts.spawn(positions::note_all(service.catalogs.clone()));
     parts.spawn(service.audit.clone().run());
+    parts.spawn(crate::partials::list_homes(service.driver.clone(), service.partials.clone()));
     parts.spawn(fleet_log::run(service.driver.clone()));
     parts.spawn(trends::sample(service.driver.clone(), service.metrics.clone()));
 
@@ -173,6 +174,7 @@ fn assemble(
         too_large: Default::default(),
         locks: Default::default(),
         driver,
+        partials: Arc::new(holdfast_partials::Client::new(listener.client())),
         membership: Arc::new(Membership::new(me, listener.client())),
         pages: Arc::new(PageReader::new(store.clone())),
         held_writes: HeldWrites(store.clone()),

@@ -24,13 +24,14 @@ use futures::{FutureExt, TryStreamExt};
 use holdfast_plan::body::{Action, Assignment, Operator, Port, SplitSource, text_schema};
 use holdfast_plan::graph::NodeIndex;
 use holdfast_plan::scan::ScanSpec;
-use holdfast_plan::split::Splits;
+use holdfast_plan::split::{Split, Splits};
 use holdfast_plan::template::{Exec, Expr, Template};
 use holdfast_protocol::{Division, ErrorCode, Generation, Piece, QueryError, StageId};
 use holdfast_scan::ScanExec;
 
 use super::barrier::BarrierExec;
 use super::broadcast::{Broadcast, Charged};
+use super::reuse::Reusing;
 use super::stand_in::{take_over, with_inputs, yielding};
 use super::subquery_filter::push_into_scan;
 use super::union::ConcatExec;
@@ -54,6 +55,8 @@ pub struct Assembler {
     pub held: HashMap<NodeIndex, Arc<Charged<RecordBatch>>>,
     /// The scans that have a head start, until the plan reaches them.
     pub started: HashMap<Port, ScanExec>,
+    /// Present while a reusable subplan is being put together.
+    pub reusing: Option<Reusing>,
     pub counters: TaskCounters,
 }
 
@@ -66,7 +69,11 @@ impl Assembler {
                 && self.assignment.head_starts.contains(port)
                 && !self.inputs.is_empty()
             {
-                scans.push((*port, spec));
+                scans.push((*port, spec, operator.node));
+            }
+            // Such a scan gets its head start once it is known which extents it has to read.
+            if let Action::Reuse { reusable, .. } = &operator.action {
+                scans.retain(|(.., node)| *node != reusable.scan);
             }
             // A scalar subquery's value may rule out nearly all of the scan beneath it.
             if let (false, [Operator { action: Action::Scan { splits: SplitSource::List(port), .. }, .. }]) =
@@ -75,31 +82,43 @@ impl Assembler {
                 awaiting_scalars.push(*port);
             }
         });
-        scans.retain(|(port, _)| !awaiting_scalars.contains(port));
-        let start = |(port, spec)| Some((port, self.scan(port, spec).ok()?.with_head_start()));
+        scans.retain(|(port, ..)| !awaiting_scalars.contains(port));
+        let start = |(port, spec, _)| Some((port, self.scan(port, spec).ok()?.with_head_start()));
         self.started = scans.into_iter().filter_map(start).collect();
     }
 
     fn scan(&self, port: Port, spec: &ScanSpec) -> Result<ScanExec> {
-        let splits = self.assignment.splits.iter().find(|(own, _)| *own == port);
-        let (_, splits) = splits.ok_or_else(|| internal_datafusion_err!("a scan was given no splits"))?;
-        self.scan_share(port, spec, splits.clone())
+        self.env.scans.scan(spec, self.listed_splits(port)?, &DECODING)
     }
 
     async fn scan_of_input(&mut self, scan: &Operator, spec: &ScanSpec) -> Result<Exec> {
+        let splits = self.own_splits(scan).await?;
+        Ok(Arc::new(self.env.scans.scan(spec, splits, &DECODING)?))
+    }
+
+    fn listed_splits(&self, port: Port) -> Result<Vec<Split>> {
+        let splits = self.assignment.splits.iter().find(|(own, _)| *own == port);
+        let (_, splits) = splits.ok_or_else(|| internal_datafusion_err!("a scan was given no splits"))?;
+        Ok(self.share_of(port, splits.clone()))
+    }
+
+    /// The splits that this piece of the task has of a scan.
+    pub(crate) async fn own_splits(&mut self, scan: &Operator) -> Result<Vec<Split>> {
+        if let Action::Scan { splits: SplitSource::List(port), .. } = scan.action {
+            return self.listed_splits(port);
+        }
         let [read @ Operator { action: Action::Read { port, .. }, .. }] = &scan.inputs[..] else {
             return Err(internal_datafusion_err!("a scan has no input to read its splits from"));
         };
         let splits = Splits::from_rows(&self.collect(read).await?)?;
-        Ok(Arc::new(self.scan_share(*port, spec, splits)?))
+        Ok(self.share_of(*port, splits))
     }
 
-    /// Scans those of the port's splits that belong to this piece of the task.
-    fn scan_share(&self, port: Port, spec: &ScanSpec, splits: Splits) -> Result<ScanExec> {
+    /// Those of the port's splits that belong to this piece of the task.
+    fn share_of(&self, port: Port, splits: Splits) -> Vec<Split> {
         let (division, piece) = self.piece;
         let is_divided = piece.is_some() && self.assignment.divided_scan == Some(port);
-        let Splits(own) = if is_divided { splits.share(division.units_of(piece), division.units) } else { splits };
-        self.env.scans.scan(spec, own, &DECODING)
+        if is_divided { splits.share(division.units_of(piece), division.units).0 } else { splits.0 }
     }
 
     /// A plan that is ready to execute.
@@ -147,6 +166,8 @@ impl Assembler {
     pub(crate) fn operator<'a>(&'a mut self, operator: &'a Operator) -> BoxFuture<'a, Result<Exec>> {
         async move {
             match &operator.action {
+                Action::Reuse { .. } => self.reuse(operator).await,
+                Action::Scan { .. } if let Some(scan) = self.scan_of_missing(operator.node) => scan,
                 Action::Scan { splits: SplitSource::List(port), spec } => {
                     Ok(Arc::new(self.started.remove(port).map_or_else(|| self.scan(*port, spec), Ok)?) as Exec)
                 }
@@ -184,7 +205,7 @@ impl Assembler {
                     self.key_range(scan, *port, *column, joins)
                 }
                 Action::Join { template, build, distribution } => {
-                    self.join(operator, template, *build, *distribution).await
+                    self.join(operator, template, *build, self.distribution_of(operator.node, *distribution)).await
                 }
                 Action::Union { port, schema } => {
                     let branch = self.assignment.branches.iter().find(|(own, _)| own == port);

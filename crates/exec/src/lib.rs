@@ -18,6 +18,7 @@ mod leaf;
 mod manifests;
 mod profiler;
 mod range_partition;
+mod reuse;
 mod runtime_filter;
 mod sort;
 mod spill;
@@ -29,7 +30,7 @@ mod window;
 
 use std::collections::HashMap;
 use std::path::PathBuf;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, OnceLock};
 
 use datafusion::arrow::array::RecordBatch;
@@ -40,6 +41,7 @@ use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::physical_plan::metrics::MetricsSet;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use holdfast_partials::Partials;
 use holdfast_protocol::{ExpectedTask, Forecast, Launch, codec};
 use holdfast_scan::{CachePeers, ExpectedScan, ReadAhead, ScanReader};
 use holdfast_shuffle::{Route, Routed};
@@ -72,6 +74,7 @@ pub struct TaskEnv {
     pub runtime: Arc<RuntimeEnv>,
     pub spill_folder: PathBuf,
     pub shared: Arc<SharedBuilds>,
+    pub partials: Arc<dyn Partials>,
 }
 
 pub struct TaskPlan {
@@ -92,6 +95,7 @@ struct Counted {
     earlier: Mutex<Vec<MetricsSet>>,
     /// By our own operators.
     spilled: Arc<spill::SpilledBytes>,
+    reused_bytes: AtomicU64,
     profiler: Profiler,
 }
 
@@ -107,6 +111,11 @@ impl TaskCounters {
     /// Of table files, as stored.
     pub fn scanned_bytes(&self) -> u64 {
         self.sum(|metrics| Some(metrics.sum_by_name("scanned_bytes")?.as_usize()))
+    }
+
+    /// What would have been scanned besides, but for the partial results of earlier queries.
+    pub fn reused_bytes(&self) -> u64 {
+        self.0.reused_bytes.load(Relaxed)
     }
 
     fn add_finished(&self, plan: &Exec) {
@@ -139,6 +148,7 @@ pub fn build_task(launch: &Launch, inputs: Vec<Arc<dyn Input>>, env: &TaskEnv) -
         scalars: HashMap::new(),
         held: HashMap::new(),
         started: HashMap::new(),
+        reusing: None,
         counters,
     };
     let (schema, metrics, write) = (body.schema.decode()?, assembler.counters.clone(), body.write.take());

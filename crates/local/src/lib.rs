@@ -12,11 +12,12 @@ use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use datafusion::execution::runtime_env::RuntimeEnv;
 use futures::{StreamExt, TryStreamExt, stream};
-use holdfast_exec::{Batches, Input, SharedBuilds, TaskEnv, build_task};
+use holdfast_exec::{Batches, Input, SharedBuilds, TaskEnv, TaskPlan, build_task};
+use holdfast_partials::Cache;
 use holdfast_planner::{Fleet, PlannerSettings, advance, plan};
 use holdfast_protocol::{
     Attempt, AttemptId, Class, Column, Durability, Epoch, ErrorCode, Generation, Launch, Piece, QueryContext,
-    QueryError, Read, Repeatability, Saving, Sink, Stage, StageId, StageSizes, TaskId,
+    QueryError, Read, Repeatability, Saving, Sink, Stage, StageId, StageSizes, TaskId, TaskMetrics,
 };
 use holdfast_scan::ScanReader;
 use holdfast_shuffle::{Route, Routed, hash_rows};
@@ -38,6 +39,8 @@ pub struct Runner {
     pub rerun: bool,
     pub scans: Arc<ScanReader>,
     pub runtime: Arc<RuntimeEnv>,
+    /// It is used only if the context has a scope of reuse.
+    pub partials: Arc<Cache>,
 }
 
 pub struct Answer {
@@ -45,6 +48,9 @@ pub struct Answer {
     pub columns: Vec<Column>,
     pub batches: Vec<RecordBatch>,
     pub stages: Vec<Arc<Stage>>,
+    /// The stored bytes of tables that its tasks read, and those for which they found kept rows.
+    pub scanned_bytes: u64,
+    pub reused_bytes: u64,
 }
 
 impl Runner {
@@ -60,28 +66,45 @@ impl Runner {
             accepted_at_us: 1_700_000_000_000_000,
             ..Default::default()
         };
-        Self { context, settings, fleet, rerun: false, scans, runtime: Arc::default() }
+        Self {
+            context,
+            settings,
+            fleet,
+            rerun: false,
+            scans,
+            runtime: Arc::default(),
+            partials: Arc::new(Cache::new(1 << 30)),
+        }
     }
 
     /// What the tasks of one query share.
     pub fn task_env(&self) -> TaskEnv {
         let shared = Arc::new(SharedBuilds::new(Arc::clone(&self.runtime.memory_pool)));
         let (scans, runtime) = (Arc::clone(&self.scans), Arc::clone(&self.runtime));
-        TaskEnv { scans, runtime, spill_folder: std::env::temp_dir(), shared }
+        TaskEnv { scans, runtime, spill_folder: std::env::temp_dir(), shared, partials: self.partials.clone() }
     }
 
     pub async fn run(&self, sql: &str, tables: &dyn Tables) -> Result<Answer, QueryError> {
-        let planned = plan(sql, tables, &self.context, Default::default(), &self.settings, self.fleet).await?;
+        let planned =
+            plan(sql, tables, &self.context, Default::default(), &self.settings, self.fleet, &*self.partials).await?;
         let env = self.task_env();
-        let mut answer =
-            Answer { schema: planned.schema, columns: planned.columns, batches: Vec::new(), stages: Vec::new() };
+        let mut answer = Answer {
+            schema: planned.schema,
+            columns: planned.columns,
+            batches: Vec::new(),
+            stages: Vec::new(),
+            scanned_bytes: 0,
+            reused_bytes: 0,
+        };
         let mut outputs: HashMap<StageId, Arc<[Output]>> = HashMap::new();
         let mut reported = Vec::<StageSizes>::new();
         let no_commits = || QueryError::new(ErrorCode::NotSupported, "a write needs a coordinator to commit it");
         let mut step = planned.first.filter(|_| planned.change.is_none()).ok_or_else(no_commits)?;
         loop {
             for stage in &step.stages {
-                let made = self.run_stage(stage, &outputs, &env).await?;
+                let (made, metrics) = self.run_and_measure(stage, &outputs, &env).await?;
+                answer.scanned_bytes += metrics.scanned_bytes;
+                answer.reused_bytes += metrics.reused_bytes;
                 if matches!(stage.sink, Sink::Result { .. }) {
                     answer.batches = made.iter().flatten().flatten().cloned().collect();
                 }
@@ -110,6 +133,15 @@ impl Runner {
         outputs: &HashMap<StageId, Arc<[Output]>>,
         env: &TaskEnv,
     ) -> Result<Arc<[Output]>, QueryError> {
+        Ok(self.run_and_measure(stage, outputs, env).await?.0)
+    }
+
+    async fn run_and_measure(
+        &self,
+        stage: &Stage,
+        outputs: &HashMap<StageId, Arc<[Output]>>,
+        env: &TaskEnv,
+    ) -> Result<(Arc<[Output]>, TaskMetrics), QueryError> {
         let run_all = async |reversed| {
             let pieces = |index: usize| match stage.tasks[index].division.pieces {
                 count if count > 0 && reversed => (0..count).map(|piece| (index, Some(piece))).collect(),
@@ -123,18 +155,19 @@ impl Runner {
                 Ok(output) => output.map_err(|error| holdfast_functions::classify(&error)),
                 Err(panic) => Err(QueryError::new(ErrorCode::Internal, panic.to_string())),
             });
-            let mut made = Vec::<Output>::new();
-            for (output, (index, _)) in finished.try_collect::<Vec<Output>>().await?.into_iter().zip(pieces) {
+            let (mut made, mut total) = (Vec::<Output>::new(), TaskMetrics::default());
+            for ((output, metrics), (index, _)) in finished.try_collect::<Vec<_>>().await?.into_iter().zip(pieces) {
+                total = total.plus(metrics);
                 match made.get_mut(index) {
                     Some(earlier) => earlier.iter_mut().zip(output).for_each(|(all, more)| all.extend(more)),
                     None => made.push(output),
                 }
             }
-            Ok::<_, QueryError>(made)
+            Ok::<_, QueryError>((made, total))
         };
-        let mut made = run_all(false).await?;
+        let (mut made, metrics) = run_all(false).await?;
         if self.rerun && stage.repeatability != Repeatability::Volatile {
-            for (first, second) in made.iter_mut().zip(run_all(true).await?) {
+            for (first, second) in made.iter_mut().zip(run_all(true).await?.0) {
                 for (partition, (first, second)) in first.iter_mut().zip(second).enumerate() {
                     if stage.repeatability == Repeatability::Exact && digest(first) != digest(&second) {
                         return Err(QueryError::new(ErrorCode::NotRepeatable, stage.label.clone()));
@@ -145,7 +178,7 @@ impl Runner {
                 }
             }
         }
-        Ok(made.into())
+        Ok((made.into(), metrics))
     }
 
     fn prepare(
@@ -189,10 +222,10 @@ impl Runner {
     }
 }
 
-async fn run_task(launch: Launch, inputs: Vec<Arc<dyn Input>>, env: TaskEnv) -> Result<Output> {
+async fn run_task(launch: Launch, inputs: Vec<Arc<dyn Input>>, env: TaskEnv) -> Result<(Output, TaskMetrics)> {
     let partitions = if let Sink::Shuffle { partitions } = launch.sink { partitions } else { 1 };
     let mut output = vec![Vec::new(); partitions as usize];
-    let mut batches = build_task(&launch, inputs, &env)?.batches;
+    let TaskPlan { mut batches, metrics, .. } = build_task(&launch, inputs, &env)?;
     while let Some(Routed { batch, route }) = batches.try_next().await? {
         match route {
             Route::Partition(partition) => output[partition as usize].push(batch),
@@ -205,7 +238,8 @@ async fn run_task(launch: Launch, inputs: Vec<Arc<dyn Input>>, env: TaskEnv) -> 
             }
         }
     }
-    Ok(output)
+    let (scanned_bytes, reused_bytes) = (metrics.scanned_bytes(), metrics.reused_bytes());
+    Ok((output, TaskMetrics { scanned_bytes, reused_bytes, ..TaskMetrics::default() }))
 }
 
 struct Rectangle {

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::files::{ManifestRef, ManifestSource};
 use crate::graph::{Kind, NodeIndex, Shrink, SortKey, TopRows};
+use crate::reuse::Reusable;
 use crate::scan::ScanSpec;
 use crate::split::Splits;
 use crate::template::{EncodedSchema, Template};
@@ -110,6 +111,14 @@ pub enum Action {
     BloomPart {
         column: usize,
         words: u32,
+    },
+    /// Gives kept rows for those extents of its input's scan that have them, and runs its input on the others.
+    Reuse {
+        reusable: Reusable,
+        /// False if the planner has just looked for entries, and found none.
+        looks_up: bool,
+        /// Filters of the scan by the left sides of local joins in the input, each with its join.
+        filters: Vec<(NodeIndex, KeyFilter)>,
     },
 }
 
@@ -275,7 +284,9 @@ impl Body {
         self.for_each(&mut |Operator { action, .. }| {
             let is_leaf = matches!(action, Scan { .. } | Read { .. });
             let is_row_wise = matches!(action, Barrier | Filter(_) | NotNull(_) | Keys(_) | Union { .. });
-            is_divisible &= is_leaf || is_row_wise || matches!(action, Apply(_) | PartialTopN(_) | Join { .. });
+            is_divisible &= is_leaf
+                || is_row_wise
+                || matches!(action, Apply(_) | PartialTopN(_) | Join { .. } | Action::Reuse { .. });
         });
         is_divisible
     }

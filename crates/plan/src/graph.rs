@@ -6,6 +6,7 @@ use holdfast_tables::clustering::Clustering;
 use serde::{Deserialize, Serialize};
 
 use crate::files::Files;
+use crate::reuse::Reusable;
 use crate::scan::ScanSpec;
 use crate::split::Split;
 use crate::template::{EncodedSchema, Template};
@@ -18,6 +19,8 @@ pub type NodeIndex = usize;
 pub struct Graph {
     pub nodes: Vec<Node>,
     pub root: NodeIndex,
+    /// The subplans whose partial results may be kept between queries.
+    pub reusable: Vec<Reusable>,
     pub result_schema: EncodedSchema,
     /// Whether the result is an account of the stages instead of their rows.
     pub explain: bool,

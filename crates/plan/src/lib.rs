@@ -10,6 +10,7 @@ pub mod files;
 pub mod graph;
 pub mod inspect;
 pub mod listing;
+pub mod reuse;
 pub mod scan;
 pub mod split;
 pub mod template;

@@ -77,6 +77,16 @@ impl ScanSpec {
         Ok(Self { summary_keys: keys.map(encode).transpose()?, ..self })
     }
 
+    pub fn with_filters(self, filters: &[Arc<dyn PhysicalExpr>]) -> Result<Self> {
+        Ok(Self { filters: encode(filters)?, ..self })
+    }
+
+    /// The same spec without what cannot change the rows of any split.
+    #[must_use]
+    pub fn without_advice(&self) -> Self {
+        Self { estimates: Vec::new(), readers: Vec::new(), summary_keys: None, ..self.clone() }
+    }
+
     pub fn table(&self) -> &str {
         &self.table
     }

@@ -63,6 +63,12 @@ impl Template {
         Ok(Encoded { template, expressions: holes.seen.into_inner(), fingerprint: xxh3_128(&node.encode_to_vec()) })
     }
 
+    /// Whether it is an aggregate that tells its scan which rows can no longer change its result.
+    pub fn has_dynamic_filter(&self) -> bool {
+        let operator = decode::<PhysicalPlanNode>(&self.0).ok().and_then(|node| node.physical_plan_type);
+        matches!(operator, Some(PhysicalPlanType::Aggregate(aggregate)) if aggregate.dynamic_filter.is_some())
+    }
+
     pub fn decode(&self, mut inputs: Vec<Exec>, scalars: ScalarSubqueryResults, context: &TaskContext) -> Result<Exec> {
         let node: PhysicalPlanNode = decode(&self.0)?;
         // The names of an input's columns are not kept, and this operator alone looks for its columns by name.

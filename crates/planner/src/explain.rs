@@ -141,6 +141,7 @@ impl Outline<'_> {
                 format!("{}, stops at {groups} groups", self.graph.nodes[operator.node].description)
             }
             Action::ReadManifests(_) => "ReadManifests".to_owned(),
+            Action::Reuse { .. } => "Reuse: partial results of earlier queries".to_owned(),
             Action::Union { .. } => "Union".to_owned(),
             Action::Sample { stride } => format!("Sample: one row in {stride}"),
             Action::Bounds { ranges, .. } => format!("Bounds: {ranges} ranges"),

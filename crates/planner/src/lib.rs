@@ -8,6 +8,7 @@
 
 mod explain;
 mod lower;
+mod reuse;
 mod settings;
 mod stages;
 
@@ -16,6 +17,7 @@ use std::num::NonZero;
 use bytes::Bytes;
 use datafusion::arrow::datatypes::SchemaRef;
 use holdfast_functions::Locale;
+use holdfast_partials::Survey;
 use holdfast_plan::body::text_schema;
 use holdfast_plan::graph::Graph;
 use holdfast_plan::write::count_schema;
@@ -61,12 +63,16 @@ pub async fn plan(
     locale: Locale,
     settings: &PlannerSettings,
     fleet: Fleet,
+    kept: &dyn Survey,
 ) -> Result<Planned, QueryError> {
     let capacity = Capacity { slots: NonZero::new(fleet.slots), task_bytes: settings.partition_bytes };
     let analyzed = holdfast_sql::analyze(sql, tables, context, locale, capacity).await?;
-    let (graph, schema) = lower::lower(&analyzed, settings)
+    let (mut graph, schema) = lower::lower(&analyzed, settings)
         .await
         .map_err(|error| analyzed.access.conceal(holdfast_functions::classify(&error)))?;
+    if let Some(scope) = &context.reuse_scope {
+        graph.reusable = reuse::find(&graph, scope);
+    }
     let sizing = Sizing::new(settings, fleet).for_tables_of(&graph);
     let (schema, columns) = match analyzed.mode {
         Mode::Run if analyzed.change.is_some() => {
@@ -92,7 +98,10 @@ pub async fn plan(
     }
     let (plan, (first, forecasts)) = match analyzed.mode {
         Mode::Explain { .. } => (Bytes::new(), (stages::rehearse(&graph, sizing), Vec::new())),
-        Mode::Run | Mode::ExplainAnalyze => (codec::encode(&graph), stages::first_step(&graph, sizing)),
+        Mode::Run | Mode::ExplainAnalyze => {
+            let covered = stages::survey(&graph, sizing, kept).await;
+            (codec::encode(&graph), stages::first_step(&graph, sizing, covered))
+        }
     };
     Ok(Planned {
         schema,

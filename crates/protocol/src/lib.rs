@@ -18,6 +18,7 @@ mod output;
 mod profile;
 mod query;
 mod reuse_key;
+pub mod sabotage;
 mod size;
 mod stage;
 mod standing;

@@ -46,7 +46,7 @@ pub struct ScanExec {
     pub(crate) known_share: Option<f64>,
     pub(crate) metrics: ExecutionPlanMetricsSet,
     pub(crate) head_start: HeadStart,
-    properties: Arc<PlanProperties>,
+    pub(crate) properties: Arc<PlanProperties>,
 }
 
 impl ScanExec {
@@ -117,7 +117,7 @@ impl ScanExec {
     }
 
     /// Reads some splits, which all have one format, with the reader of that format.
-    fn read(&self, splits: &[Split], batch_rows: usize) -> BoxStream<'static, Result<RecordBatch>> {
+    pub(crate) fn read(&self, splits: &[Split], batch_rows: usize) -> BoxStream<'static, Result<RecordBatch>> {
         let exec = Self { splits: splits.into(), ..self.clone() };
         match splits[0].file.format {
             Format::Parquet => Scan::new(exec, batch_rows).into_stream(),

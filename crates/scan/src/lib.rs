@@ -3,6 +3,7 @@
 //! A [`ScanReader`] turns any share of a scan's splits into rows, reading exactly the pinned versions or failing. The
 //! crate knows nothing of table names, snapshots, stages or SQL text.
 
+mod by_extent;
 mod cache;
 mod deleted_keys;
 mod deletes;
@@ -33,6 +34,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
+pub use crate::by_extent::{ExtentFacts, ScanEvent};
 pub use crate::cache::disk::DiskCache;
 use crate::cache::memory::ColumnCache;
 use crate::cache::peer::SERVING_BYTES;

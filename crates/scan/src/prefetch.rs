@@ -75,7 +75,7 @@ impl Scan {
 
     pub fn into_stream(self: Arc<Self>) -> BoxStream<'static, Result<RecordBatch>> {
         let take_over = async move {
-            *self.early.lock() = self.exec.head_start.take();
+            self.take_over_head_start();
             self.clone().files_and_row_groups().map_ok(move |(file, row_group)| self.start_fetch(file, row_group))
         };
         take_over
@@ -86,12 +86,22 @@ impl Scan {
             .boxed()
     }
 
-    /// All that has to be read, in order.
-    pub fn files_and_row_groups(self: Arc<Self>) -> impl Stream<Item = Result<(Arc<OpenFile>, RowGroup)>> + Send {
+    pub(crate) fn take_over_head_start(&self) {
+        *self.early.lock() = self.exec.head_start.take();
+    }
+
+    /// Opens the file of each split, and gives it with the split's number, in order.
+    pub(crate) fn files(self: Arc<Self>) -> impl Stream<Item = Result<(usize, Arc<OpenFile>)>> + Send {
         let opener = self.clone();
         stream::iter(0..self.exec.splits.len())
             .map(move |split| opener.open(split).map_ok(move |file| (split, file)))
             .buffered(PREFETCH_FOOTERS)
+    }
+
+    /// All that has to be read, in order.
+    pub fn files_and_row_groups(self: Arc<Self>) -> impl Stream<Item = Result<(Arc<OpenFile>, RowGroup)>> + Send {
+        self.clone()
+            .files()
             .map_ok(move |(split, file)| stream::iter(self.row_groups(&self.exec.splits[split], file)).map(Ok))
             .try_flatten()
     }
@@ -136,7 +146,7 @@ impl Scan {
     }
 
     /// The fetch runs by itself, whatever the task is doing, as soon as there is memory for it.
-    fn start_fetch(
+    pub(crate) fn start_fetch(
         self: &Arc<Self>,
         file: Arc<OpenFile>,
         row_group: RowGroup,
@@ -217,7 +227,7 @@ pub(crate) enum Candidates {
 }
 
 /// The rows of one row group that pass the filters.
-struct Batches {
+pub(crate) struct Batches {
     scan: Arc<Scan>,
     reader: RowGroupReader,
     rows: Candidates,

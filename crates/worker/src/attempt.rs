@@ -38,6 +38,7 @@ use crate::compute::{self, Compute};
 use crate::data_dir::DataDir;
 use crate::failure::{self, wrap};
 use crate::memory::{Budget, Ceiling, TaskMemory, TaskPool};
+use crate::partials::KeptPartials;
 use crate::peers::LinkSpeed;
 use crate::peers::cache::PeerCacheClient;
 use crate::{Settings, StartError, peers};
@@ -61,6 +62,7 @@ pub struct Runner {
     pub link: Arc<LinkSpeed>,
     pub scans: Arc<ScanReader>,
     pub peer_cache: Arc<PeerCacheClient>,
+    pub partials: Arc<KeptPartials>,
     /// For the files that a write makes, and for probes.
     pub tables: Storage,
     runtime: RuntimeEnv,
@@ -98,6 +100,7 @@ impl Runner {
         listener: &Listener,
         sending: Throttle,
         vendor: Arc<dyn holdfast_scan::Vendor>,
+        partials: Arc<KeptPartials>,
     ) -> Result<Self, StartError> {
         let budget = Budget::new(settings);
         let outputs = Outputs::new(data_dir.outputs(), budget.output_bytes);
@@ -156,6 +159,7 @@ impl Runner {
             scans: Arc::new(ScanReader::for_worker(scanning, read_memory, disk_cache, vendor.clone())),
             runtime: runtime.build().map_err(|error| StartError::DataDir(error.into()))?,
             peer_cache,
+            partials,
             tables: Storage::new(holdfast_store::RETRY_FOR).vended_by(vendor),
             budget,
             giving_way: Arc::new(Semaphore::new(1)),
@@ -223,8 +227,8 @@ impl Runner {
         let cache_peers = self.peer_cache.cache_peers(launch.context.class, &launch.cache_peers);
         let scans = scans.with_cache_peers(cache_peers).with_stash(stash).with_ticket(ticket);
         let scans = Arc::new(scans.accepted_at(launch.context.accepted_at_us));
-        let spill_folder = self.spill_folder.clone();
-        let mut plan = build_task(&launch, inputs, &TaskEnv { scans, runtime, spill_folder, shared })?;
+        let (spill_folder, partials) = (self.spill_folder.clone(), self.partials.clone());
+        let mut plan = build_task(&launch, inputs, &TaskEnv { scans, runtime, spill_folder, shared, partials })?;
         let profiler = plan.metrics.profiler().clone();
         let write = async {
             match launch.sink {
@@ -239,6 +243,7 @@ impl Runner {
         let mut finished = profiler.measure("Setup and output", write).await?;
         finished.report.operators = profiler.operators();
         finished.report.metrics.scanned_bytes = plan.metrics.scanned_bytes();
+        finished.report.metrics.reused_bytes = plan.metrics.reused_bytes();
         finished.report.metrics.spilled_bytes += plan.metrics.spilled_bytes();
         Ok(finished)
     }

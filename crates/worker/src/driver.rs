@@ -79,8 +79,13 @@ impl Driver {
         }
     }
 
-    /// Returns when the drain is over.
-    pub async fn run(mut self, mut links: mpsc::Receiver<LinkEvent>, mut notices: Notices, mut cloud: cloud::Watch) {
+    /// Returns when the drain is over, with what is left of the notice.
+    pub async fn run(
+        mut self,
+        mut links: mpsc::Receiver<LinkEvent>,
+        mut notices: Notices,
+        mut cloud: cloud::Watch,
+    ) -> Duration {
         let (mut ticked, mut resting) = (tokio::time::Instant::now(), false);
         while !self.drained {
             // Wake-ups are nearly all that an idle worker costs, and it needs none between two heartbeats.
@@ -119,6 +124,7 @@ impl Driver {
             return std::future::pending().await;
         }
         tracing::info!("drained");
+        self.machine.notice_left(self.clock.now())
     }
 
     fn on_link(&mut self, event: LinkEvent) {

@@ -19,6 +19,7 @@ mod link;
 mod memory;
 mod metrics;
 mod pairing;
+mod partials;
 mod peers;
 mod queries;
 mod settings;
@@ -38,6 +39,7 @@ use holdfast_protocol::{ErrorCode, NodeId, Role, WorkerInfo};
 use holdfast_shuffle::Throttle;
 pub use settings::Settings;
 use tokio::sync::mpsc;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::attempt::Runner;
 use crate::credentials::{CoordinatorVendor, Coordinators};
@@ -45,9 +47,10 @@ use crate::data_dir::DataDir;
 use crate::discovery::Discovery;
 use crate::driver::Driver;
 use crate::health::{Health, Probes};
-use crate::memory::Guard;
+use crate::memory::{Budget, Guard};
 use crate::metrics::Metrics;
 use crate::pairing::Pairing;
+use crate::partials::KeptPartials;
 
 /// Beyond this, links stop reading and coordinators feel the backpressure.
 const LINK_EVENTS: usize = 1024;
@@ -81,7 +84,11 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     let coordinators = Coordinators::default();
     let store = settings.node.secret().is_none().then(|| holdfast_store::open(&settings.store)).transpose()?;
     let vendor = Arc::new(CoordinatorVendor { client: listener.client(), coordinators: coordinators.clone(), store });
-    let runner = Arc::new(Runner::new(id, &settings, &data_dir, &listener, sending.clone(), vendor)?);
+    let partials_bytes = Budget::new(&settings).partials_bytes;
+    let partials =
+        Arc::new(KeptPartials::new(id, partials_bytes, listener.client(), sending.clone(), coordinators.clone()));
+    let _keeping = AbortOnDropHandle::new(tokio::spawn(partials.clone().run()));
+    let runner = Arc::new(Runner::new(id, &settings, &data_dir, &listener, sending.clone(), vendor, partials.clone())?);
     let metrics = Arc::new(Metrics::new(runner.clone()));
 
     let info = WorkerInfo {
@@ -98,6 +105,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     let router = notice_routes
         .merge(peers::routes(runner.outputs.clone(), sending.clone()))
         .merge(peers::cache::routes(runner.scans.clone(), sending))
+        .merge(partials.clone().routes())
         .merge(warm_up::routes(runner.scans.clone()))
         .merge(routes(id, metrics.clone(), listener.directory(), discovery.is_under_rules()));
     let warming = tokio::spawn(warm_up::warm(runner.clone(), listener.client(), settings.join.clone()));
@@ -118,7 +126,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     holdfast_net::announce(id, listener.url());
     let until_drained = async {
         tokio::select! {
-            () = driver.run(link_events, notices, cloud) => {}
+            time_left = driver.run(link_events, notices, cloud) => partials.hand_over(time_left).await,
             () = discovery.run() => {}
         }
     };

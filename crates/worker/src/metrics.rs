@@ -129,6 +129,13 @@ impl Collector for Readings {
             "Table data that running queries keep for their later tasks",
             &gauge(runner.scans.stashed_bytes()),
         )?;
+        put(
+            "partials_bytes",
+            "Partial results that are kept for later queries",
+            &gauge(runner.partials.cache.bytes()),
+        )?;
+        let sent = ConstCounter::new(runner.partials.sent_bytes());
+        put("partials_sent_bytes", "Partial results sent to the workers that keep them", &sent)?;
         let from_peers = ConstCounter::new(runner.peer_cache.read_bytes());
         put("peer_cache_bytes", "Table data read from the caches of other workers", &from_peers)?;
         let Pressure { limit_bytes, waiting_bytes, .. } = runner.scans.fetch_pressure();

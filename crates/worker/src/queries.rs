@@ -200,8 +200,8 @@ impl Queries {
     /// Holds the output of an attempt that is still wanted, and returns its report.
     pub fn finish(&mut self, id: &QueryId, Finished { mut report, held }: Finished) -> Option<Output> {
         let running = self.queries.get_mut(id)?.running.remove(&report.id)?;
-        let TaskMetrics { scanned_bytes, spilled_bytes, .. } = report.metrics;
-        report.metrics = TaskMetrics { scanned_bytes, spilled_bytes, ..running.metrics() };
+        let TaskMetrics { scanned_bytes, reused_bytes, spilled_bytes, .. } = report.metrics;
+        report.metrics = TaskMetrics { scanned_bytes, reused_bytes, spilled_bytes, ..running.metrics() };
         if let Some(held) = held {
             self.runner.outputs.hold(id, report.id, held);
         }

@@ -62,6 +62,10 @@ pub struct Settings {
     #[arg(long, value_name = "BYTES", value_parser = parse_bytes)]
     pub stash_memory: Option<u64>,
 
+    /// The part of --memory for partial results that later queries may reuse. [default: 2 to 4% of --memory]
+    #[arg(long, value_name = "BYTES", value_parser = parse_bytes)]
+    pub partials_memory: Option<u64>,
+
     /// The most table data from the store that is cached in --data-dir, up to a quarter of its free space. A new
     /// worker fills this cache with what its peers read most. 0 turns both off.
     #[arg(long, value_name = "BYTES", default_value = "16GiB", value_parser = parse_bytes)]

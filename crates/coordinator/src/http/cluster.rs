@@ -84,6 +84,10 @@ pub async fn some_workers(State(service): Service, _: Peer) -> Json<Vec<Arc<str>
     Json(urls.await)
 }
 
+pub async fn homes_of_partials(State(service): Service, _: Peer) -> bytes::Bytes {
+    holdfast_protocol::codec::encode(&service.partials.homes())
+}
+
 pub async fn metrics(State(service): Service, user: User) -> Result<Response, ApiError> {
     service.check_monitor(&user)?;
     let snapshot = service.driver.inspect(|scheduler, _| crate::metrics::Snapshot::of(scheduler)).await;

@@ -74,6 +74,8 @@ pub struct QueryService {
     pub turned_away: TurnedAway,
     pub confirmed: Confirmed,
     pub driver: Driver,
+    /// Asks workers which partial results they hold.
+    pub partials: Arc<holdfast_partials::Client>,
     pub membership: Arc<Membership>,
     pub held_writes: HeldWrites,
     pub commits: crate::driver::Commits,

@@ -379,7 +379,8 @@ impl QueryService {
         let tables = VisibleTables::new(self, &user).planned_at(seat).guarded_by(Guards(&limits))?;
         let locale = Locale(language.unwrap_or_default());
         let mut planned =
-            holdfast_planner::plan(&sql, &tables, &context, locale, &self.settings.planner, fleet).await?;
+            holdfast_planner::plan(&sql, &tables, &context, locale, &self.settings.planner, fleet, &*self.partials)
+                .await?;
         if serde_json::to_vec(&planned.columns).map_or(0, |json| json.len()) > MAX_COLUMN_BYTES {
             let message =
                 format!("the names and types of the result's columns take over {} MiB", MAX_COLUMN_BYTES >> 20);

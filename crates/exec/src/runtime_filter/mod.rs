@@ -14,6 +14,7 @@ use datafusion::physical_plan::empty::EmptyExec;
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use holdfast_plan::body::{KeyFilter, KeySource, LeftKey, Operator, Port};
+use holdfast_plan::graph::NodeIndex;
 use holdfast_plan::template::{Exec, Expr};
 use holdfast_scan::ScanExec;
 
@@ -30,6 +31,12 @@ impl Assembler {
         let set = self.env.shared.key_set(&keys, filter.keys).await?;
         let input = self.operator(&operator.inputs[0]).await?;
         matching(input, filter, set)
+    }
+
+    /// Filters rows by the keys of a join's left side, if that is held in memory.
+    pub(crate) fn matching_held(&self, rows: Exec, join: NodeIndex, filter: &KeyFilter) -> Result<Exec> {
+        let (Some(held), KeySource::Column(key)) = (self.held.get(&join), filter.keys) else { return Ok(rows) };
+        matching(rows, filter, Arc::new(KeySet::new(std::slice::from_ref(held.value.column(key)))?))
     }
 
     pub(crate) fn key_range(&self, scan: Exec, port: Port, column: usize, joins: &[LeftKey]) -> Result<Exec> {

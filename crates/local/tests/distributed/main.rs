@@ -7,6 +7,7 @@ mod harness;
 mod queries;
 mod range_partitioned;
 mod repeatability;
+mod reuse;
 mod shapes;
 mod spilling;
 mod split_sources;

@@ -59,7 +59,18 @@ async fn lower_listing(analyzed: &Analyzed, most: MostListedFiles) -> Result<(Gr
     readers::count(&mut lowering.nodes, root);
     let schema = result_schema(&plan.schema(), &analyzed.columns);
     let (result_schema, write) = (EncodedSchema::encode(&schema)?, analyzed.write.clone());
-    Ok((Graph { nodes: lowering.nodes, root, result_schema, explain, write, may_reuse: analyzed.may_reuse }, schema))
+    Ok((
+        Graph {
+            nodes: lowering.nodes,
+            root,
+            reusable: Vec::new(),
+            result_schema,
+            explain,
+            write,
+            may_reuse: analyzed.may_reuse,
+        },
+        schema,
+    ))
 }
 
 fn result_schema(physical: &Schema, columns: &[Column]) -> SchemaRef {

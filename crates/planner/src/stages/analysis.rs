@@ -4,6 +4,7 @@ use holdfast_plan::graph::{Graph, Kind, NodeIndex, Shrink};
 
 use super::Sizing;
 use super::exchange::Size;
+use super::reuse::{self, Covered};
 
 /// One task computes a shared subplan once for each mention, unless that has more operators than this when written out.
 const MOST_REPEATED_OPERATORS: u64 = 500;
@@ -20,7 +21,7 @@ pub struct Analysis {
 }
 
 impl Analysis {
-    pub fn of(graph: &Graph, sizing: Sizing) -> Self {
+    pub fn of(graph: &Graph, sizing: Sizing, covered: &Covered) -> Self {
         let mut mentions = vec![0; graph.nodes.len()];
         mentions[graph.root] = 1;
         for (index, node) in graph.nodes.iter().enumerate().rev() {
@@ -46,21 +47,9 @@ impl Analysis {
             in_each_round.push(is_recursive);
         }
 
-        let mut scanned: Vec<Size> = Vec::with_capacity(graph.nodes.len());
+        let scanned = scanned_sizes(graph, sizing, covered);
         let mut shares: Vec<bool> = Vec::with_capacity(graph.nodes.len());
         for node in &graph.nodes {
-            let own = if let Kind::Scan(scan) = &node.kind {
-                Size {
-                    rows: scan.files.rows(),
-                    bytes: scan.read_bytes().max(sizing.cached_open_cost(scan.files.opened_files())),
-                }
-            } else {
-                Size { rows: 0, bytes: 0 }
-            };
-            scanned.push(node.children().map(|child| scanned[child]).fold(own, |a, b| Size {
-                rows: a.rows.saturating_add(b.rows),
-                bytes: a.bytes.saturating_add(b.bytes),
-            }));
             shares.push(node.children().any(|child| mentions[child] > 1 || shares[child]));
         }
         let mut shares_of_keys: Vec<f64> = Vec::with_capacity(graph.nodes.len());
@@ -127,4 +116,28 @@ impl Analysis {
     pub fn is_local(&self, index: NodeIndex) -> bool {
         self.local[index]
     }
+}
+
+/// For each node, what it and all beneath it have to read of their tables.
+fn scanned_sizes(graph: &Graph, sizing: Sizing, covered: &Covered) -> Vec<Size> {
+    let mut scanned: Vec<Size> = Vec::with_capacity(graph.nodes.len());
+    for (index, node) in graph.nodes.iter().enumerate() {
+        let own = if let Kind::Scan(scan) = &node.kind {
+            Size {
+                rows: scan.files.rows(),
+                bytes: scan.read_bytes().max(sizing.cached_open_cost(scan.files.opened_files())),
+            }
+        } else {
+            Size { rows: 0, bytes: 0 }
+        };
+        scanned.push(
+            node.children()
+                .map(|child| scanned[child])
+                .fold(own, |a, b| Size { rows: a.rows.saturating_add(b.rows), bytes: a.bytes.saturating_add(b.bytes) }),
+        );
+        if let Some((scan, share)) = reuse::share_saved(graph, index, covered, sizing) {
+            scanned[index].bytes -= ((scanned[scan].bytes as f64 * share) as u64).min(scanned[index].bytes);
+        }
+    }
+    scanned
 }

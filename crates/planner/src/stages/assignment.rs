@@ -170,6 +170,10 @@ impl<'a> Walk<'a> {
             share.add_splits(port, splits);
             share
         };
+        let is_all = splits.len() == self.scan(index).splits().len();
+        if let Some(tasks) = is_all.then(|| self.cut_round_entries(port, index)).flatten() {
+            return tasks.into_iter().map(|splits| share(splits, None)).collect();
+        }
         let is_forecast = self.progress.forecast_tasks.contains_key(&index);
         match (!is_forecast).then(|| cells::cut(self.scan(index), splits.clone(), self.sizing)).flatten() {
             Some(cells) => cells.into_iter().map(|Cell { splits, scan_key }| share(splits, Some(scan_key))).collect(),
@@ -177,20 +181,10 @@ impl<'a> Walk<'a> {
         }
     }
 
-    /// The work of scanning each extent of these splits, in stored bytes. However small a file is, it has to be opened.
-    pub(super) fn weights(&self, splits: &[Split]) -> Vec<u64> {
-        let mut weights = Vec::new();
-        for split in splits {
-            let least = split.opened_files() * self.sizing.open_cost() / split.extents.len().max(1) as u64;
-            weights.extend(split.extents.iter().map(|extent| least.max(extent.bytes.end - extent.bytes.start)));
-        }
-        weights
-    }
-
     /// The splits of each task. There is always one.
     pub(super) fn cut_splits(&self, index: NodeIndex, splits: Range<usize>) -> Vec<Vec<Split>> {
         let splits = &self.scan(index).splits()[splits];
-        let (pieces, weights) = (Vec::from_iter(splits.iter().flat_map(Split::extents)), self.weights(splits));
+        let (pieces, weights) = (Vec::from_iter(splits.iter().flat_map(Split::extents)), self.sizing.weights(splits));
         let tasks = self.sizing.scan_tasks(weights.iter().sum(), weights.len() as u64);
         // Workers have been fetching for the tasks that were forecast, and a few that came or went since are no reason to waste that.
         let forecast = self.progress.forecast_tasks.get(&index).copied();

@@ -132,6 +132,13 @@ impl<'a> Walk<'a> {
                 let clustering = clustering.filter(|found| !(nulls_matter && found.may_have_nulls))?;
                 (hull(&clustering.spans), Step::Scan { column })
             }
+            Kind::Grouped { keys, .. }
+                if let [input] = node.inputs[..]
+                    && self.reusable(input).is_some()
+                    && self.is_better_in_cells(input, keys) =>
+            {
+                return None;
+            }
             // Only the keys of a grouping have an origin. Not through a barrier: its files' bounds, which are of hidden
             // rows too, would decide which of the reader's rows are computed.
             Kind::RowWise(_) | Kind::Partial(..) | Kind::PartialTopN(_) | Kind::Grouped { .. } => {

@@ -26,6 +26,7 @@ impl Walk<'_> {
         let scan = self.scan(index);
         scan.is_remote()
             && self.sizing.scans_briefly(scan.stored_bytes())
+            && !self.has_entries(index)
             && !self.thinned.contains(&index)
             && !self.graph.nodes.iter().any(|node| !node.scalars.is_empty() && node.inputs == [index])
     }
@@ -33,7 +34,7 @@ impl Walk<'_> {
     fn forecast(&mut self, index: NodeIndex) -> Forecast {
         let scan = self.scan(index);
         let cut = Vec::from_iter(self.cut_splits(index, 0..scan.splits().len()).into_iter().map(Splits));
-        let weights = self.weights(scan.splits());
+        let weights = self.sizing.weights(scan.splits());
         self.progress.forecast_tasks.insert(index, self.sizing.scan_tasks(weights.iter().sum(), weights.len() as u64));
         let bytes = (scan.stored_bytes() as f64 * f64::from(scan.share_of_columns)) as u64;
         let task = |splits: &Splits| Some(ExpectedTask::new(splits.first()?.affinity(), codec::encode(splits)));

@@ -28,13 +28,18 @@ impl Walk<'_> {
         }
     }
 
-    /// Key ranges differ from query to query, so their scans cannot be shared. That is worth more than to spare the
-    /// shuffle of a few groups, such as days.
-    fn is_better_in_cells(&self, index: NodeIndex, keys: &[usize]) -> bool {
+    /// Key ranges differ from query to query, so their scans cannot be shared, nor their results reused. That is worth
+    /// more than to spare the shuffle of a few groups, such as days.
+    pub(super) fn is_better_in_cells(&self, index: NodeIndex, keys: &[usize]) -> bool {
         let groups = || keys.iter().try_fold(1_u64, |groups, key| groups.checked_mul(self.most_values(index, *key)?));
-        self.sizing.shares_scans()
+        let reused_rows = self.reusable(index).map(|reusable| reusable.passing_rows);
+        (self.sizing.shares_scans() || reused_rows.is_some())
             && matches!(self.graph.nodes[index].kind, Kind::Partial(_, Shrink::Groups | Shrink::AnyGroups(_)))
-            && groups().is_some_and(|groups| self.sizing.is_small(self.bytes(index, groups as f64)))
+            && groups()
+                .into_iter()
+                .chain(reused_rows)
+                .min()
+                .is_some_and(|groups| self.sizing.is_small(self.bytes(index, groups as f64)))
     }
 
     /// If a shuffle is needed to bring equal `keys` together, it is by `hashed`, which are some of them.

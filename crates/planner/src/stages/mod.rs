@@ -23,6 +23,7 @@ mod manifests;
 mod order;
 mod progress;
 mod range_partitioned;
+mod reuse;
 mod runtime_filters;
 mod sizing;
 mod values;
@@ -37,6 +38,7 @@ use std::sync::Arc;
 use holdfast_protocol::{Forecast, PlanStep, Repeatability, Sink, Stage, StageId, codec};
 
 pub use progress::Progress;
+pub use reuse::survey;
 pub use sizing::Sizing;
 
 use crate::explain::{self, Figures};
@@ -55,8 +57,8 @@ struct Waiting;
 
 type Decided<T> = Result<T, Waiting>;
 
-pub fn first_step(graph: &Graph, sizing: Sizing) -> (PlanStep, Vec<Forecast>) {
-    let mut walk = Walk::new(graph, Progress::default(), sizing, Figures::Measured);
+pub fn first_step(graph: &Graph, sizing: Sizing, covered: reuse::Covered) -> (PlanStep, Vec<Forecast>) {
+    let mut walk = Walk::new(graph, Progress { covered, ..Progress::default() }, sizing, Figures::Measured);
     let (step, forecasts) = (walk.run(), walk.forecasts());
     (with_progress(step, &walk.progress), forecasts)
 }
@@ -101,6 +103,8 @@ struct Walk<'a> {
     narrowed: BTreeMap<NodeIndex, Narrowed>,
     /// The scans of which a runtime filter may skip much: it is on a clustered column, or passes almost nothing.
     thinned: BTreeSet<NodeIndex>,
+    /// The ports of the scans beneath an [`Action::Reuse`].
+    reusing: BTreeSet<Port>,
     /// The scans that the walk has come to and that are in no stage yet, in that order.
     undefined: Vec<NodeIndex>,
     defined: Vec<Arc<Stage>>,
@@ -111,7 +115,7 @@ struct Walk<'a> {
 
 impl<'a> Walk<'a> {
     fn new(graph: &'a Graph, progress: Progress, sizing: Sizing, figures: Figures) -> Self {
-        let (analysis, pushed) = (Analysis::of(graph, sizing), vec![Vec::new(); graph.nodes.len()]);
+        let (analysis, pushed) = (Analysis::of(graph, sizing, &progress.covered), vec![Vec::new(); graph.nodes.len()]);
         Self {
             graph,
             analysis,
@@ -123,6 +127,7 @@ impl<'a> Walk<'a> {
             pushed,
             thinned: BTreeSet::new(),
             narrowed: BTreeMap::new(),
+            reusing: BTreeSet::new(),
             undefined: vec![],
             defined: vec![],
             awaited: BTreeSet::new(),
@@ -207,7 +212,7 @@ impl<'a> Walk<'a> {
             unresolved.reader = Some(index);
         }
         fragment.volatile |= node.volatile;
-        Ok(fragment)
+        Ok(self.with_reuse(index, fragment))
     }
 
     /// Spreads the node's inputs as it needs them, and puts it on top.
@@ -312,7 +317,7 @@ impl<'a> Walk<'a> {
             fragment.volatile |= scalar.volatile;
             fragment.root.scalars.push((*number, scalar.root));
         }
-        Ok(fragment)
+        Ok(self.with_reuse(index, fragment))
     }
 
     fn local_input(&mut self, index: NodeIndex) -> Decided<Fragment> {

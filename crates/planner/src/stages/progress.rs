@@ -1,6 +1,6 @@
 //! What one step hands to the next.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use holdfast_plan::body::KeyFilter;
@@ -11,6 +11,7 @@ use holdfast_protocol::{StageId, StageSizes};
 use serde::{Deserialize, Serialize};
 
 use super::filter_costs::Form;
+use super::reuse::Covered;
 use super::sizing::guessed_bytes;
 use crate::explain::{self, Account};
 
@@ -29,6 +30,9 @@ pub struct Progress {
     /// The runtime filter, if any, that was chosen for each pair of keys of a join. Scans that are defined in different steps
     /// must get the same one, though the fleet may have changed.
     pub(super) filters: BTreeMap<(NodeIndex, [usize; 2]), Option<Form>>,
+    pub(super) covered: Covered,
+    /// The tops of the reusable subplans that a runtime filter from above has entered.
+    pub(super) filtered: BTreeSet<NodeIndex>,
     /// Of every stage, if the query is being explained.
     pub(super) accounts: Vec<Account>,
 }

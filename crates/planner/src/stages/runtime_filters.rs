@@ -214,6 +214,12 @@ impl Walk<'_> {
         if self.analysis.is_local(index) {
             return filters;
         }
+        if self.reusable(index).is_some() {
+            if filters.iter().all(|filter| matches!(filter.test, Test::NotNull(_))) {
+                return filters;
+            }
+            self.progress.filtered.insert(index);
+        }
         filters.retain_mut(|filter| {
             let origins = &node.origins[filter.column];
             let is_private = |origin: &Origin| !self.analysis.is_shared(node.inputs[origin.input]);

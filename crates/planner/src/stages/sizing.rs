@@ -1,7 +1,7 @@
 //! How many tasks and partitions a given amount of data deserves.
 
 use holdfast_plan::graph::{Graph, Kind, Node};
-use holdfast_plan::split::OPEN_COST_BYTES;
+use holdfast_plan::split::{OPEN_COST_BYTES, Split};
 
 use super::exchange::Size;
 use crate::{Fleet, PlannerSettings};
@@ -106,6 +106,16 @@ impl Sizing {
     /// The work of opening a listed file, in stored bytes. It shrinks in proportion where tasks are set to be small.
     pub fn open_cost(self) -> u64 {
         OPEN_COST_BYTES.min(self.split_bytes / 1024)
+    }
+
+    /// The work of scanning each extent of these splits, in stored bytes. However small a file is, it has to be opened.
+    pub fn weights(self, splits: &[Split]) -> Vec<u64> {
+        let mut weights = Vec::new();
+        for split in splits {
+            let least = split.opened_files() * self.open_cost() / split.extents.len().max(1) as u64;
+            weights.extend(split.extents.iter().map(|extent| least.max(extent.bytes.end - extent.bytes.start)));
+        }
+        weights
     }
 
     /// Whether the workers could hold a fair part of what a scan reads of so much.

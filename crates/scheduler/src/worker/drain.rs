@@ -81,6 +81,11 @@ impl Worker {
         })
     }
 
+    /// Zero if the worker has had no notice.
+    pub fn notice_left(&self, now: Time) -> Duration {
+        self.drain.map_or(Duration::ZERO, |drain| drain.time_left(now))
+    }
+
     pub fn is_draining(&self) -> bool {
         self.drain.is_some()
     }

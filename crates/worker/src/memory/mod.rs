@@ -31,6 +31,8 @@ pub struct Budget {
     pub output_bytes: u64,
     /// Table data and footers.
     pub cache_bytes: u64,
+    /// Partial results that later queries may reuse.
+    pub partials_bytes: u64,
     /// Table data that has been asked for and not yet used, of all scans together.
     pub prefetch_bytes: u64,
     /// Table data that queries keep for their later tasks. It is lent from the other parts, which are seldom all full,
@@ -51,11 +53,16 @@ impl Budget {
         // Operators cannot do without their part, so a small worker favours them and a large one its cache.
         let needed = usable.min(u64::from(settings.cores.get()) * 512 * MIB);
         let output_bytes = settings.output_memory.unwrap_or(usable / 100 * 20);
-        let cache_bytes = settings.cache_memory.unwrap_or(needed / 100 * 15 + (usable - needed) / 100 * 35);
+        let for_later = needed / 100 * 15 + (usable - needed) / 100 * 35;
+        let partials_bytes = settings.partials_memory.unwrap_or(for_later / 8);
+        let cache_bytes = settings.cache_memory.unwrap_or(for_later.saturating_sub(partials_bytes));
         Self {
-            operator_bytes: (usable / 100 * 80).saturating_sub(output_bytes + cache_bytes).max(usable / 10),
+            operator_bytes: (usable / 100 * 80)
+                .saturating_sub(output_bytes + cache_bytes + partials_bytes)
+                .max(usable / 10),
             output_bytes,
             cache_bytes,
+            partials_bytes,
             prefetch_bytes: usable / 16,
             stash_bytes: settings.stash_memory.unwrap_or((usable - needed) / 4),
             staging_bytes: (per_slot / 32).clamp(MIB, 64 * MIB),

@@ -1,0 +1,194 @@
+//! Runs a reusable subplan: it gives the rows of the entries that it finds, and makes and keeps those of the other extents.
+//!
+//! The other extents are read by one scan, so that nothing is lost of its prefetching. That scan's rows are cut into
+//! [`groups`] of whole extents, and the operators above it are executed once for each group.
+
+mod groups;
+mod recorder;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{Result, internal_datafusion_err, internal_err};
+use datafusion::execution::TaskContext;
+use datafusion::physical_plan::aggregates::AggregateExec;
+use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::unnest::UnnestExec;
+use futures::{StreamExt, TryStreamExt, stream};
+use holdfast_partials::{ExtentId, Partials};
+use holdfast_plan::body::{Action, JoinDistribution, KeyFilter, Operator, SplitSource};
+use holdfast_plan::graph::NodeIndex;
+use holdfast_plan::reuse::{LEAST_WORK, Reusable};
+use holdfast_plan::split::Split;
+use holdfast_plan::template::Exec;
+use holdfast_protocol::ReuseKey;
+use holdfast_scan::ScanExec;
+use parking_lot::Mutex;
+
+use self::groups::Groups;
+use self::recorder::Recorder;
+use crate::assemble::Assembler;
+use crate::batches::{Batches, conform};
+use crate::hash_join::ProbeExec;
+use crate::union::ConcatExec;
+use crate::{DECODING, TaskCounters, leaf, stand_in};
+
+/// What the assembler must know while it puts a reusable subplan together.
+pub struct Reusing {
+    /// The nodes from the subplan's top down to its scan.
+    path: Vec<NodeIndex>,
+    /// The scan of the extents that have no entry.
+    scan: ScanExec,
+    filters: Vec<(NodeIndex, KeyFilter)>,
+}
+
+impl Assembler {
+    pub(crate) async fn reuse(&mut self, operator: &Operator) -> Result<Exec> {
+        let Action::Reuse { reusable, looks_up, filters } = &operator.action else { unreachable!("it is a reuse") };
+        let (subplan, schema) = (&operator.inputs[0], reusable.schema.decode()?);
+        let path = Vec::from_iter(std::iter::successors(Some(subplan), |operator| match operator.action {
+            Action::Scan { .. } => None,
+            Action::Join { .. } => operator.inputs.last(),
+            _ => operator.inputs.first(),
+        }));
+        let Some(scan @ Operator { action: Action::Scan { splits: source, spec }, .. }) = path.last() else {
+            return internal_err!("a reusable subplan has no scan");
+        };
+
+        let splits = self.own_splits(scan).await?;
+        let lookup = reusable.lookup(&splits);
+        let found = if *looks_up && lookup.work >= LEAST_WORK { self.env.partials.find(&lookup).await } else { vec![] };
+        let hits = lookup.verify(found);
+        let mut missing = Vec::from_iter(splits.iter().flat_map(Split::extents).zip(lookup.extents).map(Some));
+        for hit in &hits {
+            hit.positions.iter().for_each(|position| missing[*position as usize] = None);
+            self.counters.0.reused_bytes.fetch_add(hit.entry.contents.scanned_bytes, Relaxed);
+        }
+        let mut missing = Vec::from_iter(missing.into_iter().flatten());
+        let (has_hits, kept) = (!hits.is_empty(), recorder::replay(hits, &schema));
+        if has_hits && missing.is_empty() {
+            return leaf::from_stream(schema, kept);
+        }
+
+        // Summary rows change with each commit, so they are kept out of the groups of real files.
+        missing.sort_by_key(|(extent, _)| extent.opened_files() == 0);
+        let (extents, ids): (Vec<Split>, Vec<ExtentId>) = missing.into_iter().unzip();
+        let splits = Split::joined(&extents);
+        let groups = Groups::new(&splits, ids, reusable);
+        let mut scan = self.env.scans.scan(spec, splits, &DECODING)?;
+        let may_start_early = matches!(source, SplitSource::List(port) if self.assignment.head_starts.contains(port));
+        if may_start_early && !self.inputs.is_empty() && path.iter().all(|operator| operator.scalars.is_empty()) {
+            scan = scan.with_head_start();
+        }
+        let path = path.iter().map(|operator| operator.node).collect();
+        let outer = self.reusing.replace(Reusing { path, scan, filters: filters.clone() });
+        let plan = self.operator(subplan).await?;
+        self.reusing = outer;
+        let made = self.run_in_groups(plan, subplan, reusable, groups)?;
+        leaf::from_stream(schema, made.chain(kept).boxed())
+    }
+
+    /// The scan that stands for this node, if it is that of the reusable subplan that is being put together.
+    pub(crate) fn scan_of_missing(&self, node: NodeIndex) -> Option<Result<Exec>> {
+        let Reusing { scan, filters, .. } = self.reusing.as_ref().filter(|it| it.path.last() == Some(&node))?;
+        let scan: Exec = Arc::new(scan.clone());
+        Some(filters.iter().try_fold(scan, |rows, (join, filter)| self.matching_held(rows, *join, filter)))
+    }
+
+    /// A join of a reusable subplan is probed by one group after another, so its table must be built beforehand.
+    pub(crate) fn distribution_of(&self, join: NodeIndex, planned: JoinDistribution) -> JoinDistribution {
+        let is_reused = self.reusing.as_ref().is_some_and(|reusing| reusing.path.contains(&join));
+        if is_reused && planned == JoinDistribution::Local { JoinDistribution::Colocated } else { planned }
+    }
+
+    fn run_in_groups(&self, plan: Exec, subplan: &Operator, reusable: &Reusable, groups: Groups) -> Result<Batches> {
+        let groups = if plan.exists(|operator| Ok(!can_run_again(operator)))? { groups.in_one() } else { groups };
+        let groups = Arc::new(Mutex::new(groups));
+        let mut scans = 0;
+        // No dynamic filter passes a stand-in, so a group's rows never depend on what came before it.
+        let cut = |operator: Exec| {
+            let Some(scan) = operator.downcast_ref::<ScanExec>() else { return Ok(Transformed::no(operator)) };
+            scans += 1;
+            groups.lock().read_from(scan.by_extent(&reusable.comparisons, self.context.session_config().batch_size()));
+            let groups = groups.clone();
+            let next_group: stand_in::Run = Arc::new(move |_, _| {
+                let groups = groups.clone();
+                Ok(stream::poll_fn(move |context| groups.lock().poll_rows(context)).then(stand_in::counted).boxed())
+            });
+            Ok(Transformed::yes(stand_in::in_place_of(operator, next_group)))
+        };
+        let plan = self.tune(plan.transform_up(cut).data()?, subplan)?;
+        if scans > 1 {
+            return Err(internal_datafusion_err!("the other tables of a reusable subplan were not read beforehand"));
+        }
+        let run = Run {
+            plan,
+            schema: reusable.schema.decode()?,
+            key: reusable.key,
+            groups,
+            context: self.context.clone(),
+            partials: self.env.partials.clone(),
+            counters: self.counters.clone(),
+            current: None,
+        };
+        Ok(stream::try_unfold(run, async |mut run| Ok(run.next().await?.map(|batch| (batch, run)))).boxed())
+    }
+}
+
+/// Whether an execution of the operator leaves nothing behind for the next. DataFusion's joins do.
+fn can_run_again(operator: &Exec) -> bool {
+    operator.is::<ScanExec>()
+        || operator.is::<FilterExec>()
+        || operator.is::<ProjectionExec>()
+        || operator.is::<UnnestExec>()
+        || operator.is::<ProbeExec>()
+        || operator.is::<ConcatExec>()
+        || operator.is::<AggregateExec>()
+}
+
+/// The executions of a subplan for one group after another.
+struct Run {
+    plan: Exec,
+    schema: SchemaRef,
+    key: ReuseKey,
+    groups: Arc<Mutex<Groups>>,
+    context: Arc<TaskContext>,
+    partials: Arc<dyn Partials>,
+    counters: TaskCounters,
+    current: Option<(Batches, Recorder)>,
+}
+
+impl Run {
+    async fn next(&mut self) -> Result<Option<RecordBatch>> {
+        loop {
+            let (batches, recorder) = match &mut self.current {
+                Some(current) => current,
+                idle => idle.insert((self.plan.execute(0, self.context.clone())?.boxed(), Recorder::new(&self.schema))),
+            };
+            if let Some(batch) = batches.try_next().await? {
+                let batch = conform(batch, &self.schema)?;
+                recorder.add(&batch)?;
+                return Ok(Some(batch));
+            }
+            let (_, recorder) = self.current.take().expect("it has just ended");
+            // A plan that did not read all its input, as a join with an empty side does not, has no use for more.
+            let Some((group, has_more)) = self.groups.lock().finish(recorder.rows()) else { return Ok(None) };
+            if let Some(entry) = recorder.into_entry(self.key, group)? {
+                self.partials.keep(entry);
+            }
+            if !has_more {
+                return Ok(None);
+            }
+        }
+    }
+}
+
+impl Drop for Run {
+    fn drop(&mut self) {
+        self.counters.add_finished(&self.plan);
+    }
+}

@@ -1,0 +1,201 @@
+//! The entries that one worker holds, in bounded memory.
+//!
+//! Eviction is GreedyDual-Size-Frequency. An entry's priority is the work that it has saved for each of its bytes, plus the
+//! highest priority that had been evicted when it was last used. That floor rises, so what is never used goes in the end.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use holdfast_protocol::ReuseKey;
+use parking_lot::Mutex;
+
+use crate::{Coverage, Entry, ExtentId, Hit, Lookup, Partials, Survey};
+
+/// One reply has entries of at most this size in all. A task holds them while it runs.
+const MOST_REPLY_BYTES: usize = 32 << 20;
+/// At most this many entries of one key begin with the same extent, since each lookup goes through them. They differ in
+/// their thresholds or their other extents.
+const MOST_VARIANTS: usize = 256;
+/// An eviction goes through all entries, so it frees this part of the capacity at once.
+const EVICTED_PARTS: usize = 8;
+
+pub struct Cache {
+    capacity_bytes: usize,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// By key, and then by each entry's first extent.
+    slots: HashMap<ReuseKey, HashMap<ExtentId, Vec<Slot>>>,
+    bytes: usize,
+    floor: f64,
+}
+
+struct Slot {
+    entry: Arc<Entry>,
+    bytes: usize,
+    uses: u32,
+    priority: f64,
+}
+
+impl Slot {
+    fn touch(&mut self, floor: f64) {
+        /// Without a limit, the entries of a dashboard that was once busy would stay for ever.
+        const MOST_USES: u32 = 8;
+        self.uses = (self.uses + 1).min(MOST_USES);
+        self.priority = floor + f64::from(self.uses) * self.entry.contents.work as f64 / self.bytes as f64;
+    }
+}
+
+impl Cache {
+    pub fn new(capacity_bytes: u64) -> Self {
+        Self { capacity_bytes: capacity_bytes as usize, state: Mutex::default() }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.state.lock().bytes as u64
+    }
+
+    /// Adds the entry. It replaces one for the same rows, which may have been made again because it was damaged.
+    pub fn insert(&self, entry: Arc<Entry>) {
+        let Some(&first) = entry.contents.extents.first() else { return };
+        let state = &mut *self.state.lock();
+        let variants = state.slots.entry(entry.contents.key).or_default().entry(first).or_default();
+        let is_same = |Slot { entry: other, .. }: &Slot| {
+            (&other.contents.extents, &other.contents.validity) == (&entry.contents.extents, &entry.contents.validity)
+        };
+        let least = || (0..variants.len()).min_by(|a, b| variants[*a].priority.total_cmp(&variants[*b].priority));
+        let surplus = || (variants.len() == MOST_VARIANTS).then(least).flatten();
+        if let Some(replaced) = variants.iter().position(is_same).or_else(surplus) {
+            state.bytes -= variants.remove(replaced).bytes;
+        }
+        let mut slot = Slot { bytes: entry.bytes(), entry, uses: 0, priority: 0. };
+        slot.touch(state.floor);
+        state.bytes += slot.bytes;
+        variants.reserve_exact(1);
+        variants.push(slot);
+        if state.bytes > self.capacity_bytes {
+            state.shrink_to(self.capacity_bytes - self.capacity_bytes / EVICTED_PARTS);
+        }
+    }
+
+    pub fn keys(&self) -> Vec<ReuseKey> {
+        self.state.lock().slots.keys().copied().collect()
+    }
+
+    pub fn entries_of(&self, key: ReuseKey) -> Vec<Arc<Entry>> {
+        let state = self.state.lock();
+        state.slots.get(&key).into_iter().flat_map(HashMap::values).flatten().map(|slot| slot.entry.clone()).collect()
+    }
+
+    fn hits(&self, lookup: &Lookup) -> Vec<Hit> {
+        let State { slots, floor, .. } = &mut *self.state.lock();
+        let Some(slots) = slots.get_mut(&lookup.key) else { return Vec::new() };
+        let candidates = lookup.extents.iter().filter_map(|extent| slots.get(extent)).flatten();
+        let hits = lookup.choose(candidates.map(|slot| &slot.entry));
+        for Hit { entry, .. } in &hits {
+            let variants = slots.get_mut(&entry.contents.extents[0]).into_iter().flatten();
+            variants.filter(|slot| Arc::ptr_eq(&slot.entry, entry)).for_each(|slot| slot.touch(*floor));
+        }
+        hits
+    }
+}
+
+impl State {
+    fn shrink_to(&mut self, most_bytes: usize) {
+        let slots = self.slots.values().flat_map(HashMap::values).flatten();
+        let mut ranked = Vec::from_iter(slots.map(|slot| (slot.priority, slot.bytes)));
+        ranked.sort_unstable_by(|a, b| b.0.total_cmp(&a.0));
+        // Of the entries whose priority is just the new floor, only so many bytes have to go.
+        let mut tied_bytes = 0;
+        while self.bytes > most_bytes
+            && let Some((priority, bytes)) = ranked.pop()
+        {
+            tied_bytes = bytes + if priority == self.floor { tied_bytes } else { 0 };
+            (self.floor, self.bytes) = (priority, self.bytes - bytes);
+        }
+        self.bytes = 0;
+        let mut stays = |slot: &Slot| {
+            let goes = slot.priority < self.floor || (slot.priority == self.floor && tied_bytes > 0);
+            if slot.priority == self.floor {
+                tied_bytes = tied_bytes.saturating_sub(slot.bytes);
+            }
+            self.bytes += if goes { 0 } else { slot.bytes };
+            !goes
+        };
+        self.slots.retain(|_, of_key| {
+            of_key.retain(|_, variants| {
+                variants.retain(&mut stays);
+                !variants.is_empty()
+            });
+            of_key.shrink_to(2 * of_key.len());
+            !of_key.is_empty()
+        });
+    }
+}
+
+#[async_trait]
+impl Partials for Cache {
+    async fn find(&self, lookup: &Lookup) -> Vec<Arc<Entry>> {
+        let mut bytes = 0;
+        let fits = |entry: &Arc<Entry>| {
+            bytes += entry.bytes();
+            bytes <= MOST_REPLY_BYTES
+        };
+        self.hits(lookup).into_iter().map(|hit| hit.entry).take_while(fits).collect()
+    }
+
+    fn keep(&self, entry: Entry) {
+        self.insert(Arc::new(entry));
+    }
+}
+
+#[async_trait]
+impl Survey for Cache {
+    async fn survey(&self, lookup: &Lookup) -> Vec<Coverage> {
+        let coverage = |Hit { entry, positions }| Coverage { positions, entry_bytes: entry.bytes() as u64 };
+        self.hits(lookup).into_iter().map(coverage).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::entry::tests::{entry, lookup};
+
+    fn has(cache: &Cache, extent: u8) -> bool {
+        !cache.hits(&lookup(&[extent])).is_empty()
+    }
+
+    #[test]
+    fn what_saves_least_for_its_size_goes_first() {
+        let cache = Cache::new(50_000);
+        for (extent, bytes, work) in [(0, 10_000, 900), (1, 30_000, 2000), (2, 1000, 500), (3, 10_000, 1000)] {
+            cache.keep(entry(&[extent], bytes, work));
+        }
+        assert_eq!([0, 1, 2, 3].map(|extent| has(&cache, extent)), [true, false, true, true]);
+    }
+
+    #[test]
+    fn a_valuable_entry_goes_in_the_end_unless_it_is_used() {
+        let cache = Cache::new(50_000);
+        (0..2).for_each(|extent| cache.keep(entry(&[extent], 5000, 5000)));
+        for extent in 2..=255 {
+            cache.keep(entry(&[extent], 5000, 1000));
+            assert!(has(&cache, 0) && cache.bytes() <= 50_000 && (extent < 9 || cache.bytes() > 35_000));
+        }
+        assert!(!has(&cache, 1));
+    }
+
+    #[test]
+    fn an_entry_that_is_made_again_replaces_a_damaged_one() {
+        let (cache, mut damaged) = (Cache::new(50_000), entry(&[1], 8, 1));
+        damaged.contents.blocks.clear();
+        cache.keep(damaged);
+        cache.keep(entry(&[1], 8, 1));
+        let entries = cache.entries_of(lookup(&[]).key);
+        assert_eq!((entries.len(), lookup(&[1]).verify(entries).len()), (1, 1));
+    }
+}
