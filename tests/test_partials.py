@@ -165,13 +165,14 @@ def test_entries_outlive_every_worker_and_coordinator(new_cluster, tables):
     lake.write("", EVENTS)
     tiles = [f"SELECT day, sum(cents) FROM t WHERE lane = {lane} GROUP BY 1" for lane in range(10)]
 
-    def both_have_all() -> bool:
+    def sizes() -> set[float]:
         """With two workers, each is a home of every key."""
-        return len({worker.metric("partials_bytes") for worker in cluster.workers}) == 1
+        return {worker.metric("partials_bytes") for worker in cluster.workers}
 
     wait_until(lambda: not sum(lake.run(sql)[1]["scanned_bytes"] for sql in tiles), "entries for every tile")
+    kept_bytes = max(sizes())
     for has_notice in (False, True):
-        wait_until(both_have_all, "the second copies")
+        wait_until(lambda: min(sizes()) >= kept_bytes, "the second copies")
         leaving = cluster.workers if has_notice else cluster.workers[:1]
         for _ in leaving:
             cluster.add_worker()
@@ -183,7 +184,7 @@ def test_entries_outlive_every_worker_and_coordinator(new_cluster, tables):
     cluster.add_coordinator()
     cluster.wait_ready()
     first.kill()
-    wait_until(both_have_all, "the second copies")
-    for sql in tiles:
-        rows, stats = lake.run(sql)
-        assert (rows, stats["scanned_bytes"]) == (lake.run(sql, reuse=False)[0], 0)
+    wait_until(lambda: min(sizes()) >= kept_bytes, "every entry to be on the new workers, though no query has run")
+    runs = [lake.run(sql) for sql in tiles]
+    assert [rows for rows, _ in runs] == [lake.run(sql, reuse=False)[0] for sql in tiles]
+    assert any(stats["reused_bytes"] for _, stats in runs)

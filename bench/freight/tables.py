@@ -45,7 +45,7 @@ _LANES = f"""
         one_of(n, 9, {MODES}) AS mode, 40 + below(n, 10, 3000) AS distance_km
     FROM range(1, {LANES} + 1) t(n)
 """
-_SHIPMENTS = f"""
+SHIPMENTS = f"""
     SELECT n AS shipment_id, customer(n) AS customer_id, 1 + floor(chance(n, 11) ** 3 * {LANES})::INTEGER AS lane_id,
         if(chance(n, 12) < 0.6, NULL, 1 + below(n, 13, {CUSTOMERS})) AS broker_id,
         shipped(n) AS ship_date, shipped(n) + 4 + below(n, 14, 5) AS promised_date,
@@ -81,7 +81,7 @@ def tables(scale: float, seed: int) -> Path:
         db = connect(scale, seed)
         files = [("customers", 0, _CUSTOMERS, {}), ("lanes", 0, _LANES, {})]
         events = _EVENTS.format(day="(shipped(n // 4) + (n % 4)::INTEGER * 2)")
-        for table, sql in {"shipments": _SHIPMENTS, "invoices": _INVOICES, "tracking_events": events}.items():
+        for table, sql in {"shipments": SHIPMENTS, "invoices": _INVOICES, "tracking_events": events}.items():
             for number, (start, stop) in enumerate(_uneven_ranges(scale, random.Random(f"{seed} {table}"))):
                 files.append((table, number, sql, {"start": start, "stop": stop}))
         with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:

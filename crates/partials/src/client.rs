@@ -19,6 +19,7 @@ use crate::{Cache, Coverage, Entry, Homes, Lookup, Member, Partials, Survey};
 const LEAST_PATIENCE: Duration = Duration::from_millis(100);
 const MOST_PATIENCE: Duration = Duration::from_millis(500);
 const NANOS_PER_ROW: u64 = 30;
+const SEND_WITHIN: Duration = Duration::from_secs(2);
 /// Long enough for coordinators to stop naming a worker that has vanished, or for a busy one to catch its breath.
 const AVOID_SILENT_FOR: Duration = Duration::from_secs(2);
 
@@ -55,6 +56,8 @@ impl Request {
 pub struct Client {
     http: reqwest::Client,
     homes: Mutex<Arc<Homes>>,
+    /// The workers that have lately been too slow for a lookup, and those that have not taken entries.
+    slow: SilentPeers<NodeId>,
     silent: SilentPeers<NodeId>,
     io: Handle,
 }
@@ -62,7 +65,8 @@ pub struct Client {
 impl Client {
     /// Requests will run on the current tokio runtime, whichever thread asks.
     pub fn new(http: reqwest::Client) -> Self {
-        Self { http, homes: Mutex::default(), silent: SilentPeers::new(AVOID_SILENT_FOR), io: Handle::current() }
+        let [slow, silent] = [AVOID_SILENT_FOR; 2].map(SilentPeers::new);
+        Self { http, homes: Mutex::default(), slow, silent, io: Handle::current() }
     }
 
     pub fn homes(&self) -> Arc<Homes> {
@@ -82,7 +86,8 @@ impl Client {
         first_extents.extents.truncate(MOST_EXTENTS);
         let (homes, body) = (self.homes(), codec::encode(&request(first_extents)));
         for home in homes.of(lookup.key) {
-            let reply = self.post(home, body.clone(), patience.clamp(LEAST_PATIENCE, MOST_PATIENCE)).await;
+            let patience = patience.clamp(LEAST_PATIENCE, MOST_PATIENCE);
+            let reply = self.post(home, body.clone(), patience, &self.slow).await;
             if let Some(answer) = reply.and_then(|reply| codec::decode(&reply).ok()) {
                 return answer;
             }
@@ -90,11 +95,21 @@ impl Client {
         Vec::new()
     }
 
-    /// Sends an encoded [`Request`], unless the worker has lately been silent.
-    pub async fn post(&self, home: &Member, request: Bytes, patience: Duration) -> Option<Bytes> {
+    /// Sends an encoded [`Request::Keep`]. `None` unless it has arrived.
+    pub async fn send(&self, home: &Member, request: Bytes) -> Option<()> {
+        self.post(home, request, SEND_WITHIN, &self.silent).await.map(drop)
+    }
+
+    async fn post(
+        &self,
+        home: &Member,
+        request: Bytes,
+        patience: Duration,
+        avoided: &SilentPeers<NodeId>,
+    ) -> Option<Bytes> {
         /// On a larger fleet a node would end up connected to every worker, so it closes each connection after its reply.
         const MOST_LASTING_PEERS: usize = 256;
-        if self.silent.contains(&home.id, Instant::now()) {
+        if avoided.contains(&home.id, Instant::now()) {
             return None;
         }
         let mut request = self.http.post(format!("{}{}", home.url, path())).body(request).timeout(patience);
@@ -102,7 +117,7 @@ impl Client {
             request = request.header(reqwest::header::CONNECTION, "close");
         }
         let reply = async { request.send().and_then(async |reply| reply.error_for_status()?.bytes().await).await };
-        self.io.spawn(reply).await.ok()?.inspect_err(|_| self.silent.note_silence(home.id, Instant::now())).ok()
+        self.io.spawn(reply).await.ok()?.inspect_err(|_| avoided.note_silence(home.id, Instant::now())).ok()
     }
 }
 

@@ -27,8 +27,7 @@ use crate::credentials::Coordinators;
 /// After sending new entries a worker waits this long, so that under load many share a request.
 const SEND_EVERY: Duration = Duration::from_millis(50);
 /// New entries beyond this are dropped while they wait to be sent.
-const MOST_UNSENT_BYTES: usize = 16 << 20;
-const SEND_WITHIN: Duration = Duration::from_secs(2);
+const MOST_BACKLOG_BYTES: usize = 8 << 20;
 const LONGEST_HAND_OVER: Duration = Duration::from_secs(5);
 const PEERS_AT_ONCE: usize = 8;
 /// The list of homes is asked for this often, and less often on a large fleet, where a change moves few keys.
@@ -41,11 +40,31 @@ pub struct KeptPartials {
     pub cache: Cache,
     client: Client,
     sending: Throttle,
-    /// With their size.
-    unsent: Mutex<(Vec<Arc<Entry>>, usize)>,
+    unsent: Mutex<Backlog>,
+    /// What was sent since the list of homes was last asked for. That list may turn out to have been out of date.
+    lately_sent: Mutex<Backlog>,
     has_unsent: Notify,
     repair: tokio::sync::Mutex<Repair>,
     sent_bytes: AtomicU64,
+}
+
+#[derive(Default)]
+struct Backlog {
+    entries: Vec<Arc<Entry>>,
+    bytes: usize,
+}
+
+impl Backlog {
+    fn push(&mut self, entry: Arc<Entry>) {
+        if self.bytes < MOST_BACKLOG_BYTES {
+            self.bytes += entry.bytes();
+            self.entries.push(entry);
+        }
+    }
+
+    fn take(&mut self) -> Vec<Arc<Entry>> {
+        std::mem::take(self).entries
+    }
 }
 
 struct Repair {
@@ -63,8 +82,8 @@ impl KeptPartials {
     pub fn new(me: NodeId, bytes: u64, http: reqwest::Client, sending: Throttle, coordinators: Coordinators) -> Self {
         let client = Client::new(http.clone());
         let repair = Repair { http, coordinators, source: None, settled: Arc::default(), owed: HashSet::new() }.into();
-        let (unsent, has_unsent, sent_bytes) = Default::default();
-        Self { me, cache: Cache::new(bytes), client, sending, unsent, has_unsent, repair, sent_bytes }
+        let (unsent, lately_sent, has_unsent, sent_bytes) = Default::default();
+        Self { me, cache: Cache::new(bytes), client, sending, unsent, lately_sent, has_unsent, repair, sent_bytes }
     }
 
     pub fn sent_bytes(&self) -> u64 {
@@ -108,8 +127,14 @@ impl KeptPartials {
         let _ = timeout(time_left.min(LONGEST_HAND_OVER), copy).await;
     }
 
+    fn enqueue(&self, entry: Arc<Entry>) {
+        self.unsent.lock().push(entry);
+        self.has_unsent.notify_one();
+    }
+
     async fn send_new(&self) {
-        let ((entries, _), homes) = (std::mem::take(&mut *self.unsent.lock()), self.client.homes());
+        let (entries, homes) = (self.unsent.lock().take(), self.client.homes());
+        entries.iter().for_each(|entry| self.lately_sent.lock().push(entry.clone()));
         let own = entries.iter().filter(|entry| self.rank_as_home(entry.contents.key).is_some());
         own.for_each(|entry| self.cache.insert(entry.clone()));
         let addressed = entries.iter().flat_map(|entry| {
@@ -127,6 +152,9 @@ impl KeptPartials {
         homes.0.retain(|member| !is_leaving || member.id != self.me);
         let homes = Arc::new(homes);
         self.client.set_homes(homes.clone());
+        let lately_sent = self.lately_sent.lock().take();
+        let has_moved = |key| homes != repair.settled && homes.of(key) != repair.settled.of(key);
+        lately_sent.into_iter().filter(|entry| has_moved(entry.contents.key)).for_each(|entry| self.enqueue(entry));
         if homes == repair.settled && repair.owed.is_empty() {
             return;
         }
@@ -161,7 +189,7 @@ impl KeptPartials {
             let request = codec::encode(&Request::Keep(batch));
             self.sending.pass(request.len()).await;
             self.sent_bytes.fetch_add(request.len() as u64, Relaxed);
-            self.client.post(home, request, SEND_WITHIN).await?;
+            self.client.send(home, request).await?;
         }
         Some(())
     }
@@ -201,11 +229,6 @@ impl Partials for KeptPartials {
     }
 
     fn keep(&self, entry: Entry) {
-        let (entries, bytes) = &mut *self.unsent.lock();
-        if *bytes < MOST_UNSENT_BYTES {
-            *bytes += entry.bytes();
-            entries.push(Arc::new(entry));
-            self.has_unsent.notify_one();
-        }
+        self.enqueue(Arc::new(entry));
     }
 }
