@@ -1,7 +1,8 @@
 //! What every table format provides.
 
 use std::fmt::Debug;
-use std::sync::Arc;
+use std::hash::{Hash, Hasher};
+use std::sync::{Arc, Weak};
 
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
@@ -47,12 +48,27 @@ pub trait Snapshot: Debug + Send + Sync {
         Ok(None)
     }
 
+    /// Whether later pins give this very object for as long as the table stays the same, and all its files are fixed.
+    fn is_cached(&self) -> bool {
+        self.as_iceberg().is_some()
+    }
+
     fn comment(&self) -> Option<&str> {
         None
     }
 
     fn as_iceberg(&self) -> Option<&IcebergSnapshot> {
         None
+    }
+}
+
+/// Tells one snapshot from all others in this process. It keeps the snapshot's address taken, but not its contents.
+#[derive(Clone, Debug)]
+pub struct SnapshotIdentity(pub(crate) Weak<dyn Snapshot>);
+
+impl Hash for SnapshotIdentity {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.0.as_ptr().addr().hash(state);
     }
 }
 

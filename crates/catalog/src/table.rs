@@ -26,7 +26,7 @@ use holdfast_tables::schema::{MetadataColumn, TableColumn, schema_of};
 use itertools::Itertools;
 
 use crate::iceberg::{IcebergSnapshot, TableMetadata};
-use crate::snapshot::{Found, Origin, Pruned, Search, Snapshot};
+use crate::snapshot::{Found, Origin, Pruned, Search, Snapshot, SnapshotIdentity};
 use crate::{Declaration, ExactStatistic, View, statistics, summaries};
 
 pub struct Table {
@@ -218,6 +218,17 @@ pub fn comment_of(pinned: &dyn TableProvider) -> Option<&str> {
         Some(table) => table.snapshot.comment(),
         None => pinned.downcast_ref::<View>()?.comment.as_deref(),
     }
+}
+
+/// Of a table that was pinned, if a later pin can be known to have given the same snapshot.
+pub fn identity_of(pinned: &dyn TableProvider) -> Option<SnapshotIdentity> {
+    let snapshot = &pinned.downcast_ref::<Table>()?.snapshot;
+    snapshot.is_cached().then(|| SnapshotIdentity(Arc::downgrade(snapshot)))
+}
+
+/// Whether what was pinned is a table of files, and not a view or rows that the engine makes up.
+pub fn has_files(pinned: &dyn TableProvider) -> bool {
+    pinned.downcast_ref::<Table>().is_some()
 }
 
 /// Of an Iceberg table or a view that was pinned.

@@ -1,6 +1,6 @@
 //! Views, stored as Iceberg specifies them and with the properties that Trino adds, so that either engine reads the other's.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, SchemaRef};
@@ -29,7 +29,7 @@ const TOKEN: &str = "holdfast.token";
 pub const COMMENTED_BY: &str = "holdfast.commented-by";
 
 /// It comes out of a pin like a table. The binder puts its query in its place.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct View {
     pub sql: String,
     /// Where the names in `sql` are looked for. Without them, that is where the view is.
@@ -40,7 +40,7 @@ pub struct View {
     pub owner: Option<String>,
     pub comment: Option<String>,
     /// By the names of the columns that have one.
-    pub column_comments: HashMap<String, String>,
+    pub column_comments: BTreeMap<String, String>,
 }
 
 /// A `COMMENT ON` a view, or on one of its columns.

@@ -53,7 +53,7 @@ impl Size {
         }
     }
 
-    fn bytes(self) -> usize {
+    pub fn bytes(self) -> usize {
         self.known_bytes + self.reserved_bytes
     }
 }

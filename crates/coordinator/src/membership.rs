@@ -39,6 +39,8 @@ pub mod calls {
     pub const CAN_PLAN: &str = "can-plan";
     pub const CAN_WRITE: &str = "can-write";
     pub const AWAIT_SUBMISSIONS: &str = "await-submissions";
+    pub const RESULT: &str = "result";
+    pub const KEEP_RESULTS: &str = "keep-results";
 }
 
 /// How long a client waits for a coordinator that may be frozen.

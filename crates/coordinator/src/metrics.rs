@@ -26,6 +26,9 @@ pub struct Metrics {
     pages: Counter,
     page_rows: Counter,
     collected: Counter,
+    reused_plans: Counter,
+    reused_results: Counter,
+    reused_bytes: Counter,
 }
 
 /// From a quarter of a millisecond to over half an hour.
@@ -48,6 +51,9 @@ impl Default for Metrics {
             pages: Counter::default(),
             page_rows: Counter::default(),
             collected: Counter::default(),
+            reused_plans: Counter::default(),
+            reused_results: Counter::default(),
+            reused_bytes: Counter::default(),
         }
     }
 }
@@ -70,6 +76,12 @@ impl Metrics {
         let elapsed_ms = log.ending.as_ref().map_or(0, |ending| ending.elapsed_ms);
         self.queries.get_or_create(&labels).observe(elapsed_ms as f64 / 1000.0);
         self.trends.ended(log.acceptance.context.class, log.state(), elapsed_ms);
+        self.reused_results.inc_by(log.stats.reused_result.into());
+        self.reused_bytes.inc_by(log.stats.reused_bytes);
+    }
+
+    pub fn plan_reused(&self) {
+        self.reused_plans.inc();
     }
 
     pub fn appended(&self, outcome: AppendOutcome, took: Duration) {
@@ -102,6 +114,9 @@ impl Metrics {
         registry.register("pages_served", "Pages sent to clients", self.pages.clone());
         registry.register("rows_served", "Rows sent to clients", self.page_rows.clone());
         registry.register("objects_collected", "Objects deleted from the store", self.collected.clone());
+        registry.register("reused_plans", "Queries that took an earlier one's plan", self.reused_plans.clone());
+        registry.register("reused_results", "Queries that took another's result", self.reused_results.clone());
+        registry.register("reused_bytes", "Table data that reuse spared from scanning", self.reused_bytes.clone());
         let store = holdfast_store::requests();
         for (name, help, count) in [
             ("store_gets", "Reads from the store and tables", store.gets),

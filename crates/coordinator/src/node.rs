@@ -30,6 +30,7 @@ use crate::membership::{Member, Membership};
 use crate::metrics::Metrics;
 use crate::planning::Planning;
 use crate::positions::WarehousePositions;
+use crate::reuse::{Plans, Results};
 use crate::service::{PageReader, QueryService};
 use crate::trino::{HeldQuota, HeldWrites};
 use crate::{Settings, fleet_log, http, ledger_watch, positions, trends};
@@ -171,6 +172,8 @@ fn assemble(
         planning: [planning()?, planning()?],
         being_planned: BeingPlanned::new(settings.planning_memory as usize),
         live_memory: LiveMemory::new(settings.live_query_memory as usize),
+        plans: Plans::new(settings.reuse_memory / 2),
+        results: Results::new(settings.reuse_memory / 2),
         too_large: Default::default(),
         locks: Default::default(),
         driver,
@@ -233,7 +236,7 @@ async fn drain(service: &QueryService, mut notices: Notices) {
     service.draining.cancel();
 
     let handed_off = async {
-        sleep(LINGER).await;
+        tokio::join!(sleep(LINGER), service.hand_over_results());
         while service.driver.inspect(|scheduler, _| scheduler.owned().len() > 0).await || !service.locks.is_empty() {
             sleep(POLL_INTERVAL).await;
         }

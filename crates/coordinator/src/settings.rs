@@ -190,6 +190,10 @@ pub struct Settings {
     #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value = "2GiB")]
     pub live_query_memory: u64,
 
+    /// Memory for the plans and the results that are kept for later queries.
+    #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value = "128MiB")]
+    pub reuse_memory: u64,
+
     /// Memory for the logs of recently served queries.
     #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value = "256MiB")]
     pub log_cache_bytes: u64,

@@ -13,6 +13,11 @@ impl Ledger {
         if self.kv.is_atomic() && create.key != live {
             return self.kv.create(Create { condition: Some(Condition::Exists(live)), ..create }).await;
         }
+        self.create_first_key(query, create).await
+    }
+
+    /// Like `create_unless_archived`, for a query that need not be live.
+    pub(crate) async fn create_first_key(&self, query: &QueryId, create: Create) -> Result<Created, LedgerError> {
         let (mut version, mut may_have_left_key) = (self.archive.view().version, false);
         while self.find_archived(query, version).await?.is_none() {
             let condition = Some(Condition::MarkAtMost(keys::PURGED.into(), version));

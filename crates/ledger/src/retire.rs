@@ -151,14 +151,39 @@ impl Ledger {
         profile: &Profile,
         footprint: Footprint,
     ) -> Result<bool, LedgerError> {
+        let Some(create) = self.retired_at_once(log, profile, footprint).await? else { return Ok(false) };
+        Ok(self.kv.create(create).await? == Created::Yes)
+    }
+
+    /// Like [`Self::accept_retired`], for an id that other coordinators may be accepting too, or have accepted. It also
+    /// returns false if the id is taken, or if the ledger cannot check that and write in one step.
+    pub async fn accept_retired_if_free(
+        &self,
+        log: &QueryLog,
+        profile: &Profile,
+        footprint: Footprint,
+    ) -> Result<bool, LedgerError> {
+        if !self.kv.is_atomic() {
+            return Ok(false);
+        }
+        let Some(create) = self.retired_at_once(log, profile, footprint).await? else { return Ok(false) };
+        let create = Create { fence: Some(keys::record(&log.id, 0)), ..create };
+        Ok(self.create_first_key(&log.id, create).await? == Created::Yes)
+    }
+
+    async fn retired_at_once(
+        &self,
+        log: &QueryLog,
+        profile: &Profile,
+        footprint: Footprint,
+    ) -> Result<Option<Create>, LedgerError> {
         let (packed, profile) = (pack_inline(&shrink(log)).await?, pack_inline(profile).await?);
         if !self.has_archive() || packed.len() > footprint.log_bytes() || profile.len() > footprint.profile_bytes() {
-            return Ok(false);
+            return Ok(None);
         }
         let remains = Remains::Retired { log: Stored::Inline(packed), profile: Some(Stored::Inline(profile)) };
         let (key, value) = (keys::ended(&log.id), format::encode(&remains));
-        let create = Create { key, value, then: listings(log).into(), ..Create::default() };
-        Ok(self.kv.create(create).await? == Created::Yes)
+        Ok(Some(Create { key, value, then: listings(log).into(), ..Create::default() }))
     }
 
     async fn pack_remains(

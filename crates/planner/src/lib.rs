@@ -8,6 +8,7 @@
 
 mod explain;
 mod lower;
+mod result_key;
 mod reuse;
 mod settings;
 mod stages;
@@ -24,9 +25,10 @@ use holdfast_plan::write::count_schema;
 use holdfast_protocol::{
     Access, Change, Column, ErrorCode, Forecast, PlanStep, QueryContext, QueryError, Stage, StageSizes, codec,
 };
-use holdfast_sql::{Capacity, Mode, Tables};
+use holdfast_sql::{Capacity, Mode, Pinned, Tables};
 
 pub use lower::row_bytes;
+pub use result_key::ResultKey;
 pub use settings::{Fleet, PlannerSettings};
 
 use stages::{Progress, Sizing};
@@ -51,6 +53,10 @@ pub struct Planned {
     pub reads_groups: bool,
     /// See [`holdfast_sql::Analyzed::may_reuse`].
     pub may_reuse: bool,
+    /// See [`holdfast_sql::Analyzed::reads_clock`].
+    pub reads_clock: bool,
+    /// Present if the result of another query with this key will do for it.
+    pub result_key: Option<ResultKey>,
     /// The scans that `first` leaves for later, in the order in which they will be wanted.
     pub forecasts: Vec<Forecast>,
 }
@@ -65,8 +71,28 @@ pub async fn plan(
     fleet: Fleet,
     kept: &dyn Survey,
 ) -> Result<Planned, QueryError> {
+    plan_pinned(
+        holdfast_sql::pin_statement(sql, tables, context, locale).await?,
+        tables,
+        context,
+        settings,
+        fleet,
+        kept,
+    )
+    .await
+}
+
+/// Like [`plan`], for a statement whose tables are pinned already.
+pub async fn plan_pinned(
+    pinned: Pinned,
+    tables: &dyn Tables,
+    context: &QueryContext,
+    settings: &PlannerSettings,
+    fleet: Fleet,
+    kept: &dyn Survey,
+) -> Result<Planned, QueryError> {
     let capacity = Capacity { slots: NonZero::new(fleet.slots), task_bytes: settings.partition_bytes };
-    let analyzed = holdfast_sql::analyze(sql, tables, context, locale, capacity).await?;
+    let analyzed = holdfast_sql::analyze_pinned(pinned, tables, capacity).await?;
     let (mut graph, schema) = lower::lower(&analyzed, settings)
         .await
         .map_err(|error| analyzed.access.conceal(holdfast_functions::classify(&error)))?;
@@ -93,6 +119,8 @@ pub async fn plan(
             change: analyzed.change,
             reads_groups: analyzed.reads_groups,
             may_reuse: false,
+            reads_clock: analyzed.reads_clock,
+            result_key: None,
             access: analyzed.access,
         });
     }
@@ -112,6 +140,8 @@ pub async fn plan(
         change: analyzed.change,
         reads_groups: analyzed.reads_groups,
         may_reuse: analyzed.may_reuse,
+        reads_clock: analyzed.reads_clock,
+        result_key: (analyzed.may_reuse && analyzed.mode == Mode::Run).then(|| ResultKey::of(graph)),
         access: analyzed.access,
     })
 }

@@ -41,7 +41,7 @@ impl Default for PlannerSettings {
 }
 
 /// The workers that could run the query now. All zero if there are none yet.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Fleet {
     pub workers: u32,
     /// Of all workers together.

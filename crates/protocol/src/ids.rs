@@ -149,6 +149,8 @@ pub struct StageId(pub u32);
 impl StageId {
     /// No plan has it. It names the only page of a write, which is its count.
     pub const OF_COUNT: Self = Self(u32::MAX);
+    /// No plan has it. It names the pages that were copied from another query.
+    pub const OF_COPY: Self = Self(u32::MAX - 1);
 
     pub fn index(self) -> usize {
         self.0 as usize

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 /// `None` is no limit.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Limits {
     /// From its acceptance.
     pub run_ms: Option<u64>,
@@ -18,7 +18,7 @@ pub struct Limits {
 }
 
 /// The query waits while so many of this account's are running, on all coordinators together.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Concurrency {
     /// Names a user or a group.
     pub account: String,

@@ -2,7 +2,7 @@
 
 use datafusion::logical_expr::LogicalPlan;
 use holdfast_catalog::Request::CreateView;
-use holdfast_catalog::{CompactionSource, Intent, Plan, TableName, snapshot_id_of, with_all_statistics};
+use holdfast_catalog::{CompactionSource, Intent, Plan, TableName, has_files, snapshot_id_of, with_all_statistics};
 use holdfast_functions::{Clock, Context, Flag, Locale, Zone};
 use holdfast_plan::write::WriteSpec;
 use holdfast_protocol::{Access, Change, Column, ErrorCode, QueryContext, QueryError};
@@ -19,7 +19,7 @@ use crate::plan::{Plans, SharedPlan};
 use crate::statement::{self, Description, Mode, Request, guards};
 use crate::syntax::ast::WriteAction;
 use crate::syntax::{SqlError, calls};
-use crate::{Tables, WriteTarget, classify, limits, metadata, reads};
+use crate::{PlanKey, Tables, WriteTarget, classify, limits, metadata, reads};
 
 pub struct Analyzed {
     /// Already optimized. Under `EXPLAIN`, the plan of the query that is explained.
@@ -37,8 +37,11 @@ pub struct Analyzed {
     pub access: Access,
     /// Whether it or one of its views calls `current_groups()`, so that any group of its user may have shaped the result.
     pub reads_groups: bool,
-    /// Whether it has a reuse scope, only reads, and has no barrier. A hit would tell that nothing has changed beneath one.
+    /// Whether it has a reuse scope, only reads tables of files, calls no random function, and has no barrier. A hit would
+    /// tell that nothing has changed beneath a barrier.
     pub may_reuse: bool,
+    /// Whether its plan depends on the moment of its start, and not only on the date.
+    pub reads_clock: bool,
     listings: Vec<metadata::Demand>,
 }
 
@@ -50,6 +53,34 @@ pub async fn analyze(
     locale: Locale,
     capacity: Capacity,
 ) -> Result<Analyzed, QueryError> {
+    analyze_pinned(pin_statement(sql, tables, query, locale).await?, tables, capacity).await
+}
+
+/// A statement that has been parsed, and whose tables have been pinned with its user's rights.
+pub struct Pinned {
+    request: Request,
+    pinned: Result<PinnedTables, QueryError>,
+    context: Context,
+    memory: Memory,
+    /// Whether it has a reuse scope, and neither writes nor describes.
+    seeks_reuse: bool,
+}
+
+impl Pinned {
+    /// `sql` is the text that it was made from. `None` if its plan can be of no use to another statement.
+    pub fn plan_key(&self, sql: &str) -> Option<PlanKey> {
+        let pinned = self.pinned.as_ref().ok().filter(|_| self.seeks_reuse)?;
+        PlanKey::new(sql, pinned, &self.context)
+    }
+}
+
+/// The first half of [`analyze`].
+pub async fn pin_statement(
+    sql: &str,
+    tables: &dyn Tables,
+    query: &QueryContext,
+    locale: Locale,
+) -> Result<Pinned, QueryError> {
     let (mut context, memory) = (context_of(query, tables)?, Memory::new());
     let (request, names) = memory.run(|| {
         let request = statement::resolve(sql, &context)?;
@@ -67,6 +98,15 @@ pub async fn analyze(
         Ok(()) => pin(names, tables, &context, &request.sql, &memory).await,
         Err(denied) => Err(denied),
     };
+    let seeks_reuse = query.reuse_scope.is_some() && request.write.is_none() && request.description.is_none();
+    Ok(Pinned { request, pinned, context, memory, seeks_reuse })
+}
+
+/// The second half of [`analyze`].
+pub async fn analyze_pinned(pinned: Pinned, tables: &dyn Tables, capacity: Capacity) -> Result<Analyzed, QueryError> {
+    let Pinned { request, pinned, context, memory, seeks_reuse } = pinned;
+    let (clock, is_random) = (context.clock.clone(), context.is_random.clone());
+    let is_read_of_files = pinned.as_ref().is_ok_and(reads_only_files);
     let (pinned, shows_plan) = (with_statistics(pinned, &request).await, request.shows_plan());
     let access = pinned.as_ref().map(|pinned| access(&request, pinned, &context)).unwrap_or_default();
     let reads_groups = pinned.as_ref().is_ok_and(|pinned| reads_groups(&request, pinned));
@@ -82,8 +122,8 @@ pub async fn analyze(
     for listing in &analyzed.listings {
         listing.fill(tables, &memory).await.map_err(|error| access.conceal(error))?;
     }
-    let may_reuse = query.reuse_scope.is_some() && access.target.is_none() && !access.has_barrier;
-    Ok(Analyzed { access, reads_groups, may_reuse, ..analyzed })
+    let may_reuse = seeks_reuse && is_read_of_files && !is_random.is_raised() && !access.has_barrier;
+    Ok(Analyzed { access, reads_groups, may_reuse, reads_clock: clock.was_read(), ..analyzed })
 }
 
 /// `SHOW STATS` is worth reading all the metadata of the tables that it names.
@@ -124,6 +164,10 @@ fn access(request: &Request, pinned: &PinnedTables, context: &Context) -> Access
         target: target.map(|name| [name.catalog, name.schema, name.table].iter().filter(|it| !it.is_empty()).join(".")),
         ..Access::default()
     }
+}
+
+fn reads_only_files(pinned: &PinnedTables) -> bool {
+    reached(pinned).iter().all(|(_, table)| table.expansion.is_some() || has_files(table.provider.as_ref()))
 }
 
 fn reads_groups(request: &Request, pinned: &PinnedTables) -> bool {
@@ -361,7 +405,7 @@ fn optimized(Bound { plans, columns, .. }: Bound, mode: Mode, capacity: Capacity
     let all = || shared.iter().map(|shared| &shared.plan).chain([&root]);
     limits::check_constants(all())?;
     let listings = metadata::demands(all())?;
-    let (access, reads_groups, may_reuse) = Default::default();
+    let (access, reads_groups, may_reuse, reads_clock) = Default::default();
     Ok(Analyzed {
         plan: root,
         shared,
@@ -372,6 +416,7 @@ fn optimized(Bound { plans, columns, .. }: Bound, mode: Mode, capacity: Capacity
         access,
         reads_groups,
         may_reuse,
+        reads_clock,
         listings,
     })
 }

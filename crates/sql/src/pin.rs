@@ -57,12 +57,15 @@ impl Reader<'_> {
     }
 }
 
-/// The tables and views that a query names, and those within the views.
+/// The tables and views that a query names, and those within the views. Equal texts give them in the same order.
 pub fn reached(tables: &PinnedTables) -> Vec<(&Mention, &PinnedTable)> {
-    let (mut reached, mut seen, mut next) = (tables.iter().collect_vec(), HashSet::new(), 0);
+    fn in_order(tables: &PinnedTables) -> impl Iterator<Item = (&Mention, &PinnedTable)> {
+        tables.iter().sorted_by_key(|(mention, _)| mention.name.span().start)
+    }
+    let (mut reached, mut seen, mut next) = (in_order(tables).collect_vec(), HashSet::new(), 0);
     while let Some(&(_, table)) = reached.get(next) {
         let expansion = table.expansion.iter().filter(|it| seen.insert(Arc::as_ptr(it)));
-        reached.extend(expansion.flat_map(|it| &it.tables));
+        reached.extend(expansion.flat_map(|it| in_order(&it.tables)));
         next += 1;
     }
     reached

@@ -114,6 +114,10 @@ impl FolderSnapshot {
 
 #[async_trait]
 impl Snapshot for FolderSnapshot {
+    fn is_cached(&self) -> bool {
+        true
+    }
+
     fn columns(&self) -> &[TableColumn] {
         &self.columns
     }

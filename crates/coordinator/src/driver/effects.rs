@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::OptionFuture;
 use holdfast_ledger::{Appended, Found, Ledger, LedgerError};
 use holdfast_planner::Fleet;
-use holdfast_protocol::{Entry, NodeId, Profile, QueryId, Record, StageSizes};
+use holdfast_protocol::{Entry, NodeId, Profile, QueryId, QueryLog, Record, StageSizes};
 use holdfast_scheduler::owner::{AppendOutcome, InHand};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -165,13 +165,18 @@ impl Effects {
                 Found::Nothing | Found::Expired { .. } => return Ok(()),
             },
         };
-        let Some(ending) = &log.ending else { return Ok(()) };
-        let (error, stats) = (log.error().map(|error| error.to_string()), ending.stats);
-        tracing::info!(%query, state = ?log.state(), error, ending.elapsed_ms, stats.tasks, stats.tasks_rerun, "ended");
-        self.metrics.ended(&log);
+        report_end(&self.metrics, &log);
         if is_retired {
             return Ok(());
         }
         self.ledger.retire(&log, Some(profile), self.quota.footprint(&log.acceptance.context.user)).await
     }
+}
+
+/// Puts the end of a query, if it has one, in the node's log and its metrics.
+pub fn report_end(metrics: &Metrics, log: &QueryLog) {
+    let Some(ending) = &log.ending else { return };
+    let (query, error, stats) = (&log.id, log.error().map(|error| error.to_string()), ending.stats);
+    tracing::info!(%query, state = ?log.state(), error, ending.elapsed_ms, stats.tasks, stats.tasks_rerun, stats.reused_result, "ended");
+    metrics.ended(log);
 }

@@ -20,7 +20,7 @@ use bytes::Bytes;
 pub use commit::{Commits, Try, lock};
 use crash::LONGEST_LAST_WORDS;
 pub use crash::watch_for_crashes;
-pub use effects::{Effects, StepMemory};
+pub use effects::{Effects, StepMemory, report_end};
 use holdfast_ledger::{Clock, Found, Steady};
 use holdfast_planner::Fleet;
 use holdfast_protocol::{
@@ -49,6 +49,8 @@ enum Event {
     Message { worker: NodeId, envelope: Envelope<ToCoordinator> },
     Disconnected { worker: NodeId, session: u64 },
     Accepted(Arc<QueryLog>, Vec<Forecast>, Room),
+    Follower(Arc<QueryLog>, Vec<Forecast>, Room),
+    Unfollowed(QueryId),
     Orphan(Arc<QueryLog>, Room),
     LogRead(Arc<QueryLog>),
     Expired(QueryId),
@@ -104,6 +106,15 @@ impl Driver {
         self.post(Event::Accepted(log, forecasts, room)).await;
     }
 
+    /// Like `accepted`, for a query that is not to start before `unfollowed`.
+    pub async fn accepted_follower(&self, log: Arc<QueryLog>, forecasts: Vec<Forecast>, room: Room) {
+        self.post(Event::Follower(log, forecasts, room)).await;
+    }
+
+    pub async fn unfollowed(&self, query: QueryId) {
+        self.post(Event::Unfollowed(query)).await;
+    }
+
     pub async fn take_over(&self, log: Arc<QueryLog>, room: Room) {
         self.post(Event::Orphan(log, room)).await;
     }
@@ -115,6 +126,11 @@ impl Driver {
             Found::Expired { .. } | Found::Nothing => Event::Expired(query.clone()),
         })
         .await;
+    }
+
+    /// This node has appended to the log without its scheduler.
+    pub async fn log_grown(&self, log: Arc<QueryLog>) {
+        self.post(Event::LogRead(log)).await;
     }
 
     /// The query was started before it was in the ledger, and may or may not have got there.
@@ -222,6 +238,11 @@ impl Engine {
                 self.rooms.insert(log.id.clone(), room);
                 scheduler.handle_accepted(now, Arc::unwrap_or_clone(log), forecasts);
             }
+            Event::Follower(log, forecasts, room) => {
+                self.rooms.insert(log.id.clone(), room);
+                scheduler.handle_follower(now, Arc::unwrap_or_clone(log), forecasts);
+            }
+            Event::Unfollowed(query) => scheduler.handle_unfollowed(now, &query),
             Event::Orphan(log, room) => {
                 self.rooms.insert(log.id.clone(), room);
                 scheduler.handle_orphan(now, Arc::unwrap_or_clone(log));

@@ -49,6 +49,11 @@ pub fn router() -> Router<Service> {
             call(async |service: Service, (): ()| service.being_planned.await_submissions().await),
         )
         .route(&path(calls::INHERITED), call(async |service: Service, peer| service.inherited_for_peer(peer).await))
+        .route(&path(calls::RESULT), call(async |service: Service, question| service.result_for_peer(question).await))
+        .route(
+            &path(calls::KEEP_RESULTS),
+            call(async |service: Service, results| service.keep_results_of_peer(results)),
+        )
         .route(&path(calls::DETECT), call(async |service: Service, (): ()| service.detect_now.notify_one()))
         .route(
             &route_of_every_version(calls::READ),

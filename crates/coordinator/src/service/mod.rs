@@ -20,7 +20,7 @@ mod turned_away;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-pub use deferred::{Deferred, Wanted};
+pub use deferred::{Deferred, LONGEST_DEFERRAL, Wanted};
 use from_owner::OwnIds;
 use holdfast_catalog::Catalogs;
 use holdfast_ledger::{Found, Ledger, Reading};
@@ -64,6 +64,8 @@ pub struct QueryService {
     /// By class, so that no dashboard waits behind the planning of large queries.
     pub planning: [Planning; 2],
     pub being_planned: BeingPlanned,
+    pub plans: crate::reuse::Plans,
+    pub results: Arc<crate::reuse::Results>,
     pub live_memory: LiveMemory,
     pub too_large: crate::orphan::TooLarge,
     pub locks: QueryLocks,

@@ -6,10 +6,10 @@ use std::time::{Duration, Instant};
 
 use futures::future::OptionFuture;
 use holdfast_functions::{CATALOG, Locale, SCHEMA, Zone};
-use holdfast_ledger::{Appended, Found, abridge};
+use holdfast_ledger::{Appended, Found, LedgerError, abridge};
 use holdfast_net::clock::wall_us;
 use holdfast_net::{Sender, User};
-use holdfast_planner::Fleet;
+use holdfast_planner::{Fleet, ResultKey};
 use holdfast_protocol::keys::statement_id;
 use holdfast_protocol::{
     Acceptance, Access, Class, ENGINE_VERSION, Entry, ErrorCode, Forecast, Limits, Origin, QueryContext, QueryError,
@@ -30,6 +30,7 @@ use crate::limits::within_planning_time;
 use crate::live_memory::{Room, Size};
 use crate::membership::calls;
 use crate::planning::{Seat, crashed};
+use crate::reuse::{NewPlan, Source};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Submission {
@@ -105,6 +106,8 @@ struct Planned {
     log: Arc<QueryLog>,
     forecasts: Vec<Forecast>,
     room: Room,
+    result_key: Option<ResultKey>,
+    new_plan: Option<NewPlan>,
 }
 
 impl Request {
@@ -274,13 +277,26 @@ impl QueryService {
         let query = &request.query;
         // A cancel that finds nothing in the ledger must find this instead, for as long as the acceptance is under way.
         let listed = self.being_planned.list(query, Some(&request.user.name));
-        let Planned { record, log, forecasts, room } = self.plan(request).await?;
+        let Planned { record, log, forecasts, room, result_key, .. } = self.plan(request).await?;
         if let Some(change) = &log.acceptance.change {
             self.leftovers.expect(&self.catalogs, query, change).await?;
         }
+        let context = log.acceptance.context.clone();
+        let source = OptionFuture::from(result_key.map(|key| self.find_source(key, &context))).await;
         listed.check()?;
-        let (user, class) = (&request.user.name, log.acceptance.context.class);
-        if log.acceptance.change.is_none() && self.is_worth_deferring(request).await {
+        if let Some(Source::Kept(_, result)) = &source
+            && let Some(record) = self.record_with_result(&log, result).await
+        {
+            let log = Arc::new(QueryLog::new(query.clone(), &record).expect("the record starts with an acceptance"));
+            let is_accepted = self.note_acceptance(&log, self.write_with_result(&log, &record).await).await?;
+            return Ok(is_accepted.then(|| Status::new(&request.user, &log, None, None, &self.settings.prices)));
+        }
+        let (lead, followed) = match source {
+            Some(Source::Lead(lead)) => (Some(lead), None),
+            other => (None, other),
+        };
+        let (user, class) = (&request.user.name, context.class);
+        if log.acceptance.change.is_none() && followed.is_none() && self.is_worth_deferring(request).await {
             let log = QueryLog { id: statement_id(wall_us(), self.number_for_id()), ..Arc::unwrap_or_clone(log) };
             // The next try at this request is not deferred, so that a slow ledger gets no more than two queries for it.
             let log = self
@@ -288,24 +304,49 @@ impl QueryService {
                 .await
                 .inspect_err(|_| self.in_doubt.note(query))?;
             tracing::info!(query = %log.id, user, ?class, "accepted");
+            if let Some(lead) = lead {
+                self.lead(lead, log.id.clone());
+            }
             return Ok(Some(Status::new(&request.user, &log, None, self.view(&log).await, &self.settings.prices)));
         }
         let appended = self.ledger.append_within(query, 0, &record, &self.quota.share(user)).await;
+        if !self.note_acceptance(&log, appended).await? {
+            return Ok(None);
+        }
+        match followed {
+            Some(source) => {
+                self.driver.accepted_follower(log.clone(), forecasts, room).await;
+                self.follow(source, query.clone(), context);
+            }
+            None => self.driver.accepted(log.clone(), forecasts, room).await,
+        }
+        if let Some(lead) = lead {
+            self.lead(lead, query.clone());
+        }
+        if listed.check().is_err() {
+            return self.cancel(&request.user, query).await.map(Some);
+        }
+        Ok(Some(Status::new(&request.user, &log, None, self.view_here(query).await, &self.settings.prices)))
+    }
+
+    /// Takes note of what became of the write of a query's first record. False if the id is taken.
+    async fn note_acceptance(
+        &self,
+        log: &Arc<QueryLog>,
+        appended: Result<(Appended, u64), LedgerError>,
+    ) -> Result<bool, QueryError> {
+        let (query, QueryContext { user, class, .. }) = (&log.id, &*log.acceptance.context);
         if appended.is_err() {
             self.in_doubt.note(query);
             self.membership.tell_all(calls::DOUBT, query).await;
         }
         match appended? {
             (Appended::Written, bytes) => self.quota.charge(user, query, bytes),
-            (Appended::Conflict, _) => return Ok(None),
+            (Appended::Conflict, _) => return Ok(false),
         }
         tracing::info!(%query, user, ?class, "accepted");
         self.logs.remember(log.clone());
-        self.driver.accepted(log.clone(), forecasts, room).await;
-        if listed.check().is_err() {
-            return self.cancel(&request.user, query).await.map(Some);
-        }
-        Ok(Some(Status::new(&request.user, &log, None, self.view_here(query).await, &self.settings.prices)))
+        Ok(true)
     }
 
     async fn is_worth_deferring(&self, request: &Request) -> bool {
@@ -350,7 +391,11 @@ impl QueryService {
             async move { service.plan_at(&seat, request, context, fleet).await }
         };
         let planning = self.within_budget(&request.user, &request.query, class, sql.len(), planning);
-        within_planning_time(&request.submission.limits, planning).await
+        let mut planned = within_planning_time(&request.submission.limits, planning).await?;
+        if let Some(plan) = planned.new_plan.take() {
+            self.plans.keep(plan, Size::of(&planned.log, &planned.forecasts).bytes());
+        }
+        Ok(planned)
     }
 
     /// Does some of a submission's planning: on the threads for that, within its memory and deadline, and until a cancel.
@@ -378,9 +423,8 @@ impl QueryService {
     ) -> Result<Planned, QueryError> {
         let tables = VisibleTables::new(self, &user).planned_at(seat).guarded_by(Guards(&limits))?;
         let locale = Locale(language.unwrap_or_default());
-        let mut planned =
-            holdfast_planner::plan(&sql, &tables, &context, locale, &self.settings.planner, fleet, &*self.partials)
-                .await?;
+        let pinned = holdfast_sql::pin_statement(&sql, &tables, &context, locale).await?;
+        let (mut planned, new_plan) = self.reuse_or_plan(&sql, &context, pinned, &tables, fleet).await?;
         if serde_json::to_vec(&planned.columns).map_or(0, |json| json.len()) > MAX_COLUMN_BYTES {
             let message =
                 format!("the names and types of the result's columns take over {} MiB", MAX_COLUMN_BYTES >> 20);
@@ -407,7 +451,7 @@ impl QueryService {
         let record = Record { writer: self.id, entries: vec![Entry::Accepted(acceptance.into()), next] };
         let log = Arc::new(QueryLog::new(query, &record).expect("the record starts with an acceptance"));
         let room = self.live_memory.admit(&user.name, Size::of(&log, &planned.forecasts))?;
-        Ok(Planned { record, log, forecasts: planned.forecasts, room })
+        Ok(Planned { record, log, forecasts: planned.forecasts, room, result_key: planned.result_key, new_plan })
     }
 
     /// Whether a write is worth keeping until it is submitted.

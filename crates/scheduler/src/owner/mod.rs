@@ -104,6 +104,8 @@ pub struct Scheduler {
     queries: Owned,
     /// By class.
     admissions: [Admission; 2],
+    /// Queries that are kept out of the queue, since they expect the result of an equal one.
+    followers: BTreeSet<QueryId>,
     accounts: Accounts,
     run_queue: RunQueue,
     /// Queries that something has happened to since the last poll.
@@ -144,6 +146,7 @@ impl Scheduler {
             shared,
             queries: Owned::default(),
             admissions: Default::default(),
+            followers: BTreeSet::new(),
             accounts: Accounts::default(),
             run_queue: RunQueue::default(),
             stirred: BTreeSet::new(),
@@ -169,6 +172,27 @@ impl Scheduler {
         if log.owner == self.shared.me && log.ending.is_none() && !self.owns(&log.id) {
             self.queries.in_hand.set(Some(log.id.clone()));
             self.insert(Query::accepted(&self.shared, log, forecasts));
+        }
+    }
+
+    /// Like [`Self::handle_accepted`], but the query does not start before [`Self::handle_unfollowed`]. Until then it is
+    /// like any queued query: it can pass its time limit, be ended by another, or be taken over and run there.
+    pub fn handle_follower(&mut self, now: Time, log: QueryLog, forecasts: Vec<Forecast>) {
+        let (id, context, was_owned) = (log.id.clone(), log.acceptance.context.clone(), self.owns(&log.id));
+        self.handle_accepted(now, log, forecasts);
+        if !was_owned && self.owns(&id) {
+            self.admissions[context.class as usize].remove(&id, &context, &mut self.accounts);
+            self.followers.insert(id);
+        }
+    }
+
+    /// The query gets no other's result, and joins the queue.
+    pub fn handle_unfollowed(&mut self, now: Time, id: &QueryId) {
+        self.set_time(now);
+        if self.followers.remove(id)
+            && let Some(context) = self.queries.get(id).map(Query::context)
+        {
+            self.admissions[context.class as usize].enqueue(id.clone(), context.clone());
         }
     }
 
@@ -398,7 +422,7 @@ impl Scheduler {
         }
         self.shared.fleet.check_invariants(&attempts);
         let admitted_or_waiting: usize = self.admissions.iter().map(|it| it.running() + it.waiting()).sum();
-        assert_eq!(admitted_or_waiting, self.queries.len(), "admission has lost count");
+        assert_eq!(admitted_or_waiting + self.followers.len(), self.queries.len(), "admission has lost count");
     }
 
     /// After a pause of its own, a coordinator blames no worker for the silence, and launches nothing until the
@@ -431,6 +455,7 @@ impl Scheduler {
     fn remove(&mut self, id: &QueryId) -> Option<Query> {
         let query = self.queries.remove(id)?;
         self.run_queue.set(id, None);
+        self.followers.remove(id);
         self.shared.convoys.forget(id);
         self.admissions[query.context().class as usize].remove(id, query.context(), &mut self.accounts);
         Some(query)

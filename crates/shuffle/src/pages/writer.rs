@@ -118,12 +118,24 @@ impl PageWriter {
         if self.open.is_empty() {
             return Ok(());
         }
-        let mut page = self.encode_open()?;
-        page.put_u64_le(self.name.checksum(self.index.len() as u32, &page));
-        let start = self.written_bytes();
-        self.index.push(Entry { start, bytes: page.len() as u64, rows: self.open_rows as u64 });
+        let (page, rows) = (self.encode_open()?, self.open_rows as u64);
         self.open.clear();
         (self.open_rows, self.open_bytes) = (0, 0);
+        self.add_page(page, rows).await
+    }
+
+    /// Adds a whole page of another object, without decoding it.
+    pub async fn copy_page(&mut self, page: &super::Page) -> Result<(), ShuffleError> {
+        self.close_page().await?;
+        let mut copy = Vec::with_capacity(page.ipc.len() + super::CHECKSUM_BYTES);
+        copy.extend_from_slice(&page.ipc);
+        self.add_page(copy, page.rows).await
+    }
+
+    async fn add_page(&mut self, mut page: Vec<u8>, rows: u64) -> Result<(), ShuffleError> {
+        page.put_u64_le(self.name.checksum(self.index.len() as u32, &page));
+        let start = self.written_bytes();
+        self.index.push(Entry { start, bytes: page.len() as u64, rows });
         self.append(page.into()).await
     }
 

@@ -1,0 +1,61 @@
+//! Plans that are kept for later queries with the same text, session, rights and snapshots.
+
+use std::sync::Arc;
+
+use holdfast_catalog::SnapshotIdentity;
+use holdfast_planner::{Fleet, Planned, plan_pinned};
+use holdfast_protocol::{QueryContext, QueryError, ReuseKey};
+use holdfast_sql::{Pinned, PlanKey, Tables};
+use moka::policy::EvictionPolicy;
+use moka::sync::Cache;
+
+use crate::service::QueryService;
+
+pub struct Plans(Cache<ReuseKey, (Arc<NewPlan>, u32)>);
+
+/// A plan that is worth keeping. Planning can be interrupted anywhere, so it is put in the cache only afterwards.
+pub struct NewPlan {
+    key: ReuseKey,
+    planned: Planned,
+    _snapshots: Vec<SnapshotIdentity>,
+}
+
+impl Plans {
+    pub fn new(capacity_bytes: u64) -> Self {
+        let cache = Cache::builder().max_capacity(capacity_bytes).eviction_policy(EvictionPolicy::lru());
+        Self(cache.weigher(|_, (_, bytes)| *bytes).build())
+    }
+
+    pub fn keep(&self, plan: NewPlan, bytes: usize) {
+        // The cache frees what it turns away only some time later, so it is not shown a large plan at all.
+        let most_bytes = self.0.policy().max_capacity().unwrap_or(0) / 16;
+        if let Some(bytes) = u32::try_from(bytes).ok().filter(|bytes| u64::from(*bytes) <= most_bytes) {
+            self.0.insert(plan.key, (Arc::new(plan), bytes));
+        }
+    }
+}
+
+impl QueryService {
+    /// The plan of `sql`, which has been pinned in this context.
+    pub async fn reuse_or_plan(
+        &self,
+        sql: &str,
+        context: &QueryContext,
+        pinned: Pinned,
+        tables: &dyn Tables,
+        fleet: Fleet,
+    ) -> Result<(Planned, Option<NewPlan>), QueryError> {
+        let finish = |PlanKey { parts, snapshots }| {
+            (parts.part("scope", &context.reuse_scope).part("fleet", fleet).build(), snapshots)
+        };
+        let key = pinned.plan_key(sql).map(finish);
+        if let Some((kept, _)) = key.as_ref().and_then(|(key, _)| self.plans.0.get(key)) {
+            self.metrics.plan_reused();
+            return Ok((kept.planned.clone(), None));
+        }
+        let planned = plan_pinned(pinned, tables, context, &self.settings.planner, fleet, &*self.partials).await?;
+        let key = key.filter(|_| planned.may_reuse && !planned.reads_clock);
+        let new = key.map(|(key, _snapshots)| NewPlan { key, planned: planned.clone(), _snapshots });
+        Ok((planned, new))
+    }
+}

@@ -1,0 +1,57 @@
+//! The key of a plan: all that binding and optimizing a read can see, once its tables are pinned.
+//!
+//! The structs are taken apart without `..`, so a new field does not compile until it has a place in the key.
+
+use holdfast_catalog::{SnapshotIdentity, identity_of};
+use holdfast_functions::Context;
+use holdfast_protocol::KeyBuilder;
+
+use crate::bind::{PinnedTable, PinnedTables};
+use crate::pin::reached;
+
+pub struct PlanKey {
+    pub parts: KeyBuilder,
+    /// The key means these snapshots only for as long as they are held.
+    pub snapshots: Vec<SnapshotIdentity>,
+}
+
+impl PlanKey {
+    /// `None` if a later query could not tell whether one of the tables has changed.
+    pub(crate) fn new(sql: &str, tables: &PinnedTables, context: &Context) -> Option<Self> {
+        let Context {
+            zone,
+            locale,
+            clock,
+            is_random: _,
+            user,
+            groups,
+            catalog,
+            schema,
+            view_schema,
+            is_tried,
+            is_strict,
+        } = context;
+        let mut parts = KeyBuilder::default()
+            .part("text", (sql, is_tried, is_strict))
+            .part("schema", (catalog, schema, view_schema))
+            .part("time-zone", zone)
+            .part("language", &locale.0)
+            .part("date", (clock.today(*zone), clock.year_us()))
+            .part("user", user)
+            .part("groups", groups);
+        let mut snapshots = Vec::new();
+        for (_, table) in reached(tables) {
+            let PinnedTable { path, provider, denied, hides_text, is_hidden, needs_partition_filter, expansion } =
+                table;
+            parts = parts.part("rights", (path, denied, hides_text, is_hidden, needs_partition_filter));
+            parts = match expansion {
+                Some(expansion) => parts.part("view", &expansion.view),
+                None => {
+                    snapshots.push(identity_of(provider.as_ref())?);
+                    parts.part("snapshot", snapshots.last())
+                }
+            };
+        }
+        Some(Self { parts, snapshots })
+    }
+}
