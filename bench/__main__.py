@@ -29,7 +29,7 @@ from .cold import many_machines, meter, one_machine, reclaimed
 from .cold_mix import many_machines as cold_mix_on_many
 from .cold_mix import one_machine as cold_mix
 from .race import race
-from .tiles import outages, rate, steady
+from .tiles import outages, rate, reuse, steady
 from .uneven import commands as uneven
 
 MODULES = (
@@ -51,6 +51,7 @@ MODULES = (
     rate,
     steady,
     outages,
+    reuse,
     hit,
     merge,
     write,

@@ -50,6 +50,9 @@ class Tile:
     rows: list[list[Any]] = field(default_factory=list)
     error: str | None = None
     repeats: int = 0
+    reuse: bool = True
+    # Only Trino's protocol tells it without a further request.
+    scanned_bytes: int = 0
 
     @property
     def sql(self) -> str:
@@ -79,7 +82,8 @@ class Client:
 
     async def _trino(self, tile: Tile) -> str | None:
         request = submission = ("POST", "/v1/statement", tile.sql)
-        while reply := await self._ask(tile, *request, SESSION):
+        session = SESSION if tile.reuse else f"{SESSION}X-Trino-Session: reuse=false\r\n"
+        while reply := await self._ask(tile, *request, session):
             if reply.status != 200:
                 return _describe(reply)
             if error := reply.body.get("error"):
@@ -90,6 +94,7 @@ class Client:
                 continue
             tile.rows += reply.body.get("data") or []
             if "nextUri" not in reply.body:
+                tile.scanned_bytes = reply.body["stats"]["processedBytes"]
                 return None
             request = ("GET", "/" + reply.body["nextUri"].split("/", 3)[3], "")
             if not tile.id and "/outcome/" not in request[1]:

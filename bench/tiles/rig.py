@@ -6,9 +6,11 @@ import os
 import resource
 import subprocess
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from typing import Any
+
+from pyiceberg.catalog import Catalog
 
 from harness import Cluster, Node
 from harness.services.etcd import Etcd, Member
@@ -21,7 +23,7 @@ from ..control import etcd_requests, etcd_revision
 from ..figures import percentile, publish, table
 from ..options import Options, add_node_options, names
 from .clients import Tile
-from .table import Table
+from .table import GrowingTable, Table
 from .traffic import Traffic
 
 Figures = dict[str, Any]
@@ -45,7 +47,7 @@ class Rig:
     etcd: Etcd
     store: StoreProxy
     cluster: Cluster
-    table: Table
+    table: GrowingTable
     traffic: Traffic
     # The coordinators that clients talk to.
     doors: list[Node] = field(default_factory=list)
@@ -95,7 +97,16 @@ def summary(tiles: list[Tile]) -> Figures:
 
 @contextlib.contextmanager
 def open_rig(options: Options) -> Iterator[Rig]:
-    """Starts everything, and warms the caches. Nodes are not pinned to cores."""
+    """Starts everything with the table `events`, warms the caches, and keeps appending."""
+    with start_rig(options, lambda catalog: Table(catalog, options.appends), {}) as rig:
+        rig.traffic.paced(100, 3, options.protocols)
+        with rig.table:
+            yield rig
+
+
+@contextlib.contextmanager
+def start_rig(options: Options, new_table: Callable[[Catalog], GrowingTable], env: dict[str, str]) -> Iterator[Rig]:
+    """Nodes are not pinned to cores."""
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     with contextlib.ExitStack() as stack:
@@ -112,7 +123,7 @@ def open_rig(options: Options) -> Iterator[Rig]:
             s3.new_url(),
             ledger=etcd.url,
             store=s3.new_url(),
-            env=store.env | login,
+            env=store.env | login | env,
             coordinator={"catalog": f"lake={url.replace(s3.catalog_url, catalog.endpoint)}", **dict(options.set)},
             worker={"cores": options.worker_cores, "memory": options.worker_memory, "cache_disk": "256MiB"}
             | dict(options.worker_set),
@@ -122,12 +133,10 @@ def open_rig(options: Options) -> Iterator[Rig]:
         doors = [cluster.add_coordinator(stable=True) for _ in range(options.stable)]
         cluster.start(options.coordinators, options.workers)
         traffic = stack.enter_context(Traffic(options.client_processes, options.patience))
-        rig = Rig(options, etcd, store, cluster, Table(writer, options.appends), traffic)
+        rig = Rig(options, etcd, store, cluster, new_table(writer), traffic)
         rig.throttle_store(0)
         rig.use_doors(doors or cluster.coordinators)
-        traffic.paced(100, 3, options.protocols)
-        with rig.table:
-            yield rig
+        yield rig
 
 
 def _set_apart(etcd: Etcd, count: int) -> None:

@@ -2,6 +2,7 @@
 
 import bisect
 import functools
+import threading
 import time
 from collections import defaultdict
 from collections.abc import Iterable
@@ -11,6 +12,7 @@ import duckdb
 import numpy as np
 import pyarrow as pa
 from pyiceberg.catalog import Catalog
+from pyiceberg.table import Table as IcebergTable
 
 from harness.tables.iceberg import NAMESPACE
 
@@ -21,8 +23,8 @@ BASE_ROWS, APPEND_ROWS, APPEND_EVERY_S = 200_000, 600, 3
 LANES = pa.table({"lane_id": np.arange(200), "region": [f"region {n % 7}" for n in range(200)]})
 
 
-def _batch(number: int) -> pa.Table:
-    rng, rows = np.random.default_rng(number), APPEND_ROWS if number else BASE_ROWS
+def _events(number: int, rows: int) -> pa.Table:
+    rng = np.random.default_rng(number)
     days = np.full(rows, 20818) if number else rng.integers(20454, 20819, rows)
     weights = np.array(CUSTOMER_WEIGHTS)
     return pa.table(
@@ -39,34 +41,58 @@ def _batch(number: int) -> pa.Table:
     )
 
 
-class Table(Background):
-    """Creates `events` and `lanes`, and appends to `events` for the length of a `with` block."""
+class GrowingTable(Background):
+    """Appends to a table for the length of a `with` block. Each row has the number of its append as its `batch`."""
 
-    def __init__(self, catalog: Catalog, earlier_appends: int = 0):
-        catalog.create_table(f"{NAMESPACE}.lanes", LANES.schema).append(LANES)
-        self._events = catalog.create_table(f"{NAMESPACE}.events", _batch(0).schema)
-        self._events.append(_batch(0))
+    def __init__(self, table: IcebergTable):
+        self._table, self._appending = table, threading.Lock()
         # When each later append was begun, and when it was known to be committed.
         self._begun: list[float] = []
         self._committed: list[float] = []
-        for _ in range(earlier_appends):
-            self._append()
 
-    def _append(self) -> None:
-        self._begun.append(time.monotonic())
-        self._events.append(_batch(len(self._begun)))
-        self._committed.append(time.monotonic())
+    def append(self, rows: int = APPEND_ROWS) -> None:
+        with self._appending:
+            self._begun.append(time.monotonic())
+            self._table.append(self._batch(len(self._begun), rows))
+            self._committed.append(time.monotonic())
+
+    def wrong_answers(self, tiles: Iterable[Tile]) -> list[str]:
+        """Describes each answer that is not DuckDB's for any snapshot between its request and its acceptance."""
+        raise NotImplementedError
+
+    def _batch(self, number: int, rows: int) -> pa.Table:
+        raise NotImplementedError
+
+    def _last_batches(self, tile: Tile) -> range:
+        """Those that may be the last in the tile's snapshot."""
+        return range(bisect.bisect(self._committed, tile.sent), bisect.bisect(self._begun, tile.accepted) + 1)
 
     def _run(self) -> None:
         due = time.monotonic()
         while not self._stopped.wait(max(0, due - time.monotonic())):
-            self._append()
+            self.append()
             due = self._begun[-1] + APPEND_EVERY_S
 
+
+class Table(GrowingTable):
+    """Creates `events` and `lanes`, and appends to `events`."""
+
+    def __init__(self, catalog: Catalog, earlier_appends: int = 0):
+        catalog.create_table(f"{NAMESPACE}.lanes", LANES.schema).append(LANES)
+        first = _events(0, BASE_ROWS)
+        super().__init__(catalog.create_table(f"{NAMESPACE}.events", first.schema))
+        self._table.append(first)
+        self._batches = [first]
+        for _ in range(earlier_appends):
+            self.append()
+
+    def _batch(self, number: int, rows: int) -> pa.Table:
+        self._batches.append(_events(number, rows))
+        return self._batches[-1]
+
     def wrong_answers(self, tiles: Iterable[Tile]) -> list[str]:
-        """Describes each answer that is not DuckDB's for any snapshot between its request and its acceptance."""
         database = duckdb.connect()
-        database.register("events", pa.concat_tables(_batch(n) for n in range(len(self._begun) + 1)))
+        database.register("events", pa.concat_tables(self._batches))
         database.register("lanes", LANES)
         parts = defaultdict(list)
         for number, (key, condition) in enumerate(TILES):
@@ -84,7 +110,6 @@ class Table(Background):
             return [[key, *values] for key, values in sorted(sums.items())]
 
         def is_right(tile: Tile) -> bool:
-            batches = range(bisect.bisect(self._committed, tile.sent), bisect.bisect(self._begun, tile.accepted) + 1)
-            return any(tile.rows == expected(tile.number, tile.customer, last) for last in batches)
+            return any(tile.rows == expected(tile.number, tile.customer, last) for last in self._last_batches(tile))
 
         return [f"wrong answer: {tile}" for tile in tiles if not tile.error and not is_right(tile)]

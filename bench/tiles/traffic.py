@@ -24,7 +24,7 @@ _stop_at: Any = None
 
 
 class Traffic:
-    """Each of `paced`, `closed_loop` and `read_again` returns once all its tiles have ended."""
+    """Each of `paced`, `scheduled`, `closed_loop` and `read_again` returns once all its tiles have ended."""
 
     def __init__(self, processes: int, patience: float):
         context = multiprocessing.get_context("spawn")
@@ -51,6 +51,10 @@ class Traffic:
         refreshes = range(round(rate * seconds / len(TILES)))
         shares = [len(refreshes[n :: self._processes]) for n in range(self._processes)]
         return self._gather(_paced, insists, [(share, seconds, protocols, next(self._seeds)) for share in shares])
+
+    def scheduled(self, tiles: Sequence[Tile]) -> list[Tile]:
+        """Sends these very tiles, each `due` seconds from now."""
+        return self._gather(_scheduled, False, [(tiles[n :: self._processes],) for n in range(self._processes)])
 
     def closed_loop(self, clients: int, seconds: float, protocols: Sequence[str]) -> list[Tile]:
         """Each client waits for its answer before it sends another tile."""
@@ -103,6 +107,15 @@ async def _paced(client: Client, refreshes: int, seconds: float, protocols: Sequ
             break
         protocol, customer = rng.choice(protocols), _customer(rng)
         tasks += (asyncio.create_task(client.run(Tile(protocol, n, customer, due))) for n in range(len(TILES)))
+    return [await task for task in tasks]
+
+
+async def _scheduled(client: Client, tiles: Sequence[Tile]) -> list[Tile]:
+    started, tasks = time.monotonic(), []
+    for tile in sorted(tiles, key=lambda tile: tile.due):
+        tile.due += started
+        await asyncio.sleep(max(0, tile.due - time.monotonic()))
+        tasks.append(asyncio.create_task(client.run(tile)))
     return [await task for task in tasks]
 
 
