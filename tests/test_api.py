@@ -40,7 +40,7 @@ def test_a_submission_may_be_repeated_but_its_id_may_not_be_reused(client):
     path = new_path()
     assert refusal(client.request("GET", path)) == (404, "NOT_FOUND", False)
     with ThreadPoolExecutor(8) as pool:
-        codes = list(pool.map(lambda _: client.request("PUT", path, {"sql": NATIONS}).status, range(8)))
+        codes = list(pool.map(lambda _: client.request("PUT", path, {"sql": NATIONS, "reuse": False}).status, range(8)))
     assert sorted(codes) == [200] * 7 + [201]
 
     status = client.wait_ended(path.rsplit("/")[-1])
@@ -172,7 +172,7 @@ def test_a_full_queue_refuses_new_queries_but_not_repeated_ones(new_cluster, tpc
 
 
 def test_queries_and_nodes_are_listed_over_http_and_in_sql(cluster, client):
-    query = client.query(NATIONS, query_class="dashboard").id
+    query = client.query(NATIONS, query_class="dashboard", reuse=False).id
     listed = client.request("GET", "/v1/queries?limit=1000").json()["queries"]
     assert [(entry["state"], entry["rows"]) for entry in listed if entry["id"] == query] == [("complete", 25)]
     assert client.query(f"SELECT class FROM system.runtime.queries WHERE id = '{query}'").rows == [("dashboard",)]

@@ -119,11 +119,14 @@ pub(super) struct Admission {
     users: BTreeMap<String, UserQueries>,
     running: BTreeSet<QueryId>,
     waiting: usize,
+    /// They expect the results of equal queries. They take room in the queue, but have no turn in it.
+    followers: BTreeSet<QueryId>,
 }
 
 #[derive(Debug, Default)]
 struct UserQueries {
     running: usize,
+    followers: usize,
     waiting: VecDeque<(QueryId, Arc<QueryContext>)>,
 }
 
@@ -134,6 +137,23 @@ impl Admission {
         let waiting = &mut self.users.entry(context.user.clone()).or_default().waiting;
         let place = waiting.partition_point(|(_, earlier)| earlier.ledger_time_us <= context.ledger_time_us);
         waiting.insert(place, (query, context));
+    }
+
+    pub fn follow(&mut self, query: QueryId, context: &QueryContext, accounts: &mut Accounts) {
+        self.remove(&query, context, accounts);
+        self.users.entry(context.user.clone()).or_default().followers += 1;
+        self.followers.insert(query);
+    }
+
+    pub fn unfollow(&mut self, query: &QueryId, context: &Arc<QueryContext>) {
+        if self.followers.remove(query) {
+            self.users.entry(context.user.clone()).or_default().followers -= 1;
+            self.enqueue(query.clone(), context.clone());
+        }
+    }
+
+    pub fn is_follower(&self, query: &QueryId) -> bool {
+        self.followers.contains(query)
     }
 
     /// For a query that was running when it was taken over, and has been counted all along.
@@ -167,11 +187,13 @@ impl Admission {
         if self.running.remove(query) {
             user.running -= 1;
             accounts.count(context, -1);
+        } else if self.followers.remove(query) {
+            user.followers -= 1;
         } else if let Some(at) = user.waiting.iter().position(|(waiting, _)| waiting == query) {
             user.waiting.remove(at);
             self.waiting -= 1;
         }
-        if user.running == 0 && user.waiting.is_empty() {
+        if user.running + user.followers == 0 && user.waiting.is_empty() {
             self.users.remove(&context.user);
         }
     }
@@ -185,13 +207,13 @@ impl Admission {
     }
 
     pub fn waiting(&self) -> usize {
-        self.waiting
+        self.waiting + self.followers.len()
     }
 
     pub fn has_room_for(&self, user: &str, limit: usize) -> bool {
-        let own = self.users.get(user).map_or(0, |user| user.waiting.len());
-        let fits_reserve = self.waiting < limit + limit.div_ceil(RESERVE_PARTS) && own < limit.div_ceil(LITTLE_PARTS);
-        self.waiting < limit || fits_reserve
+        let own = self.users.get(user).map_or(0, |user| user.waiting.len() + user.followers);
+        let fits_reserve = self.waiting() < limit + limit.div_ceil(RESERVE_PARTS) && own < limit.div_ceil(LITTLE_PARTS);
+        self.waiting() < limit || fits_reserve
     }
 }
 

@@ -89,7 +89,8 @@ impl Scheduler {
 
     pub(super) fn review_pressure(&mut self) {
         let mut backlogs: [BTreeMap<&str, u64>; 3] = Default::default();
-        for query in self.queries.values_mut() {
+        let is_follower = |id: &_| self.admissions.iter().any(|admission| admission.is_follower(id));
+        for query in self.queries.values_mut().filter(|query| !is_follower(query.id())) {
             let ((left_us, served_us), lane) = (query.take_work_us(&self.shared), query.lane());
             self.shared.pressure.note_served(lane, served_us);
             *backlogs[lane as usize].entry(&query.context().user).or_default() += left_us;

@@ -104,8 +104,6 @@ pub struct Scheduler {
     queries: Owned,
     /// By class.
     admissions: [Admission; 2],
-    /// Queries that are kept out of the queue, since they expect the result of an equal one.
-    followers: BTreeSet<QueryId>,
     accounts: Accounts,
     run_queue: RunQueue,
     /// Queries that something has happened to since the last poll.
@@ -146,7 +144,6 @@ impl Scheduler {
             shared,
             queries: Owned::default(),
             admissions: Default::default(),
-            followers: BTreeSet::new(),
             accounts: Accounts::default(),
             run_queue: RunQueue::default(),
             stirred: BTreeSet::new(),
@@ -181,18 +178,15 @@ impl Scheduler {
         let (id, context, was_owned) = (log.id.clone(), log.acceptance.context.clone(), self.owns(&log.id));
         self.handle_accepted(now, log, forecasts);
         if !was_owned && self.owns(&id) {
-            self.admissions[context.class as usize].remove(&id, &context, &mut self.accounts);
-            self.followers.insert(id);
+            self.admissions[context.class as usize].follow(id, &context, &mut self.accounts);
         }
     }
 
     /// The query gets no other's result, and joins the queue.
     pub fn handle_unfollowed(&mut self, now: Time, id: &QueryId) {
         self.set_time(now);
-        if self.followers.remove(id)
-            && let Some(context) = self.queries.get(id).map(Query::context)
-        {
-            self.admissions[context.class as usize].enqueue(id.clone(), context.clone());
+        if let Some(context) = self.queries.get(id).map(Query::context) {
+            self.admissions[context.class as usize].unfollow(id, context);
         }
     }
 
@@ -422,7 +416,7 @@ impl Scheduler {
         }
         self.shared.fleet.check_invariants(&attempts);
         let admitted_or_waiting: usize = self.admissions.iter().map(|it| it.running() + it.waiting()).sum();
-        assert_eq!(admitted_or_waiting + self.followers.len(), self.queries.len(), "admission has lost count");
+        assert_eq!(admitted_or_waiting, self.queries.len(), "admission has lost count");
     }
 
     /// After a pause of its own, a coordinator blames no worker for the silence, and launches nothing until the
@@ -455,7 +449,6 @@ impl Scheduler {
     fn remove(&mut self, id: &QueryId) -> Option<Query> {
         let query = self.queries.remove(id)?;
         self.run_queue.set(id, None);
-        self.followers.remove(id);
         self.shared.convoys.forget(id);
         self.admissions[query.context().class as usize].remove(id, query.context(), &mut self.accounts);
         Some(query)
