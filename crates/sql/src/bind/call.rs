@@ -37,6 +37,12 @@ impl Binder<'_> {
             (Some(Kind::Scalar), _) if let Some(clause) = aggregate_clause(call) => {
                 Err(invalid(span, format!("{name} is no aggregate or window function, so it takes no {clause}")))
             }
+            (None, None)
+                if let Some(position) = self.function_for(call)
+                    && aggregate_clause(call).is_none() =>
+            {
+                self.inline_call(position, call, scope)
+            }
             (None, None) if name.name == "unnest" && aggregate_clause(call).is_none() => self.unnest_call(call, scope),
             _ if name.name == "try" => self.in_context(&self.context.tried(), |binder| binder.plain_call(call, scope)),
             _ => self.plain_call(call, scope),
@@ -84,11 +90,11 @@ impl Binder<'_> {
     }
 
     /// That of a `reduce` is bound again when its state's type widens, so nested ones multiply.
-    fn lambda_body(&mut self, body: &ast::Expr, scope: &Scope) -> Result<Typed> {
+    pub(super) fn lambda_body(&mut self, body: &ast::Expr, scope: &Scope) -> Result<Typed> {
         const MAX_LAMBDA_BYTES: usize = 4 << 20;
         self.lambda_bytes += (body.span.end - body.span.start) as usize;
         if self.lambda_bytes > MAX_LAMBDA_BYTES {
-            return Err(SqlError::too_complex("lambdas that are too long, or nested too deeply"));
+            return Err(SqlError::too_complex("lambdas or functions that are too long, or nested too deeply"));
         }
         self.expr(body, scope)
     }

@@ -16,6 +16,7 @@ mod equivalence;
 mod expr;
 mod frame;
 mod grouping;
+mod inline_function;
 mod items;
 mod join;
 mod join_words;
@@ -101,6 +102,8 @@ struct Binder<'a> {
     ids: ColumnIds,
     /// Those in scope, the innermost last.
     ctes: Vec<cte::Cte>,
+    /// Likewise.
+    functions: Vec<Arc<ast::InlineFunction>>,
     block: Block,
     /// The length of the lambdas' bodies, counted each time that one is bound.
     lambda_bytes: usize,
@@ -133,6 +136,7 @@ impl<'a> Binder<'a> {
             tables,
             ids: ColumnIds::default(),
             ctes: Vec::new(),
+            functions: Vec::new(),
             block: Block::default(),
             lambda_bytes: 0,
             names_path: false,
@@ -154,9 +158,18 @@ impl<'a> Binder<'a> {
         let own = std::mem::replace(self, Self::new(self.tables, self.context));
         let mut inner = Binder { context, ..own };
         let bound = bind(&mut inner);
-        let Binder { ids, ctes, block, lambda_bytes, names_path, signature, .. } = inner;
-        *self =
-            Self { context: self.context, tables: self.tables, ids, ctes, block, lambda_bytes, names_path, signature };
+        let Binder { ids, ctes, functions, block, lambda_bytes, names_path, signature, .. } = inner;
+        *self = Self {
+            context: self.context,
+            tables: self.tables,
+            ids,
+            ctes,
+            functions,
+            block,
+            lambda_bytes,
+            names_path,
+            signature,
+        };
         bound
     }
 

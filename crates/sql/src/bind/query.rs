@@ -25,13 +25,14 @@ impl Binder<'_> {
     }
 
     pub(super) fn ordered_query(&mut self, query: &Query, outer: &Scope, keeps_order: bool) -> Result<Relation> {
-        let ctes = self.ctes.len();
+        let (ctes, functions) = (self.ctes.len(), self.functions.len());
         let relation = self.in_new_block(|binder| binder.clauses(query, outer, keeps_order));
         self.ctes.truncate(ctes);
+        self.functions.truncate(functions);
         relation.map_err(at(query.span))
     }
 
-    fn in_new_block<T>(&mut self, bind: impl FnOnce(&mut Self) -> T) -> T {
+    pub(super) fn in_new_block<T>(&mut self, bind: impl FnOnce(&mut Self) -> T) -> T {
         let outer = std::mem::take(&mut self.block);
         let bound = bind(self);
         self.block = outer;
@@ -39,6 +40,7 @@ impl Binder<'_> {
     }
 
     fn clauses(&mut self, query: &Query, outer: &Scope, keeps_order: bool) -> Result<Relation> {
+        query.functions.iter().try_for_each(|function| self.define_function(function))?;
         self.define_ctes(query, outer)?;
         let offset = query.offset.as_ref().map(|rows| self.row_count(rows, "OFFSET")).transpose()?.flatten();
         let mut limit = query.limit.as_ref().map(|rows| self.row_count(rows, "LIMIT")).transpose()?.flatten();

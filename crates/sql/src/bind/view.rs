@@ -36,6 +36,7 @@ impl<'a> Binder<'a> {
     /// It sees nothing of the query around it, not even its CTEs.
     pub(super) fn expand(&mut self, named: &PinnedTable, expansion: &'a Expansion, span: Span) -> Result<Relation> {
         let outer = (self.context, self.tables, self.names_path, std::mem::take(&mut self.ctes));
+        let outer_functions = std::mem::take(&mut self.functions);
         (self.context, self.tables) = (&expansion.context, &expansion.tables);
         self.names_path = names_path(&expansion.query);
         let (name, declared) = (named.path.join("."), &expansion.view.columns);
@@ -51,6 +52,7 @@ impl<'a> Binder<'a> {
             Ok((shown_types(&rows.fields, declared).ok_or_else(stale)?, rows))
         });
         (self.context, self.tables, self.names_path, self.ctes) = outer;
+        self.functions = outer_functions;
 
         let ambiguous = "ambiguous: SEMI or ANTI may be a join or an alias; create it again with LEFT or AS before it";
         let (types, rows) = bound?.ok_or_else(|| unusable(ambiguous))?;

@@ -149,7 +149,7 @@ fn what_we_do_not_do_is_refused_by_name() {
         ("ALTER TABLE t SET AUTHORIZATION a", "ALTER TABLE ... SET AUTHORIZATION"),
         ("WITH d AS (DELETE FROM t) SELECT 1", "DELETE within a query"),
         ("SELECT * FROM t MATCH_RECOGNIZE (PATTERN (a+) DEFINE a AS true)", "MATCH_RECOGNIZE"),
-        ("WITH FUNCTION f() RETURNS int RETURN 1 SELECT f()", "WITH FUNCTION"),
+        ("WITH FUNCTION f() RETURNS int BEGIN RETURN 1; END SELECT f()", "RETURN in SQL"),
         ("SHOW GRANTS", "SHOW GRANTS"),
     ] {
         let (code, message) = failure(sql);

@@ -11,7 +11,7 @@ pub enum Node<'a> {
 }
 
 impl<'a> Node<'a> {
-    /// Without a query's CTEs, since whoever walks must know their names.
+    /// Without a query's CTEs and functions, since whoever walks must know their names.
     pub fn children(self) -> Vec<Node<'a>> {
         match self {
             Node::Query(query) => {
@@ -85,6 +85,7 @@ fn nodes(query: &Query) -> Vec<Node<'_>> {
     while let Some(node) = waiting.pop() {
         if let Node::Query(query) = node {
             waiting.extend(query.ctes.iter().map(|cte| Node::Query(&cte.query)));
+            waiting.extend(query.functions.iter().map(|function| Node::Expr(&function.body)));
         }
         waiting.extend(node.children());
         found.push(node);

@@ -1,10 +1,11 @@
 //! Queries and relations.
 
-use super::{Expr, Ident, Name, Span, Window};
+use super::{Expr, Ident, Name, Span, TypeName, Window};
 
 /// `TABLE t`, and the extension `FROM t`, are `SELECT * FROM t`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Query {
+    pub functions: Vec<InlineFunction>,
     pub recursive: bool,
     pub ctes: Vec<Cte>,
     pub body: QueryBody,
@@ -18,6 +19,17 @@ pub struct Query {
     /// Only an outermost query has them.
     pub join_words: Option<Box<JoinWords>>,
     pub span: Span,
+}
+
+/// `WITH FUNCTION name(parameters) RETURNS type RETURN body`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct InlineFunction {
+    pub name: Ident,
+    pub parameters: Vec<(Ident, TypeName)>,
+    pub returns: TypeName,
+    /// `RETURNS NULL ON NULL INPUT`.
+    pub is_null_on_null: bool,
+    pub body: Expr,
 }
 
 /// The aliases `semi` and `anti` that stand before `JOIN` without `AS`, and so may be kinds of join instead.
@@ -50,8 +62,19 @@ impl Query {
     }
 
     pub fn of(body: QueryBody, span: Span) -> Query {
-        let (ctes, order_by, offset, limit) = Default::default();
-        Query { recursive: false, ctes, body, order_by, offset, limit, with_ties: false, join_words: None, span }
+        let (functions, ctes, order_by, offset, limit) = Default::default();
+        Query {
+            functions,
+            recursive: false,
+            ctes,
+            body,
+            order_by,
+            offset,
+            limit,
+            with_ties: false,
+            join_words: None,
+            span,
+        }
     }
 }
 

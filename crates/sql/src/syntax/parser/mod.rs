@@ -6,6 +6,7 @@
 mod alter;
 mod call;
 mod expr;
+mod inline_function;
 mod join_words;
 mod json;
 mod json_table;

@@ -8,8 +8,10 @@ use crate::syntax::{Result, SqlError};
 impl Parser<'_> {
     pub(super) fn query(&mut self) -> Result<Box<Query>> {
         let start = self.span();
+        let mut functions = Vec::new();
         if !matches!(self.key(2), "as" | "(") {
-            self.refuse(&[("with function", "WITH FUNCTION"), ("with session", "WITH SESSION")])?;
+            self.refuse(&[("with session", "WITH SESSION")])?;
+            functions = self.after("with function", Self::inline_functions)?.unwrap_or_default();
         }
         let recursive = self.at("with recursive");
         let ctes = if self.eat("with recursive") || self.eat("with") { self.list(Self::cte)? } else { Vec::new() };
@@ -21,7 +23,7 @@ impl Parser<'_> {
         self.row_counts(&mut query)?;
         self.refuse(&[("for update", "FOR UPDATE"), ("for share", "FOR SHARE"), ("settings", "SETTINGS")])?;
         query.span = self.since(start);
-        Ok(Box::new(Query { recursive, ctes, ..self.pipes(query)? }))
+        Ok(Box::new(Query { functions, recursive, ctes, ..self.pipes(query)? }))
     }
 
     pub(super) fn subquery(&mut self) -> Result<Box<Query>> {
