@@ -1,6 +1,7 @@
 """Spark and Trino read, and go on writing, a table that Holdfast alters and whose manifests it merges."""
 
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -69,3 +70,13 @@ def test_comments_on_trinos_view_leave_it_readable(lakehouse):
     )
     assert "COMMENT 'keys'" in lakehouse.trino(f"SHOW CREATE VIEW {view}")[0][0]
     assert lakehouse.trino(f"TABLE {view}") == [[1]]
+
+
+def test_trino_still_shows_its_schema_after_holdfast_has_created_in_it(lakehouse):
+    schema = f"lake.s{uuid.uuid4().hex[:8]}"
+    lakehouse.trino(f"CREATE SCHEMA {schema}")
+    before = lakehouse.trino(f"SHOW CREATE SCHEMA {schema}")
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(lakehouse.holdfast, [f"CREATE TABLE {schema}.t{n} (k int)" for n in range(4)]))
+    assert lakehouse.trino(f"SHOW CREATE SCHEMA {schema}") == before
+    lakehouse.holdfast(f"DROP SCHEMA {schema} CASCADE")

@@ -90,7 +90,7 @@ pub enum Request {
     ReplaceView(Place),
     /// Creates a namespace that has the statement's token as a property.
     CreateNamespace(String),
-    /// Gives a namespace the statement's token as a property.
+    /// Gives a namespace a property of the statement's own, which [`Call::Tidy`] removes.
     MarkNamespace(String),
     /// Drops a namespace, if it is empty.
     DropNamespace(String),
@@ -145,6 +145,6 @@ pub struct EarlierMetadata {
 pub struct Namespace {
     /// Whether it has the statement's token. `None` if the server keeps no properties.
     pub has_receipt: Option<bool>,
-    /// Whether it has no property but those that a server adds by itself.
+    /// Whether it has no property but those that a server adds by itself, and the marks of other statements.
     pub is_bare: bool,
 }

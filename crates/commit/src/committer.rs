@@ -32,12 +32,25 @@ pub(crate) struct Committer<'a> {
     pub requests: u32,
     /// The number of times that the present step has been refused.
     pub refusals: u32,
+    /// Whether this try has asked to mark the statement's schema.
+    pub has_marked: bool,
 }
 
 impl<'a> Committer<'a> {
     pub fn new(statement: Statement, given: Try, port: Port, describe: Describe<'a>) -> Self {
         let (note, in_doubt) = (given.note.clone(), given.in_doubt);
-        Self { statement, given, port, describe, note, in_doubt, answer: None, requests: 0, refusals: 0 }
+        Self {
+            statement,
+            given,
+            port,
+            describe,
+            note,
+            in_doubt,
+            answer: None,
+            requests: 0,
+            refusals: 0,
+            has_marked: false,
+        }
     }
 
     pub async fn run(mut self) -> Result<Settled, Unsettled> {
@@ -53,7 +66,8 @@ impl<'a> Committer<'a> {
         };
         let leaves_receipt =
             matches!(self.statement.change, Change::Snapshot { .. } | Change::Create(_) | Change::Drop { .. });
-        if leaves_receipt && (self.has_asked() || self.given.in_doubt || self.note.holding.is_some()) {
+        if leaves_receipt && (self.has_asked() || self.has_marked || self.given.in_doubt || self.note.holding.is_some())
+        {
             return self.conclude(settled).await.map_err(Unsettled::InDoubt);
         }
         Ok(settled)
@@ -88,7 +102,7 @@ impl<'a> Committer<'a> {
             self.note.settled = Some(settled.clone());
             self.record().await?;
             let is_applied = settled.verdict == Verdict::Applied;
-            let has_strays = self.given.in_doubt || self.in_doubt || !is_applied;
+            let has_strays = self.given.in_doubt || self.in_doubt || self.has_marked || !is_applied;
             let tidy = Call::Tidy { note: self.note.clone().into(), has_strays };
             let Err(error) = self.port.call(tidy).await else { return Ok(settled) };
             if is_applied && error.code == ErrorCode::PermissionDenied && self.may_take_drop_back().await {

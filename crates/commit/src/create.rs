@@ -143,6 +143,7 @@ impl Committer<'_> {
             return Ok(());
         }
         // The request does no harm when it is late, so it puts nothing in doubt.
+        self.has_marked = true;
         let _ = self.port.call(Call::Send(Request::MarkNamespace(namespace.to_owned()))).await;
         self.note.has_bare_schema = self.is_bare(namespace).await?;
         if self.note.has_bare_schema { self.record().await } else { Ok(()) }
@@ -156,7 +157,9 @@ impl Committer<'_> {
     async fn obstacle(&self, kind: Kind) -> Result<Option<Verdict>> {
         let home = &self.statement.home;
         if self.namespace(&home.namespace).await?.is_none_or(|it| it.is_bare && !self.note.has_bare_schema) {
-            return Ok(Some(self.refused(Problem::SchemaMissing)));
+            // A copy of the ledger removes the schema's mark once it has created the relation.
+            let is_made = self.load(kind, home).await?.is_some_and(|it| it.has_receipt);
+            return Ok(Some(if is_made { Verdict::Applied } else { self.refused(Problem::SchemaMissing) }));
         }
         let Some(other) = self.kind_at(home).await? else { return Ok(None) };
         // A copy of the ledger may have come first, with some of the same files.

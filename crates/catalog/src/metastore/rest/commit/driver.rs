@@ -22,7 +22,7 @@ use super::super::place::{Found, levels_of};
 use super::super::search::Sought;
 use super::super::{RestCatalog, client};
 use super::tidy::{Tidier, private_places};
-use super::{RENAMED_BY, TOKEN, find, requests};
+use super::{MARK, RENAMED_BY, TOKEN, find, requests};
 use crate::iceberg::{TableMetadata, read_metadata};
 use crate::view::ViewMetadata;
 use crate::write::{Base, Commit, Intent, Kind, Operation, TableCommitter, TableWrite, Verdict, Writable, will_pass};
@@ -134,9 +134,12 @@ impl<'a> Driver<'a> {
     }
 
     fn namespace(&self, properties: &Value) -> Namespace {
+        let is_anothers_mark = |name: &str| name.strip_prefix(MARK).is_some_and(|it| it != self.commit.intent.token);
         Namespace {
             has_receipt: properties.is_object().then(|| properties[TOKEN] == *self.commit.intent.token),
-            is_bare: properties.as_object().is_none_or(|all| all.keys().all(|name| name == "location")),
+            is_bare: properties
+                .as_object()
+                .is_none_or(|all| all.keys().all(|name| name == "location" || is_anothers_mark(name))),
         }
     }
 

@@ -16,8 +16,10 @@ use self::driver::Driver;
 use super::RestCatalog;
 use crate::write::{Base, Commit, Identity, Intent, Kind, Operation, Settled, Unsettled, Verdict};
 
-/// The property of a namespace that has the token of the statement which created or marked it.
+/// The property of a namespace that has the token of the statement which created it.
 const TOKEN: &str = "holdfast.token";
+/// With a token after it, the property by which a `CREATE` marks a namespace that has no other, until it has ended.
+const MARK: &str = "holdfast.creating.";
 /// The property of a relation that has the signature of its latest rename.
 const RENAMED_BY: &str = "holdfast.renamed-by";
 

@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 
 use super::super::client::Request;
 use super::super::place::{collection, levels_of, route};
-use super::{RENAMED_BY, TOKEN};
+use super::{MARK, RENAMED_BY, TOKEN};
 use crate::iceberg::{LAST_ADDED, TableMetadata};
 use crate::view::{COMMENT, COMMENTED_BY, OWNER, ViewComment, ViewMetadata};
 use crate::write::{Base, Kind};
@@ -130,7 +130,14 @@ pub fn create_namespace(name: &str, token: &str) -> Request {
 }
 
 pub fn mark_namespace(name: &str, token: &str) -> Request {
-    Request::post(&["namespaces", name, "properties"], json!({"updates": {TOKEN: token}, "removals": []}))
+    Request::post(
+        &["namespaces", name, "properties"],
+        json!({"updates": {format!("{MARK}{token}"): "true"}, "removals": []}),
+    )
+}
+
+pub fn unmark_namespace(name: &str, token: &str) -> Request {
+    Request::post(&["namespaces", name, "properties"], json!({"updates": {}, "removals": [format!("{MARK}{token}")]}))
 }
 
 pub fn drop_namespace(name: &str) -> Request {

@@ -1,6 +1,6 @@
 //! Removes what a statement has left in the catalog, once the ledger has its verdict.
 //!
-//! Each request here names a private name or a private tag, so it may be sent by anybody, and arrive at any time.
+//! Each request here names a private name, tag or property, so it may be sent by anybody, and arrive at any time.
 
 use holdfast_commit::{Note, Place, private_mark};
 use holdfast_protocol::{ErrorCode, NodeId, QueryError};
@@ -11,7 +11,7 @@ use super::super::RestCatalog;
 use super::super::client::Request;
 use super::super::place::Found;
 use super::super::search::Sought;
-use super::{kind_of, requests};
+use super::{MARK, kind_of, requests};
 use crate::write::{Base, Ended, Identity, Intent, Kind, Leases, Operation, Settled, Verdict};
 
 const TRIES: usize = 3;
@@ -99,9 +99,21 @@ impl Tidier<'_> {
                 for place in places {
                     self.remove_copy(&place, &home, is_applied).await?;
                 }
+                if has_strays {
+                    self.unmark(&home.namespace).await?;
+                }
             }
         }
         Ok(())
+    }
+
+    /// Trino's `SHOW CREATE SCHEMA` fails at a property that it does not know.
+    async fn unmark(&self, namespace: &str) -> Result<()> {
+        let (properties, token) = (self.catalog.properties_of(namespace).await?, &self.intent.token);
+        match properties.is_some_and(|all| all.get(format!("{MARK}{token}")).is_some()) {
+            true => self.ask(requests::unmark_namespace(namespace, token)).await,
+            false => Ok(()),
+        }
     }
 
     async fn strays(&self, home: &Place, has_strays: bool) -> Result<Vec<Place>> {
