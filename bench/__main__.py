@@ -5,6 +5,7 @@ import sys
 
 from . import (
     burst_faults,
+    commits,
     console,
     control,
     crowd,
@@ -54,6 +55,7 @@ MODULES = (
     reuse,
     hit,
     merge,
+    commits,
     write,
     sick,
     targets,

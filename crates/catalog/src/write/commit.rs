@@ -59,6 +59,11 @@ pub trait Fence: Sync {
         false
     }
 
+    /// Whether every coordinator that could take the query over would find its receipt in a record of several appends.
+    fn allows_groups(&self) -> bool {
+        false
+    }
+
     /// Whether [`Catalog::can_write`] holds on another coordinator.
     async fn can_peer_write(&self, _catalog: &str) -> bool {
         false
@@ -98,7 +103,12 @@ impl Catalog {
         if !locks.is_empty() {
             commit.fence.lock(&intent.token, &locks).await?;
         }
+        let append =
+            metastore.waiting_appends().filter(|_| commit.fence.allows_groups()).and_then(|it| it.join(commit));
         let _turn = turns[xxh3_64(intent.to_string().as_bytes()) as usize % turns.len()].lock().await;
+        if let Some(outcome) = append.and_then(|append| append.outcome()) {
+            return outcome;
+        }
         metastore.commit(commit, &self.readers.storage).await
     }
 

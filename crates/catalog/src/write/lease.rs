@@ -49,7 +49,7 @@ fn is_lease(name: &str, snapshot_id: i64, ended_by: Option<NodeId>) -> bool {
 
 /// A lease as its holder sees it. It has two clocks, as the monotonic one stands still while a machine is suspended.
 #[derive(Clone, Copy)]
-pub(super) struct Lease(Instant, SystemTime);
+pub(crate) struct Lease(Instant, SystemTime);
 
 impl Lease {
     /// Must be called before the manifest list is written.

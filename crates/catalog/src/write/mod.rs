@@ -12,6 +12,7 @@ mod commit;
 mod definition;
 mod evolution;
 mod files;
+mod group;
 mod intent;
 mod isolation;
 mod landmark;
@@ -47,12 +48,14 @@ pub use self::commit::{Commit, Fence, Settled, Unsettled, Verdict};
 pub(crate) use self::commit::{Turns, will_pass};
 pub use self::definition::{ColumnDefinition, Property, TableDefinition};
 pub(crate) use self::files::Files;
+pub(crate) use self::group::{Append, Status, WaitingAppends, append_all};
 pub(crate) use self::intent::SHORT_TOKEN_DIGITS;
 pub(crate) use self::intent::{Base, Identity, Operation, TableWrite};
 pub use self::intent::{Intent, Kind};
 pub use self::layout::{Layout, StoredColumn};
-pub(crate) use self::lease::Leases;
+pub(crate) use self::lease::{Lease, Leases};
 pub use self::plan::{IfExists, Plan, Request};
+pub(crate) use self::properties::DELETES_OLD_METADATA;
 pub use self::rows::{RowSource, TableRead};
 pub(crate) use self::table::{TableCommitter, latest_writes};
 pub(crate) use self::traces::Whereabouts;
@@ -144,6 +147,11 @@ pub(crate) trait Writable: Send + Sync {
     /// What the intent's commit must hold in the ledger, if the metastore cannot keep it apart from others.
     async fn locks(&self, _intent: &Intent) -> Result<Vec<Lock>> {
         Ok(Vec::new())
+    }
+
+    /// Where appends wait to be committed together, if it can record several outcomes in one step.
+    fn waiting_appends(&self) -> Option<&WaitingAppends> {
+        None
     }
 
     /// `storage` has the credentials that catalogs vend.

@@ -100,14 +100,14 @@ impl Catalog {
     /// For a request about a schema, the table's name is empty.
     pub async fn plan_write(&self, name: &TableName, mut request: Request) -> Result<Plan> {
         let metastore = self.writable(&name.catalog)?;
-        let (schema, table) = self.spelled(metastore, &name.schema, &name.table).await?;
+        let (found, position) = tokio::join!(self.look_up(metastore, name), metastore.position());
+        let ((schema, table, found), (position, previous)) = (found?, position?);
         if let Request::Rename { to_schema, to_name, .. } = &mut request {
             (*to_schema, *to_name) = self.spelled(metastore, to_schema, to_name).await?;
         }
         if matches!(request, Request::Drop { .. } | Request::Rename { .. } | Request::DropSchema { .. }) {
             self.check_reach(metastore, &schema, &table).await?;
         }
-        let (position, previous) = metastore.position().await?;
         let intent = Intent {
             token: Intent::new_token(),
             catalog: name.catalog.clone(),
@@ -123,7 +123,7 @@ impl Catalog {
         };
         let cascades = matches!(request, Request::DropSchema { cascades: true, .. });
         let mut planner = Planner { metastore, plan: Plan { intent, layout: None }, metadata_folder: None };
-        planner.plan.intent.operation = planner.operation(request).await?;
+        planner.plan.intent.operation = planner.operation(request, found).await?;
         if cascades && planner.plan.intent.changes_anything() {
             planner.plan.intent.operation = self.plan_cascade(metastore, &planner.plan.intent).await?;
         }
@@ -134,6 +134,18 @@ impl Catalog {
             layout.spec.landmark = self.landmark(&planner.plan.intent, planner.metadata_folder).await?;
         }
         Ok(planner.plan)
+    }
+
+    /// The metastore's spelling of a schema and a name, and what has that name. The usual spelling takes one look.
+    async fn look_up(&self, metastore: &dyn Writable, name: &TableName) -> Result<(String, String, Option<Relation>)> {
+        if !name.table.is_empty()
+            && let Some(found) = metastore.relation(&name.schema, &name.table).await?
+        {
+            return Ok((name.schema.clone(), name.table.clone(), Some(found)));
+        }
+        let (schema, table) = self.spelled_as_listed(metastore, &name.schema, &name.table).await?;
+        let found = if table.is_empty() { None } else { metastore.relation(&schema, &table).await? };
+        Ok((schema, table, found))
     }
 
     /// Finds what a schema holds. Only that is dropped with it, because only that is checked against the user's rights.
@@ -165,6 +177,10 @@ impl Catalog {
         if !name.is_empty() && metastore.relation(schema, name).await?.is_some() {
             return Ok((schema.to_owned(), name.to_owned()));
         }
+        self.spelled_as_listed(metastore, schema, name).await
+    }
+
+    async fn spelled_as_listed(&self, metastore: &dyn Writable, schema: &str, name: &str) -> Result<(String, String)> {
         let schema = match metastore.has_schema(schema).await? {
             true => schema.to_owned(),
             false => meant(schema, &self.metastore.schemas().await?).unwrap_or(schema).to_owned(),
@@ -185,13 +201,9 @@ pub(super) struct Planner<'a> {
 }
 
 impl Planner<'_> {
-    async fn operation(&mut self, request: Request) -> Result<Operation> {
+    async fn operation(&mut self, request: Request, mut found: Option<Relation>) -> Result<Operation> {
         let intent = self.plan.intent.clone();
         let forestalled = |error| if intent.is_lenient { Ok(Operation::Nothing) } else { Err(error) };
-        let mut found = match intent.name.as_str() {
-            "" => None,
-            name => self.metastore.relation(&intent.schema, name).await?,
-        };
         if let (Request::Drop { kind: Kind::View, .. } | Request::Rename { kind: Kind::View, .. }, None) =
             (&request, &found)
         {

@@ -5,6 +5,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Instant;
 
+use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_plan::write::WrittenFile;
 use holdfast_tables::error::{Result, decoding, unsupported};
@@ -20,7 +21,7 @@ use super::rows::RowCommitter;
 use super::summary::Summary;
 use super::traces::TOKENS;
 use super::upkeep::{Compactor, Upkeep};
-use super::{Base, Commit, Files, TableWrite, manifest_list, manifests, replace};
+use super::{Base, Commit, Files, Intent, TableWrite, manifest_list, manifests, replace};
 use crate::iceberg::{ManifestList, Snapshot, TableMetadata, Update, count_entries};
 use crate::off_thread::off_thread;
 
@@ -30,6 +31,35 @@ const COUNTS_AT_ONCE: usize = 8;
 /// The short tokens of Holdfast's latest writes to a table, newest first.
 pub(crate) fn latest_writes(table: &TableMetadata) -> impl Iterator<Item = &str> {
     table.property(TOKENS).into_iter().flat_map(|tokens| tokens.split(',')).filter(|token| !token.is_empty())
+}
+
+/// The update that puts the tokens of these writes, which come newest first, before the table's.
+pub(super) fn record_tokens<'t>(table: &'t TableMetadata, writes: impl IntoIterator<Item = &'t Intent>) -> Update {
+    let tokens = writes.into_iter().map(Intent::short_token).chain(latest_writes(table)).take(TOKENS_KEPT).join(",");
+    Update::SetProperties { updates: [(TOKENS.to_owned(), tokens)].into() }
+}
+
+pub(super) fn advance_main(table: &TableMetadata, snapshot: Snapshot) -> [Update; 2] {
+    let reference = table.main_at(snapshot.snapshot_id);
+    [Update::AddSnapshot { snapshot }, Update::SetSnapshotRef { ref_name: MAIN_BRANCH.into(), reference }]
+}
+
+/// The numbers with which a table's next snapshot begins, as far as its format has them.
+#[derive(Clone, Copy)]
+pub(super) struct Counters {
+    sequence_number: Option<i64>,
+    row_id: Option<u64>,
+}
+
+impl Counters {
+    pub fn of(table: &TableMetadata) -> Self {
+        Self { sequence_number: table.next_sequence_number(), row_id: table.next_row_id() }
+    }
+
+    pub fn after(snapshot: &Snapshot) -> Self {
+        let row_id = snapshot.first_row_id.zip(snapshot.added_rows).map(|(first, added)| first + added);
+        Self { sequence_number: snapshot.sequence_number.map(|number| number + 1), row_id }
+    }
 }
 
 /// Lasts for all the rounds of one try, of which there are several if other writers commit in between.
@@ -89,9 +119,7 @@ impl<'a> TableCommitter<'a> {
         let shaped =
             if updates.is_empty() { Cow::Borrowed(current) } else { Cow::Owned(current.updated(&updates, None)?) };
         updates.extend(self.write.base.history_updates(self.storage, self.commit.intent, current).await?);
-        let tokens = [self.commit.intent.short_token()].into_iter().chain(latest_writes(current));
-        let receipt =
-            Update::SetProperties { updates: [(TOKENS.to_owned(), tokens.take(TOKENS_KEPT).join(","))].into() };
+        let receipt = record_tokens(current, [self.commit.intent]);
         if !self.write.base.adds_snapshot() {
             updates.push(receipt);
             return Ok(updates);
@@ -103,49 +131,79 @@ impl<'a> TableCommitter<'a> {
         let merges_all = matches!(self.write.base, Base::Upkeep(Upkeep::MergeManifests));
         let kept = self.merger.merge(&shaped, kept, if merges_all { Merging::All } else { Merging::WhenMany }).await?;
         let mut listed = Vec::from_iter(self.manifests(&shaped, &files).await?.into_iter().chain(kept));
-        let (sequence_number, mut own) = (shaped.next_sequence_number().unwrap_or(0), Vec::new());
-        for manifest in listed.iter_mut().filter(|it| it.added_snapshot_id == self.snapshot_id()) {
-            manifest.sequence_number = sequence_number;
-            manifest.min_sequence_number = manifest.min_sequence_number.min(sequence_number);
-            own.push(manifest.manifest_path.clone());
-        }
-
-        let mut snapshot = Snapshot {
-            snapshot_id: self.snapshot_id(),
-            parent_snapshot_id: parent.map(|parent| parent.snapshot_id),
-            sequence_number: shaped.next_sequence_number(),
-            timestamp_ms: 0,
-            manifest_list: manifests::path(&shaped, &list_stem(self.snapshot_id(), self.commit.owner)),
-            summary: summary.finish(self.commit.query, parent.map(Arc::as_ref), &listed),
-            schema_id: Some(shaped.current_schema_id()),
-            first_row_id: shaped.next_row_id(),
-            added_rows: shaped.next_row_id().map(|first| manifest_list::number_rows(&mut listed, first)),
-            key_id: None,
-        };
+        let mut snapshot = self.compose(&shaped, parent.map(Arc::as_ref), Counters::of(&shaped), &mut listed, &summary);
         if matches!(self.write.base, Base::Alter(_)) {
             snapshot.summary.insert(ALTERED.to_owned(), true.to_string());
         }
         if self.write.base.only_rearranges() {
             snapshot.summary.insert("operation".to_owned(), "replace".to_owned());
         }
-        let (version, header) = (shaped.format_version(), snapshot.clone());
-        let (list, began) =
-            (off_thread(move || manifest_list::encode(version, &header, &listed)).await?, Instant::now());
-        let lease = Lease::begin();
-        self.lists.push(snapshot.manifest_list.clone());
-        self.named_by.insert(snapshot.manifest_list.clone(), own);
-        self.storage.put(&snapshot.manifest_list, list).await?;
-        // Time travel needs a table's times to rise, whatever the clocks of its other writers say.
-        let earliest = if matches!(self.write.base, Base::New(_)) { 0 } else { current.last_updated_ms() + 1 };
-        snapshot.timestamp_ms = self.storage.time_ms(&snapshot.manifest_list, began).await?.max(earliest);
-        self.check_files(&files, lease).await?;
-
-        updates.extend([
-            Update::AddSnapshot { snapshot },
-            Update::SetSnapshotRef { ref_name: MAIN_BRANCH.into(), reference: current.main_at(self.snapshot_id()) },
-            receipt,
-        ]);
+        updates.extend(advance_main(current, self.store(&shaped, snapshot, listed, &files).await?));
+        updates.push(receipt);
         Ok(updates)
+    }
+
+    /// Writes the manifests of an append while it reads those that the table has, and returns both.
+    pub(super) async fn manifests_after_append(
+        &mut self,
+        table: &TableMetadata,
+        files: &Arc<[WrittenFile]>,
+    ) -> Result<Vec<ManifestFile>> {
+        let storage = self.storage;
+        let kept = OptionFuture::from(table.current_snapshot().map(|parent| manifests_of(storage, table, parent)));
+        let (added, kept) = tokio::join!(self.manifests(table, files), kept);
+        Ok([added?, self.merger.merge(table, kept.transpose()?.unwrap_or_default(), Merging::WhenMany).await?].concat())
+    }
+
+    /// Describes the write's snapshot, but for its time, and numbers the new manifests among `listed`.
+    pub(super) fn compose(
+        &mut self,
+        table: &TableMetadata,
+        parent: Option<&Snapshot>,
+        Counters { sequence_number, row_id }: Counters,
+        listed: &mut [ManifestFile],
+        summary: &Summary,
+    ) -> Snapshot {
+        let manifest_list = manifests::path(table, &list_stem(self.snapshot_id(), self.commit.owner));
+        let mut own = Vec::new();
+        for manifest in listed.iter_mut().filter(|it| it.added_snapshot_id == self.snapshot_id()) {
+            manifest.sequence_number = sequence_number.unwrap_or(0);
+            manifest.min_sequence_number = manifest.min_sequence_number.min(manifest.sequence_number);
+            own.push(manifest.manifest_path.clone());
+        }
+        self.named_by.insert(manifest_list.clone(), own);
+        Snapshot {
+            snapshot_id: self.snapshot_id(),
+            parent_snapshot_id: parent.map(|parent| parent.snapshot_id),
+            sequence_number,
+            timestamp_ms: 0,
+            manifest_list,
+            summary: summary.finish(self.commit.query, parent, listed),
+            schema_id: Some(table.current_schema_id()),
+            first_row_id: row_id,
+            added_rows: row_id.map(|first| manifest_list::number_rows(listed, first)),
+            key_id: None,
+        }
+    }
+
+    /// Writes the snapshot's manifest list, which takes the lease on its files and gives the snapshot its time.
+    pub(super) async fn store(
+        &mut self,
+        table: &TableMetadata,
+        snapshot: Snapshot,
+        listed: Vec<ManifestFile>,
+        files: &[WrittenFile],
+    ) -> Result<Snapshot> {
+        let (storage, version, header) = (self.storage, table.format_version(), snapshot.clone());
+        let list = off_thread(move || manifest_list::encode(version, &header, &listed)).await?;
+        let (began, lease) = (Instant::now(), Lease::begin());
+        self.lists.push(snapshot.manifest_list.clone());
+        storage.put(&snapshot.manifest_list, list).await?;
+        let (time_ms, checked) =
+            tokio::join!(storage.time_ms(&snapshot.manifest_list, began), self.check_files(files, lease));
+        // Time travel needs a table's times to rise, whatever the clocks of its other writers say.
+        let earliest = if matches!(self.write.base, Base::New(_)) { 0 } else { table.last_updated_ms() + 1 };
+        Ok(Snapshot { timestamp_ms: checked.and(time_ms)?.max(earliest), ..snapshot })
     }
 
     /// The parent's manifests, with the write's deletes and without the files that it removes. Fails if the write conflicts.
@@ -157,7 +215,7 @@ impl<'a> TableCommitter<'a> {
         summary: &mut Summary,
     ) -> Result<Vec<ManifestFile>> {
         let kept = match parent {
-            Some(parent) => self.manifests_of(current, parent).await?,
+            Some(parent) => manifests_of(self.storage, current, parent).await?,
             None => Vec::new(),
         };
         let (storage, write) = (self.storage, self.write);
@@ -201,32 +259,8 @@ impl<'a> TableCommitter<'a> {
         Err(error)
     }
 
-    /// All that its list says of each, and any counts that it lacks.
-    async fn manifests_of(&self, table: &TableMetadata, parent: &Snapshot) -> Result<Vec<ManifestFile>> {
-        let (storage, url) = (self.storage, &parent.manifest_list);
-        if parent.key_id.is_some() {
-            return Err(unsupported("writing to an encrypted table is not supported"));
-        }
-        let list = ManifestList::read(storage.storage, table, parent, |file| storage.address(file)).await?;
-        if list.has_unknown_values {
-            return Err(unsupported(format!("{url} has fields that are not Iceberg's, which adding rows would erase")));
-        }
-        let counted = |mut listed: ManifestFile| async move {
-            let files = [listed.added_files_count, listed.existing_files_count, listed.deleted_files_count];
-            let rows = [listed.added_rows_count, listed.existing_rows_count, listed.deleted_rows_count];
-            if !files.contains(&None) && !rows.contains(&None) {
-                return Ok(listed);
-            }
-            let bytes = storage.read(&listed.manifest_path).await?;
-            let count =
-                move || decoding(listed.manifest_path.clone(), || count_entries(&bytes, &mut listed)).map(|()| listed);
-            off_thread(count).await
-        };
-        stream::iter(list.manifests).map(counted).buffered(COUNTS_AT_ONCE).try_collect().await
-    }
-
     /// The files have field ids, which must still mean what they did when the write was planned.
-    fn check_fit(&self, current: &TableMetadata) -> Result<()> {
+    pub(super) fn check_fit(&self, current: &TableMetadata) -> Result<()> {
         let (ours, theirs) = (&self.write.schema, current.current_schema());
         let is_there = |id: i32| {
             ours.field_by_id(id)
@@ -261,7 +295,11 @@ impl<'a> TableCommitter<'a> {
             .map_err(|error| self.commit.intent.conflict(&format!("changed ({})", error.message)))
     }
 
-    async fn manifests(&mut self, table: &TableMetadata, files: &Arc<[WrittenFile]>) -> Result<Vec<ManifestFile>> {
+    pub(super) async fn manifests(
+        &mut self,
+        table: &TableMetadata,
+        files: &Arc<[WrittenFile]>,
+    ) -> Result<Vec<ManifestFile>> {
         if files.iter().all(|file| file.deletes.is_some()) {
             return Ok(Vec::new());
         }
@@ -281,6 +319,11 @@ impl<'a> TableCommitter<'a> {
         all.chain(self.merger.take_manifests()).map(|manifest| manifest.manifest_path).collect()
     }
 
+    /// Forgets all the lists and manifests that the rounds have written, and returns their paths.
+    pub(super) fn take_files(&mut self) -> Vec<String> {
+        [std::mem::take(&mut self.lists), self.take_manifests()].concat()
+    }
+
     /// For when the table is known to have the write, as `table` shows. Removes what the rounds that lost have made.
     pub async fn tidy_up(mut self, table: &TableMetadata) {
         let Some(winner) = table.snapshot_by_id(self.snapshot_id()).map(|it| &it.manifest_list) else { return };
@@ -294,9 +337,32 @@ impl<'a> TableCommitter<'a> {
 
     /// For when it is certain that the table will never have what this try has made.
     pub async fn withdraw(&mut self) {
-        let manifests = self.take_manifests();
-        for file in self.lists.drain(..).chain(manifests).collect_vec() {
+        for file in self.take_files() {
             self.storage.remove(&file).await;
         }
     }
+}
+
+/// All that its list says of each, and any counts that it lacks.
+async fn manifests_of(storage: Files<'_>, table: &TableMetadata, parent: &Snapshot) -> Result<Vec<ManifestFile>> {
+    let url = &parent.manifest_list;
+    if parent.key_id.is_some() {
+        return Err(unsupported("writing to an encrypted table is not supported"));
+    }
+    let list = ManifestList::read(storage.storage, table, parent, |file| storage.address(file)).await?;
+    if list.has_unknown_values {
+        return Err(unsupported(format!("{url} has fields that are not Iceberg's, which adding rows would erase")));
+    }
+    let counted = |mut listed: ManifestFile| async move {
+        let files = [listed.added_files_count, listed.existing_files_count, listed.deleted_files_count];
+        let rows = [listed.added_rows_count, listed.existing_rows_count, listed.deleted_rows_count];
+        if !files.contains(&None) && !rows.contains(&None) {
+            return Ok(listed);
+        }
+        let bytes = storage.read(&listed.manifest_path).await?;
+        let count =
+            move || decoding(listed.manifest_path.clone(), || count_entries(&bytes, &mut listed)).map(|()| listed);
+        off_thread(count).await
+    };
+    stream::iter(list.manifests).map(counted).buffered(COUNTS_AT_ONCE).try_collect().await
 }

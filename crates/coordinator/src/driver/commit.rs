@@ -140,6 +140,11 @@ impl Fence for Turn<'_> {
         !self.is_last_to_try || self.effects.ledger.is_refused_by_store().await
     }
 
+    /// The archive begins when the releases that know of no groups have been shut out.
+    fn allows_groups(&self) -> bool {
+        self.effects.ledger.has_archive()
+    }
+
     async fn can_peer_write(&self, catalog: &str) -> bool {
         self.effects.membership.any_peer(calls::CAN_WRITE, &catalog).await
     }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_retry::Backoff;
 use holdfast_tables::error::{Result, internal};
@@ -9,12 +10,13 @@ use holdfast_tables::storage::parse_address;
 use serde::Serialize;
 
 use super::Warehouse;
+use super::followers::Followers;
 use super::record::{Edit, Pointer, Receipt, State};
-use crate::iceberg::TableMetadata;
+use crate::iceberg::{TableMetadata, Update};
 use crate::view::ViewMetadata;
 use crate::write::{
-    Base, Commit, Files, Identity, Intent, Kind, Operation, Relation, Settled, TableCommitter, TableWrite, Unsettled,
-    Verdict, will_pass,
+    Base, Commit, DELETES_OLD_METADATA, Files, Identity, Intent, Kind, Lease, Operation, Relation, Settled,
+    TableCommitter, TableWrite, Unsettled, Verdict, append_all, will_pass,
 };
 
 /// Another writer has won each of these, so the catalog is making progress. The scheduler asks again.
@@ -29,14 +31,41 @@ pub struct Committer<'a> {
     commit: &'a Commit<'a>,
     intent: &'a Intent,
     table: Option<TableCommitter<'a>>,
-    /// The metadata files of this try, each with what its name pointed to then. The last serves until that changes.
-    drafts: Vec<(Option<Pointer>, Pointer)>,
+    followers: Followers,
+    /// Those of this try. The last serves until its base changes, or it loses a follower.
+    drafts: Vec<Draft>,
     was_denied: bool,
+}
+
+/// A metadata file that a record may point to.
+struct Draft {
+    pointer: Pointer,
+    /// What the name pointed to when it was made.
+    base: Option<Pointer>,
+    /// The tokens of the other appends that it has.
+    followers: Vec<String>,
+    files: DraftFiles,
+}
+
+#[derive(Default)]
+struct DraftFiles {
+    /// The manifests and lists of a group, which no other draft shares, and the lease that they hold.
+    of_group: Option<(Vec<String>, Lease)>,
+    /// The metadata files that are of no more use once it is committed.
+    outdated: Vec<String>,
 }
 
 impl<'a> Committer<'a> {
     pub fn new(warehouse: &'a Warehouse, commit: &'a Commit<'a>) -> Self {
-        Self { warehouse, commit, intent: commit.intent, table: None, drafts: Vec::new(), was_denied: false }
+        Self {
+            warehouse,
+            commit,
+            intent: commit.intent,
+            table: None,
+            followers: Followers::of(commit),
+            drafts: Vec::new(),
+            was_denied: false,
+        }
     }
 
     fn files(&self) -> Files<'a> {
@@ -71,7 +100,10 @@ impl<'a> Committer<'a> {
                         true => Ok(intent.unknown(&format!("it is recorded, but has no head: {}", error.message))),
                         false => Err(Unsettled::InDoubt(error)),
                     },
-                    _ => Ok(receipt.verdict().into()),
+                    _ => {
+                        self.followers.settle(Some(&receipt));
+                        Ok(receipt.verdict().into())
+                    }
                 };
             }
             if let Some(root) = self.other_root() {
@@ -95,8 +127,9 @@ impl<'a> Committer<'a> {
                 Err(error) if will_pass(&error) => return Err(unsettled(error)),
                 decision => decision,
             };
-            self.table.as_ref().map_or(Ok(()), TableCommitter::check_lease).map_err(unsettled)?;
-            let receipt = Receipt::new(token, self.commit.query.to_string(), decision);
+            self.check_leases().map_err(unsettled)?;
+            let mut receipt = Receipt::new(token, self.commit.query.to_string(), decision);
+            self.followers.sign(&mut receipt);
             let outcome = offered.insert(log.offer(&state, receipt).await);
             // A denial is the one answer that needs no look at the log.
             may_be_made |= !matches!(outcome, Err(Unsettled::NotSent(it)) if it.code == ErrorCode::PermissionDenied);
@@ -104,6 +137,11 @@ impl<'a> Committer<'a> {
             failures += usize::from(outcome.is_err());
         }
         Err(Unsettled::InDoubt(self.intent.conflict("was committed to by many others")))
+    }
+
+    fn check_leases(&self) -> Result<()> {
+        self.drafts.last().and_then(|it| it.files.of_group.as_ref()).map_or(Ok(()), |(_, lease)| lease.check())?;
+        self.table.as_ref().map_or(Ok(()), TableCommitter::check_lease)
     }
 
     /// One denial may pass.
@@ -141,7 +179,7 @@ impl<'a> Committer<'a> {
     }
 
     /// No offer of this try has been taken, or ever will be. If that goes for every try, a refusal needs no receipt.
-    async fn give_up(self, error: QueryError) -> Result<Settled, Unsettled> {
+    async fn give_up(mut self, error: QueryError) -> Result<Settled, Unsettled> {
         // A change of owner may leave the statement in doubt, and only a record can settle that. So a denial is handed
         // on only if somebody can write one.
         let fence = self.commit.fence;
@@ -150,6 +188,7 @@ impl<'a> Committer<'a> {
             && fence.doubts_denial().await;
         let error = if is_only_ours { QueryError { code: ErrorCode::StoreUnavailable, ..error } } else { error };
         let is_final = !self.commit.in_doubt && !will_pass(&error);
+        self.followers.settle(None);
         self.tidy_up(&[]).await;
         if is_final { Ok(Verdict::Refused(error).into()) } else { Err(Unsettled::NotSent(error)) }
     }
@@ -203,15 +242,21 @@ impl<'a> Committer<'a> {
             (Some(uuid), _) if meant(uuid).is_none() => return Err(intent.conflict("was dropped or renamed")),
             _ => {}
         }
-        Ok(vec![set(&intent.schema, &intent.name, Some(self.draft(found).await?))])
+        Ok(vec![set(&intent.schema, &intent.name, Some(self.draft(state, found).await?))])
     }
 
-    async fn draft(&mut self, current: Option<&Pointer>) -> Result<Pointer> {
-        if let Some((_, draft)) = self.drafts.last().filter(|(base, _)| base.as_ref() == current) {
-            return Ok(draft.clone());
+    async fn draft(&mut self, state: &State, current: Option<&Pointer>) -> Result<Pointer> {
+        let last = self.drafts.last().filter(|draft| draft.base.as_ref() == current);
+        if last.is_none() {
+            self.followers.gather(self.warehouse);
         }
+        self.followers.keep_unsettled(self.warehouse, state).await;
+        if let Some(draft) = last.filter(|draft| draft.followers == self.followers.tokens()) {
+            return Ok(draft.pointer.clone());
+        }
+        let mut files = DraftFiles::default();
         let (identity, json) = match &self.intent.operation {
-            Operation::Write(write) => self.next_table(write, current).await?,
+            Operation::Write(write) => self.next_table(write, current, &mut files).await?,
             Operation::PutView { view, .. } => self.next_view(view)?,
             Operation::CommentOnView { comment, .. }
                 if let Some(pointer) = current
@@ -227,21 +272,44 @@ impl<'a> Committer<'a> {
         let metadata =
             format!("{}/metadata/{:05}-{uuid}.metadata.json", identity.location, version.map_or(0, |it| it + 1));
         self.files().put(&metadata, json.into()).await?;
-        let draft = Pointer { identity, metadata };
-        self.drafts.push((current.cloned(), draft.clone()));
-        Ok(draft)
+        let (pointer, followers) = (Pointer { identity, metadata }, self.followers.tokens());
+        self.drafts.push(Draft { pointer: pointer.clone(), base: current.cloned(), followers, files });
+        Ok(pointer)
     }
 
-    async fn next_table(&mut self, write: &'a TableWrite, current: Option<&Pointer>) -> Result<(Identity, Vec<u8>)> {
+    async fn next_table(
+        &mut self,
+        write: &'a TableWrite,
+        current: Option<&Pointer>,
+        files: &mut DraftFiles,
+    ) -> Result<(Identity, Vec<u8>)> {
         let (base, at) = match (&write.base, current) {
             (Base::New(staged), _) => (staged.clone(), None),
             (_, pointer) => (self.table_at(pointer).await?, pointer.map(|pointer| pointer.metadata.as_str())),
         };
         let identity = Identity { kind: Kind::Table, uuid: write.uuid.clone(), location: base.location().into() };
         self.warehouse.check_own(&identity)?;
-        let table = self.table.get_or_insert_with(|| TableCommitter::new(&self.warehouse.storage, self.commit, write));
-        let next = base.updated(&table.next(&base).await?, at)?;
+        let next = base.updated(&self.updates(write, &base, files).await?, at)?;
+        files.outdated = outdated_metadata(&base, &next);
         Ok((identity, json(&next)?))
+    }
+
+    async fn updates(
+        &mut self,
+        write: &'a TableWrite,
+        base: &TableMetadata,
+        files: &mut DraftFiles,
+    ) -> Result<Vec<Update>> {
+        let (storage, lease) = (&self.warehouse.storage, Lease::begin());
+        if let Some(group) = self.followers.group() {
+            if let Ok((updates, written)) = append_all(storage, self.commit, &group, base).await {
+                files.of_group = Some((written, lease));
+                return Ok(updates);
+            }
+            // The error may be one append's alone, so each finds out for itself.
+            self.followers.disband();
+        }
+        self.table.get_or_insert_with(|| TableCommitter::new(storage, self.commit, write)).next(base).await
     }
 
     fn next_view(&self, view: &ViewMetadata) -> Result<(Identity, Vec<u8>)> {
@@ -262,16 +330,23 @@ impl<'a> Committer<'a> {
     }
 
     /// An intent has one receipt, so whatever its edits do not lead to is garbage.
-    async fn tidy_up(mut self, edits: &[Edit]) {
+    async fn tidy_up(&mut self, edits: &[Edit]) {
         let winner = edits.iter().find_map(|edit| match edit {
             Edit::Set { pointer, .. } => pointer.as_ref(),
             _ => None,
         });
-        if self.drafts.iter().all(|(_, draft)| Some(draft) == winner) {
-            return;
+        let (storage, mut garbage) = (self.files(), Vec::new());
+        for Draft { pointer, files, .. } in &self.drafts {
+            if Some(pointer) == winner {
+                garbage.extend(&files.outdated);
+            } else {
+                garbage.push(&pointer.metadata);
+                garbage.extend(files.of_group.iter().flat_map(|(written, _)| written));
+            }
         }
-        for (_, draft) in self.drafts.iter().filter(|(_, draft)| Some(draft) != winner) {
-            self.files().remove(&draft.metadata).await;
+        join_all(Vec::from_iter(garbage.into_iter().map(|file| storage.remove(file)))).await;
+        if self.drafts.iter().all(|draft| Some(&draft.pointer) == winner) {
+            return;
         }
         match self.table.take() {
             Some(mut table) if winner.is_none() => table.withdraw().await,
@@ -279,6 +354,13 @@ impl<'a> Committer<'a> {
             _ => {}
         }
     }
+}
+
+/// The metadata files that have just left the table's metadata log, unless the table keeps them.
+fn outdated_metadata(base: &TableMetadata, next: &TableMetadata) -> Vec<String> {
+    let deletes = next.property(DELETES_OLD_METADATA).is_none_or(|it| it.eq_ignore_ascii_case("true"));
+    let left = base.metadata_log().iter().take_while(|entry| deletes && !next.metadata_log().contains(entry));
+    left.map(|entry| entry.metadata_file.clone()).collect()
 }
 
 fn json(metadata: &impl Serialize) -> Result<Vec<u8>> {

@@ -291,7 +291,7 @@ impl Log {
     pub async fn receipt(&self, token: &str, positions: std::ops::RangeInclusive<u64>) -> Result<Option<Arc<Receipt>>> {
         let mut receipts = stream::iter(positions).map(|position| self.receipt_at(position)).buffered(READS_AT_ONCE);
         while let Some(receipt) = receipts.try_next().await? {
-            if receipt.token == token {
+            if receipt.is_for(token) {
                 return Ok(Some(receipt));
             }
         }

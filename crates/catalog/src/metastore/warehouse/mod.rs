@@ -10,6 +10,7 @@
 //! A table stays in the folder in which it was created, whatever it is called later.
 
 mod commit;
+mod followers;
 mod hold;
 mod init;
 mod log;
@@ -33,8 +34,8 @@ use super::{Definition, Metastore, refuse_overlap};
 use crate::aliases::{Alias, Location, Matters, Place};
 use crate::iceberg::{IcebergTable, TableMetadata, Update, read_metadata};
 use crate::write::{
-    Commit, Identity, Intent, Kind, Relation, SHORT_TOKEN_DIGITS, Settled, TableWrite, Unsettled, Verdict, Whereabouts,
-    Writable,
+    Commit, Identity, Intent, Kind, Relation, SHORT_TOKEN_DIGITS, Settled, TableWrite, Unsettled, Verdict,
+    WaitingAppends, Whereabouts, Writable,
 };
 use crate::{Positions, TableName, View};
 
@@ -46,13 +47,14 @@ pub struct Warehouse {
     root: Address,
     storage: Storage,
     log: Log,
+    waiting: WaitingAppends,
 }
 
 impl Warehouse {
     pub fn new(url: &str, storage: Storage, store: Option<&Address>) -> Result<Self> {
         let root = parse_address(url)?;
         store.map(|store| refuse_overlap(&root, store)).transpose()?;
-        Ok(Self { log: Log::new(storage.clone(), root.clone()), root, storage })
+        Ok(Self { log: Log::new(storage.clone(), root.clone()), root, storage, waiting: WaitingAppends::default() })
     }
 
     /// The names are only there for people to find their way by.
@@ -257,6 +259,10 @@ impl Writable for Warehouse {
 
     async fn has_verdict(&self, intent: &Intent) -> Result<bool> {
         Ok(self.verdict(intent).await?.1.is_some())
+    }
+
+    fn waiting_appends(&self) -> Option<&WaitingAppends> {
+        Some(&self.waiting)
     }
 
     async fn commit(&self, commit: &Commit<'_>, _: &Storage) -> Result<Settled, Unsettled> {

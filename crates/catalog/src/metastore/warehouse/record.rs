@@ -42,6 +42,9 @@ pub struct Receipt {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     refusal: Option<QueryError>,
     pub edits: Vec<Edit>,
+    /// The other appends that the edits have made: the id of each one's query, by its token.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub followers: BTreeMap<String, String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -81,7 +84,12 @@ pub struct State {
 
 impl Receipt {
     pub fn new(token: &str, query: String, decision: Result<Vec<Edit>>) -> Self {
-        Self { token: token.to_owned(), query, refusal: decision.clone().err(), edits: decision.unwrap_or_default() }
+        let (refusal, edits) = (decision.clone().err(), decision.unwrap_or_default());
+        Self { token: token.to_owned(), query, refusal, edits, followers: BTreeMap::new() }
+    }
+
+    pub fn is_for(&self, token: &str) -> bool {
+        self.token == token || self.followers.contains_key(token)
     }
 
     pub fn verdict(&self) -> Verdict {

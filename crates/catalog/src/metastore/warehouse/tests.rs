@@ -20,6 +20,10 @@ struct NoFence;
 
 #[async_trait]
 impl Fence for NoFence {
+    fn allows_groups(&self) -> bool {
+        true
+    }
+
     async fn check(&self) -> Result<()> {
         Ok(())
     }
@@ -129,6 +133,92 @@ async fn each_of_many_appends_that_two_coordinators_commit_at_once_makes_one_sna
     assert_eq!(table.snapshots().len(), 21);
     let files = std::fs::read_dir(format!("{}/metadata", table.location().trim_start_matches("file://"))).unwrap();
     assert_eq!(files.count(), 2 * 21, "a metadata file and a manifest list for each");
+}
+
+async fn table(catalog: &Catalog) -> Box<crate::iceberg::TableMetadata> {
+    let found = catalog.metastore.writable().unwrap().relation("default", "t").await.unwrap();
+    let Some(crate::write::Relation::Table(table)) = found else { panic!("it is a table") };
+    table
+}
+
+/// The number of files with this ending in the table's folder of metadata.
+fn count_files(table: &crate::iceberg::TableMetadata, ending: &str) -> usize {
+    let files = std::fs::read_dir(format!("{}/metadata", table.location().trim_start_matches("file://"))).unwrap();
+    files.filter(|file| file.as_ref().unwrap().file_name().to_string_lossy().ends_with(ending)).count()
+}
+
+/// Makes the first tries of all at once, so that the others wait while the first looks at the log.
+async fn commit_together(catalog: &Catalog, intents: impl IntoIterator<Item = &Intent>) -> Vec<Verdict> {
+    join_all(intents.into_iter().map(|intent| commit_until_settled(catalog, intent, false))).await
+}
+
+#[tokio::test]
+async fn waiting_appends_share_a_record_in_which_any_coordinator_finds_each() {
+    let (folder, catalog) = with_tables(&["t"]).await;
+    let intents = join_all((0..20).map(|_| plan(&catalog, "t", Request::Insert))).await;
+    assert_eq!(commit(&coordinator(&folder), &intents[7]).await, Verdict::Applied);
+    assert_eq!(commit_together(&catalog, &intents).await, vec![Verdict::Applied; 20]);
+    assert_eq!(commit_together(&coordinator(&folder), intents.iter().rev()).await, vec![Verdict::Applied; 20]);
+    assert!(record(&folder, 4).exists() && !record(&folder, 5).exists());
+    let table = table(&catalog).await;
+    let line = std::iter::successors(table.current_snapshot(), |it| table.snapshot_by_id(it.parent_snapshot_id?));
+    assert!(line.map(|snapshot| snapshot.sequence_number.unwrap()).eq((1..=21).rev()));
+    assert!(table.history().is_sorted_by(|earlier, later| earlier.timestamp_ms < later.timestamp_ms));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn groups_that_race_with_the_same_appends_make_each_once_and_leave_no_garbage() {
+    let (folder, catalog) = with_tables(&["t"]).await;
+    let intents = join_all((0..24).map(|_| plan(&catalog, "t", Request::Insert))).await;
+    let rivals = [0..10, 5..20, 9..24, 3..14].map(|own| (coordinator(&folder), &intents[own]));
+    let verdicts = join_all(rivals.iter().map(|(rival, own)| commit_together(rival, *own))).await;
+    assert!(verdicts.concat().iter().all(|verdict| *verdict == Verdict::Applied));
+    let table = table(&catalog).await;
+    assert_eq!((table.history().len(), table.snapshots().len(), count_files(&table, ".avro")), (25, 25, 25));
+    assert_eq!(count_files(&table, ".json"), table.metadata_log().len() + 1);
+}
+
+#[tokio::test]
+async fn an_append_that_conflicts_fails_no_other_of_its_group() {
+    for position in 0..3 {
+        let (_folder, catalog) = with_tables(&["t"]).await;
+        let outdated = plan(&catalog, "t", Request::Insert).await;
+        run(&catalog, "t", create("b", IfExists::Replace)).await;
+        let mut intents = join_all((0..2).map(|_| plan(&catalog, "t", Request::Insert))).await;
+        intents.insert(position, outdated);
+        let codes = commit_together(&catalog, &intents).await.into_iter().map(code);
+        assert!(codes.eq((0..3).map(|at| (at == position).then_some(ErrorCode::CommitConflict))));
+        assert_eq!(table(&catalog).await.history().len(), 4);
+    }
+}
+
+#[tokio::test]
+async fn metadata_files_are_deleted_as_they_leave_the_log_unless_the_table_keeps_them() {
+    for (deletes, files) in [(None, 4), (Some("false"), 10)] {
+        let (_folder, catalog) = with_tables(&["t"]).await;
+        let properties = [("max_previous_versions", Some("3")), ("delete_after_commit_enabled", deletes)];
+        let properties =
+            properties.map(|(name, value)| (name.into(), value.map(|it| crate::Property::Text(it.into()))));
+        let alteration = crate::Alteration::SetProperties(properties.into());
+        run(&catalog, "t", Request::Alter { kind: None, if_exists: false, alteration }).await;
+        for _ in 0..8 {
+            run(&catalog, "t", Request::Insert).await;
+        }
+        assert_eq!(count_files(&*table(&catalog).await, ".json"), files);
+    }
+}
+
+#[tokio::test]
+async fn a_cascade_drops_and_purges_only_what_it_has_found() {
+    let (_folder, catalog) = with_tables(&["a", "b"]).await;
+    let cascade = || plan(&catalog, "", Request::DropSchema { if_exists: false, cascades: true });
+    let early = cascade().await;
+    run(&catalog, "c", create("a", IfExists::Fail)).await;
+    assert_eq!(code(commit(&catalog, &early).await), Some(ErrorCode::CommitConflict));
+    assert_eq!(catalog.purge(&early).await, Ok(0));
+    let late = cascade().await;
+    assert_eq!(commit(&catalog, &late).await, Verdict::Applied);
+    assert_eq!(catalog.purge(&late).await, Ok(3 * 2), "a metadata file and a manifest list for each");
 }
 
 #[tokio::test]
