@@ -7,7 +7,6 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import Client, tpc
-from harness.services.store_proxy import CLOUD
 
 from . import engines
 from .engines.holdfast import Holdfast
@@ -76,11 +75,9 @@ def run_commits(options: Options) -> bool:
             report, trials = [_rate(options, busy)], {}
             if options.commits:
                 # The table is aged without the store's latency, which would only make that take longer.
-                if site.proxy:
-                    site.proxy.set()
+                site.set_latency(False)
                 old.append_while(options.writers, lambda: len(old.seconds) < options.commits)
-                if site.proxy and options.store == "cloud":
-                    site.proxy.set(**CLOUD)
+                site.set_latency(options.store == "cloud")
                 trials["as written"] = _compare(options, fleet, old)
             if options.commits and not options.no_upkeep:
                 for procedure in UPKEEP:

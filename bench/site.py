@@ -48,7 +48,7 @@ class Site:
             self.s3 = stack.enter_context(S3(self.scratch, address=address))
             self.tables = upload(self) if upload else self.s3.upload(folder)
             self.proxy = stack.enter_context(StoreProxy(self.scratch, self.s3.endpoint, address=address))
-            self.proxy.set(**CLOUD if options.store == "cloud" else {})
+            self.set_latency(options.store == "cloud")
             self.env = self.proxy.env
         if getattr(options, "rest_catalog", False):
             self._put_behind_a_catalog(stack)
@@ -67,6 +67,10 @@ class Site:
             created = catalog.create_table((iceberg.NAMESPACE, table.name), pq.read_schema(files[0]))
             created.add_files([f"{self.tables}/{file.relative_to(self.folder)}" for file in files])
         self.tables = f"{url}&namespace={iceberg.NAMESPACE}"
+
+    def set_latency(self, is_clouds: bool) -> None:
+        if self.proxy:
+            self.proxy.set(**CLOUD if is_clouds else {})
 
     def new_log_folder(self, name: str) -> Path:
         return self._logs / f"{next(_FLEET_NUMBERS)}-{name}"
