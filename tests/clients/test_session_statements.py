@@ -81,6 +81,12 @@ def test_no_write_runs_where_its_user_could_expect_to_roll_it_back(writable):
         assert rows(connection, f"SELECT count(*) FROM {table}") == [[5]]
         for sql in (f"DELETE FROM {table}", f"/* */ DROP TABLE {table}", f"EXECUTE IMMEDIATE 'DELETE FROM {table}'"):
             assert refusal(connection, sql) == "NOT_SUPPORTED"
+    for sql in (
+        f"ALTER TABLE {table} EXECUTE optimize",
+        "CALL local.system.rollback_to_snapshot('default', 'kept', 1)",
+    ):
+        with pytest.raises(trino.exceptions.TrinoQueryError, match="within a transaction"):
+            rows(managed, sql)
     managed.commit()
     assert "rolled back" in shell(writable, f"START TRANSACTION; DELETE FROM {table}; ROLLBACK").stderr
     rows(by_hand, "ROLLBACK")
@@ -112,6 +118,8 @@ def test_a_partition_filter_is_required_of_views_writes_and_the_shell(writable):
     rows(connection, "USE local.default")
     rows(connection, "CREATE TABLE parted WITH (partitioning = ARRAY['k']) AS SELECT 1 k, 2 v")
     rows(connection, "CREATE VIEW over_it AS TABLE parted")
+    # Neither its kept plan nor its result may get it past the guard.
+    assert [rows(connection, "TABLE over_it") for _ in range(3)] == [[[1, 2]]] * 3
     rows(connection, "SET SESSION local.query_partition_filter_required = true")
     assert rows(connection, "SHOW SESSION LIKE 'local.%'")[0][:2] == ["local.query_partition_filter_required", "true"]
     for sql in ("TABLE over_it", "CREATE TABLE copied AS TABLE parted", "UPDATE parted SET v = 3"):
