@@ -114,7 +114,7 @@ impl Walk<'_> {
             let has_all_keys =
                 guess >= DOUBTED_SELECTIVITY && self.is_whole_table_spanning(left_input, key, side, reach);
             let selectivity = if has_all_keys { 1.0 } else { guess };
-            // The joins within the right side have filters of their own.
+            // The joins within the right side have filters of their own, whose sides may not have run yet.
             let joined_rows = self.analysis.scanned(right).rows as f64 * self.analysis.share_of_keys(right);
             let candidate = Candidate {
                 side,
@@ -122,7 +122,7 @@ impl Walk<'_> {
                 key_bytes: self.key_bytes(left_input, key),
                 distinct,
                 scanned: Size { rows: reach.rows, bytes: self.bytes(right, reach.rows as f64) },
-                share_left: from_above * (joined_rows / reach.rows as f64).min(1.0),
+                share_left: from_above * (joined_rows / reach.rows as f64).min(self.share_passing_joins(right)),
                 selectivity,
             };
             let chosen = self.progress.filters.entry((index, [key, column]));
@@ -130,6 +130,21 @@ impl Walk<'_> {
                 let keys = BuildKeys { stage, key, form, nulls_match: join.nulls_match, reach, selectivity };
                 self.pushed[right].push(Pushed::new(column, Test::Keys(keys)));
             }
+        }
+    }
+
+    /// A guess at the share of a scan's rows that passes the most selective of the joins between it and this node.
+    fn share_passing_joins(&self, index: NodeIndex) -> f64 {
+        let node = &self.graph.nodes[index];
+        match (&node.kind, &node.inputs[..]) {
+            (Kind::Join(join), &[left, right]) if join.sides[1].needs_match => {
+                let share = |&[key, column]: &[usize; 2]| {
+                    Some(self.most_values(left, key)? as f64 / self.columns[right][column].reach.distinct.max(1) as f64)
+                };
+                join.keys.iter().filter_map(share).fold(self.share_passing_joins(right), f64::min)
+            }
+            (_, &[input]) => self.share_passing_joins(input),
+            _ => 1.0,
         }
     }
 
