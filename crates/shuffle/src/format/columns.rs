@@ -17,6 +17,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::bits::Gathered;
 use super::block::{Block, Body};
+use super::dictionary::{self, Decoded};
 use super::take;
 use super::words::{self, Word};
 use crate::{Corrupt, ShuffleError};
@@ -27,7 +28,7 @@ pub(super) enum Kind {
     /// Values of this many bytes, perhaps packed.
     Words(usize),
     Bits,
-    /// Their lengths as words, then their bytes.
+    /// Their lengths as words, then their bytes, unless they have a [`dictionary`].
     Strings,
     /// An Arrow IPC stream of one column, led by its length. Nested types and dictionaries are too rare to earn code of
     /// their own.
@@ -99,7 +100,11 @@ fn decode_column(data_type: &DataType, rows: usize, bodies: &mut [Body]) -> Resu
             let values = bitmap(bodies)?.unwrap_or_else(|| BooleanBuffer::new_set(rows));
             return Ok(Arc::new(BooleanArray::new(values, nulls)));
         }
-        _ => return decode_strings(data_type, &numbers(rows, bodies)?, bodies, nulls),
+        _ if bodies.iter().all(|body| body.bytes.first() == Some(&dictionary::PLAIN)) => {
+            bodies.iter_mut().for_each(|body| body.bytes = &body.bytes[1..]);
+            return decode_strings(data_type, &numbers(rows, bodies)?, bodies, nulls);
+        }
+        _ => return decode_with_dictionaries(data_type, rows, bodies, nulls),
     };
     Ok(make_array(ArrayData::builder(data_type.clone()).len(rows).nulls(nulls).add_buffer(values).build()?))
 }
@@ -140,6 +145,35 @@ fn decode_strings(
         DataType::Utf8View => Arc::new(StringViewArray::from(&texts(BinaryArray::try_new(offsets, data, nulls)?)?)),
         _ => Arc::new(BinaryViewArray::from(&BinaryArray::try_new(offsets, data, nulls)?)),
     })
+}
+
+/// Each value of a dictionary is checked once, where Arrow would check it for each row.
+#[allow(unsafe_code)]
+fn decode_with_dictionaries(
+    data_type: &DataType,
+    rows: usize,
+    bodies: &mut [Body],
+    nulls: Option<NullBuffer>,
+) -> Result<ArrayRef, ShuffleError> {
+    let mut all = Decoded::default();
+    all.views.reserve(rows + usize::from(u8::MAX));
+    bodies.iter_mut().try_for_each(|body| all.append(&mut body.bytes, body.rows as usize))?;
+    all.views.shrink_to_fit();
+    all.data.shrink_to_fit();
+    let offsets = OffsetBuffer::from_lengths(all.lengths.iter().map(|length| *length as usize));
+    let values = BinaryArray::try_new(offsets, all.data.into(), None)?;
+    // SAFETY: There is a view for each row, as there is a bit of `nulls`, and `make_view` made each from one of the values.
+    let views =
+        unsafe { BinaryViewArray::new_unchecked(all.views.into(), vec![values.values().clone()].into(), nulls) };
+    match data_type {
+        DataType::BinaryView => Ok(Arc::new(views)),
+        DataType::Utf8View => {
+            texts(values)?;
+            // SAFETY: Each of the values has just been found to be UTF-8.
+            Ok(Arc::new(unsafe { views.to_string_view_unchecked() }))
+        }
+        _ => Err(Corrupt("only views have a dictionary").into()),
+    }
 }
 
 /// Arrow's own check goes byte by byte through text that is not ASCII. This one uses vector instructions.

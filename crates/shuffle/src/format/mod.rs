@@ -11,11 +11,12 @@
 //! offset.
 //!
 //! A wide shuffle has blocks of few rows, so a block must cost next to nothing. It carries no schema, which the reader
-//! knows from the plan, and no padding. Nothing is allocated for it, either when it is written or when it is read.
+//! knows from the plan, and no padding. Nothing but a dictionary is allocated for it, either when it is written or when it is read.
 
 mod bits;
 pub(crate) mod block;
 mod columns;
+mod dictionary;
 pub(crate) mod index;
 mod name;
 mod staging;

@@ -107,6 +107,19 @@ fn wide_decimals_and_long_strings_come_back() {
     }
 }
 
+#[test]
+fn few_strings_take_only_their_codes_however_alike_they_are() {
+    for (values, most_bytes) in [(1, 100), (4, 2300), (64, 8100), (65, 250_000)] {
+        // They differ only where the hash table's key does not look.
+        let texts = (0..8000).map(|row| format!("the same {:02} at either end", row % values));
+        let texts: ArrayRef = Arc::new(StringViewArray::from_iter_values(texts));
+        let batch = RecordBatch::try_from_iter([("t", texts)]).unwrap();
+        let block = encoded(&batch, false);
+        assert!(block.len() <= most_bytes, "{} bytes for {values} values", block.len());
+        assert_eq!(decode(block, batch.schema()), Some(batch));
+    }
+}
+
 /// What made wide shuffles dear: an array, and a buffer of strings, for each block of a few rows.
 #[test]
 fn small_blocks_add_few_bytes_and_no_buffers() {

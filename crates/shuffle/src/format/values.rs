@@ -13,6 +13,7 @@ use arrow::error::ArrowError;
 
 use super::bits;
 use super::columns::{Kind, put_other};
+use super::dictionary::{self, Encoded};
 use super::words::{self, MOST_BITS, Word};
 use crate::compact::compact;
 
@@ -35,7 +36,7 @@ pub(super) struct Column {
     values: Box<dyn Values>,
 }
 
-trait Values {
+pub(super) trait Values {
     /// About what the rows take as Arrow, not counting bitmaps.
     fn bytes(&self, rows: &Range<usize>) -> usize;
     /// Returns what they really take.
@@ -56,7 +57,7 @@ impl Column {
                 let parts = numbered(parts).map(|(rows, part)| (rows.start, part.as_boolean().values()));
                 Box::new(bits::scatter(parts, places))
             }
-            Kind::Strings => Box::new(Strings::scatter(parts, order)?),
+            Kind::Strings => scatter_strings(parts, order)?,
             Kind::Other => return Ok(Self { validity: None, values: Box::new(Other::new(parts, places)?) }),
         };
         let nulls = numbered(parts).filter_map(|(rows, part)| Some((rows.start, part.nulls()?.inner())));
@@ -154,12 +155,19 @@ struct Strings {
 /// excess lands on later rows of its partition, which are yet to be written, or in the gap.
 const STRIDE: usize = 64;
 
+fn scatter_strings(parts: &[ArrayRef], order: &Order) -> Result<Box<dyn Values>, ArrowError> {
+    let are_views = matches!(parts[0].data_type(), DataType::Utf8View | DataType::BinaryView);
+    let parts: Vec<_> = numbered(parts).map(|(rows, part)| (rows, part.to_data())).collect();
+    Ok(match are_views.then(|| Encoded::scatter(&parts, order.places)).flatten() {
+        Some(encoded) => Box::new(encoded),
+        None => Box::new(Strings::scatter(&parts, order, are_views)?),
+    })
+}
+
 impl Strings {
-    fn scatter(parts: &[ArrayRef], order: &Order) -> Result<Self, ArrowError> {
-        let are_views = matches!(parts[0].data_type(), DataType::Utf8View | DataType::BinaryView);
-        let parts: Vec<_> = numbered(parts).map(|(rows, part)| (rows, part.to_data())).collect();
+    fn scatter(parts: &[(Range<usize>, ArrayData)], order: &Order, are_views: bool) -> Result<Self, ArrowError> {
         let mut lengths = vec![0; order.places.len()];
-        for (rows, part) in &parts {
+        for (rows, part) in parts {
             let places = order.places[rows.clone()].iter().map(|place| *place as usize);
             match are_views {
                 true => places.zip(part.buffer::<u128>(0)).for_each(|(place, view)| lengths[place] = *view as i32),
@@ -177,7 +185,7 @@ impl Strings {
         }
         let gaps = order.partitions.iter().max().map_or(0, |last| *last as usize + 1);
         let mut data = vec![0; total + gaps * STRIDE];
-        for (rows, part) in &parts {
+        for (rows, part) in parts {
             let places = order.places[rows.clone()].iter().zip(&order.partitions[rows.clone()]);
             let starts = places.map(|(place, partition)| offsets[*place as usize] + *partition as usize * STRIDE);
             if are_views { copy_views(part, starts, &mut data) } else { copy_between_offsets(part, starts, &mut data) }
@@ -221,6 +229,7 @@ impl Values for Strings {
 
     fn put(&self, Span { partition, rows }: &Span, out: &mut Vec<u8>) -> Result<usize, ArrowError> {
         let lengths = &self.lengths[rows.clone()];
+        out.push(dictionary::PLAIN);
         words::put(out, lengths);
         let gaps = *partition as usize * STRIDE;
         out.extend_from_slice(&self.data[self.offsets[rows.start] + gaps..self.offsets[rows.end] + gaps]);
