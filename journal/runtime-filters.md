@@ -50,3 +50,5 @@ To lineage it is one more exchange. At SF5 on 4 workers, with that limit and the
 **Only the keys within the column's range count.** TPC-DS in the `lake` layout showed two filters that pruned nothing. q3 wants November, and the calendar has 200 of those, so all 16 runs were spent on
 years that the table does not have. q22 wants 366 days of a table that has 261 in all, one a week, so the filter was dropped as useless, though it rules out four years of five. Runs are now
 chosen within the range that the statistics give, and a filter is kept if they cover little of it. They still hold every key, so wrong statistics cost only time. At SF10, q3 went from 170 MB to 40, and q22 from 470 to 120.
+
+**Beyond a million keys, the fleet builds a Bloom filter in parts.** See [large-runtime-filters.md](large-runtime-filters.md).

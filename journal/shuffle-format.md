@@ -49,3 +49,20 @@ Packing is always on: within one machine it costs those 2%, and everywhere it sa
 ## What is still slow
 With 1,024 partitions a row costs three to five times as much to write, in either format. A batch of 8,192 rows then gives
 each partition eight. [shuffle-width.md](shuffle-width.md) tells how that was mended.
+
+## Later: dictionaries
+A scan gives a status or a country as views into Parquet's dictionary. The shuffle copied each row's string, and left LZ4 to find the repeats again.
+Now a column of views with at most 64 values of at most 64 bytes is sent as packed codes, with the dictionary in each block where that is smaller.
+The values are found by their content, since joins and compaction lose track of Parquet's dictionaries. A column with more values shows that within a hundred rows or so.
+
+The wide query at SF10, on 3 workers of 4 cores with `--compression always`. Two of its five string columns qualify. Three alternating runs on a busy machine:
+
+| | MB between workers | CPU s |
+|---|---|---|
+| Before | 3,583; 3,583; 3,581 | 108; 97; 95 |
+| With dictionaries | 3,273; 3,278; 3,279 | 90; 91; 90 |
+
+Not built:
+- **Larger dictionaries.** A block of a wide shuffle has a few hundred rows and must be readable alone, so a clerk's name hardly repeats within it.
+- **Dropping the copy in `Segments::push`.** That query copies about 5 GB there, from a buffer that is in the cache, which we put at half a second of the 90 (calculated, not measured).
+  The copy also gives each segment an allocation of its exact size, which the count of held memory relies on.

@@ -120,7 +120,7 @@ impl Walk<'_> {
                 side,
                 is_replicable: join.sides[0].replicable,
                 key_bytes: self.key_bytes(left_input, key),
-                distinct,
+                distinct: self.columns[left_input][key].most_if_all_pass.unwrap_or(side.rows),
                 scanned: Size { rows: reach.rows, bytes: self.bytes(right, reach.rows as f64) },
                 share_left: from_above * (joined_rows / reach.rows as f64).min(self.share_passing_joins(right)),
                 selectivity,

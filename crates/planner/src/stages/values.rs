@@ -8,6 +8,8 @@ use super::Progress;
 pub(super) struct Values {
     /// The most that the column can have, from what has run.
     pub most: Option<u64>,
+    /// The same, but not bounded by a guess at how many rows pass a scan's filters, which may be far too low.
+    pub most_if_all_pass: Option<u64>,
     pub reach: Reach,
 }
 
@@ -29,17 +31,21 @@ impl Values {
             let of_column = |column: usize| {
                 let origins = node.origins[column].iter().map(|origin| all[node.inputs[origin.input]][origin.column]);
                 let reach = origins.clone().map(|origin| origin.reach).reduce(Reach::and).unwrap_or_default();
-                let each = origins.map(|origin| origin.most);
-                let (most, reach) = match &node.kind {
+                let most = |of: fn(Self) -> Option<u64>| match &node.kind {
+                    Kind::Union => origins.clone().map(of).reduce(|a, b| Some(a?.saturating_add(b?))).flatten(),
+                    _ => origins.clone().filter_map(of).min(),
+                };
+                let (most, most_if_all_pass, reach) = match &node.kind {
                     Kind::Scan(scan) => {
                         let ScanColumn { distinct, nulls, .. } = scan.columns[column];
                         let ends = scan.spec.estimates[scan.spec.output[column]].ends;
-                        (Some(distinct), Reach { rows: scan.rows, distinct, nulls, ends })
+                        let reach = Reach { rows: scan.rows, distinct, nulls, ends };
+                        (Some(distinct), (distinct < scan.rows).then_some(distinct), reach)
                     }
-                    Kind::Union => (each.reduce(|a, b| Some(a?.saturating_add(b?))).flatten(), reach),
-                    _ => (each.flatten().min(), reach),
+                    _ => (most(|it| it.most), most(|it| it.most_if_all_pass), reach),
                 };
-                Self { most: most.into_iter().chain(progress.rows.get(&index).copied()).min(), reach }
+                let bounded = |most: Option<u64>| most.into_iter().chain(progress.rows.get(&index).copied()).min();
+                Self { most: bounded(most), most_if_all_pass: bounded(most_if_all_pass), reach }
             };
             all.push((0..node.origins.len()).map(of_column).collect());
         }

@@ -127,7 +127,9 @@ fn small_blocks_add_few_bytes_and_no_buffers() {
     let mut staging = Staging::new(batch.schema(), 1000);
     staging.append(&batch, &Route::PerRow((0..8000).map(|row| row / 8).collect())).unwrap();
     let blocks: Vec<Bytes> = drained(&mut staging, false).into_iter().map(|(_, block)| block).collect();
-    assert!(blocks.iter().map(Bytes::len).sum::<usize>() < encoded(&batch, false).len() + 64 * blocks.len());
+    // One large block would gain by a dictionary, but not if the same strings are not views.
+    let plain = every_type(8000).project(&[1, 3, 5, 7]).unwrap();
+    assert!(blocks.iter().map(Bytes::len).sum::<usize>() < encoded(&plain, false).len() + 64 * blocks.len());
     let decoded = decode_all(blocks, batch.schema()).unwrap();
     assert_eq!((&decoded, decoded.column(3).as_string_view().data_buffers().len()), (&batch, 1));
 }
