@@ -86,6 +86,7 @@ impl World {
             ("busy_share", measures.cpu.as_secs_f64() / core_seconds),
             ("blocked_share", measures.samples.iter().map(|it| f64::from(it.blocked)).sum::<f64>() / core_seconds),
             ("shuffled_gb", measures.shuffled_bytes as f64 / 1e9),
+            ("most_held_gb", measures.samples.iter().map(|it| it.most_held_bytes).max().unwrap_or(0) as f64 / 1e9),
             ("cross_zone_gb", measures.cross_zone_bytes as f64 / 1e9),
             ("orders_gb", measures.order_bytes as f64 / 1e9),
             ("puts", usage.puts as f64),

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use holdfast_protocol::ToWorker;
+use holdfast_protocol::{AttemptId, ToWorker};
 use holdfast_scheduler::owner::Scheduler;
 
 use crate::world::{Event, QueryIndex, World};
@@ -17,17 +17,23 @@ pub struct Sample {
     pub blocked: u32,
     pub uploaded_bytes: u64,
     pub downloaded_bytes: u64,
+    pub shuffled_bytes: u64,
+    /// The outputs that the fullest worker has now.
+    pub most_held_bytes: u64,
 }
 
 impl Sample {
     pub fn csv(samples: &[Self]) -> String {
         let row = |(second, sample): (usize, &Self)| {
-            let Self { workers, draining, running, rebuilding, blocked, uploaded_bytes, downloaded_bytes } = sample;
+            let Self { workers, draining, running, rebuilding, blocked, .. } = sample;
+            let Self { uploaded_bytes, downloaded_bytes, shuffled_bytes, most_held_bytes, .. } = sample;
             format!(
-                "{second},{workers},{draining},{running},{rebuilding},{blocked},{uploaded_bytes},{downloaded_bytes}\n"
+                "{second},{workers},{draining},{running},{rebuilding},{blocked},\
+                 {uploaded_bytes},{downloaded_bytes},{shuffled_bytes},{most_held_bytes}\n"
             )
         };
-        let header = "second,workers,draining,running,rebuilding,blocked,uploaded_bytes,downloaded_bytes\n";
+        let header = "second,workers,draining,running,rebuilding,blocked,\
+                      uploaded_bytes,downloaded_bytes,shuffled_bytes,most_held_bytes\n";
         header.to_owned() + &samples.iter().enumerate().map(row).collect::<String>()
     }
 }
@@ -102,6 +108,8 @@ impl World {
     pub(crate) fn sample(&mut self) {
         let workers = || self.workers.iter().filter(|worker| worker.host.is_up());
         let runs = || workers().flat_map(|worker| worker.runs.values());
+        let bytes =
+            |&(query, id): &(QueryIndex, AttemptId)| self.queries[query].executions.get(id).map_or(0, |it| it.bytes);
         self.measures.samples.push(Sample {
             workers: workers().count() as u32,
             draining: workers().filter(|worker| worker.noticed).count() as u32,
@@ -110,6 +118,8 @@ impl World {
             blocked: runs().filter(|run| run.is_blocked()).count() as u32,
             uploaded_bytes: self.store.usage.put_bytes,
             downloaded_bytes: self.store.usage.got_bytes,
+            shuffled_bytes: self.measures.shuffled_bytes,
+            most_held_bytes: workers().map(|worker| worker.outputs.iter().map(bytes).sum()).max().unwrap_or(0),
         });
         self.after(Duration::from_secs(1), Event::Sample);
     }

@@ -6,6 +6,8 @@ use holdfast_protocol::Durability;
 use holdfast_scheduler::{owner, worker};
 use holdfast_sharing::Shares;
 
+use crate::model::network::Links;
+
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub durability: Durability,
@@ -32,8 +34,8 @@ pub struct Settings {
     pub pools: u32,
     /// And the pools over this many zones.
     pub zones: u32,
-    /// For each node, each way.
-    pub node_bytes_per_s: f64,
+    /// For each node.
+    pub links: Links,
     /// An output goes to or from the store in steps of this size, between which others get their share of the link.
     /// Taken whole it holds up every reader of its worker, which matters only where links are the limit.
     pub transfer_step_bytes: u64,
@@ -88,7 +90,7 @@ impl Default for Settings {
             slots: 4,
             pools: 5,
             zones: 1,
-            node_bytes_per_s: 3.125e9 / 8.0,
+            links: Links { network: 3_125_000_000 / 8, store_reads: u64::MAX, store_writes: u64::MAX },
             transfer_step_bytes: u64::MAX,
             network_delay: Duration::from_micros(250),
             ledger_delay: Duration::from_millis(4),

@@ -231,7 +231,7 @@ impl World {
     }
 
     pub(crate) fn new_host(&mut self) -> Host {
-        Host::new(self.settings.node_bytes_per_s, self.random.between(Duration::ZERO..self.settings.clock_skew))
+        Host::new(self.settings.links, self.random.between(Duration::ZERO..self.settings.clock_skew))
     }
 
     pub(crate) fn live_workers(&self) -> impl Iterator<Item = usize> {

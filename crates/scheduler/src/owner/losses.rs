@@ -75,6 +75,12 @@ impl Losses {
         events * time.as_secs_f64() / (self.worker_seconds.long_run + f64::from(UNKNOWN_RISK.loss_every_s))
     }
 
+    /// The mean time until a worker goes, with a notice or without.
+    pub fn worker_life(&self) -> Duration {
+        let Risk { loss_every_s, notice_every_s, .. } = self.risk();
+        Duration::from_secs_f64(1.0 / (1.0 / f64::from(loss_every_s.max(1)) + 1.0 / f64::from(notice_every_s.max(1))))
+    }
+
     pub fn risk(&self) -> Risk {
         // What is assumed beforehand counts as one event in its own mean time.
         let every = |events: Fading, assumed_s: u32| {

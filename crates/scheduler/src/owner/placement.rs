@@ -217,10 +217,13 @@ impl Placement {
         homes.filter(move |&id| self.is_in(id, zone))
     }
 
-    /// The first of the `homes` whose pool is not drying up, if one is near.
-    pub fn safe_home(&self, affinity: u64, zone: Option<ZoneId>) -> Option<NodeId> {
-        let safe = self.homes(affinity, zone).take(SEARCH_LIMIT).find(|id| !self.candidates[id].at_risk);
-        safe.or_else(|| self.homes(affinity, zone).next()).or_else(|| self.homes(affinity, None).next())
+    /// Those of the first `count` homes whose pools are not drying up, if there are any. One may be named twice.
+    pub fn safe_homes(&self, affinity: u64, zone: Option<ZoneId>, count: usize) -> Vec<NodeId> {
+        let mut homes: Vec<_> = self.homes(affinity, zone.filter(|&it| self.slots_in(it) > 0)).take(count).collect();
+        if homes.iter().any(|id| !self.candidates[id].at_risk) {
+            homes.retain(|id| !self.candidates[id].at_risk);
+        }
+        homes
     }
 
     /// The first few `homes` in the zone of `worker`, but for itself. If that one is new, the first of them was the home before it came.

@@ -8,6 +8,6 @@ use crate::world::World;
 pub(super) fn slow_some_workers(world: &mut World, random: &mut Random) {
     for worker in &mut world.workers {
         worker.slowdown = random.one_of([1.0, 1.0, 1.5, 4.0]);
-        worker.host.receiving = Pipe::new(world.settings.node_bytes_per_s / random.one_of([1.0, 1.0, 5.0, 50.0]));
+        worker.host.receiving = Pipe::new(world.settings.links.network as f64 / random.one_of([1.0, 1.0, 5.0, 50.0]));
     }
 }

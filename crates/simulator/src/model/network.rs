@@ -32,12 +32,39 @@ pub struct Host {
     pub skew: Duration,
     pub sending: Pipe,
     pub receiving: Pipe,
+    store_reads: Pipe,
+    store_writes: Pipe,
+}
+
+/// How fast one node is, in bytes a second.
+#[derive(Clone, Copy, Debug)]
+pub struct Links {
+    /// Each way, for all its traffic.
+    pub network: u64,
+    /// The store may give one node less than that.
+    pub store_reads: u64,
+    pub store_writes: u64,
 }
 
 impl Host {
-    pub fn new(bytes_per_s: f64, skew: Duration) -> Self {
-        let pipe = Pipe::new(bytes_per_s);
-        Self { life: Life::Up, frozen_until: Time::default(), skew, sending: pipe, receiving: pipe }
+    pub fn new(links: Links, skew: Duration) -> Self {
+        let [sending, receiving, store_reads, store_writes] =
+            [links.network, links.network, links.store_reads, links.store_writes].map(|rate| Pipe::new(rate as f64));
+        let (life, frozen_until) = (Life::Up, Time::default());
+        Self { life, frozen_until, skew, sending, receiving, store_reads, store_writes }
+    }
+
+    /// Returns when so many bytes have come from the store, as far as this node is the limit.
+    pub fn download(&mut self, now: Time, bytes: u64) -> Time {
+        self.receiving.pass(now, bytes).max(self.store_reads.pass(now, bytes))
+    }
+
+    pub fn time_to_download(&self, now: Time, bytes: u64) -> Duration {
+        self.receiving.time_for(now, bytes).max(self.store_reads.time_for(now, bytes))
+    }
+
+    pub fn upload(&mut self, now: Time, bytes: u64) -> Time {
+        self.sending.pass(now, bytes).max(self.store_writes.pass(now, bytes))
     }
 
     pub fn is_up(&self) -> bool {

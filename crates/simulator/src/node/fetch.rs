@@ -89,7 +89,7 @@ impl World {
         {
             return node.fetcher.join(flight, id, ticket);
         }
-        let time = self.store.time_for(self.now, bytes).max(node.host.receiving.time_for(self.now, bytes));
+        let time = self.store.time_for(self.now, bytes).max(node.host.time_to_download(self.now, bytes));
         if node.fetcher.in_flight == 0 && time < NO_QUEUE {
             ticket.add_store_bytes(bytes);
             node.fetcher.fetched.1 += bytes;
@@ -132,7 +132,7 @@ impl World {
     }
 
     fn transfer_table_data(&mut self, worker: usize, bytes: u64) -> Time {
-        let received = self.workers[worker].host.receiving.pass(self.now, bytes);
+        let received = self.workers[worker].host.download(self.now, bytes);
         self.store.scan(self.now, &mut self.random, bytes).max(received)
     }
 }

@@ -31,16 +31,16 @@ impl World {
     pub(super) fn carry(&mut self, index: usize, transfer: Transfer) {
         let (step, host) = (self.settings.transfer_step_bytes, &mut self.workers[index].host);
         let Transfer { query, bytes, left, .. } = transfer;
-        let link = match transfer.cargo {
+        let passed = match transfer.cargo {
             Cargo::Up(outputs) if left <= step => return self.end_upload(index, query, outputs, bytes, left),
             Cargo::Down(save) if left <= step => return self.end_download(index, query, save, left),
-            Cargo::Up(_) => &mut host.sending,
+            Cargo::Up(_) => host.upload(self.now, step),
             Cargo::Down(_) => {
                 self.store.usage.got_bytes += step;
-                &mut host.receiving
+                host.download(self.now, step)
             }
         };
-        let at = link.pass(self.now, step).max(self.store.carry(self.now, step));
+        let at = passed.max(self.store.carry(self.now, step));
         self.tell_worker(index, at, Event::Carry(Transfer { left: left - step, ..transfer }));
     }
 
@@ -54,7 +54,7 @@ impl World {
     }
 
     fn end_upload(&mut self, index: usize, query: QueryIndex, outputs: Vec<AttemptId>, bytes: u64, left: u64) {
-        let (sent, state) = (self.workers[index].host.sending.pass(self.now, left), &mut self.queries[query]);
+        let (sent, state) = (self.workers[index].host.upload(self.now, left), &mut self.queries[query]);
         let part_bytes = holdfast_scheduler::upload_part_bytes(self.settings.memory_bytes());
         let stored =
             self.store.put(self.now, &mut self.random, &mut state.prefix, Put { bytes, left, part_bytes }).max(sent);
@@ -102,7 +102,7 @@ impl World {
     fn end_download(&mut self, index: usize, query: QueryIndex, save: Save, bytes: u64) {
         let (reachable, succeeded) = (self.reaches_store(index), self.saved_bytes(index, query, save).is_some());
         let state = &mut self.queries[query];
-        let received = self.workers[index].host.receiving.pass(self.now, bytes);
+        let received = self.workers[index].host.download(self.now, bytes);
         let got =
             self.store.get(self.now, &mut self.random, &mut state.prefix, Gets { requests: 2, bytes, at_once: 1 });
         let at = if reachable { got.max(received) } else { self.now + self.random.seconds(0.01..40.0) };

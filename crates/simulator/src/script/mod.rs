@@ -33,6 +33,7 @@ pub use self::profile::stages_of_profile;
 use crate::check::Violation;
 use crate::faults::{Direction, Fault, Harm};
 use crate::figures::Figures;
+use crate::model::network::Links;
 use crate::model::planner::{Pattern, Shape, StageShape, Work};
 use crate::random::{Random, Stream};
 use crate::world::{QueryIndex, World};
@@ -105,12 +106,12 @@ impl Player {
                 *world = World::new(configure(world.settings.clone(), &mut line)?, self.seed);
             }
             "workers" => {
-                let (count, usual) = (line.word()?, world.settings.node_bytes_per_s);
-                world.settings.node_bytes_per_s = line.or("bandwidth", usual as u64)? as f64;
+                let (count, usual) = (line.word()?, world.settings.links);
+                configure_links(&mut world.settings.links, &mut line)?;
                 let (first, slowdown) = (world.workers.len(), line.or("slowdown", 1.0)?);
                 world.add_workers(count);
                 world.workers[first..].iter_mut().for_each(|worker| worker.slowdown = slowdown);
-                world.settings.node_bytes_per_s = usual;
+                world.settings.links = usual;
             }
             "coordinators" => {
                 let (count, stable): (u32, u32) = (line.word()?, line.or("stable", 0)?);
@@ -265,9 +266,15 @@ fn configure(mut settings: Settings, line: &mut Line) -> Result<Settings, Error>
     settings.unread_bytes = line.optional("unread")?.or(settings.unread_bytes);
     settings.execution_limit = line.optional("execution-limit")?.or(settings.execution_limit);
     settings.queries_at_once = line.optional("queries-at-once")?.or(settings.queries_at_once);
-    settings.node_bytes_per_s = line.or("bandwidth", settings.node_bytes_per_s as u64)? as f64;
+    configure_links(&mut settings.links, line)?;
     settings.store_bytes_per_s = line.or("store-bandwidth", settings.store_bytes_per_s as u64)? as f64;
     Ok(settings)
+}
+
+fn configure_links(links: &mut Links, line: &mut Line) -> Result<(), Error> {
+    line.update("bandwidth", &mut links.network)?;
+    line.update("store-reads", &mut links.store_reads)?;
+    line.update("store-writes", &mut links.store_writes)
 }
 
 /// As with the real planner, a stage is defined once the sizes of its inputs are known.

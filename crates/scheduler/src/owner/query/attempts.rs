@@ -132,6 +132,10 @@ impl Attempts {
         self.by_worker.get(&(worker, stage)).copied().unwrap_or(0)
     }
 
+    pub fn has_any_of(&self, stage: StageId) -> bool {
+        self.iter().rev().take_while(|(id, _)| id.task.stage >= stage).any(|(id, _)| id.task.stage == stage)
+    }
+
     pub fn has_any_on(&self, worker: NodeId) -> bool {
         self.count_on(worker, StageId(u32::MAX)) > 0
     }

@@ -37,6 +37,7 @@ impl Query {
         let is_chosen = |input: &StageState| !input.is_volatile() || input.chosen_at().is_some_and(is_written);
         let is_readable = |input: &StageState| input.is_readable() || self.may_read_early(stage, input);
         is_written(stage.defined_at())
+            && !self.postponed.contains(&stage.id())
             && self.graph.is_basis_written(stage, is_written)
             && self.graph.inputs(stage.id()).all(|input| is_chosen(input) && is_readable(input))
     }

@@ -50,6 +50,7 @@
 
 mod attempts;
 mod blame;
+mod branches;
 mod breadth;
 mod checkpoints;
 mod commit;
@@ -183,6 +184,8 @@ pub(super) struct Query {
     spread: Spread,
     /// A copy of the setting.
     overlap_after: Duration,
+    /// The stages that wait while a large shuffle of another branch is read.
+    postponed: BTreeSet<StageId>,
     latency: Latency,
     recorder: ProfileRecorder,
 }
@@ -224,6 +227,7 @@ impl Query {
             reprieve: log.reprieve,
             poison: PoisonBackoff::new(&log.crashes),
             workload: Workload::new(&log.acceptance),
+            postponed: BTreeSet::new(),
             zone: None,
             spread: Spread::default(),
             overlap_after: shared.settings.overlap_after,
@@ -357,7 +361,7 @@ impl Query {
         if self.phase == Phase::Running {
             self.search.advance(shared, self.orders.query(), &self.graph);
             self.inform_adopted(shared);
-            self.restores.start_queued(shared, &mut self.graph, &mut self.orders, self.zone);
+            self.start_restores(shared);
             self.send_patches(shared);
             self.ask_planner(shared);
             self.review_standing(shared);

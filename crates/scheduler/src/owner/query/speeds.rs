@@ -141,15 +141,24 @@ impl Estimator<'_> {
         if self.links.link_s > 0.0 { (self.links.bytes / self.links.link_s).max(1.0) } else { UNMEASURED_BYTES_PER_S }
     }
 
+    fn bytes_per_s(&self, worker: NodeId) -> f64 {
+        let link = self.links.workers.get(&worker).map(|it| it.link).unwrap_or_default();
+        link.rate(self.usual_bytes_per_s()).max(1.0)
+    }
+
+    /// Returns the speed of the worker's link, as a multiple of the usual speed.
+    pub fn relative_link_speed(&self, worker: NodeId) -> f64 {
+        self.bytes_per_s(worker) / self.usual_bytes_per_s()
+    }
+
     /// Returns an empty backlog. A worker that has not been measured is taken to have the usual speed.
     pub fn backlog(&self, worker: NodeId, slots: u32) -> Backlog {
         let (speed, slots) = (self.speeds.workers.get(&worker).copied().unwrap_or_default(), slots.max(1));
         // The stage's mean counts as one more task, so that a single large task does not make its worker look slow.
         let cpu_s = (speed.won_cpu_s + self.mean.cpu_s) / f64::from(speed.won + 1);
-        let link = self.links.workers.get(&worker).map(|it| it.link).unwrap_or_default();
         Backlog {
             task: Work { cpu_s, ..self.mean },
-            bytes_per_s: link.rate(self.usual_bytes_per_s()).max(1.0),
+            bytes_per_s: self.bytes_per_s(worker),
             core_share: (speed.cores.rate(slots.into()) / f64::from(slots)).clamp(1e-3, 1.0),
             link_free_s: 0.0,
             cores_free_s: vec![0.0; slots as usize],

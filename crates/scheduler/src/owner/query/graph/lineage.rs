@@ -287,7 +287,11 @@ impl StageState {
         }
     }
 
-    pub fn next_to_restore(&mut self) -> Option<AttemptId> {
-        self.need.to_restore.pop()
+    pub fn next_to_restore(&self) -> Option<AttemptId> {
+        self.need.to_restore.last().copied()
+    }
+
+    pub fn dequeue_restore(&mut self) {
+        self.need.to_restore.pop();
     }
 }
