@@ -6,6 +6,7 @@ The scan that it filters is held at its last file. Then a worker dies that has t
 import pytest
 
 from harness import paths, wait_until
+from harness.clients.client import QueryFailed
 from harness.cluster import DISTRIBUTE, NO_OVERLAP
 
 # The keys themselves are too large for this limit, but their bits are not.
@@ -62,6 +63,10 @@ def test_the_filter_is_discarded_with_the_volatile_keys_that_it_was_made_from(ru
     assert parts["tasks_rerun"] >= parts["tasks"] > 1
 
 
-def test_without_that_rule_the_dropped_rows_are_caught(run_with_a_loss):
-    wrong, _, _ = run_with_a_loss(VOLATILE, paths.SABOTAGE_BINARY, sabotage="volatile")
+def test_without_that_rule_the_stale_filter_is_caught(run_with_a_loss):
+    """A part that is made again from other keys fails the comparison of digests, unless the scan ends before that."""
+    try:
+        wrong, _, _ = run_with_a_loss(VOLATILE, paths.SABOTAGE_BINARY, sabotage="volatile")
+    except QueryFailed as error:
+        wrong = "(build a filter) differs from the output that it replaces" in str(error)
     assert wrong
