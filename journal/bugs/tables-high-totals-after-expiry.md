@@ -6,6 +6,7 @@ refused, though the table is valid, until Spark or Trino commits. So too if [Duc
 
 **Cause.** The list has fewer files than its totals, and [no ancestor is left to show](tables-whole-list-taken-for-cut.md) that the totals are wrong.
 
-**Fix.** None is known: a truncated list looks the same. An `INSERT` by Holdfast before the expiry mends the totals for good.
+**Fix.** None is known: a truncated list looks the same. An `INSERT` by Holdfast before the expiry mends the totals for good. Holdfast's own `expire_snapshots` keeps the
+snapshots that are needed as proof, so only another engine's expiry leads here.
 
 **Test.** `tests/known_issues/test_tables.py::test_a_table_whose_total_is_too_high_is_read_after_javas_snapshot_has_expired`

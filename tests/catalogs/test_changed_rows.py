@@ -90,7 +90,8 @@ def test_all_three_read_the_same_rows_and_lineage_after_each_procedure(lakehouse
     # This release of Trino does not read version 3.
     readers = [lakehouse.holdfast, spark, lakehouse.trino][: 5 - version]
     query = f"SELECT *{', _row_id, _last_updated_sequence_number' * (version == 3)} FROM {table}"
-    for turn, alteration in enumerate(["WRITE ORDERED BY word", "DROP PARTITION FIELD price"]):
+    # The second turn copies the lineage that the first has stored.
+    for turn, alteration in enumerate(["DROP PARTITION FIELD price", "WRITE ORDERED BY word"][: version - 1]):
         spark(*changes(table, turn), f"ALTER TABLE {table} {alteration}")
         [[snapshot]], before = spark(f"SELECT snapshot_id FROM {table}.refs"), spark(query)
         lakehouse.holdfast(f"DELETE FROM {table} WHERE id > 30")

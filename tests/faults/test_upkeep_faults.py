@@ -129,3 +129,26 @@ def test_each_procedure_takes_effect_once_when_its_owner_is_killed_at_the_commit
     table = place.iceberg("t")
     assert reachable_files(table) <= stored_files(table)
     wait_until(lambda: not replaced & data_files(table), "the replaced files to go")
+
+
+def test_a_compaction_outlives_its_workers_and_a_sweep_for_orphans(new_cluster, tpch_on_s3, services, s3, proxy):
+    settings = {**DISTRIBUTE, "catalog": f"lake=warehouse:{s3.new_url()}", "least_orphan_age_seconds": 0}
+    uncached = {"cache_memory": 0, "cache_disk": 0, "cores": 4}
+    cluster = new_cluster(tpch_on_s3, **services, worker_env=proxy.env, coordinator=settings, worker=uncached)
+    place = Place(cluster.start(1, 2).client(), "lake", "")
+    rows = "SELECT o_orderkey AS k, o_custkey % 4 AS part FROM holdfast.default.orders"
+    place.run(f"CREATE TABLE t WITH (partitioning = ARRAY['part']) AS {rows}")
+    place.run("DELETE FROM t WHERE k % 10 = 0")
+    digest = 'SELECT count(*), checksum(ROW(k, part)), count(DISTINCT "$path") FROM t'
+    [(count, checksum, _)], [(path,)] = place.run(digest), place.run('SELECT min("$path") FROM t')
+    proxy.hold(path.rsplit("/", 1)[1])
+    query = place.submit(OPTIMIZE)["id"]
+    place.client.wait_for(query, lambda status: status["stats"]["tasks_finished"] >= 1)
+    place.run(ORPHANS)
+    for worker in list(cluster.workers):
+        worker.kill()
+    cluster.add_worker()
+    proxy.release()
+    assert place.client.result(query).rows == [(count,)]
+    place.run(EXPIRE)
+    assert place.run(digest) == [(count, checksum, 4)]

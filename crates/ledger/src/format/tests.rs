@@ -224,6 +224,11 @@ fn what_a_statement_was_allowed_reads_as_it_was_written() {
     let [Entry::Accepted(plain)] = &accepted().entries[..] else { unreachable!() };
     let (tables, target) = (vec!["a.b.c".into()], Some("a.b.d".into()));
     let access = Access { clearance: Clearance::Groups, has_barrier: true, tables, target, ..Access::default() };
+    let pinning = Access { snapshots: vec![-1, i64::MAX], ..Access::default() };
+    check(
+        "pinned-snapshots",
+        record(Entry::Accepted(Arc::new(Acceptance { access: pinning, ..Acceptance::clone(plain) }))),
+    );
     let first = record(Entry::Accepted(Arc::new(Acceptance { access, ..Acceptance::clone(plain) })));
     check("access", first.clone());
     check("unaudited-with-access", crate::Unaudited::of(&QueryLog::new("q".parse().unwrap(), &first).unwrap()));

@@ -5,7 +5,7 @@
 //!
 //! | a file also stays if | because |
 //! |---|---|
-//! | It is no older than a live write to the table | That may have made it |
+//! | It is in the folder of a live write to the table, or no older than that write | It may yet be committed |
 //! | A manifest list that is a [lease](crate::write::lease), or that a query has pinned, leads to it | A commit may yet arrive, or a task read it |
 //! | It is in a folder of another table | |
 //! | Recent metadata of this table's UUID leads to it | Another catalog may have the table too, and be ahead |
@@ -161,8 +161,11 @@ impl Catalog {
 
         let least_age =
             in_use.writes.iter().map(|write| write.age + CLOCK_SLACK).fold(removal.retention, Duration::max);
-        let is_orphan = |it: &&Listed| it.age >= least_age && !it.is_bookkeeping() && !reachable.contains(it.name());
-        let orphans = listed.iter().filter(is_orphan).map(|file| &file.address);
+        // The ledger's clock stands still while its cluster is down, so a live write may be older than it seems.
+        let is_of_live_write =
+            |it: &Listed| in_use.writes.iter().any(|write| it.address.path.as_ref().contains(&write.intent.token));
+        let is_needed = |it: &Listed| it.is_bookkeeping() || reachable.contains(it.name()) || is_of_live_write(it);
+        let orphans = listed.iter().filter(|it| it.age >= least_age && !is_needed(it)).map(|file| &file.address);
         // A symbolic link may lead out of the table.
         let orphans = orphans.filter(|file| folders.iter().any(|own| file.below(own).is_some()));
         let orphans = orphans.map(|file| file.path.clone()).collect_vec();

@@ -51,6 +51,10 @@ impl Catalog {
             return Ok(0);
         };
         check_owns_files(intent, &table)?;
+        // A version from before the candidates were made lacks them too, and a cache in front of a server may give one.
+        if write.base.adds_snapshot() && !intent.is_in(&table) {
+            return Err(intent.cannot_tell("its catalog has since shown it without the expiry"));
+        }
         let (table, files) = (Arc::new(*table), write.files(storage));
         // A query may have asked for an old snapshot since the last look.
         let in_use = commit.fence.in_use(intent).await?;

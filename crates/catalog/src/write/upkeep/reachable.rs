@@ -97,10 +97,12 @@ impl<'a> Reachable<'a> {
     async fn add_manifests(
         &mut self,
         table: Arc<TableMetadata>,
-        manifests: Vec<ManifestFile>,
+        mut manifests: Vec<ManifestFile>,
         mut beyond: Option<&mut Beyond>,
     ) -> Result<()> {
-        for listed in &manifests {
+        for listed in &mut manifests {
+            // A scan reads even a manifest that its list says has no live file, so this must too.
+            listed.added_files_count.take_if(|count| *count == 0);
             if let (true, Some(beyond)) = (self.add(&listed.manifest_path), &mut beyond) {
                 beyond.manifests.push(listed.manifest_path.clone());
             }
