@@ -17,7 +17,14 @@ Other writes shuffle, to learn their size and to bring each partition together. 
 Only a change of partitioning takes the shuffle. A partition is cut for idle slots only down to a quarter of the target size. That is 128 MB, above the threshold of 100 MB, so the next run leaves the files alone.
 The price is that a table of under 256 MB is rewritten on one core, and that a lost task is not made again in pieces.
 
-@FIGURES@
+`python -m bench merge --scale 1 --workers 4` compacts SF1's `lineitem` after a `MERGE` of 1%, taking turns with Trino 476. These are the median and the range of three runs.
+
+| | `optimize`, s | CPU s | files left | `MERGE` and `optimize`, over our median |
+|---|---|---|---|---|
+| Holdfast | 3.7 (3.6 to 4.4) | 3.9 | 1 | 1.00 (0.97 to 1.28) |
+| Trino | 8.1 (5.9 to 13.2) | 29.4 | 3 | 2.48 (2.11 to 4.72) |
+
+That table has 150 MB, so we used one core of eight. SF10 would fill them all, and was not timed.
 
 ## Beside a stream of upserts
 The new files get the sequence number that was read, so later equality deletes apply to them, and are no conflict. Position deletes in a file that is being rewritten do conflict, as in Trino and Spark.
