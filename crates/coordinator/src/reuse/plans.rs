@@ -54,7 +54,8 @@ impl QueryService {
             return Ok((kept.planned.clone(), None));
         }
         let planned = plan_pinned(pinned, tables, context, &self.settings.planner, fleet, &*self.partials).await?;
-        let key = key.filter(|_| planned.may_reuse && !planned.reads_clock);
+        // An `EXPLAIN ANALYZE` has no result key. It is planned anew, for the partial aggregates that there are now.
+        let key = key.filter(|_| planned.result_key.is_some() && !planned.reads_clock);
         let new = key.map(|(key, _snapshots)| NewPlan { key, planned: planned.clone(), _snapshots });
         Ok((planned, new))
     }
