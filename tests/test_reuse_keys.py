@@ -191,9 +191,14 @@ def changed_table(place: Place) -> None:
 
 
 def table_that_is_not_read_whole(place: Place) -> None:
-    place.write("CREATE TABLE people AS SELECT 1 a, 2 b, 3 c")
-    place.twice("TABLE people")
-    assert not place.is_reused("TABLE people", "bob")
+    def reused_bytes(user: str, limit: int) -> int:
+        query = place.query(f"SELECT a, sum(b) FROM people GROUP BY 1 ORDER BY 2 LIMIT {limit}", user)
+        return place.client(user).status(query.id)["stats"]["reused_bytes"]
+
+    place.write("CREATE TABLE people AS SELECT value % 3 a, value b, 3 c FROM range(50000)")
+    limits = itertools.count(10)
+    wait_until(lambda: reused_bytes("ann", next(limits)), "partial aggregates to be kept")
+    assert reused_bytes("bob", 10) == 0
 
 
 def smaller_pages(place: Place) -> None:

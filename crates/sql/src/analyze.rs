@@ -67,6 +67,11 @@ pub struct Pinned {
 }
 
 impl Pinned {
+    /// As in [`Analyzed::access`].
+    pub fn access(&self) -> Access {
+        self.pinned.as_ref().map(|pinned| access(&self.request, pinned, &self.context)).unwrap_or_default()
+    }
+
     /// `sql` is the text that it was made from. `None` if its plan can be of no use to another statement.
     pub fn plan_key(&self, sql: &str) -> Option<PlanKey> {
         let pinned = self.pinned.as_ref().ok().filter(|_| self.seeks_reuse)?;
@@ -104,11 +109,11 @@ pub async fn pin_statement(
 
 /// The second half of [`analyze`].
 pub async fn analyze_pinned(pinned: Pinned, tables: &dyn Tables, capacity: Capacity) -> Result<Analyzed, QueryError> {
+    let access = pinned.access();
     let Pinned { request, pinned, context, memory, seeks_reuse } = pinned;
     let (clock, is_random) = (context.clock.clone(), context.is_random.clone());
     let is_read_of_files = pinned.as_ref().is_ok_and(reads_only_files);
     let (pinned, shows_plan) = (with_statistics(pinned, &request).await, request.shows_plan());
-    let access = pinned.as_ref().map(|pinned| access(&request, pinned, &context)).unwrap_or_default();
     let reads_groups = pinned.as_ref().is_ok_and(|pinned| reads_groups(&request, pinned));
     let analyzed = match request.write {
         Some(_) => analyze_write(request, pinned, tables, context, capacity, &memory).await?,

@@ -424,6 +424,8 @@ impl QueryService {
         let tables = VisibleTables::new(self, &user).planned_at(seat).guarded_by(Guards(&limits))?;
         let locale = Locale(language.unwrap_or_default());
         let pinned = holdfast_sql::pin_statement(&sql, &tables, &context, locale).await?;
+        let reuse_scope = context.reuse_scope.as_ref().and_then(|_| self.settings.reuse_scope(&user, &pinned.access()));
+        let mut context = QueryContext { reuse_scope, ..Arc::unwrap_or_clone(context) };
         let (mut planned, new_plan) = self.reuse_or_plan(&sql, &context, pinned, &tables, fleet).await?;
         if serde_json::to_vec(&planned.columns).map_or(0, |json| json.len()) > MAX_COLUMN_BYTES {
             let message =
@@ -432,8 +434,8 @@ impl QueryService {
         }
         let no_schema =
             |error| QueryError::new(ErrorCode::NotSupported, format!("the result has no Arrow form: {error}"));
-        let reuse_scope = self.settings.reuse_scope(&user, &planned.access).filter(|_| planned.may_reuse);
-        let context = Arc::new(QueryContext { reuse_scope, ..Arc::unwrap_or_clone(context) });
+        context.reuse_scope.take_if(|_| !planned.may_reuse);
+        let context = Arc::new(context);
         let context = if planned.access.has_barrier { self.without_probes(&user, &context)? } else { context };
         planned.access.groups.extend(planned.reads_groups.then(|| user.group_set_fingerprint()));
         let acceptance = Acceptance {
