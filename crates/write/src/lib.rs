@@ -87,15 +87,15 @@ fn as_stored(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
     let strictly = CastOptions { safe: false, ..CastOptions::default() };
     let mut columns = Vec::new();
     for (column, field) in batch.columns().iter().zip(schema.fields()) {
-        let violation = |what: String| {
-            external(QueryError::new(ErrorCode::ConstraintViolation, format!("column '{}' {what}", field.name())))
-        };
+        let violation = |message: String| external(QueryError::new(ErrorCode::ConstraintViolation, message));
+        let name = field.name();
         if !field.is_nullable() && column.logical_null_count() > 0 {
-            return Err(violation("is NOT NULL, but a row has NULL for it".into()));
+            // These are Trino's words, which tools look for.
+            return Err(violation(format!("NULL value not allowed for NOT NULL column: {name}")));
         }
         let stored = cast_with_options(column, &without_fixed(field.data_type()), &strictly)
             .and_then(|column| cast_with_options(&column, field.data_type(), &strictly));
-        columns.push(stored.map_err(|error| violation(format!("cannot hold a value: {error}")))?);
+        columns.push(stored.map_err(|error| violation(format!("column '{name}' cannot hold a value: {error}")))?);
     }
     let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
     Ok(RecordBatch::try_new_with_options(Arc::clone(schema), columns, &options)?)
