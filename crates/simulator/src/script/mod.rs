@@ -4,7 +4,7 @@
 //! ```text
 //! let durability lineage          # a default for $durability, which the command line can change
 //! set durability=$durability      # see `configure` for the settings
-//! workers 8                       # also bandwidth= and the slowdown= of their cores, for these alone
+//! workers 8                       # also their own bandwidth=, store-reads=, store-writes= and slowdown= of cores
 //! coordinators 2 stable=1
 //! stage tasks=16 partitions=4 cpu=1s scan=64MiB output=1MiB
 //! result tasks=4 reads=0 cpu=2s   # also reads=0,1:broadcast after=2 repeat=volatile ordered=true
