@@ -49,6 +49,11 @@ alone is too small to leave the zone.
 The first rule asked only whether the others were idle at the moment of a launch. In a fleet that was two thirds busy, four seeds of five
 then crossed, since among hundreds of launches one meets an idle moment. They must now have been idle for three seconds.
 
+## The default is an hour again
+A customer who runs on spot machines does so for the bill. With a minute as the default, a lone wide query was 2.3 times as fast and 66 times as dear, and nobody had
+asked for that. Ten minutes was considered: the customer's largest query is about half an hour's work for a zone, so it would still cross, and pay about $67 for traffic
+(two thirds of 5 TB). So the default is an hour, idle or busy. The rule for idle zones stays for operators who lower the setting.
+
 ## What is still weak
 - A query picks its zone by the load at its start, and stays. Two huge ones may pick the same.
 - Each zone caches the hot tables for itself.

@@ -156,8 +156,8 @@ pub struct Settings {
     #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value_t = defaults().recovery_bytes_per_s)]
     pub recovery_bytes_per_s: u64,
 
-    /// A query that is more work than its zone does in this time uses the other zones if they are idle, and at 60 times as much
-    /// even if they are busy. With 0 every query uses them all.
+    /// A query that is more work than its zone does in this time uses the other zones, and pays for that traffic. While they are
+    /// busy, a setting under an hour counts 60 times, up to an hour. With 0 every query uses them all.
     #[arg(long, value_name = "SECONDS", default_value_t = defaults().span_zones_after.as_secs())]
     pub span_zones_after_seconds: u64,
 

@@ -60,7 +60,7 @@ impl Default for Settings {
             longest_wait: [60, 120, 3600].map(Duration::from_secs),
             max_queued: 4096,
             recovery_bytes_per_s: 128 << 30,
-            span_zones_after: Duration::from_secs(60),
+            span_zones_after: Duration::from_secs(3600),
             overlap_after: Duration::from_millis(200),
             restore_for_readers: 64,
             inline_result_bytes: 16 << 10,

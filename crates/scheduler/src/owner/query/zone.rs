@@ -28,8 +28,10 @@ const WORK_US_PER_FREE_BYTE: u64 = 20;
 const MOST_EXTRA_LOAD: f64 = 0.25;
 /// A zone counts as idle with up to so many attempts for each slot.
 const MOST_IDLE_LOAD: f64 = 0.25;
-/// To span zones that are not idle, a query must be this many times as large as `span_zones_after` says.
+/// To span zones that are not idle, a query must be this many times as large as `span_zones_after` says,
 const TIMES_AS_LARGE_IF_BUSY: u32 = 60;
+/// or else both as large as it says and this much work.
+const ENOUGH_IF_BUSY: Duration = Duration::from_secs(3600);
 /// A query with less than this part of `span_zones_after` left to do finishes where it is.
 const LEAST_PARTS_LEFT: u32 = 4;
 /// The other zones must have been idle for this part of `span_zones_after`, since a busy fleet has idle moments too.
@@ -83,9 +85,9 @@ impl Query {
         let at_home = |work_us: u64| Duration::from_micros(work_us / u64::from(placement.slots_in(home).max(1)));
         let is_idle =
             matches!(self.spread, Spread::OthersIdleSince(since) if shared.now - since >= limit / IDLE_FOR_PARTS);
+        let limit_if_busy = limit.saturating_mul(TIMES_AS_LARGE_IF_BUSY).min(ENOUGH_IF_BUSY).max(limit);
         placement.slots() > placement.slots_in(home)
-            && at_home(self.workload.work_us())
-                >= limit.saturating_mul(if is_idle { 1 } else { TIMES_AS_LARGE_IF_BUSY })
+            && at_home(self.workload.work_us()) >= if is_idle { limit } else { limit_if_busy }
             && at_home(self.work_left_us()) >= limit / LEAST_PARTS_LEFT
     }
 
