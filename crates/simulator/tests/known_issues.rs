@@ -68,13 +68,17 @@ fn no_task_runs_again_while_its_output_would_do() {
 #[test]
 #[should_panic(expected = "failed with CATALOG_UNAVAILABLE")]
 fn an_owners_pause_is_not_held_against_the_catalog() {
-    let options = Options { mix: Mix::Coinciding, writes: true, ..Options::default() };
-    assert_eq!(fuzz::run_seeds(7_310_451_343..7_310_451_344, options).violations, []);
+    // About one seed in forty breaks the first request.
+    play_seeds(include_str!("../known_issues/owner-paused-before-a-commit.txt"), 400);
 }
 
 /// A change to the scheduler may spare one seed by luck.
 fn play(text: &str) {
-    for seed in 0..5 {
+    play_seeds(text, 5);
+}
+
+fn play_seeds(text: &str, seeds: u64) {
+    for seed in 0..seeds {
         if let Err(error) = script::play(text, seed, Default::default()) {
             panic!("seed {seed}, {error}");
         }

@@ -3,7 +3,7 @@
 //! Saving some of them is little use: every reader needs them all, and would stand still until the last had been made
 //! again. So the worker says at once which are *doomed*. Their owner has those that it will miss made again
 //! while this worker still serves them, and what they are made from.
-//! That takes the whole fleet's links, where a drain has only one.
+//! That takes the whole fleet's links, where a drain has only one. If there proves to be time after all, they are still saved.
 
 use std::collections::BTreeMap;
 
@@ -37,7 +37,7 @@ impl Worker {
             if has_room || reason == Reason::Requested || held.upload_bytes() == 0 {
                 room = room.saturating_sub(held.upload_bytes());
                 kept.push((reason, query, id));
-            } else if reason == Reason::Drain {
+            } else if reason == Reason::Drain && !held.doomed {
                 held.doomed = true;
                 doomed.entry(query).or_default().push(id);
             }

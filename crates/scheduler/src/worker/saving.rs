@@ -266,7 +266,6 @@ impl Worker {
             let reason = match held {
                 _ if held.output.saved && (self.drain.is_none() || self.unowned_for(local) < OWNER_SILENCE) => continue,
                 _ if held.requested => Reason::Requested,
-                _ if held.doomed => continue,
                 _ if self.drain.is_some() && held.is_saved_by_drain() && needed => Reason::Drain,
                 _ if self.drain.is_some() && held.is_saved_by_drain() => Reason::DrainSpare,
                 _ if held.durability != Durability::Adaptive => continue,

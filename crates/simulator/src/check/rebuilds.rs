@@ -1,12 +1,12 @@
 //! No task runs again while an earlier execution would do.
 //!
 //! Pauses, cuts and lossy links can make a sound worker look lost, so work that starts during or soon after them is
-//! excused. Kills, vanishings and takeovers excuse nothing. A notice excuses only making again what its
-//! worker holds unsaved and might well not get saved by the deadline.
+//! excused. Kills, vanishings and takeovers excuse nothing. A notice excuses only making again what its worker holds unsaved
+//! and might well not get saved: just before the deadline, or sooner if its readers have too much left to finish by then.
 
 use std::time::Duration;
 
-use holdfast_protocol::{AttemptId, Durability};
+use holdfast_protocol::{AttemptId, Durability, StageId};
 use holdfast_scheduler::Time;
 
 use super::Promise::NoNeedlessRebuilds;
@@ -18,8 +18,8 @@ use crate::world::{QueryIndex, World};
 const CONFUSION_LINGERS: Duration = Duration::from_secs(30);
 /// A speculative attempt beside one that is merely slow comes after this at the earliest.
 const STRAGGLER_SLACK: Duration = Duration::from_secs(5);
-/// And one beside a piece of a rebuild after this.
-const PIECE_SLACK: Duration = Duration::from_millis(500);
+/// Before a deadline, an output may be made again for this long, or for twice as long as it took.
+const LEAD: Duration = Duration::from_millis(6500);
 /// No drain is taken to be slower than this.
 const SLOWEST_DRAIN_BYTES_PER_S: f64 = 5e6;
 /// What a worker keeps of its notice for saying goodbye.
@@ -35,7 +35,7 @@ pub fn finish(world: &World, query: QueryIndex, id: AttemptId) -> Result<(), Vio
     }
     let would_do = |first: &&Execution| {
         let long_before = |at| again.launched - at > STRAGGLER_SLACK;
-        let is_young = |end| end - first.launched < if first.piece.is_some() { PIECE_SLACK } else { STRAGGLER_SLACK };
+        let is_young = |end| end - first.launched < STRAGGLER_SLACK;
         // It may be deleted at any moment. Only a loss in the store excuses wanting it after that.
         let is_past_use = first.given_up && world.queries[query].history.store_lost_output;
         let saved_winner = !is_past_use
@@ -47,7 +47,8 @@ pub fn finish(world: &World, query: QueryIndex, id: AttemptId) -> Result<(), Vio
             && match first.finished {
                 None => first.running && is_young(again.launched),
                 Some(at) if first.held => {
-                    (is_young(at) || long_before(at)) && !was_doomed(world, first, again.launched)
+                    (is_young(at) || long_before(at))
+                        && !was_doomed(world, (query, id.task.stage), first, again.launched)
                 }
                 Some(_) => saved_winner && world.settings.durability != Durability::Restart,
             }
@@ -56,7 +57,7 @@ pub fn finish(world: &World, query: QueryIndex, id: AttemptId) -> Result<(), Vio
     NoNeedlessRebuilds.requires(first.is_none(), || format!("{} ran {id} in spite of {first:?}", query.id()))
 }
 
-fn was_doomed(world: &World, output: &Execution, at: Time) -> bool {
+fn was_doomed(world: &World, (query, stage): (QueryIndex, StageId), output: &Execution, at: Time) -> bool {
     let known = world.workers[output.worker].deadlines.iter().filter(|(since, _)| *since <= at);
     let Some(left) = known.map(|&(_, deadline)| deadline - at).min() else { return false };
     let is_unsaved = |it: &&Execution| {
@@ -67,5 +68,28 @@ fn was_doomed(world: &World, output: &Execution, at: Time) -> bool {
     };
     let all = world.queries.iter().flat_map(|query| query.executions.all());
     let unsaved_bytes: u64 = all.filter(is_unsaved).map(|it| it.bytes).sum();
-    is_unsaved(&output) && unsaved_bytes as f64 > left.saturating_sub(GOODBYE).as_secs_f64() * SLOWEST_DRAIN_BYTES_PER_S
+    let took = Duration::from_micros(output.report.as_ref().map_or(0, |report| report.metrics.run_us));
+    is_unsaved(&output)
+        && left <= LEAD.max(2 * took + GOODBYE).max(wanted_for(world, query, stage, at))
+        && unsaved_bytes as f64 > left.saturating_sub(GOODBYE).as_secs_f64() * SLOWEST_DRAIN_BYTES_PER_S
+}
+
+/// Returns how long half of the staying workers would need for what the stage and its readers had left to do at that time.
+fn wanted_for(world: &World, query: QueryIndex, stage: StageId, at: Time) -> Duration {
+    let query = &world.queries[query];
+    let is_safe = |it: &Execution| {
+        let is_held = it.dropped.is_none() && !world.workers[it.worker].noticed;
+        it.finished.is_some_and(|end| end <= at) && (is_held || it.stored.is_some_and(|saved| saved <= at))
+    };
+    let mut work = Duration::ZERO;
+    for (index, shape) in query.shape.stages.iter().enumerate() {
+        if index == stage.index() || shape.inputs.iter().any(|(input, _)| *input == stage) {
+            let tasks = || query.executions.by_task(index);
+            let times: Vec<_> = tasks().flatten().filter_map(|it| Some(it.finished? - it.launched)).collect();
+            let left = shape.tasks - tasks().filter(|all| all.iter().any(is_safe)).count() as u32;
+            work += times.iter().sum::<Duration>() / times.len().max(1) as u32 * left;
+        }
+    }
+    let staying = world.live_workers().filter(|&index| !world.workers[index].noticed).count() as u32;
+    work / (staying * world.settings.slots / 2).max(1)
 }

@@ -15,7 +15,7 @@ use crate::owner::Shared;
 use crate::{Event, Time};
 
 /// A rebuild starts at least this long before the deadline, or twice as long as the output took to make.
-const LEAST_LEAD: Duration = Duration::from_secs(7);
+const LEAST_LEAD: Duration = Duration::from_secs(6);
 
 /// The doomed outputs that still count as available, each with its deadline.
 pub(super) type Doomed = BTreeMap<AttemptId, Time>;

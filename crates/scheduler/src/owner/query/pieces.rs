@@ -20,12 +20,12 @@ use super::attempts::Running;
 use super::graph::{StageState, UnderWay};
 use crate::Event;
 use crate::owner::Shared;
+use crate::policy::STRAGGLER_SLACK;
 
 /// A shorter task is made again in about the time that it takes to notice its loss.
 const LEAST_TASK_US: u64 = 250_000;
-/// A piece is late once it has taken this many times its share of a mean task, and the slack besides.
+/// A piece is late once it has taken this many times its share of a mean task, and is old enough to be a straggler.
 const LATE_FACTOR: u64 = 3;
-const LATE_SLACK: Duration = Duration::from_millis(500);
 
 impl Query {
     /// Cuts the stage's lost tasks, unless so many are missing that whole ones keep the fleet busy.
@@ -60,7 +60,7 @@ impl Query {
         missing > 0 && (2 * missing <= placement.workers() || 2 * all <= placement.slots())
     }
 
-    /// Gives a second attempt to each piece that is late. That costs little, so it need not wait as a whole task's does.
+    /// Gives a second attempt to each piece that is late. Stealing leaves pieces alone.
     pub(super) fn race_late_pieces(&mut self, shared: &mut Shared) {
         if self.attempts.pieces() == 0 {
             return;
@@ -68,7 +68,8 @@ impl Query {
         let is_late = |id: AttemptId, attempt: &Running| {
             let stage = &self.graph[id.task.stage];
             let Some(mean_us) = stage.tally().mean_run_us().filter(|_| attempt.piece.is_some()) else { return false };
-            let allowed = Duration::from_micros(mean_us * LATE_FACTOR) / stage.pieces_of(id.task.index) + LATE_SLACK;
+            let allowed =
+                STRAGGLER_SLACK.max(Duration::from_micros(mean_us * LATE_FACTOR) / stage.pieces_of(id.task.index));
             let since = self.graph.inputs(stage.id()).map(|input| input.last_crowned()).fold(attempt.started, Ord::max);
             shared.now - since >= allowed && self.is_in_tail(stage) && self.is_alone(id, attempt)
         };
