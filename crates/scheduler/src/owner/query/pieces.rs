@@ -37,9 +37,7 @@ impl Query {
             return;
         }
         let is_lost = |task: TaskId| {
-            self.stealing.thief_of(task).is_some()
-                || stage.has_loss(task.index)
-                || self.attempts.of(task).any(|(_, it)| shared.fleet.is_suspect(it.worker))
+            stage.has_loss(task.index) || self.attempts.of(task).any(|(_, it)| shared.fleet.is_suspect(it.worker))
         };
         // A task that has failed stays whole, so that its failures on different workers can be compared.
         let can_be_cut = |index: u32| {
