@@ -1,7 +1,6 @@
 //! Open bugs, each with an entry in `journal/bugs/`. Their scripts expect the right outcome, so these tests are expected
 //! to fail. Once one is fixed, its script goes to `scenarios`.
 
-use holdfast_simulator::fuzz::{self, Mix, Options};
 use holdfast_simulator::script;
 
 /// `journal/bugs/faults-short-hangs-go-unexamined.md`
