@@ -60,7 +60,7 @@ class Rig:
 
     def new_tile(self, name: str) -> str:
         """Its condition makes it differ from every other."""
-        return TILES[name](self.draw).replace("WHERE ", f"WHERE lane_id <> {next(self.numbers)} AND ")
+        return TILES[name](self.draw).replace("WHERE ", f"WHERE charge <> {next(self.numbers)} AND ")
 
     def measure(self, sql: str, reuse: bool) -> dict[str, float]:
         """Each run has a page size of its own, so that no whole result serves it."""
