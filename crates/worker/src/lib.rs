@@ -18,7 +18,6 @@ mod health;
 mod link;
 mod memory;
 mod metrics;
-mod packs;
 mod pairing;
 mod partials;
 mod peers;
@@ -90,7 +89,6 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
         Arc::new(KeptPartials::new(id, partials_bytes, listener.client(), sending.clone(), coordinators.clone()));
     let _keeping = AbortOnDropHandle::new(tokio::spawn(partials.clone().run()));
     let runner = Arc::new(Runner::new(id, &settings, &data_dir, &listener, sending.clone(), vendor, partials.clone())?);
-    tokio::spawn(packs::run(partials.clone(), runner.store.store.clone()));
     let metrics = Arc::new(Metrics::new(runner.clone()));
 
     let info = WorkerInfo {

@@ -38,7 +38,7 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 pub struct KeptPartials {
     me: NodeId,
     pub cache: Cache,
-    pub client: Client,
+    client: Client,
     sending: Throttle,
     unsent: Mutex<Backlog>,
     /// What was sent since the list of homes was last asked for. That list may turn out to have been out of date.
@@ -138,7 +138,7 @@ impl KeptPartials {
         let own = entries.iter().filter(|entry| self.rank_as_home(entry.contents.key).is_some());
         own.for_each(|entry| self.cache.insert(entry.clone()));
         let addressed = entries.iter().flat_map(|entry| {
-            let others = homes.of(entry.contents.key).into_iter().take(copies()).filter(|home| home.id != self.me);
+            let others = homes.of(entry.contents.key).into_iter().filter(|home| home.id != self.me);
             others.map(|home| (home.clone(), entry.clone()))
         });
         let by_home = stream::iter(addressed.into_group_map());
@@ -155,7 +155,7 @@ impl KeptPartials {
         let lately_sent = self.lately_sent.lock().take();
         let has_moved = |key| homes != repair.settled && homes.of(key) != repair.settled.of(key);
         lately_sent.into_iter().filter(|entry| has_moved(entry.contents.key)).for_each(|entry| self.enqueue(entry));
-        if *crate::packs::IS_ON || (homes == repair.settled && repair.owed.is_empty()) {
+        if homes == repair.settled && repair.owed.is_empty() {
             return;
         }
         let (this, before, now, owed) = (self.clone(), repair.settled.clone(), homes.clone(), repair.owed.clone());
@@ -195,18 +195,10 @@ impl KeptPartials {
     }
 
     /// A worker that has no list yet keeps its entries itself, and copies them once it has one.
-    pub fn rank_as_home(&self, key: ReuseKey) -> Option<usize> {
+    fn rank_as_home(&self, key: ReuseKey) -> Option<usize> {
         let homes = self.client.homes();
-        if homes.0.is_empty() {
-            Some(0)
-        } else {
-            homes.of(key).iter().take(copies()).position(|home| home.id == self.me)
-        }
+        if homes.0.is_empty() { Some(0) } else { homes.of(key).iter().position(|home| home.id == self.me) }
     }
-}
-
-fn copies() -> usize {
-    if *crate::packs::IS_ON { 1 } else { usize::MAX }
 }
 
 impl Repair {
