@@ -163,12 +163,8 @@ CASES = {"never-repeated": never_repeated, "appended": appended, "churned": chur
 def run(options: Options) -> bool:
     """Tiles with kept partial results and without: never repeated, after an append of 1%, or after churn."""
     figures: Figures = defaultdict(list)
-    source = tables.tables(options.scale, 1)
     with tempfile.TemporaryDirectory() as folder:
-        for name in ("shipments", "lanes", "customers"):
-            Path(folder, name).mkdir()
-            for file in (source / name).iterdir():
-                Path(folder, name, file.name).write_bytes(file.read_bytes())
+        tables.write_tables(Path(folder), options.scale, 1, without={"invoices", "tracking_events"})
         with open_site(options, Path(folder)) as site:
             cluster = Cluster(
                 site.scratch,

@@ -8,6 +8,7 @@ import datetime
 import itertools
 import os
 import random
+from collections.abc import Collection
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -77,19 +78,21 @@ def shipment_count(scale: float) -> int:
 
 
 def tables(scale: float, seed: int) -> Path:
-    def build(folder: Path) -> None:
-        db = connect(scale, seed)
-        files = [("customers", 0, _CUSTOMERS, {}), ("lanes", 0, _LANES, {})]
-        events = _EVENTS.format(day="(shipped(n // 4) + (n % 4)::INTEGER * 2)")
-        for table, sql in {"shipments": SHIPMENTS, "invoices": _INVOICES, "tracking_events": events}.items():
-            for number, (start, stop) in enumerate(_uneven_ranges(scale, random.Random(f"{seed} {table}"))):
-                files.append((table, number, sql, {"start": start, "stop": stop}))
-        with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-            jobs = [pool.submit(write, db, sql, rows, folder / t / f"{n:05}.parquet") for t, n, sql, rows in files]
-        for job in jobs:
-            job.result()
+    return build_once(DATA / f"freight-{scale:g}-seed{seed}", lambda folder: write_tables(folder, scale, seed))
 
-    return build_once(DATA / f"freight-{scale:g}-seed{seed}", build)
+
+def write_tables(folder: Path, scale: float, seed: int, without: Collection[str] = ()) -> None:
+    db = connect(scale, seed)
+    files = [("customers", 0, _CUSTOMERS, {}), ("lanes", 0, _LANES, {})]
+    events = _EVENTS.format(day="(shipped(n // 4) + (n % 4)::INTEGER * 2)")
+    for table, sql in {"shipments": SHIPMENTS, "invoices": _INVOICES, "tracking_events": events}.items():
+        for number, (start, stop) in enumerate(_uneven_ranges(scale, random.Random(f"{seed} {table}"))):
+            files.append((table, number, sql, {"start": start, "stop": stop}))
+    files = [file for file in files if file[0] not in without]
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        jobs = [pool.submit(write, db, sql, rows, folder / t / f"{n:05}.parquet") for t, n, sql, rows in files]
+    for job in jobs:
+        job.result()
 
 
 def live_events(scale: float, seed: int, count: int) -> list[Path]:

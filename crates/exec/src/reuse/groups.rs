@@ -14,10 +14,14 @@ use holdfast_plan::reuse::{LEAST_WORK, Reusable, work_of_extents};
 use holdfast_plan::split::Split;
 use holdfast_scan::{ExtentFacts, ScanEvent};
 
-/// A task aims at this many groups, if their work is then within the next two limits.
+/// A task aims at this many groups, or at more if their work would pass the next limit.
 const GROUPS_PER_TASK: u64 = 8;
-const LEAST_TARGET: u64 = 4 * LEAST_WORK;
 const MOST_TARGET: u64 = 4 << 20;
+/// An aggregate is slow on its first batch, so an execution costs as much as about 25,000 more rows. A group therefore has this
+/// much work, or the next figure if a window may slide into it, or else so many extents.
+const LEAST_TARGET: u64 = 1 << 20;
+const LEAST_TARGET_IN_WINDOW: u64 = 384 << 10;
+const ENOUGH_EXTENTS: usize = 32;
 /// A group is made large enough to scan this many rows for each that it gives, so that their merging costs little.
 const WORK_PER_ROW: u64 = 512;
 
@@ -35,6 +39,8 @@ pub struct Groups {
     events: BoxStream<'static, Result<ScanEvent>>,
     /// For each extent that has yet to begin: its name, its work, and whether it is in a file.
     coming: std::vec::IntoIter<(ExtentId, u64, bool)>,
+    /// The work of the extents that are in no group yet.
+    work_left: u64,
     /// The work that a group should have, if it gives few rows.
     target: u64,
     /// A guess at the rows that the next group will give.
@@ -55,7 +61,8 @@ impl Groups {
         Self {
             events: stream::empty().boxed(),
             coming: coming.into_iter(),
-            target: (work / GROUPS_PER_TASK).clamp(LEAST_TARGET, MOST_TARGET),
+            work_left: work,
+            target: (work / GROUPS_PER_TASK).min(MOST_TARGET),
             expected_rows: reusable.groups,
             current: None,
             is_complete: false,
@@ -84,7 +91,7 @@ impl Groups {
         Poll::Ready(None)
     }
 
-    /// Takes the current group, of which the subplan has made so many rows, and says whether another follows. `None` unless
+    /// Takes the current group, whose result is as large as so many plain rows, and says whether another follows. `None` unless
     /// all its rows have been read.
     pub fn finish(&mut self, rows: u64) -> Option<(Group, bool)> {
         let group = self.current.take().filter(|_| self.is_complete)?;
@@ -107,21 +114,22 @@ impl Groups {
         } else {
             self.current = Some(extent);
         }
+        self.work_left = self.work_left.saturating_sub(work);
     }
 
     fn ends_before(&self, group: &Group, extent: &Group) -> bool {
         let least = self.expected_rows.saturating_mul(WORK_PER_ROW).max(LEAST_WORK);
-        let is_full = group.work >= least && group.work.saturating_add(extent.work) > self.target;
-        // A remainder that is too small to be kept would be scanned by every later query.
-        let leaves_enough = || {
-            let mut rest = self.coming.as_slice().iter().map(|(_, work, _)| *work);
-            rest.try_fold(extent.work, |sum, work| Some(sum.saturating_add(work)).filter(|sum| *sum < least / 2))
-                .is_none_or(|sum| sum >= least / 2)
-        };
+        let is_in_window = group.validity.iter().any(|validity| validity.sides() == [false, true]);
+        let is_large = group.work >= if is_in_window { LEAST_TARGET_IN_WINDOW } else { LEAST_TARGET };
+        let is_full = (is_large || group.extents.len() >= ENOUGH_EXTENTS)
+            && group.work >= least
+            && group.work.saturating_add(extent.work) > self.target;
+        // A small remainder is not worth an execution, and might be too small to be kept.
+        let leaves_enough = self.work_left >= least.max(group.work.min(LEAST_TARGET)) / 2;
         // The extents at the edge of a window will not serve again once it has moved, and those within it will.
         let crosses_edge = group.validity.iter().zip(&extent.validity).any(|(own, other)| own.sides() != other.sides());
         self.target < u64::MAX
-            && ((is_full && leaves_enough())
+            && ((is_full && leaves_enough)
                 || group.is_stored != extent.is_stored
                 || (crosses_edge && group.work.max(extent.work) >= (least / 32).max(LEAST_WORK)))
     }

@@ -176,7 +176,7 @@ impl Run {
             }
             let (_, recorder) = self.current.take().expect("it has just ended");
             // A plan that did not read all its input, as a join with an empty side does not, has no use for more.
-            let Some((group, has_more)) = self.groups.lock().finish(recorder.rows()) else { return Ok(None) };
+            let Some((group, has_more)) = self.groups.lock().finish(recorder.size_in_rows()) else { return Ok(None) };
             if let Some(entry) = recorder.into_entry(self.key, group)? {
                 self.partials.keep(entry);
             }

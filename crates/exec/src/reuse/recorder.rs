@@ -31,8 +31,10 @@ impl Recorder {
         Self { staging: Some(Staging::new(schema.clone(), 1)), rows: 0 }
     }
 
-    pub fn rows(&self) -> u64 {
-        self.rows
+    /// The size of what was added, in rows. A row with a sketch or a list counts as many.
+    pub fn size_in_rows(&self) -> u64 {
+        const PLAIN_ROW_BYTES: usize = 128;
+        self.rows.max((self.staging.as_ref().map_or(MOST_STAGED_BYTES, Staging::bytes) / PLAIN_ROW_BYTES) as u64)
     }
 
     pub fn add(&mut self, batch: &RecordBatch) -> Result<()> {

@@ -23,6 +23,7 @@ use datafusion::physical_expr::utils::{Guarantee, LiteralGuarantee};
 use holdfast_plan::files::Files;
 use holdfast_plan::graph::{Graph, Kind, NodeIndex, Scan, Shrink};
 use holdfast_plan::reuse::{LEAST_WORK, Reusable, work_of_extents};
+use holdfast_plan::scan::ColumnEstimate;
 use holdfast_plan::template::Expr;
 
 use key::Keys;
@@ -31,6 +32,7 @@ use key::Keys;
 const LEAST_REDUCTION: u64 = 32;
 /// A grouping is left alone if it is known to have more groups than this, which no entry could hold.
 const MOST_GROUPS: u64 = 256 << 10;
+const MANY_VALUES: f64 = 30_000.;
 
 static DECODING: LazyLock<TaskContext> = LazyLock::new(|| holdfast_functions::session().into());
 
@@ -54,11 +56,15 @@ pub fn find(graph: &Graph, scope: &[u8]) -> Vec<Reusable> {
     let (search, mut keys) = (Search { graph, readers, scanned_rows }, Keys::new(graph, scope));
     let reusable = |index: NodeIndex| {
         let Kind::Scan(scan) = &graph.nodes[index].kind else { return None };
-        let (path, top) = is_enough_work(scan).then(|| search.path_from(index, scan))??;
+        let (path, top) = is_enough_work(scan).then(|| search.path_from(index))??;
         let filters = scan.spec.decode_filters(&DECODING).ok()?;
         let passing_rows = passing_rows(scan, &filters);
         let groups = search.known_groups(top).min(passing_rows);
-        if groups > MOST_GROUPS.min(scan.files.rows() / LEAST_REDUCTION) {
+        let is_small = match graph.nodes[top].kind {
+            Kind::Partial(..) => groups <= MOST_GROUPS.min(scan.files.rows() / LEAST_REDUCTION),
+            _ => passing_rows <= scan.files.rows() / LEAST_REDUCTION,
+        };
+        if !is_small {
             return None;
         }
         let (key, comparisons) = keys.of_path(&path, scan, filters)?;
@@ -102,7 +108,7 @@ struct Search<'a> {
 
 impl Search<'_> {
     /// The nodes from a scan up to the top of its reusable subplan, and that top.
-    fn path_from(&self, start: NodeIndex, scan: &Scan) -> Option<(Vec<NodeIndex>, NodeIndex)> {
+    fn path_from(&self, start: NodeIndex) -> Option<(Vec<NodeIndex>, NodeIndex)> {
         let (mut path, mut below) = (vec![start], start);
         loop {
             let &[index] = &self.readers[below][..] else { return None };
@@ -110,9 +116,8 @@ impl Search<'_> {
             // Any change to another table makes all entries useless, and the largest table is the one that changes most.
             let is_largest = self.scanned_rows[index] / 2 < self.scanned_rows[start];
             match &node.kind {
-                // The largest table is on this side only if its filters are expected to leave little of it.
                 Kind::Join(_) if node.inputs[0] == below => {
-                    return (is_largest && scan.spec.has_filters()).then_some((path, below));
+                    return is_largest.then_some((path, below));
                 }
                 _ if !is_largest || node.inputs.last() != Some(&below) => return None,
                 Kind::RowWise(_) => {}
@@ -142,7 +147,9 @@ impl Search<'_> {
         let node = &self.graph.nodes[index];
         match (&node.kind, node.origins[column].first()) {
             (Kind::Scan(scan), _) => {
-                scan.spec.estimates[scan.spec.output[column]].ends.map(|_| scan.columns[column].distinct)
+                // Without a range of numbers or times, a guess rests on one sample, and is believed only if it is large.
+                let ColumnEstimate { distinct, ends } = scan.spec.estimates[scan.spec.output[column]];
+                (ends.is_some() || distinct > MANY_VALUES).then_some(scan.columns[column].distinct)
             }
             (_, origin) => self.known_values(node.inputs[origin?.input], origin?.column),
         }
