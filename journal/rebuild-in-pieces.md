@@ -72,6 +72,22 @@ So there is no copy, except of the outputs for which [the measured risk](insuran
 - **That a task may have any number of pieces.** One that kills its worker then killed eight at a time. It now has no more pieces than its stage has tasks.
 - Seed 342 of the sick sweep was said to break `RightBlame`. It does not on `32a1daa5`, nor with `--writes`, `--zones` or `--uneven`.
 
+## A loss near the end
+Seed 1 of `shuffle-churn` [once took 1.85 times the ideal](redesigns-timed.md), and stood still for 3.3 s. That run's events were not kept. Two more runs of it gave 1.04 and 1.03,
+with 0.5 and 1.3 s, on a busy machine that slowed the calm runs to 21 s. So the 1.85 is still unexplained.
+
+With links 12% faster, calm took 19.3 s as it had then, and the run stood still for 2.3 s, at 1.01 times the ideal. Its second loss comes at 18 s, when the last stage is nearly done and nothing else is left to run.
+The lost worker held outputs of all four stages, and each stage's rebuild needs the one before:
+
+| suspected | stage 0 is whole again | stage 1 | stage 2 | stage 3 |
+|---|---|---|---|---|
+| 18.7 s | 19.4 | 20.0 | 20.9 | 21.4 |
+
+So a standstill is 0.7 s, and about as much again for each stage whose outputs are unsaved. Only saving a stage would shorten the chain, and that lost above.
+
+Racing a piece after 0.5 s made no difference to the medians of `shuffle-churn.txt` (20.9 s, 16 seeds), and under 1% to those of `wide.txt`. A piece now waits 5 s, as a whole task does.
+Making doomed outputs again from the notice gains no time there either, but it spares readers a wait in `scenarios/long-notice.txt`, and stays.
+
 ## What is left
 - A task with one range of hashes cannot be cut, which is the usual case beyond 4,096 partitions. Nor can one of a co-located join, of a sort by ranges or of a volatile stage.
 - A piece makes all its partitions, though readers fetch only those that they lack. Leaving out the others would save no input, and a later loss could need them.
