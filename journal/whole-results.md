@@ -46,7 +46,7 @@ or of 15 bursts.
 | Ten that share a run | 26 to 38 | 10 to 12 | 43 to 72 |
 
 On the mix of `bench reuse --customers 100`, with a commit every 3 s, these three alone leave 0.79 of the bytes and 0.82 of the CPU.
-With workers' partial aggregates it was 0.25 and 0.50. Each is one run.
+With workers' partial aggregates two runs gave 0.25 and 0.27 of the bytes, and 0.50 and 0.66 of the CPU.
 
 ## What was wrong or not worth it
 - **Plans that outlive a commit.** Binding and optimizing were guessed to be most of a coordinator's time. On the mix they are 11%, and

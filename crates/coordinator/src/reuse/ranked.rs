@@ -11,25 +11,37 @@ pub struct RankedCache<K, V> {
     used_bytes: usize,
     last_evicted_rank: u64,
     entries: HashMap<K, Entry<V>>,
-    by_rank: BTreeSet<(u64, K)>,
+    by_rank: BTreeSet<(Rank, K)>,
+    uses: u64,
 }
+
+/// Of two entries with the same first number, the one that was used longer ago goes first.
+type Rank = (u64, u64);
 
 struct Entry<V> {
     value: V,
     bytes: usize,
     worth: u64,
-    rank: u64,
+    rank: Rank,
 }
 
 impl<K: Copy + Ord + Hash, V> RankedCache<K, V> {
     pub fn new(capacity_bytes: usize) -> Self {
-        Self { capacity_bytes, used_bytes: 0, last_evicted_rank: 0, entries: HashMap::new(), by_rank: BTreeSet::new() }
+        Self {
+            capacity_bytes,
+            used_bytes: 0,
+            last_evicted_rank: 0,
+            entries: HashMap::new(),
+            by_rank: BTreeSet::new(),
+            uses: 0,
+        }
     }
 
     pub fn get(&mut self, key: K) -> Option<&V> {
         let entry = self.entries.get_mut(&key)?;
         self.by_rank.remove(&(entry.rank, key));
-        entry.rank = self.last_evicted_rank.saturating_add(entry.worth);
+        self.uses += 1;
+        entry.rank = (self.last_evicted_rank.saturating_add(entry.worth), self.uses);
         self.by_rank.insert((entry.rank, key));
         Some(&entry.value)
     }
@@ -37,12 +49,13 @@ impl<K: Copy + Ord + Hash, V> RankedCache<K, V> {
     pub fn insert(&mut self, key: K, value: V, bytes: usize, work_us: u64) {
         self.remove(key);
         let worth = 1 + work_us.saturating_mul(1000) / bytes.max(1) as u64;
-        let rank = self.last_evicted_rank.saturating_add(worth);
+        self.uses += 1;
+        let rank = (self.last_evicted_rank.saturating_add(worth), self.uses);
         self.entries.insert(key, Entry { value, bytes, worth, rank });
         self.by_rank.insert((rank, key));
         self.used_bytes += bytes;
         while self.used_bytes > self.capacity_bytes
-            && let Some(&(rank, key)) = self.by_rank.first()
+            && let Some(&((rank, _), key)) = self.by_rank.first()
         {
             self.last_evicted_rank = rank;
             self.remove(key);
