@@ -218,3 +218,31 @@ def test_the_fleet_says_why_a_worker_is_set_aside_and_what_all_share(page, new_c
     page.get_by_text("None is set aside for it").wait_for()
     page.get_by_role("link", name="Overview").click()
     expect(figure(page, "Store")).to_contain_text("Failing")
+
+
+def test_the_history_is_searched_by_text_user_and_time(page, new_cluster, tpch):
+    cluster = new_cluster(tpch, coordinator={"sweep_seconds": 1}).start(1, 1)
+    url = cluster.coordinators[0].url
+    sent = [("ann", "/* dbt */ SELECT 'O''Hare'"), ("bob", "SELECT 'O''Hare', 2"), ("bob", "SELECT <b>hare</b>")]
+    for number, (user, sql) in enumerate(sent):
+        headers = {"Holdfast-User": user, "Holdfast-Tags": "depots, nightly"}
+        page.request.put(f"{url}/v1/queries/q{number}", data={"sql": sql}, headers=headers)
+    arrived = "SELECT count(*) FROM system.runtime.history WHERE contains(tags, 'nightly')"
+    wait_until(lambda: cluster.client().query(arrived).rows == [(3,)], "the history", interval=0.3)
+    page.goto(f"{url}/#/history")
+    statements = page.locator("td summary")
+
+    def search(label: str, value: str) -> None:
+        page.get_by_label(label).fill(value)
+        page.get_by_role("button", name="Search").click()
+
+    search("Text or id", "HARE")
+    expect(statements).to_have_text([sent[2][1], sent[1][1], "SELECT 'O''Hare'"])
+    statements.first.click()
+    expect(page.locator("tbody tr").first).to_contain_text(re.compile(r"refused.*line 1.*bob.*depots, nightly", re.S))
+    search("Text or id", "o''hare")
+    expect(statements).to_have_count(2)
+    search("User", "bob")
+    expect(statements).to_have_text([sent[1][1]])
+    search("Until", "2020-01-01T00:00")
+    expect(page.get_by_text("0 statements found")).to_be_visible()

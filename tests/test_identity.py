@@ -157,7 +157,7 @@ def test_a_token_without_a_group_reads_no_result_that_took_it(new_cluster, tpch,
         (tmp_path / "access.toml").write_text(
             'rule = [{ groups = ["guests"], allow = [] }, { groups = ["fin*", "audit"], allow = ["read"] }]'
         )
-        settings = {"users": tmp_path / "users.toml", "access": tmp_path / "access.toml"}
+        settings = {"users": tmp_path / "users.toml", "access": tmp_path / "access.toml", "sweep_seconds": 1}
         cluster = new_cluster(tpch, coordinator=settings, env={"HOLDFAST_CLUSTER_SECRET": "x" * 32})
         cluster.start(1, 1, token=provider.token("rita"))
         for name in "cat", "dan", "eve":
@@ -173,6 +173,13 @@ def test_a_token_without_a_group_reads_no_result_that_took_it(new_cluster, tpch,
         listed = [[it["id"] for it in user.request("GET", "/v1/queries").json()["queries"]] for user in (cat, dan)]
         assert listed == [[], ["dan"]]
         assert status(cluster.client(token=provider.token("eve")), "/v1/queries/eve/pages/0") == 404
+
+        def history_of(name: str) -> list[tuple]:
+            sql = "SELECT query_id FROM system.runtime.history WHERE query = 'TABLE nation'"
+            return cluster.client(token=provider.token(name)).query(sql).rows
+
+        wait_until(lambda: len(history_of("rita")) == 3, "the history", interval=0.3)
+        assert [history_of(name) for name in ("cat", "dan", "eve")] == [[], [("dan",)], []]
 
 
 def test_a_lesser_token_of_the_same_name_reads_nothing_but_hears_of_a_write(provider, new_cluster, tmp_path):

@@ -105,7 +105,8 @@ def test_only_ids_summaries_and_the_audit_log_outlast_the_retention(new_cluster,
     def is_collected() -> bool:
         return (
             files(cluster.folder / "ledger").keys() <= {"cluster", "heartbeat", "manifest"}
-            and files(cluster.folder / "store").keys() <= {"cluster", "audit", "archive"}
+            and files(cluster.folder / "store").keys() <= {"cluster", "audit", "archive", "history"}
+            and files(cluster.folder / "store/history").keys() == {"manifests", "parquet"}
             and files(cluster.folder / "store/archive").keys() == {"runs", "summaries"}
         )
 

@@ -7,6 +7,7 @@
 //! The crate knows nothing of stages, tasks or SQL text.
 
 mod aliases;
+mod bounded_files;
 mod catalog;
 mod catalogs;
 mod exact;
@@ -25,10 +26,12 @@ mod view;
 mod write;
 
 pub use aliases::{Alias, Location, Matters};
+pub use bounded_files::{ImmutableFile, table_of_files};
 pub use catalog::Catalog;
 pub use catalogs::{CatalogUrl, Catalogs};
 pub use exact::ExactStatistic;
 use holdfast_tables::off_thread;
+pub use holdfast_tables::prune::Bounds;
 pub use holdfast_tables::schema::MetadataColumn;
 pub use holdfast_tables::throttle::with_priority;
 pub use iceberg::{Declaration, DeclaredColumn};

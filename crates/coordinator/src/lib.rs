@@ -9,7 +9,7 @@
 //! - `heartbeat` shows that this node lives, and `failure_detector` watches the other coordinators, and finds orphans.
 //! - `ledger_watch` sees to it that the ledger is the store's own, and has not gone back in time.
 //! - `trends` keeps a day's figures of the fleet, for the console's first page.
-//! - `access` says who may read and write what, and `audit` records who did.
+//! - `access` says who may read and write what, and `audit` records who did. `history` makes a table of that record.
 //! - `collector` deletes what the ledger says is garbage.
 
 mod access;
@@ -24,6 +24,7 @@ mod driver;
 mod failure_detector;
 mod fleet_log;
 mod heartbeat;
+mod history;
 mod http;
 mod in_use;
 mod json;

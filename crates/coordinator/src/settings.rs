@@ -85,6 +85,10 @@ pub struct Settings {
     #[arg(long, value_name = "DAYS", default_value_t = 400, value_parser = value_parser!(u32).range(1..))]
     pub audit_days: u32,
 
+    /// How long a statement stays in `system.runtime.history`.
+    #[arg(long, value_name = "DAYS", default_value_t = 30, value_parser = value_parser!(u32).range(1..))]
+    pub history_days: u32,
+
     /// How often the store is searched for expired and unnamed pages, and the ledger compacted.
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
     pub sweep_seconds: u64,

@@ -146,6 +146,9 @@ pub struct Origin {
     /// What the client calls itself.
     pub source: String,
     pub address: String,
+    /// Labels of the client's choosing, such as a team or a job.
+    #[serde(default)]
+    pub tags: Vec<String>,
 }
 
 /// The winners of a volatile stage, fixed before anything reads them.

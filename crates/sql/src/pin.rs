@@ -116,6 +116,9 @@ impl Pins<'_> {
             let denied = columns.into_iter().filter(|it| !is_own(name) && !tables.shows_column(name, it)).collect_vec();
             let hides_text = !denied.is_empty() && reader.user.hides_any_of(name);
             let expansion = match provider.downcast_ref::<View>() {
+                Some(view) if metadata::is_history(name) => {
+                    Some(metadata::expand_history(name, view.clone(), reader.user, context, self.memory).await?)
+                }
                 Some(view) => {
                     let conceal = |error: QueryError| if hides_text { error.concealed() } else { conceal(error) };
                     Some(self.expand(name, view.clone(), reader, context).await.map_err(conceal)?)
@@ -174,7 +177,7 @@ impl Pins<'_> {
     }
 }
 
-fn parse_view(sql: &str, context: Context) -> Result<(Box<Query>, Vec<Mention>, Context), QueryError> {
+pub fn parse_view(sql: &str, context: Context) -> Result<(Box<Query>, Vec<Mention>, Context), QueryError> {
     let Statement::Query(query) = parse(sql).map_err(|error| error.render(sql))? else {
         return Err(QueryError::new(ErrorCode::InvalidQuery, "its text is not a query"));
     };

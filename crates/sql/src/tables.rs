@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use datafusion::catalog::TableProvider;
-use holdfast_catalog::{Catalogs, Plan, Request, Selection, TableName};
+use holdfast_catalog::{Catalogs, Plan, Request, Selection, TableName, View};
 use holdfast_protocol::{ErrorCode, QueryError};
 
 use crate::statement::guards::Guards;
@@ -98,6 +98,16 @@ pub trait Tables: Send + Sync {
     /// Those of the statement's session.
     fn guards(&self) -> Option<Guards<'_>> {
         None
+    }
+
+    /// The view `system.runtime.history` of the query's user. The one table that it names is `all_history`.
+    fn history_view(&self) -> Option<View> {
+        None
+    }
+
+    /// A snapshot of all users' statements.
+    async fn all_history(&self) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {
+        Ok(None)
     }
 
     /// The rows of `system.runtime.<name>`, which only a coordinator knows.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use datafusion::catalog::TableProvider;
-use holdfast_catalog::{Alias, Catalogs, Plan, Procedure, Request, Selection, TableName};
+use holdfast_catalog::{Alias, Catalogs, Plan, Procedure, Request, Selection, TableName, View};
 use holdfast_net::User;
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_sql::statement::guards::Guards;
@@ -15,6 +15,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 
 use super::rules::{Right, Rights, Rules, Verdict};
+use crate::history::{self, History};
 use crate::planning::Seat;
 use crate::service::QueryService;
 
@@ -284,6 +285,14 @@ impl Tables for VisibleTables<'_> {
 
     fn guards(&self) -> Option<Guards<'_>> {
         self.guards
+    }
+
+    fn history_view(&self) -> Option<View> {
+        Some(history::view_for(self.reader, &self.rules))
+    }
+
+    async fn all_history(&self) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {
+        History(self.service.store.clone()).pin(&self.service.settings.store).await.map(Some)
     }
 
     async fn runtime_table(&self, name: &str) -> Result<Option<RecordBatch>, QueryError> {

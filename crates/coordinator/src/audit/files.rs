@@ -15,6 +15,7 @@ use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, Result};
 use serde::{Deserialize, Deserializer};
 
 use super::line::{Line, SHORT_BYTES};
+use crate::history::INBOX;
 
 const EXTENSION: &str = "jsonl";
 const READS_AT_ONCE: usize = 8;
@@ -33,10 +34,13 @@ struct Identity {
     elapsed_ms: Option<u64>,
 }
 
-/// What a line and its short form are sure to have in common.
 fn start_of<'de, D: Deserializer<'de>>(text: D) -> Result<String, D::Error> {
-    let text = String::deserialize(text)?;
-    Ok(text.chars().take(SHORT_BYTES / 4).map(|it| if it.is_control() { ' ' } else { it }).collect())
+    Ok(common_start(&String::deserialize(text)?))
+}
+
+/// What a text and its form in a short line are sure to have in common.
+pub fn common_start(text: &str) -> String {
+    text.chars().take(SHORT_BYTES / 4).map(|it| if it.is_control() { ' ' } else { it }).collect()
 }
 
 impl Files {
@@ -44,11 +48,14 @@ impl Files {
         Self(store)
     }
 
+    /// Each line also goes to the inbox of the history.
     pub(super) async fn write(&self, lines: &[Line]) -> Result<()> {
         for (day, lines) in lines.iter().into_group_map_by(|line| line.day) {
             let name = format!("{:016x}-{:016x}.{EXTENSION}", wall_us(), rand::random::<u64>());
             let text: String = lines.iter().map(|line| line.json.as_str()).collect();
-            self.0.put(&folder(day).join(name), text.into()).await?;
+            let whole: String = lines.iter().map(|line| line.unabridged.as_deref().unwrap_or(&line.json)).collect();
+            let (own, inbox) = (folder(day).join(name.as_str()), Path::from(INBOX).join(name));
+            futures::try_join!(self.0.put(&own, text.into()), self.0.put(&inbox, whole.into()))?;
         }
         Ok(())
     }
@@ -82,7 +89,7 @@ impl Files {
 
     async fn list(&self, day: NaiveDate) -> Result<Vec<ObjectMeta>> {
         let objects = self.0.list(Some(&folder(day)));
-        objects.try_filter(|object| std::future::ready(is_ours(&object.location))).try_collect().await
+        objects.try_filter(|object| std::future::ready(names_lines(&object.location))).try_collect().await
     }
 }
 
@@ -90,7 +97,8 @@ fn folder(day: NaiveDate) -> Path {
     Path::from_iter([AUDIT, &day.to_string()])
 }
 
-fn is_ours(key: &Path) -> bool {
+/// Whether it is a name that this module gives to an object of lines.
+pub fn names_lines(key: &Path) -> bool {
     let stem = key.filename().and_then(|name| name.strip_suffix(EXTENSION)?.strip_suffix('.'));
     let is_number = |part: &str| part.len() == 16 && u64::from_str_radix(part, 16).is_ok();
     stem.and_then(|stem| stem.split_once('-')).is_some_and(|(time, random)| is_number(time) && is_number(random))
@@ -101,7 +109,7 @@ async fn a_line_is_hidden_by_none_that_only_shares_its_id_and_time() {
     let files = Files::new(Arc::new(object_store::memory::InMemory::new()));
     let line = |user: &str, sql: &str, elapsed_ms: Option<u64>| {
         let fields = serde_json::json!({"id": "q", "at": "noon", "user": user, "sql": sql, "elapsed_ms": elapsed_ms});
-        Line { day: Default::default(), json: format!("{fields}\n") }
+        Line { day: Default::default(), json: format!("{fields}\n"), unabridged: None }
     };
     for _ in 0..2 {
         let refusals = [line("bob", "TABLE pay", None), line("bob", "SELECT 1", None), line("eve", "SELECT 1", None)];

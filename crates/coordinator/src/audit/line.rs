@@ -1,12 +1,13 @@
 //! What the audit log says of one statement. docs/security.md lists the fields.
 
 use chrono::{DateTime, NaiveDate, SecondsFormat};
-use holdfast_ledger::{Unaudited, abridge_to};
+use holdfast_ledger::{Digest, Unaudited, abridge_to};
 use holdfast_net::clock::wall_us;
 use holdfast_protocol::{ErrorCode, Origin, QueryError};
 use serde_json::{Value, json};
 
 use crate::bill::Prices;
+use crate::history::Rights;
 
 const MAX_SQL_BYTES: usize = 64 << 10;
 /// These have not been checked yet.
@@ -19,6 +20,7 @@ pub(super) const SHORT_BYTES: usize = 256;
 pub struct Statement<'a> {
     pub user: &'a str,
     pub origin: &'a Origin,
+    pub rights: &'a Rights,
     /// With the id, it makes all lines about the statement count as one.
     pub sent_at_us: i64,
     pub id: &'a str,
@@ -31,11 +33,14 @@ pub(super) struct Line {
     /// When the statement was sent.
     pub day: NaiveDate,
     pub json: String,
+    /// The same with the whole text of its query, if `json` has only the start. The history keeps this one.
+    pub unabridged: Option<String>,
 }
 
 impl Line {
     pub fn of_query(query: &Unaudited, prices: &Prices) -> Self {
         let Unaudited { digest, catalog, schema, origin, tables, target } = query;
+        let Digest { clearance, credential, has_barrier, .. } = *digest;
         let fields = json!({
             "id": digest.id,
             "user": digest.user,
@@ -50,12 +55,21 @@ impl Line {
             "rows": digest.rows,
             "scanned_bytes": digest.stats.scanned_bytes,
             "bill": prices.bill(&digest.stats),
+            "class": digest.class,
+            "queued_ms": digest.stats.admitted_ms,
+            "rights": Rights { clearance, credential, groups: digest.groups.clone(), has_barrier },
         });
-        Self::new(digest.accepted_at_us, origin.as_ref(), fields)
+        let line = |fields| Self::new(digest.accepted_at_us, origin.as_ref(), fields);
+        let unabridged = (digest.sql.len() > MAX_SQL_BYTES).then(|| {
+            let mut whole = fields.clone();
+            whole["sql"] = digest.sql.as_str().into();
+            line(whole).json
+        });
+        Self { unabridged, ..line(fields) }
     }
 
     pub fn without_query(statement: Statement, refusal: Option<&QueryError>, is_short: bool) -> Self {
-        let Statement { user, origin, sent_at_us, id, sql, catalog, schema } = statement;
+        let Statement { user, origin, rights, sent_at_us, id, sql, catalog, schema } = statement;
         let text = |text: &str, bytes| match is_short {
             // In JSON each of these would take six bytes.
             true => abridge_to(text, SHORT_BYTES).replace(char::is_control, " "),
@@ -74,6 +88,7 @@ impl Line {
             },
             "error_code": refusal.map(|error| error.code),
             "error": refusal.map(|error| text(&error.message, MAX_SQL_BYTES)),
+            "rights": rights,
         });
         Self::new(sent_at_us, Some(origin), fields)
     }
@@ -86,11 +101,12 @@ impl Line {
     fn new(at_us: i64, origin: Option<&Origin>, mut fields: Value) -> Self {
         let at = DateTime::from_timestamp_micros(at_us).unwrap_or_default();
         fields["at"] = at.to_rfc3339_opts(SecondsFormat::Micros, true).into();
-        if let Some(Origin { principal, source, address }) = origin {
+        if let Some(Origin { principal, source, address, tags }) = origin {
             for (name, value) in [("principal", principal), ("source", source), ("address", address)] {
                 fields[name] = value.as_str().into();
             }
+            fields["tags"] = tags.as_slice().into();
         }
-        Self { day: at.date_naive(), json: format!("{fields}\n") }
+        Self { day: at.date_naive(), json: format!("{fields}\n"), unabridged: None }
     }
 }

@@ -13,11 +13,11 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use files::Files;
+pub use files::{Files, common_start, names_lines};
 use holdfast_ledger::Ledger;
 use holdfast_net::clock::wall_us;
 use holdfast_net::{ApiError, Sender};
-use holdfast_protocol::{ErrorCode, QueryError};
+use holdfast_protocol::{Clearance, ErrorCode, QueryError};
 use holdfast_retry::Backoff;
 pub use line::Statement;
 use object_store::ObjectStore;
@@ -27,6 +27,7 @@ use tokio::time::{Instant, sleep, timeout};
 pub use transfer::{transfer_ended_queries, transfer_refusals, write_archived_queries};
 
 use self::line::Line;
+use crate::history::Rights;
 
 /// How long a line that nobody waits for may lie in memory. Each write is an object, and has its price.
 const LINGER: Duration = Duration::from_secs(2);
@@ -98,7 +99,10 @@ impl AuditLog {
     /// A statement whose body was refused, and so has no text. Gives the refusal back.
     pub async fn unread(&self, ledger: &Ledger, sender: &Sender, id: &str, refusal: ApiError) -> ApiError {
         let (user, origin) = (sender.acts_as(), &sender.origin);
-        let statement = Statement { user, origin, sent_at_us: wall_us(), id, sql: "", catalog: None, schema: None };
+        let clearance = if sender.permitted().is_ok() { Clearance::Name } else { Clearance::Admin };
+        let rights = &Rights { clearance, ..Rights::default() };
+        let statement =
+            Statement { user, origin, rights, sent_at_us: wall_us(), id, sql: "", catalog: None, schema: None };
         self.refused(ledger, statement, &refusal.error).await.map_or_else(ApiError::from, |()| refusal)
     }
 
@@ -188,9 +192,11 @@ mod tests {
     async fn after_a_flood_by(senders: usize) -> String {
         let log = Arc::new(AuditLog::new(Arc::new(InMemory::new())));
         let origins = Vec::from_iter((0..senders).map(|it| Origin { principal: it.to_string(), ..Origin::default() }));
+        let rights = &Rights::default();
         let statement = |origin, sent_at_us, sql| Statement {
             user: "",
             origin,
+            rights,
             sent_at_us,
             id: "",
             sql,

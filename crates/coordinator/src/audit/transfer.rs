@@ -39,7 +39,7 @@ pub async fn transfer_refusals(ledger: &Ledger, files: &Files) -> Result<(), Led
         let (mut refusals, mut lines) = (ledger.kept_refusals(QUERIES_IN_AN_OBJECT).await?, Vec::new());
         refusals.retain(|refusal| {
             let json = String::from_utf8_lossy(&refusal.line).into();
-            refusal.day.parse().map(|day| lines.push(Line { day, json })).is_ok()
+            refusal.day.parse().map(|day| lines.push(Line { day, json, unabridged: None })).is_ok()
         });
         if refusals.is_empty() {
             return Ok(());

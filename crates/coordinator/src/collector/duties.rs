@@ -33,6 +33,8 @@ pub(super) enum Duty {
     Records,
     Leftovers,
     Audit,
+    /// Makes rows of `system.runtime.history` from the audit log's new lines.
+    History,
     /// Whatever goes by its age alone.
     Aged,
     Uploads,
@@ -40,7 +42,7 @@ pub(super) enum Duty {
 }
 
 /// With their names in the ledger.
-const DUTIES: [(Duty, &str); 13] = [
+const DUTIES: [(Duty, &str); 14] = [
     // Earlier releases call theirs "expiry", and must not take it for done.
     (Duty::Expiry, "expiry-mark"),
     (Duty::Archive, "archive"),
@@ -52,6 +54,7 @@ const DUTIES: [(Duty, &str); 13] = [
     (Duty::Records, "records"),
     (Duty::Leftovers, "leftovers"),
     (Duty::Audit, "audit"),
+    (Duty::History, "history"),
     (Duty::Aged, "aged"),
     (Duty::Uploads, "uploads"),
     (Duty::Ledger, "ledger"),

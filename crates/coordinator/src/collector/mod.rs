@@ -31,6 +31,7 @@ use tokio::time::{Instant, timeout};
 use self::duties::Duty;
 use self::walk::Walk;
 use crate::audit::{transfer_ended_queries, transfer_refusals};
+use crate::history::History;
 use crate::service::QueryService;
 use crate::trino;
 
@@ -116,6 +117,10 @@ impl Collector {
             Duty::Audit => {
                 let queries = transfer_ended_queries(ledger, &audit.files, &settings.prices).await;
                 queries.and(transfer_refusals(ledger, &audit.files).await)
+            }
+            Duty::History => {
+                let cutoff_us = ledger.clock().us_before(days(settings.history_days.into()));
+                return History(self.store.clone()).maintain(|| ledger.clock().now_us(), cutoff_us).await;
             }
             Duty::Aged => {
                 let footers = async { self.delete(self.older_than(FOOTERS, FOOTERS_LIFETIME).await?).await }.await;

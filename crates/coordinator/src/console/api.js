@@ -19,6 +19,10 @@ export class Refusal extends Error {
   }
 }
 
+/** `crypto.randomUUID` exists only under TLS. */
+export const freshId = (prefix) =>
+  prefix + [...crypto.getRandomValues(new Uint8Array(8))].map((byte) => byte.toString(16).padStart(2, "0")).join("");
+
 export const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
 /** Throws a `Refusal`, or the reason of `signal` once the view that asked has been left. */

@@ -1,14 +1,11 @@
 // The SQL editor.
 
-import { Refusal, call, poll } from "./api.js";
+import { Refusal, call, freshId, poll } from "./api.js";
 import { badge, card, failure, fill, html, meter, refill } from "./dom.js";
 import { showResults } from "./results.js";
 import { churn, duration, elapsed, isLive } from "./units.js";
 
 const PAGE_ROWS = 1000;
-
-/** `crypto.randomUUID` exists only under TLS. */
-const freshId = () => `web-${[...crypto.getRandomValues(new Uint8Array(8))].map((byte) => byte.toString(16).padStart(2, "0")).join("")}`;
 
 function progress(status, cancel) {
   const { tasks, tasks_finished } = status.stats;
@@ -37,7 +34,7 @@ export async function showEditor(main, viewSignal) {
     current.abort();
     const signal = AbortSignal.any([viewSignal, (current = new AbortController()).signal]);
     const sql = input.value.slice(input.selectionStart, input.selectionEnd) || input.value || input.placeholder;
-    const id = freshId();
+    const id = freshId("web-");
     const ask = (method, body) => call(signal, method, `queries/${id}`, body);
     const refresh = async () => {
       const status = await ask("GET");

@@ -4,6 +4,7 @@ import { Refusal, events, token } from "./api.js";
 import { card, failure, fill, html, note } from "./dom.js";
 import { showEditor } from "./editor.js";
 import { showFleet } from "./fleet.js";
+import { showHistory } from "./history.js";
 import { showOverview } from "./overview.js";
 import { showQueries } from "./queries.js";
 import { showQuery } from "./query.js";
@@ -19,7 +20,7 @@ async function route() {
   const [, section = "overview", id] = location.hash.split("/");
   for (const link of document.querySelectorAll("nav a")) link.classList.toggle("current", link.hash === `#/${section}`);
   signOut.hidden = !token.get();
-  const show = { overview: showOverview, editor: showEditor, fleet: showFleet }[section] ?? (id ? showQuery : showQueries);
+  const show = { overview: showOverview, history: showHistory, editor: showEditor, fleet: showFleet }[section] ?? (id ? showQuery : showQueries);
   try {
     await show(fill(main), signal, id);
   } catch (error) {

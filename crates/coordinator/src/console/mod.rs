@@ -25,6 +25,7 @@ pub fn router<S: Clone + Send + Sync + 'static>() -> Router<S> {
         "overview.js",
         "chart.js",
         "queries.js",
+        "history.js",
         "query.js",
         "stages.js",
         "operators.js",

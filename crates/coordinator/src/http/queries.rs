@@ -52,8 +52,8 @@ async fn accept_or_refuse(
         Err(error) => error,
     };
     let (sql, catalog, schema) = (&submission.sql, submission.catalog.as_deref(), submission.schema.as_deref());
-    let (user, origin) = (sender.acts_as(), &sender.origin);
-    let statement = Statement { user, origin, sent_at_us, id: &id, sql, catalog, schema };
+    let (user, origin, rights) = (sender.acts_as(), &sender.origin, &service.rights_of(&sender));
+    let statement = Statement { user, origin, rights, sent_at_us, id: &id, sql, catalog, schema };
     service.audit.refused(&service.ledger, statement, &error).await?;
     if error.code != ErrorCode::Overloaded {
         return Err(error.into());

@@ -24,7 +24,7 @@ pub use deferred::{Deferred, LONGEST_DEFERRAL, Wanted};
 use from_owner::OwnIds;
 use holdfast_catalog::Catalogs;
 use holdfast_ledger::{Found, Ledger, Reading};
-use holdfast_net::{Directory, User};
+use holdfast_net::{Directory, Sender, User};
 use holdfast_protocol::{Access, Clearance, ErrorCode, NodeId, QueryError, QueryId, QueryLog};
 pub use in_doubt::InDoubt;
 pub use page_reader::PageReader;
@@ -39,6 +39,7 @@ use crate::audit::AuditLog;
 use crate::being_planned::BeingPlanned;
 use crate::confirmed::Confirmed;
 use crate::driver::Driver;
+use crate::history::Rights;
 use crate::ledger_quota::LedgerQuota;
 use crate::leftovers::Leftovers;
 use crate::live_memory::LiveMemory;
@@ -125,6 +126,13 @@ impl QueryService {
         Access { clearance: user.clearance(), credential: user.credential, groups, ..access }
     }
 
+    /// The same for a statement that becomes no query. One that was sent in another's name without leave is for admins alone.
+    pub fn rights_of(&self, sender: &Sender) -> Rights {
+        let Ok(user) = sender.permitted() else { return Rights::default() };
+        let Access { clearance, credential, groups, has_barrier, .. } = self.granted_to(user, Access::default());
+        Rights { clearance, credential, groups, has_barrier }
+    }
+
     fn cached(&self, user: &User, query: &QueryId) -> Option<Arc<QueryLog>> {
         self.logs.cached(query).filter(|log| self.may_read(user, log))
     }
@@ -146,6 +154,7 @@ impl QueryService {
     }
 
     /// Whether the user has as many rights as a query was accepted with, or else the same credential, whatever rights that has now.
+    /// `history/view.rs` says the same in SQL.
     fn shows(&self, user: &User, clearance: Clearance, groups: &[u64], credential: Option<u64>) -> bool {
         let has_groups = || {
             let rules = self.access.borrow().clone();

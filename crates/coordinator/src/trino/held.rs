@@ -23,6 +23,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::audit::Statement;
+use crate::history::Rights;
 use crate::leftovers::unavailable;
 use crate::service::{Submission, not_found};
 
@@ -37,6 +38,8 @@ const SURELY_TOO_OLD_AFTER: Duration = Duration::from_secs(3660);
 pub struct Held {
     pub user: String,
     pub origin: Origin,
+    #[serde(default)]
+    pub rights: Rights,
     pub submission: Submission,
     #[serde(default = "wall_us")]
     pub sent_at_us: i64,
@@ -46,9 +49,9 @@ pub struct Held {
 
 impl Held {
     pub fn for_audit<'a>(&'a self, id: &'a QueryId) -> Statement<'a> {
-        let Self { user, origin, submission: Submission { sql, catalog, schema, .. }, sent_at_us, .. } = self;
+        let Self { user, origin, rights, submission: Submission { sql, catalog, schema, .. }, sent_at_us, .. } = self;
         let (catalog, schema) = (catalog.as_deref(), schema.as_deref());
-        Statement { user, origin, sent_at_us: *sent_at_us, id: id.as_str(), sql, catalog, schema }
+        Statement { user, origin, rights, sent_at_us: *sent_at_us, id: id.as_str(), sql, catalog, schema }
     }
 }
 

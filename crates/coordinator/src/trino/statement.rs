@@ -61,7 +61,8 @@ pub async fn start(service: &Service, session: &Session, id: &QueryId, text: Str
         let [catalog, schema] = ["x-trino-catalog", "x-trino-schema"].map(|name| session.header(name));
         let (catalog, schema) = (catalog.as_deref(), schema.as_deref());
         let (user, origin) = (session.sender.acts_as(), &session.sender.origin);
-        let statement = Statement { user, origin, sent_at_us, id: id.as_str(), sql, catalog, schema };
+        let rights = &service.rights_of(&session.sender);
+        let statement = Statement { user, origin, rights, sent_at_us, id: id.as_str(), sql, catalog, schema };
         match &outcome {
             Ok(Started::Query(_) | Started::Held) => {}
             Ok(Started::Use { .. } | Started::Update { .. }) => service.audit.changed_session(statement).await,
@@ -211,7 +212,8 @@ async fn try_to_start(
             let (origin, submission) = (session.sender.origin.clone(), session.submission(sql)?);
             service.check_write(user, id, &submission).await?;
             let ledger_time_us = Some(clock(service)?.now_us());
-            let held = Kept::Waiting(Held { user: user.name.clone(), origin, submission, sent_at_us, ledger_time_us });
+            let (name, rights) = (user.name.clone(), service.rights_of(&session.sender));
+            let held = Kept::Waiting(Held { user: name, origin, rights, submission, sent_at_us, ledger_time_us });
             service.held_quota.charge(service, &user.name, id, held.encode().len() as u64).await?;
             service.held_writes.keep(id, &held).await?;
             return Ok(Started::Held);

@@ -157,6 +157,7 @@ message!(Origin for live::Origin {
     principal: String = (string, tag = "1"),
     source: String = (string, tag = "2"),
     address: String = (string, tag = "3"),
+    tags: Vec<String> = (string, repeated, tag = "4"),
 });
 
 message!(Change for live::Change {

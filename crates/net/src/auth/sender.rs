@@ -17,6 +17,7 @@ use crate::secret::Digest;
 const OUR_USER: &str = "holdfast-user";
 const TRINO_USER: &str = "x-trino-user";
 const MAX_ORIGIN_BYTES: usize = 80;
+const MOST_TAGS: usize = 16;
 
 /// For the routes that take statements, which must record even one from a service that may not act as it asks.
 #[derive(Clone)]
@@ -84,7 +85,14 @@ fn origin(principal: &User, parts: &Parts) -> Origin {
         source: ["holdfast-source", "x-trino-source", "user-agent"].into_iter().find_map(told).unwrap_or_default(),
         // Anybody can send that header, so the address that we saw ourselves is always there too.
         address: told("x-forwarded-for").map(|first| format!("{first} via {peer}")).unwrap_or(peer),
+        tags: tags(&parts.headers),
     }
+}
+
+fn tags(headers: &HeaderMap) -> Vec<String> {
+    let list = ["holdfast-tags", "x-trino-client-tags"].into_iter().find_map(|name| header(headers, name));
+    let tags = list.iter().flat_map(|list| list.split(',')).map(str::trim).filter(|tag| !tag.is_empty());
+    tags.take(MOST_TAGS).map(|tag| cut(tag, MAX_ORIGIN_BYTES)).collect()
 }
 
 fn header(headers: &HeaderMap, name: &str) -> Option<String> {

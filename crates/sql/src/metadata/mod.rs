@@ -1,6 +1,7 @@
 //! Tables about tables. Each is a few literal rows, made when a query names it.
 
 mod functions;
+mod history;
 mod information_schema;
 mod jdbc;
 mod listing;
@@ -13,6 +14,7 @@ use datafusion::common::{DataFusionError, Result};
 pub use functions::function_reference;
 use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
+pub use history::{expand_history, is_history};
 use holdfast_catalog::{Kind, SYSTEM_CATALOG, Selection, TableName, View, comment_of, declaration_of};
 use holdfast_functions::Type;
 use holdfast_protocol::{ErrorCode, QueryError};
@@ -31,7 +33,7 @@ const SYSTEM_TABLES: [(&str, &str); 3] = [
         "attributes catalogs columns procedure_columns procedures pseudo_columns schemas super_tables super_types table_types tables types udts",
     ),
     ("metadata", "catalogs functions materialized_views table_comments"),
-    ("runtime", "nodes queries"),
+    ("runtime", "history nodes queries"),
 ];
 const CONCURRENT_LISTINGS: usize = 8;
 const CONCURRENT_PINS: usize = 16;
@@ -47,6 +49,9 @@ pub async fn table(
     }
     if let Some(empty) = listed_rows(name, &MemoryTables::default()).await? {
         return Ok(Some(Arc::new(Listing::new(name, definer, empty.schema()))));
+    }
+    if is_history(name) {
+        return Ok(tables.history_view().map(|view| Arc::new(view) as _));
     }
     let rows = match (&*name.catalog, &*name.schema) {
         (SYSTEM_CATALOG, "metadata") => system_metadata(&name.table, tables),

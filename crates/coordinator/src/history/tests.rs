@@ -1,0 +1,83 @@
+use std::time::Duration;
+
+use futures::future::join_all;
+use itertools::Itertools;
+use object_store::ObjectStoreExt;
+use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+
+const MINUTE_US: i64 = 60_000_000;
+
+/// Puts a line for each number in the inbox. Statement `n` was sent `n` minutes after 1970 began.
+async fn deliver(history: &History, numbers: impl Iterator<Item = i64>) {
+    let line = |n: i64| {
+        let at = chrono::DateTime::from_timestamp_micros(n * MINUTE_US);
+        serde_json::json!({"id": "q", "at": at, "user": "ann", "sql": "SELECT 1", "state": "refused"})
+    };
+    let name = format!("{INBOX}/{:016x}-{:016x}.jsonl", 0, rand::random::<u64>());
+    history.0.put(&name.into(), numbers.map(line).join("\n").into()).await.unwrap();
+}
+
+async fn numbers_in(history: &History, manifest: &manifest::Manifest) -> Vec<i64> {
+    let mut numbers = Vec::new();
+    for file in &manifest.files {
+        let note = |(end_us, _)| {
+            assert!((file.created.0..=file.created.1).contains(&end_us));
+            numbers.push(end_us / MINUTE_US);
+        };
+        parquet_files::for_each_identity(history.read(&file.path()).await.unwrap().unwrap(), note).unwrap();
+    }
+    numbers.into_iter().sorted().collect()
+}
+
+#[tokio::test]
+async fn each_statement_has_one_row_though_lines_repeat_and_coordinators_race_stall_and_die() {
+    for seed in 0..3 {
+        let (store, began) = (InMemory::new(), tokio::time::Instant::now());
+        // An hour passes in 36 ms, so a coordinator that stalls finds its files deleted.
+        let (history, now_us) = (History(Arc::new(store.clone())), || 100_000 * began.elapsed().as_micros() as i64);
+        let coordinator = async |number: u64| {
+            let mut random = StdRng::seed_from_u64(seed * 3 + number);
+            for round in 0..30 {
+                deliver(&history, random.random_range(0..=round * 5)..round * 5 + 5).await;
+                let wait = Duration::from_millis([1, 2, 3, 20][random.random_range(0..4)]);
+                let slow = ThrottleConfig {
+                    wait_put_per_call: wait,
+                    wait_get_per_call: wait,
+                    wait_delete_per_call: wait,
+                    ..Default::default()
+                };
+                let own = History(Arc::new(ThrottledStore::new(store.clone(), slow)));
+                let ended = tokio::time::timeout(wait * random.random_range(1..30), own.maintain(now_us, 0)).await;
+                ended.unwrap_or(Ok(())).unwrap();
+            }
+        };
+        join_all([0, 1, 2].map(coordinator)).await;
+        history.maintain(now_us, 0).await.unwrap();
+        let manifest = history.latest_manifest().await.unwrap();
+        assert_eq!(numbers_in(&history, &manifest).await, (0..150).collect_vec(), "seed {seed}");
+        assert!(manifest.files.len() == 3 && history.list(INBOX).await.unwrap().is_empty());
+    }
+}
+
+#[tokio::test]
+async fn an_expired_file_stays_an_hour_for_running_queries_and_a_lost_one_is_dropped() {
+    let history = History(Arc::new(InMemory::new()));
+    for minute in [0, 60, 120] {
+        deliver(&history, minute..minute + 1).await;
+        history.maintain(|| minute * MINUTE_US, 0).await.unwrap();
+    }
+    let pinned = history.latest_manifest().await.unwrap();
+    history.maintain(|| 180 * MINUTE_US, MINUTE_US).await.unwrap();
+    assert_eq!(numbers_in(&history, &history.latest_manifest().await.unwrap()).await, [60, 120]);
+    assert_eq!(numbers_in(&history, &pinned).await, [0, 60, 120]);
+
+    history.delete(vec![pinned.files[1].path()]).await.unwrap();
+    history.maintain(|| 240 * MINUTE_US, MINUTE_US).await.unwrap();
+    assert_eq!(numbers_in(&history, &history.latest_manifest().await.unwrap()).await, [120]);
+    assert_eq!(history.list(PARQUET).await.unwrap().len(), 1);
+}
