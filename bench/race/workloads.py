@@ -14,7 +14,7 @@ from ..cold.tables import Tables
 from ..options import Options
 from . import encodings, web_log
 
-WORKLOADS = ["web-log", "cliffs", "functions", "operators", "encodings", *tpc.QUERY_NAMES]
+WORKLOADS = ["web-log", "cliffs", "functions", "operators", "shapes", "encodings", *tpc.QUERY_NAMES]
 
 
 @dataclass
