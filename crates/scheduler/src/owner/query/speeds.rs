@@ -131,6 +131,11 @@ impl Estimator<'_> {
         self.speeds.workers.keys().copied()
     }
 
+    /// Whether the worker has reported on any attempt of the stage.
+    pub fn has_measured(&self, worker: NodeId) -> bool {
+        self.speeds.workers.contains_key(&worker)
+    }
+
     /// Returns the share of a mean task that an attempt has behind it.
     pub fn progress(&self, metrics: TaskMetrics) -> f64 {
         let seconds = |work: Work| work.bytes / self.usual_bytes_per_s() + work.cpu_s;

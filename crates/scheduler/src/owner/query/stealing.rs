@@ -181,7 +181,9 @@ impl Query {
             let reported = started + Duration::from_micros(metrics.queued_us + metrics.run_us);
             let since_report_s = (shared.now - reported).as_secs_f64();
             let end_s = backlogs.entry(worker).or_insert_with(new).push(metrics) - since_report_s;
-            let fate = self.fate(shared, id, &attempt, estimator.progress(metrics));
+            // Until a worker first reports, its attempts seem not to have begun, though they may be about to end.
+            let fate =
+                self.fate(shared, id, &attempt, estimator.progress(metrics)).filter(|_| estimator.has_measured(worker));
             movable.extend(fate.map(|fate| Movable { id, attempt, end_s, fate }));
         }
         (movable, backlogs)
