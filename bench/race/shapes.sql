@@ -7,7 +7,7 @@ SELECT count(*) FROM (SELECT region_id, approx_percentile(load_ms, 0.9) AS p FRO
 -- percentile_by_group @duckdb
 SELECT count(*) FROM (SELECT region_id, approx_quantile(load_ms, 0.9) AS p FROM clicks GROUP BY 1) AS t WHERE p > 0;
 -- moments
-SELECT os, stddev_samp(load_ms), corr(window_width, window_height) FROM clicks GROUP BY os;
+SELECT os, stddev_samp(load_ms), corr(CAST(window_width AS DOUBLE), window_height) FROM clicks GROUP BY os;
 -- latest_by_group
 SELECT sum(last_os) FROM (SELECT visitor_id, max_by(os, hit_id) AS last_os FROM clicks GROUP BY 1) AS t;
 -- extremes_by_group

@@ -4,6 +4,7 @@ use datafusion::arrow::array::{Array, ArrayRef};
 use datafusion::arrow::buffer::{NullBuffer, ScalarBuffer};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
+use holdfast_interrupt::processor::Vectors;
 
 pub struct Integers {
     values: Values,
@@ -42,19 +43,45 @@ impl Integers {
     /// The least and the greatest, unless all are NULL.
     pub fn bounds(&self) -> Option<(i64, i64)> {
         let (mut least, mut greatest) = (i64::MAX, i64::MIN);
-        self.for_each(|value| (least, greatest) = (least.min(value), greatest.max(value)));
+        match (&self.values, &self.nulls) {
+            (Values::Narrow(values), None) => (least, greatest) = bounds_of(values),
+            (Values::Wide(values), None) => (least, greatest) = bounds_of(values),
+            _ => self.for_each(|value| (least, greatest) = (least.min(value), greatest.max(value))),
+        }
         (least <= greatest).then_some((least, greatest))
     }
 
     /// A NULL comes as any number.
     pub fn zip_into(&self, words: &mut [u64], visit: impl Fn(&mut u64, i64)) {
         match &self.values {
-            Values::Narrow(values) => {
-                words.iter_mut().zip(values).for_each(|(word, value)| visit(word, (*value).into()))
-            }
-            Values::Wide(values) => words.iter_mut().zip(values).for_each(|(word, value)| visit(word, *value)),
+            Values::Narrow(values) => zip_into(words, values, visit),
+            Values::Wide(values) => zip_into(words, values, visit),
         }
     }
+}
+
+fn bounds_of(values: &[impl Copy + Into<i64>]) -> (i64, i64) {
+    Vectors::widest().run(
+        #[inline(always)]
+        || {
+            let (mut least, mut greatest) = (i64::MAX, i64::MIN);
+            for &value in values {
+                (least, greatest) = (least.min(value.into()), greatest.max(value.into()));
+            }
+            (least, greatest)
+        },
+    )
+}
+
+fn zip_into(words: &mut [u64], values: &[impl Copy + Into<i64>], visit: impl Fn(&mut u64, i64)) {
+    Vectors::widest().run(
+        #[inline(always)]
+        move || {
+            for (word, &value) in words.iter_mut().zip(values) {
+                visit(word, value.into());
+            }
+        },
+    );
 }
 
 /// A number that came from a column of this type, as a value of that type again.

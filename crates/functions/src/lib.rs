@@ -21,7 +21,6 @@ pub mod nested;
 mod only_row;
 pub mod ops;
 pub mod partition;
-pub mod processor;
 pub mod registry;
 mod session;
 mod sketch;

@@ -7,12 +7,15 @@
 //! - The [`Allocator`], which covers the code of others, since nearly all of it allocates as it goes.
 //!
 //! journal/interrupts.md has the alternatives.
+//!
+//! Every crate with long loops imports this one, so it also has what those loops ask of the [`processor`].
 
 #![cfg_attr(can_refuse, feature(alloc_error_hook))]
 
 mod allocator;
 mod budget;
 mod charge;
+pub mod processor;
 mod scope;
 
 pub use allocator::{Allocator, reserve, reserved_bytes};

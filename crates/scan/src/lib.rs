@@ -13,6 +13,7 @@ mod exec;
 mod fetch;
 mod filter;
 mod head_start;
+mod idle_cores;
 mod manifests;
 mod parquet;
 mod prefetch;
@@ -46,6 +47,7 @@ use crate::deletes::DeleteFiles;
 pub use crate::exec::ScanExec;
 use crate::fetch::Fetcher;
 use crate::fetch::convoys::Convoys;
+pub use crate::idle_cores::{IdleCores, SpareWork};
 pub use crate::read_ahead::{ExpectedScan, ReadAhead};
 use crate::skipping::indexes::IndexCache;
 use holdfast_plan::scan::{ScanSpec, TableScanExec};
@@ -74,6 +76,7 @@ pub struct ScanReader {
     convoys: Arc<Convoys>,
     serving: Arc<Semaphore>,
     io: Handle,
+    idle_cores: Option<Arc<dyn IdleCores>>,
     /// When the query was accepted, in microseconds since 1970.
     accepted_at_us: i64,
 }
@@ -138,6 +141,7 @@ impl ScanReader {
             convoys: Arc::default(),
             serving: Arc::new(Semaphore::new(SERVING_BYTES)),
             io: Handle::current(),
+            idle_cores: None,
             accepted_at_us: i64::MAX,
         }
     }
@@ -145,6 +149,11 @@ impl ScanReader {
     /// The same reader, which takes its turns at the store by this attempt's priority, and notes there what it has read.
     pub fn with_ticket(&self, ticket: Ticket) -> Self {
         Self { columns: self.columns.with_ticket(ticket), ..self.clone() }
+    }
+
+    /// The same reader, whose scans have these cores decompress their pages.
+    pub fn with_idle_cores(self, cores: Arc<dyn IdleCores>) -> Self {
+        Self { idle_cores: Some(cores), ..self }
     }
 
     /// The same reader, for a query that was accepted at this time. It refuses Iceberg files that were resized later.

@@ -24,6 +24,7 @@ use crate::ScanExec;
 use crate::exec::is_dynamic;
 use crate::filter::{Filters, Selection};
 use crate::head_start::Early;
+use crate::idle_cores::Backlog;
 use crate::parquet::row_group::{OpenFile, RowGroupReader, Wanted};
 use crate::skipping::strategy::{Strategist, Strategy};
 use holdfast_store::gate::{Gate, Permit};
@@ -44,6 +45,7 @@ pub struct Scan {
     own_room: Arc<Gate>,
     /// What a head start has opened and begun to fetch.
     early: Mutex<Early>,
+    backlog: Arc<Backlog>,
     batch_rows: usize,
     output_rows: Count,
     pruned_row_groups: Count,
@@ -64,6 +66,7 @@ impl Scan {
             dynamic,
             own_room: Gate::new(OWN_BYTES, Shares::default()),
             early: Mutex::default(),
+            backlog: Backlog::new(exec.reader.ahead.clone()),
             batch_rows,
             output_rows: MetricBuilder::new(&exec.metrics).output_rows(0),
             pruned_row_groups: counter("pruned_row_groups"),
@@ -176,11 +179,13 @@ impl Scan {
         }
         self.fetched_bytes.add(missing_bytes as usize);
         let waiting = (!is_cached).then(|| reader.columns.ticket().awaits_store());
+        let backlog = self.backlog.clone();
         let fetch = async move {
             let (ticket, _waiting) = (reader.columns.ticket(), waiting);
             let room = OptionFuture::from(room).await;
-            let (columns, live) = tokio::try_join!(wanted.fetch(), reader.deletes.live_rows(&file, row_group))?;
+            let (mut columns, live) = tokio::try_join!(wanted.fetch(), reader.deletes.live_rows(&file, row_group))?;
             ticket.add_scanned(bytes);
+            backlog.add(&mut columns);
             Ok((columns, live.map_or(Candidates::All, Candidates::Only), room.or(early.map(|early| early.room))))
         };
         let (fetch, scan) = (self.exec.reader.start(is_cached, fetch).map_err(external), self.clone());
@@ -189,6 +194,11 @@ impl Scan {
 
     fn select(&self, reader: &mut RowGroupReader, candidates: &Candidates) -> Result<Selection> {
         let block = reader.current();
+        if let Some(cores) = &self.exec.reader.idle_cores
+            && self.reads_most_pages()
+        {
+            self.backlog.offer(cores.as_ref(), self.exec.reader.columns.ticket());
+        }
         let selection = match candidates {
             Candidates::Passing(rows) => return Ok(Selection::from_bits(&rows.slice(block.start, block.len()))),
             Candidates::Only(rows) => self.filters.select(reader, Some(rows))?,
@@ -196,6 +206,12 @@ impl Scan {
         };
         self.strategist.observe(block.len(), selection.len());
         Ok(selection)
+    }
+
+    /// Where hardly any row passes, the pages of the columns that no predicate looks at are mostly stepped over.
+    fn reads_most_pages(&self) -> bool {
+        const LEAST_SHARE: f64 = 1e-4;
+        self.read.fields().len() == 1 || self.strategist.observed_share().is_none_or(|share| share >= LEAST_SHARE)
     }
 
     pub(crate) fn count_fetched(&self, wanted: &Wanted) {

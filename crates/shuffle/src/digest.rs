@@ -1,6 +1,7 @@
 //! A fingerprint of which rows are in which partition, for checking that a rebuilt output equals the first.
 
 use arrow::error::ArrowError;
+use holdfast_interrupt::processor::Vectors;
 
 use crate::hash::{absorb, hash_rows};
 use crate::{Route, Routed};
@@ -22,9 +23,16 @@ impl Digest {
             Route::Partition(partition) => {
                 hashes.iter().map(|hash| placed(*hash, *partition)).fold(self.sum, u64::wrapping_add)
             }
-            Route::PerRow(partitions) => {
-                hashes.iter().zip(partitions).map(|(hash, to)| placed(*hash, *to)).fold(self.sum, u64::wrapping_add)
-            }
+            Route::PerRow(partitions) => Vectors::widest().run(
+                #[inline(always)]
+                || {
+                    let mut sum = self.sum;
+                    for (hash, partition) in hashes.iter().zip(partitions) {
+                        sum = sum.wrapping_add(placed(*hash, *partition));
+                    }
+                    sum
+                },
+            ),
         };
         Ok(())
     }

@@ -140,7 +140,8 @@ impl Runner {
         };
         let runtime = RuntimeEnvBuilder::new().with_disk_manager_builder(spill_to(data_dir.spill()));
         let ceiling = Ceiling::new(settings, &budget);
-        let read_memory = ceiling.reads();
+        let scans = ScanReader::for_worker(scanning, ceiling.reads(), disk_cache, vendor.clone());
+        let compute = Compute::start(settings.cores.get() as usize, settings.shares).map_err(StartError::Threads)?;
         Ok(Self {
             outputs,
             spill_folder: data_dir.spill(),
@@ -155,8 +156,8 @@ impl Runner {
                 ceiling.allocations(),
             ),
             ceiling,
-            compute: Compute::start(settings.cores.get() as usize, settings.shares).map_err(StartError::Threads)?,
-            scans: Arc::new(ScanReader::for_worker(scanning, read_memory, disk_cache, vendor.clone())),
+            scans: Arc::new(scans.with_idle_cores(compute.idle_cores())),
+            compute,
             runtime: runtime.build().map_err(|error| StartError::DataDir(error.into()))?,
             peer_cache,
             partials,

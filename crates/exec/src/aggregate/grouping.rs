@@ -10,7 +10,7 @@ use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 use datafusion::physical_expr::GroupsAccumulatorAdapter;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
-use holdfast_functions::aggregate::GroupCounts;
+use holdfast_functions::aggregate::{GroupCounts, group_extremes};
 
 use super::keys::{self, Keys};
 
@@ -185,6 +185,9 @@ fn accumulators(functions: &[Arc<AggregateFunctionExpr>]) -> Result<Vec<Box<dyn 
     let accumulator = |function: &Arc<AggregateFunctionExpr>| {
         if GroupCounts::can_run(function) {
             return Ok(Box::new(GroupCounts::default()) as _);
+        }
+        if let Some(extremes) = group_extremes(function) {
+            return Ok(extremes);
         }
         if function.groups_accumulator_supported() {
             return function.create_groups_accumulator();

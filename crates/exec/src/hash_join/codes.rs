@@ -47,12 +47,12 @@ impl Coder {
         let mut codes = match self {
             Self::Digits(digits) => {
                 let mut codes = vec![0; rows];
-                for (keys, Digit { least, values }) in keys.iter().zip(digits) {
+                for (keys, &Digit { least, values }) in keys.iter().zip(digits) {
                     let keys = Integers::of(keys).expect("both sides' keys have one type");
-                    keys.zip_into(&mut codes, |code, key| {
-                        let digit = key.wrapping_sub(*least) as u64;
-                        let possible = (digit < *values) & (*code != NO_MATCH);
-                        *code = if possible { code.wrapping_mul(*values).wrapping_add(digit) } else { NO_MATCH };
+                    keys.zip_into(&mut codes, move |code, key| {
+                        let digit = key.wrapping_sub(least) as u64;
+                        let possible = (digit < values) & (*code != NO_MATCH);
+                        *code = if possible { code.wrapping_mul(values).wrapping_add(digit) } else { NO_MATCH };
                     });
                 }
                 codes

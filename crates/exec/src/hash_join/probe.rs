@@ -9,7 +9,7 @@ use datafusion::arrow::buffer::BooleanBuffer;
 use datafusion::arrow::compute::take;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::{JoinType, Result};
-use holdfast_functions::processor::PREFETCH_ROWS;
+use holdfast_interrupt::processor::PREFETCH_ROWS;
 use holdfast_plan::template::Expr;
 
 use super::keys::{are_equal, key_columns};

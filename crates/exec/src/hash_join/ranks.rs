@@ -3,6 +3,8 @@
 //! For keys that are too sparse for a slot each, as ids are after a filter, that takes a quarter of a byte a code. No
 //! lookup branches, and none collides.
 
+use holdfast_interrupt::processor::Vectors;
+
 use super::codes::NO_MATCH;
 
 const CODES_PER_WORD: u64 = 32;
@@ -38,13 +40,21 @@ impl Ranks {
 
     /// Replaces each code by the number of smaller ones that are present, or by `NO_MATCH` if it is not itself.
     pub fn replace(&self, codes: &mut [u64]) {
+        Vectors::widest().run(
+            #[inline(always)]
+            || self.replace_each(codes),
+        );
+    }
+
+    #[inline(always)]
+    fn replace_each(&self, codes: &mut [u64]) {
         let (words, mut found) = (&self.words[..], [0; 512]);
         for codes in codes.chunks_mut(found.len()) {
             // A loop that does nothing else, so that many cache misses overlap.
             for (found, code) in found.iter_mut().zip(&*codes) {
                 *found = words[((code / CODES_PER_WORD) as usize).min(words.len() - 1)];
             }
-            for (code, word) in codes.iter_mut().zip(found) {
+            for (code, &word) in codes.iter_mut().zip(&found) {
                 let up_to_own = (word as u32) << (CODES_PER_WORD - 1 - *code % CODES_PER_WORD);
                 let rank = ((word >> 32) + u64::from(up_to_own.count_ones())).wrapping_sub(1);
                 *code = std::hint::select_unpredictable(up_to_own >> 31 == 1, rank, NO_MATCH);

@@ -5,7 +5,7 @@
 
 use std::hint::select_unpredictable;
 
-use holdfast_functions::processor::{PREFETCH_ROWS, prefetch};
+use holdfast_interrupt::processor::{PREFETCH_ROWS, prefetch};
 
 use super::table::{END, Link};
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use datafusion::arrow::array::{ArrayRef, RecordBatch};
 use datafusion::common::{Result, resources_err};
 use datafusion::execution::memory_pool::MemoryReservation;
-use holdfast_functions::processor::{PREFETCH_ROWS, prefetch};
+use holdfast_interrupt::processor::{PREFETCH_ROWS, prefetch};
 
 use super::codes::{Coder, NO_MATCH};
 use super::keys::key_columns;

@@ -25,10 +25,12 @@ const CHUNKS_PER_BATCH: usize = 1024;
 /// The least and the greatest key, if the keys are whole numbers and there is one.
 pub type Bounds = Option<(i64, i64)>;
 
+#[inline(always)]
 pub fn word_of(hash: u64, words: usize) -> usize {
     (((hash >> 32) * words as u64) >> 32) as usize
 }
 
+#[inline(always)]
 pub fn bits_of(hash: u64) -> u64 {
     1 << (hash % 64) | 1 << ((hash >> 6) % 64) | 1 << ((hash >> 12) % 64) | 1 << ((hash >> 18) % 64)
 }

@@ -14,6 +14,7 @@ use datafusion::common::Result;
 use datafusion::execution::memory_pool::MemoryReservation;
 use datafusion::logical_expr::ColumnarValue;
 use datafusion::physical_plan::PhysicalExpr;
+use holdfast_interrupt::processor::Vectors;
 use holdfast_plan::template::Expr;
 use holdfast_shuffle::hash_rows;
 
@@ -90,15 +91,18 @@ impl KeySet {
     /// What it says of NULLs means nothing.
     fn test(&self, values: &ArrayRef) -> Result<BooleanBuffer> {
         let (integers, words) = (Integers::of(values).zip(self.bounds), self.words.len());
-        if let (true, Some((integers, (min, _)))) = (self.is_bitmap, &integers) {
+        if let (true, &Some((ref integers, (min, _)))) = (self.is_bitmap, &integers) {
             let mut offsets = vec![0; values.len()];
-            integers.zip_into(&mut offsets, |offset, value| *offset = value.wrapping_sub(*min) as u64);
-            let place = |offset| ((offset / 64) as usize).min(words - 1);
+            integers.zip_into(&mut offsets, move |offset, value| *offset = value.wrapping_sub(min) as u64);
+            let place = move |offset| ((offset / 64) as usize).min(words - 1);
             return Ok(self.look_up(&offsets, place, |word, offset| word >> (offset % 64) & 1 == 1));
         }
         let mut codes = hash_rows(std::slice::from_ref(values), values.len())?;
-        let in_bloom =
-            self.look_up(&codes, |hash| bloom::word_of(hash, words), |word, hash| !word & bloom::bits_of(hash) == 0);
+        let in_bloom = self.look_up(
+            &codes,
+            move |hash| bloom::word_of(hash, words),
+            |word, hash| !word & bloom::bits_of(hash) == 0,
+        );
         let Some((integers, _)) = integers else { return Ok(in_bloom) };
         // A scan may skip what is outside the keys' runs, or may not. So nothing that is outside them may pass.
         integers.zip_into(&mut codes, |code, value| *code = value as u64);
@@ -112,17 +116,39 @@ impl KeySet {
     /// The words are fetched in a loop that does nothing else. Far more of its cache misses overlap than if each word
     /// were tested as it comes.
     fn look_up(&self, codes: &[u64], place: impl Fn(u64) -> usize, test: impl Fn(u64, u64) -> bool) -> BooleanBuffer {
-        let (mut bits, mut found) = (Vec::with_capacity(codes.len().div_ceil(64)), [0; 512]);
-        let words = &self.words[..];
-        for codes in codes.chunks(found.len()) {
-            found.iter_mut().zip(codes).for_each(|(found, code)| *found = words[place(*code)]);
-            bits.extend(found.chunks(64).zip(codes.chunks(64)).map(|(found, codes)| {
-                let pairs = found[..codes.len()].iter().zip(codes);
-                pairs.rfold(0, |bits, (word, code)| bits << 1 | u64::from(test(*word, *code)))
-            }));
-        }
+        let (words, mut bits) = (&self.words[..], Vec::with_capacity(codes.len().div_ceil(64)));
+        let bits = Vectors::widest().run(
+            #[inline(always)]
+            move || {
+                let mut found = [0; 512];
+                for codes in codes.chunks(found.len()) {
+                    for (found, code) in found.iter_mut().zip(codes) {
+                        *found = words[place(*code)];
+                    }
+                    // Only with a known number of rows does the test become vector instructions.
+                    let (whole, rest) = codes.as_chunks::<64>();
+                    for (found, codes) in found.as_chunks::<64>().0.iter().zip(whole) {
+                        bits.push(verdicts(found, codes, &test));
+                    }
+                    if !rest.is_empty() {
+                        bits.push(verdicts(&found[64 * whole.len()..], rest, &test));
+                    }
+                }
+                bits
+            },
+        );
         BooleanBuffer::new(bits.into(), 0, codes.len())
     }
+}
+
+/// Gives a bit for each of at most 64 codes.
+#[inline(always)]
+fn verdicts(words: &[u64], codes: &[u64], test: &impl Fn(u64, u64) -> bool) -> u64 {
+    let mut bits = 0;
+    for row in 0..codes.len() {
+        bits |= u64::from(test(words[row], codes[row])) << row;
+    }
+    bits
 }
 
 /// True for every value that is in the set, and for few others.

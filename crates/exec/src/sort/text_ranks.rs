@@ -4,7 +4,7 @@
 //! a window's partitions are mostly equal. So a hash table finds the distinct texts, and only those are sorted.
 
 use datafusion::arrow::array::{Array, StringViewArray};
-use holdfast_functions::processor::{PREFETCH_ROWS, prefetch, prefetch_text};
+use holdfast_interrupt::processor::{PREFETCH_ROWS, prefetch, prefetch_text};
 use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64;
 

@@ -1,7 +1,7 @@
 //! Aggregate functions. `calls` says what each SQL call stands for; the rest are the functions that plans then hold.
 //!
 //! `count`, `min` and `max` are DataFusion's. `sum` and `avg` have loops of their own in `total`, which also counts
-//! the rows of groups. Every other is a `state::State`.
+//! the rows of groups, and `min_max` finds the extremes of groups. Every other is a `state::State`.
 
 mod accumulators;
 mod bag;
@@ -13,6 +13,7 @@ mod function;
 mod gathered;
 mod hash;
 mod lists;
+mod min_max;
 mod moments;
 mod moving;
 mod percentile;
@@ -28,10 +29,12 @@ use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
 
 use arrow::datatypes::DataType;
-use datafusion::functions_aggregate::{count::count_udaf, min_max};
+use datafusion::functions_aggregate::count::count_udaf;
+use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
 use datafusion::logical_expr::AggregateUDF;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use function::{Aggregate, Repeatable};
+pub use min_max::group_extremes;
 pub use moving::MovingFrames;
 pub(crate) use percentile::checked_fraction;
 pub use total::{GroupCounts, MEAN};
@@ -52,7 +55,7 @@ static FUNCTIONS: LazyLock<HashMap<String, Arc<AggregateUDF>>> = LazyLock::new(|
         tables::functions,
     ];
     let ours = modules.into_iter().flat_map(|functions| functions()).map(AggregateUDF::from).chain(total::functions());
-    let all = ours.map(Arc::new).chain([count_udaf(), min_max::min_udaf(), min_max::max_udaf()]);
+    let all = ours.map(Arc::new).chain([count_udaf(), min_udaf(), max_udaf()]);
     all.map(|function| (function.name().to_owned(), function)).collect()
 });
 

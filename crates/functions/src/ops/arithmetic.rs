@@ -16,9 +16,9 @@ use crate::cast::numbers::{POWERS_OF_TEN, divide_rounding, ten_to};
 use crate::error::{division_by_zero, invalid_query, overflow};
 use crate::failure::rules::{CallSite, Failures, Rule, never, on_overflow};
 use crate::kernel::Run;
-use crate::processor::Vectors;
 use crate::types::MAX_DECIMAL_PRECISION;
 use crate::{Call, Context, Invocation, Registry, Type, Typed};
+use holdfast_interrupt::processor::Vectors;
 
 /// The largest magnitude of 38 digits. An `i128` holds a little more, which a decimal must not.
 const MAX_DECIMAL: u128 = 10_u128.pow(38) - 1;

@@ -7,7 +7,7 @@
 use arrow::buffer::{Buffer, MutableBuffer, ScalarBuffer};
 use arrow::datatypes::ArrowNativeType;
 
-use crate::processor::Vectors;
+use holdfast_interrupt::processor::Vectors;
 
 /// The operands are judged after each step of so many rows, so that little is wasted if they are too large.
 const STEP_ROWS: usize = 1024;

@@ -5,11 +5,9 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::bytes::{Stored, next, next_many};
+use super::entries::{Entries, PREFIX_BITS, ZEROS_BITS};
 use crate::error::invalid_value;
 
-/// An entry is so many of a hash's first bits, and then how many zeros follow them.
-const PREFIX_BITS: u32 = 26;
-const ZEROS_BITS: u32 = u32::BITS - PREFIX_BITS;
 const SPARSE: u8 = 2;
 const DENSE: u8 = 3;
 /// A stored register is four bits above the least of all, and what exceeds those is listed.
@@ -20,8 +18,8 @@ const MAX_DELTA: u8 = 15;
 pub struct HyperLogLog {
     /// Of a register's number. Zero until it is known.
     pub bits: u8,
-    /// In order. While they take less room than the registers would, the count is all but exact.
-    entries: Vec<u32>,
+    /// While they are stored in less room than the registers would be, the count is all but exact.
+    entries: Entries,
     /// For each, the most leading zeros in the rest of any of its hashes, plus one.
     #[serde(with = "serde_bytes")]
     registers: Vec<u8>,
@@ -48,18 +46,15 @@ impl HyperLogLog {
             *register = (zeros as u8 + 1).max(*register);
             return;
         }
-        match self.entries.binary_search_by_key(&prefix, |entry| entry >> ZEROS_BITS) {
-            Ok(place) => self.entries[place] = entry.max(self.entries[place]),
-            Err(place) => self.entries.insert(place, entry),
-        }
-        if size_of_val(&self.entries[..]) > 1 << bits {
+        self.entries.insert(entry);
+        if self.entries.len() * size_of::<u32>() > 1 << bits {
             self.make_registers();
         }
     }
 
     pub fn make_registers(&mut self) {
         self.registers.resize(1 << self.bits, 0);
-        std::mem::take(&mut self.entries).into_iter().for_each(|entry| self.insert_entry(entry));
+        std::mem::take(&mut self.entries).iter().for_each(|entry| self.insert_entry(entry));
     }
 
     pub fn absorb(&mut self, other: &Self) -> Result<()> {
@@ -71,7 +66,7 @@ impl HyperLogLog {
             self.make_registers();
             self.registers.iter_mut().zip(&other.registers).for_each(|(own, other)| *own = *other.max(own));
         }
-        other.entries.iter().for_each(|entry| self.insert_entry(*entry));
+        other.entries.iter().for_each(|entry| self.insert_entry(entry));
         Ok(())
     }
 
@@ -89,7 +84,7 @@ impl HyperLogLog {
     }
 
     pub fn heap_bytes(&self) -> usize {
-        self.entries.capacity() * size_of::<u32>() + self.registers.capacity()
+        self.entries.heap_bytes() + self.registers.capacity()
     }
 }
 
@@ -97,7 +92,7 @@ impl Stored for HyperLogLog {
     fn write(&self, bytes: &mut Vec<u8>) {
         let Some(&least) = self.registers.iter().min() else {
             bytes.extend([SPARSE, self.bits].into_iter().chain((self.entries.len() as u16).to_le_bytes()));
-            return bytes.extend(self.entries.iter().flat_map(|entry| entry.to_le_bytes()));
+            return bytes.extend(self.entries.sorted().into_iter().flat_map(u32::to_le_bytes));
         };
         let deltas = || self.registers.iter().map(|rank| rank - least);
         bytes.extend([DENSE, self.bits, least]);

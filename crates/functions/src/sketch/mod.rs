@@ -2,6 +2,7 @@
 //! `aggregate` has those that make them.
 
 mod bytes;
+mod entries;
 mod hyperloglog;
 mod qdigest;
 mod set_digest;

@@ -18,7 +18,7 @@ use crate::fetch::flights::{Flights, Subscription};
 use crate::fetch::{Fetcher, Requester};
 use crate::parquet::block::{Block, Rows};
 use crate::parquet::chunks::{Chunks, Key};
-use crate::parquet::decoder::Decoder;
+use crate::parquet::decoder::{Decoder, PagesAhead};
 
 /// Makes one block of most writers' row groups, and bounds what is decoded at once from a huge one.
 pub const BLOCK_ROWS: usize = 1 << 17;
@@ -216,6 +216,7 @@ pub struct Column {
     cache: ColumnCache,
     contents: Contents,
     decoder: Option<Decoder>,
+    ahead: Option<Arc<PagesAhead>>,
     /// The blocks so far, for the cache. `None` if one was skipped, or if they are too large.
     decoded: Option<Vec<Arc<Block>>>,
     /// Whether an earlier scan has left the column in the cache.
@@ -228,7 +229,14 @@ impl Column {
         let least_bytes = (row_group.rows as usize).max(contents.memory_bytes() / 2);
         let decoded = (least_bytes <= cache.largest_bytes).then(Vec::new);
         let is_cached = cache.entries.contains_key(&(footer.fingerprint, row_group.index, field));
-        Self { footer, row_group, field, cache, contents, decoder: None, decoded, is_cached }
+        Self { footer, row_group, field, cache, contents, decoder: None, ahead: None, decoded, is_cached }
+    }
+
+    /// Lets another core decompress the column, if that may pay.
+    pub fn share_pages(&mut self) -> Option<&Arc<PagesAhead>> {
+        let Contents::Encoded(chunks) = &self.contents else { return None };
+        self.ahead = PagesAhead::new(&self.footer, &self.row_group, self.field, chunks);
+        self.ahead.as_ref()
     }
 
     fn rows_of(&self, number: usize) -> Range<usize> {
@@ -242,7 +250,7 @@ impl Column {
 
     /// A decoder that fails is dropped, so that another try starts afresh.
     fn decode<T>(&mut self, chunks: Chunks, decode: impl FnOnce(&mut Decoder) -> Result<T>) -> Result<T> {
-        let open = || Decoder::new(self.footer.clone(), &self.row_group, self.field, chunks);
+        let open = || Decoder::new(self.footer.clone(), &self.row_group, self.field, chunks, self.ahead.clone());
         let mut decoder = self.decoder.take().map_or_else(open, Ok)?;
         decode(&mut decoder).inspect(|_| self.decoder = Some(decoder))
     }

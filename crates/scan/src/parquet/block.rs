@@ -18,6 +18,7 @@ use holdfast_tables::footer::Footer;
 use holdfast_tables::leaves::map_leaf_values;
 use holdfast_tables::schema::canonical;
 
+use super::own_texts::own_texts;
 use crate::vector;
 
 /// A domain is worth evaluating if it has at most one value for this many rows.
@@ -191,7 +192,7 @@ impl Block {
         let is_large = |buffers: &[Buffer]| buffers.iter().map(Buffer::len).sum::<usize>() > shared_bytes;
         map_leaf_values(&array, &mut |array| {
             Ok(match (array.as_string_view_opt(), array.as_binary_view_opt()) {
-                (Some(strings), _) if is_large(strings.data_buffers()) => Arc::new(strings.gc()),
+                (Some(strings), _) if is_large(strings.data_buffers()) => Arc::new(own_texts(strings)),
                 (_, Some(bytes)) if is_large(bytes.data_buffers()) => Arc::new(bytes.gc()),
                 _ => array.clone(),
             })

@@ -1,7 +1,7 @@
 //! A row group of one file, read as columns of its table.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
 use arrow::buffer::BooleanBuffer;
@@ -21,6 +21,7 @@ use crate::cache::stash::Use;
 use crate::fetch::flights::Subscription;
 use crate::parquet::block::{Block, Rows};
 use crate::parquet::conform::conform;
+use crate::parquet::decoder::PagesAhead;
 use crate::parquet::pages::{PageChoice, SomePages};
 
 pub struct OpenFile {
@@ -235,6 +236,15 @@ impl RowGroupReader {
     /// The rows of the row group that are in the current block. Empty at the end.
     pub fn current(&self) -> std::ops::Range<usize> {
         (self.number * BLOCK_ROWS).min(self.rows)..((self.number + 1) * BLOCK_ROWS).min(self.rows)
+    }
+
+    /// Gives the columns that another core may decompress, for as long as this reader needs them.
+    pub fn share_pages(&mut self) -> Vec<Weak<PagesAhead>> {
+        let share = |stored: &mut Stored| match stored {
+            Stored::Whole(column) => column.share_pages().map(Arc::downgrade),
+            Stored::Pages(_) => None,
+        };
+        self.columns.iter_mut().flatten().filter_map(share).collect()
     }
 
     pub fn advance(&mut self) {

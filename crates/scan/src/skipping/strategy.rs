@@ -138,7 +138,7 @@ impl Strategist {
         strategy
     }
 
-    fn observed_share(&self) -> Option<f64> {
+    pub fn observed_share(&self) -> Option<f64> {
         let seen = self.rows_seen.load(Relaxed);
         (seen > 0).then(|| self.rows_passed.load(Relaxed) as f64 / seen as f64)
     }

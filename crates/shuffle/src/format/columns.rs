@@ -1,10 +1,11 @@
 //! How a column of each type is stored, and how one batch is made from the columns of many blocks.
 
+use std::hint::select_unpredictable;
 use std::sync::Arc;
 
 use arrow::array::{
-    ArrayData, ArrayRef, BinaryArray, BinaryViewArray, BooleanArray, RecordBatch, RecordBatchOptions, StringArray,
-    StringViewArray, make_array,
+    Array, ArrayData, ArrayRef, BinaryArray, BinaryViewArray, BooleanArray, MAX_INLINE_VIEW_LEN, RecordBatch,
+    RecordBatchOptions, StringArray, StringViewArray, make_array, make_view,
 };
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer};
 use arrow::compute::{cast, concat};
@@ -142,7 +143,7 @@ fn decode_strings(
     Ok(match data_type {
         DataType::Utf8 => Arc::new(texts(BinaryArray::try_new(offsets, data, nulls)?)?),
         DataType::Binary => Arc::new(BinaryArray::try_new(offsets, data, nulls)?),
-        DataType::Utf8View => Arc::new(StringViewArray::from(&texts(BinaryArray::try_new(offsets, data, nulls)?)?)),
+        DataType::Utf8View => Arc::new(as_views(texts(BinaryArray::try_new(offsets, data, nulls)?)?)),
         _ => Arc::new(BinaryViewArray::from(&BinaryArray::try_new(offsets, data, nulls)?)),
     })
 }
@@ -174,6 +175,25 @@ fn decode_with_dictionaries(
         }
         _ => Err(Corrupt("only views have a dictionary").into()),
     }
+}
+
+/// Arrow's own conversion branches on each text's length, which cannot be predicted.
+#[allow(unsafe_code)]
+fn as_views(texts: StringArray) -> StringViewArray {
+    let (offsets, data, nulls) = texts.into_parts();
+    let view = |ends: &[i32]| {
+        let (start, length) = (ends[0] as u32, (ends[1] - ends[0]) as u32);
+        let rest = &data[start as usize..];
+        let Some(first_bytes) = rest.first_chunk() else { return make_view(&rest[..length as usize], 0, start) };
+        let head = u128::from_le_bytes(*first_bytes) << 32 | u128::from(length);
+        let inline = head & u128::MAX >> (8 * MAX_INLINE_VIEW_LEN.saturating_sub(length));
+        select_unpredictable(length <= MAX_INLINE_VIEW_LEN, inline, u128::from(head as u64) | u128::from(start) << 96)
+    };
+    let views: Vec<u128> = offsets.windows(2).map(view).collect();
+    // SAFETY: Each view holds one text of a valid array, padded with zeros, or else its first bytes and its place in `data`.
+    let texts = unsafe { StringViewArray::new_unchecked(views.into(), [data].into(), nulls) };
+    debug_assert!(texts.to_data().validate_full().is_ok());
+    texts
 }
 
 /// Arrow's own check goes byte by byte through text that is not ASCII. This one uses vector instructions.

@@ -9,6 +9,7 @@
 //! them.
 
 use arrow::datatypes::{ArrowNativeType, ToByteSlice};
+use holdfast_interrupt::processor::Vectors;
 
 use super::take;
 use crate::Corrupt;
@@ -19,6 +20,27 @@ pub(super) const MOST_BITS: usize = 56;
 pub(super) const SLACK: [u8; 8] = [0; 8];
 const UNPACKED: u8 = 255;
 
+/// Eight values take a whole number of bytes, so where each lies in those is known when a loop is compiled.
+type Group = [u64; 8];
+/// The most bytes that are touched for one group.
+const GROUP_ROOM: usize = MOST_BITS + SLACK.len();
+/// So many groups are widened or narrowed at a time, and stay in the nearest cache.
+const STEP_GROUPS: usize = 32;
+
+/// Gives the instance of a function for a number of bits from 1 to `MOST_BITS`.
+macro_rules! for_bits {
+    ($function:ident, $bits:expr) => {
+        for_bits!($function, $bits; 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22 23 24 25 26 27 28
+            29 30 31 32 33 34 35 36 37 38 39 40 41 42 43 44 45 46 47 48 49 50 51 52 53 54 55 56)
+    };
+    ($function:ident, $bits:expr; $($each:literal)*) => {
+        match $bits {
+            $($each => $function::<$each>,)*
+            _ => unreachable!("the callers check the number of bits"),
+        }
+    };
+}
+
 /// Any fixed-width value, seen as a signed integer of its size.
 pub(super) trait Word: ArrowNativeType + Ord {
     fn truncate(self) -> i64;
@@ -27,7 +49,16 @@ pub(super) trait Word: ArrowNativeType + Ord {
     /// The least and the greatest, unless there are none or they do not fit.
     fn range(words: &[Self]) -> Option<(i64, i64)> {
         let first = *words.first()?;
-        let (least, most) = words.iter().fold((first, first), |(least, most), it| (least.min(*it), most.max(*it)));
+        let (least, most) = Vectors::widest().run(
+            #[inline(always)]
+            || {
+                let (mut least, mut most) = (first, first);
+                for word in words {
+                    (least, most) = (least.min(*word), most.max(*word));
+                }
+                (least, most)
+            },
+        );
         let fitted = |word: Self| Some(word.truncate()).filter(|value| Self::extend(*value) == word);
         fitted(least).zip(fitted(most))
     }
@@ -64,22 +95,50 @@ pub(super) fn put<W: Word>(out: &mut Vec<u8>, words: &[W]) {
     put_varint(out, least);
     if bits > 0 {
         let (start, length) = (out.len(), (words.len() * bits).div_ceil(8));
-        out.resize(start + length + SLACK.len(), 0);
+        out.resize(start + length + GROUP_ROOM, 0);
         pack(&mut out[start..], words, least, bits);
         out.truncate(start + length);
     }
 }
 
 fn pack<W: Word>(out: &mut [u8], words: &[W], least: i64, bits: usize) {
-    let (mut at, mut pending, mut pending_bits) = (0, 0_u64, 0);
-    for word in words {
-        pending |= (word.truncate().wrapping_sub(least) as u64) << pending_bits;
-        pending_bits += bits;
-        out[at..at + 8].copy_from_slice(&pending.to_le_bytes());
-        at += pending_bits / 8;
-        pending >>= pending_bits & !7;
-        pending_bits %= 8;
+    let (pack_groups, mut groups) = (for_bits!(pack_groups, bits), [[0; 8]; STEP_GROUPS]);
+    for (step, words) in words.chunks(8 * STEP_GROUPS).enumerate() {
+        let groups = &mut groups[..words.len().div_ceil(8)];
+        groups[groups.len() - 1] = [0; 8];
+        for (value, word) in groups.as_flattened_mut().iter_mut().zip(words) {
+            *value = word.truncate().wrapping_sub(least) as u64;
+        }
+        pack_groups(groups, &mut out[step * STEP_GROUPS * bits..]);
     }
+}
+
+fn pack_groups<const BITS: usize>(groups: &[Group], out: &mut [u8]) {
+    for (number, group) in groups.iter().enumerate() {
+        let mut packed = [0_u64; 8];
+        for (n, value) in group.iter().enumerate() {
+            let (word, shift) = (n * BITS / 64, n * BITS % 64);
+            packed[word] |= value << shift;
+            if shift + BITS > 64 {
+                packed[word + 1] = value >> (64 - shift);
+            }
+        }
+        let places = out[number * BITS..][..GROUP_ROOM].as_chunks_mut().0;
+        (0..BITS.div_ceil(8)).for_each(|word| places[word] = packed[word].to_le_bytes());
+    }
+}
+
+fn unpack_groups<const BITS: usize>(packed: &[u8], groups: &mut [Group]) {
+    for (number, group) in groups.iter_mut().enumerate() {
+        let bytes = &packed[number * BITS..][..BITS + SLACK.len()];
+        *group = std::array::from_fn(|row| value_at(bytes, row, BITS));
+    }
+}
+
+#[inline(always)]
+fn value_at(packed: &[u8], row: usize, bits: usize) -> u64 {
+    let bytes = packed[row * bits / 8..].first_chunk().expect("the slack follows");
+    u64::from_le_bytes(*bytes) >> (row * bits % 8) & ((1 << bits) - 1)
 }
 
 pub(super) fn take_into<W: Word>(from: &mut &[u8], rows: usize, out: &mut Vec<W>) -> Result<(), Corrupt> {
@@ -92,11 +151,14 @@ pub(super) fn take_into<W: Word>(from: &mut &[u8], rows: usize, out: &mut Vec<W>
     if bits > MOST_BITS || packed.len() < length + SLACK.len() {
         return Err(Corrupt("a column does not have one value for each row"));
     }
-    let mask = (1 << bits) - 1;
-    out.extend((0..rows).map(|row| {
-        let bytes = packed[row * bits / 8..].first_chunk().expect("the slack follows");
-        W::extend(least.wrapping_add(((u64::from_le_bytes(*bytes) >> (row * bits % 8)) & mask) as i64))
-    }));
+    let word = |value: u64| W::extend(least.wrapping_add(value as i64));
+    let (whole_groups, mut groups) = (if bits > 0 { rows / 8 } else { 0 }, [[0; 8]; STEP_GROUPS]);
+    for first in (0..whole_groups).step_by(STEP_GROUPS) {
+        let groups = &mut groups[..STEP_GROUPS.min(whole_groups - first)];
+        for_bits!(unpack_groups, bits)(&packed[first * bits..], groups);
+        out.extend(groups.as_flattened().iter().map(|value| word(*value)));
+    }
+    out.extend((8 * whole_groups..rows).map(|row| word(value_at(packed, row, bits))));
     *from = &packed[length..];
     Ok(())
 }
@@ -144,6 +206,21 @@ mod tests {
             assert_eq!(stored_bytes(&words), 10 * bits + 2);
         }
         assert_eq!(stored_bytes(&[0, 1_i64 << MOST_BITS].repeat(40)), 80 * 8 + 1);
+    }
+
+    #[test]
+    fn values_are_packed_as_they_would_be_bit_by_bit() {
+        for (bits, rows) in (1..=MOST_BITS).flat_map(|bits| [7, 8, 256, 257, 701].map(|rows| (bits, rows))) {
+            let value = |row: usize| ((row as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - bits)) as i64;
+            let (words, mut expected) = (Vec::from_iter((0..rows).map(value)), vec![0; rows * bits / 8 + GROUP_ROOM]);
+            let mut packed = expected.clone();
+            for bit in 0..rows * bits {
+                expected[bit / 8] |= (words[bit / bits] >> (bit % bits) & 1) as u8 * (1 << (bit % 8));
+            }
+            pack(&mut packed, &words, 0, bits);
+            assert_eq!(packed, expected, "{rows} values of {bits} bits");
+            stored_bytes(&words);
+        }
     }
 
     #[test]

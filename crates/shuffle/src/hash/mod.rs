@@ -14,6 +14,7 @@ use arrow::buffer::NullBuffer;
 use arrow::compute::cast;
 use arrow::datatypes::*;
 use arrow::error::ArrowError;
+use holdfast_interrupt::processor::Vectors;
 use xxhash_rust::xxh3::xxh3_64;
 
 const SEED: u64 = 0x243f_6a88_85a3_08d3;
@@ -28,13 +29,19 @@ pub fn hash_rows(columns: &[ArrayRef], rows: usize) -> Result<Vec<u64>, ArrowErr
         }
         absorb_column(column, &mut hashes)?;
     }
-    for hash in &mut hashes {
-        *hash = absorb(*hash, 0);
-    }
+    Vectors::widest().run(
+        #[inline(always)]
+        || {
+            for hash in &mut hashes {
+                *hash = absorb(*hash, 0);
+            }
+        },
+    );
     Ok(hashes)
 }
 
 /// A bijection in either argument, so two rows that differ in one word never collide.
+#[inline(always)]
 pub(crate) fn absorb(state: u64, word: u64) -> u64 {
     let product = (state ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     product ^ (product >> 29)
@@ -101,7 +108,19 @@ impl Rows<'_> {
     }
 
     fn absorb_natives<T: ArrowNativeType>(self, array: &dyn Array, word: impl Fn(T) -> u64) {
-        self.absorb(array.to_data().buffer::<T>(0)[..array.len()].iter().map(|value| word(*value)));
+        let data = array.to_data();
+        let values = &data.buffer::<T>(0)[..array.len()];
+        if self.nulls.is_some() {
+            return self.absorb(values.iter().map(|value| word(*value)));
+        }
+        Vectors::widest().run(
+            #[inline(always)]
+            || {
+                for (state, value) in self.states.iter_mut().zip(values) {
+                    *state = absorb(*state, word(*value));
+                }
+            },
+        );
     }
 
     fn absorb_bytes<'a>(self, value: impl Fn(usize) -> &'a [u8]) {
@@ -111,11 +130,13 @@ impl Rows<'_> {
 }
 
 /// SQL has one zero and, for grouping, one NaN.
+#[inline(always)]
 fn float(value: f64) -> u64 {
     if value.is_nan() { 0x7ff8_0000_0000_0000 } else { (value + 0.0).to_bits() }
 }
 
 /// The same word as a narrower integer of the same value.
+#[inline(always)]
 fn wide(value: i128) -> u64 {
     let beyond_sign = (value >> 64) as u64 ^ ((value as i64) >> 63) as u64;
     value as u64 ^ absorb(0, beyond_sign)

@@ -116,6 +116,12 @@ impl Cores {
         Ok(cores)
     }
 
+    /// How many cores nobody wants. `None` if more are wanted than there are.
+    pub fn idle(&self) -> Option<usize> {
+        let table = self.table.lock();
+        self.count.checked_sub(table.steps.len()).filter(|_| table.ready.is_empty())
+    }
+
     pub fn wake(&self, job: &Arc<Job>) {
         let (mut table, now) = (self.table.lock(), Instant::now());
         match job.state() {

@@ -47,6 +47,20 @@ impl Timeline {
 }
 
 impl Job {
+    /// The cores hold on to it only while it is ready or in a step.
+    pub fn start(cores: &Arc<Cores>, ticket: Ticket, work: BoxFuture<'static, ()>) -> Arc<Self> {
+        let (since, state) = (Instant::now(), State::Waiting { for_store: false });
+        let timeline = Timeline { state, since, wanting_core: Duration::ZERO, store_wait: Duration::ZERO };
+        let job = Arc::new_cyclic(|job| Self {
+            ticket,
+            timeline: Mutex::new(timeline),
+            work: Mutex::new(Some(work)),
+            waker: Arc::new(Alarm { cores: cores.clone(), job: job.clone() }).into(),
+        });
+        cores.wake(&job);
+        job
+    }
+
     pub fn state(&self) -> State {
         self.timeline.lock().state
     }
@@ -95,16 +109,8 @@ pub struct Computation {
 
 impl Computation {
     pub(super) fn start(cores: Arc<Cores>, ticket: Ticket, work: BoxFuture<'static, ()>) -> Self {
-        let (started, state) = (Instant::now(), State::Waiting { for_store: false });
-        let timeline = Timeline { state, since: started, wanting_core: Duration::ZERO, store_wait: Duration::ZERO };
-        let job = Arc::new_cyclic(|job| Job {
-            ticket,
-            timeline: Mutex::new(timeline),
-            work: Mutex::new(Some(work)),
-            waker: Arc::new(Alarm { cores: cores.clone(), job: job.clone() }).into(),
-        });
-        cores.wake(&job);
-        Self { cores, job, started }
+        let started = Instant::now();
+        Self { job: Job::start(&cores, ticket, work), cores, started }
     }
 
     pub fn ticket(&self) -> &Ticket {

@@ -9,6 +9,7 @@
 
 mod cores;
 mod job;
+mod lending;
 mod pace;
 mod price;
 mod starve;
@@ -19,6 +20,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use futures::future::BoxFuture;
+use holdfast_scan::IdleCores;
 use holdfast_sharing::{Shares, Ticket};
 
 use self::cores::Cores;
@@ -36,6 +38,10 @@ impl Compute {
 
     pub fn pace(&self) -> Arc<Pace> {
         self.0.pace.clone()
+    }
+
+    pub fn idle_cores(&self) -> Arc<dyn IdleCores> {
+        Arc::new(lending::Lender(self.0.clone()))
     }
 
     pub fn spawn(&self, ticket: Ticket, work: BoxFuture<'static, ()>) -> Computation {

@@ -7,7 +7,7 @@
 use std::hint::select_unpredictable;
 use std::num::NonZeroU32;
 
-use holdfast_functions::processor::{PREFETCH_ROWS, prefetch};
+use holdfast_interrupt::processor::{PREFETCH_ROWS, prefetch};
 
 /// Rows are numbered this many at a time, and the table has room for that many more keys at the start of each.
 pub const BLOCK: usize = 128;

@@ -11,7 +11,7 @@ mod tests;
 use datafusion::arrow::array::ArrayRef;
 use datafusion::arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::Result;
-use holdfast_functions::processor::Vectors;
+use holdfast_interrupt::processor::Vectors;
 
 use dense::Dense;
 use general::{General, general};

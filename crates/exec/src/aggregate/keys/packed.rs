@@ -5,12 +5,12 @@
 use std::hint::select_unpredictable;
 use std::sync::Arc;
 
-use datafusion::arrow::array::{Array, ArrayData, ArrayRef, AsArray, UInt32Array, make_array};
+use datafusion::arrow::array::{Array, ArrayData, ArrayRef, AsArray, UInt8Array, UInt32Array, make_array};
 use datafusion::arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
-use datafusion::arrow::compute::take;
+use datafusion::arrow::compute::{cast, take};
 use datafusion::arrow::datatypes::{DataType, FieldRef, UInt32Type};
 use datafusion::common::{Result, resources_err};
-use holdfast_functions::processor::{Vectors, prefetch};
+use holdfast_interrupt::processor::{Vectors, prefetch};
 
 use super::Keys;
 use super::index::{Hash, Index, Store, hash_words};
@@ -36,6 +36,8 @@ pub struct Lane {
     has_nulls: bool,
     data_type: DataType,
     strings: Option<Strings>,
+    /// If so, it is packed as a byte.
+    is_boolean: bool,
 }
 
 /// Also gives the number of words that they take. None if a column cannot be packed, as floats cannot: their bits
@@ -51,11 +53,15 @@ pub fn lanes(fields: &[FieldRef]) -> Option<(Vec<Lane>, usize)> {
     };
     for field in fields {
         let strings = (field.data_type() == &DataType::Utf8View).then(Strings::default);
-        let data_type = if strings.is_some() { DataType::UInt32 } else { field.data_type().clone() };
+        let (data_type, is_boolean) = match field.data_type() {
+            DataType::Utf8View => (DataType::UInt32, false),
+            DataType::Boolean => (DataType::UInt8, true),
+            other => (other.clone(), false),
+        };
         let by_bits = !data_type.is_floating() && !matches!(data_type, DataType::Interval(_));
         let width = data_type.primitive_width().filter(|width| *width <= 16 && by_bits)?;
         let value = place(8 * width);
-        lanes.push(Lane { width, value, is_null: value, has_nulls: false, data_type, strings });
+        lanes.push(Lane { width, value, is_null: value, has_nulls: false, data_type, strings, is_boolean });
     }
     // The bits for NULL go in the gaps that the values leave.
     lanes.iter_mut().for_each(|lane| lane.is_null = place(1));
@@ -66,6 +72,10 @@ impl Lane {
     fn pack(&mut self, column: &ArrayRef, keys: &mut [Vec<u64>], vectors: Vectors) -> Result<()> {
         let data = match &mut self.strings {
             Some(strings) => as_numbers(strings, column, vectors)?.to_data(),
+            None if self.is_boolean => {
+                let bytes = column.as_boolean().values().iter().map(u8::from).collect();
+                UInt8Array::new(bytes, column.nulls().cloned()).into_data()
+            }
             None => column.to_data(),
         };
         let Place { word, shift } = self.value;
@@ -107,6 +117,9 @@ impl Lane {
         let nulls = self.has_nulls.then(|| NullBuffer::new(BooleanBuffer::collect_bool(keys.len(), is_valid)));
         let column = ArrayData::builder(self.data_type).len(keys.len()).add_buffer(values).nulls(nulls);
         let column = make_array(column.build()?);
+        if self.is_boolean {
+            return Ok(cast(&column, &DataType::Boolean)?);
+        }
         self.strings.map_or(Ok(Arc::clone(&column)), |strings| as_strings(strings, &column))
     }
 }

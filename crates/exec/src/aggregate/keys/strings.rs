@@ -9,7 +9,7 @@ use std::sync::Arc;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, ByteView, MAX_INLINE_VIEW_LEN, StringViewArray};
 use datafusion::arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use datafusion::common::{Result, resources_err};
-use holdfast_functions::processor::{prefetch, prefetch_text};
+use holdfast_interrupt::processor::{prefetch, prefetch_text};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Keys;

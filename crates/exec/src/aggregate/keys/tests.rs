@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{
-    Decimal128Array, Int8Array, Int16Array, Int32Array, Int64Array, StringViewArray, UInt32Array,
+    BooleanArray, Decimal128Array, Int8Array, Int16Array, Int32Array, Int64Array, StringViewArray, UInt32Array,
 };
 use datafusion::arrow::compute::take;
 use datafusion::arrow::datatypes::Field;
@@ -19,12 +19,13 @@ use super::*;
 fn domain(random: &mut ChaCha8Rng, counts: [i32; 3]) -> ArrayRef {
     let (count, longest) = (*counts.choose(random).unwrap(), *[3, 14, 60].choose(random).unwrap());
     let numbers = (0..count).map(|number| (number != 1).then_some(number));
-    match random.random_range(0..9) {
+    match random.random_range(0..10) {
         0 => Arc::new(Int32Array::from_iter(numbers)),
         1 => Arc::new(Int64Array::from_iter(numbers.map(|number| Some(i64::from(number?) << 40)))),
         2 => Arc::new(Int8Array::from_iter(numbers.map(|number| Some(-number? as i8)))),
         3 => Arc::new(Int16Array::from_iter(numbers.map(|number| Some(-number? as i16)))),
         4 => Arc::new(Decimal128Array::from_iter(numbers.map(|number| Some(i128::from(number? - 20) << 60)))),
+        5 => Arc::new(BooleanArray::from_iter(numbers.map(|number| Some(number? % 3 == 0)))),
         _ => {
             let text = |number: Option<i32>| {
                 let (digits, length) = (format!("{:0>60}", number?), random.random_range(0..=longest));

@@ -6,12 +6,12 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::buffer::NullBuffer;
-use arrow::datatypes::{Decimal256Type, Int64Type, i256};
+use arrow::datatypes::{DataType, Decimal128Type, Decimal256Type, Int16Type, Int32Type, Int64Type, i256};
 use datafusion::common::utils::SingleRowListArrayBuilder;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::Accumulator;
 
-use super::{Kind, Terms, Totaling, totals_array, wide};
+use super::{Kind, Terms, Totaling, subtotals, totals_array, wide};
 
 #[derive(Debug)]
 pub struct Total {
@@ -59,6 +59,19 @@ fn add_up(array: &ArrayRef) -> Result<i256> {
     }
     if let Some(totals) = array.as_primitive_opt::<Decimal256Type>() {
         return Ok(fold(totals.values(), array.nulls(), i256::ZERO, i256::wrapping_add));
+    }
+    let quick = match array.data_type() {
+        _ if array.null_count() > 0 => None,
+        DataType::Int16 => subtotals::sum(array.as_primitive::<Int16Type>().values()),
+        DataType::Int32 => subtotals::sum(array.as_primitive::<Int32Type>().values()),
+        DataType::Int64 => subtotals::sum(array.as_primitive::<Int64Type>().values()),
+        DataType::Decimal128(..) => {
+            subtotals::sum(subtotals::as_words(array.as_primitive::<Decimal128Type>().values()))
+        }
+        _ => None,
+    };
+    if let Some(total) = quick {
+        return Ok(i256::from(total));
     }
     Ok(match Terms::of(array)? {
         Terms::Narrow(values) => of(&values, array.nulls()),

@@ -11,7 +11,7 @@ use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 
 use super::subtotals::{self, FEW_GROUPS, Subtotals};
 use super::{Kind, Terms, Totaling, totals_array};
-use crate::processor::{PREFETCH_ROWS, prefetch};
+use holdfast_interrupt::processor::{PREFETCH_ROWS, prefetch};
 
 /// The total of a group without values. A mark in the total itself saves a second cache miss for each row, and no
 /// legal total has this value.
@@ -104,7 +104,7 @@ fn is_marked(total: i128) -> bool {
 
 /// Gives `update` the state of each wanted row's group, with the row's value.
 #[inline(always)]
-pub(super) fn update_states<S, T: Copy>(
+pub fn update_states<S, T: Copy>(
     states: &mut [S],
     groups: &[usize],
     values: &[T],
@@ -128,7 +128,7 @@ pub(super) fn update_states<S, T: Copy>(
 }
 
 /// The rows that are not NULL and pass the aggregate's `FILTER`; `None` for all.
-pub(super) fn wanted_rows(values: &ArrayRef, filter: Option<&BooleanArray>) -> Option<NullBuffer> {
+pub fn wanted_rows(values: &ArrayRef, filter: Option<&BooleanArray>) -> Option<NullBuffer> {
     let passing = filter.and_then(|filter| NullBuffer::union(Some(&filter.values().clone().into()), filter.nulls()));
     NullBuffer::union(values.logical_nulls().as_ref(), passing.as_ref()).filter(|wanted| wanted.null_count() > 0)
 }

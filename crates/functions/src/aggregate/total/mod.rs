@@ -15,7 +15,9 @@ use accumulator::{DistinctTotal, Total};
 use arrow::array::{ArrayRef, AsArray, Decimal128Array, Float64Array, Int32Array, Int64Array};
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Decimal128Type, Field, FieldRef, Int64Type, IntervalYearMonthType};
+use arrow::datatypes::{
+    DataType, Decimal128Type, Field, FieldRef, Int16Type, Int32Type, Int64Type, IntervalYearMonthType,
+};
 pub use counts::GroupCounts;
 use datafusion::common::Result;
 use datafusion::functions_aggregate::{average::avg_udaf, sum::sum_udaf};
@@ -25,6 +27,7 @@ use datafusion::logical_expr::{
     Accumulator, AggregateUDF, AggregateUDFImpl, GroupsAccumulator, ReversedUDAF, Signature,
 };
 use groups::GroupTotals;
+pub(super) use groups::{update_states, wanted_rows};
 use wide::{WIDE_TOTAL, WideTotals, needs_wide_total};
 
 use super::function::ANY_ARGUMENTS;
@@ -162,12 +165,15 @@ impl Terms {
         Ok(match array.data_type() {
             DataType::Decimal128(..) => Self::Wide(array.as_primitive::<Decimal128Type>().values().clone()),
             DataType::Int64 => Self::Narrow(array.as_primitive::<Int64Type>().values().clone()),
-            DataType::Interval(_) => {
-                let months = array.as_primitive::<IntervalYearMonthType>().values();
-                Self::Narrow(months.iter().map(|&months| i64::from(months)).collect())
-            }
+            DataType::Int32 => Self::of_short(array.as_primitive::<Int32Type>().values()),
+            DataType::Int16 => Self::of_short(array.as_primitive::<Int16Type>().values()),
+            DataType::Interval(_) => Self::of_short(array.as_primitive::<IntervalYearMonthType>().values()),
             _ => Self::of(&cast(array, &DataType::Int64)?)?,
         })
+    }
+
+    fn of_short(values: &[impl Copy + Into<i64>]) -> Self {
+        Self::Narrow(values.iter().map(|&value| value.into()).collect())
     }
 
     fn subtotals(&self, groups: &[usize], len: usize) -> Option<subtotals::Subtotals> {

@@ -3,14 +3,16 @@
 //! With few groups, a row would mostly wait for the row before it to be added to the same total. Summing a batch by
 //! itself avoids that wait, and the carries of wider totals.
 
+use std::ops::Range;
+
 use arrow::buffer::ScalarBuffer;
 
-use crate::processor::Vectors;
+use holdfast_interrupt::processor::Vectors;
 
 pub const FEW_GROUPS: usize = 64;
 /// Terms may have this many bits with their sign, and the other bits of a sum bound the number of rows.
 const TERM_BITS: u32 = 48;
-const LEAST_ROWS: usize = 256;
+const SUITABLE_ROWS: Range<usize> = 256..1 << (63 - TERM_BITS);
 
 pub type Subtotals = [i64; FEW_GROUPS];
 
@@ -26,6 +28,19 @@ impl Term for i64 {
         (self, self.wrapping_add(1 << (TERM_BITS - 1)) & !0 << TERM_BITS)
     }
 }
+
+macro_rules! short_terms {
+    ($($short:ty),*) => {$(
+        impl Term for $short {
+            #[inline(always)]
+            fn narrowed(self) -> (i64, i64) {
+                (self.into(), 0)
+            }
+        }
+    )*};
+}
+
+short_terms!(i16, i32);
 
 impl Term for [i64; 2] {
     #[inline(always)]
@@ -55,13 +70,29 @@ pub fn sums(groups: &[usize], terms: &[impl Term], len: usize) -> Option<Subtota
     sums_with(Vectors::widest(), groups, terms, len)
 }
 
+/// The sum of all terms, on the same conditions.
+pub fn sum(terms: &[impl Term]) -> Option<i64> {
+    SUITABLE_ROWS.contains(&terms.len()).then_some(())?;
+    Vectors::widest().run(
+        #[inline(always)]
+        || {
+            let (mut sum, mut excess) = (0_i64, 0);
+            for term in terms {
+                let (term, own_excess) = term.narrowed();
+                (sum, excess) = (sum.wrapping_add(term), excess | own_excess);
+            }
+            (excess == 0).then_some(sum)
+        },
+    )
+}
+
 /// The number of rows of each group, on the same conditions.
 pub fn counts(groups: &[usize], len: usize) -> Option<Subtotals> {
     sums(groups, &vec![One; groups.len()], len)
 }
 
 fn sums_with(vectors: Vectors, groups: &[usize], terms: &[impl Term], len: usize) -> Option<Subtotals> {
-    if len > FEW_GROUPS || !(LEAST_ROWS..1 << (63 - TERM_BITS)).contains(&groups.len()) {
+    if len > FEW_GROUPS || !SUITABLE_ROWS.contains(&groups.len()) {
         return None;
     }
     let (sums, excess) = match (len, vectors.lanes()) {
@@ -128,6 +159,7 @@ mod tests {
             if let Ok(narrow) = terms.iter().map(|term| i64::try_from(*term)).collect::<Result<Vec<_>, _>>() {
                 assert_eq!(sums_with(vectors, &groups, &narrow, len), expected, "{vectors:?}");
             }
+            assert_eq!(sum(as_words(&terms)), expected.map(|sums| sums.iter().sum()));
             assert_eq!(counts(&groups, len), Some(std::array::from_fn(|group| own(group).count() as i64)));
         }
     }

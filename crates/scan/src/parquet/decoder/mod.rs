@@ -4,6 +4,7 @@
 //! needed, the `picker` takes them out of their pages. All four find their rows with one `cursor`. Arrow's decoder takes
 //! whatever is left, and is the oracle of the tests.
 
+mod ahead;
 mod codebook;
 mod cursor;
 mod dictionary;
@@ -32,6 +33,7 @@ use parquet::errors::ParquetError;
 use super::block::Block;
 use super::chunks::Chunks;
 use super::dropped_parts;
+pub use ahead::PagesAhead;
 use codebook::Codebook;
 use cursor::Cursor;
 use source::Source;
@@ -64,9 +66,14 @@ pub struct Decoder {
 }
 
 impl Decoder {
-    pub fn new(footer: Arc<Footer>, row_group: &RowGroup, field: usize, chunks: Chunks) -> Result<Self> {
-        let reader = footer.narrow_reader().clone();
-        let source = Source { reader, row_group: row_group.index, field: footer.field(field).clone(), chunks };
+    pub fn new(
+        footer: Arc<Footer>,
+        row_group: &RowGroup,
+        field: usize,
+        chunks: Chunks,
+        ahead: Option<Arc<PagesAhead>>,
+    ) -> Result<Self> {
+        let source = Source { ahead, ..Source::new(&footer, row_group, field, chunks) };
         let cursor = Cursor::new(&source);
         let mut decoder = Self {
             is_dictionary_encoded: cursor.is_some()

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::ArrayRef;
 use arrow::datatypes::{DataType, TimeUnit};
+use holdfast_tables::footer::{Footer, RowGroup};
 use holdfast_tables::invalid_text::bytes_reader;
 use holdfast_tables::subfields::StoredField;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReader, RowGroups, RowSelection};
@@ -14,6 +15,7 @@ use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
 use parquet::file::serialized_reader::SerializedPageReader;
 
+use super::ahead::PagesAhead;
 use super::page::plain_page;
 use super::snappy;
 use crate::parquet::chunks::Chunks;
@@ -27,9 +29,15 @@ pub struct Source {
     pub row_group: usize,
     pub field: StoredField,
     pub chunks: Chunks,
+    pub ahead: Option<Arc<PagesAhead>>,
 }
 
 impl Source {
+    pub fn new(footer: &Footer, row_group: &RowGroup, field: usize, chunks: Chunks) -> Self {
+        let (reader, field) = (footer.narrow_reader().clone(), footer.field(field).clone());
+        Self { reader, row_group: row_group.index, field, chunks, ahead: None }
+    }
+
     fn metadata(&self) -> &RowGroupMetaData {
         self.reader.metadata().row_group(self.row_group)
     }
@@ -71,6 +79,9 @@ impl Source {
     }
 
     pub fn pages(&self, leaf: usize) -> Result<Pages> {
+        if let Some(pages) = self.ahead.as_ref().and_then(|ahead| ahead.claim()) {
+            return Ok(Box::new(Listed(pages.into_iter())));
+        }
         let (chunk, bytes) = (self.metadata().column(leaf), Arc::new(self.chunks.clone()));
         if chunk.compression() != Compression::SNAPPY {
             return Ok(Box::new(SerializedPageReader::new(bytes, chunk, self.rows(), None)?));
@@ -97,7 +108,10 @@ impl Source {
     pub fn decode_plain(&self, values: &[u8], count: usize) -> Result<ArrayRef> {
         let max_level = self.reader.parquet_schema().column(self.field.leaves.start).max_def_level();
         let page = plain_page(values, count.try_into()?, max_level.try_into()?);
-        self.next_array(&mut self.decoder(&|_| Ok(Box::new(Once(Some(page.clone())))), count, None)?, count)
+        self.next_array(
+            &mut self.decoder(&|_| Ok(Box::new(Listed(vec![page.clone()].into_iter()))), count, None)?,
+            count,
+        )
     }
 
     /// The field's values in the next batch of a [`Self::decoder`], which must have so many rows.
@@ -117,7 +131,7 @@ impl RowGroups for OneGroup<'_> {
     }
 
     fn column_chunks(&self, leaf: usize) -> Result<Box<dyn PageIterator>> {
-        Ok(Box::new(Once(Some(self.1(leaf)?))))
+        Ok(Box::new(OneChunk(Some(self.1(leaf)?))))
     }
 
     fn row_groups(&self) -> Box<dyn Iterator<Item = &RowGroupMetaData> + '_> {
@@ -129,32 +143,44 @@ impl RowGroups for OneGroup<'_> {
     }
 }
 
-/// The only column chunk, or the only page.
-struct Once<T>(Option<T>);
+struct OneChunk(Option<Pages>);
 
-impl<T> Iterator for Once<T> {
-    type Item = Result<T>;
+impl Iterator for OneChunk {
+    type Item = Result<Pages>;
 
-    fn next(&mut self) -> Option<Result<T>> {
+    fn next(&mut self) -> Option<Result<Pages>> {
         self.0.take().map(Ok)
     }
 }
 
-impl PageIterator for Once<Pages> {}
+impl PageIterator for OneChunk {}
 
-impl PageReader for Once<Page> {
+/// Decompressed pages of a flat column.
+struct Listed(std::vec::IntoIter<Page>);
+
+impl Iterator for Listed {
+    type Item = Result<Page>;
+
+    fn next(&mut self) -> Option<Result<Page>> {
+        self.0.next().map(Ok)
+    }
+}
+
+impl PageReader for Listed {
     fn get_next_page(&mut self) -> Result<Option<Page>> {
-        Ok(self.0.take())
+        Ok(self.0.next())
     }
 
     fn peek_next_page(&mut self) -> Result<Option<PageMetadata>> {
-        let rows = self.0.as_ref().map(|page| page.num_values() as usize);
-        Ok(rows.map(|rows| PageMetadata { num_rows: Some(rows), num_levels: Some(rows), is_dict: false }))
+        Ok(self.0.as_slice().first().map(|page| {
+            let is_dict = matches!(page, Page::DictionaryPage { .. });
+            let rows = (!is_dict).then(|| page.num_values() as usize);
+            PageMetadata { num_rows: rows, num_levels: rows, is_dict }
+        }))
     }
 
     fn skip_next_page(&mut self) -> Result<()> {
-        self.0 = None;
-        Ok(())
+        self.get_next_page().map(drop)
     }
 }
 

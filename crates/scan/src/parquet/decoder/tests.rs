@@ -7,6 +7,7 @@ use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::compute::{cast, is_null, nullif, take};
 use arrow::datatypes::{DataType, Field, Int64Type, TimeUnit};
 use bytes::Bytes;
+use holdfast_store::gate::Gate;
 use holdfast_tables::file::{PinnedFile, Version};
 use holdfast_tables::footer::Footers;
 use holdfast_tables::schema::canonical;
@@ -121,6 +122,7 @@ async fn decoder(bytes: Bytes) -> Decoder {
         &footer.row_groups[0],
         footer.field_count() - 1,
         Chunks::cut(bytes, &[(0, size)]).unwrap(),
+        None,
     )
     .unwrap()
 }
@@ -201,7 +203,8 @@ async fn a_damaged_page_gives_an_error_or_the_values_that_arrow_reads() {
                 continue;
             }
             let chunks = Chunks::cut(damaged.into(), &[(0, bytes.len())]).unwrap();
-            let open = || Decoder::new(Arc::clone(&footer), &footer.row_groups[0], field, chunks.clone()).unwrap();
+            let open =
+                || Decoder::new(Arc::clone(&footer), &footer.row_groups[0], field, chunks.clone(), None).unwrap();
             let picked = some_rows(rows.len(), &mut random);
             let values = |block: Block| {
                 let values = block.take(&Rows::Picked(&picked)).unwrap();
@@ -298,4 +301,35 @@ async fn a_dictionary_that_is_given_up_in_mid_chunk_is_left_there() {
         let values = decoder.block(start..start + 700, false).unwrap().take(&Rows::Run(0..700)).unwrap();
         assert_eq!((&values, decoder.codebook.is_some()), (&column.slice(start, 700), start < 1400));
     }
+}
+
+#[tokio::test]
+async fn pages_that_another_core_has_decompressed_give_the_same_rows_and_errors() {
+    let (room, mut by_others) = (Gate::new(1 << 30, Default::default()), 0);
+    for seed in 0..24 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let text = |row: usize| (row % 9 != 1).then(|| format!("{row} ").repeat(60));
+        let column: ArrayRef = Arc::new(StringViewArray::from_iter((0..4000).map(text)));
+        let mut bytes = file(&column, random).to_vec();
+        let Decoder { footer, field, row_group, .. } = decoder(bytes.clone().into()).await;
+        if seed % 3 == 0 {
+            let middle = bytes.len() / 2;
+            bytes[middle..middle + 100].fill(0xff);
+        }
+        let chunks = Chunks::cut(bytes.clone().into(), &[(0, bytes.len())]).unwrap();
+        let ahead = PagesAhead::new(&footer, &row_group, field, &chunks);
+        let open = |ahead| Decoder::new(footer.clone(), &row_group, field, chunks.clone(), ahead).unwrap();
+        let (mut helped, mut alone, helped_from) = (open(ahead.clone()), open(None), seed as usize % 4 / 3 * 1000);
+        for start in (0..4000).step_by(1000) {
+            if let Some(ahead) = ahead.as_ref().filter(|_| start == helped_from) {
+                ahead.decompress(room.acquire_spare(ahead.bytes).unwrap());
+            }
+            let read =
+                |it: &mut Decoder| Some(it.block(start..start + 1000, false).ok()?.take(&Rows::Run(0..1000)).unwrap());
+            assert_eq!(read(&mut helped), read(&mut alone), "seed {seed}");
+        }
+        by_others += usize::from(room.pressure().taken_bytes > 0);
+    }
+    assert!(by_others >= 3, "{by_others}");
+    assert_eq!(room.pressure().taken_bytes, 0);
 }

@@ -18,13 +18,16 @@ enum Instructions {
 impl Vectors {
     /// Every set that this processor has, the widest first.
     pub fn available() -> impl Iterator<Item = Self> {
+        #[cfg(target_arch = "x86_64")]
+        use std::arch::is_x86_feature_detected as has;
+        #[cfg(target_arch = "x86_64")]
+        let has_avx2 = has!("avx2") && has!("bmi1") && has!("bmi2") && has!("popcnt");
         let sets = [
             // The processors that have AVX-512 without VBMI are the early ones, which slow their clock for it.
             #[cfg(target_arch = "x86_64")]
-            (is_x86_feature_detected!("avx512dq") && is_x86_feature_detected!("avx512vbmi"))
-                .then_some(Instructions::Avx512),
+            (has_avx2 && has!("avx512dq") && has!("avx512vl") && has!("avx512vbmi")).then_some(Instructions::Avx512),
             #[cfg(target_arch = "x86_64")]
-            is_x86_feature_detected!("avx2").then_some(Instructions::Avx2),
+            has_avx2.then_some(Instructions::Avx2),
             Some(Instructions::Portable),
         ];
         sets.into_iter().flatten().map(Self)
@@ -49,21 +52,21 @@ impl Vectors {
     /// closure and what it calls should be `#[inline(always)]`, with plain `for` loops.
     pub fn run<R>(self, work: impl FnOnce() -> R) -> R {
         #[cfg(target_arch = "x86_64")]
-        #[target_feature(enable = "avx2")]
+        #[target_feature(enable = "avx2,bmi1,bmi2,popcnt")]
         fn with_avx2<R>(work: impl FnOnce() -> R) -> R {
             work()
         }
         #[cfg(target_arch = "x86_64")]
-        #[target_feature(enable = "avx512dq,avx512vbmi")]
+        #[target_feature(enable = "avx512dq,avx512vl,avx512vbmi,bmi1,bmi2,popcnt")]
         fn with_avx512<R>(work: impl FnOnce() -> R) -> R {
             work()
         }
         match self.0 {
             Instructions::Portable => work(),
-            // SAFETY: Only `available` makes this value, once it has found AVX2.
+            // SAFETY: Only `available` makes this value, once it has found all these instructions.
             #[cfg(target_arch = "x86_64")]
             Instructions::Avx2 => unsafe { with_avx2(work) },
-            // SAFETY: Only `available` makes this value, once it has found both parts of AVX-512.
+            // SAFETY: Only `available` makes this value, once it has found all these instructions.
             #[cfg(target_arch = "x86_64")]
             Instructions::Avx512 => unsafe { with_avx512(work) },
         }

@@ -1,0 +1,72 @@
+//! Copies the texts of some rows out of their pages, so that whoever keeps the rows does not keep the pages.
+//!
+//! Arrow's `gc` makes one copy for each text. Neighbouring rows of a page lie only a length apart, so here they share one.
+
+use arrow::array::{Array, ByteView, MAX_INLINE_VIEW_LEN, StringViewArray};
+
+/// The length that precedes each text of a page. A gap of up to this size is copied too.
+const GAP_BYTES: usize = 4;
+
+#[allow(unsafe_code, reason = "Arrow would check each text again")]
+pub fn own_texts(texts: &StringViewArray) -> StringViewArray {
+    let room = |view: &u128| if *view as u32 > MAX_INLINE_VIEW_LEN { *view as u32 as usize + GAP_BYTES } else { 0 };
+    let most_bytes: usize = texts.views().iter().map(room).sum();
+    if most_bytes == 0 || most_bytes > i32::MAX as usize {
+        return texts.gc();
+    }
+    let (buffers, mut views, mut bytes) =
+        (texts.data_buffers(), texts.views().to_vec(), Vec::with_capacity(most_bytes));
+    // The part of one buffer that is to be copied next.
+    let (mut buffer, mut run) = (0, 0..0);
+    for view in views.iter_mut().filter(|view| **view as u32 > MAX_INLINE_VIEW_LEN) {
+        let long = ByteView::from(*view);
+        let start = long.offset as usize;
+        if long.buffer_index as usize != buffer || start.wrapping_sub(run.end) > GAP_BYTES {
+            bytes.extend_from_slice(&buffers[buffer][run]);
+            (buffer, run) = (long.buffer_index as usize, start..start);
+        }
+        run.end = start + long.length as usize;
+        *view = long.with_buffer_index(0).with_offset((bytes.len() + start - run.start) as u32).into();
+    }
+    bytes.extend_from_slice(&buffers[buffer][run]);
+    // SAFETY: The views are those of a valid array. Each that is not inlined now points to its text's place in the copy of
+    // its run, and every run has been copied.
+    unsafe { StringViewArray::new_unchecked(views.into(), [bytes.into()].into(), texts.nulls().cloned()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::StringViewBuilder;
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn texts_stay_the_same_however_they_lie_in_their_buffers() {
+        let random = &mut ChaCha8Rng::seed_from_u64(1);
+        for rows in 0..300 {
+            let (mut texts, mut buffer, mut end) = (StringViewBuilder::new(), 0, 0);
+            for _ in 0..2 {
+                texts.append_block(Vec::from_iter((0..20_000).map(|_| random.random_range(0..128_u8))).into());
+            }
+            for _ in 0..rows {
+                match random.random_range(0..10) {
+                    0 => texts.append_null(),
+                    1 => buffer = 1 - buffer,
+                    2 => end = random.random_range(0..=end),
+                    _ => {}
+                }
+                let (start, length) = (end + random.random_range(0..7), random.random_range(0..50));
+                texts.try_append_view(buffer, start, length).unwrap();
+                end = start + length;
+            }
+            let texts = texts.finish();
+            let owned = own_texts(&texts);
+            owned.to_data().validate_full().unwrap();
+            assert_eq!(owned, texts);
+            let kept: usize = owned.data_buffers().iter().map(|buffer| buffer.capacity()).sum();
+            assert!(kept <= texts.total_buffer_bytes_used() + GAP_BYTES * rows);
+        }
+    }
+}
