@@ -92,3 +92,22 @@ SELECT a, b, count(*) FROM (SELECT sum(k) a, sum(k) b FROM (VALUES 1) v(k)) GROU
 SELECT count(*) FROM (VALUES (1, 2)) t(a, b) GROUP BY CUBE (a, t.a); --> bigint | [[1], [1]]
 SELECT count(*) FROM (VALUES (1, 2)) t(a, b) GROUP BY CUBE ((a, b), (b, a), a); --> bigint | [[1], [1], [1], [1]]
 SELECT count(*) FROM (VALUES (1, 2)) t(a, b) GROUP BY ROLLUP (a, a); --> bigint | [[1], [1], [1]]
+
+-- Buckets: the first condition that holds wins, NULL holds none, and a later condition does not fail on an earlier one's rows.
+SELECT CASE WHEN x < 2 THEN 'low' WHEN x < 5 THEN t WHEN x = 7 THEN NULL ELSE 'beyond all the others' END, count(*)
+FROM (VALUES (1, 'a'), (0, 'b'), (3, 'somewhere in between'), (4, NULL), (7, 'c'), (9, 'd'), (NULL, 'e')) v(x, t) GROUP BY 1;
+--> varchar(21), bigint | [["low", 2], ["somewhere in between", 1], [null, 2], ["beyond all the others", 2]]
+SELECT CASE WHEN x = 0 THEN 0 WHEN 6 / x > 2 THEN 1 ELSE 2 END, count(*) FROM (VALUES 0, 1, 2, 3) v(x) GROUP BY 1;
+--> integer, bigint | [[0, 1], [1, 2], [2, 1]]
+
+-- A constant unit of time gives the same buckets as one that is read from each row.
+SELECT count(*), count_if(date_trunc(u, t) = CASE u WHEN 'millisecond' THEN date_trunc('millisecond', t)
+    WHEN 'hour' THEN date_trunc('hour', t) WHEN 'week' THEN date_trunc('week', t) ELSE date_trunc('quarter', t) END)
+FROM (SELECT date_add('millisecond', n * 98765432101, TIMESTAMP '1969-12-31 23:59:59.999999') t FROM UNNEST(sequence(-500, 499)) s(n)),
+    (VALUES 'millisecond', 'hour', 'week', 'quarter') v(u);
+--> bigint, bigint | [[4000, 4000]]
+
+-- A key and an argument from one document.
+SELECT CAST(json_extract_scalar(d, '$.k') AS integer), sum(CAST(json_extract_scalar(d, '$.n') AS bigint))
+FROM (VALUES '{"k":1,"n":2}', '{"n":5,"k":1}', '{"k":2}', 'broken') v(d) GROUP BY 1;
+--> integer, bigint | [[1, 7], [2, null], [null, null]]

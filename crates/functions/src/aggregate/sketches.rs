@@ -193,6 +193,10 @@ impl State for Distinct {
         Ok(())
     }
 
+    fn prefetch(&self, (hashes, _): &Self::Batch, row: usize) {
+        self.0.prefetch(hashes[row].unwrap_or(0));
+    }
+
     fn merge(&mut self, later: &Self) -> Result<()> {
         self.0.absorb(&later.0)
     }
@@ -242,6 +246,10 @@ impl State for Percentiles {
             self.fractions = own.as_primitive::<Float64Type>().iter().map(check).collect::<Result<_>>()?;
         }
         self.digest.insert(values.value(row), weights.value(row))
+    }
+
+    fn prefetch(&self, _: &Self::Batch, _: usize) {
+        self.digest.prefetch();
     }
 
     fn merge(&mut self, later: &Self) -> Result<()> {

@@ -4,13 +4,12 @@
 //! aggregation, `FILTER`, `DISTINCT`, moving frames and the count of memory follow from that, the same way for all.
 
 use std::fmt::Debug;
-use std::hint::black_box;
-use std::mem::needs_drop;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, LargeBinaryBuilder};
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::logical_expr::Accumulator;
+use holdfast_interrupt::processor::{PREFETCH_ROWS, prefetch};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -29,6 +28,9 @@ pub trait State: Clone + Debug + Default + Serialize + DeserializeOwned + Send +
     fn read(arguments: &[ArrayRef], setup: &Setup) -> Result<Self::Batch>;
 
     fn add(&mut self, batch: &Self::Batch, row: usize) -> Result<()>;
+
+    /// Prefetches what `add` will touch on the heap.
+    fn prefetch(&self, _batch: &Self::Batch, _row: usize) {}
 
     /// The rows of `later` come after this state's own.
     fn merge(&mut self, later: &Self) -> Result<()>;
@@ -101,19 +103,19 @@ struct States<S> {
 }
 
 /// Beyond this, the states no longer fit the core's own cache.
-const CACHED_BYTES: usize = 1 << 20;
-const TOUCHED_AT_ONCE: usize = 256;
+const CACHED_BYTES: usize = 256 << 10;
 
 impl<S: State> States<S> {
-    /// Before every so many rows, reads their states. Those loads do not depend on one another, so their cache misses
-    /// overlap.
+    /// Prefetches the state of a later row, unless all states are in the cache. Returns whether they are not.
     #[inline]
-    fn touch_ahead(&self, groups: &[usize], row: usize) {
-        if row.is_multiple_of(TOUCHED_AT_ONCE) && size_of_val(&self.states[..]) > CACHED_BYTES {
-            for state in groups[row..].iter().take(TOUCHED_AT_ONCE).map(|group| &self.states[*group]) {
-                if needs_drop::<S>() { _ = black_box(state.heap_bytes()) } else { _ = black_box(state.clone()) }
-            }
+    fn prefetch_state(&self, groups: &[usize], row: usize) -> bool {
+        let is_large = size_of_val(&self.states[..]) + self.heap_bytes > CACHED_BYTES;
+        if is_large && let Some(&ahead) = groups.get(row + PREFETCH_ROWS) {
+            // A state may end in the cache line in which the next one starts.
+            prefetch(&self.states, ahead);
+            prefetch(&self.states, ahead + 1);
         }
+        is_large
     }
 
     #[inline]
@@ -138,14 +140,18 @@ impl<S: State> Groups for States<S> {
     fn add(&mut self, arguments: &[ArrayRef], groups: &[usize]) -> Result<()> {
         let batch = S::read(arguments, &self.setup)?;
         groups.iter().enumerate().try_for_each(|(row, group)| {
-            self.touch_ahead(groups, row);
+            if self.prefetch_state(groups, row)
+                && let Some(ahead) = groups.get(row + PREFETCH_ROWS / 2)
+            {
+                self.states[*ahead].prefetch(&batch, row + PREFETCH_ROWS / 2);
+            }
             self.change(*group, |state| state.add(&batch, row))
         })
     }
 
     fn merge(&mut self, states: &ArrayRef, groups: &[usize]) -> Result<()> {
         for (row, (bytes, group)) in states.as_binary::<i64>().iter().zip(groups).enumerate() {
-            self.touch_ahead(groups, row);
+            self.prefetch_state(groups, row);
             let Some(bytes) = bytes else { continue };
             let later = postcard::from_bytes(bytes).map_err(|error| internal_datafusion_err!("bad state: {error}"))?;
             self.change(*group, |state| state.merge(&later))?;

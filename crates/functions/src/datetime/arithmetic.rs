@@ -1,6 +1,8 @@
 //! Truncating, moving and measuring by a named unit, and sequences.
 
-use arrow::array::ArrayRef;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, TimestampMicrosecondArray};
 use datafusion::common::Result;
 
 use super::calendar::{self, Civil, DAY};
@@ -10,7 +12,7 @@ use super::unit::{Length, Unit};
 use super::{TIMES, TIMESTAMPS};
 use crate::error::{invalid_value, quoted};
 use crate::failure::rules::on_overflow;
-use crate::{Invocation, Registry, Type};
+use crate::{Invocation, Registry, Type, Zone};
 
 const MAX_SEQUENCE: i64 = 10_000;
 
@@ -65,7 +67,26 @@ fn units<'a>(call: &'a Invocation, ty: &'a Type) -> Result<impl Fn(&str) -> Resu
 
 fn truncate(call: &Invocation) -> Result<ArrayRef> {
     let unit = units(call, call.returns())?;
+    if let Some(Ok(unit)) = call.constant(0)?.map(&unit)
+        && let Some(micros) = ordinary_utc_micros(call)
+    {
+        let starts: TimestampMicrosecondArray = micros.unary(|micros| unit.floor(micros.div_euclid(1000)) * 1000);
+        return Ok(Arc::new(starts.with_data_type(call.returns().to_arrow())));
+    }
     call.map2(|name: &str, at: Moment| unit(name)?.truncate(at).ok_or_else(|| out_of_range(call.returns())))
+}
+
+/// Gives the second argument if it is microseconds on clocks that are never reset, as most tables' timestamps are, and none is
+/// so remote that the start of its year could be out of range.
+fn ordinary_utc_micros<'a>(call: &'a Invocation) -> Option<&'a TimestampMicrosecondArray> {
+    let is_utc = match *call.arg_type(1) {
+        Type::Timestamp(_) => true,
+        Type::TimestampTz { zone, .. } => zone == Some(Zone::UTC),
+        _ => false,
+    };
+    let micros: &TimestampMicrosecondArray =
+        call.raw(1).as_primitive_opt().filter(|_| is_utc && !call.is_constant(1))?;
+    micros.values().iter().all(|micros| micros.unsigned_abs() < 1 << 60).then_some(micros)
 }
 
 fn add(call: &Invocation) -> Result<ArrayRef> {

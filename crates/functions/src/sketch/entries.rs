@@ -2,6 +2,7 @@
 //!
 //! They are in a hash table, where an insert is one cache miss. A sorted list took a dozen, and a move of half the list.
 
+use holdfast_interrupt::processor::prefetch;
 use serde::{Deserialize, Serialize};
 
 /// An entry is so many of a hash's first bits, and then how many zeros follow them.
@@ -14,7 +15,7 @@ const FREE: u32 = u32::MAX;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(from = "Vec<u32>", into = "Vec<u32>")]
 pub struct Entries {
-    /// At most three quarters are taken. An entry whose slot is taken goes to the next.
+    /// An entry whose slot is taken goes to the next. If all are taken, it is a mere list, which the next insert hashes.
     slots: Box<[u32]>,
     len: usize,
 }
@@ -27,19 +28,29 @@ impl Entries {
     }
 
     pub fn insert(&mut self, entry: u32) {
-        if 4 * (self.len + 1) > 3 * self.slots.len() {
-            *self = Self::with_slots((2 * self.slots.len()).max(4), self.iter());
+        if 2 * self.len >= self.slots.len() {
+            *self = Self::with_slots((5 * self.len).max(4), self.iter());
         }
         let (entry, prefix) = (entry.min(FREE - 1), entry >> ZEROS_BITS);
-        // The size is mixed in, or the entries of one table would come to another in the order of its slots, and pile up.
-        let hash = (prefix ^ (self.slots.len() as u32).wrapping_mul(0x85eb_ca6b)).wrapping_mul(0x9e37_79b9);
-        let mut at = ((u64::from(hash) * self.slots.len() as u64) >> u32::BITS) as usize;
+        let mut at = self.home(prefix);
         while self.slots[at] != FREE && self.slots[at] >> ZEROS_BITS != prefix {
             at = if at + 1 == self.slots.len() { 0 } else { at + 1 };
         }
         let is_new = self.slots[at] == FREE;
         self.slots[at] = if is_new { entry } else { entry.max(self.slots[at]) };
         self.len += usize::from(is_new);
+    }
+
+    #[inline]
+    fn home(&self, prefix: u32) -> usize {
+        // The size is mixed in, or the entries of one table would come to another in the order of its slots, and pile up.
+        let hash = (prefix ^ (self.slots.len() as u32).wrapping_mul(0x85eb_ca6b)).wrapping_mul(0x9e37_79b9);
+        ((u64::from(hash) * self.slots.len() as u64) >> u32::BITS) as usize
+    }
+
+    #[inline]
+    pub fn prefetch(&self, prefix: u32) {
+        prefetch(&self.slots, self.home(prefix));
     }
 
     pub fn len(&self) -> usize {
@@ -64,7 +75,7 @@ impl Entries {
 
 impl From<Vec<u32>> for Entries {
     fn from(entries: Vec<u32>) -> Self {
-        Self::with_slots(2 * entries.len(), entries)
+        Self { len: entries.len(), slots: entries.into() }
     }
 }
 
@@ -93,7 +104,9 @@ mod tests {
             let greatest = drawn.iter().copied().into_grouping_map_by(|entry| entry >> ZEROS_BITS).max();
             let expected = greatest.into_values().sorted().collect_vec();
             assert_eq!((entries.len(), entries.sorted()), (expected.len(), expected.clone()));
-            assert_eq!(Entries::from(drawn).sorted(), expected);
+            let mut received = Entries::from(entries.sorted());
+            drawn.iter().for_each(|entry| received.insert(*entry));
+            assert_eq!(received.sorted(), expected);
         }
     }
 }

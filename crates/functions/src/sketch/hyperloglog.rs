@@ -1,6 +1,7 @@
 //! HyperLogLog, with Ertl's estimator, which needs no table of corrections.
 
 use datafusion::common::Result;
+use holdfast_interrupt::processor::prefetch;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +34,13 @@ impl HyperLogLog {
     pub fn insert(&mut self, hash: u64) {
         let zeros = (hash << PREFIX_BITS | 1 << (PREFIX_BITS - 1)).leading_zeros();
         self.insert_entry(((hash >> (u64::BITS - PREFIX_BITS)) as u32) << ZEROS_BITS | zeros);
+    }
+
+    /// Prefetches what an insert of this hash will touch.
+    #[inline]
+    pub fn prefetch(&self, hash: u64) {
+        prefetch(&self.registers, (((hash >> 32) * self.registers.len() as u64) >> 32) as usize);
+        self.entries.prefetch((hash >> (u64::BITS - PREFIX_BITS)) as u32);
     }
 
     fn insert_entry(&mut self, entry: u32) {

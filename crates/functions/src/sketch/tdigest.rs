@@ -1,6 +1,7 @@
 //! Dunning's t-digest, whose clusters are small near the ends, where ranks matter most.
 
 use datafusion::common::Result;
+use holdfast_interrupt::processor::prefetch;
 use serde::{Deserialize, Serialize};
 
 use super::bytes::{Stored, next, next_many};
@@ -34,6 +35,12 @@ impl TDigest {
         }
         self.extend(&[Cluster { mean: value, weight, is_point: true }]);
         Ok(())
+    }
+
+    /// Prefetches what an insert will touch.
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch(&self.clusters, self.clusters.len() + 1);
     }
 
     pub fn absorb(&mut self, other: &Self) {

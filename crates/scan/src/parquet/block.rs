@@ -246,18 +246,26 @@ impl Block {
     }
 }
 
-/// Like Arrow's `take`. Numbers without NULLs are read as the positions come, so that no list of those is made.
-fn gather(array: &ArrayRef, positions: impl Iterator<Item = u32>) -> Result<ArrayRef, ArrowError> {
+/// Like Arrow's `take`. Numbers are read as the positions come, so that no list of those is made.
+fn gather(array: &ArrayRef, positions: impl Iterator<Item = u32> + Clone) -> Result<ArrayRef, ArrowError> {
     fn words<T: ArrowNativeType>(
         data: ArrayData,
-        positions: impl Iterator<Item = u32>,
+        positions: impl Iterator<Item = u32> + Clone,
     ) -> Result<ArrayRef, ArrowError> {
         let all = &data.buffer::<T>(0)[..data.len()];
-        let taken: Vec<T> = positions.map(move |at| all[at as usize]).collect();
-        Ok(make_array(ArrayData::builder(data.data_type().clone()).len(taken.len()).add_buffer(taken.into()).build()?))
+        let taken: Vec<T> = positions.clone().map(move |at| all[at as usize]).collect();
+        let nulls = data.nulls().map(|nulls| match all.len() as u32 - 1 {
+            // That is where a dictionary has its only NULL.
+            last if nulls.null_count() == 1 && nulls.is_null(last as usize) => {
+                nulls_of(positions.map(move |at| at != last))
+            }
+            _ => nulls_of(positions.map(|at| nulls.is_valid(at as usize))),
+        });
+        let taken = ArrayData::builder(data.data_type().clone()).len(taken.len()).add_buffer(taken.into());
+        Ok(make_array(taken.nulls(nulls).build()?))
     }
     let data_type = array.data_type();
-    let are_words = array.null_count() == 0
+    let are_words = !array.is_empty()
         && (data_type.is_numeric() || matches!(data_type, DataType::Date32 | DataType::Timestamp(..)));
     match data_type.primitive_width().filter(|_| are_words) {
         Some(2) => words::<u16>(array.to_data(), positions),
@@ -307,12 +315,14 @@ impl Meaning {
             Some(8) => Buffer::from_vec(values.collect()),
             _ => Buffer::from_vec(values.map(i128::from).collect()),
         };
-        let nulls = has_nulls.then(|| {
-            let valid: Vec<u8> = codes.map(|code| u8::from(code <= greatest)).collect();
-            NullBuffer::new(BooleanBuffer::new(Buffer::from_vec(to_bits(&valid).collect()), 0, rows))
-        });
+        let nulls = has_nulls.then(|| nulls_of(codes.map(move |code| code <= greatest)));
         Ok(make_array(ArrayData::builder(data_type.clone()).len(rows).add_buffer(values).nulls(nulls).build()?))
     }
+}
+
+fn nulls_of(are_valid: impl Iterator<Item = bool>) -> NullBuffer {
+    let flags: Vec<u8> = are_valid.map(u8::from).collect();
+    NullBuffer::new(BooleanBuffer::new(Buffer::from_vec(to_bits(&flags).collect()), 0, flags.len()))
 }
 
 /// Packs bytes that are each 0 or 1 into words of bits.

@@ -9,13 +9,14 @@ mod tests;
 mod x86;
 
 use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::ArrowNativeType;
 
 /// Whether the processor has the parts of AVX-512 that are used here. Intel's have them since Ice Lake, and AMD's since
 /// Zen 4. That leaves out the early ones, which slow their clock for such instructions.
 #[cfg(target_arch = "x86_64")]
 pub fn has_avx512() -> bool {
     use std::arch::is_x86_feature_detected as has;
-    has!("avx512f") && has!("avx512bw") && has!("avx512vbmi") && has!("bmi2") && has!("popcnt")
+    has!("avx512f") && has!("avx512bw") && has!("avx512vbmi") && has!("avx512vbmi2") && has!("bmi2") && has!("popcnt")
 }
 
 /// Unpacks groups of eight values of so many `bits`, which is at most 32. The last group may lack some of its bytes.
@@ -113,4 +114,16 @@ pub fn append_set_bits(bits: &BooleanBuffer, first: u32, positions: &mut Vec<u32
         return unsafe { x86::append_set_bits(bits, first, positions) };
     }
     positions.extend(bits.set_indices_u32().map(|bit| first + bit));
+}
+
+/// Puts each value at its row, and `null` at the rows that are not `valid`.
+pub fn spread<T: ArrowNativeType>(values: &[T], valid: &BooleanBuffer, null: T) -> Vec<T> {
+    let mut all = Vec::with_capacity(valid.len());
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: The processor has AVX-512.
+    let values = if has_avx512() { unsafe { x86::spread(values, valid, null, &mut all) } } else { values };
+    let done = all.len();
+    all.resize(valid.len(), null);
+    valid.slice(done, valid.len() - done).set_indices().zip(values).for_each(|(row, value)| all[done + row] = *value);
+    all
 }

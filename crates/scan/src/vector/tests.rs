@@ -68,3 +68,22 @@ fn set_bits_become_positions() {
         assert_eq!(positions, Vec::from_iter([3].into_iter().chain(expected)));
     }
 }
+
+#[test]
+fn values_of_every_size_are_spread_over_their_rows() {
+    fn check<T: ArrowNativeType>(random: &mut ChaCha8Rng, narrow: fn(u128) -> T) {
+        for rows in 0..600 {
+            let (valid, null) = (some_bits(rows, random), narrow(random.random()));
+            let expected =
+                Vec::from_iter(valid.iter().map(|is_valid| if is_valid { narrow(random.random()) } else { null }));
+            let values = Vec::from_iter(valid.set_indices().map(|row| expected[row]));
+            assert_eq!(spread(&values, &valid, null), expected);
+        }
+    }
+    let random = &mut ChaCha8Rng::seed_from_u64(1);
+    check(random, |wide| wide as u8);
+    check(random, |wide| wide as u16);
+    check(random, |wide| wide as u32);
+    check(random, |wide| wide as u64);
+    check(random, |wide| wide);
+}

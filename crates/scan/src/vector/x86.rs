@@ -8,6 +8,7 @@ use std::iter::zip;
 use std::mem::transmute;
 
 use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::ArrowNativeType;
 
 /// A wider value may lie in five bytes.
 const MOST_BITS: usize = 25;
@@ -107,4 +108,39 @@ pub fn append_set_bits(bits: &BooleanBuffer, first: u32, positions: &mut Vec<u32
     }
     // SAFETY: Each store began where the positions of the one before ended.
     unsafe { positions.set_len(length) };
+}
+
+/// Appends 64 rows at a time to `all`, and gives the values that are left.
+#[target_feature(enable = "avx512f,avx512bw,avx512vbmi2,bmi2,popcnt")]
+pub fn spread<'a, T: ArrowNativeType>(
+    mut values: &'a [T],
+    valid: &BooleanBuffer,
+    null: T,
+    all: &mut Vec<T>,
+) -> &'a [T] {
+    const { assert!(size_of::<T>().is_power_of_two() && size_of::<T>() <= 32) };
+    // The instruction moves bytes, so each row's bit is repeated for each byte of a value.
+    let (lanes, bytes_of_value) = (64 / size_of::<T>(), (1_u64 << size_of::<T>()) - 1);
+    // SAFETY: The array has at least the size of a vector.
+    let nulls = unsafe { _mm512_loadu_si512([null; 64].as_ptr().cast()) };
+    for word in valid.bit_chunks().iter() {
+        if values.len() < 64 {
+            break;
+        }
+        let (rows, mut taken) = (&mut all.spare_capacity_mut()[..64], 0);
+        for first in (0..size_of::<T>()).map(|step| step * lanes) {
+            let own = _pdep_u64(word >> first, u64::MAX / bytes_of_value);
+            // SAFETY: `taken` is at most `first`, so both vectors end within the first 64 of `values` and `rows`.
+            unsafe {
+                let next = _mm512_loadu_si512(values.as_ptr().add(taken).cast());
+                let spread = _mm512_mask_expand_epi8(nulls, own * bytes_of_value, next);
+                _mm512_storeu_si512(rows.as_mut_ptr().add(first).cast(), spread);
+            }
+            taken += own.count_ones() as usize;
+        }
+        // SAFETY: Each of the 64 rows has been given the bytes of a value.
+        unsafe { all.set_len(all.len() + 64) };
+        values = &values[taken..];
+    }
+    values
 }

@@ -41,6 +41,8 @@ impl Kind {
         match data_type {
             DataType::Boolean => Self::Bits,
             DataType::Utf8 | DataType::Binary | DataType::Utf8View | DataType::BinaryView => Self::Strings,
+            // The partial states of aggregates. No block is too large for narrow offsets.
+            DataType::LargeBinary => Self::Strings,
             // No integer has their size and alignment.
             DataType::Interval(_) | DataType::Decimal256(..) => Self::Other,
             other => other.primitive_width().map_or(Self::Other, Self::Words),
@@ -143,6 +145,7 @@ fn decode_strings(
     Ok(match data_type {
         DataType::Utf8 => Arc::new(texts(BinaryArray::try_new(offsets, data, nulls)?)?),
         DataType::Binary => Arc::new(BinaryArray::try_new(offsets, data, nulls)?),
+        DataType::LargeBinary => cast(&BinaryArray::try_new(offsets, data, nulls)?, data_type)?,
         DataType::Utf8View => Arc::new(as_views(texts(BinaryArray::try_new(offsets, data, nulls)?)?)),
         _ => Arc::new(BinaryViewArray::from(&BinaryArray::try_new(offsets, data, nulls)?)),
     })

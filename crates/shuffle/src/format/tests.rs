@@ -32,7 +32,14 @@ fn every_type(rows: usize) -> RecordBatch {
         DataType::Decimal128(15, 2),
         DataType::Decimal256(50, 2),
     ];
-    let from_texts = [DataType::Utf8, DataType::LargeUtf8, DataType::Utf8View, DataType::BinaryView, dictionary];
+    let from_texts = [
+        DataType::Utf8,
+        DataType::LargeUtf8,
+        DataType::Utf8View,
+        DataType::BinaryView,
+        dictionary,
+        DataType::LargeBinary,
+    ];
     let mut columns: Vec<ArrayRef> = from_numbers.iter().map(|to| cast(&numbers, to).unwrap()).collect();
     columns.extend(from_texts.iter().map(|to| cast(&texts, to).unwrap()));
     let inner = [("view", columns[9].clone()), ("flag", columns[0].clone())];

@@ -5,8 +5,8 @@
 
 use std::ops::Range;
 
-use arrow::array::{Array, ArrayData, ArrayRef, AsArray, ByteView, MAX_INLINE_VIEW_LEN, UInt32Array};
-use arrow::buffer::BooleanBuffer;
+use arrow::array::{Array, ArrayData, ArrayRef, AsArray, BinaryArray, ByteView, MAX_INLINE_VIEW_LEN, UInt32Array};
+use arrow::buffer::{BooleanBuffer, OffsetBuffer};
 use arrow::compute::{concat, take};
 use arrow::datatypes::DataType;
 use arrow::error::ArrowError;
@@ -157,11 +157,25 @@ const STRIDE: usize = 64;
 
 fn scatter_strings(parts: &[ArrayRef], order: &Order) -> Result<Box<dyn Values>, ArrowError> {
     let are_views = matches!(parts[0].data_type(), DataType::Utf8View | DataType::BinaryView);
-    let parts: Vec<_> = numbered(parts).map(|(rows, part)| (rows, part.to_data())).collect();
+    let parts = numbered(parts).map(|(rows, part)| with_narrow_offsets(part).map(|data| (rows, data)));
+    let parts = parts.collect::<Result<Vec<_>, _>>()?;
     Ok(match are_views.then(|| Encoded::scatter(&parts, order.places)).flatten() {
         Some(encoded) => Box::new(encoded),
         None => Box::new(Strings::scatter(&parts, order, are_views)?),
     })
+}
+
+/// The array may be a small slice of a buffer that narrow offsets could not span, so they count from the slice's start.
+fn with_narrow_offsets(array: &ArrayRef) -> Result<ArrayData, ArrowError> {
+    let Some(large) = array.as_binary_opt::<i64>() else { return Ok(array.to_data()) };
+    let (start, end) = (large.value_offsets()[0], large.value_offsets()[large.len()]);
+    let length = (end - start) as usize;
+    if length > i32::MAX as usize {
+        return Err(ArrowError::OffsetOverflowError(length));
+    }
+    let offsets = OffsetBuffer::new(large.value_offsets().iter().map(|offset| (offset - start) as i32).collect());
+    let bytes = large.values().slice_with_length(start as usize, length);
+    Ok(BinaryArray::try_new(offsets, bytes, large.nulls().cloned())?.into_data())
 }
 
 impl Strings {

@@ -23,6 +23,7 @@ use super::prune_columns;
 
 pub fn rewrite(plan: LogicalPlan) -> Result<LogicalPlan> {
     let mut columns_made = 0;
+    let plan = plan.transform_up_with_subqueries(|node| move_calls_to_keys(node, &mut columns_made))?.data;
     let plan = plan.transform_up_with_subqueries(|node| merge_calls(node, &mut columns_made))?;
     if plan.transformed { prune_columns(plan.data) } else { Ok(plan.data) }
 }
@@ -43,15 +44,47 @@ fn merge_calls(node: LogicalPlan, columns_made: &mut usize) -> Result<Transforme
     if merged.is_empty() {
         return Ok(Transformed::no(node));
     }
+    let input = node.inputs()[0].clone();
+    let columns = input.schema().columns().into_iter().map(Expr::Column).chain(merged).collect();
+    replace_calls(node, Projection::try_new(columns, Arc::new(input))?, &replacements)
+}
+
+/// An aggregate's keys are computed by a projection beneath it. If that reads a document, it takes over the aggregate's own
+/// calls on the same document, so that they can be merged.
+fn move_calls_to_keys(node: LogicalPlan, columns_made: &mut usize) -> Result<Transformed<LogicalPlan>> {
+    let LogicalPlan::Aggregate(aggregate) = &node else { return Ok(Transformed::no(node)) };
+    let LogicalPlan::Projection(keys) = aggregate.input.as_ref() else { return Ok(Transformed::no(node)) };
+    let (calls, beneath) = (find_calls(&node)?, find_calls(&aggregate.input)?);
+    let can_move = |call: &&Call| {
+        keys.expr.iter().any(|expr| expr.try_as_col() == Some(&call.document))
+            && beneath.iter().any(|other| other.is_for_every_row && other.document == call.document)
+    };
+    let (mut columns, mut replacements) = (keys.expr.clone(), HashMap::new());
+    for call in calls.iter().filter(can_move).map(|call| &call.expr).unique() {
+        *columns_made += 1;
+        let column = Column::from_name(format!("__json_paths_{columns_made}"));
+        columns.push(call.clone().alias(&column.name));
+        replacements.insert(call, Expr::Column(column));
+    }
+    if replacements.is_empty() {
+        return Ok(Transformed::no(node));
+    }
+    let input = Projection::try_new(columns, Arc::clone(&keys.input))?;
+    replace_calls(node, input, &replacements)
+}
+
+/// Gives the node a new input, which has computed the calls that are replaced.
+fn replace_calls(
+    node: LogicalPlan,
+    input: Projection,
+    replacements: &HashMap<&Expr, Expr>,
+) -> Result<Transformed<LogicalPlan>> {
     let names = NamePreserver::new(&node);
     let replace = |part: Expr| {
         let read = PathCall::of(&part).and_then(|_| replacements.get(&part).cloned());
         Ok(read.map_or(Transformed::no(part), Transformed::yes))
     };
-    let node = node.map_children(|input| {
-        let columns = input.schema().columns().into_iter().map(Expr::Column).chain(merged.drain(..)).collect();
-        Ok(Transformed::yes(LogicalPlan::Projection(Projection::try_new(columns, Arc::new(input))?)))
-    })?;
+    let node = node.map_children(|_| Ok(Transformed::yes(LogicalPlan::Projection(input.clone()))))?;
     node.data.map_expressions(|expr| {
         let name = names.save(&expr);
         Ok(expr.transform_down(replace)?.update_data(|expr| name.restore(expr)))
@@ -90,6 +123,7 @@ fn find_calls(node: &LogicalPlan) -> Result<Vec<Call>> {
 
 #[cfg(test)]
 mod tests {
+    use datafusion::functions_aggregate::min_max::max;
     use datafusion::logical_expr::{LogicalPlanBuilder, col, when};
     use holdfast_functions::{Context, Type, Typed, call};
 
@@ -107,6 +141,15 @@ mod tests {
         let plan = rows.project(named).unwrap().build().unwrap();
         let text = super::super::optimize(plan).unwrap().display_indent().to_string();
         ["$json_paths(", "json_extract_scalar("].map(|name| text.matches(name).count())
+    }
+
+    #[test]
+    fn the_paths_of_an_aggregate_are_merged_with_those_of_its_keys() {
+        let rows = LogicalPlanBuilder::values(vec![vec![Typed::text("{}").expr]]).unwrap();
+        let keyed = rows.project([col("column1"), path("$.a").alias("a")]).unwrap();
+        let plan = keyed.aggregate([col("a")], [max(path("$.b")).alias("b")]).unwrap().build().unwrap();
+        let text = rewrite(plan).unwrap().display_indent().to_string();
+        assert_eq!(["$json_paths(", "json_extract_scalar("].map(|name| text.matches(name).count()), [1, 0]);
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! `CASE` among a few columns or constants, in an aggregate's arguments or keys: the pivots and buckets of every dashboard.
+//! `CASE` among a few columns or constants, in aggregates and projections: the pivots and buckets of every dashboard.
 //!
 //! ```text
 //! CASE WHEN x < 1 THEN 'a' WHEN x < 5 THEN 'b' ELSE 'c' END   =>   $select(x < 1, 'a', $select(x < 5, 'b', 'c'))
@@ -13,7 +13,7 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::{BinaryExpr, Case, Expr, ExprSchemable, LogicalPlan, Operator};
+use datafusion::logical_expr::{Aggregate, BinaryExpr, Case, Expr, ExprSchemable, LogicalPlan, Operator, Projection};
 use holdfast_functions::Type;
 use holdfast_functions::ops::{is_trivial, select};
 
@@ -22,8 +22,12 @@ const MOST_BRANCHES: usize = 8;
 
 pub fn rewrite(plan: LogicalPlan) -> Result<LogicalPlan> {
     let rewrite = |plan: LogicalPlan| {
-        let LogicalPlan::Aggregate(aggregate) = &plan else { return Ok(Transformed::no(plan)) };
-        let (input, names) = (aggregate.input.schema().clone(), NamePreserver::new(&plan));
+        let (LogicalPlan::Aggregate(Aggregate { input, .. }) | LogicalPlan::Projection(Projection { input, .. })) =
+            &plan
+        else {
+            return Ok(Transformed::no(plan));
+        };
+        let (input, names) = (input.schema().clone(), NamePreserver::new(&plan));
         plan.map_expressions(|expr| {
             let name = names.save(&expr);
             let replace = |part: Expr| Ok(as_select(&part, &input).map_or(Transformed::no(part), Transformed::yes));

@@ -37,7 +37,8 @@ pub fn new(fields: &[FieldRef]) -> Result<Box<dyn Keys>> {
 
 fn with_vectors(fields: &[FieldRef], vectors: Vectors) -> Result<Box<dyn Keys>> {
     let is_one_string = matches!(fields, [only] if only.data_type() == &DataType::Utf8View);
-    let is_one_integer = matches!(fields, [only] if matches!(only.data_type(), DataType::Int32 | DataType::Int64));
+    let is_one_integer =
+        matches!(fields, [only] if matches!(only.data_type(), DataType::Int32 | DataType::Int64 | DataType::Date32));
     let hashed: Box<dyn Keys> = match lanes(fields) {
         _ if is_one_string => Box::new(Strings::default()),
         Some((lanes, ..=1)) => Box::new(Packed::<1>::new(lanes, vectors)),

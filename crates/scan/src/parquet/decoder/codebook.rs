@@ -2,7 +2,7 @@
 
 use arrow::array::{Array, ArrayRef, new_null_array};
 use arrow::compute::{CastOptions, cast_with_options, concat};
-use arrow::datatypes::DataType;
+use arrow::datatypes::{ArrowNativeType, DataType};
 use arrow::error::ArrowError;
 use holdfast_tables::schema::canonical;
 
@@ -16,7 +16,7 @@ pub enum Codebook {
     Entries(ArrayRef),
 }
 
-pub trait Code: Copy {
+pub trait Code: ArrowNativeType {
     fn narrow(code: u32) -> Self;
 }
 

@@ -7,7 +7,7 @@ use std::iter::once;
 use std::ops::Range;
 
 use arrow::array::BooleanBufferBuilder;
-use arrow::buffer::{BooleanBuffer, NullBuffer};
+use arrow::buffer::NullBuffer;
 use bytes::{Buf, Bytes};
 use parquet::basic::{Encoding, Type};
 use parquet::column::page::Page;
@@ -221,11 +221,4 @@ impl OpenPage {
         self.row += rows;
         self.levels.as_mut().map_or(Some(rows), |levels| levels.count_max(rows, max_level.into()))
     }
-}
-
-/// Puts each value at its row, and `null` at the rows that are not `valid`.
-pub fn spread<T: Copy>(values: &[T], valid: &BooleanBuffer, null: T) -> Vec<T> {
-    let mut all = vec![null; valid.len()];
-    valid.set_indices().zip(values).for_each(|(row, value)| all[row] = *value);
-    all
 }

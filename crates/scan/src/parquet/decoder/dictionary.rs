@@ -3,9 +3,10 @@
 use std::ops::Range;
 
 use super::codebook::{Code, Codebook};
-use super::cursor::{Cursor, Stored, spread};
+use super::cursor::{Cursor, Stored};
 use super::hybrid::Values;
 use crate::parquet::block::{Block, Codes};
+use crate::vector::spread;
 
 /// `None` if a page does not use the dictionary, or the cursor cannot read it.
 pub fn block(cursor: &mut Cursor, rows: Range<usize>, codebook: &Codebook) -> Option<Block> {

@@ -113,16 +113,18 @@ impl Hybrid {
     pub fn read_is_max(&mut self, count: usize, max: u32, are_max: &mut BooleanBufferBuilder) -> Option<usize> {
         let (first, mut greatest, mut are_all_max) = (are_max.len(), 0, (self.bits, max) == (1, 1));
         if (self.bits, max) == (1, 1) {
+            let mut bits = BitWriter { builder: are_max, word: 0, bits: 0 };
             self.advance(count, |this, step| match this.run {
                 Run::Repeated(value) => {
                     (greatest, are_all_max) = (greatest.max(value), are_all_max && value == max);
-                    are_max.append_n(step, value == max);
+                    bits.repeat(value == max, step);
                 }
                 Run::Packed(start, skipped) => {
                     are_all_max = false;
-                    are_max.append_packed_range(skipped..skipped + step, &this.bytes[start..]);
+                    bits.copy(&this.bytes[start..], skipped, step);
                 }
             })?;
+            bits.flush();
         } else {
             let mut flags = Vec::new();
             self.read(count, |values| match values {
@@ -194,5 +196,59 @@ impl Hybrid {
         };
         self.next = start + length;
         Some(())
+    }
+}
+
+/// Gathers short runs of bits into whole words. Scattered NULLs make a run of every few rows, and the builder takes as long
+/// to start on one as to append hundreds of bits.
+struct BitWriter<'a> {
+    builder: &'a mut BooleanBufferBuilder,
+    /// Its lowest `bits` have yet to be appended, and the others are zero.
+    word: u64,
+    bits: usize,
+}
+
+impl BitWriter<'_> {
+    /// One load of eight bytes holds so many bits, wherever in a byte they start.
+    const STEP_BITS: usize = 56;
+    const LONG_RUN: usize = 1024;
+
+    #[inline(always)]
+    fn push(&mut self, word: u64, count: usize) {
+        let word = word & ((1 << count) - 1);
+        (self.word, self.bits) = (self.word | word << self.bits, self.bits + count);
+        if self.bits >= 64 {
+            self.builder.append_word(self.word, 64);
+            self.bits -= 64;
+            self.word = word >> (count - self.bits);
+        }
+    }
+
+    fn flush(&mut self) -> &mut BooleanBufferBuilder {
+        if self.bits > 0 {
+            self.builder.append_word(std::mem::take(&mut self.word), std::mem::take(&mut self.bits));
+        }
+        self.builder
+    }
+
+    #[inline(always)]
+    fn repeat(&mut self, bit: bool, count: usize) {
+        if count >= Self::LONG_RUN {
+            return self.flush().append_n(count, bit);
+        }
+        for done in (0..count).step_by(Self::STEP_BITS) {
+            self.push(u64::from(bit).wrapping_neg(), (count - done).min(Self::STEP_BITS));
+        }
+    }
+
+    #[inline(always)]
+    fn copy(&mut self, bytes: &[u8], first: usize, count: usize) {
+        let end = first + count;
+        for at in (first..end).step_by(Self::STEP_BITS) {
+            let Some(word) = bytes[at / 8..].first_chunk() else {
+                return self.flush().append_packed_range(at..end, bytes);
+            };
+            self.push(u64::from_le_bytes(*word) >> (at % 8), (end - at).min(Self::STEP_BITS));
+        }
     }
 }

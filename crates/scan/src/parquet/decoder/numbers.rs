@@ -8,9 +8,10 @@ use arrow::buffer::Buffer;
 use arrow::datatypes::{ArrowNativeType, DataType, TimeUnit};
 use parquet::basic::Type;
 
-use super::cursor::{Cursor, Stored, spread};
+use super::cursor::{Cursor, Stored};
 use super::source::Source;
 use crate::parquet::dropped_parts::int96;
+use crate::vector::spread;
 
 /// Reads a run of rows as the given type. `None` if the cursor cannot read a page.
 pub type Reader = fn(&mut Cursor, Range<usize>, &DataType) -> Option<ArrayRef>;

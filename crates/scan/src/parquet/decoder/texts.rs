@@ -10,8 +10,9 @@ use arrow::buffer::Buffer;
 use arrow::datatypes::DataType;
 use bytes::Bytes;
 
-use super::cursor::{Cursor, Stored, spread};
+use super::cursor::{Cursor, Stored};
 use crate::parquet::block::NEGLIGIBLE_BYTES;
+use crate::vector::spread;
 
 /// Values that have been read. Each view is within its buffer, and the dictionary's buffer comes first.
 pub struct Views {
