@@ -8,7 +8,7 @@ Under `large-fleet`, one of 64 workers lasts about six minutes, and the customer
 3. All scans of a union ran before any of its joins, so all its shuffles were held at once.
 
 ## What each change gains
-All figures are **simulated**, on 64 workers with half of the rig's cores, links and tasks. That keeps every duration, and halves the bytes. There is one seed, unless a range is given.
+All figures are **simulated**. Except for the 2,500 workers, they are on 64 workers with half of the rig's cores, links and tasks. That keeps every duration, and halves the bytes. There is one seed, unless a range is given.
 
 | | calm, s | `large-fleet`, s | GB read back | GB on the fullest worker: calm; churned |
 |---|---|---|---|---|
@@ -46,6 +46,10 @@ Under `large-fleet` it takes 185 s, **1.48 times the ideal, against a target of 
 
 So tasks with one range of hashes still cannot be cut. A notice of 30 s saves under a fifth of what a worker holds, so two workers' outputs are lost every 12 s. Nearly half of the scans
 and a fifth of the join run twice. Between losses the shuffle also moves 3.2 GB/s, not 5.5. Our guess is the fullest holder, since newcomers hold little. Placing tasks by what workers hold was not tried.
+
+## 2,500 workers
+`large-query.txt` shuffles 5 TB in 2,253 s when calm, and in 2,372 under `brief`. That is **1.02 times the ideal** from the notices, against a target of 1.10.
+The same shuffle made by an eighth of the scans takes 460 and 546 s, which is 1.15 times. So the cost is mostly in the readers' one round of two minutes, and a long scan hides it.
 
 ## What is left
 - The simulator has no limit on a worker's disk. A fast worker that lives long makes more than its share, and nothing stops it before its disk is full.
