@@ -8,7 +8,7 @@ import pytest
 
 from harness import Cluster, paths
 from harness.system.process import wait_until
-from harness.tables.iceberg import NAMESPACE, data_files, delete_equal, delete_positions, folder_catalog
+from harness.tables.iceberg import NAMESPACE, append_files, data_files, delete_equal, delete_positions, folder_catalog
 
 pytestmark = pytest.mark.xdist_group("partials")
 EVENTS = "SELECT n AS id, n // 10000 AS day, n % 10 AS lane, n % 97 AS cents FROM range(200000) t(n)"
@@ -157,6 +157,18 @@ def test_a_key_without_one_part_gives_a_wrong_answer(new_cluster, tmp_path, chan
     env = {"HOLDFAST_SABOTAGE_KEY": change.__name__.replace("_", "-")}
     lake = Lake(start(new_cluster(folder, binary=paths.SABOTAGE_BINARY, env=env), tmp_path), catalog, folder, "t")
     assert not lake.is_right(change(lake))
+
+
+def test_entries_still_serve_once_a_scan_has_too_many_files_for_the_planner_to_read_their_footers(
+    new_cluster, tmp_path
+):
+    catalog, folder = folder_catalog(tmp_path)
+    lake = Lake(new_cluster(folder).start(1, 1), catalog, folder, "t")
+    rows = duckdb.sql(f"SELECT *, sha256(id::varchar) AS filler FROM ({EVENTS})").to_arrow_table()
+    (table := catalog.create_table(f"{NAMESPACE}.t", rows.schema)).append(rows)
+    sql = lake.warm("SELECT lane, sum(cents) FROM t WHERE cents > 5 GROUP BY 1")
+    append_files(table, [((), rows.slice(10, 1).to_pylist())] * 16, "full")
+    assert lake.run(sql)[1]["reused_bytes"] and lake.is_right(sql)
 
 
 def test_entries_outlive_every_worker_and_coordinator(new_cluster, tables):

@@ -57,6 +57,8 @@ pub struct Assembler {
     pub started: HashMap<Port, ScanExec>,
     /// Present while a reusable subplan is being put together.
     pub reusing: Option<Reusing>,
+    /// When the query was accepted.
+    pub accepted_at_us: i64,
     pub counters: TaskCounters,
 }
 

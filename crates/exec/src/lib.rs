@@ -149,6 +149,7 @@ pub fn build_task(launch: &Launch, inputs: Vec<Arc<dyn Input>>, env: &TaskEnv) -
         held: HashMap::new(),
         started: HashMap::new(),
         reusing: None,
+        accepted_at_us: launch.context.accepted_at_us,
         counters,
     };
     let (schema, metrics, write) = (body.schema.decode()?, assembler.counters.clone(), body.write.take());

@@ -115,8 +115,9 @@ pub enum Action {
     /// Gives kept rows for those extents of its input's scan that have them, and runs its input on the others.
     Reuse {
         reusable: Reusable,
-        /// False if the planner has just looked for entries, and found none.
-        looks_up: bool,
+        /// When the query was accepted, if the planner then found no entry. Its tasks do not look again, but those of a
+        /// later query that is given the same plan do.
+        found_none_at_us: Option<i64>,
         /// Filters of the scan by the left sides of local joins in the input, each with its join.
         filters: Vec<(NodeIndex, KeyFilter)>,
     },

@@ -7,7 +7,7 @@ use datafusion::common::ScalarValue;
 use holdfast_partials::{ExtentId, Lookup, Threshold, Validity};
 use holdfast_protocol::sabotage::is_left_out;
 use holdfast_protocol::{ReuseKey, codec};
-use holdfast_tables::file::{DataFile, DeleteKind, DeleteList, Deletes};
+use holdfast_tables::file::{DataFile, DeleteKind, DeleteList, Deletes, Format};
 use holdfast_tables::prune::Bounds;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
@@ -98,7 +98,10 @@ pub fn extent_ids(splits: &[Split]) -> Vec<ExtentId> {
         let url = version.is_none().then_some(&pinned.url);
         let file = hash(&(version, url, format, listed_path, constants, deletes));
         for extent in extents {
-            let mut id = hash(&(file, (!is_left_out("extent")).then_some(extent)));
+            // A manifest has a file's first extent start at 0, and a footer after Parquet's magic number. The rows are the same.
+            let is_first = *format == Format::Parquet && extent.bytes.start == "PAR1".len() as u64;
+            let bytes = (if is_first { 0 } else { extent.bytes.start }, extent.bytes.end);
+            let mut id = hash(&(file, (!is_left_out("extent")).then_some(bytes)));
             while !taken.insert(id) {
                 id = hash(&id);
             }

@@ -128,7 +128,7 @@ pub async fn plan_pinned(
         Mode::Explain { .. } => (Bytes::new(), (stages::rehearse(&graph, sizing), Vec::new())),
         Mode::Run | Mode::ExplainAnalyze => {
             let covered = stages::survey(&graph, sizing, kept).await;
-            (codec::encode(&graph), stages::first_step(&graph, sizing, covered))
+            (codec::encode(&graph), stages::first_step(&graph, sizing, covered, context.accepted_at_us))
         }
     };
     Ok(Planned {

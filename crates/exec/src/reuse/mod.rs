@@ -48,7 +48,9 @@ pub struct Reusing {
 
 impl Assembler {
     pub(crate) async fn reuse(&mut self, operator: &Operator) -> Result<Exec> {
-        let Action::Reuse { reusable, looks_up, filters } = &operator.action else { unreachable!("it is a reuse") };
+        let Action::Reuse { reusable, found_none_at_us, filters } = &operator.action else {
+            unreachable!("it is a reuse")
+        };
         let (subplan, schema) = (&operator.inputs[0], reusable.schema.decode()?);
         let path = Vec::from_iter(std::iter::successors(Some(subplan), |operator| match operator.action {
             Action::Scan { .. } => None,
@@ -61,7 +63,8 @@ impl Assembler {
 
         let splits = self.own_splits(scan).await?;
         let lookup = reusable.lookup(&splits);
-        let found = if *looks_up && lookup.work >= LEAST_WORK { self.env.partials.find(&lookup).await } else { vec![] };
+        let looks_up = *found_none_at_us != Some(self.accepted_at_us) && lookup.work >= LEAST_WORK / 2;
+        let found = if looks_up { self.env.partials.find(&lookup).await } else { vec![] };
         let hits = lookup.verify(found);
         let mut missing = Vec::from_iter(splits.iter().flat_map(Split::extents).zip(lookup.extents).map(Some));
         for hit in &hits {

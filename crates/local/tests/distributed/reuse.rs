@@ -16,7 +16,8 @@ use crate::harness::{printed, single};
 use crate::spilling::with_little_memory;
 
 /// Each has a window of days from `$day` on.
-const TILES: [&str; 12] = [
+const TILES: [&str; 13] = [
+    "select cents, depot from events where day >= $day and customer = 7 order by 1 desc, 2 limit 5",
     "select status, count(*), sum(cents), avg(half) from events where day >= $day group by 1",
     "select day, status, sum(half) from events where day > $day and day <= $day + interval '900' day group by 1, 2",
     "select count(*), approx_distinct(customer), max(status) from events where day >= $day and cents > 10",

@@ -12,7 +12,8 @@
 //! That is right only if each operator between the scan and the top treats each of the scan's rows by itself. It would be
 //! wrong for `lanes LEFT JOIN events`: whether a lane has no event depends on all files at once.
 //!
-//! The top is a partial aggregate, or else a scan that passes few rows and is the side of a join that is held in memory.
+//! The top is a partial aggregate. Or else it gives the few rows that pass a scan's filters, to a top-N or to the side of a
+//! join that is held in memory.
 
 mod key;
 
@@ -56,7 +57,7 @@ pub fn find(graph: &Graph, scope: &[u8]) -> Vec<Reusable> {
     let (search, mut keys) = (Search { graph, readers, scanned_rows }, Keys::new(graph, scope));
     let reusable = |index: NodeIndex| {
         let Kind::Scan(scan) = &graph.nodes[index].kind else { return None };
-        let (path, top) = is_enough_work(scan).then(|| search.path_from(index))??;
+        let (path, top) = is_enough_work(scan).then(|| search.path_from(index, scan))??;
         let filters = scan.spec.decode_filters(&DECODING).ok()?;
         let passing_rows = passing_rows(scan, &filters);
         let groups = search.known_groups(top).min(passing_rows);
@@ -108,7 +109,7 @@ struct Search<'a> {
 
 impl Search<'_> {
     /// The nodes from a scan up to the top of its reusable subplan, and that top.
-    fn path_from(&self, start: NodeIndex) -> Option<(Vec<NodeIndex>, NodeIndex)> {
+    fn path_from(&self, start: NodeIndex, scan: &Scan) -> Option<(Vec<NodeIndex>, NodeIndex)> {
         let (mut path, mut below) = (vec![start], start);
         loop {
             let &[index] = &self.readers[below][..] else { return None };
@@ -121,6 +122,10 @@ impl Search<'_> {
                 }
                 _ if !is_largest || node.inputs.last() != Some(&below) => return None,
                 Kind::RowWise(_) => {}
+                // A top-N skips the files that cannot beat its rows so far, which saves more where a column is in order.
+                Kind::Partial(_, Shrink::First(_)) => {
+                    return scan.columns.iter().all(|column| !column.seems_clustered).then_some((path, below));
+                }
                 Kind::Join(join) if join.sides[0].replicable => {}
                 // A bare `min` or `max` skips whatever cannot beat its best value so far, which saves more.
                 Kind::Partial(template, Shrink::Totals) if template.has_dynamic_filter() => return None,

@@ -57,8 +57,14 @@ struct Waiting;
 
 type Decided<T> = Result<T, Waiting>;
 
-pub fn first_step(graph: &Graph, sizing: Sizing, covered: reuse::Covered) -> (PlanStep, Vec<Forecast>) {
-    let mut walk = Walk::new(graph, Progress { covered, ..Progress::default() }, sizing, Figures::Measured);
+pub fn first_step(
+    graph: &Graph,
+    sizing: Sizing,
+    covered: reuse::Covered,
+    accepted_at_us: i64,
+) -> (PlanStep, Vec<Forecast>) {
+    let mut walk =
+        Walk::new(graph, Progress { covered, accepted_at_us, ..Progress::default() }, sizing, Figures::Measured);
     let (step, forecasts) = (walk.run(), walk.forecasts());
     (with_progress(step, &walk.progress), forecasts)
 }

@@ -31,6 +31,8 @@ pub struct Progress {
     /// must get the same one, though the fleet may have changed.
     pub(super) filters: BTreeMap<(NodeIndex, [usize; 2]), Option<Form>>,
     pub(super) covered: Covered,
+    /// When the query for which those were looked up was accepted.
+    pub(super) accepted_at_us: i64,
     /// The tops of the reusable subplans that a runtime filter from above has entered.
     pub(super) filtered: BTreeSet<NodeIndex>,
     /// Of every stage, if the query is being explained.

@@ -107,8 +107,9 @@ impl<'a> Walk<'a> {
         if let SplitSource::List(port) = source {
             self.reusing.insert(port);
         }
-        let looks_up = self.progress.covered.get(&reusable.scan).is_none_or(|entries| !entries.is_empty());
-        let action = Action::Reuse { reusable: reusable.clone(), looks_up, filters };
+        let found_none = self.progress.covered.get(&reusable.scan).is_some_and(Vec::is_empty);
+        let found_none_at_us = found_none.then_some(self.progress.accepted_at_us);
+        let action = Action::Reuse { reusable: reusable.clone(), found_none_at_us, filters };
         fragment.root = Operator::new(index, action, vec![fragment.root]);
         fragment
     }

@@ -229,11 +229,18 @@ impl Walk<'_> {
         if self.analysis.is_local(index) {
             return filters;
         }
-        if self.reusable(index).is_some() {
-            if filters.iter().all(|filter| matches!(filter.test, Test::NotNull(_))) {
+        let mut held_back = Vec::new();
+        if let Some(reusable) = self.reusable(index) {
+            // Filters that save little are applied to a reusable subplan's rows, so that it stays reusable.
+            let is_strong = |filter: &Pushed| !matches!(filter.test, Test::NotNull(_)) && filter.selectivity() < 0.5;
+            if self.has_entries(reusable.scan) || !filters.iter().any(is_strong) {
                 return filters;
             }
-            self.progress.filtered.insert(index);
+            if filters.iter().any(|filter| matches!(filter.test, Test::Keys(_))) {
+                self.progress.filtered.insert(index);
+            } else {
+                held_back.extend(filters.extract_if(.., |filter| matches!(filter.test, Test::NotNull(_))));
+            }
         }
         filters.retain_mut(|filter| {
             let origins = &node.origins[filter.column];
@@ -249,6 +256,7 @@ impl Walk<'_> {
             }
             !covered
         });
+        filters.extend(held_back);
         filters
     }
 
