@@ -232,7 +232,11 @@ impl Walk<'_> {
         let mut held_back = Vec::new();
         if let Some(reusable) = self.reusable(index) {
             // Filters that save little are applied to a reusable subplan's rows, so that it stays reusable.
-            let is_strong = |filter: &Pushed| !matches!(filter.test, Test::NotNull(_)) && filter.selectivity() < 0.5;
+            let is_strong = |filter: &Pushed| match filter.test {
+                Test::Keys(keys) => keys.selectivity < 0.5,
+                Test::Awaited(_) => true,
+                Test::NotNull(_) => false,
+            };
             if self.has_entries(reusable.scan) || !filters.iter().any(is_strong) {
                 return filters;
             }
