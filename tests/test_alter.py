@@ -2,6 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
@@ -232,3 +233,24 @@ def test_commits_merge_manifests_and_every_snapshot_keeps_its_rows(place, versio
         expected = sorted(keys & {first, first + 100})
         assert [k for (k,) in place.run(f"SELECT k FROM t WHERE {condition} ORDER BY k")] == expected
         assert sorted(table.scan(row_filter=condition).to_arrow()["k"].to_pylist()) == expected
+
+
+@pytest.mark.parametrize("place", ["lake"], indirect=True)
+def test_a_file_that_is_imported_after_a_change_of_columns_is_read_by_their_new_names(place, iceberg_rest, tmp_path):
+    first = pa.table({"a": [1], "gone": [2], "r": [[{"x": 3}]]})
+    table = iceberg_rest.pyiceberg().create_table((place.schema, "t"), first.schema)
+    pq.write_table(first, tmp_path / "first.parquet")
+    table.add_files([str(tmp_path / "first.parquet")])
+    for change in [
+        "RENAME COLUMN a TO b",
+        "ADD COLUMN r.element.y bigint",
+        "ADD COLUMN c array(bigint)",
+        "DROP COLUMN gone",
+        "ADD COLUMN gone bigint",
+    ]:
+        place.run(f"ALTER TABLE t {change}")
+    pq.write_table(pa.table({"b": [4], "r": [[{"x": 5, "y": 6}]], "c": [[7]]}), tmp_path / "second.parquet")
+    table.refresh().add_files([str(tmp_path / "second.parquet")])
+    expected = [(1, [{"x": 3, "y": None}], None, None), (4, [{"x": 5, "y": 6}], [7], None)]
+    assert place.run("SELECT * FROM t ORDER BY b") == expected
+    assert [tuple(row.values()) for row in table.scan().to_arrow().sort_by("b").to_pylist()] == expected

@@ -14,6 +14,16 @@ pub fn namesake<'a>(record: &'a StructType, name: &str) -> Option<&'a NestedFiel
     find(&|other| other == name).or_else(|| find(&|other| other.to_lowercase() == name.to_lowercase()))
 }
 
+/// The fields of a row, the element of a list, or the key and the value of a map.
+pub fn fields_within(ty: &Type) -> Vec<NestedFieldRef> {
+    match ty {
+        Type::Struct(row) => row.fields().to_vec(),
+        Type::List(list) => vec![list.element_field.clone()],
+        Type::Map(map) => vec![map.key_field.clone(), map.value_field.clone()],
+        _ => Vec::new(),
+    }
+}
+
 /// Whether Iceberg lets a field change from one to the other.
 pub fn can_become(old: &Type, new: &Type) -> bool {
     use PrimitiveType::{Decimal, Double, Float, Int, Long};

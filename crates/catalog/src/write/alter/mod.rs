@@ -8,6 +8,7 @@
 //! take effect one after the other, and none undoes another.
 
 mod columns;
+mod name_mapping;
 
 use holdfast_tables::error::{Result, unsupported};
 use serde::{Deserialize, Serialize};
