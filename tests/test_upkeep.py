@@ -221,6 +221,8 @@ def test_only_old_files_that_nothing_leads_to_are_orphans(place, tmp_path):
     root = folder(place)
     orphans = [root / it for it in ("data/a.parquet", "data/x=1/b.parquet", "metadata/snap-1-0-c.avro")]
     spared = [root / it for it in ("notes.txt", "data/_SUCCESS", "data/d/_delta_log/0.json", "data/d/e.parquet")]
+    spared += [root / "data/_checkpoint/offsets/0", root / "data/.staging/f.parquet"]
+    orphans.append(root / "data/_day=1/g.parquet")
     for file in [*orphans, *spared, tmp_path / "linked.parquet"]:
         file.parent.mkdir(exist_ok=True, parents=True)
         file.write_text("x")
@@ -288,6 +290,17 @@ def test_a_rollback_goes_to_any_snapshot_in_either_spelling(place, cluster):
     place.run(EXPIRE)
     table = place.iceberg("t")
     assert (sorted(rows(place)), stored_files(table)) == ([(1,), (4,)], reachable_files(table))
+
+
+def test_a_rollback_brings_no_null_into_a_column_that_is_now_not_null(place):
+    place.run("CREATE TABLE t (a, b) AS VALUES (1, NULL), (2, 3)")
+    roll_back = f"ALTER TABLE t EXECUTE rollback_to_snapshot({place.iceberg('t').current_snapshot().snapshot_id})"
+    place.run("CREATE OR REPLACE TABLE t (a int, b int NOT NULL, c int NOT NULL, m map(int, int))")
+    for column in "bc":
+        assert f"column '{column}'" in str(refusal(place, roll_back))
+        place.run(f"ALTER TABLE t ALTER COLUMN {column} DROP NOT NULL")
+    place.run(roll_back)
+    assert place.run("SELECT a FROM t WHERE b IS NULL AND c IS NULL") == [(1,)]
 
 
 def test_a_procedure_that_is_refused_changes_nothing(place):

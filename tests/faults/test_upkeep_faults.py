@@ -105,6 +105,19 @@ def test_expiry_and_the_removal_of_orphans_spare_a_running_query_until_it_ends(c
     assert not pinned & data_files(place.iceberg("t"))
 
 
+def test_a_rollback_conflicts_if_another_engine_expires_its_target_while_its_request_is_under_way(
+    cluster, trap, iceberg_rest
+):
+    place = Place(cluster.client(), "lake", iceberg_rest.url)
+    place.run("CREATE TABLE t AS SELECT 1 AS n")
+    target = place.iceberg("t").current_snapshot().snapshot_id
+    place.run("CREATE OR REPLACE TABLE t AS SELECT 2 AS n")
+    status, catch = stopped_at_commit(place, trap, f"ALTER TABLE t EXECUTE rollback_to_snapshot({target})")
+    iceberg_rest.pyiceberg().load_table((place.schema, "t")).maintenance.expire_snapshots().by_id(target).commit()
+    catch.release()
+    assert (outcome(place.client, status["id"]), values(place)) == ("COMMIT_CONFLICT", [2])
+
+
 @pytest.mark.parametrize("when", ["before", "after"])
 def test_each_procedure_takes_effect_once_when_its_owner_is_killed_at_the_commit(cluster, trap, iceberg_rest, when):
     place = Place(cluster.client(), "lake", iceberg_rest.url)

@@ -124,7 +124,7 @@ impl Base {
     }
 
     /// The snapshot that a rollback goes back to.
-    pub(super) fn restored_snapshot(&self) -> Option<i64> {
+    pub(crate) fn restored_snapshot(&self) -> Option<i64> {
         if let HistoryChange::Rollback { to } = self.history_change()? { Some(*to) } else { None }
     }
 

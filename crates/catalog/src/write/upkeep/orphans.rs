@@ -71,6 +71,12 @@ impl Listed {
         self.name().starts_with(['_', '.']) || self.name() == "version-hint.text"
     }
 
+    /// Whether a hidden folder within `folder` has it, such as that of a stream's checkpoints. A partition is not hidden.
+    fn is_hidden_in(&self, folder: &Address) -> bool {
+        let way = self.address.path.prefix_match(&folder.path).into_iter().flatten().collect_vec();
+        way.iter().rev().skip(1).any(|name| name.as_ref().starts_with(['_', '.']) && !name.as_ref().contains('='))
+    }
+
     /// Every writer that we know names a manifest list for its snapshot.
     fn snapshot_id(&self) -> Option<i64> {
         self.name().strip_prefix("snap-")?.split_once('-')?.0.parse().ok()
@@ -194,7 +200,7 @@ impl Catalog {
                 let Ok(age_ms) = u64::try_from(now_ms - file.last_modified.timestamp_millis()) else { continue };
                 let file = Listed { address: folder.at(file.location), age: Duration::from_millis(age_ms) };
                 others.extend(file.nested_table(folder).filter(|nested| !others.contains(nested)));
-                listed.push(file);
+                listed.extend((!file.is_hidden_in(folder)).then_some(file));
             }
         }
         listed.retain(|file| others.iter().all(|other| file.address.below(other).is_none()));

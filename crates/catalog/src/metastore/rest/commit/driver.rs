@@ -231,8 +231,13 @@ impl<'a> Driver<'a> {
             (_, None) => return Err(internal("no table has been loaded")),
         };
         let table = self.table.get_or_insert_with(|| TableCommitter::new(self.storage, self.commit, write));
-        let tag = is_tagged.then(|| requests::tag(&private_mark(&intent.token), intent.snapshot_id()));
-        self.updates = table.next(base).await?.iter().map(|update| json!(update)).chain(tag).collect();
+        let tag = |snapshot_id| requests::tag(&private_mark(&intent.token), snapshot_id);
+        let updates = table.next(base).await?.into_iter().map(|update| json!(update));
+        // Another engine can expire a rollback's target, and delete its files, without moving `main`. No requirement asks
+        // for a snapshot, but a server refuses to tag one that it lacks. So the tag is put on the target first.
+        let on_target = write.base.restored_snapshot().map(tag);
+        self.updates =
+            on_target.into_iter().chain(updates).chain(is_tagged.then(|| tag(intent.snapshot_id()))).collect();
         Ok(())
     }
 
