@@ -1,6 +1,8 @@
 """A change of rows is serializable beside other writers, and takes effect once whichever node is lost."""
 
+import functools
 import random
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
@@ -8,7 +10,10 @@ import pytest
 
 from harness import Client, wait_until
 from harness.cluster import DISTRIBUTE
+from harness.services.gateway import Gateway
+from harness.services.iceberg_rest import IcebergRest
 from harness.services.trap import Trap
+from harness.workloads.changes import UPKEEP, Changes, unless_in_conflict
 from harness.workloads.writes import Place, data_files, live_files
 
 # True, but only once the proxy lets that table's bytes through. It stops a statement between its read and its commit.
@@ -32,6 +37,16 @@ def start(new_cluster, tpch_on_s3, services, proxy):
 def url(request, tmp_path, iceberg_rest) -> str:
     (tmp_path / "warehouse").mkdir()
     return f"warehouse:{tmp_path / 'warehouse'}" if request.param == "warehouse" else iceberg_rest.url
+
+
+@pytest.fixture
+def gateway(request, tmp_path):
+    """Before a REST catalog of its own, since the removal of orphan files loads every table. `None` for a warehouse."""
+    if request.param == "warehouse":
+        yield None
+        return
+    with IcebergRest(tmp_path / "iceberg-rest") as server, Gateway(server.url) as gateway:
+        yield gateway
 
 
 def outcome(client: Client, query: str) -> str | tuple[str, bool]:
@@ -95,23 +110,49 @@ def test_a_count_from_metadata_is_a_read_though_another_copy_of_its_scan_has_a_f
     assert outcome(place.client, query) == CONFLICT
 
 
-@pytest.mark.parametrize(("url", "version"), [("warehouse", 2), ("rest", 3)], indirect=["url"])
-def test_racing_increments_count_once_for_each_that_completed(start, url, version):
-    place = Place(start(url, listed_files=0).client(), "lake", url)
-    place.run(f"CREATE TABLE t (k int, n int) WITH (format_version = {version})")
-
-    def increment(key: int) -> bool:
-        sql = f"""MERGE INTO t USING (VALUES {key}) s(k) ON t.k = s.k
-            WHEN MATCHED THEN UPDATE SET n = n + 1 WHEN NOT MATCHED THEN INSERT VALUES (s.k, 1)"""
-        result = outcome(place.client, place.submit(sql)["id"])
-        assert result in ("complete", CONFLICT)
-        return result == "complete"
-
-    keys = random.Random(1).choices(range(3), k=24)
+@pytest.mark.parametrize(("gateway", "version"), [("warehouse", 2), ("rest", 3)], indirect=["gateway"])
+def test_changes_and_reads_beside_upkeep_and_losses_equal_a_serial_order(start, gateway, version, s3):
+    url = gateway.url if gateway else f"warehouse:{s3.new_url()}"
+    cluster, stop = start(url, listed_files=0, least_orphan_age_seconds=0), threading.Event()
+    place = Place(cluster.client(), "lake", url)
+    changes = Changes(unless_in_conflict(place.run), f"format_version = {version}")
+    # Of four that race, at least one commits.
     with ThreadPoolExecutor(4) as pool:
-        made = [key for key, is_made in zip(keys, pool.map(increment, keys), strict=True) if is_made]
-    assert len(made) >= 6
-    assert place.run("SELECT * FROM t ORDER BY k") == [(key, made.count(key)) for key in sorted(set(made))]
+        list(pool.map(changes.merge, map(random.Random, range(24))))
+    assert len(changes.completed) >= 6
+
+    def repeat(step, seed: int) -> None:
+        draw = random.Random(seed)
+        while not stop.is_set():
+            step(draw)
+
+    def has_kept_up(steps: int) -> bool:
+        return changes.upkeep_steps >= steps or any(thread.done() for thread in threads)
+
+    steps = [changes.merge, changes.insert_update_delete] * 2
+    steps += [lambda _: changes.keep_up(), lambda _: changes.read()]
+    with ThreadPoolExecutor(len(steps)) as pool:
+        threads = [pool.submit(repeat, step, seed) for seed, step in enumerate(steps)]
+        try:
+            for done in range(4, 2 * len(UPKEEP), 5):
+                wait_until(functools.partial(has_kept_up, done), "more upkeep")
+                if gateway:
+                    # The catalog makes these commits, and their answers are lost.
+                    gateway.on("add-snapshot", lambda request: request.forward() and None, times=2)
+                cluster.coordinators[0].kill()
+                cluster.workers[0].kill()
+                cluster.add_coordinator()
+                cluster.add_worker()
+                cluster.wait_ready()
+        finally:
+            stop.set()
+    for thread in threads:
+        thread.result()
+    changes.check()
+    # Beside the writers, each compaction may have conflicted.
+    for step in UPKEEP[:2]:
+        place.run(f"ALTER TABLE t {step}")
+    changes.check()
 
 
 def test_a_merge_takes_effect_once_when_its_workers_and_its_owner_are_killed(start, iceberg_rest, proxy):
