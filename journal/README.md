@@ -57,6 +57,9 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [A slow ledger, a long sleep, and a 429 that was not true](slow-ledger.md)
 - [A lost worker's tasks are made again in pieces](rebuild-in-pieces.md)
 - [Many outputs in one object](bundles.md)
+- [A slow worker's task moves whole](slow-workers.md)
+- [A query that outlasts its workers](outlasting-the-fleet.md)
+- [A terabyte on real machines](terabyte.md)
 
 ## Writing
 - [A write happens once: prepare in the ledger, then commit by token](exactly-once-writes.md)
@@ -66,6 +69,9 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [A warehouse whose history cannot fork](warehouse-heads.md)
 - [When a failed write's files may go](leases-on-files.md)
 - [Changing rows](changing-rows.md)
+- [Altering tables](altering-tables.md)
+- [Many commits to one table](many-commits.md)
+- [Compaction, expiry, orphan files and rollback](upkeep.md)
 
 ## Scale
 - [Coordinators push tasks; workers do not pull](sharing-workers.md)
@@ -133,6 +139,8 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [Idle cores, and why row groups are not cut](idle-cores.md)
 - [Recovery, the ledger, planning on workers, the scan and `MERGE`, timed together](redesigns-timed.md)
 - [The binary that ships has a profile of its own](dist-profile.md)
+- [Runtime filters of any size](large-runtime-filters.md)
+- [Kept plans, whole results and shared runs](whole-results.md)
 
 ## Right answers, and how we know
 - [Arithmetic that is exact or fails](exact-arithmetic.md)
@@ -176,3 +184,4 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [A wheel, a client and a chart](packaging.md)
 - [The wrong store, the wrong clock, the old ledger](operator-mistakes.md)
 - [Telling a move from a copy](adopt.md)
+- [What to do with the parts of Trino's session that we lack](session-properties-and-transactions.md)
