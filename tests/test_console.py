@@ -6,9 +6,10 @@ import re
 from collections.abc import Iterator
 
 import pytest
-from playwright.sync_api import Locator, Page, expect, sync_playwright
+from playwright.sync_api import Locator, Page, expect
 
-from harness import paths, wait_until
+from harness import wait_until
+from harness.browser import browser_page
 from harness.cluster import DISTRIBUTE
 from harness.cluster.security import Security
 
@@ -16,22 +17,16 @@ SLOW = """
     SELECT l_partkey % 7, max(md5(rpad(l_comment, CAST(300 * length(l_comment) AS integer), l_comment)))
     FROM lineitem GROUP BY 1"""
 ENDLESS = "SELECT max(md5(to_utf8(a.l_comment || b.l_comment))) FROM lineitem a, lineitem b"
-expect.set_options(timeout=120_000)
 
 
 @pytest.fixture
 def page() -> Iterator[Page]:
-    """Fails the test on a script error, on a breach of the content policy, or on a request to another machine."""
-    with sync_playwright() as playwright:
-        browser = playwright.chromium.launch(executable_path=paths.tool("chromium"))
-        page, faults = browser.new_page(ignore_https_errors=True), []
-        page.set_default_timeout(120_000)
-        page.on("pageerror", lambda error: faults.append(error))
-        page.on("console", lambda message: "Content Security Policy" in message.text and faults.append(message.text))
-        page.on("request", lambda request: "://127.0.0.1:" in request.url or faults.append(request.url))
+    """Also fails the test on a request to another machine."""
+    with browser_page() as page:
+        elsewhere = []
+        page.on("request", lambda request: "://127.0.0.1:" in request.url or elsewhere.append(request.url))
         yield page
-        browser.close()
-    assert faults == []
+    assert elsewhere == []
 
 
 def run(page: Page, sql: str) -> None:

@@ -24,7 +24,7 @@ mod watched_file;
 pub use allowance::{Allowance, Charge};
 pub use answers::Paid;
 pub use api_error::{ApiError, ErrorBody};
-pub use auth::{Admin, Directory, Peer, Sender, User, matches_pattern};
+pub use auth::{Admin, Directory, Login, LoginId, Peer, Sender, User, matches_pattern};
 pub use body::{JsonBody, MAX_BODY_BYTES, TextBody};
 pub use client::{KEEP_IDLE_FOR, node_client, user_client};
 pub use connections::MAX_HEAD_BYTES;

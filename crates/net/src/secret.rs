@@ -3,6 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
+use aws_lc_rs::hmac;
 use axum::http::header::AUTHORIZATION;
 use axum::http::{HeaderMap, HeaderValue};
 use sha2::{Digest as _, Sha256};
@@ -60,6 +61,12 @@ impl Digest {
     /// Enough to tell secrets apart, and too little to stand for one.
     pub fn fingerprint(&self) -> u64 {
         u64::from_le_bytes(*Self::of(&self.0).0.first_chunk().expect("a digest is longer"))
+    }
+
+    /// Makes a key for one purpose, which tells nothing of the digest or of the keys for other purposes.
+    pub fn derive(&self, purpose: &str) -> [u8; 32] {
+        let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &self.0), purpose.as_bytes());
+        tag.as_ref().try_into().expect("it is as long as its hash")
     }
 
     pub fn matches(&self, other: &Self) -> bool {

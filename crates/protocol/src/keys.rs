@@ -16,6 +16,8 @@ pub const STATEMENTS: &str = "statements";
 pub const FOOTERS: &str = "footers";
 /// Holds one folder for each day, of the statements that ended or were refused then.
 pub const AUDIT: &str = "audit";
+/// Holds the encrypted token of each login by browser, until its client has fetched it.
+pub const LOGINS: &str = "logins";
 /// Holds what ties the store to its ledger.
 pub const CLUSTER: &str = "cluster";
 /// Names the ledger that the store belongs to.

@@ -17,8 +17,9 @@ use std::time::{Duration, SystemTime};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_ledger::{Found, LedgerError, RECORDS, Reading, names_a_record};
+use holdfast_net::LoginId;
 use holdfast_protocol::keys::{
-    self, CLOCK, FOOTERS, OUTPUTS, PAGES, STATEMENTS, names_a_statement, names_a_table, names_an_attempt,
+    self, CLOCK, FOOTERS, LOGINS, OUTPUTS, PAGES, STATEMENTS, names_a_statement, names_a_table, names_an_attempt,
 };
 use holdfast_protocol::{Attempt, QueryError, QueryId, QueryLog, QueryState};
 use holdfast_store::UnfinishedUploads;
@@ -124,7 +125,8 @@ impl Collector {
             }
             Duty::Aged => {
                 let footers = async { self.delete(self.older_than(FOOTERS, FOOTERS_LIFETIME).await?).await }.await;
-                footers.and(self.sweep_statements().await).and(self.sweep_audit_log().await)
+                let logins = async { self.delete(self.older_than(LOGINS, STRAY_LIFETIME).await?).await }.await;
+                footers.and(logins).and(self.sweep_statements().await).and(self.sweep_audit_log().await)
             }
             Duty::Uploads => self.sweep_uploads().await,
             Duty::Ledger => {
@@ -326,6 +328,7 @@ fn is_ours(key: &Path) -> bool {
         [OUTPUTS | PAGES, query, name] => query.parse::<QueryId>().is_ok() && names_an_attempt(name),
         [RECORDS, query, name] => query.parse::<QueryId>().is_ok() && names_a_record(name),
         [STATEMENTS, query, name] => names_a_statement(query, name),
+        [LOGINS, name] => name.parse::<LoginId>().is_ok(),
         [FOOTERS, name] => names_a_table(name),
         _ => false,
     }

@@ -3,7 +3,7 @@
 const RETRY_MS = 1000;
 const TIMEOUT_MS = 30_000;
 
-/** Reports "reachable", "unreachable" and "unauthenticated". */
+/** Reports "reachable", "unreachable" and "unauthenticated", whose detail is the challenge. */
 export const events = new EventTarget();
 
 export const token = {
@@ -25,17 +25,20 @@ export const freshId = (prefix) =>
 
 export const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
+export const call = (signal, method, path, body) => request(signal, method, `v1/${path}`, body);
+
 /** Throws a `Refusal`, or the reason of `signal` once the view that asked has been left. */
-export async function call(signal, method, path, body) {
+export async function request(signal, method, path, body) {
   const headers = token.get() ? { Authorization: `Bearer ${token.get()}` } : {};
   for (;;) {
-    const request = { method, headers, body: JSON.stringify(body), signal: AbortSignal.any([signal, AbortSignal.timeout(TIMEOUT_MS)]) };
-    const reply = await fetch(`v1/${path}`, request)
-      .then(async (response) => ({ status: response.status, text: await response.text() }))
+    const options = { method, headers, body: JSON.stringify(body), signal: AbortSignal.any([signal, AbortSignal.timeout(TIMEOUT_MS)]) };
+    const reply = await fetch(path, options)
+      .then(async (response) => ({ status: response.status, headers: response.headers, text: await response.text() }))
       .catch(() => null);
     signal.throwIfAborted();
     const isBusy = !reply || [429, 502, 503, 504].includes(reply.status);
-    events.dispatchEvent(new Event(reply?.status === 401 ? "unauthenticated" : isBusy ? "unreachable" : "reachable"));
+    const kind = reply?.status === 401 ? "unauthenticated" : isBusy ? "unreachable" : "reachable";
+    events.dispatchEvent(new CustomEvent(kind, { detail: reply?.headers.get("WWW-Authenticate") }));
     if (isBusy) await pause(RETRY_MS);
     else if (reply.status >= 400) throw new Refusal(JSON.parse(reply.text).error);
     else if (reply.status !== 202) return JSON.parse(reply.text, keepDigits);

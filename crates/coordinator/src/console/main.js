@@ -5,9 +5,12 @@ import { card, failure, fill, html, note } from "./dom.js";
 import { showEditor } from "./editor.js";
 import { showFleet } from "./fleet.js";
 import { showHistory } from "./history.js";
+import { showLogin, showSignedIn, singleSignOn } from "./login.js";
 import { showOverview } from "./overview.js";
 import { showQueries } from "./queries.js";
 import { showQuery } from "./query.js";
+
+const VIEWS = { overview: showOverview, history: showHistory, editor: showEditor, fleet: showFleet, login: showLogin, "signed-in": showSignedIn };
 
 const main = document.querySelector("main");
 const connection = document.getElementById("connection");
@@ -20,7 +23,7 @@ async function route() {
   const [, section = "overview", id] = location.hash.split("/");
   for (const link of document.querySelectorAll("nav a")) link.classList.toggle("current", link.hash === `#/${section}`);
   signOut.hidden = !token.get();
-  const show = { overview: showOverview, history: showHistory, editor: showEditor, fleet: showFleet }[section] ?? (id ? showQuery : showQueries);
+  const show = VIEWS[section] ?? (id ? showQuery : showQueries);
   try {
     await show(fill(main), signal, id);
   } catch (error) {
@@ -32,7 +35,7 @@ async function route() {
   }
 }
 
-function askForToken() {
+function askForToken({ detail: challenge }) {
   current.abort();
   const wasRefused = token.get() !== null;
   token.forget();
@@ -44,7 +47,8 @@ function askForToken() {
     route();
   };
   fill(main, html("form", { class: "sign-in", onsubmit }, card("Sign in", null,
-    note(wasRefused ? "That token belongs to no user." : "This cluster needs your token. It is kept until this tab closes."),
+    note(wasRefused ? "That token belongs to no user, or has expired." : "This cluster needs your token. It is kept until this tab closes."),
+    singleSignOn(main, challenge),
     html("div", { class: "toolbar" }, input, html("button", {}, "Sign in")))));
   input.focus();
 }

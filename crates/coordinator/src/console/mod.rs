@@ -20,6 +20,7 @@ pub fn router<S: Clone + Send + Sync + 'static>() -> Router<S> {
         "icon.svg",
         "main.js",
         "api.js",
+        "login.js",
         "dom.js",
         "units.js",
         "overview.js",

@@ -1,8 +1,10 @@
 //! The routes on a coordinator's port. docs/api.md describes those for clients.
 
 mod audit;
+mod base_url;
 mod cluster;
 mod internal;
+mod login;
 mod pages;
 mod queries;
 
@@ -15,6 +17,7 @@ use axum::http::request::Parts;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use axum::routing::{get, post, put};
+pub use base_url::BaseUrl;
 use holdfast_net::{ApiError, LINK_PATH};
 use holdfast_protocol::{ErrorCode, QueryError, QueryId};
 
@@ -42,6 +45,8 @@ pub fn router(service: Arc<QueryService>) -> Router {
         .route(LINK_PATH, get(cluster::link))
         .merge(internal::router())
         .merge(crate::trino::router())
+        .route_layer(from_fn_with_state(service.clone(), login::challenge))
+        .merge(login::router())
         .merge(crate::console::router())
         .with_state(service)
 }

@@ -1,7 +1,6 @@
 //! The session, which the client keeps and sends in headers with each request.
 
 use axum::extract::FromRequestParts;
-use axum::http::header::HOST;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Method};
 use holdfast_net::{ApiError, Sender};
@@ -14,6 +13,7 @@ use url::form_urlencoded;
 
 use super::{Service, transaction};
 use crate::access::VisibleTables;
+use crate::http::BaseUrl;
 use crate::limits::is_limit;
 use crate::service::{Submission, parse_reuse, parse_zone};
 
@@ -37,12 +37,7 @@ impl FromRequestParts<Service> for Session {
 
     async fn from_request_parts(parts: &mut Parts, service: &Service) -> Result<Self, ApiError> {
         let sender = Sender::from_request_parts(parts, service).await?;
-        let first = |name: &str| parts.headers.get(name)?.to_str().ok()?.split(',').next();
-        let host = first("x-forwarded-host").or(first(HOST.as_str()));
-        let host = host.ok_or_else(|| ApiError::new(ErrorCode::BadRequest, "the request names no host"))?;
-        let is_tls =
-            first("x-forwarded-proto").map_or(service.settings.node.tls_cert.is_some(), |name| name == "https");
-        let base_url = format!("{}://{host}", if is_tls { "https" } else { "http" });
+        let BaseUrl(base_url) = BaseUrl::from_request_parts(parts, service).await?;
         let capabilities = parts.headers.get("x-trino-client-capabilities").and_then(|names| names.to_str().ok());
         let knows_precisions = match parts.method {
             Method::POST => capabilities.is_some_and(|names| names.contains("PARAMETRIC_DATETIME")),

@@ -1,6 +1,7 @@
 //! Who is asking: a user, an admin or another node.
 
 mod jwt;
+mod login;
 mod oidc;
 mod pattern;
 mod sender;
@@ -14,6 +15,7 @@ use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use holdfast_protocol::{Clearance, ErrorCode};
+pub use login::{Login, LoginId};
 pub use pattern::matches_pattern;
 pub use sender::Sender;
 use tokio::sync::watch;
@@ -83,16 +85,23 @@ impl Gate {
 
     /// The user whose token the request bears.
     async fn principal(&self, headers: &HeaderMap) -> Result<User, ApiError> {
-        let Some(users) = &self.users else { return Ok(User { admin: true, ..User::named("anonymous") }) };
+        if self.users.is_none() {
+            return Ok(User { admin: true, ..User::named("anonymous") });
+        }
         let Credentials { token, .. } = Credentials::of(headers)
             .ok_or_else(|| unauthenticated("send 'Authorization: Bearer TOKEN', or set HOLDFAST_TOKEN"))?;
+        self.bearer(&token).await
+    }
+
+    async fn bearer(&self, token: &str) -> Result<User, ApiError> {
+        let unknown = || unauthenticated("the token belongs to no user");
+        let users = self.users.as_ref().ok_or_else(unknown)?;
         if let Some(user) = users.borrow().find(&Digest::of(token.as_bytes())) {
             return Ok(user.clone());
         }
         let provider = users.borrow().provider.clone();
         let credential = Some(Digest::of(token.as_bytes()).fingerprint());
-        let (provider, token) =
-            provider.zip(Token::parse(&token)).ok_or_else(|| unauthenticated("the token belongs to no user"))?;
+        let (provider, token) = provider.zip(Token::parse(token)).ok_or_else(unknown)?;
         let user = self.keys.user(&provider, &token).await?;
         // An admin may see everybody's results anyway.
         if !user.admin && users.borrow().has(&user.name) {

@@ -16,6 +16,7 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 
 use super::jwt::{Claims, Key, Token};
+use super::login::Registration;
 use super::{MAX_NAME_BYTES, User, unauthenticated};
 use crate::ApiError;
 use crate::clock::wall_us;
@@ -30,11 +31,12 @@ const CLOCK_SKEW_SECONDS: f64 = 30.0;
 #[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Provider {
-    issuer: String,
+    pub issuer: String,
     audience: String,
     user_claim: Option<String>,
     groups_claim: Option<String>,
     admin_group: Option<String>,
+    pub login: Option<Registration>,
 }
 
 impl Provider {
@@ -101,7 +103,7 @@ fn texts(claim: Option<&Value>) -> Vec<String> {
 }
 
 /// Whoever can answer in the provider's name can become any user.
-fn trusted_url(text: &str) -> Result<Url, String> {
+pub(super) fn trusted_url(text: &str) -> Result<Url, String> {
     let url = Url::parse(text).map_err(|error| format!("{text}: {error}"))?;
     let is_local = |host: &str| host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
     match url.scheme() == "https" || url.scheme() == "http" && url.host_str().is_some_and(is_local) {
@@ -122,7 +124,18 @@ pub(super) struct KeyCache {
 struct Published {
     issuer: String,
     keys: Vec<Key>,
+    endpoints: Endpoints,
     at: Instant,
+}
+
+/// What the provider's discovery document says. One that signs only for programs may have no pages for a login.
+#[derive(Clone, Deserialize)]
+pub(super) struct Endpoints {
+    jwks_uri: String,
+    #[serde(default)]
+    pub authorization_endpoint: String,
+    #[serde(default)]
+    pub token_endpoint: String,
 }
 
 impl KeyCache {
@@ -156,15 +169,24 @@ impl KeyCache {
         Some(provider.user(&token.verify(&known.keys)?, wall_us() as f64 / 1e6))
     }
 
+    pub async fn endpoints(self: &Arc<Self>, issuer: &str) -> Result<Endpoints, String> {
+        let known = || self.known.lock().as_ref().filter(|it| it.issuer == issuer).map(|it| it.endpoints.clone());
+        if known().is_none() || self.is_due(REFRESH_AFTER) {
+            let (cache, issuer) = (self.clone(), issuer.to_owned());
+            let _ = tokio::spawn(async move { cache.refresh(issuer).await }).await;
+        }
+        known().ok_or_else(|| "its discovery document has not been fetched".to_owned())
+    }
+
     async fn refresh(&self, issuer: String) -> Result<(), String> {
         let _asking = self.asking.lock().await;
         let last = self.last_asked.lock().clone();
         if let Some((_, outcome)) = last.filter(|_| !self.is_due(ASK_AT_MOST_EVERY)) {
             return outcome;
         }
-        let outcome = fetch_keys(&issuer)
+        let outcome = fetch_published(issuer)
             .await
-            .map(|keys| *self.known.lock() = Some(Arc::new(Published { issuer, keys, at: Instant::now() })))
+            .map(|published| *self.known.lock() = Some(Arc::new(published)))
             .inspect_err(|error| tracing::warn!(%error, "cannot fetch the OIDC provider's keys"));
         *self.last_asked.lock() = Some((Instant::now(), outcome.clone()));
         outcome
@@ -175,26 +197,27 @@ impl KeyCache {
     }
 }
 
-async fn fetch_keys(issuer: &str) -> Result<Vec<Key>, String> {
-    #[derive(Deserialize)]
-    struct Configuration {
-        jwks_uri: String,
-    }
+async fn fetch_published(issuer: String) -> Result<Published, String> {
     #[derive(Deserialize)]
     struct KeySet {
         keys: Vec<Key>,
     }
     let discovery = format!("{}/.well-known/openid-configuration", issuer.trim_end_matches('/'));
-    let Configuration { jwks_uri } = get(&discovery).await?;
-    Ok(get::<KeySet>(&jwks_uri).await?.keys)
+    let endpoints: Endpoints = get(&discovery).await?;
+    let KeySet { keys } = get(&endpoints.jwks_uri).await?;
+    Ok(Published { issuer, keys, endpoints, at: Instant::now() })
 }
 
 /// Not with the node's own client, which shows the cluster secret to whomever it calls.
-async fn get<T: DeserializeOwned>(url: &str) -> Result<T, String> {
-    let url = trusted_url(url)?;
+pub(super) fn client_for(url: &Url) -> reqwest::Result<reqwest::Client> {
     let client = reqwest::Client::builder().timeout(TIMEOUT).redirect(reqwest::redirect::Policy::none());
     let client = if url.scheme() == "https" { client } else { client.no_proxy().tls_certs_only([]) };
-    let reply = async { client.build()?.get(url).send().await?.error_for_status()?.json().await };
+    client.build()
+}
+
+async fn get<T: DeserializeOwned>(url: &str) -> Result<T, String> {
+    let url = trusted_url(url)?;
+    let reply = async { client_for(&url)?.get(url).send().await?.error_for_status()?.json().await };
     reply.await.map_err(|error| format!("{error:?}"))
 }
 
