@@ -1,4 +1,4 @@
-"""A query that reads about 28 times what the tables hold, so that a rig of a terabyte can run one of ten.
+"""A query that reads many times what the tables hold, so that a rig of one terabyte can run a query of twenty.
 
 It is several rounds of `wide`. In each, `lineitem` is a union of many scans, of which each keeps its own share of the
 lines. A round therefore holds its shuffle for minutes while the scans go on, and its answer is a part of `wide`'s.
@@ -17,10 +17,14 @@ class Round:
     rows: int
 
 
-ROUNDS = {
-    "largest": [Round(scans=15, rows=64), Round(scans=16, rows=64), Round(scans=17, rows=16)],
-    "largest-tenth": [Round(scans=5, rows=14)],
-}
+def rounds(name: str) -> list[Round]:
+    """Of `largest:N`, which has about N scans in each, or `largest-tenth:N`. Any other query has none."""
+    match name.split(":"):
+        case ["largest", scans]:
+            return [Round(int(scans) - 1, rows=64), Round(int(scans), rows=64), Round(int(scans) + 1, rows=16)]
+        case ["largest-tenth", scans]:
+            return [Round(round(3 * int(scans) / 10), rows=14)]
+    return []
 
 
 def text(name: str, wide: str) -> str:
@@ -32,14 +36,14 @@ def text(name: str, wide: str) -> str:
         sql = wide.replace("lineitem JOIN orders", f"({lines}) l JOIN ({orders}) o")
         return f"SELECT {number} AS pass, * FROM ({sql}) w"
 
-    return "\nUNION ALL ".join(of_round(*numbered) for numbered in enumerate(ROUNDS[name])) + " ORDER BY 1, 2"
+    return "\nUNION ALL ".join(of_round(*numbered) for numbered in enumerate(rounds(name))) + " ORDER BY 1, 2"
 
 
 def answer(name: str, wide: Expected) -> Expected:
     rows = [row for run in wide.runs for row in run.rows]
-    return Expected([Run([(number, *row)], 1) for number, it in enumerate(ROUNDS[name]) for row in rows[: it.rows]])
+    return Expected([Run([(number, *row)], 1) for number, it in enumerate(rounds(name)) for row in rows[: it.rows]])
 
 
 def scans(name: str, table: str) -> int:
     """How often the query scans the table."""
-    return sum(it.scans if table == "lineitem" else 1 for it in ROUNDS[name])
+    return sum(it.scans if table == "lineitem" else 1 for it in rounds(name))

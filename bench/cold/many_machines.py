@@ -184,7 +184,7 @@ def run_queries(options: Options) -> bool:
 
 
 def stored_answer(options: Options, name: str) -> Expected:
-    if name in largest.ROUNDS:
+    if largest.rounds(name):
         return largest.answer(name, stored_answer(options, "wide"))
     if (name, options.scale) == ("wide", 1000):
         # As `cold-prepare answer` gave it. To make it again takes 30 core-hours.

@@ -48,7 +48,7 @@ def text(name: str, scale: float, suite: str = "tpch") -> str:
         return tpc.queries(suite)[name]
     if name == "wide":
         return WIDE
-    if name in largest.ROUNDS:
+    if largest.rounds(name):
         return largest.text(name, WIDE)
     # The specification scales the fraction of query 11.
     sql = tpc.queries("tpch")[name].replace("0.0001000000", f"{0.0001 / scale:.10f}")
@@ -72,7 +72,7 @@ def needed_bytes(name: str, footers: Iterable[FileMetaData], suite: str = "tpch"
             if chunks[column].statistics.max < first or last < chunks[column].statistics.min:
                 return 0
         table = "lineitem" if "l_orderkey" in chunks else "orders"
-        scans = largest.scans(name, table) if name in largest.ROUNDS else 1
+        scans = largest.scans(name, table) if largest.rounds(name) else 1
         return scans * sum(chunks[column].total_compressed_size for column in named & chunks.keys())
 
     return sum(of_row_group(footer.row_group(n)) for footer in footers for n in range(footer.num_row_groups))
