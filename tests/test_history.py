@@ -91,3 +91,19 @@ def test_a_line_that_comes_again_adds_no_row_and_a_filter_on_time_reads_only_its
     assert ann.query(one_hour).rows == [(60,)]
     plan = "\n".join(line for (line,) in root.query(f"EXPLAIN {one_hour}").rows)
     assert "files=1," in plan, plan
+
+
+def test_the_history_can_be_copied_to_the_store_of_a_new_ledger(cluster, users, new_cluster, tpch):
+    users[1].query("SELECT 'kept'", id="kept")
+    wait_for_rows(users[0], "query_id = 'kept'", 1)
+    fresh, coordinators = new_cluster(tpch), list(cluster.coordinators)
+    try:
+        for node in coordinators:
+            node.freeze()
+        for part in ("audit", "history"):
+            shutil.copytree(cluster.folder / "store" / part, fresh.folder / "store" / part)
+    finally:
+        for node in coordinators:
+            node.thaw()
+    found = fresh.start(1, 1).client().query(f"SELECT user, query FROM {HISTORY} WHERE query_id = 'kept'")
+    assert found.rows == [("ann", "SELECT 'kept'")]

@@ -136,7 +136,7 @@ impl History {
     /// Once an hour, drops the files that have expired or that the store has lost, and deletes the garbage.
     async fn clean(&self, now_us: i64, cutoff_us: i64) -> Result<()> {
         let mut manifest = self.latest_manifest().await?;
-        if manifest.version == 0 || now_us - manifest.cleaned_at_us < GRACE_US {
+        if manifest.version == 0 || (now_us - manifest.cleaned_at_us).abs() < GRACE_US {
             return Ok(());
         }
         let mut stored: HashSet<Path> = self.list(PARQUET).await?.into_iter().map(|it| it.location).collect();
@@ -144,6 +144,11 @@ impl History {
             tracing::warn!(file = %lost.path(), rows = lost.rows, "the store has lost a part of the history");
         }
         manifest.cleaned_at_us = now_us;
+        // A history that was copied from another cluster has times by another ledger's clock.
+        let written = manifest.files.iter_mut().map(|file| &mut file.written_at_us);
+        for time_us in written.chain(manifest.removed.iter_mut().map(|(_, at_us)| at_us)) {
+            *time_us = now_us.min(*time_us);
+        }
         manifest.removed.retain(|(_, at_us)| now_us - at_us < GRACE_US);
         let expired = manifest.files.extract_if(.., |file| file.written_at_us < cutoff_us);
         manifest.removed.extend(expired.map(|file| (file.name, now_us)));

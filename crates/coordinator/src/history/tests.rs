@@ -81,3 +81,13 @@ async fn an_expired_file_stays_an_hour_for_running_queries_and_a_lost_one_is_dro
     assert_eq!(numbers_in(&history, &history.latest_manifest().await.unwrap()).await, [120]);
     assert_eq!(history.list(PARQUET).await.unwrap().len(), 1);
 }
+
+#[tokio::test]
+async fn a_history_expires_also_under_a_ledger_whose_clock_is_behind_that_of_its_writer() {
+    let history = History(Arc::new(InMemory::new()));
+    deliver(&history, 0..1).await;
+    for (now, cutoff, files) in [(9000, 0, 1), (9001, 0, 1), (10, 0, 1), (100, 20, 0)] {
+        history.maintain(|| now * MINUTE_US, cutoff * MINUTE_US).await.unwrap();
+        assert_eq!(history.latest_manifest().await.unwrap().files.len(), files);
+    }
+}
