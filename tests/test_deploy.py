@@ -33,6 +33,17 @@ POOLS = {
     "small": {"replicas": 1, "cores": 1, "memoryGiB": 1.5, "nodeSelector": {"size": "small"}},
     "large": {"replicas": 1, "maxReplicas": 100, "cores": 2, "settings": {"cache-disk": 10_000_000}},
 }
+WITH_RULES = {
+    "tables": "",
+    "catalogs": {"lake": "s3://lake/tables"},
+    "access": '[[rule]]\ntable = "supplier"\nallow = []\n\n[[rule]]\nallow = ["read"]\n',
+    "limits": '[[user]]\nname = "bob"\nquery_max_scan_physical_bytes = "1kB"\n',
+    "ingress": {"host": "sql.example.org", "className": "nginx"},
+    "extraVolumes": [{"name": "more", "secret": {"secretName": "holdfast-users"}}],
+    "extraVolumeMounts": [{"name": "more", "mountPath": "/etc/more"}],
+    "settings": {"users": "/etc/more/users.toml"},
+    "podAnnotations": {"example.org/team": "data"},
+}
 
 
 def helm(*words: object, values: dict, version: str = "1.35.0") -> str:
@@ -66,8 +77,9 @@ def test_the_chart_has_the_engines_version():
         {},
         {"ledger": "etcd://mine:2379", "serviceAccount": {"create": False, "name": "mine"}},
         {"workers": {"pools": POOLS}, "etcd": {"replace": 0, "storageClass": "ssd"}, "monitoring": {"operator": True}},
+        WITH_RULES,
     ],
-    ids=["defaults", "own etcd", "everything"],
+    ids=["defaults", "own etcd", "everything", "rules and ingress"],
 )
 def test_the_chart_fits_the_schemas_of_kubernetes(values):
     helm("lint", "--strict", values=values)
@@ -119,8 +131,10 @@ def security(tmp_path) -> Security:
 
 
 @pytest.fixture
-def values(tmp_path, tpch) -> dict:
+def values(tmp_path, tpch, request) -> dict:
     places = {"store": f"file://{tmp_path}/store", "tables": str(tpch)}
+    if hasattr(request, "param"):
+        places |= request.param | {"catalogs": {"lake": str(tpch)}}
     return places | {"coordinators": {"stableReplicas": 1, "spotReplicas": 1}, "workers": {"pools": POOLS}}
 
 
@@ -140,22 +154,22 @@ def pods(tmp_path, values, security) -> Iterator[Pods]:
         yield pods
 
 
-def ask(address: str, security: Security, path: str, body: dict | None = None) -> str:
+def ask(address: str, security: Security, path: str, body: dict | None = None, user: str = "root") -> str:
     tls = ssl.create_default_context(cafile=security.ca_file)
     tls.check_hostname = False
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls))
-    headers = {"Authorization": f"Bearer {security.tokens['root']}"}
+    headers = {"Authorization": f"Bearer {security.tokens[user]}"}
     options = {"data": json.dumps(body).encode(), "method": "PUT"} if body else {}
     request = urllib.request.Request(f"https://{address}:8080{path}", headers=headers, **options)
     return opener.open(request, timeout=120).read().decode()
 
 
-def assert_answers(pods: Pods, security: Security, query: str) -> None:
+def assert_answers(pods: Pods, security: Security, query: str, table: str = "nation") -> None:
     front = functools.partial(ask, pods.behind("sql")[0].address, security)
 
     def answer() -> str | None:
         with contextlib.suppress(urllib.error.HTTPError):
-            front(f"/v1/queries/{query}", {"sql": "SELECT sum(n_nationkey) FROM nation"})
+            front(f"/v1/queries/{query}", {"sql": f"SELECT sum(n_nationkey) FROM {table}"})
             return page if "rows" in (page := front(f"/v1/queries/{query}/pages/0")) else None
 
     assert "[[300]]" in wait_until(answer, "an answer")
@@ -177,6 +191,16 @@ def test_the_pods_make_a_cluster_that_answers_has_the_metrics_and_drains(pods, s
     for node in nodes:
         node.process.signal(signal.SIGTERM)
     assert [node.process.wait() for node in nodes] == [0] * 4
+
+
+@pytest.mark.parametrize("values", [WITH_RULES], indirect=True, ids=["rules"])
+def test_the_pods_need_only_named_catalogs_and_obey_the_charts_rules_and_limits(pods, security):
+    assert_answers(pods, security, "q", "lake.default.nation")
+    front = functools.partial(ask, pods.behind("sql")[0].address, security, user="bob")
+    with pytest.raises(urllib.error.HTTPError, match="403"):
+        front("/v1/queries/denied", {"sql": "TABLE lake.default.supplier"})
+    front("/v1/queries/large", {"sql": "SELECT max(length(l_comment)) FROM lake.default.lineitem"})
+    wait_until(lambda: "query_max_scan_physical_bytes" in front("/v1/queries/large"), "the limit", interval=0.2)
 
 
 def test_a_member_of_etcd_that_has_lost_its_disk_returns_only_as_a_new_one(pods, values, security):

@@ -10,10 +10,17 @@ image:
 # Required: s3://BUCKET/PREFIX. It belongs to this release's ledger alone. If you move either,
 # run `holdfast adopt` before the coordinators start (docs/operations.md).
 store: ""
-# Required: s3://BUCKET/PREFIX, or the URL of an Iceberg REST catalog.
+# The catalog `holdfast`: s3://BUCKET/PREFIX, or the URL of an Iceberg REST catalog. Set this, `catalogs` or both.
 tables: ""
+# Each catalog's URL by its name, as in docs/catalogs.md.
+catalogs: {}
 # etcd://HOST:PORT,... for an etcd of your own. If it is empty, the chart runs one.
 ledger: ""
+
+# The text of the access rules (docs/security.md). Without any, every user reads and only admins write.
+access: ""
+# The text of the limits for queries (docs/sharing.md).
+limits: ""
 
 # The names of secrets that you have made.
 secrets:
@@ -42,6 +49,11 @@ noticeSeconds: null
 # For every node.
 settings:
   tls-name: nodes.holdfast.internal
+
+# For every node, in Kubernetes' own form. They can bring a catalog's credentials, or a certificate authority.
+extraVolumes: []
+extraVolumeMounts: []
+podAnnotations: {}
 
 # Where etcd and the stable coordinators run: machines that are never reclaimed.
 stable:
@@ -98,6 +110,19 @@ etcd:
 service:
   type: ClusterIP
   annotations: {}
+
+ingress:
+  # The name that clients use. If it is empty, there is no Ingress.
+  host: ""
+  className: ""
+  # The secret with the certificate that clients see. The default is `secrets.tls`.
+  tlsSecret: ""
+  # The controller must speak TLS to the coordinators, and pass on large statements and headers. Other controllers than
+  # ingress-nginx ignore these, and need their own.
+  annotations:
+    nginx.ingress.kubernetes.io/backend-protocol: HTTPS
+    nginx.ingress.kubernetes.io/proxy-body-size: "0"
+    nginx.ingress.kubernetes.io/proxy-buffer-size: 128k
 
 monitoring:
   # Its pods may reach the nodes.

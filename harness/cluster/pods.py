@@ -78,11 +78,13 @@ class Pods:
             env |= (self._secrets if kind == "secretRef" else maps)[reference["name"]]
 
         places = {"//0.0.0.0:": f"//{pod.address}:"}
-        secrets = {it["name"]: it["secret"]["secretName"] for it in pod.spec.get("volumes", []) if "secret" in it}
+        volumes = pod.spec.get("volumes", [])
+        files = {it["name"]: self._secrets[it["secret"]["secretName"]] for it in volumes if "secret" in it}
+        files |= {it["name"]: maps[it["configMap"]["name"]] for it in volumes if "configMap" in it}
         for mount in container["volumeMounts"]:
             place = places[mount["mountPath"]] = pod.folder / mount["name"]
             place.mkdir(parents=True, exist_ok=True)
-            for key, text in self._secrets[secrets[mount["name"]]].items() if mount["name"] in secrets else ():
+            for key, text in files.get(mount["name"], {}).items():
                 (place / key).write_text(text)
         for service in (it["metadata"]["name"] for it in self._of_kind("Service")):
             places[f"//{service}:"] = f"//{self.behind(service)[0].address}:"

@@ -2,6 +2,7 @@
 {{- define "holdfast.node" -}}
 {{- $values := .root.Values -}}
 {{- $isWorker := eq .role "worker" -}}
+{{- $hasRules := and (not $isWorker) (or $values.access $values.limits) -}}
 {{- $byCloud := get (dict "aws" 100 "azure" 25) (include "holdfast.cloud" .root) | default 13 -}}
 {{- $noticeSeconds := kindIs "invalid" $values.noticeSeconds | ternary $byCloud $values.noticeSeconds -}}
 {{- $common := dict
@@ -54,8 +55,20 @@ containers:
       - {name: users, mountPath: /etc/holdfast/users}
       - {name: tls, mountPath: /etc/holdfast/tls}
       - {name: scratch, mountPath: /scratch}
+      {{- if $hasRules }}
+      - {name: rules, mountPath: /etc/holdfast/rules}
+      {{- end }}
+      {{- range $values.extraVolumeMounts }}
+      - {{ toJson . }}
+      {{- end }}
 volumes:
   - {name: users, secret: {secretName: {{ $values.secrets.users }}}}
   - {name: tls, secret: {secretName: {{ $values.secrets.tls }}}}
   - {name: scratch, emptyDir: {}}
+  {{- if $hasRules }}
+  - {name: rules, configMap: {name: {{ .root.Release.Name }}-rules}}
+  {{- end }}
+  {{- range $values.extraVolumes }}
+  - {{ toJson . }}
+  {{- end }}
 {{- end }}

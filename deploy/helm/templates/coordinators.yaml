@@ -1,12 +1,19 @@
+{{- $own := .Values.coordinators.settings }}
+{{- $catalogs := kindIs "string" $own.catalog | ternary (list $own.catalog) ($own.catalog | default list) }}
+{{- range $name, $url := .Values.catalogs }}{{ $catalogs = append $catalogs (print $name "=" $url) }}{{ end }}
+{{- if not (or .Values.tables $catalogs) }}{{ fail "set tables or catalogs" }}{{ end }}
+{{- $shared := dict "catalog" $catalogs "tables" (.Values.tables | default list) }}
+{{- range $name := list "access" "limits" }}
+{{- if get $.Values $name }}{{ $shared = set $shared $name (printf "/etc/holdfast/rules/%s.toml" $name) }}{{ end }}
+{{- end }}
 {{- range $isStable := list true false }}
 {{- $component := $isStable | ternary "stable-coordinator" "coordinator" }}
 {{- $labels := include "holdfast.labels" (list $ $component) }}
-{{- $size := $.Values.coordinators }}
+{{- $size := set (deepCopy $.Values.coordinators) "settings" (omit $own "catalog") }}
 {{- $machines := $isStable | ternary $.Values.stable $.Values.spot }}
 {{- $settings := dict
   "stable" $isStable
-  "ledger" (include "holdfast.ledger" $)
-  "tables" (required "set tables" $.Values.tables) }}
+  "ledger" (include "holdfast.ledger" $) | merge (deepCopy $shared) }}
 ---
 apiVersion: apps/v1
 kind: Deployment
@@ -21,6 +28,7 @@ spec:
   template:
     metadata:
       labels: {{- $labels | nindent 8 }}
+      annotations: {{ toJson $.Values.podAnnotations }}
     spec:
       {{- include "holdfast.spread" (dict "labels" $labels "strict" $isStable) | nindent 6 }}
       {{- include "holdfast.node" (dict "root" $ "role" "coordinator" "machines" $machines "size" $size "settings" $settings) | nindent 6 }}

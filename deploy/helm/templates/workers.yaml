@@ -28,6 +28,7 @@ spec:
   template:
     metadata:
       labels: {{- $labels | nindent 8 }}
+      annotations: {{ toJson $.Values.podAnnotations }}
     spec:
       {{- include "holdfast.node" (dict "root" $ "role" "worker" "machines" $machines "size" $pool "settings" $settings) | nindent 6 }}
 {{- if $autoscales }}
