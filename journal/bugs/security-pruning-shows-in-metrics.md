@@ -14,4 +14,8 @@ No pruning can hide this: to skip a file that has no visible row in the range, w
 whose rows are all visible would be safe, but leaves none to prune where tenants share files. Ending a stage at each barrier would hide some of the shape, at the price of a shuffle of the view's rows, and
 leave the time. Only a view that lets nothing in closes all three, and then a dashboard scans all that its view covers.
 
+**Row filters and masks** of the access rules have the same barrier. Under a filter, a user can learn the least and the greatest value of an unmasked column in a file, a row group or a page, hidden rows included;
+and by `=`, whether a partition, a dictionary or a Bloom filter has a value. The time of a full scan tells roughly how large the table is. No comparison on a masked column crosses, so none of this
+holds for its values, and a table with masks alone has no hidden rows to tell of.
+
 **Test.** `tests/known_issues/test_security.py::test_no_result_tells_whether_a_hidden_row_lies_in_a_range`

@@ -240,6 +240,14 @@ pub fn declaration_of(pinned: &dyn TableProvider) -> Option<Declaration> {
     Some(Declaration::of(&table.iceberg, &table.schema))
 }
 
+/// Each earlier name of a column of an Iceberg table, with the name that the column has now. Both are in lower case.
+pub fn renamed_columns(pinned: &dyn TableProvider) -> Vec<(String, String)> {
+    let Some(table) = iceberg_metadata_of(pinned) else { return Vec::new() };
+    let earlier = table.schemas().flat_map(|schema| schema.as_struct().fields());
+    let names = earlier.filter_map(|old| Some((&old.name, &table.current_schema().field_by_id(old.id)?.name)));
+    names.filter(|(old, new)| old != new).map(|(old, new)| (old.to_lowercase(), new.to_lowercase())).collect()
+}
+
 /// A figure of a table that was pinned, if its metadata gives that for certain.
 pub fn exact_statistic(pinned: &dyn TableProvider, statistic: ExactStatistic) -> Option<ScalarValue> {
     pinned.downcast_ref::<Table>()?.snapshot.exact_statistic(statistic)

@@ -35,7 +35,7 @@ pub struct Analyzed {
     pub write: Option<WriteSpec>,
     /// All but the clearance and the credential, which only the caller knows.
     pub access: Access,
-    /// Whether it or one of its views calls `current_groups()`, so that any group of its user may have shaped the result.
+    /// Whether it, a view or a rule calls `current_groups()`, so that any group of its user may have shaped the result.
     pub reads_groups: bool,
     /// Whether it has a reuse scope, only reads tables of files, calls no random function, and has no barrier. A hit would
     /// tell that nothing has changed beneath a barrier.
@@ -121,7 +121,8 @@ pub async fn analyze_pinned(pinned: Pinned, tables: &dyn Tables, capacity: Capac
         None => memory.run(move || plan(&request, &pinned?, &context, capacity))?,
     };
     if access.has_barrier && shows_plan {
-        let message = "a plan would tell of what a view leaves out; explaining it needs the right to read its tables";
+        let message =
+            "a plan would tell of what a view or a rule leaves out; it needs the right to read all of the tables";
         return Err(QueryError::new(ErrorCode::PermissionDenied, message));
     }
     for listing in &analyzed.listings {
@@ -138,7 +139,7 @@ async fn with_statistics(
 ) -> Result<PinnedTables, QueryError> {
     if let (Ok(tables), Some(Description::Statistics)) = (&mut pinned, &request.description) {
         for table in tables.values_mut() {
-            let conceal = |error: QueryError| if table.denied.is_empty() { error } else { error.concealed() };
+            let conceal = |error: QueryError| if table.is_restricted() { error.concealed() } else { error };
             if let Some(provider) = with_all_statistics(&*table.provider).await.map_err(conceal)? {
                 table.provider = provider;
             }
@@ -176,8 +177,10 @@ fn reads_only_files(pinned: &PinnedTables) -> bool {
 }
 
 fn reads_groups(request: &Request, pinned: &PinnedTables) -> bool {
-    let mut views = reached(pinned).into_iter().filter_map(|(_, table)| table.expansion.as_ref());
-    calls(&request.query, "current_groups") || views.any(|view| calls(&view.query, "current_groups"))
+    let tables = reached(pinned);
+    let views = tables.iter().flat_map(|(_, table)| &table.expansion).map(|view| &*view.query);
+    let rules = tables.iter().flat_map(|(_, table)| &table.policy).flat_map(|it| it.expressions()).map(|it| &it.query);
+    views.chain(rules).chain([&*request.query]).any(|query| calls(query, "current_groups"))
 }
 
 /// Fails if the statement cannot be parsed, or writes what its user may not. It asks no catalog.
@@ -392,8 +395,11 @@ fn answer(
     match &request.description {
         Some(description) => {
             let table = tables.values().next();
-            if matches!(description, Description::View(_)) && table.is_some_and(|table| !table.denied.is_empty()) {
-                return Err(QueryError::new(ErrorCode::PermissionDenied, "you may not read all of the view's columns"));
+            if matches!(description, Description::View(_)) && table.is_some_and(|table| table.is_restricted()) {
+                return Err(QueryError::new(
+                    ErrorCode::PermissionDenied,
+                    "you may not read all of the view's columns and rows",
+                ));
             }
             let answer = statement::resolve(&description.query(request, &bound, tables, context)?, context)?;
             plan(&Request { mode: request.mode, ..answer }, tables, context, capacity)

@@ -27,4 +27,4 @@ pub use pin::is_own;
 pub use plan::{SharedPlan, SharedScanExec};
 pub use plan_key::PlanKey;
 pub use statement::Mode;
-pub use tables::{CatalogEntry, Definer, MemoryTables, Tables, WriteTarget};
+pub use tables::{CatalogEntry, Definer, MemoryTables, Policy, RuleExpression, Tables, WriteTarget};

@@ -16,7 +16,7 @@ pub struct PlanKey {
 }
 
 impl PlanKey {
-    /// `None` if a later query could not tell whether one of the tables has changed.
+    /// `None` if a later query could not tell whether one of the tables has changed, or if one has a policy.
     pub(crate) fn new(sql: &str, tables: &PinnedTables, context: &Context) -> Option<Self> {
         let Context {
             zone,
@@ -41,8 +41,19 @@ impl PlanKey {
             .part("groups", groups);
         let mut snapshots = Vec::new();
         for (_, table) in reached(tables) {
-            let PinnedTable { path, provider, denied, hides_text, is_hidden, needs_partition_filter, expansion } =
-                table;
+            let PinnedTable {
+                path,
+                provider,
+                denied,
+                hides_text,
+                is_hidden,
+                needs_partition_filter,
+                expansion,
+                policy: None,
+            } = table
+            else {
+                return None;
+            };
             parts = parts.part("rights", (path, denied, hides_text, is_hidden, needs_partition_filter));
             parts = match expansion {
                 Some(expansion) => parts.part("view", &expansion.view),

@@ -22,10 +22,33 @@ pub struct CatalogEntry {
 /// With whose rights a view reads, if not with those of the query's user alone.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Definer {
-    pub owner: String,
+    /// `None` within a filter or a mask. The operator wrote those, so they read any table, and all of it.
+    pub owner: Option<String>,
     /// For a `SECURITY INVOKER` view beneath the owner's. Anybody may have written its text, so it gets only what both
     /// the owner and the query's user have.
     pub and_user: bool,
+}
+
+/// The row filters and column masks under which somebody reads a table or a view.
+#[derive(Clone, Debug, Default)]
+pub struct Policy {
+    /// A row is shown if all of them are true.
+    pub filters: Vec<RuleExpression>,
+    /// By the names of their columns, in lower case.
+    pub masks: BTreeMap<String, RuleExpression>,
+}
+
+/// A filter or a mask.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RuleExpression {
+    pub sql: String,
+    /// What `current_user` gives in it. Beneath a view that is the owner, whose view could otherwise show others more
+    /// than the owner may see.
+    pub user: String,
+    /// Likewise for `current_groups()`. `None` if they are not known.
+    pub groups: Option<Vec<String>>,
+    /// The columns that another rule hides or masks. A mask that names one gives NULL.
+    pub withheld: Vec<String>,
 }
 
 /// What a statement changes.
@@ -35,6 +58,8 @@ pub enum WriteTarget<'a> {
     Schema { catalog: &'a str, schema: &'a str },
     /// A table or view that is made, replaced, altered, dropped or renamed, or the name that it gets.
     Table(&'a TableName),
+    /// A rename, once both names have been allowed as `Table`.
+    Rename { from: &'a TableName, to: &'a TableName },
     /// An `INSERT`, with the columns that it names.
     Rows { table: &'a TableName, columns: Option<&'a [String]> },
     /// An `UPDATE`, with the columns that it sets.
@@ -73,6 +98,11 @@ pub trait Tables: Send + Sync {
     /// A column that is not shown is in no listing and no `*`, and naming it is an error.
     fn shows_column(&self, _table: &TableName, _column: &str) -> bool {
         true
+    }
+
+    /// The filters and masks on a table that has been pinned and has these columns, if there are any.
+    fn policy(&self, _table: &TableName, _columns: &[String]) -> Option<Policy> {
+        None
     }
 
     /// Asked before the catalog is, so that a refusal does not tell what exists.

@@ -1,10 +1,12 @@
 //! The access file. As in Trino's, the first rule that fits a user and a table decides, and without one nothing is allowed.
 
+use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::path::Path;
 
 use holdfast_catalog::{Alias, TableName};
 use holdfast_net::{SetupError, User, matches_pattern, watch_file};
+use holdfast_sql::{Policy, RuleExpression};
 use itertools::Itertools;
 use serde::Deserialize;
 use std::sync::Arc;
@@ -52,9 +54,41 @@ pub struct Rule {
     hidden_columns: Vec<Name>,
     #[serde(default)]
     read_only_columns: Vec<Name>,
+    /// A condition in SQL. It is parsed only when a query needs it: a file that is wrong is ignored, so a slip that made
+    /// the file wrong would leave the rows open.
+    filter: Option<String>,
+    /// Expressions in SQL, likewise, by the exact names of their columns.
+    #[serde(default)]
+    masks: BTreeMap<String, String>,
+    /// Whom the rule is being applied to.
+    #[serde(skip)]
+    subject: Arc<Subject>,
+}
+
+#[derive(Debug, Default, Hash)]
+struct Subject {
+    user: String,
+    groups: Option<Vec<String>>,
 }
 
 impl Rule {
+    fn has_policy(&self) -> bool {
+        self.filter.is_some() || !self.masks.is_empty()
+    }
+
+    fn hides_nothing(&self) -> bool {
+        self.only_columns.is_none() && self.hidden_columns.is_empty() && !self.has_policy()
+    }
+
+    fn withholds(&self, column: &str) -> bool {
+        !Verdict(vec![self]).shows_column(column) || self.masks.keys().any(|masked| masked.to_lowercase() == column)
+    }
+
+    fn expression(&self, sql: &str, withheld: Vec<String>) -> RuleExpression {
+        let Subject { user, groups } = &*self.subject;
+        RuleExpression { sql: sql.to_owned(), user: user.clone(), groups: groups.clone(), withheld }
+    }
+
     fn names_group(&self, group: &str) -> bool {
         self.groups.iter().flatten().any(|pattern| matches_pattern(pattern, group))
     }
@@ -117,10 +151,19 @@ impl Rules {
 
     /// Whether a member may be able to read less than somebody who is none.
     pub fn restrict_group(&self, group: &str) -> bool {
-        let reads_all = |rule: &Rule| {
-            rule.allow.contains(&Right::Read) && rule.only_columns.is_none() && rule.hidden_columns.is_empty()
-        };
+        let reads_all = |rule: &Rule| rule.allow.contains(&Right::Read) && rule.hides_nothing();
         self.rule.iter().any(|rule| rule.names_group(group) && !reads_all(rule))
+    }
+
+    /// Whether a rename may take a filter or a mask off a table. It does not if, under the new name, the first rule for the
+    /// same users or for everybody has the same ones or allows no reading.
+    pub fn lose_policy(&self, from: &TableName, to: &TableName) -> bool {
+        self.rule.iter().filter(|old| old.has_policy() && old.fits_table(from)).any(|old| {
+            let is_for_them =
+                |new: &Rule| [(&old.users, &old.groups), (&None, &None)].contains(&(&new.users, &new.groups));
+            let new = self.rule.iter().find(|new| new.fits_table(to) && is_for_them(new));
+            new.is_none_or(|new| new.allows(Right::Read) && (&new.filter, &new.masks) != (&old.filter, &old.masks))
+        })
     }
 
     /// The groups that this file puts a user in.
@@ -129,12 +172,18 @@ impl Rules {
         self.group.iter().filter(has_user).map(|group| &group.name).collect()
     }
 
+    /// Those of this file and of the user's token, in order. `None` if the token's are not known: the file's alone would let
+    /// a member of one of the provider's groups shed a mask by going through a service.
+    pub fn all_groups_of(&self, user: &User) -> Option<Vec<String>> {
+        Some(self.groups_of(&user.name).into_iter().chain(user.groups.as_ref()?).cloned().sorted().dedup().collect())
+    }
+
     /// An admin sees everybody's results, so no rule could keep anything from one.
     pub fn of(&self, user: &User) -> Rights {
         if user.admin {
-            let rule = Rule { allow: vec![Right::Read, Right::Write], ..Rule::default() };
-            return Rights(vec![vec![Candidate { rule, is_certain: true }]]);
+            return Rights::all();
         }
+        let subject = Arc::new(Subject { user: user.name.clone(), groups: self.all_groups_of(user) });
         let names_user = |patterns: &[String]| patterns.iter().any(|pattern| matches_pattern(pattern, &user.name));
         let groups: Vec<_> = self.groups_of(&user.name).into_iter().chain(user.groups.iter().flatten()).collect();
         let names_group =
@@ -147,7 +196,8 @@ impl Rules {
                 }
             };
             let is_possible = user.groups.is_none() && rule.groups.as_ref().is_some_and(|groups| !groups.is_empty());
-            (is_certain || is_possible).then(|| Candidate { rule: rule.clone(), is_certain })
+            (is_certain || is_possible)
+                .then(|| Candidate { rule: Rule { subject: subject.clone(), ..rule.clone() }, is_certain })
         };
         Rights(vec![self.rule.iter().filter_map(candidate).collect()])
     }
@@ -166,6 +216,11 @@ struct Candidate {
 pub struct Verdict<'a>(Vec<&'a Rule>);
 
 impl Rights {
+    pub fn all() -> Self {
+        let rule = Rule { allow: vec![Right::Read, Right::Write], ..Rule::default() };
+        Self(vec![vec![Candidate { rule, is_certain: true }]])
+    }
+
     /// What both allow.
     pub fn and(mut self, other: Self) -> Self {
         self.0.extend(other.0);
@@ -226,7 +281,7 @@ impl Rights {
     /// Whether the alias would take anything from this right, or from the reading that a write may need.
     pub fn may_lose(&self, right: Right, name: &TableName, alias: &Alias) -> bool {
         !self.verdict_on_alias(name, alias, Rule::fits_table).is_some_and(|it| {
-            let reads = it.allows(Right::Read) && it.shows_all_columns();
+            let reads = it.allows(Right::Read) && it.hides_nothing();
             reads && (right == Right::Read || it.allows(right) && it.lets_write_all_columns())
         })
     }
@@ -271,8 +326,11 @@ impl Rights {
 
 impl Rule {
     /// Whoever may replace a table can give it any rows, and so may update and delete too. Nobody else may unless the
-    /// rule says so.
+    /// rule says so. Under a filter or a mask nobody changes anything, since a change could reach what is hidden.
     fn allows(&self, right: Right) -> bool {
+        if self.has_policy() && right != Right::Read {
+            return false;
+        }
         let may_replace = || {
             [Right::Read, Right::Write].iter().all(|it| self.allow.contains(it))
                 && Verdict(vec![self]).lets_write_all_columns()
@@ -304,12 +362,32 @@ impl Verdict<'_> {
         self.shows_column(column) && !read_only.any(|pattern| pattern.fits(column))
     }
 
-    pub fn shows_all_columns(&self) -> bool {
-        self.0.iter().all(|rule| rule.only_columns.is_none() && rule.hidden_columns.is_empty())
+    pub fn hides_nothing(&self) -> bool {
+        self.0.iter().all(|rule| rule.hides_nothing())
+    }
+
+    /// The filters and masks of all the rules, for a table with these columns. It shows no more than any one of them
+    /// does, so a column for which they have different masks is NULL.
+    pub fn policy(&self, columns: &[String]) -> Option<Policy> {
+        let mut policy = Policy::default();
+        for rule in &self.0 {
+            let filter = rule.filter.as_ref().map(|sql| rule.expression(sql, Vec::new()));
+            policy.filters.extend(filter.filter(|filter| !policy.filters.contains(filter)));
+            for (column, sql) in &rule.masks {
+                let others = || self.0.iter().filter(|other| other.masks.get(column) != Some(sql));
+                let withheld = columns.iter().filter(|column| others().any(|other| other.withholds(column)));
+                let mask = rule.expression(sql, withheld.cloned().collect());
+                let first = policy.masks.entry(column.to_lowercase()).or_insert_with(|| mask.clone());
+                if *first != mask {
+                    "NULL".clone_into(&mut first.sql);
+                }
+            }
+        }
+        self.0.iter().any(|rule| rule.has_policy()).then_some(policy)
     }
 
     pub fn lets_write_all_columns(&self) -> bool {
-        self.shows_all_columns() && self.0.iter().all(|rule| rule.read_only_columns.is_empty())
+        self.hides_nothing() && self.0.iter().all(|rule| rule.read_only_columns.is_empty())
     }
 }
 
@@ -378,6 +456,26 @@ mod tests {
         let people = on(Right::Read, "open", "people").unwrap();
         assert!(people.shows_column("name") && !people.shows_column("ssn"));
         assert!(absent.shows_schema("lake", "open") && !absent.shows_schema("lake", "staff"));
+    }
+
+    #[test]
+    fn several_rules_show_no_more_than_any_one_of_them() {
+        let rules: Rules = toml::from_str(
+            r#"rule = [
+                { groups = ["eu"], allow = ["read"], filter = "is_eu", masks = { pay = "0", name = "mail" } },
+                { allow = ["read", "write"], filter = "is_live", masks = { PAY = "1" }, hidden_columns = ["mail"] },
+            ]"#,
+        )
+        .unwrap();
+        let (absent, table) = (rules.of(&User { groups: None, ..User::named("cat") }), TableName::new("a", "b", "c"));
+        let columns = ["pay", "name", "mail"].map(String::from);
+        let Policy { filters, masks } = absent.on_table(Right::Read, &table, &[]).unwrap().policy(&columns).unwrap();
+        assert_eq!(filters.iter().map(|it| &it.sql).collect_vec(), ["is_eu", "is_live"]);
+        assert_eq!(masks["pay"].sql, "NULL");
+        assert_eq!(masks["name"].withheld, ["pay", "mail"]);
+        assert!(
+            rules.restrict_group("eu") && rules.of(&User::named("bob")).on_table(Right::Write, &table, &[]).is_none()
+        );
     }
 
     #[test]

@@ -10,8 +10,7 @@ use holdfast_catalog::{Alias, Catalogs, Plan, Procedure, Request, Selection, Tab
 use holdfast_net::User;
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_sql::statement::guards::Guards;
-use holdfast_sql::{CatalogEntry, Definer, Tables, WriteTarget, is_own};
-use itertools::Itertools;
+use holdfast_sql::{CatalogEntry, Definer, Policy, Tables, WriteTarget, is_own};
 use parking_lot::Mutex;
 
 use super::rules::{Right, Rights, Rules, Verdict};
@@ -95,8 +94,10 @@ impl<'a> VisibleTables<'a> {
     fn check_read(&self, name: &TableName, selection: &Selection) -> Result<(), QueryError> {
         let rule = self.on_table(Right::Read, name).ok_or_else(|| self.denied(format_args!("read {name}")))?;
         // The files' bounds tell of every column, and an old snapshot may have a hidden one under another name.
-        if *selection != Selection::Current && !rule.shows_all_columns() {
-            return Err(self.denied(format_args!("read the metadata or the past of {name}, which has hidden columns")));
+        if *selection != Selection::Current && !rule.hides_nothing() {
+            return Err(self.denied(format_args!(
+                "read the metadata or the past of {name}, which has hidden columns, a filter or masks"
+            )));
         }
         Ok(())
     }
@@ -196,7 +197,7 @@ impl Tables for VisibleTables<'_> {
         }
         // An error may name a column, or a file with its partition's values.
         let verdict = readers.on_table(Right::Read, name, &self.aliases_of(name));
-        pinned.map_err(|error| if verdict.is_some_and(|it| it.shows_all_columns()) { error } else { error.concealed() })
+        pinned.map_err(|error| if verdict.is_some_and(|it| it.hides_nothing()) { error } else { error.concealed() })
     }
 
     async fn find_aliases(&self, table: &TableName) -> Result<(), QueryError> {
@@ -206,9 +207,11 @@ impl Tables for VisibleTables<'_> {
     }
 
     fn user_groups(&self) -> Option<Vec<String>> {
-        // The file's groups alone would let a member of one of the provider's shed a mask by going through a service.
-        let of_token = self.reader.groups.as_ref()?;
-        Some(self.rules.groups_of(&self.reader.name).into_iter().chain(of_token).cloned().sorted().dedup().collect())
+        self.rules.all_groups_of(self.reader)
+    }
+
+    fn policy(&self, table: &TableName, columns: &[String]) -> Option<Policy> {
+        self.on_table(Right::Read, table)?.policy(columns)
     }
 
     fn shows_column(&self, table: &TableName, column: &str) -> bool {
@@ -218,11 +221,14 @@ impl Tables for VisibleTables<'_> {
     fn check_write(&self, target: WriteTarget) -> Result<(), QueryError> {
         let name = match target {
             WriteTarget::Schema { catalog, schema } => &TableName::new(catalog, schema, schema),
-            WriteTarget::Table(name) | WriteTarget::Delete(name) => name,
+            WriteTarget::Table(name) | WriteTarget::Delete(name) | WriteTarget::Rename { from: name, .. } => name,
             WriteTarget::Rows { table, .. } | WriteTarget::Update { table, .. } => table,
         };
         if !self.is_sure(name) {
             return Err(self.denied(format_args!("write under a name with other than letters, digits and underscores")));
+        }
+        if !matches!(target, WriteTarget::Schema { .. }) && self.policy(name, &[]).is_some() {
+            return Err(self.denied(format_args!("change {name}, which a rule filters or masks")));
         }
         let writable =
             |name| self.on_table(Right::Write, name).ok_or_else(|| self.denied(format_args!("write {name}")));
@@ -237,7 +243,10 @@ impl Tables for VisibleTables<'_> {
             {
                 Err(self.denied(format_args!("write the schema {catalog}.{schema}")))
             }
-            WriteTarget::Schema { .. } => Ok(()),
+            WriteTarget::Rename { from, to } if self.rules.lose_policy(from, to) => Err(self.denied(format_args!(
+                "rename {from} until its filters and masks in the access rules are also for {to}"
+            ))),
+            WriteTarget::Schema { .. } | WriteTarget::Rename { .. } => Ok(()),
             // Under another name the table would be under other rules.
             WriteTarget::Table(name) => {
                 let is_all_theirs =
@@ -267,19 +276,22 @@ impl Tables for VisibleTables<'_> {
     fn within(&self, definer: &Definer) -> Option<Box<dyn Tables + '_>> {
         // Only a user's own token tells of the groups that a provider gives.
         let Definer { owner, and_user } = definer;
-        let owner = if *owner == self.reader.name { self.reader.clone() } else { self.service.directory.user(owner) };
-        let (name, rights) = match self.rules.of(&owner) {
-            rights if *and_user => (
-                format!("{}, within a view of {},", self.reader.name, owner.name),
-                rights.and(self.rules.of(self.reader)),
-            ),
-            rights => (owner.name, rights),
+        let (owner, rights) = match owner.as_deref() {
+            Some(owner) if owner == self.reader.name => (owner, self.rules.of(self.reader)),
+            Some(owner) => (owner, self.rules.of(&self.service.directory.user(owner))),
+            None => ("the access rules", Rights::all()),
+        };
+        let (name, rights) = match rights {
+            rights if *and_user => {
+                (format!("{}, within a view of {owner},", self.reader.name), rights.and(self.rules.of(self.reader)))
+            }
+            rights => (owner.to_owned(), rights),
         };
         Some(Box::new(Self { name, rights, rules: self.rules.clone(), aliases: self.aliases.clone(), ..*self }))
     }
 
     fn hides_any_of(&self, name: &TableName) -> bool {
-        let is_open = self.is_sure(name) && self.on_table(Right::Read, name).is_some_and(|it| it.shows_all_columns());
+        let is_open = self.is_sure(name) && self.on_table(Right::Read, name).is_some_and(|it| it.hides_nothing());
         !self.reader.admin && (!is_open || is_own(name))
     }
 

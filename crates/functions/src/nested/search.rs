@@ -7,13 +7,13 @@ use super::compare::equal;
 use super::keys::Keys;
 use super::lists::{Lists, NO_ELEMENT, Picks, Shape, element_type, gather, null_test};
 use crate::error::invalid_value;
-use crate::failure::rules::{on_some_values, rarely};
+use crate::failure::rules::{Failures, on_some_values};
 use crate::{Invocation, Registry};
 
 pub fn register(registry: &mut Registry) {
     registry
         .scalar("contains", "Whether an array has an element equal to the value. NULL if it may be one that is NULL.")
-        .fails(rarely)
+        .fails(|call| Failures::never_if(!call.binding.args[1].is_nested()))
         .kernel("array(T), T -> boolean", contains);
     registry
         .scalar("array_position", "The position of the first element equal to the value, or 0.")

@@ -23,6 +23,7 @@ mod join_words;
 mod json;
 mod json_table;
 mod period;
+mod policy;
 mod query;
 mod relation;
 mod row_changes;
@@ -54,6 +55,7 @@ pub use compaction::bind_compaction;
 pub use expr::type_of;
 pub use join_words::reading_of;
 pub use period::{Mention, mentions};
+pub use policy::{PinnedExpression, PinnedPolicy, unusable_rule};
 pub use row_changes::bind_row_changes;
 use scope::Relation;
 use signature::Signature;
@@ -72,7 +74,8 @@ pub struct PinnedTable {
     pub provider: Arc<dyn TableProvider>,
     /// The columns that the user may not read.
     pub denied: Vec<String>,
-    /// Whether some are, and the query's user may not see all of it either. The text of a view would tell of them.
+    /// Whether some are or it has a policy, and the query's user may not see all of it either. The text of a view
+    /// would tell of what is hidden.
     pub hides_text: bool,
     /// Whether a view names it that may read more of it than the query's user.
     pub is_hidden: bool,
@@ -80,6 +83,8 @@ pub struct PinnedTable {
     pub needs_partition_filter: bool,
     /// Present if it is a view.
     pub expansion: Option<Arc<Expansion>>,
+    /// Present if the access rules filter its rows or mask its columns.
+    pub policy: Option<PinnedPolicy>,
 }
 
 pub struct Bound {

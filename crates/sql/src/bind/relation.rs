@@ -59,23 +59,26 @@ impl Binder<'_> {
         let missing = || SqlError::new(ErrorCode::TableNotFound, name.span(), format!("table '{name}' does not exist"));
         let mention = self.mention(table)?;
         let pinned = self.tables.get(&mention).ok_or_else(missing)?;
-        let relation = match &pinned.expansion {
+        let mut relation = match &pinned.expansion {
             Some(expansion) => self.expand(pinned, expansion, name.span())?,
             None => self.scan(pinned, name.span())?,
         };
+        if let Some(policy) = &pinned.policy {
+            relation = self.apply_policy(relation, policy, &pinned.path, name.span())?;
+        }
         if let Some(signature) = &mut self.signature {
             signature.note_table(&pinned.path, &relation.fields);
         }
-        Ok(self.deny(relation, &pinned.denied))
+        Ok(self.deny(relation, pinned))
     }
 
     /// A denied column keeps its name, which could otherwise come to mean a column of an enclosing query. But it is cut
     /// off from the plan, so that a use of it that nothing checks is an error and not a leak.
-    pub(super) fn deny(&mut self, mut relation: Relation, denied: &[String]) -> Relation {
+    pub(super) fn deny(&mut self, mut relation: Relation, table: &PinnedTable) -> Relation {
         for field in &mut relation.fields {
             // A path may hold the value of any column, as the name of a partition's folder.
-            let may_reveal = field.is_metadata && !denied.is_empty();
-            if may_reveal || field.name.as_ref().is_some_and(|name| denied.contains(&name.name)) {
+            let may_reveal = field.is_metadata && table.is_restricted();
+            if may_reveal || field.name.as_ref().is_some_and(|name| table.denied.contains(&name.name)) {
                 (field.denied, field.column) = (true, self.ids.fresh("denied"));
             }
         }

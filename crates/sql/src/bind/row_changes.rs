@@ -18,7 +18,7 @@ use holdfast_catalog::{Layout, Plan, RowSource};
 use holdfast_functions::ops::{self, literal};
 use holdfast_functions::partition::Transform;
 use holdfast_functions::{Context, Type, Typed, call, cast};
-use holdfast_protocol::QueryError;
+use holdfast_protocol::{ErrorCode, QueryError};
 use itertools::Itertools;
 
 use super::relation::{names_path, with_alias};
@@ -112,12 +112,17 @@ impl Binder<'_> {
             }
             _ => unreachable!("the parser gives a table"),
         };
+        // The scan below has no barrier. The rules have refused already, unless pinning found another name of the table.
+        if table.policy.is_some() {
+            let message = "you may not change a table that is filtered or masked for you";
+            return Err(SqlError::new(ErrorCode::PermissionDenied, target.span, message));
+        }
         let provider = self.provider(table);
         let blame = |QueryError { code, message }| SqlError::new(code, target.span, message);
         let source = plan.change_rows_of(provider.as_ref()).map_err(blame)?;
         let Relation { plan, fields } = self.scan_of(source.table.clone(), table, target.span)?;
         let visible = Relation { plan, fields: fields[..provider.schema().fields().len()].to_vec() };
-        Ok((self.deny(visible, &table.denied), OldRows { source, fields }))
+        Ok((self.deny(visible, table), OldRows { source, fields }))
     }
 
     /// Has the columns that `WriteSpec` describes.

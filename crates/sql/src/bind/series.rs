@@ -110,6 +110,7 @@ impl Binder<'_> {
                 is_hidden: false,
                 needs_partition_filter: false,
                 expansion: None,
+                policy: None,
                 path: Arc::new([function.name().to_owned()]),
                 provider,
                 denied: Vec::new(),

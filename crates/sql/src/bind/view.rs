@@ -26,9 +26,16 @@ pub struct Expansion {
 }
 
 impl PinnedTable {
-    /// Whether it is a view of something that the query's user may not see. With hidden columns, that goes for its text.
+    /// Whether the rules hide any of its own columns, rows or values.
+    pub fn is_restricted(&self) -> bool {
+        !self.denied.is_empty() || self.policy.is_some()
+    }
+
+    /// Whether it has a policy, or is a view of something that the query's user may not see. With hidden columns, that
+    /// goes for its text.
     pub fn is_barrier(&self) -> bool {
-        self.expansion.as_ref().is_some_and(|it| self.hides_text || it.tables.values().any(|it| it.is_hidden))
+        self.policy.is_some()
+            || self.expansion.as_ref().is_some_and(|it| self.hides_text || it.tables.values().any(|it| it.is_hidden))
     }
 }
 

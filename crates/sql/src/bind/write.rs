@@ -92,7 +92,7 @@ impl Binder<'_> {
 
     /// Trino's rule: types that have a common one are converted, which fails for a value that does not fit. A UUID is
     /// read from a table as bytes, so it may be written as bytes too.
-    fn can_store(&self, from: &Type, to: &Type) -> bool {
+    pub(super) fn can_store(&self, from: &Type, to: &Type) -> bool {
         match (from, to) {
             (Type::Varbinary, Type::Uuid) => true,
             _ if from.is_text() && to.is_text() => true,

@@ -35,6 +35,7 @@ pub async fn expand_history(
         is_hidden: user.hides_any_of(name),
         needs_partition_filter: false,
         expansion: None,
+        policy: None,
     };
     let tables = mentions.into_iter().zip(all.map(beneath)).collect();
     Ok(Arc::new(Expansion { view, query, context, tables }))

@@ -18,7 +18,7 @@ use holdfast_catalog::{Selection, TableName};
 use holdfast_protocol::QueryError;
 
 use crate::limits::Memory;
-use crate::{CatalogEntry, Definer, Tables, classify};
+use crate::{CatalogEntry, Definer, Policy, Tables, classify};
 
 /// What the listings call a table's catalog, its schema and its name.
 const NAME_COLUMNS: [&[&str]; 3] =
@@ -167,6 +167,10 @@ impl Tables for Narrowed<'_> {
 
     fn shows_column(&self, table: &TableName, column: &str) -> bool {
         self.tables.shows_column(table, column)
+    }
+
+    fn policy(&self, table: &TableName, columns: &[String]) -> Option<Policy> {
+        self.tables.policy(table, columns)
     }
 
     async fn runtime_table(&self, name: &str) -> Result<Option<RecordBatch>, QueryError> {

@@ -121,7 +121,9 @@ impl Write {
             WriteAction::Truncate => check_rows(RowAction::Delete, &[]),
             WriteAction::Rename { to, .. } => {
                 tables.check_write(WriteTarget::Table(&name))?;
-                tables.check_write(WriteTarget::Table(&self.new_name(to, context).map_err(|it| it.render(sql))?))
+                let to = self.new_name(to, context).map_err(|it| it.render(sql))?;
+                tables.check_write(WriteTarget::Table(&to))?;
+                tables.check_write(WriteTarget::Rename { from: &name, to: &to })
             }
             WriteAction::CreateTable(_)
             | WriteAction::CreateView { .. }

@@ -25,7 +25,7 @@ mod types;
 mod upkeep;
 mod write;
 
-use super::ast::{Ident, Name, Span, Statement};
+use super::ast::{Expr, Ident, Name, Span, Statement};
 use super::lexer::{Kind, Token, tokenize};
 use super::limits::{MAX_NESTING, too_nested};
 use super::{Result, SqlError};
@@ -46,10 +46,7 @@ const OFTEN_MISSPELT: [&str; 12] =
 /// One statement, perhaps with a semicolon after it.
 pub fn parse(sql: &str) -> Result<Statement> {
     let lowercase = sql.to_ascii_lowercase();
-    let tokens = tokenize(sql)?;
-    let partners = pair_brackets(sql, &tokens)?;
-    let has_match_condition = tokens.iter().any(|token| token.span.text(&lowercase) == "match_condition");
-    let mut parser = Parser { sql, lowercase: &lowercase, tokens, partners, has_match_condition, ..Parser::default() };
+    let mut parser = Parser::new(sql, &lowercase)?;
     if parser.kind(0) == Kind::End {
         return Err(SqlError { span: None, ..SqlError::syntax(parser.span(), "the query is empty") });
     }
@@ -62,6 +59,19 @@ pub fn parse(sql: &str) -> Result<Statement> {
         Kind::End => Ok(statement),
         _ if ended => Err(parser.error("a query is one statement; send each by itself")),
         _ => Err(parser.expected("the end of the statement")),
+    }
+}
+
+/// One expression and nothing else, as an access rule has it.
+pub fn parse_expression(sql: &str) -> Result<Expr> {
+    let lowercase = sql.to_ascii_lowercase();
+    let mut parser = Parser::new(sql, &lowercase)?;
+    let expression = parser.root_expr()?;
+    match (parser.kind(0), parser.join_words.first()) {
+        _ if parser.parameters > 0 => Err(SqlError::syntax(expression.span, "nothing gives a value for ?")),
+        (Kind::End, None) => Ok(expression),
+        (Kind::End, Some(word)) => Err(SqlError::syntax(*word, "write LEFT or AS before SEMI or ANTI")),
+        _ => Err(parser.expected("the end of the expression")),
     }
 }
 
@@ -108,6 +118,13 @@ struct Parser<'a> {
 }
 
 impl<'a> Parser<'a> {
+    fn new(sql: &'a str, lowercase: &'a str) -> Result<Self> {
+        let tokens = tokenize(sql)?;
+        let partners = pair_brackets(sql, &tokens)?;
+        let has_match_condition = tokens.iter().any(|token| token.span.text(lowercase) == "match_condition");
+        Ok(Self { sql, lowercase, tokens, partners, has_match_condition, ..Self::default() })
+    }
+
     fn token(&self, ahead: usize) -> Token {
         self.tokens[(self.at + ahead).min(self.tokens.len() - 1)]
     }

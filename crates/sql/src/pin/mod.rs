@@ -1,5 +1,7 @@
 //! Finds the tables that a query names, and pins their snapshots.
 
+mod policy;
+
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
@@ -48,7 +50,8 @@ struct Reader<'a> {
 impl Reader<'_> {
     /// Whether it may read more of the table than the query's user.
     fn hides(self, name: &TableName, context: &Context) -> bool {
-        self.definer.is_some_and(|it| !it.and_user && it.owner != context.user) && self.user.hides_any_of(name)
+        self.definer.is_some_and(|it| !it.and_user && it.owner.as_ref() != Some(&context.user))
+            && self.user.hides_any_of(name)
     }
 
     /// As the query's user may see an error about the table.
@@ -57,7 +60,7 @@ impl Reader<'_> {
     }
 }
 
-/// The tables and views that a query names, and those within the views. Equal texts give them in the same order.
+/// The tables and views that a query names, and those within views and rules. Equal texts give them in the same order.
 pub fn reached(tables: &PinnedTables) -> Vec<(&Mention, &PinnedTable)> {
     fn in_order(tables: &PinnedTables) -> impl Iterator<Item = (&Mention, &PinnedTable)> {
         tables.iter().sorted_by_key(|(mention, _)| mention.name.span().start)
@@ -66,6 +69,7 @@ pub fn reached(tables: &PinnedTables) -> Vec<(&Mention, &PinnedTable)> {
     while let Some(&(_, table)) = reached.get(next) {
         let expansion = table.expansion.iter().filter(|it| seen.insert(Arc::as_ptr(it)));
         reached.extend(expansion.flat_map(|it| in_order(&it.tables)));
+        reached.extend(table.policy.iter().flat_map(|it| it.expressions()).flat_map(|it| in_order(&it.tables)));
         next += 1;
     }
     reached
@@ -80,7 +84,8 @@ struct Pins<'m> {
     found: HashMap<(Option<Definer>, Wanted), Option<Provider>>,
     /// All readers of a stored table get the first that was found. The rows of a listing depend on who asks.
     snapshots: HashMap<Wanted, Provider>,
-    expanded: HashMap<(Option<Definer>, TableName), Arc<Expansion>>,
+    /// The key ends with `current_user`, which may be another within a rule.
+    expanded: HashMap<(Option<Definer>, TableName, String), Arc<Expansion>>,
     /// The views that are being expanded, the outermost first.
     within: Vec<TableName>,
 }
@@ -113,8 +118,12 @@ impl Pins<'_> {
             };
             let path = [&name.catalog, &name.schema, &mention.name.last().name].map(String::clone).into();
             let columns = provider.schema().fields().iter().map(|field| field.name().to_lowercase()).collect_vec();
+            let policy = match (!is_own(name)).then(|| tables.policy(name, &columns)).flatten() {
+                Some(policy) => Some(self.policy(name, provider.as_ref(), policy, reader.user, context).await?),
+                None => None,
+            };
             let denied = columns.into_iter().filter(|it| !is_own(name) && !tables.shows_column(name, it)).collect_vec();
-            let hides_text = !denied.is_empty() && reader.user.hides_any_of(name);
+            let hides_text = (!denied.is_empty() || policy.is_some()) && reader.user.hides_any_of(name);
             let expansion = match provider.downcast_ref::<View>() {
                 Some(view) if metadata::is_history(name) => {
                     Some(metadata::expand_history(name, view.clone(), reader.user, context, self.memory).await?)
@@ -129,7 +138,16 @@ impl Pins<'_> {
             let needs_partition_filter = reader.user.guards().is_some_and(|it| it.require_partition_filter(name));
             pinned.insert(
                 mention,
-                PinnedTable { path, needs_partition_filter, provider, denied, is_hidden, hides_text, expansion },
+                PinnedTable {
+                    path,
+                    needs_partition_filter,
+                    provider,
+                    denied,
+                    is_hidden,
+                    hides_text,
+                    expansion,
+                    policy,
+                },
             );
         }
         Ok(pinned)
@@ -144,13 +162,13 @@ impl Pins<'_> {
     ) -> BoxFuture<'s, Result<Arc<Expansion>, QueryError>> {
         Box::pin(async move {
             let definer = match view.owner.clone() {
-                Some(owner) => Some(Definer { owner, and_user: false }),
+                Some(owner) => Some(Definer { owner: Some(owner), and_user: false }),
                 None => invoker.definer.map(|outer| Definer { and_user: true, ..outer.clone() }),
             };
             let within = definer.as_ref().and_then(|definer| invoker.user.within(definer));
             let reader =
                 within.as_deref().map_or(invoker, |tables| Reader { tables, definer: definer.as_ref(), ..invoker });
-            let key = (reader.definer.cloned(), name.clone());
+            let key = (reader.definer.cloned(), name.clone(), outer.user.clone());
             if let Some(expansion) = self.expanded.get(&key) {
                 return Ok(expansion.clone());
             }
