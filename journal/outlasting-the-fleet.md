@@ -19,6 +19,10 @@ All figures are **simulated**. Except for the 2,500 workers, they are on 64 work
 The first row already chooses the emptiest free worker, so it flatters the old code. The two changes of the second row were not measured apart.
 The ideal from the notices is 1.05, so the query is at 1.13 to 1.16 times that. Taking branches in turn costs 2 to 5%. It stays because the rig's disks hold 14 GB at this scale.
 
+The first rule for turns could deadlock. Readers of a small branch filled every slot, a large branch got its turn, and a loss then blocked those readers. Their rebuild was postponed,
+and the large branch had no slot. 3 of about 140 random unions hung in this way when lost workers were not replaced, and none of 337 when they were. Now the inputs of any attempt
+that is under way never wait (`scenarios/postponed-branch-loses-an-input.txt`).
+
 ## What gained little
 Each was tried on the second row, with saving priced at 0.3 of an idle link's cost, which gave 2,158 s.
 

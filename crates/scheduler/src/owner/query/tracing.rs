@@ -41,7 +41,7 @@ impl Query {
             self.graph[stage].queue_restores(shared.now, &shared.fleet, shared.settings.restore_for_readers);
             self.choose_winners(shared, stage);
         }
-        self.postponed = branches::postponed_stages(&self.graph, shared.fleet.placement.slots());
+        self.postponed = branches::postponed_stages(&self.graph, &self.attempts, shared.fleet.placement.slots());
         for change in self.graph.update_holds(self.context().durability != Durability::Restart) {
             for &holder in &change.holders {
                 self.orders.hold(&mut shared.fleet, holder, change.stage, change.hold);
