@@ -6,7 +6,7 @@ from pathlib import Path
 import duckdb
 import pytest
 
-from harness import Cluster, paths
+from harness import Cluster, QueryFailed, paths
 from harness.system.process import wait_until
 from harness.tables.iceberg import NAMESPACE, append_files, data_files, delete_equal, delete_positions, folder_catalog
 
@@ -169,6 +169,17 @@ def test_entries_still_serve_once_a_scan_has_too_many_files_for_the_planner_to_r
     sql = lake.warm("SELECT lane, sum(cents) FROM t WHERE cents > 5 GROUP BY 1")
     append_files(table, [((), rows.slice(10, 1).to_pylist())] * 16, "full")
     assert lake.run(sql)[1]["reused_bytes"] and lake.is_right(sql)
+
+
+def test_entries_count_against_a_scan_limit_as_their_scans_would(new_cluster, tables):
+    lake = Lake(new_cluster(tables).start(1, 1), None, tables, "t")
+    lake.write("", EVENTS)
+    table_bytes = lake.run(BY_LANE, reuse=False)[1]["scanned_bytes"]
+    lake.warm(BY_LANE)
+
+    lake.run(BY_LANE, limits={"query_max_scan_physical_bytes": f"{table_bytes}B"})
+    with pytest.raises(QueryFailed, match="EXCEEDED_SCAN_LIMIT"):
+        lake.run(BY_LANE, limits={"query_max_scan_physical_bytes": f"{table_bytes - 1}B"})
 
 
 def test_entries_outlive_every_worker_and_coordinator(new_cluster, tables):

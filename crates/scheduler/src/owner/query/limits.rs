@@ -26,6 +26,9 @@ impl Query {
         let age_ms = self.recorder.run_time(shared.now, shared.skew).as_millis() as u64;
         let executed_ms = self.recorder.execution_time(shared.now, shared.skew).as_millis() as u64;
         let result_bytes = self.recorder.base().published_bytes + self.result_bytes();
+        // Kept partial results count as the scans that made them. The two figures of `stats` may be of different owners.
+        let used = self.used();
+        let table_bytes = stats.scanned_bytes.max(used.scanned_bytes + used.reused_bytes);
         let run_ms = Some(self.time_limit(shared).as_millis() as u64);
         let seconds: fn(u64) -> String = |ms| format!("{} s", ms as f64 / 1000.0);
         let bytes: fn(u64) -> String = |bytes| format!("{bytes} bytes");
@@ -34,7 +37,7 @@ impl Query {
             (ExceededTimeLimit, "time", "query_max_run_time", age_ms, run_ms, seconds),
             (ExceededTimeLimit, "time", "query_max_execution_time", executed_ms, limits.execution_ms, seconds),
             (ExceededCpuLimit, "CPU", "query_max_cpu_time", stats.cpu_ms, limits.cpu_ms, seconds),
-            (ExceededScanLimit, "scan", "query_max_scan_physical_bytes", stats.scanned_bytes, limits.scan_bytes, bytes),
+            (ExceededScanLimit, "scan", "query_max_scan_physical_bytes", table_bytes, limits.scan_bytes, bytes),
             (ExceededResultLimit, "result", "query_max_result_size", result_bytes, limits.result_bytes, bytes),
         ];
         let passed = all.into_iter().find_map(|(code, kind, name, used, limit, show)| {
