@@ -6,10 +6,11 @@ from check.judge.unknown import Causes
 
 RENAME = {"table": "restmoved", "name": "x", "other": "y"}
 LIFETIME = 100, 140
+ENGINES = ["engine0", "engine1"]
 
 
-def fault(kind, t0=99):
-    return {"event": "fault", "kind": kind, "t0": t0, "t1": t0 + 3}
+def fault(kind, t0=99, target="engine0/coordinator"):
+    return {"event": "fault", "kind": kind, "target": target, "t0": t0, "t1": t0 + 3}
 
 
 def request(event, t0=101, source="restmoved_x", **rest):
@@ -30,11 +31,30 @@ def request(event, t0=101, source="restmoved_x", **rest):
     ],
 )
 def test_an_unknown_rename_needs_a_fault_and_an_effect_that_cannot_be_seen(incidents, is_deserved):
-    assert Causes(incidents).hide_outcome("rename", RENAME, *LIFETIME) == is_deserved
+    assert Causes(incidents, ENGINES).hide_outcome("rename", RENAME, *LIFETIME) == is_deserved
+
+
+@pytest.mark.parametrize(
+    ("second_fault", "is_deserved"),
+    [
+        (fault("coordinator: kill", 120), False),
+        (fault("coordinator: kill", 50, "engine1/coordinator"), False),
+        (fault("coordinator: freeze", 120, "engine1/coordinator"), False),
+        (fault("coordinator and workers: kill", 120, "engine1/worker0"), False),
+        (fault("coordinator: notice", 120, "engine1/coordinator"), True),
+        (fault("engine machine: power", 120, "engine1"), True),
+    ],
+)
+def test_restarts_excuse_nothing_while_one_coordinator_keeps_running(second_fault, is_deserved):
+    causes = Causes([fault("coordinator: kill"), second_fault], ENGINES)
+    assert causes.hide_outcome("drop", RENAME | {"race": True}, *LIFETIME) == is_deserved
 
 
 def test_an_unknown_drop_needs_a_rival_and_a_restart():
-    restart, freeze = Causes([fault("all coordinators: kill")]), Causes([fault("coordinator: freeze")])
+    restart, freeze = (
+        Causes([fault(f"coordinator: {action}", target=f"{engine}/coordinator") for engine in ENGINES], ENGINES)
+        for action in ("kill", "freeze")
+    )
     race = RENAME | {"race": True}
     assert restart.hide_outcome("drop", race, *LIFETIME)
     assert not restart.hide_outcome("drop", RENAME, *LIFETIME)

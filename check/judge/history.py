@@ -221,12 +221,12 @@ def load(out: Path) -> History:
     for event in incidents:
         if event["event"] == "refusal" and (story := by_any_id.get(event["query"])):
             story.turned_away = True
-    causes = Causes(incidents)
+    causes = Causes(incidents, [path.stem.removeprefix("faults-") for path in out.glob("faults-engine*.jsonl")])
     for story in stories.values():
         if verb := story.template.verb:
             lifetime = story.submitted_at, story.ended_by
             story.may_end_unknown = causes.hide_outcome(verb, story.about["values"], *lifetime)
-            story.may_be_orphaned = causes.restart_a_coordinator(*lifetime)
+            story.may_be_orphaned = causes.restart_every_coordinator(*lifetime)
     plain, extreme, tables = [], [], {found["table"]: Table(found["table"], [], found) for found in events["table"]}
     for story in stories.values():
         name = story.about["values"]["table"]

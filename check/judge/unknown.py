@@ -12,12 +12,18 @@ RESTARTS = ("kill", "notice", "sigterm", "power")
 
 
 class Causes:
-    """Takes what the machines and the catalog's gateway have written down. `t0` and `t1` span a statement's life."""
+    """Takes what the machines and the catalog's gateway have written down, and the machines that have a coordinator.
 
-    def __init__(self, incidents: list[dict]):
+    `t0` and `t1` span a statement's life.
+    """
+
+    def __init__(self, incidents: list[dict], engines: list[str]):
         faults = [event for event in incidents if event["event"] == "fault"]
         of_owners = [fault for fault in faults if _strikes_an_owner(fault["kind"])]
-        self._restarts = [fault for fault in of_owners if fault["kind"].endswith(RESTARTS)]
+        restarts = [fault for fault in of_owners if fault["kind"].endswith(RESTARTS)]
+        self._restarts_by_coordinator = [
+            [fault for fault in restarts if fault["target"] in (engine, f"{engine}/coordinator")] for engine in engines
+        ]
         # Each of these can come between the record that a request is sent and the request, or its answer.
         self._interruptions = of_owners + [fault for fault in faults if fault["kind"].startswith("etcd")]
         self._renames: dict[str, list[dict]] = defaultdict(list)
@@ -25,8 +31,9 @@ class Causes:
             if event["event"] in ("rename made", "rename struck"):
                 self._renames[event["source"].rpartition("_")[0]].append(event)
 
-    def restart_a_coordinator(self, t0: float, t1: float) -> bool:
-        return _any_within(self._restarts, t0 - START_SECONDS, t1)
+    def restart_every_coordinator(self, t0: float, t1: float) -> bool:
+        """One that has kept running can tell the others that the ledger was not restored."""
+        return all(_any_within(restarts, t0 - START_SECONDS, t1) for restarts in self._restarts_by_coordinator)
 
     def hide_outcome(self, verb: str, values: dict, t0: float, t1: float) -> bool:
         if not values["table"].startswith(REST_CATALOG):
@@ -34,8 +41,8 @@ class Causes:
         if verb == "rename":
             return self._hide_rename(values, t0, t1)
         # Any other statement must have lost its table to a rival. `races_have_an_order` checks that for an insert. A
-        # DROP has its receipt even then, unless a coordinator cannot tell its own start from a restore.
-        return "race" in values and (verb == "add" or (verb == "drop" and self.restart_a_coordinator(t0, t1)))
+        # DROP has its receipt even then, unless no coordinator can tell its own start from a restore.
+        return "race" in values and (verb == "add" or (verb == "drop" and self.restart_every_coordinator(t0, t1)))
 
     def _hide_rename(self, values: dict, t0: float, t1: float) -> bool:
         events = self._renames[values["table"]]
