@@ -110,7 +110,8 @@ def test_the_archive_waits_for_a_paused_coordinator_of_an_earlier_release_and_th
     assert not (ledger / "cluster/purged").exists()
 
     paused.kill()
-    wait_until(lambda: int(earlier_sequence.read_text()) == 2**64 - 1, "its commits to be stopped")
+    wait_until_archived(cluster)
+    assert int(earlier_sequence.read_text()) == 2**64 - 1
     assert (ledger / "cluster/purged").exists()
     assert Client([cluster.add_coordinator().url]).request("PUT", "/v1/queries/new", {"sql": "SELECT 1"}).status == 201
 

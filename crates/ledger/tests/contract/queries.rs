@@ -149,6 +149,22 @@ async fn a_zombie_revives_nothing_once_the_log_is_gone() {
 }
 
 #[tokio::test]
+async fn a_checkpoint_does_not_begin_the_archive() {
+    on_each_back_end(async |url| {
+        let ledger = Ledger::open(url, Arc::new(InMemory::new())).unwrap();
+        ledger.pair(&crate::address("memory")).await.unwrap();
+        for _ in 0..2 {
+            ledger.forget(ACCEPTED_AT_US, Duration::ZERO).await.unwrap();
+        }
+        assert!(!ledger.has_archive());
+        assert_eq!(holdfast_ledger::kv::open(url).unwrap().count("manifest/".into()).await.unwrap(), 0);
+        ledger.begin_archive().await.unwrap();
+        assert!(ledger.has_archive());
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn queries_expire_in_the_order_that_they_ended_and_then_are_forgotten() {
     on_each_back_end(async |url| {
         let (ledger, oldest) = open(url).await;
