@@ -6,9 +6,9 @@ from harness import paths, tpc, wait_until
 from harness.cluster import DISTRIBUTE
 
 
-def overlapping_scan(stalled_scan, sabotage=None, **settings):
+def overlapping_scan(stalled_scan, durability="lineage", sabotage=None, **settings):
     """Returns once readers have started on other workers than the holder, while the scan is still stalled."""
-    scan = stalled_scan("lineage", coordinator={"overlap_after_ms": 0, "sabotage": sabotage}, **settings)
+    scan = stalled_scan(durability, coordinator={"overlap_after_ms": 0, "sabotage": sabotage}, **settings)
     scan.add_workers()
     readers = [worker for worker in scan.cluster.workers if worker is not scan.holder]
     wait_until(lambda: scan.cluster.coordinators[0].events("early_launched"), "readers to start")
@@ -31,6 +31,27 @@ def test_early_readers_outlive_a_zombie_holder_and_a_takeover(stalled_scan, tpch
 
     scan.client = scan.cluster.client()
     scan.finish(tpch_oracle)
+
+
+def test_early_readers_outlive_a_kill_of_the_holder(stalled_scan, tpch_oracle):
+    scan = overlapping_scan(stalled_scan)
+    scan.holder.kill()
+
+    assert scan.finish(tpch_oracle) & scan.won
+
+
+@pytest.mark.parametrize("durability", ["drain", "write-through"])
+def test_early_readers_find_saved_outputs_when_their_holder_has_gone(durability, stalled_scan, tpch_oracle):
+    scan = overlapping_scan(stalled_scan, durability)
+    if durability == "drain":
+        scan.holder.notice(600)
+        scan.wait_until_saved()
+        scan.holder.notice(0)
+        assert scan.holder.process.wait() == 0
+    else:
+        scan.holder.kill()
+
+    assert not scan.finish(tpch_oracle) & scan.won
 
 
 def test_readers_that_do_not_wait_for_the_last_tasks_are_caught(stalled_scan, tpch_oracle):

@@ -123,6 +123,34 @@ def test_the_shape_survives(name, lost, new_cluster, tpch_on_s3, services, proxy
         assert not finished or finished & made_again, "no lost output was rebuilt"
 
 
+@pytest.mark.parametrize("name", [name for name in SHAPES if name != "one task"])
+def test_the_shape_survives_with_early_readers(name, new_cluster, tpch_on_s3, services, proxy, history, tpch_oracle):
+    shape = SHAPES[name]
+    settings = DISTRIBUTE | {"overlap_after_ms": 0, "durability": "lineage"} | shape.settings
+    cluster = new_cluster(tpch_on_s3, **services, worker_env=proxy.env, coordinator=settings, worker={"cores": 8})
+    client = cluster.start(coordinators=2, workers=3).client(history=history)
+    proxy.hold(LAST_FILE)
+    query = client.submit(shape.sql)["id"]
+    try:
+        holder = wait_until(lambda: holder_for_early_readers(client.profile(query)), "an early reader", timeout=60)
+    except TimeoutError:
+        pytest.skip("no reader starts early if a held task has taken far more CPU time than the others")
+
+    replace_owner(cluster, client, query)
+    cluster.node(holder).kill()
+    proxy.release()
+
+    tpch_oracle.check(shape.sql, client.result(query))
+    assert client.wait_ended(query)["stats"]["takeovers"] == 1
+
+
+def holder_for_early_readers(profile: Profile) -> str | None:
+    """A worker with an output of an unfinished scan of lineitem, once a reader of that scan is running."""
+    read = {stage for attempt in profile.where(end="running") for stage in profile.stages[attempt.stage]["inputs"]}
+    unfinished = {scan["id"] for scan in scans_of_lineitem(profile.stages) if scan["finished_ms"] is None}
+    return next((attempt.worker for attempt in profile.where(end="won") if attempt.stage in read & unfinished), None)
+
+
 def held_stage(profile: Profile, shape: Shape) -> tuple[Profile, int] | None:
     """Workers read ahead, so the file may be asked for before its stage is defined."""
     stages = scans_of_lineitem(profile.stages) if shape.held == LAST_FILE else profile.stages
