@@ -33,3 +33,7 @@ to remove it would fail the others with `SCHEMA_NOT_FOUND`. So each has its own,
 ## Sorting
 The writer already holds rows back to group them by partition, so it sorts their positions there. Where memory runs out it ends the files, and needs no spill. A sort across tasks would give
 files that do not overlap, and better pruning, for a shuffle by ranges. It was not built.
+
+## The name mapping
+At first a change of columns left the mapping alone, so a file that PyIceberg imported afterwards had NULL in each new or renamed column. New names are now added. Iceberg's library also moves a name that is used again to its new column.
+We do not, because a dropped column's values would then return in the earlier imports. The price is that a later import's column of that name still goes to the old one.

@@ -48,3 +48,11 @@ A warehouse has receipts in its log, and adds nothing.
 - The removal of orphans loads every table of a REST catalog, to find those whose `write.data.path` lies in ours. One table whose metadata was gone made it wait until the stall limit. Such a table is now passed over, and the statement gives up after a minute.
 - The first purge took a snapshot that the table lacks for expired. A stale copy of the table lacks new snapshots too, so it now needs the expiry's receipt there.
 - A live write's files were spared by its age. The ledger's clock stands still while a cluster is down, so they are now spared by their folder too.
+
+## What an independent test found
+Histories of changes from several writers, Spark and Trino among them, equalled a serial order under kills, pauses, lost answers and failing deletes. These came from reading, and each was then reproduced.
+
+- **A gap in the history made Trino delete live files.** Expiry spared a pinned snapshot and removed its successors. Trino 476's next expiry took it for one that was rolled back, and deleted the files that it had added, since their manifest had been merged away.
+  A spared snapshot now keeps its descendants. The price is that nothing after the oldest running query's snapshot is expired. A write's tag could leave the same gap, and gets the same rule for a day.
+- **A rollback through REST could restore a snapshot that another engine had just expired.** An expiry does not move `main`, and a server does not check a new snapshot's parent. The request now tags its target first, which the server refuses if that is gone.
+- **A rollback could bring NULLs into a `NOT NULL` column,** after a `CREATE OR REPLACE`. `IS NULL` then found nothing, and a `DELETE ... IS NOT NULL` removed every row. It is now refused.

@@ -87,6 +87,9 @@ class Changes:
     def keep_up(self) -> None:
         """Takes the next step of `UPKEEP`, none of which changes a row."""
         self.engine(f"ALTER TABLE t {UPKEEP[self.upkeep_steps % len(UPKEEP)]}")
+        # Older releases of Trino and Spark delete live files when they expire a snapshot that lies before a gap.
+        parents = dict(self.engine('SELECT snapshot_id, parent_id FROM "t$snapshots"') or ())
+        assert sum(parent not in parents for parent in parents.values()) <= 1, f"the history has a gap: {parents}"
         self.upkeep_steps += 1
 
     def read(self, engine: Engine | None = None) -> dict[int, list[int]]:

@@ -8,8 +8,10 @@ use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use holdfast_commit::is_private;
 use holdfast_protocol::ErrorCode;
 use holdfast_tables::error::Result;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::{InUse, LiveWrite};
@@ -17,6 +19,8 @@ use crate::iceberg::{ManifestList, Snapshot, TableMetadata, Update};
 use crate::write::{Files, Operation};
 
 const LEAST_KEPT: &str = "history.expire.min-snapshots-to-keep";
+/// An older receipt has been left behind for good, and must not stop all expiry.
+const RECEIPT_LIFE: Duration = Duration::from_hours(24);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Expiry {
@@ -61,18 +65,22 @@ impl Expiry {
 
     fn unneeded(&self, table: &TableMetadata, now_ms: i64) -> BTreeSet<i64> {
         let mut needed = self.retained(table, now_ms);
-        needed.extend(&self.in_use.snapshots);
-        needed.extend(self.in_use.writes.iter().flat_map(|write| history_of(write, table)));
+        let of_writes = self.in_use.writes.iter().flat_map(|write| history_of(write, table));
+        needed.extend(with_descendants(table, of_writes.chain(self.in_use.snapshots.iter().copied()).collect()));
         let candidates = self.candidates.iter().map(|candidate| candidate.id);
         candidates.filter(|id| table.snapshot_by_id(*id).is_some() && !needed.contains(id)).collect()
     }
 
-    /// What Iceberg's rules keep: young snapshots, those of tags, and the latest of each branch.
+    /// What Iceberg's rules keep: young snapshots, those of tags, and the latest of each branch. A tag that is a write's
+    /// receipt is about to be removed, so its descendants stay too.
     fn retained(&self, table: &TableMetadata, now_ms: i64) -> HashSet<i64> {
         let is_younger =
             |it: &Snapshot, age_ms: u128| i128::from(now_ms) - i128::from(it.timestamp_ms) < age_ms as i128;
         let young = table.snapshots().filter(|it| is_younger(it, self.retention.as_millis()));
         let mut retained: HashSet<_> = young.map(|it| it.snapshot_id).collect();
+        let receipts = table.references().filter(|(name, _)| is_private(name)).map(|(_, it)| it.snapshot_id);
+        let is_recent = |id: &i64| table.snapshot_by_id(*id).is_some_and(|it| is_younger(it, RECEIPT_LIFE.as_millis()));
+        retained.extend(with_descendants(table, receipts.filter(is_recent).collect()));
         let default_least = self.retain_last.or_else(|| table.property(LEAST_KEPT)?.parse().ok()).unwrap_or(1);
         let main = table.current_snapshot_id().map(|id| table.main_at(id));
         for reference in table.references().map(|(_, it)| it).chain(&main) {
@@ -87,6 +95,17 @@ impl Expiry {
         }
         retained
     }
+}
+
+/// A snapshot that is spared must stay an ancestor of the current one. Before release 1.10, Iceberg's library takes any
+/// other for one that was rolled back. When it expires such a one, it deletes the files that this added, though they are live.
+fn with_descendants(table: &TableMetadata, mut ids: HashSet<i64>) -> HashSet<i64> {
+    let children = table.snapshots().filter_map(|it| Some((it.parent_snapshot_id?, it.snapshot_id))).into_group_map();
+    let mut unvisited = Vec::from_iter(ids.iter().copied().filter(|id| table.snapshot_by_id(*id).is_some()));
+    while let Some(id) = unvisited.pop() {
+        unvisited.extend(children.get(&id).into_iter().flatten().filter(|child| ids.insert(**child)));
+    }
+    ids
 }
 
 /// The snapshots from the earliest that a write has seen on. It validates against those, its own receipt may be among them,
@@ -163,7 +182,18 @@ mod tests {
     }
 
     #[test]
-    fn a_reader_keeps_its_snapshot_and_a_writer_all_since() {
+    fn what_is_spared_for_a_reader_or_a_receipt_stays_an_ancestor() {
+        let in_use = InUse { snapshots: [0, 6].into(), writes: Vec::new() };
+        assert_eq!(kept(&table(json!({})), 0, None, in_use), [6, 7, 8, 9]);
+        let refs = json!({holdfast_commit::private_mark(&"0".repeat(32)): {"snapshot-id": 7, "type": "tag"}});
+        let table = table(refs);
+        assert_eq!(kept(&table, 0, None, InUse::default()), [7, 8, 9]);
+        let expiry = Expiry::new(&table, Duration::ZERO, None).unwrap();
+        assert_eq!(expiry.retained(&table, 10 + RECEIPT_LIFE.as_millis() as i64), [7, 9].into());
+    }
+
+    #[test]
+    fn a_writer_keeps_all_snapshots_since_the_first_that_it_saw() {
         let intent = json!({
             "token": "", "catalog": "", "schema": "", "name": "", "position": 0, "is_lenient": false,
             "operation": {"Write": {
@@ -171,10 +201,10 @@ mod tests {
                 "schema": {"type": "struct", "schema-id": 0, "fields": []}, "spec": {"spec-id": 0, "fields": []},
             }},
         });
-        for (snapshots, expected) in [(vec![], vec![2, 7, 8, 9]), (vec![6, 77], vec![2, 6, 7, 8, 9])] {
+        for (snapshots, expected) in [(vec![], vec![7, 8, 9]), (vec![6, 77], vec![6, 7, 8, 9])] {
             let intent = serde_json::from_value(intent.clone()).unwrap();
             let writes = vec![LiveWrite { intent, snapshots, age: Duration::ZERO }];
-            assert_eq!(kept(&table(json!({})), 0, None, InUse { snapshots: [2].into(), writes }), expected);
+            assert_eq!(kept(&table(json!({})), 0, None, InUse { snapshots: [].into(), writes }), expected);
         }
     }
 }
