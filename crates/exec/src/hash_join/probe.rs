@@ -114,8 +114,6 @@ pub struct Prober {
     unmatched: Unmatched,
     /// The rows before this one have no more pairs in this pass.
     row: usize,
-    /// For a join that gives pairs, the next pair of each row of the batch that has one left, as rows of the table and the batch.
-    pending: (Vec<u32>, Vec<u32>),
 }
 
 impl Prober {
@@ -133,7 +131,6 @@ impl Prober {
             pairs_per_row: 0,
             unmatched: Unmatched::default(),
             row: 0,
-            pending: (vec![], vec![]),
         }
     }
 
@@ -196,9 +193,7 @@ impl Prober {
         if self.spec.tests_probe_rows() {
             return self.candidates_of_unmatched_rows();
         }
-        if self.spec.gives_pairs() {
-            return self.candidates_of_all_chains();
-        }
+        let tests_table_rows = !self.spec.gives_pairs();
         let (mut table, mut probe) = (Vec::with_capacity(BATCH_PAIRS), Vec::with_capacity(BATCH_PAIRS));
         while self.row < self.links.len() && table.len() < BATCH_PAIRS {
             if let Some(ahead) = self.links.get(self.row + PREFETCH_ROWS) {
@@ -206,7 +201,7 @@ impl Prober {
             }
             let mut link = self.links[self.row];
             while link != END && table.len() < BATCH_PAIRS {
-                if self.table_matched[link as usize - 1] {
+                if tests_table_rows && self.table_matched[link as usize - 1] {
                     // If every pair matches, an earlier row with this key has been through the whole chain.
                     link =
                         if certain { END } else { self.unmatched.first_from(link, &self.table, &self.table_matched) };
@@ -218,27 +213,6 @@ impl Prober {
             }
             self.links[self.row] = link;
             self.row += usize::from(link == END);
-        }
-        (table, probe)
-    }
-
-    /// Takes one step along every row's chain, then a second along those that go on, and so forth. Unlike a walk to the end
-    /// of one chain at a time, this has no branch on a chain's length, and its cache misses overlap.
-    fn candidates_of_all_chains(&mut self) -> (Vec<u32>, Vec<u32>) {
-        if self.pending.0.is_empty() {
-            self.pending = first_pairs(&self.links);
-        }
-        let (mut table, mut probe) = (Vec::with_capacity(BATCH_PAIRS), Vec::with_capacity(BATCH_PAIRS));
-        let (next_table, next_probe) = &mut self.pending;
-        while !next_table.is_empty() && (table.is_empty() || table.len() + next_table.len() <= BATCH_PAIRS) {
-            table.extend_from_slice(next_table);
-            probe.extend_from_slice(next_probe);
-            let kept = step_along_chains(&self.table, next_table, next_probe);
-            next_table.truncate(kept);
-            next_probe.truncate(kept);
-        }
-        if next_table.is_empty() {
-            self.row = self.links.len();
         }
         (table, probe)
     }
@@ -327,17 +301,6 @@ fn first_pairs(links: &[Link]) -> (Vec<u32>, Vec<u32>) {
     table.truncate(count);
     probe.truncate(count);
     (table, probe)
-}
-
-/// Replaces each pair by the next of its chain, moves those that have one to the front, and gives their number.
-fn step_along_chains(chains: &Table, table: &mut [u32], probe: &mut [u32]) -> usize {
-    let mut kept = 0;
-    for pair in 0..table.len() {
-        let link = chains.after(table[pair] + 1);
-        (table[kept], probe[kept]) = (link.wrapping_sub(1), probe[pair]);
-        kept += usize::from(link != END);
-    }
-    kept
 }
 
 fn keep(rows: UInt32Array, wanted: &BooleanArray) -> UInt32Array {

@@ -3,20 +3,13 @@
 //! A plain decoder cannot look at an element until it has worked out the size of the one before. Here the first pass finds
 //! all elements in a window of 64 bytes at once, checks them, and lists where each is copied from and to. The second pass
 //! only moves bytes, and none of its steps waits for the one before.
-//!
-//! A batch's input is first copied to the part of the output that is still free. Literals and copies then have their sources
-//! in one buffer, so the list needs only short distances, of which a vector holds far more than it does addresses.
-//!
-//! ```text
-//! | written before | the batch's output | LONGEST | the batch's input | free |
-//!                  ^ distances count from here
-//! ```
 
 #![allow(unsafe_code, reason = "vector loads and stores take pointers")]
 
 use std::arch::x86_64::*;
 use std::iter::zip;
 use std::mem::{MaybeUninit, transmute};
+use std::ptr::with_exposed_provenance as at;
 
 use super::{Output, STRIDE};
 
@@ -30,7 +23,7 @@ const BATCH: usize = 24;
 /// The processor's own prefetching does not keep up with loops that read and write in bursts.
 const PREFETCH_BYTES: usize = 3072;
 /// Marks the destination of a move that is longer than `STRIDE`, or reads what it writes itself.
-const IS_LONG: u16 = 1 << 15;
+const IS_LONG: u32 = 1 << 31;
 
 /// For each period up to 64, the positions that repeat a pattern of that length. The last is simply 0 to 63.
 static PATTERNS: [__m512i; LONGEST + 1] = {
@@ -45,10 +38,10 @@ static PATTERNS: [__m512i; LONGEST + 1] = {
 };
 
 struct Moves {
-    /// Negative for a copy from before the batch.
-    from: [MaybeUninit<i32>; BATCH * MOST_PER_WINDOW],
-    /// Perhaps with `IS_LONG`.
-    to: [MaybeUninit<u16>; BATCH * MOST_PER_WINDOW],
+    /// An address in the input for a literal, and in the output for a copy.
+    from: [MaybeUninit<usize>; BATCH * MOST_PER_WINDOW],
+    /// A position in the output, perhaps with `IS_LONG`.
+    to: [MaybeUninit<u32>; BATCH * MOST_PER_WINDOW],
     count: usize,
     long_count: usize,
 }
@@ -63,29 +56,29 @@ pub fn elements(input: &[u8], read: usize, output: &mut Output, written: usize) 
         count: 0,
         long_count: 0,
     };
-    let ends = moves.list(input, read, &mut output[written..], written);
-    let start = output.as_mut_ptr().wrapping_add(written);
+    let (room, output) = (output.len().min(IS_LONG as usize), output.as_mut_ptr());
+    let ends = moves.list(input, read, output.expose_provenance(), room, written);
     // SAFETY: `list` has written so many.
     let (from, to) =
         unsafe { (moves.from[..moves.count].assume_init_ref(), moves.to[..moves.count].assume_init_ref()) };
-    // SAFETY: `list` has checked that `LONGEST` bytes from each source and each destination are within the output,
-    // and that a copy's source is before its destination. Each destination is where the element before ends, so all bytes
-    // before it are initialized. So are those of the batch's input, which no move reaches.
+    // SAFETY: `list` has checked that `LONGEST` bytes from each source and each destination are within the input or the
+    // output, and that a copy's source is before its destination. Each destination is where the element before ends, so
+    // all bytes before it are initialized.
     unsafe {
         // Among many long moves, a branch would be mispredicted too often.
         if moves.long_count > moves.count / 16 {
             for (&from, &to) in zip(from, to) {
-                move_long(start.offset(from as isize), start.add((to & !IS_LONG) as usize));
+                move_long(at(from), output.add((to & !IS_LONG) as usize));
             }
         } else if moves.long_count == 0 {
             for (&from, &to) in zip(from, to) {
-                start.add(to as usize).copy_from(start.offset(from as isize), STRIDE);
+                output.add(to as usize).copy_from(at(from), STRIDE);
             }
         } else {
             for (&from, &to) in zip(from, to) {
                 match to.checked_sub(IS_LONG) {
-                    None => start.add(to as usize).copy_from(start.offset(from as isize), STRIDE),
-                    Some(to) => move_long(start.offset(from as isize), start.add(to as usize)),
+                    None => output.add(to as usize).copy_from(at(from), STRIDE),
+                    Some(to) => move_long(at(from), output.add(to as usize)),
                 }
             }
         }
@@ -108,9 +101,9 @@ unsafe fn move_long(from: *const MaybeUninit<u8>, to: *mut MaybeUninit<u8>) {
 }
 
 impl Moves {
-    /// The first pass. `free` is the output after `written`. Gives what will have been read and written after the moves.
+    /// The first pass. `output` is the address of `room` bytes. Gives what will have been read and written after the moves.
     #[target_feature(enable = "avx512f,avx512bw,avx512vbmi,bmi2,popcnt")]
-    fn list(&mut self, input: &[u8], read: usize, free: &mut Output, written: usize) -> (usize, usize) {
+    fn list(&mut self, input: &[u8], read: usize, output: usize, room: usize, mut written: usize) -> (usize, usize) {
         // Each step is a long chain of instructions that wait for each other. The processor can only overlap those of
         // several windows if each step has a loop of its own.
         let (mut windows, mut count) = ([const { MaybeUninit::uninit() }; BATCH], 0);
@@ -126,59 +119,53 @@ impl Moves {
         }
         // SAFETY: So many have been written.
         let windows = unsafe { windows[..count].assume_init_ref() };
-        let (mut elements, mut most) = ([const { MaybeUninit::uninit() }; BATCH], 0);
+        let mut elements = [const { MaybeUninit::uninit() }; BATCH];
         for (n, window) in windows.iter().enumerate() {
-            most += elements[n].write(Elements::of(window, vector(bytes[n]), vector(bytes[n + 1]))).total;
+            elements[n].write(Elements::of(window, vector(bytes[n]), vector(bytes[n + 1])));
         }
-        let most = most.min(IS_LONG as usize - 1);
-        let input_at = most + LONGEST + free.as_ptr().wrapping_add(most).addr().wrapping_neg() % WINDOW;
-        let Some(copy) = free.get_mut(input_at..input_at + (count + 1) * WINDOW + LONGEST) else {
-            return (read, written);
-        };
-        let copy = copy.as_chunks_mut::<WINDOW>().0;
-        let (mut end, mut made, mut moves, mut long_moves) = (read, 0, 0, 0);
+        let mut end = read;
         // SAFETY: One has been written for each window.
         for (n, elements) in unsafe { elements[..count].assume_init_ref() }.iter().enumerate() {
-            let used = windows[n].used;
-            // No offset of two bytes can reach before the start once so much has been written.
-            let invalid = if written > 0xffff { elements.without_offset() } else { elements.invalid(written + made) };
-            if made + elements.total > most || invalid & used != 0 {
+            if written + elements.total + LONGEST > room || elements.invalid(written) & windows[n].used != 0 {
                 break;
             }
             for line in 0..3 {
-                _mm_prefetch::<_MM_HINT_T0>(copy[0].as_ptr().wrapping_add(made + PREFETCH_BYTES + 64 * line).cast());
+                _mm_prefetch::<_MM_HINT_T0>(at(output + written + PREFETCH_BYTES + 64 * line));
             }
-            copy[n].write_copy_of_slice(&bytes[n]);
-            copy[n + 1].write_copy_of_slice(&bytes[n + 1]);
-            long_moves += (self.put(moves, elements, input_at + n * WINDOW, made) & used).count_ones() as usize;
-            moves += used.count_ones() as usize;
-            (end, made) = (read + n * WINDOW + windows[n].end, made + elements.total);
+            self.push(elements, windows[n].used, bytes[n..].as_ptr().expose_provenance(), output, written);
+            (end, written) = (read + n * WINDOW + windows[n].end, written + elements.total);
         }
-        (self.count, self.long_count) = (moves, long_moves);
-        (end, written + made)
+        (end, written)
     }
 
-    /// Lists a window's elements from place `first` on, and gives a bit for each that is long. The last two arguments are the
-    /// distances to the copy of the window and to its output.
+    /// `used` has a bit for each of the elements that count, which are the first. `window` and `output` are addresses.
     #[target_feature(enable = "avx512f,avx512bw,popcnt")]
-    fn put(&mut self, first: usize, elements: &Elements, input_at: usize, output_at: usize) -> u32 {
+    fn push(&mut self, elements: &Elements, used: u32, window: usize, output: usize, written: usize) {
         let &Elements { literals, positions, lengths, starts, .. } = elements;
         let offsets = elements.offsets_past_chains();
         let long = _mm512_cmpgt_epu16_mask(lengths, _mm512_set1_epi16(STRIDE as i16))
             | _mm512_mask_cmplt_epu16_mask(!literals, offsets, lengths);
-        let (from, to) = (&mut self.from[first..][..MOST_PER_WINDOW], &mut self.to[first..][..MOST_PER_WINDOW]);
-        let places = _mm512_add_epi16(starts, _mm512_set1_epi16(output_at as i16));
-        let origins = _mm512_mask_add_epi16(places, literals, positions, _mm512_set1_epi16((input_at + 1) as i16));
-        let places = _mm512_mask_add_epi16(places, long, places, _mm512_set1_epi16(IS_LONG as i16));
-        // SAFETY: The slice has room for a vector.
-        unsafe { _mm512_storeu_si512(to.as_mut_ptr().cast(), places) };
+        let (from, to) =
+            (&mut self.from[self.count..][..MOST_PER_WINDOW], &mut self.to[self.count..][..MOST_PER_WINDOW]);
+        let (of_copy, of_literal) =
+            (_mm512_set1_epi64((output + written) as i64), _mm512_set1_epi64(window as i64 + 1));
+        let origins = _mm512_mask_blend_epi16(literals, starts, positions);
         for half in 0..2 {
             let wide = |all| _mm512_cvtepu16_epi32(halves(all)[half]);
-            let sources = _mm512_sub_epi32(wide(origins), wide(offsets));
+            let places = _mm512_add_epi32(wide(starts), _mm512_set1_epi32(written as i32));
+            let places =
+                _mm512_mask_or_epi32(places, (long >> (16 * half)) as u16, places, _mm512_set1_epi32(IS_LONG as i32));
             // SAFETY: The slice has room for a vector.
-            unsafe { _mm512_storeu_si512(from[16 * half..][..16].as_mut_ptr().cast(), sources) };
+            unsafe { _mm512_storeu_si512(to[16 * half..][..16].as_mut_ptr().cast(), places) };
+            for (quarter, distances) in (2 * half..).zip(halves(_mm512_sub_epi32(wide(origins), wide(offsets)))) {
+                let bases = _mm512_mask_blend_epi64((literals >> (8 * quarter)) as u8, of_copy, of_literal);
+                let sources = _mm512_add_epi64(bases, _mm512_cvtepi32_epi64(distances));
+                // SAFETY: The slice has room for a vector.
+                unsafe { _mm512_storeu_si512(from[8 * quarter..][..8].as_mut_ptr().cast(), sources) };
+            }
         }
-        long
+        self.count += used.count_ones() as usize;
+        self.long_count += (long & used).count_ones() as usize;
     }
 }
 
@@ -300,12 +287,6 @@ impl Elements {
         offsets = _mm512_mask_add_epi16(offsets, links, offsets, _mm512_alignr_epi32::<12>(offsets, zero));
         links &= links << 8;
         _mm512_mask_add_epi16(offsets, links, offsets, _mm512_alignr_epi32::<8>(offsets, zero))
-    }
-
-    /// A bit for each copy whose offset is zero.
-    #[target_feature(enable = "avx512f,avx512bw")]
-    fn without_offset(&self) -> u32 {
-        _mm512_mask_testn_epi16_mask(!self.literals, self.offsets, self.offsets)
     }
 
     /// A bit for each copy whose offset is zero or reaches before the output's start.
