@@ -28,6 +28,13 @@ decompressed all of it. Twelve slices would have cost six times. It was taken ou
 
 Slices should pay for files with small pages and an offset index, by which a slice could also fetch only its own pages. That was not measured.
 
+## Built: idle cores decompress
+Before each block, a scan offers its fetched columns to the worker's idle cores (`scan/idle_cores.rs`, `worker/compute/lending.rs`). Whoever comes to a column first decompresses it,
+so no work is repeated whatever the pages are. The pages take spare memory of that for prefetching, and the time is charged to the attempt. A scan that passes under one row in 10,000
+offers nothing, since it steps over most pages.
+
+**The gain is not established.** The machine had a load of 75 to 100, so cores that the worker took for idle were not. Five columns of `customer` took 0.18 s against 0.19 in one race
+and 0.15 against 0.18 in another, and one column of `part` the same as before. By the profiles, about 6% of TPC-H's time could go *(calculated)*.
+
 ## Not built
-- **Decompress a row group's columns on several cores** when the worker has idle ones. It repeats no work whatever the pages are, but a task would no longer have one core at a time.
 - **More partitions.** 64 leave the same eighth idle on 12 tasks, and 128 make every block a quarter of the size.

@@ -2,7 +2,7 @@
 //!
 //! A task has one core, and a row group is not divided among tasks. So cores idle beside a table of few row groups, and
 //! beside the last tasks of any scan. Decompressing is about half of a scan's work, and no row depends on who does it.
-//! journal/idle-cores.md has the gain.
+//! journal/idle-cores.md has the measurements.
 
 use std::collections::VecDeque;
 use std::fmt::Debug;
