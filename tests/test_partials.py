@@ -59,6 +59,14 @@ def filters(lake: Lake) -> str:
     return lake.warm("SELECT sum(cents) FROM {t} WHERE lane = 5").replace("5", "6")
 
 
+def scan(lake: Lake) -> str:
+    return filters(lake)
+
+
+def inputs(lake: Lake) -> str:
+    return filters(lake)
+
+
 def operators(lake: Lake) -> str:
     lake.write("", EVENTS)
     return lake.warm("SELECT lane, sum(cents % 5) FROM {t} GROUP BY 1").replace("5", "6")
@@ -133,7 +141,7 @@ def deletion_vectors(lake: Lake) -> str:
 
 
 CHANGES = [thresholds, filters, operators, extent, version, columns, other_tables, subqueries, runtime_filters]
-CHANGES += [position_deletes, equality_deletes, deletion_vectors]
+CHANGES += [position_deletes, equality_deletes, deletion_vectors, scan, inputs]
 SPREAD = {"single_task_bytes": "64KiB"}
 
 

@@ -219,6 +219,7 @@ STORIES = {
     "snapshot": changed_table,
     "operators": other_query,
     "files": changed_table,
+    "plan": other_query,
     "scope": table_that_is_not_read_whole,
     "page-rows": smaller_pages,
 }

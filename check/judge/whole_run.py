@@ -20,6 +20,7 @@ LEAST_A_MINUTE = {
     "complete on a changing table": 8,
     "complete and not repeatable": 20,
     "complete and naming something unrepeatable twice": 15,
+    "complete with a reused result": 1,
     "complete after tasks were run again": 10,
     # Neither this nor the last tells a task that a fault struck from one that an idle worker took from a busy one.
     "complete after work was wasted": 10,
@@ -90,6 +91,10 @@ def counts(history: History) -> dict[str, int]:
         "complete on a changing table": sum(story.template.rule == "snapshot" for story in complete),
         "complete and not repeatable": sum(map(_has_many_answers, complete)),
         "complete and naming something unrepeatable twice": sum(story.template in NAMED_TWICE for story in complete),
+        "complete with a reused result": sum(story.most("reused_result") for story in complete),
+        "complete with reused partial aggregates": sum(
+            story.most("reused_bytes") > 0 and not story.most("reused_result") for story in complete
+        ),
         "complete after tasks were run again": len(rerun),
         "complete after work was wasted": sum(story.most("wasted_ms") > 0 for story in rerun),
         "complete after a loss was made up for": sum(story.most("recovery_attempts") > 0 for story in complete),
