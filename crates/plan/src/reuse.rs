@@ -135,3 +135,25 @@ impl DeleteHashes {
 fn hash(value: &impl Serialize) -> [u8; 16] {
     xxh3_128(&codec::encode(value)).to_le_bytes()
 }
+
+#[cfg(test)]
+mod tests {
+    use holdfast_tables::file::{Constant, Format, PinnedFile, Version};
+
+    use super::*;
+    use crate::split::Extent;
+
+    /// A Hive metastore can rename a partition and leave its files where they are.
+    #[test]
+    fn a_file_gets_a_new_name_when_only_its_partition_value_changes() {
+        let ids_in = |day: i64| {
+            let pinned =
+                PinnedFile { url: "s3://lake/0".into(), size: 9, version: Version::ETag("a".into()), grant: None };
+            let constants = vec![Constant { column: 1, value: day.into() }];
+            let file = Arc::new(DataFile { constants, ..DataFile::new(pinned, Format::Parquet) });
+            extent_ids(&[Split { file, extents: vec![Extent { bytes: 0..9, rows: 1 }] }])
+        };
+        assert_eq!(ids_in(1), ids_in(1));
+        assert_ne!(ids_in(1), ids_in(2));
+    }
+}
