@@ -141,6 +141,8 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [The binary that ships has a profile of its own](dist-profile.md)
 - [Runtime filters of any size](large-runtime-filters.md)
 - [Kept plans, whole results and shared runs](whole-results.md)
+- [Partial results that outlast appends and churn](partial-results.md)
+- [A second profile: NULLs, aggregates' states and the shuffle's loops](second-profile.md)
 
 ## Right answers, and how we know
 - [Arithmetic that is exact or fails](exact-arithmetic.md)
@@ -185,3 +187,5 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [The wrong store, the wrong clock, the old ledger](operator-mistakes.md)
 - [Telling a move from a copy](adopt.md)
 - [What to do with the parts of Trino's session that we lack](session-properties-and-transactions.md)
+- [A month of statements in SQL](history-in-sql.md)
+- [Login by browser](login-by-browser.md)

@@ -133,7 +133,10 @@ def _answer(options: Options, tables: Tables, store: Store, folder: Path) -> Non
 
 
 def _ceiling(options: Options, tables: Tables, store: Store, _: Path) -> None:
-    rates = ceiling.rates(store.signed_urls(f"{tables.name}/"), options.start_at)
+    urls = store.signed_urls(f"{tables.name}/")
+    if time.time() > options.start_at:
+        raise SystemExit("--start-at has passed, so the rates would be too low: give a later time")
+    rates = ceiling.rates(urls, options.start_at)
     store.put(f"ceiling/{options.index}", json.dumps(rates).encode())
 
 
