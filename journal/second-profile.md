@@ -33,7 +33,7 @@ Scans of 12 tasks often had 13 to 15 attempts. When the first worker finished, a
 In one run of q4 the others ended after 109 ms, and the two stolen ones after 154. Nothing is now taken from a worker before its first report on the stage. That was not timed by itself.
 
 ## What failed
-The code of the first three is in TRIAL.
+The code of the first three is in 8b98e5a8.
 
 | | result |
 |---|---|

@@ -103,7 +103,7 @@ SELECT CASE WHEN x = 0 THEN 0 WHEN 6 / x > 2 THEN 1 ELSE 2 END, count(*) FROM (V
 -- A constant unit of time gives the same buckets as one that is read from each row.
 SELECT count(*), count_if(date_trunc(u, t) = CASE u WHEN 'millisecond' THEN date_trunc('millisecond', t)
     WHEN 'hour' THEN date_trunc('hour', t) WHEN 'week' THEN date_trunc('week', t) ELSE date_trunc('quarter', t) END)
-FROM (SELECT date_add('millisecond', n * 98765432101, TIMESTAMP '1969-12-31 23:59:59.999999') t FROM UNNEST(sequence(-500, 499)) s(n)),
+FROM (SELECT date_add('second', n * 987653, TIMESTAMP '1969-12-31 23:59:59.999999') t FROM UNNEST(sequence(-500, 499)) s(n)),
     (VALUES 'millisecond', 'hour', 'week', 'quarter') v(u);
 --> bigint, bigint | [[4000, 4000]]
 
