@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use holdfast_protocol::{Lane, Load, NodeId, WorkerInfo};
+use holdfast_protocol::{Lane, Load, NodeId, Role, WorkerInfo};
 
 use crate::hash;
 
@@ -14,6 +14,8 @@ use crate::hash;
 const RING_POINTS: u64 = 64;
 /// How far down the list of the least busy workers to look for one that has room.
 const SEARCH_LIMIT: usize = 32;
+/// So many workers are compared by their speeds. The least busy alone would leave out the fast, which have been given most.
+const FEW: usize = 64;
 /// A scan goes to one of the first three homes of its data if it can, so two besides its own may well have it.
 const OTHER_HOMES: usize = 2;
 /// The load of a worker with an attempt in every slot. It is fine enough to compare workers of different sizes.
@@ -242,8 +244,7 @@ impl Placement {
 
     /// Returns the least busy workers of that zone, or else of each, without those that are at risk.
     pub fn least_busy_few(&self, zone: Option<ZoneId>, lane: Lane) -> impl Iterator<Item = NodeId> {
-        let ranks =
-            self.zone_or_all(zone).iter().flat_map(move |it| it.ranked[lane as usize].iter().take(SEARCH_LIMIT));
+        let ranks = self.zone_or_all(zone).iter().flat_map(move |it| it.ranked[lane as usize].iter().take(FEW));
         ranks.filter(|(at_risk, ..)| !at_risk).map(|&(.., id)| id)
     }
 
@@ -262,7 +263,12 @@ impl Placement {
         let zones = self.zone_or_all(zone);
         let shuns_risk = shuns_risk && zones.iter().any(|zone| zone.safe_workers > 0);
         let will_do = |&&(at_risk, .., id): &&Rank| !(at_risk && shuns_risk) && allowed(id);
-        let best = zones.iter().filter_map(|zone| zone.ranked[lane as usize].iter().take(SEARCH_LIMIT).find(will_do));
+        // Those at risk come last, and in a large zone a search from the front would never reach them.
+        let best = zones.iter().map(|zone| &zone.ranked[lane as usize]).filter_map(|ranked| {
+            let first_at_risk = (true, 0, 0, 0, NodeId::new(Role::Worker, 0));
+            let safe = ranked.range(..first_at_risk).take(SEARCH_LIMIT);
+            safe.chain(ranked.range(first_at_risk..).take(SEARCH_LIMIT)).find(will_do)
+        });
         best.min().map(|&(.., id)| id)
     }
 }

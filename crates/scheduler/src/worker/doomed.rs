@@ -6,12 +6,16 @@
 //! That takes the whole fleet's links, where a drain has only one. If there proves to be time after all, they are still saved.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use holdfast_protocol::{AttemptId, QueryId, ToCoordinator};
 
 use super::Worker;
 use super::local_query::Held;
 use super::saving::Reason;
+
+/// An upload that would end this close to the deadline may well miss it. It goes ahead, but its output counts as doomed too.
+const MARGIN: Duration = Duration::from_secs(3);
 
 impl Worker {
     /// The size of the needed outputs whose uploads have yet to begin.
@@ -28,16 +32,19 @@ impl Worker {
         // On average, half of what is under way has been sent.
         let under_way = self.saver.uploading().map(|(query, id)| bytes(query, *id)).sum::<u64>() / 2;
         let mut room = self.saver.bytes_within(left).saturating_sub(under_way);
+        let margin = self.saver.bytes_within(MARGIN.min(left / 2));
         let all_fits = self.needed_upload_bytes() <= room;
 
         let (mut kept, mut doomed) = (Vec::new(), BTreeMap::<QueryId, Vec<_>>::new());
         for (reason, query, id) in std::mem::take(&mut self.saver.backlog).into_iter().rev() {
             let Some(held) = self.queries.get_mut(&query).and_then(|it| it.outputs.get_mut(&id)) else { continue };
             let has_room = held.upload_bytes() <= room && (all_fits || self.saver.is_dear_to_make(held));
+            let is_sure = held.upload_bytes() == 0 || (has_room && held.upload_bytes() + margin <= room);
             if has_room || reason == Reason::Requested || held.upload_bytes() == 0 {
                 room = room.saturating_sub(held.upload_bytes());
-                kept.push((reason, query, id));
-            } else if reason == Reason::Drain && !held.doomed {
+                kept.push((reason, query.clone(), id));
+            }
+            if reason == Reason::Drain && !is_sure && !held.doomed {
                 held.doomed = true;
                 doomed.entry(query).or_default().push(id);
             }

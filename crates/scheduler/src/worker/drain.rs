@@ -45,7 +45,9 @@ impl Drain {
     fn has_time_for(&self, now: Time, job: &Job) -> bool {
         let notice = self.deadline - self.noticed;
         let last_finish = self.noticed + (notice - (notice / RESERVE_PARTS).min(LONGEST_RESERVE));
-        let Some(started) = job.started.filter(|_| !job.blocked && job.paused_since.is_none()) else { return false };
+        let Some(started) = job.started.filter(|_| job.blocked_since.is_none() && job.paused_since.is_none()) else {
+            return false;
+        };
         match job.expected_ms.map(|ms| started + Duration::from_millis(ms.into()) * EXPECTED_PERCENT / 100) {
             Some(expected_end) if now < expected_end => expected_end <= last_finish,
             // With no estimate to go by it gets half the notice, or all of it if it may have a speculative attempt.

@@ -29,8 +29,8 @@ pub(super) struct Job {
     pub arrived: Time,
     /// `None` while it is queued.
     pub started: Option<Time>,
-    /// It waits for a lost input.
-    pub blocked: bool,
+    /// Since when it has waited for a lost input.
+    pub blocked_since: Option<Time>,
     /// Since when it has done nothing but wait for its reader,
     pub paused_since: Option<Time>,
     /// and whether that is long.
@@ -48,7 +48,7 @@ impl Job {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.blocked || self.parked
+        self.blocked_since.is_some() || self.parked
     }
 
     pub fn has_place(&self) -> bool {

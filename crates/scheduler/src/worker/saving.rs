@@ -14,7 +14,7 @@ use std::time::Duration;
 use holdfast_protocol::{AttemptId, Durability, QueryId, Save, ToCoordinator};
 
 use super::insurance::Insurance;
-use super::local_query::Held;
+use super::local_query::{Held, Job};
 use super::{Action, Settings, Worker};
 use crate::budget::Pacer;
 use crate::policy::upload_part_bytes;
@@ -28,6 +28,8 @@ const PARTS_AT_ONCE: u64 = 8;
 const PARTS_PER_UPLOAD: u64 = 3;
 /// While a drain gives way to readers, an upload begins only if less than this is under way.
 const YIELDING_BYTES: u64 = 4 << 20;
+/// Background saves give way to a rebuild for at most this long, so that a query that is stuck still saves what it has.
+const GIVE_WAY_FOR: Duration = Duration::from_secs(8);
 const REVIEW_EVERY: Duration = Duration::from_millis(200);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 /// With no upload finishing for this long, the store is in trouble, and tasks no longer wait for it.
@@ -260,6 +262,11 @@ impl Worker {
         let (insurance, least_age) = (&self.saver.insurance, self.settings.write_behind_after);
         let life = self.risks().map(|risk| insurance.life(risk, unsaved_bytes)).min().unwrap_or_default();
 
+        // What a blocked attempt waits for is being made, quite likely from outputs that leave through this worker's link.
+        let has_just_blocked = |job: &Job| job.blocked_since.is_some_and(|since| self.now - since < GIVE_WAY_FOR);
+        let recovering = self.queries.iter().filter(|(_, local)| local.jobs.values().any(has_just_blocked));
+        let recovering: Vec<_> = recovering.map(|(query, _)| query).collect();
+
         let mut backlog = Vec::new();
         for (query, local, held) in unsaved.filter(|(.., held)| held.not_before <= self.now) {
             let (id, needed, age) = (held.output.id, local.is_needed(held.output.id), self.now - held.since);
@@ -273,6 +280,7 @@ impl Worker {
                 _ if age < least_age => continue,
                 // A slow store raises the price, but is also why a drain might not finish.
                 _ if needed && self.warned => Reason::WriteBehind,
+                _ if recovering.contains(&query) => continue,
                 _ if insurance.pays(held, age, life) => Reason::WriteBehind,
                 _ if insurance.is_bargain(held, age, needed, least_age) => Reason::Bargain,
                 _ => continue,

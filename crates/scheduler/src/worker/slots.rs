@@ -43,7 +43,7 @@ impl Worker {
             rides: false,
             arrived: self.now,
             started: None,
-            blocked: false,
+            blocked_since: None,
             paused_since: None,
             parked: false,
             held_bytes: 0,
@@ -132,7 +132,7 @@ impl Worker {
         self.set_time(now);
         let job = self.queries.get_mut(query).and_then(|local| local.jobs.get_mut(&attempt));
         if let Some(job) = job.filter(|job| job.started.is_some()) {
-            job.blocked = blocked;
+            job.blocked_since = blocked.then(|| job.blocked_since.unwrap_or(now));
         }
     }
 

@@ -51,7 +51,7 @@ impl Query {
     }
 
     /// Returns how long the fleet needs at least for what is left of the stage and of its readers.
-    fn wanted_for(&self, shared: &Shared, id: StageId) -> Duration {
+    pub(super) fn wanted_for(&self, shared: &Shared, id: StageId) -> Duration {
         let stages = self.graph.stages().iter().filter(|it| it.id() == id || it.definition().inputs.contains(&id));
         let left_us = |it: &StageState| it.tally().mean_run_us().unwrap_or(0) * u64::from(it.need().missing());
         Duration::from_micros(stages.map(left_us).sum()) / shared.fleet.placement.slots().max(1)

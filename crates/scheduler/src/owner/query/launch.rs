@@ -49,7 +49,8 @@ impl Query {
         self.settle_in_zone(shared, stage);
         let stage = &self.graph[stage];
         let rebuild = self.is_rebuild(stage);
-        let first = stage.task(stage.need().pending()[0]);
+        let next = stage.need().pending()[0];
+        let first = stage.task(next);
         if self.search.awaits_listing() && (first.was_launched() || self.adoption.may_lack_launches()) {
             return false;
         }
@@ -80,12 +81,13 @@ impl Query {
             homes: self.homes.of(&shared.fleet.placement, zone, stage),
             attempts: &self.attempts,
             estimator: self.speeds.estimator(stage),
-            thief: self.stealing.thief_of(stage.task_id(stage.need().pending()[0])),
+            thief: self.stealing.thief_of(stage.task_id(next), stage.need().next_piece(next)),
             used: self.orders.workers(),
             zone,
             lane,
             rebuild,
             is_early,
+            lacks_inputs: !is_early && !self.graph.has_all_inputs(stage.id()),
             miss_us: self.workload.miss_us(stage),
             waits_for_store: self.workload.waits_for_store(stage.id()),
             has_backlog: stage.need().pending().len() > BACKLOG_PER_SLOT * shared.fleet.placement.slots() as usize,
@@ -135,7 +137,7 @@ impl Query {
     ) -> AttemptId {
         let id = self.attempts.name(task, self.epoch());
         self.poison.note_launch(shared.now, self.has_finished(task));
-        self.stealing.note_launch(task);
+        self.stealing.note_launch(task, piece);
         self.send_locations(shared, task.stage, worker);
         self.flow.note_launch(id, allowed_result_bytes);
         let mut launch = Launch { allowed_result_bytes, ..self.describe(shared, id, piece, worker, rebuild) };

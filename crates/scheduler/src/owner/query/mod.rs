@@ -77,6 +77,7 @@ mod releases;
 mod restores;
 mod riding;
 mod search;
+mod spares;
 mod speeds;
 mod stall;
 mod stealing;

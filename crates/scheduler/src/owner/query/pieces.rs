@@ -50,17 +50,17 @@ impl Query {
         }
     }
 
-    /// Whether the tasks that the stage has yet to launch would use at most half of the links, or with the rebuilds of other
-    /// stages half of the slots.
+    /// Whether the tasks that the stage has yet to launch are no more than the links, or with the rebuilds of other
+    /// stages would use at most half of the slots.
     fn leaves_fleet_idle(&self, shared: &Shared, stage: &StageState, under_way: &UnderWay) -> bool {
         let (placement, missing) =
             (&shared.fleet.placement, stage.missing().filter(|it| !under_way.whole[it.index as usize]).count());
         let beside = self.graph.stages().iter().filter(|it| it.id() != stage.id() && it.tally().has_finished());
         let all = missing as u32 + beside.map(|it| it.need().missing()).sum::<u32>();
-        missing > 0 && (2 * missing <= placement.workers() || 2 * all <= placement.slots())
+        missing > 0 && (missing <= placement.workers() || 2 * all <= placement.slots())
     }
 
-    /// Gives a second attempt to each piece that is late. Stealing leaves pieces alone.
+    /// Gives a second attempt to each piece that is late. Unlike stealing, this needs no report of its progress.
     pub(super) fn race_late_pieces(&mut self, shared: &mut Shared) {
         if self.attempts.pieces() == 0 {
             return;

@@ -47,6 +47,8 @@ pub(super) struct Placing<'a> {
     pub rebuild: bool,
     /// An input of the stage is still being made, so it gets only the cores that nobody else wants.
     pub is_early: bool,
+    /// Some of its inputs are being made again. Those attempts will have ended before this one does most of its work.
+    pub lacks_inputs: bool,
     pub waits_for_store: bool,
     /// What a task would lose by running away from its home, if the stage has been finding its data in the caches.
     pub miss_us: u64,
@@ -130,14 +132,20 @@ impl Placing<'_> {
     /// sooner.
     fn soonest(&self, index: u32) -> Option<NodeId> {
         let is_piece = self.stage.task(index).is_cut();
-        let will_do = |&worker: &NodeId| self.is_allowed(index, worker) && (is_piece || self.has_room(worker));
+        let ahead = |worker| match self.lacks_inputs {
+            true => self.attempts.count_of(worker, self.stage.id()),
+            false => self.attempts.count_on(worker, self.stage.id()),
+        };
+        let is_half_free = |worker| 2 * ahead(worker) < self.placement.slots_of(worker);
+        let has_room = |worker| self.has_room(worker) || (self.lacks_inputs && is_half_free(worker));
+        let will_do = |&worker: &NodeId| self.is_allowed(index, worker) && (is_piece || has_room(worker));
         let rank = |&worker: &NodeId| {
-            let ahead = self.attempts.count_on(worker, self.stage.id());
+            let ahead = ahead(worker);
             let end_s = self.estimator.map_or(0.0, |estimator| {
                 let mut backlog = estimator.backlog(worker, self.placement.slots_of(worker));
-                (0..=ahead).map(|_| backlog.push(TaskMetrics::default())).fold(0.0, f64::max)
+                (0..=ahead).map(|_| backlog.push(TaskMetrics::default(), 1.0)).fold(0.0, f64::max)
             });
-            let end_s = if self.has_room(worker) { end_s } else { end_s * QUEUEING_PENALTY };
+            let end_s = if has_room(worker) { end_s } else { end_s * QUEUEING_PENALTY };
             (!self.placement.is_sound(worker), (end_s * 1e3) as u64, ahead)
         };
         self.placement.least_busy_few(self.zone, self.lane).filter(will_do).min_by_key(rank)

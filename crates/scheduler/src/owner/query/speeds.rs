@@ -37,6 +37,12 @@ struct Work {
     cpu_s: f64,
 }
 
+impl Work {
+    fn times(self, share: f64) -> Self {
+        Self { bytes: self.bytes * share, cpu_s: self.cpu_s * share }
+    }
+}
+
 impl From<TaskMetrics> for Work {
     fn from(metrics: TaskMetrics) -> Self {
         Self { bytes: metrics.store_bytes as f64 + metrics.fetched_bytes as f64, cpu_s: metrics.cpu_us as f64 / 1e6 }
@@ -184,20 +190,21 @@ pub(super) struct Backlog {
 }
 
 impl Backlog {
-    /// Adds an attempt that is under way, behind those added before. Returns when it would end.
-    pub fn push(&mut self, metrics: TaskMetrics) -> f64 {
+    /// Adds an attempt that is under way, behind those added before. Returns when it would end. `share` is 1 for a whole
+    /// task, and less for a piece.
+    pub fn push(&mut self, metrics: TaskMetrics, share: f64) -> f64 {
         let left = |had: f64, mean: f64| if had < mean { mean - had } else { had * OVERRUN_SHARE };
-        let had = Work::from(metrics);
+        let (had, task) = (Work::from(metrics), self.task.times(share));
         // It may be queued behind other queries, of which nothing else is known here.
         let start_s = if metrics.run_us == 0 { metrics.queued_us as f64 / 2e6 } else { 0.0 };
-        self.serve(start_s, Work { bytes: left(had.bytes, self.task.bytes), cpu_s: left(had.cpu_s, self.task.cpu_s) })
+        self.serve(start_s, Work { bytes: left(had.bytes, task.bytes), cpu_s: left(had.cpu_s, task.cpu_s) })
     }
 
     /// Returns when one more attempt would end, if its task needs at least what `known` shows.
-    pub fn end_of_one_more(&self, known: TaskMetrics) -> f64 {
+    pub fn end_of_one_more(&self, known: TaskMetrics, share: f64) -> f64 {
         let whole = |had: f64, mean: f64| if had < mean { mean } else { had * (1.0 + OVERRUN_SHARE) };
-        let had = Work::from(known);
-        let work = Work { bytes: whole(had.bytes, self.task.bytes), cpu_s: whole(had.cpu_s, self.task.cpu_s) };
+        let (had, task) = (Work::from(known), self.task.times(share));
+        let work = Work { bytes: whole(had.bytes, task.bytes), cpu_s: whole(had.cpu_s, task.cpu_s) };
         self.clone().serve(0.0, work)
     }
 

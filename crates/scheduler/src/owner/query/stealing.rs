@@ -2,14 +2,14 @@
 //!
 //! Once a stage has no task left to launch, each attempt's predicted end is set against that of a new attempt on a worker
 //! with room, the thief. If the thief would be clearly sooner, it gets the task. The first attempt is taken back if it has
-//! done little, and otherwise races the new one. Rebuilds follow the same rule.
+//! done little, and otherwise races the new one. Rebuilds and their pieces follow the same rule.
 //!
-//! Only whole tasks move. Lineage sees a returned or a speculative attempt, and needs no rule of its own.
+//! No task is cut in order to move it. Lineage sees a returned or a speculative attempt, and needs no rule of its own.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use holdfast_protocol::{AttemptEnd, AttemptId, Failure, NodeId, TaskId, TaskMetrics};
+use holdfast_protocol::{AttemptEnd, AttemptId, Failure, NodeId, Piece, TaskId, TaskMetrics};
 
 use super::Query;
 use super::attempts::Running;
@@ -33,8 +33,8 @@ const PAUSE_PER_ITEM: Duration = Duration::from_micros(20);
 
 #[derive(Debug, Default)]
 pub(super) struct Stealing {
-    /// The worker that each task is meant for, until it is launched.
-    thieves: BTreeMap<TaskId, NodeId>,
+    /// The worker that each task or piece is meant for, until it is launched.
+    thieves: BTreeMap<(TaskId, Piece), NodeId>,
     thefts: BTreeMap<TaskId, u8>,
     has_news: bool,
     next_look: Time,
@@ -46,12 +46,12 @@ impl Stealing {
         self.has_news = true;
     }
 
-    pub fn thief_of(&self, task: TaskId) -> Option<NodeId> {
-        self.thieves.get(&task).copied()
+    pub fn thief_of(&self, task: TaskId, piece: Piece) -> Option<NodeId> {
+        self.thieves.get(&(task, piece)).copied()
     }
 
-    pub fn note_launch(&mut self, task: TaskId) {
-        self.thieves.remove(&task);
+    pub fn note_launch(&mut self, task: TaskId, piece: Piece) {
+        self.thieves.remove(&(task, piece));
     }
 }
 
@@ -67,6 +67,8 @@ enum Fate {
 struct Movable {
     id: AttemptId,
     attempt: Running,
+    /// How much of its task it makes.
+    share: f64,
     /// When it would end, in seconds from now.
     end_s: f64,
     fate: Fate,
@@ -81,7 +83,7 @@ struct Thief {
 impl Thief {
     /// Sorts the thief first that would end a mean task soonest.
     fn rank(&self, worker: NodeId) -> (u64, NodeId) {
-        ((self.backlog.end_of_one_more(TaskMetrics::default()) * 1e6) as u64, worker)
+        ((self.backlog.end_of_one_more(TaskMetrics::default(), 1.0) * 1e6) as u64, worker)
     }
 }
 
@@ -97,7 +99,7 @@ impl Query {
             let items = self.attempts.len() + estimator.measured_workers().len();
             self.stealing.next_look = shared.now + PAUSE_PER_ITEM * items as u32;
             for (Movable { id, attempt, fate, .. }, thief) in self.worth_moving(shared, stage, estimator) {
-                self.stealing.thieves.insert(id.task, thief);
+                self.stealing.thieves.insert((id.task, attempt.piece), thief);
                 match fate {
                     Fate::TakenBack => self.take_back(shared, id, attempt.worker),
                     Fate::Raced => self.race(shared, id),
@@ -144,7 +146,7 @@ impl Query {
         let (mut thieves, mut moves) = (self.thieves(shared, stage, estimator, backlogs), Vec::new());
         for movable in late {
             let pays = |thief: &Thief| {
-                let there_s = thief.backlog.end_of_one_more(movable.attempt.metrics);
+                let there_s = thief.backlog.end_of_one_more(movable.attempt.metrics, movable.share);
                 movable.end_s > (there_s * LEAST_SPEED_UP).max(there_s + least_gain_s)
             };
             let retries = stage.retries(movable.id.task.index);
@@ -157,7 +159,7 @@ impl Query {
             let best = best.filter(|(_, thief)| pays(thief));
             let Some((&rank @ (_, worker), _)) = best else { continue };
             let mut thief = thieves.remove(&rank).expect("it was just found");
-            thief.backlog.push(TaskMetrics::default());
+            thief.backlog.push(TaskMetrics::default(), movable.share);
             thief.room -= 1;
             thieves.extend((thief.room > 0).then(|| (thief.rank(worker), thief)));
             moves.push((movable, worker));
@@ -180,11 +182,13 @@ impl Query {
             let new = || estimator.backlog(worker, shared.fleet.info(worker).map_or(1, |info| info.slots));
             let reported = started + Duration::from_micros(metrics.queued_us + metrics.run_us);
             let since_report_s = (shared.now - reported).as_secs_f64();
-            let end_s = backlogs.entry(worker).or_insert_with(new).push(metrics) - since_report_s;
+            let share = attempt.piece.map_or(1.0, |_| 1.0 / f64::from(stage.pieces_of(id.task.index)));
+            let end_s = backlogs.entry(worker).or_insert_with(new).push(metrics, share) - since_report_s;
             // Until a worker first reports, its attempts seem not to have begun, though they may be about to end.
-            let fate =
-                self.fate(shared, id, &attempt, estimator.progress(metrics)).filter(|_| estimator.has_measured(worker));
-            movable.extend(fate.map(|fate| Movable { id, attempt, end_s, fate }));
+            let fate = self
+                .fate(shared, id, &attempt, estimator.progress(metrics) / share)
+                .filter(|_| estimator.has_measured(worker));
+            movable.extend(fate.map(|fate| Movable { id, attempt, share, end_s, fate }));
         }
         (movable, backlogs)
     }
@@ -194,8 +198,8 @@ impl Query {
         let thefts = self.stealing.thefts.get(&id.task).copied().unwrap_or(0);
         match () {
             () if !self.is_alone(id, attempt) => None,
-            // The estimates are of whole tasks. A piece that is late is raced by a rule of its own.
-            () if self.graph[id.task.stage].task(id.task.index).is_cut() => None,
+            // Its task's pieces are racing it already.
+            () if attempt.piece.is_none() && self.graph[id.task.stage].task(id.task.index).is_cut() => None,
             // Only this worker can say whether it may read the file.
             () if self.graph[id.task.stage].is_canvassing(id.task.index, attempt.worker) => None,
             () if progress < KEPT_PROGRESS && thefts < MOST_THEFTS => Some(Fate::TakenBack),

@@ -1,0 +1,45 @@
+//! Makes lost spare outputs again ahead of need, while losses are frequent.
+//!
+//! A stage is *spare* once its readers have finished. If the output of one such reader is lost, its rebuild needs the whole
+//! spare stage, and the fleet stands still while all that has been lost of it since is made again. So if another loss is
+//! likely, that work is done now, while nobody waits for it.
+
+use std::collections::BTreeSet;
+
+use holdfast_protocol::{Hold, StageId};
+
+use super::Query;
+use super::graph::{StageState, Winner};
+use crate::owner::Shared;
+
+/// Work costs about this part as much beside busy readers as it does while they all wait for it. So it pays once so many
+/// silent losses are to be expected.
+const LEAST_EXPECTED_LOSSES: f64 = 0.25;
+
+impl Query {
+    /// Returns the stages that lack outputs which the next loss is likely to call for.
+    pub(super) fn spares_to_remake(&self, shared: &Shared) -> BTreeSet<StageId> {
+        let mut spares = BTreeSet::new();
+        let is_being_read = |it: &&StageState| it.need().is_wanted() && it.tally().has_finished() && !it.is_volatile();
+        for stage in self.graph.stages().iter().filter(is_being_read) {
+            for (input, read) in self.graph.inputs(stage.id()).zip(&stage.definition().tasks[0].reads) {
+                if read.producers.len() == input.tasks().len()
+                    && !input.is_volatile()
+                    && input.hold() != Hold::Released
+                    && input.tasks().iter().any(|task| !task.is_available(&shared.fleet))
+                    && self.expected_losses(shared, stage) >= LEAST_EXPECTED_LOSSES
+                {
+                    spares.insert(input.id());
+                }
+            }
+        }
+        spares
+    }
+
+    /// Returns how many workers with unsaved outputs of the stage are likely to vanish before its readers finish.
+    fn expected_losses(&self, shared: &Shared, stage: &StageState) -> f64 {
+        let holders: BTreeSet<_> = stage.winners().filter(|it| !it.is_saved()).filter_map(Winner::holder).collect();
+        let worker_seconds = holders.len() as f64 * self.wanted_for(shared, stage.id()).as_secs_f64();
+        worker_seconds / f64::from(shared.losses.risk().loss_every_s.max(1))
+    }
+}
