@@ -22,12 +22,12 @@ def test_a_large_folder_has_the_columns_of_all_its_files(new_cluster, tables):
         pq.write_table(pa.table({"id": [part]} | ({"late": ["x"]} if part == 50 else {})), folder / "0.parquet")
         for file in range(1, files_in_part):
             os.link(f"{folder}/0.parquet", f"{folder}/{file}.parquet")
-    pq.write_table(pa.table({"id": [5], "odd": ["y"]}), tables / "t/part=0/1-odd.parquet")
+    pq.write_table(pa.table({"id": [0.5], "odd": ["y"]}), tables / "t/part=0/1-odd.parquet")
     client = new_cluster(tables).start(workers=1).client()
 
     sql = "SELECT part, late, count(*), sum(id) FROM t WHERE part IN ('50', 'NULL') GROUP BY 1, 2 ORDER BY 1"
     assert client.query(sql).rows == [("50", "x", 1000, 50_000), ("NULL", None, 1000, 7000)]
-    assert client.query("SELECT sum(id), max(odd) FROM t WHERE part = '0'").rows == [(5, "y")]
+    assert client.query("SELECT sum(id), max(odd) FROM t WHERE part = '0'").rows == [(0.5, "y")]
 
 
 def test_workers_check_the_files_of_a_hive_table_against_its_columns(new_cluster, lake):
