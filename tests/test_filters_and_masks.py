@@ -4,6 +4,7 @@ import json
 from collections.abc import Iterator
 
 import pytest
+import trino
 
 from harness import Client, Cluster, QueryFailed, wait_until
 from harness.clients.client import ARROW
@@ -244,3 +245,29 @@ def test_no_work_is_reused_once_a_rule_has_come(cluster, ann, bob, root):
         assert ann.query(sql).rows == whole
         result = bob.query(sql)
         assert result.rows == [(0, 2), (1, 4)] and root.status(result.id)["stats"]["reused_bytes"] == 0
+
+
+def test_a_session_can_act_as_a_user_whom_its_own_may_impersonate(cluster, security, monkeypatch):
+    monkeypatch.setenv("REQUESTS_CA_BUNDLE", security.ca_file)
+    options = security.client_options("ann")
+    auth = trino.auth.JWTAuthentication(options["token"])
+    cursor = trino.dbapi.connect(cluster.urls()[0], user="ann", auth=auth, verify=security.ca_file).cursor()
+    who = "SELECT current_user, count(*) FROM w.hr.pay"
+    for sql, expected in (
+        ("SET SESSION AUTHORIZATION bob", ["bob", 50]),
+        ("SET SESSION AUTHORIZATION 'ann'", ["ann", 100]),
+        ('SET SESSION AUTHORIZATION "bob"', ["bob", 50]),
+        ("RESET SESSION AUTHORIZATION", ["ann", 100]),
+    ):
+        cursor.execute(sql).fetchall()
+        for other in ("root", "carol", "Bob", "''", "' bob'", "a.b"):
+            with pytest.raises(trino.exceptions.TrinoUserError):
+                cursor.execute(f"SET SESSION AUTHORIZATION {other}").fetchall()
+        assert cursor.execute(who).fetchall() == [expected]
+
+
+def test_table_privileges_has_what_the_rules_give_its_reader(ann, bob):
+    sql = """SELECT grantee, table_name, privilege_type FROM w.information_schema.table_privileges
+             WHERE table_name IN ('acl', 'pay') ORDER BY 3"""
+    assert bob.query(sql).rows == [("bob", "pay", "SELECT")]
+    assert ann.query(sql).rows == [("ann", "pay", it) for it in ("DELETE", "INSERT", "SELECT", "UPDATE")]

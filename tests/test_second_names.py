@@ -172,6 +172,26 @@ def test_one_rest_catalog_under_two_names_leads_round_no_rule(start, iceberg_res
     assert bob.query("TABLE narrow.default.rates").rows == [(1,)]
 
 
+def test_a_folder_or_another_url_leads_round_no_rule_on_a_table_of_a_server(start, iceberg_rest, tables):
+    rules = """{ catalog = 'lake', schema = 'linked', table = 'pay*', allow = [] },
+        { catalog = 'lake', schema = 'linked', table = 'masked', allow = ['read'], masks = { id = '0' } },
+        { allow = ['read'] }"""
+    # An empty option makes it another URL, as a second name of the server's host would.
+    root, bob = start(rules, f"lake={iceberg_rest.url}", f"again={iceberg_rest.url}?warehouse=")
+    root.query("CREATE SCHEMA lake.linked")
+    # Each is made after the server has been asked about the one before.
+    for number, (name, rows) in enumerate([("rates", [(1,)]), ("pay", None), ("pay", None), ("masked", [(0,)])]):
+        root.query(f"DROP TABLE IF EXISTS lake.linked.{name}")
+        root.query(f"CREATE TABLE lake.linked.{name} AS SELECT 1 id")
+        [(file,)] = root.query(f'SELECT file_path FROM lake.linked."{name}$files"').rows
+        (tables / f"copy{number}").symlink_to(file.removeprefix("file:").split("/data/")[0])
+        for table in (f"again.linked.{name}", f"copy{number}"):
+            if rows:
+                assert bob.query(f"TABLE {table}").rows == rows
+            else:
+                assert_denied(root, bob, table)
+
+
 def test_a_view_has_no_rights_of_an_admin_who_shares_its_owners_name(start, security):
     security.add_to_users_file(
         f"[[user]]\nname = 'bob'\ntoken_sha256 = '{hashlib.sha256(b'spare').hexdigest()}'\nadmin = true"

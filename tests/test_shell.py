@@ -60,6 +60,8 @@ def test_a_result_of_many_pages_becomes_one_parquet_file(cluster, tmp_path):
 def test_the_catalog_and_the_user_can_be_given(cluster, monkeypatch):
     ask = ["sql", "--format", "csv", "-c", "SELECT current_catalog c, current_user u"]
     assert run(cluster, *ask, "--catalog", "system", "--user", "ann") == "c,u\nsystem,ann\n"
+    script = "SET SESSION AUTHORIZATION bob; SELECT current_user u; RESET SESSION AUTHORIZATION; SELECT current_user u"
+    assert run(cluster, "sql", "--format", "csv", "--user", "ann", "-c", script).split() == ["u", "bob", "u", "ann"]
     # That is how a coordinator on the same machine gets its catalog.
     monkeypatch.setenv("HOLDFAST_CATALOG", "lake=warehouse:/somewhere")
     assert run(cluster, *ask).startswith("c,u\nholdfast,")

@@ -9,7 +9,7 @@ of tables within a warehouse. Hidden columns showed likewise.
 **Cause.** Rules saw only the name that was used.
 
 **Fix.** `catalog/aliases.rs` finds a table's other names: in catalogs of the same URL, and in folders and warehouses by the real paths of its folder and its links. A rule for any of
-them takes away, and a link's target needs a right of its own. [One case is left](security-two-metastores-one-table.md).
+them takes away, and a link's target needs a right of its own. [The tables of servers came later](security-two-metastores-one-table.md).
 
 **Cost.** With `--access`, pinning a table reads the root of each folder of tables on a disk, and walks the table's own folder there once more. A link
 that was meant to publish a denied table no longer does: make a view.

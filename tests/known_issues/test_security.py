@@ -38,25 +38,6 @@ def test_no_result_tells_whether_a_hidden_row_lies_in_a_range(cluster_with_users
     assert beyond_all == beyond_the_visible
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/security-two-metastores-one-table.md")
-def test_a_folder_leads_round_no_rule_on_a_table_of_a_server(
-    cluster_with_users, security, iceberg_rest, tables, tmp_path
-):
-    with scene():
-        (access := tmp_path / "access.toml").write_text(
-            "rule = [{ catalog = 'lake', allow = [] }, { allow = ['read'] }]"
-        )
-        cluster = cluster_with_users(coordinator={"access": access, "catalog": f"lake={iceberg_rest.url}"})
-        root, bob = (cluster.client(token=security.tokens[name]) for name in ("root", "bob"))
-        root.query("CREATE SCHEMA lake.linked")
-        root.query("CREATE TABLE lake.linked.pay AS SELECT 1 id")
-        [(file,)] = root.query('SELECT file_path FROM lake.linked."pay$files"').rows
-        (tables / "copy").symlink_to(file.removeprefix("file:").split("/data/")[0])
-        assert root.query("TABLE copy").rows == [(1,)]
-
-    assert bob.request("PUT", "/v1/queries/q", {"sql": "TABLE copy"}).status == 403
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/security-listed-though-denied-by-a-link.md")
 def test_a_table_that_is_denied_by_a_link_within_it_is_not_listed(
     cluster_with_users, security, tables, write_table, tmp_path

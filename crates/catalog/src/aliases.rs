@@ -28,7 +28,7 @@ pub struct Alias {
 }
 
 impl Alias {
-    /// For a table whose name is not known, so that it may be any of the catalog's.
+    /// For a table whose name is not known, so that it may be any of the catalog's. If the name has a schema, it is any of that.
     pub fn any_in(catalog: &str, is_target: bool) -> Self {
         Self { name: TableName::new(catalog, "", ""), is_target }
     }
@@ -49,7 +49,7 @@ pub enum Location {
 
 /// A folder or a file that a table reads, or a link on the way to one. No link leads to it.
 pub(crate) struct Place {
-    table: TableName,
+    pub table: TableName,
     pub address: Address,
     pub is_linked: bool,
     may_be_part: bool,
@@ -90,8 +90,7 @@ impl Catalogs {
         twins.map(|name| Alias { name, is_target: false }).collect()
     }
 
-    /// The tables of folders and warehouses that share files with the one at `location`. No server is asked, since none
-    /// finds a table by where it lies.
+    /// The tables that share files with the one at `location`.
     pub async fn aliases(&self, table: &TableName, location: Location, matters: Matters<'_>) -> Result<Vec<Alias>> {
         if !self.any_matters(matters) {
             return Ok(Vec::new());
@@ -142,7 +141,10 @@ impl Catalogs {
             let shared = places.iter().filter(|place| place.may_be_part || place.table.catalog != name);
             let places = shared.filter(|it| matters(&Alias::any_in(name, it.is_linked))).collect_vec();
             if !places.is_empty() {
-                let tables = catalog.metastore.tables_at(name, &places, matters).await;
+                let tables = match &catalog.locations {
+                    Some(locations) => locations.tables_at(name, &places, matters).await,
+                    None => catalog.metastore.tables_at(name, &places, matters).await,
+                };
                 found.extend(tables.map_err(|error| untold(name, error))?);
             }
         }

@@ -19,6 +19,7 @@ use crate::folder::Folders;
 use crate::hive::Hive;
 use crate::iceberg::{Iceberg, Wanted, metadata_tables};
 use crate::metastore::{Definition, Metastore, refuse_overlap};
+use crate::server_locations::ServerLocations;
 use crate::snapshot::{Origin, Snapshot};
 use crate::table::Table;
 use crate::write::{Kind, Turns};
@@ -60,6 +61,8 @@ pub struct Catalog {
     pub(crate) metastore: Arc<dyn Metastore>,
     pub(crate) readers: Readers,
     pub(crate) turns: Turns,
+    /// Present if the metastore is a server.
+    pub(crate) locations: Option<Arc<ServerLocations>>,
     /// By schema and name. A metastore is asked with the cluster's own credentials, so its answer is the same for all
     /// users. Each caller checks its own user's rights.
     definitions: SharedLooks<(String, String), Option<Definition>>,
@@ -67,7 +70,8 @@ pub struct Catalog {
 
 impl Catalog {
     pub(crate) fn new(metastore: Arc<dyn Metastore>, readers: Readers) -> Self {
-        Self { metastore, readers, turns: Turns::default(), definitions: SharedLooks::default() }
+        let locations = metastore.is_server().then(|| Arc::new(ServerLocations::new(metastore.clone())));
+        Self { metastore, readers, locations, turns: Turns::default(), definitions: SharedLooks::default() }
     }
 
     pub(crate) fn packing_footers_in(mut self, store: Arc<dyn ObjectStore>) -> Self {

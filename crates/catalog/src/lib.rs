@@ -18,6 +18,7 @@ mod listings;
 mod metastore;
 mod name;
 mod rows;
+mod server_locations;
 mod snapshot;
 mod statistics;
 mod summaries;

@@ -105,6 +105,11 @@ pub trait Tables: Send + Sync {
         None
     }
 
+    /// Each of `SELECT`, `INSERT`, `UPDATE` and `DELETE` that is allowed on the table, after the name of the user who has it.
+    fn privileges(&self, _table: &TableName) -> Vec<(String, &'static str)> {
+        Vec::new()
+    }
+
     /// Asked before the catalog is, so that a refusal does not tell what exists.
     fn check_write(&self, _target: WriteTarget) -> Result<(), QueryError> {
         Ok(())

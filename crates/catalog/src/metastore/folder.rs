@@ -60,6 +60,10 @@ impl Metastore for FolderOfTables {
         Ok(self.table_names(schema).await?.into_iter().filter_map(locate).collect())
     }
 
+    fn is_server(&self) -> bool {
+        false
+    }
+
     async fn tables_at<'p>(
         &self,
         catalog: &str,

@@ -56,6 +56,11 @@ pub trait Metastore: Debug + Send + Sync {
         Ok(Vec::new())
     }
 
+    /// A server cannot answer `tables_at`.
+    fn is_server(&self) -> bool {
+        true
+    }
+
     /// Its tables that have files in these places, if it can tell. `catalog` is its own name.
     async fn tables_at<'p>(
         &self,

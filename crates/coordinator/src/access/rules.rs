@@ -259,12 +259,14 @@ impl Rights {
         alias: &Alias,
         fits: impl Fn(&Rule, &TableName) -> bool,
     ) -> Option<Verdict<'_>> {
+        let has_schema = !alias.name.schema.is_empty();
         let may_fit = |rule: &Rule| match alias.is_any() {
+            true if has_schema => rule.fits_schema(&alias.name.catalog, &alias.name.schema),
             true => rule.catalog.fits(&alias.name.catalog),
             false => fits(rule, &alias.name),
         };
         let is_last = |Candidate { rule, is_certain }: &Candidate| {
-            *is_certain && (!alias.is_any() || rule.schema.fits_all() && rule.table.fits_all())
+            *is_certain && (!alias.is_any() || (has_schema || rule.schema.fits_all()) && rule.table.fits_all())
         };
         let mut rules = Vec::new();
         for candidates in &self.0 {

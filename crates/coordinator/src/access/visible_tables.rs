@@ -218,6 +218,13 @@ impl Tables for VisibleTables<'_> {
         self.on_table(Right::Read, table).is_some_and(|rule| rule.shows_column(column))
     }
 
+    fn privileges(&self, table: &TableName) -> Vec<(String, &'static str)> {
+        let all =
+            [(Right::Read, "SELECT"), (Right::Write, "INSERT"), (Right::Update, "UPDATE"), (Right::Delete, "DELETE")];
+        let allowed = all.into_iter().filter(|(right, _)| self.on_table(*right, table).is_some());
+        allowed.map(|(_, privilege)| (self.name.clone(), privilege)).collect()
+    }
+
     fn check_write(&self, target: WriteTarget) -> Result<(), QueryError> {
         let name = match target {
             WriteTarget::Schema { catalog, schema } => &TableName::new(catalog, schema, schema),

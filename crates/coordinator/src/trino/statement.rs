@@ -231,6 +231,13 @@ async fn try_to_start(
             ("SET SESSION", set(&name, &value))
         }
         Command::ResetProperty { name } => ("RESET SESSION", clear(&name)),
+        Command::SetAuthorization(Some(name)) => {
+            service.directory.check_impersonation(&session.sender.origin.principal, &name)?;
+            ("SET SESSION AUTHORIZATION", vec![("x-trino-set-authorization-user", name)])
+        }
+        Command::SetAuthorization(None) => {
+            ("RESET SESSION AUTHORIZATION", vec![("x-trino-reset-authorization-user", "true".to_owned())])
+        }
         Command::SetTimeZone(Some(zone)) => ("SET TIME ZONE", set(TIME_ZONE, zone.name())),
         Command::SetTimeZone(None) => ("SET TIME ZONE", clear(TIME_ZONE)),
         Command::StartTransaction => ("START TRANSACTION", transaction::start(session, id)?),

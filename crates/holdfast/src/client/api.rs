@@ -4,14 +4,14 @@
 //! only has to send the same request to the next address.
 
 use std::borrow::Cow;
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use holdfast_net::ErrorBody;
 use holdfast_protocol::{Column, QueryId, QueryState};
 use holdfast_retry::Backoff;
-use reqwest::header::{ACCEPT, HeaderMap, HeaderValue, RETRY_AFTER};
+use reqwest::header::{ACCEPT, HeaderMap, HeaderName, HeaderValue, RETRY_AFTER};
 use reqwest::{Method, StatusCode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -28,6 +28,7 @@ const FIRST_PROBE: Duration = Duration::from_millis(500);
 const FIRST_CONNECTION_WITHIN: Duration = Duration::from_secs(15);
 /// Between rounds in which every coordinator has failed.
 const BACKOFF: Backoff = Backoff::steady(330);
+const USER: HeaderName = HeaderName::from_static("holdfast-user");
 const JSON: &str = "application/json";
 const ARROW: &str = "application/vnd.apache.arrow.stream";
 
@@ -104,6 +105,8 @@ pub struct Api {
     http: reqwest::Client,
     /// Sent with every request.
     headers: HeaderMap,
+    /// Those that `SET SESSION AUTHORIZATION` has put in their place.
+    session_headers: RefCell<HeaderMap>,
     urls: Vec<String>,
     retry_for: Duration,
     current: Cell<usize>,
@@ -123,6 +126,7 @@ impl Api {
         Self {
             http,
             headers: HeaderMap::new(),
+            session_headers: RefCell::default(),
             urls,
             retry_for,
             current: Cell::new(0),
@@ -133,9 +137,13 @@ impl Api {
 
     pub fn acting_as(mut self, user: Option<HeaderValue>) -> Self {
         if let Some(user) = user {
-            self.headers.insert("holdfast-user", user);
+            self.headers.insert(USER, user);
         }
         self
+    }
+
+    pub fn set_session_user(&self, user: Option<HeaderValue>) {
+        self.session_headers.replace(user.map(|user| (USER, user)).into_iter().collect());
     }
 
     /// Whether any request can have reached a coordinator.
@@ -211,7 +219,10 @@ impl Api {
         loop {
             let index = self.current.get();
             let request = self.http.request(method.clone(), format!("{}/v1/{path}", self.urls[index]));
-            let request = request.headers(self.headers.clone()).header(ACCEPT, media_type);
+            let request = request
+                .headers(self.headers.clone())
+                .headers(self.session_headers.borrow().clone())
+                .header(ACCEPT, media_type);
             let request = body.iter().fold(request, |request, body| request.json(body));
             let outcome = tokio::select! {
                 outcome = exchange(request.timeout(timeout)) => outcome,

@@ -183,7 +183,8 @@ pub async fn sql(settings: SqlSettings) -> anyhow::Result<ExitCode> {
         } else {
             "a Parquet file holds one result"
         };
-        ensure!(queries.iter().flatten().count() <= 1, "{reason}, so give one query");
+        let queries = queries.iter().flatten().filter(|it| !matches!(it, Request::ActAs(_)));
+        ensure!(queries.count() <= 1, "{reason}, so give one query");
     }
     let mut state = settings.state();
     for sql in statements {

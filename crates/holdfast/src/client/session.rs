@@ -53,6 +53,10 @@ impl Session {
     pub async fn run(&self, id: &QueryId, request: &Request) -> anyhow::Result<Ending> {
         let submission = match request {
             Request::Submit(submission) => submission,
+            Request::ActAs(user) => {
+                self.api.set_session_user(user.as_deref().map(str::parse).transpose()?);
+                return Ok(Ending::Complete);
+            }
             Request::Kill(other) => return self.kill(other).await,
         };
         self.supervise(id, may_write(&submission.sql), async |progress, screen| {

@@ -16,6 +16,8 @@ use super::api::Submission;
 pub enum Request {
     Submit(Submission),
     Kill(QueryId),
+    /// Later requests are for this user, or again for that of the command line.
+    ActAs(Option<String>),
 }
 
 pub struct State {
@@ -47,6 +49,7 @@ impl State {
                 return Ok(Some(Request::Submit(Submission { sql, ..current.clone() })));
             }
             Command::KillQuery(id) => return Ok(Some(Request::Kill(id))),
+            Command::SetAuthorization(user) => return Ok(Some(Request::ActAs(user))),
             Command::StartTransaction if *is_in_transaction => bail!("a transaction is in progress already"),
             Command::EndTransaction { .. } if !*is_in_transaction => bail!("no transaction is in progress"),
             Command::StartTransaction => *is_in_transaction = true,

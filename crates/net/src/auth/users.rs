@@ -111,6 +111,13 @@ impl Directory {
         }
     }
 
+    /// Fails unless whoever has the token of `principal` may act as `user`.
+    pub fn check_impersonation(&self, principal: &str, user: &str) -> Result<(), QueryError> {
+        let may = principal == user || self.0.as_ref().is_none_or(|it| it.borrow().may_impersonate(principal, user));
+        let refusal = || QueryError::new(ErrorCode::PermissionDenied, format!("{principal} may not act as {user}"));
+        (may && user.len() <= super::MAX_NAME_BYTES).then_some(()).ok_or_else(refusal)
+    }
+
     /// Fails unless the user may see the fleet's figures where access rules are in force. They add up what every query
     /// has scanned, and so tell what was pruned beneath a view.
     pub fn check_monitor(&self, user: &User) -> Result<(), QueryError> {

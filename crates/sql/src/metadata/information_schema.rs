@@ -7,7 +7,7 @@ use holdfast_protocol::QueryError;
 use super::{INFORMATION_SCHEMA, Rows, all_columns, all_schemas, all_tables, all_views, yes_or_no};
 use crate::Tables;
 
-const OWN_TABLES: [&str; 4] = ["columns", "schemata", "tables", "views"];
+const OWN_TABLES: [&str; 5] = ["columns", "schemata", "table_privileges", "tables", "views"];
 
 pub async fn rows(catalog: &str, table: &str, tables: &dyn Tables) -> Result<Option<RecordBatch>, QueryError> {
     Ok(Some(match table {
@@ -39,6 +39,21 @@ pub async fn rows(catalog: &str, table: &str, tables: &dyn Tables) -> Result<Opt
             .text("data_type", |column| column.ty.to_string())
             .optional_text("comment", |column| column.comment.as_deref())
             .finish(),
+        "table_privileges" => {
+            let names = all_tables(&[catalog], tables).await?;
+            let all = names.iter().flat_map(|(name, _)| tables.privileges(name).into_iter().map(move |it| (name, it)));
+            Rows::of(&Vec::from_iter(all))
+                .blank(&["grantor", "grantor_type"])
+                .text("grantee", |(_, (user, _))| user)
+                .text("grantee_type", |_| "USER")
+                .text("table_catalog", |_| catalog)
+                .text("table_schema", |(name, _)| &name.schema)
+                .text("table_name", |(name, _)| &name.table)
+                .text("privilege_type", |(_, (_, privilege))| privilege)
+                .text("is_grantable", |_| "NO")
+                .blank(&["with_hierarchy"])
+                .finish()
+        }
         "views" => Rows::of(&all_views(catalog, tables).await?)
             .text("table_catalog", |_| catalog)
             .text("table_schema", |(name, _)| &name.schema)

@@ -173,6 +173,10 @@ impl Tables for Narrowed<'_> {
         self.tables.policy(table, columns)
     }
 
+    fn privileges(&self, table: &TableName) -> Vec<(String, &'static str)> {
+        self.tables.privileges(table)
+    }
+
     async fn runtime_table(&self, name: &str) -> Result<Option<RecordBatch>, QueryError> {
         self.tables.runtime_table(name).await
     }

@@ -35,6 +35,8 @@ pub enum Command {
     ResetProperty {
         name: String,
     },
+    /// Whom later statements act as. `None` goes back to the client's own user.
+    SetAuthorization(Option<String>),
     /// A transaction only ever reads. See [`check_in_transaction`].
     StartTransaction,
     /// `kind` is `COMMIT` or `ROLLBACK`.
@@ -155,6 +157,13 @@ fn command(statement: Statement, sql: &str, session: &dyn Session) -> Result<Com
         }
         Statement::SetTimeZone(value) => Command::SetTimeZone(value.as_ref().map(zone).transpose()?),
         Statement::SetSession(name, value) => Command::SetProperty { name: property(name), value: constant(value)? },
+        // A header would lose or change such a name, and the session would go on with the rights that it had.
+        Statement::SetAuthorization(Some(user))
+            if user.is_empty() || user.trim() != user || !user.is_ascii() || user.contains(char::is_control) =>
+        {
+            return Err(SqlError::not_supported(Span::default(), "acting as a user whose name cannot be a header"));
+        }
+        Statement::SetAuthorization(user) => Command::SetAuthorization(user),
         Statement::ResetSession(name) => Command::ResetProperty { name: property(name) },
         Statement::Show { what: Show::Session, like } => Command::Query(show_session(session, like.as_ref())),
         Statement::StartTransaction => Command::StartTransaction,

@@ -153,6 +153,10 @@ impl Metastore for Warehouse {
         tables.map(|(name, it)| Ok((name.clone(), Location::Iceberg(parse_address(&it.identity.location)?)))).collect()
     }
 
+    fn is_server(&self) -> bool {
+        false
+    }
+
     async fn tables_at<'p>(
         &self,
         catalog: &str,

@@ -32,6 +32,8 @@ pub enum Statement {
     SetTimeZone(Option<Expr>),
     SetSession(Name, Expr),
     ResetSession(Name),
+    /// `None` for `RESET SESSION AUTHORIZATION`.
+    SetAuthorization(Option<String>),
     /// The statement is kept as text, since it is the client that stores it.
     Prepare {
         name: Ident,

@@ -21,12 +21,7 @@ impl Parser<'_> {
             return self.comment_on();
         }
         self.refuse_writing()?;
-        self.refuse(&[
-            ("set session authorization", "SET SESSION AUTHORIZATION"),
-            ("reset session authorization", "RESET SESSION AUTHORIZATION"),
-            ("set role", "SET ROLE"),
-            ("set path", "SET PATH"),
-        ])?;
+        self.refuse(&[("set role", "SET ROLE"), ("set path", "SET PATH")])?;
         Ok(match self.key(0) {
             "select" | "with" | "values" | "table" | "from" | "(" => Statement::Query(self.root_query()?),
             "explain" => self.nested(Self::explain)?,
@@ -44,6 +39,8 @@ impl Parser<'_> {
             },
             _ if self.eat("set time zone local") => Statement::SetTimeZone(None),
             _ if self.eat("set time zone") => Statement::SetTimeZone(Some(self.root_expr()?)),
+            _ if self.eat("set session authorization") => Statement::SetAuthorization(Some(self.user_name()?)),
+            _ if self.eat("reset session authorization") => Statement::SetAuthorization(None),
             _ if self.eat("set session") => {
                 let name = self.name()?;
                 self.expect("=")?;
@@ -57,6 +54,16 @@ impl Parser<'_> {
             "analyze" => self.analyze()?,
             _ => return Err(self.expected("SELECT, WITH, VALUES, INSERT, CREATE, EXPLAIN, SHOW or DESCRIBE")),
         })
+    }
+
+    /// A name or a string. Its case counts, as that of every user's name does.
+    fn user_name(&mut self) -> Result<String> {
+        let Expr { kind, span } = self.root_expr()?;
+        match kind {
+            ExprKind::Literal(Literal::String(name)) => Ok(name),
+            ExprKind::Name(name) if name.0.len() == 1 => Ok(name.last().text.clone()),
+            _ => Err(SqlError::syntax(span, "expected the name of a user")),
+        }
     }
 
     pub(super) fn refuse_writing(&self) -> Result<()> {
