@@ -45,7 +45,8 @@ def test_one_users_waiting_queries_go_to_the_store_beyond_a_share_of_the_ledger(
     assert [ann.result(query).rows for query in flood] == [[(23,)]] * 40
     cluster.workers[0].kill()
     flood = [submit(ann) for _ in range(10)]
-    assert not is_inline(flood[-1])
+    # Compressed, five such texts fit her share at most. Which ones depends on when the first flood gives it back.
+    assert sum(map(is_inline, flood)) <= 5
     for query in flood:
         ann.cancel(query)
     wait_until(lambda: is_inline(query := submit(ann)) or not ann.cancel(query), "her share to come free", timeout=30)
