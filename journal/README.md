@@ -189,3 +189,4 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [What to do with the parts of Trino's session that we lack](session-properties-and-transactions.md)
 - [A month of statements in SQL](history-in-sql.md)
 - [Login by browser](login-by-browser.md)
+- [Row filters and column masks](filters-and-masks.md)
