@@ -51,3 +51,11 @@ That points to 180 or 190 GB at SF1000, and misses the aim of 150. What is left 
 ## Wrong guesses
 - **q07 got worse.** Its filter was credited with all of `lineitem`, of which a join beneath had already dropped 92%. The planner now counts the joins beneath, by their real sizes, and q07 sends 41 MB.
 - **A filter was half the size that it should be.** The count of distinct keys was capped by the guess at how many rows pass the left scan's predicates. It is now sized without that guess.
+
+## Workers that joined stayed idle
+On 64 workers under `large-fleet`, a scan of 270 s that read a filter of 410 MB in 756 parts slowed from 10.5 to 5.2 GB/s. Workers that joined had all but a few parts, and waited for those until the scan ended.
+Restores, their budget and lost patches were suspected, wrongly. The profile showed that the rebuilds were launched in time and then lay in their workers' queues: 1,894 s for the parts, and 1,351 s for the scan beneath them.
+
+A worker started a rebuild only while its query had no more active attempts than slots. But scans that wait for the store run two to a slot, and each that ended was replaced. Readers of a shuffle soon block on the
+lost output, which makes room. Readers of a broadcast that their worker has already built never do. Now such scans count as half a slot against a rebuild, and no attempt starts while a rebuild of its query is queued.
+The second rule alone would do, but each rebuild would then wait for half of its worker's scans to end. `crates/scheduler/tests/places.rs` pins both. The run on 64 workers has not been repeated.

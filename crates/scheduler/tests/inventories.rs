@@ -1,11 +1,13 @@
 //! An inventory of any size, and what its owner answers, must fit a link. The simulator's links have no limits.
 
+mod common;
+
 use std::ops::Range;
 
+use common::{attempt, info, launch, output};
 use holdfast_protocol::{
-    Acceptance, Attempt, AttemptId, Entry, Envelope, Epoch, Holding, Launch, NodeId, OperatorProfile, Output, QueryId,
-    QueryLog, Record, Repeatability, Role, Saving, Sink, StageId, Task, TaskId, ToCoordinator, ToWorker, WorkerInfo,
-    codec,
+    Acceptance, AttemptId, Entry, Envelope, Epoch, Holding, NodeId, QueryId, QueryLog, Record, Role, ToCoordinator,
+    ToWorker, codec,
 };
 use holdfast_scheduler::Time;
 use holdfast_scheduler::owner::{self, Scheduler};
@@ -14,62 +16,6 @@ use holdfast_scheduler::worker::{Action, Settings, Worker};
 const NOW: Time = Time::from_micros(1 << 40);
 /// What `holdfast_net` lets a link carry.
 const MAX_FRAME_BYTES: usize = 256 << 20;
-
-fn launch(id: AttemptId) -> Launch {
-    Launch {
-        piece: None,
-        id,
-        basis: Default::default(),
-        context: Default::default(),
-        body: Default::default(),
-        task: Task::default(),
-        inputs: Vec::new(),
-        repeatability: Repeatability::Exact,
-        sink: Sink::Shuffle { partitions: 1 },
-        saving: Saving::Later,
-        inline_limit_bytes: 0,
-        allowed_result_bytes: 0,
-        report_partition_bytes: false,
-        rebuild: false,
-        spill_level: 0,
-        expected_ms: None,
-        depth: 0,
-        breadth: 1,
-        standing: Default::default(),
-        waits_for_store: false,
-        time_left_ms: 1000,
-        cache_peers: Vec::new(),
-    }
-}
-
-fn attempt(index: u32) -> AttemptId {
-    AttemptId { task: TaskId { stage: StageId(0), index }, attempt: Attempt { epoch: Epoch::FIRST, number: index } }
-}
-
-fn info() -> WorkerInfo {
-    let (url, pool, zone) = Default::default();
-    WorkerInfo { id: NodeId::new(Role::Worker, 1), url, pool, zone, slots: 1, memory_bytes: 1 << 30 }
-}
-
-fn output(id: AttemptId, report_bytes: usize) -> Output {
-    let operator = OperatorProfile { name: "x".repeat(report_bytes), rows: 0, time_us: 0, peak_memory_bytes: 0 };
-    let (basis, rows, bytes, stored_bytes, digest, partition_bytes, pages, saved, metrics) = Default::default();
-    Output {
-        piece: None,
-        id,
-        basis,
-        rows,
-        bytes,
-        stored_bytes,
-        digest,
-        partition_bytes,
-        pages,
-        saved,
-        bundled: None,
-        metrics,
-        operators: vec![operator],
-    }
-}
 
 /// One report of 1 MiB stands for a thousand or so real ones.
 #[test]

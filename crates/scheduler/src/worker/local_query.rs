@@ -22,6 +22,7 @@ pub(super) struct Job {
     pub depth: u32,
     pub breadth: u32,
     pub expected_ms: Option<u32>,
+    pub waits_for_store: bool,
     pub spilling: bool,
     pub scan_key: Option<u64>,
     /// It started without a place, beside an attempt that reads the same bytes.

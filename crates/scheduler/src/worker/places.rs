@@ -8,7 +8,7 @@
 //! An attempt that reads the same bytes as one that has started needs no place. It starts at once, as a *rider*.
 //!
 //! An attempt that waits for a lost input has no place, so it can never keep out what it waits for. Nor has one that has
-//! long waited for its reader (see `parking`).
+//! long waited for its reader (see `parking`). And no attempt takes a place while a rebuild of its query is queued.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -168,14 +168,21 @@ impl Worker {
             let is_tight = is_tight || launch.spill_level > 0;
             let window = if is_tight { slots } else { slots * window_per_slot(lane) };
             let per_slot = if launch.waits_for_store && !is_tight { WAITING_TASKS_PER_SLOT } else { 1 };
-            let active = || self.queries[query].jobs.values().filter(|job| job.has_place()).count();
+            let active = || self.queries[query].jobs.values().filter(|job| job.has_place());
             if launch.rebuild {
+                // Attempts that wait for the store share their slots, as they did when they were started.
+                let sharing = active().filter(|job| job.waits_for_store && !is_tight).count();
+                let used_slots = active().count() - sharing + sharing.div_ceil(WAITING_TASKS_PER_SLOT as usize);
                 // One more than there is room for, in case the readers have yet to notice that they are blocked.
-                return active() <= slots;
+                return used_slots <= slots;
             }
             let has_place = holders.count < window
                 || (holders.count < MOST_WINDOWS * window && holders.is_entitled(priority, window));
-            has_place && !self.is_held_back(query, launch) && active() < slots * per_slot as usize
+            let mut rebuilds = queue.iter().take_while(|(_, (_, launch))| launch.rebuild);
+            has_place
+                && !self.is_held_back(query, launch)
+                && active().count() < slots * per_slot as usize
+                && !rebuilds.any(|((.., its_query, _), _)| its_query == query)
         };
         let able = queue.iter().filter(|((.., query, _), (priority, launch))| may_start(query, *priority, launch));
         let (next, (Priority { user, .. }, launch)) =

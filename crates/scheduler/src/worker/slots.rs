@@ -38,6 +38,7 @@ impl Worker {
             depth: launch.depth,
             breadth: launch.breadth,
             expected_ms: launch.expected_ms,
+            waits_for_store: launch.waits_for_store,
             spilling: launch.spill_level > 0,
             scan_key: launch.task.scan_key,
             rides: false,
