@@ -59,3 +59,6 @@ Restores, their budget and lost patches were suspected, wrongly. The profile sho
 A worker started a rebuild only while its query had no more active attempts than slots. But scans that wait for the store run two to a slot, and each that ended was replaced. Readers of a shuffle soon block on the
 lost output, which makes room. Readers of a broadcast that their worker has already built never do. Now such scans count as half a slot against a rebuild, and no attempt starts while a rebuild of its query is queued.
 The second rule alone would do, but each rebuild would then wait for half of its worker's scans to end. `crates/scheduler/tests/places.rs` pins both. The run on 64 workers has not been repeated.
+
+The simulator has no shared builds: each of its tasks reads a broadcast for itself, and blocks. The run also showed that the limit of 60 s on waiting for a shared build is reached when the builder is merely blocked
+for that long. Each waiting task then fetched its own filter, 3.3 GB on one worker. That is not mended.
