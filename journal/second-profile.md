@@ -23,7 +23,8 @@ of them 2.6 to 4.4 times. On TPC-DS, whose columns have scattered NULLs, about a
 | A runtime filter tests its fetched words with vector instructions. | TPC-H q3 | 1.54 | 1.31 |
 
 The last two did not show in a race on three workers, where q18 took 4.62 against 4.51 and q3 1.68 against 1.64. Copying neighbouring texts out of a page together, and making a
-shuffle's views without a branch, were within the noise: q13 took 1.41 against 1.44.
+shuffle's views without a branch, were within the noise: q13 took 1.41 against 1.44. That copy first made c23 10 to 20% slower, because the lengths between the texts hid from `length` that
+all were ASCII. Such a length now ends a run, which has not been timed.
 
 The hash table of the sketch gained nothing at first (2.20 against 2.29). It then got the prefetch, fewer rebuilds, and no hashing of a received state. A group's table now takes 8 to 20
 bytes an entry, where the list took 4 to 8.
@@ -44,6 +45,7 @@ The code of the first three is in 8b98e5a8.
 | Shuffle partitions of 6 MiB in place of 64, so that final tables fit the cache | c05 0.65 against 0.60, c27 2.47 against 2.52. |
 
 ## What is left
+- TPC-H on three workers then took 0.90 of the CPU before, 0.54 of DuckDB's and 0.60 of Polars'. Its times said nothing under that load.
 - Decompression is a quarter of TPC-H and 29% of the web log.
 - `max_by` over millions of groups hardly gained (3.41 against 3.70). Each row becomes a serialized state once the partial aggregate gives up.
 - The wide query at SF1 with `--compression always` spends 20% in LZ4's compression and 10% in `memmove`.

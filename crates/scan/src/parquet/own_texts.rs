@@ -21,7 +21,9 @@ pub fn own_texts(texts: &StringViewArray) -> StringViewArray {
     for view in views.iter_mut().filter(|view| **view as u32 > MAX_INLINE_VIEW_LEN) {
         let long = ByteView::from(*view);
         let start = long.offset as usize;
-        if long.buffer_index as usize != buffer || start.wrapping_sub(run.end) > GAP_BYTES {
+        let is_near = long.buffer_index as usize == buffer && start.wrapping_sub(run.end) <= GAP_BYTES;
+        // Functions have a quick path for buffers that are all ASCII, which a length in a gap must not spoil.
+        if !is_near || !long.length.to_le_bytes().is_ascii() {
             bytes.extend_from_slice(&buffers[buffer][run]);
             (buffer, run) = (long.buffer_index as usize, start..start);
         }
@@ -41,6 +43,18 @@ mod tests {
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
+
+    #[test]
+    fn the_lengths_in_a_page_do_not_make_ascii_look_otherwise() {
+        let (lengths, mut texts, mut end) = ([20_u32, 200, 30, 400, 13], StringViewBuilder::new(), 0);
+        let stored = |length: u32| [&length.to_le_bytes()[..], &vec![b'a'; length as usize]].concat();
+        texts.append_block(lengths.map(stored).concat().into());
+        for length in lengths {
+            texts.try_append_view(0, end + 4, length).unwrap();
+            end += 4 + length;
+        }
+        assert!(own_texts(&texts.finish()).data_buffers()[0].is_ascii());
+    }
 
     #[test]
     fn texts_stay_the_same_however_they_lie_in_their_buffers() {
