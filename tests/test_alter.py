@@ -246,9 +246,12 @@ def test_a_file_that_is_imported_after_a_change_of_columns_is_read_by_their_new_
         "ADD COLUMN r.element.y bigint",
         "ADD COLUMN c array(bigint)",
         "DROP COLUMN gone",
-        "ADD COLUMN gone bigint",
+        "ADD COLUMN other bigint",
     ]:
         place.run(f"ALTER TABLE t {change}")
+    for change in ["ADD COLUMN gone bigint", "ADD COLUMN a bigint", "RENAME COLUMN other TO gone"]:
+        with pytest.raises(QueryFailed, match="name mapping"):
+            place.run(f"ALTER TABLE t {change}")
     pq.write_table(pa.table({"b": [4], "r": [[{"x": 5, "y": 6}]], "c": [[7]]}), tmp_path / "second.parquet")
     table.refresh().add_files([str(tmp_path / "second.parquet")])
     expected = [(1, [{"x": 3, "y": None}], None, None), (4, [{"x": 5, "y": 6}], [7], None)]

@@ -185,6 +185,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A Hive table that was swapped by `RENAME` as a query was planned gave no rows, or a part of them](tables-hive-table-renamed-while-planned.md)
 - [Hive's timestamps were off by its writer's time zone](tables-hive-time-zone.md)
 - [An Iceberg table whose metadata lies elsewhere was read as plain Parquet, with its deleted rows](tables-iceberg-data-read-as-parquet.md)
+- [A file that is imported after a column's name was used again is read by the name's first meaning](tables-import-after-a-name-is-used-again.md)
 - [A condition on a decimal lost the rows of a migrated file with another scale](tables-imported-bounds-in-another-scale.md)
 - [A condition on a time lost the rows of files in milliseconds that Spark's `add_files` had imported](tables-imported-bounds-in-another-unit.md)
 - [A condition on a time lost the rows of an imported file whose nanoseconds all lie within 107 days of 1970](tables-imported-nanoseconds-of-1970.md)
@@ -203,7 +204,6 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 
 ## Security
 - **Open:** [A query's time and pages tell whether a row that a view hides lies in a range](security-pruning-shows-in-metrics.md)
-- **Open:** [A rule on a server's table does not hold where a folder or another URL reaches its files](security-two-metastores-one-table.md)
 - [A web page could be the admin of a cluster without users](known-10-dns-rebinding.md)
 - [One REST catalog's credential went to every other](known-secrets-go-to-every-catalog.md)
 - [The reader of a view could print the rows that it leaves out](security-01-view-leaks-rows.md)
@@ -235,6 +235,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A symbolic link or a second catalog gave a denied table another name](security-second-names.md)
 - [A token with fewer groups read the results that took more](security-token-with-fewer-groups.md)
 - [Whether a view failed told a hidden row's values, by `try` of arithmetic on nanoseconds](security-try-of-nanosecond-arithmetic.md)
+- [A rule on a server's table does not hold where a folder or another URL reaches its files](security-two-metastores-one-table.md)
 - [Without a cluster secret, anybody got the credentials that a catalog vends](security-vended-credentials-for-strangers.md)
 - [Whether a view failed still told a hidden row's values, by functions that were believed not to fail](security-view-fails-by-an-unlisted-function.md)
 - [Whether a view's own expression failed told the values of a hidden row](security-view-fails-on-hidden-row.md)
