@@ -19,6 +19,8 @@ that it never fails on plain values, which the test of such claims checks.
 - **`current_user` as the reader beneath a view.** Bob's view of a table filtered by `owner = current_user` would have shown Carol rows that neither may read. It is the user whose rule it is.
 - **Subqueries with the reader's rights.** A filter on the list in `NOT IN (...)` would widen the result, and the reader would need to see the list. They read everything.
 - **Short names in subqueries.** Under a second name of the table, they would mean a table of another schema, perhaps the reader's own. They are refused.
+- **Bare names of outer columns in subqueries.** Once `acl.region` was renamed, SQL's scoping made `region IN (SELECT region FROM acl ...)` compare each row with itself, and a tester got 100 rows for 50.
+  Such a name now needs its table. Earlier schemas would not have told of a typo, or of a list that is a view or was made anew.
 - **Masks by name alone.** After `RENAME COLUMN ssn TO old` and `ADD COLUMN ssn`, the mask binds and `old` is bare. Iceberg's earlier schemas tell of that.
 
 ## Writes

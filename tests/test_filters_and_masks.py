@@ -22,6 +22,8 @@ BROKEN = {
     "empty": "filter = ''",
     "no_table": "filter = 'id IN (TABLE w.hr.secret)'",
     "short_name": "filter = 'EXISTS (TABLE acl)'",
+    "gone_from_list": "filter = 'id IN (SELECT id FROM w.hr.acl)'",
+    "gone_from_masks_list": "masks = { id = '(SELECT id FROM (VALUES 0) t(other))' }",
     "other_type": "masks = { id = \"'secret'\" }",
     "aggregate": "filter = 'count(*) > 0'",
     "window": "masks = { id = 'max(id) OVER ()' }",
@@ -37,6 +39,12 @@ allow = []
 table = "by_list"
 allow = ["read"]
 filter = "region IN (SELECT region FROM w.hr.acl WHERE who = current_user)"
+
+[[rule]]
+table = "correlated"
+allow = ["read"]
+filter = "EXISTS (SELECT 1 FROM w.hr.acl WHERE region = correlated.region AND who = current_user)"
+masks = { id = "transform(ARRAY[1], n -> n + id)[1]" }
 
 [[rule]]
 groups = ["eu"]
@@ -201,6 +209,14 @@ def test_a_rule_that_cannot_be_applied_refuses_and_keeps_its_text(bob, root, nam
     for sql in ("SELECT count(*) FROM {}", "SELECT (SELECT max(id) FROM {}) FROM (VALUES 1) t(secret_column)"):
         refusal = failure(bob, sql.format(f"broken_{name}"))
         assert refusal.code == DENIED and "secret" not in refusal.message.splitlines()[0]
+
+
+@pytest.mark.parametrize("kind", ["TABLE", "VIEW"])
+def test_a_rules_subquery_reaches_the_row_by_its_tables_name(bob, root, kind):
+    root.query(f"CREATE {kind} w.hr.correlated AS {PAY}")
+    found = outcome(bob, "SELECT region, count(*), min(id) FROM w.hr.correlated c GROUP BY 1")
+    root.query(f"DROP {kind} w.hr.correlated")
+    assert found == [("eu", 50, 1)]
 
 
 def test_no_rename_takes_a_mask_off(ann, bob):

@@ -1,5 +1,5 @@
 # A row filter shows every row once the table of its subquery loses a column
-Kind: hole. State: open.
+Kind: hole. State: fixed.
 
 **Found by** a test of row filters on a cluster.
 
@@ -7,6 +7,6 @@ Kind: hole. State: open.
 
 **Cause.** By SQL's scoping, a bare name that the subquery's tables lack means a column of the filtered table. So the filter compares each row with itself. Masks are bound in the same way.
 
-**Fix.** Not made. Within a rule's subquery, a bare name should never mean a column of the filtered table.
+**Fix.** Within a rule's subquery, a bare name never means a column of the filtered table.
 
-**Test.** `tests/known_issues/test_row_filters.py`
+**Test.** `tests/test_filters_and_masks.py::test_a_rule_that_cannot_be_applied_refuses_and_keeps_its_text`

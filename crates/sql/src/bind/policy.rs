@@ -13,7 +13,7 @@
 use holdfast_functions::{Context, Typed, cast};
 use holdfast_protocol::{ErrorCode, QueryError};
 
-use super::scope::{Field, Names, Relation, Scope};
+use super::scope::{Field, Relation, Scope};
 use super::{Binder, PinnedTables, Result, invalid};
 use crate::plan::behind_barrier;
 use crate::syntax::SqlError;
@@ -67,7 +67,7 @@ impl Binder<'_> {
         if let Some((name, _)) = policy.masks.iter().find(|(name, _)| !fields.iter().any(|it| is_column(it, name))) {
             return Err(invalid(span, format!("the masked column '{name}' does not exist")));
         }
-        let scope = Scope::EMPTY.nested(Names::Columns(&fields));
+        let scope = Scope::of_rule(&fields);
         for filter in &policy.filters {
             plan = self.within_rule(filter, |binder, condition| {
                 let conjuncts = binder.conjuncts(condition, "a filter", &scope)?;

@@ -99,6 +99,8 @@ pub struct Scope<'a> {
     next: Option<&'a Scope<'a>>,
     /// Whether the next layer belongs to an enclosing query.
     ends_query: bool,
+    /// Whether a subquery reaches these columns only with their table's name.
+    needs_qualifier: bool,
 }
 
 /// A name, split into a column and the fields of rows inside it.
@@ -116,16 +118,23 @@ pub enum Target<'a> {
 type NameTest = fn(&Field, &Ident) -> bool;
 
 impl<'a> Scope<'a> {
-    pub const EMPTY: Scope<'static> = Scope { names: Names::Columns(&[]), next: None, ends_query: true };
+    pub const EMPTY: Scope<'static> =
+        Scope { names: Names::Columns(&[]), next: None, ends_query: true, needs_qualifier: false };
+
+    /// The scope of a row filter or a mask. A bare name in its subqueries never means one of `fields`. Otherwise
+    /// `region IN (SELECT region FROM allowed)` would be true for every row once `allowed` had lost that column.
+    pub fn of_rule(fields: &'a [Field]) -> Self {
+        Self { needs_qualifier: true, ..Scope::EMPTY.nested(Names::Columns(fields)) }
+    }
 
     /// The scope of a query inside this one.
     pub fn nested(&'a self, names: Names<'a>) -> Self {
-        Self { names, next: Some(self), ends_query: true }
+        Self { names, next: Some(self), ends_query: true, needs_qualifier: false }
     }
 
     /// More names of the same query, which go before these.
     pub fn with(&'a self, names: Names<'a>) -> Self {
-        Self { names, next: Some(self), ends_query: false }
+        Self { names, next: Some(self), ends_query: false, needs_qualifier: false }
     }
 
     /// Each layer, and whether it belongs to an enclosing query.
@@ -193,6 +202,9 @@ impl<'a> Scope<'a> {
         for length in (1..=name.0.len()).rev() {
             let (column, path) = name.0.split_at(length);
             for (scope, is_outer) in self.layers() {
+                if scope.needs_qualifier && is_outer && length == 1 {
+                    continue;
+                }
                 if let Names::Parameters(names, values) = scope.names
                     && let Some(index) = names.iter().position(|parameter| *parameter == name.0[0])
                 {
