@@ -60,6 +60,7 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [A slow worker's task moves whole](slow-workers.md)
 - [A query that outlasts its workers](outlasting-the-fleet.md)
 - [A terabyte on real machines](terabyte.md)
+- [A loss late in a query](late-losses.md)
 
 ## Writing
 - [A write happens once: prepare in the ledger, then commit by token](exactly-once-writes.md)

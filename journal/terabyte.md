@@ -38,7 +38,7 @@ Earlier machines had given the old build 481 s and 158 s. Against those figures 
 `largest-tenth:27` read 1.9 TB and shuffled 0.53 TB as Arrow. With 27 silent losses, 35 notices and the loss of its owner it took 317 s, where its floor is 160 s. It was not run calm.
 
 Its scan slowed steadily from 10.5 to 5.2 GB/s, because **each worker that joined after the scan began stayed nearly idle**, waiting for the scan's Bloom filter of 410 MB in 756 parts.
-No shorter query shows this, and neither did the simulator.
+No shorter query shows this, and neither did the simulator. Rebuilds of its lost parts were [starving behind scans](large-runtime-filters.md). That is mended, but has not been run on the rig again.
 
 ## For the next run
 - The rig is 469 cores. Starting it and making the tables took 12 minutes. All this took 470 core-hours, of which 85 were for the rehearsal and the answers.

@@ -219,6 +219,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [`CONSTRAINT_VIOLATION` named a hidden column](security-constraint-names-hidden-column.md)
 - [A denied table could be read by its folder once it was dropped](security-dropped-table-is-open.md)
 - [Under a second name, errors and listings told of a denied table](security-errors-under-a-second-name.md)
+- [A row filter shows every row once the table of its subquery loses a column](security-filter-opens-when-its-list-loses-a-column.md)
 - [An idle fleet's metrics told any user what was pruned beneath a view](security-fleet-figures.md)
 - [A reader's condition took a view's computed key of grouping sets down to the hidden rows](security-grouping-sets-cross-the-barrier.md)
 - [A file of rules was applied half written if its writer stalled](security-half-written-rules.md)

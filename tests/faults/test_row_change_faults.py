@@ -110,16 +110,27 @@ def test_a_count_from_metadata_is_a_read_though_another_copy_of_its_scan_has_a_f
     assert outcome(place.client, query) == CONFLICT
 
 
+def race_merges(changes: Changes) -> None:
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(changes.merge, map(random.Random, range(24))))
+    # Of four that race, at least one commits.
+    assert len(changes.completed) >= 6
+
+
+@pytest.mark.parametrize("url", ["warehouse"], indirect=True)
+def test_merges_that_race_on_a_disk_equal_a_serial_order(start, url):
+    changes = Changes(unless_in_conflict(Place(start(url).client(), "lake", url).run), "format_version = 2")
+    race_merges(changes)
+    changes.check()
+
+
 @pytest.mark.parametrize(("gateway", "version"), [("warehouse", 2), ("rest", 3)], indirect=["gateway"])
 def test_changes_and_reads_beside_upkeep_and_losses_equal_a_serial_order(start, gateway, version, s3):
     url = gateway.url if gateway else f"warehouse:{s3.new_url()}"
     cluster, stop = start(url, listed_files=0, least_orphan_age_seconds=0), threading.Event()
     place = Place(cluster.client(), "lake", url)
     changes = Changes(unless_in_conflict(place.run), f"format_version = {version}")
-    # Of four that race, at least one commits.
-    with ThreadPoolExecutor(4) as pool:
-        list(pool.map(changes.merge, map(random.Random, range(24))))
-    assert len(changes.completed) >= 6
+    race_merges(changes)
 
     def repeat(step, seed: int) -> None:
         draw = random.Random(seed)
