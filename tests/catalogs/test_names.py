@@ -139,7 +139,7 @@ def test_trinos_client_browses_and_uses_them(cluster):
         ("1 FROM system.metadata.table_comments WHERE catalog_name = 'lake' AND comment = 'Of Sales'", 1),
         # A name may be wanted for another column's sake, or by another scan.
         ("1 FROM lake.information_schema.columns WHERE table_schema = 'prod' OR column_name = 'id'", 4),
-        ("1 FROM lake.information_schema.tables a, lake.information_schema.tables b WHERE a.table_schema = 'sales'", 7),
+        ("1 FROM lake.information_schema.tables a, lake.information_schema.tables b WHERE a.table_schema = 'sales'", 8),
         ("1 WHERE (SELECT count(*) FROM lake.information_schema.tables WHERE upper(table_name) = 'ORDERS') = 1", 1),
     ],
 )

@@ -8,6 +8,7 @@ use tokio::time::Instant;
 
 /// Unused time is credited up to this much, which also absorbs the timer's coarseness.
 const BURST: Duration = Duration::from_millis(20);
+const UPLOAD_STEP_BYTES: usize = 64 << 10;
 
 /// Clones share the cap. The default has none.
 #[derive(Clone, Debug, Default)]
@@ -17,16 +18,35 @@ pub struct Throttle(Option<Arc<Bucket>>);
 struct Bucket {
     bytes_per_s: u64,
     busy_until: Mutex<Instant>,
+    /// Held by the upload whose turn it is. It and each that waits have a clone.
+    upload_turn: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Throttle {
     pub fn new(bytes_per_s: Option<u64>) -> Self {
-        let bucket = |bytes_per_s| Arc::new(Bucket { bytes_per_s, busy_until: Mutex::new(Instant::now()) });
+        let bucket = |bytes_per_s| {
+            Arc::new(Bucket { bytes_per_s, busy_until: Mutex::new(Instant::now()), upload_turn: Arc::default() })
+        };
         Self(bytes_per_s.filter(|rate| *rate > 0).map(bucket))
     }
 
     pub fn is_capped(&self) -> bool {
         self.0.is_some()
+    }
+
+    /// Like `pass`, in steps, so that peers' reads get their turns in between.
+    ///
+    /// Uploads go one after another. Side by side they would all end together, and a drain that is cut short would have
+    /// saved nothing. The one whose turn it is also takes the steps of those that wait.
+    pub async fn pass_upload(&self, mut bytes: usize) {
+        let Some(bucket) = &self.0 else { return };
+        let _turn = bucket.upload_turn.clone().lock_owned().await;
+        while bytes > 0 {
+            let uploads = Arc::strong_count(&bucket.upload_turn) - 1;
+            let step = bytes.min(uploads * UPLOAD_STEP_BYTES);
+            self.pass(step).await;
+            bytes -= step;
+        }
     }
 
     /// Waits until `bytes` more fit under the cap. Callers take turns in the order in which they ask.

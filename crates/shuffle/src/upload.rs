@@ -130,10 +130,7 @@ impl Upload {
     }
 
     async fn take_pending(&mut self) -> PutPayload {
-        // In small steps, so that peers' reads get their turns in between.
-        for step in self.pending.iter().flat_map(|bytes| bytes.chunks(64 << 10)) {
-            self.access.sending.pass(step.len()).await;
-        }
+        self.access.sending.pass_upload(self.pending.iter().map(Bytes::len).sum()).await;
         self.pending_bytes = 0;
         self.pending.drain(..).collect()
     }
