@@ -144,6 +144,7 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [Kept plans, whole results and shared runs](whole-results.md)
 - [Partial results that outlast appends and churn](partial-results.md)
 - [A second profile: NULLs, aggregates' states and the shuffle's loops](second-profile.md)
+- [Reuse and the second profile, timed together](reuse-and-cpu-timed.md)
 
 ## Right answers, and how we know
 - [Arithmetic that is exact or fails](exact-arithmetic.md)

@@ -64,6 +64,7 @@ NO_REUSE_IN = {
     "test_planning_limits.py",
     "test_runaways.py",
     "test_sharing.py",
+    "test_sqllogic.py",
     "test_under_load.py",
     "test_upgrade.py",
 }
