@@ -1,7 +1,7 @@
 CARGO ?= cargo
 VENV := .cache/venv/bin
 # Each Python test runs a cluster of several processes.
-TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 2) / 3 )))
 PYTEST := $(VENV)/pytest --numprocesses $(TEST_JOBS) --dist loadgroup --durations 10
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo)
 CARGO_DENY := .cache/cargo-deny-0.22.3/bin/cargo-deny
