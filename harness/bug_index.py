@@ -1,4 +1,4 @@
-"""python -m harness.bug_index: writes the index of journal/bugs, and the README's known issues, from the entries."""
+"""python -m harness.bug_index: writes the index of journal/bugs, and docs/known-issues.md, from the entries."""
 
 import re
 from dataclasses import dataclass
@@ -25,6 +25,23 @@ An open one has
 a test that is [expected to fail](../../tests/known_issues/README.md). `make docs` writes this page \
 from their first lines.
 """
+KNOWN = """# Known issues
+
+These are the open bugs, the worst kinds first. Each links to its cause, and has a test that is
+[expected to fail](../tests/known_issues/README.md). [limits.md](limits.md) says what Holdfast does not do by design.
+
+`make docs` writes this page from the entries in [journal/bugs](../journal/bugs/README.md), \
+which has the fixed bugs too.
+"""
+# Most open bugs are of the last kind, so the known issues divide those by the first word of their entries' names.
+AREAS = {
+    "sql": "SQL",
+    "exec": "SQL",
+    "tables": "Tables and writes",
+    "writes": "Tables and writes",
+    "security": "Access rules",
+}
+OTHER_AREA = "Scheduling and recovery"
 
 
 @dataclass(frozen=True)
@@ -33,29 +50,52 @@ class Bug:
     title: str
     kind: str
     is_open: bool
+    workaround: str
+
+    @property
+    def section(self) -> str:
+        """Its heading among the known issues."""
+        return AREAS.get(self.file.split("-")[0], OTHER_AREA) if self.kind == "promise" else KINDS[self.kind]
 
 
 def bugs() -> list[Bug]:
     found = []
     for path in sorted(set(FOLDER.glob("*.md")) - {FOLDER / "README.md"}):
-        head = re.match(rf"# (.+)\nKind: ({'|'.join(KINDS)})\. State: (fixed|open)\.", path.read_text())
+        text = path.read_text()
+        head = re.match(rf"# (.+)\nKind: ({'|'.join(KINDS)})\. State: (fixed|open)\.", text)
         if not head:
             raise ValueError(f"{path.name} does not begin with a title, a kind and a state")
-        found.append(Bug(path.name, head[1], head[2], head[3] == "open"))
+        workaround = " ".join("".join(re.findall(r"(?m)^\*\*Workaround\.\*\*((?:.+\n)+)", text)).split())
+        found.append(Bug(path.name, head[1], head[2], head[3] == "open", workaround))
     return found
 
 
-def documents() -> dict[Path, str]:
-    """What each should say."""
-    index, known, every = INDEX, "| kind | what happens |\n|---|---|\n", bugs()
+def index(every: list[Bug]) -> str:
+    page = INDEX
     for kind, heading in KINDS.items():
-        index += f"\n## {heading}\n"
+        page += f"\n## {heading}\n"
         for bug in sorted((bug for bug in every if bug.kind == kind), key=lambda bug: not bug.is_open):
-            index += f"- {'**Open:** ' * bug.is_open}[{bug.title}]({bug.file})\n"
-            known += f"| {heading} | [{bug.title}](journal/bugs/{bug.file}) |\n" * bug.is_open
-    readme = paths.ROOT / "README.md"
-    with_known = re.sub(r"\| kind \| what happens \|\n(\|.*\n)+", lambda _: known, readme.read_text())
-    return {FOLDER / "README.md": index, readme: with_known}
+            page += f"- {'**Open:** ' * bug.is_open}[{bug.title}]({bug.file})\n"
+    return page
+
+
+def known_issues(every: list[Bug]) -> str:
+    page = KNOWN
+    for section in dict.fromkeys([*KINDS.values(), *AREAS.values(), OTHER_AREA]):
+        rows = [
+            f"| [{bug.title}](../journal/bugs/{bug.file}) | {bug.workaround} |\n"
+            for bug in every
+            if bug.is_open and bug.section == section
+        ]
+        if rows:
+            page += f"\n## {section}\n| what happens | workaround |\n|---|---|\n{''.join(rows)}"
+    return page
+
+
+def documents() -> dict[Path, str]:
+    """What each generated page should say."""
+    every = bugs()
+    return {FOLDER / "README.md": index(every), paths.ROOT / "docs/known-issues.md": known_issues(every)}
 
 
 if __name__ == "__main__":

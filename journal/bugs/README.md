@@ -72,8 +72,8 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A worker that lacked a table's mount wrote to its own disk, and the `INSERT` was `complete`](writes-worker-without-the-mount.md)
 
 ## A write that is not what its client was told
-- **Open:** [Through REST, a failed `INSERT` takes effect if a gateway replays its refused commit after the cause of the refusal has gone](writes-refused-commit-is-replayed.md)
-- **Open:** [Through REST, a ledger that is restored without `holdfast adopt` repeats a statement that was made and undone since the backup](writes-undone-before-a-restore.md)
+- **Open:** [On a REST catalog, an `INSERT` that was refused can still take effect if a gateway resends its commit later](writes-refused-commit-is-replayed.md)
+- **Open:** [On a REST catalog, restoring etcd and the store from a backup without `holdfast adopt` can run a statement a second time](writes-undone-before-a-restore.md)
 - [A coordinator of an earlier release that woke after the archive had begun ran an `INSERT` again](archive-old-coordinator-wakes.md)
 - [A folder ledger that was restored from a backup by hard links was not refused, and a write was made twice](faults-backup-by-hard-links.md)
 - [The shell and Python said to run a write again that went on to commit, and gave no id](promises-07-clients-invite-a-second-write.md)
@@ -203,7 +203,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [With SeaweedFS's catalog a view that was being created or renamed was read as an empty table](writes-seaweedfs-view-read-as-a-table.md)
 
 ## Security
-- **Open:** [A query's time and pages tell whether a row that a view hides lies in a range](security-pruning-shows-in-metrics.md)
+- **Open:** [A query's duration and paging can reveal the range of values in rows that a view or a row filter hides](security-pruning-shows-in-metrics.md)
 - [A web page could be the admin of a cluster without users](known-10-dns-rebinding.md)
 - [One REST catalog's credential went to every other](known-secrets-go-to-every-catalog.md)
 - [The reader of a view could print the rows that it leaves out](security-01-view-leaks-rows.md)
@@ -245,8 +245,8 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [`current_groups()` was always empty, and `current_schema` within a view was the view's](sql-current-groups-is-empty.md)
 
 ## A node ends
-- **Open:** [A query that has its owners killed for memory ends every coordinator that takes it over](security-query-has-its-owners-killed.md)
-- **Open:** [One user's requests for pages of many queries with long texts end a coordinator](security-waiting-requests-hold-logs.md)
+- **Open:** [A query that gets its coordinator killed by the kernel for memory does the same to each coordinator that takes it over](security-query-has-its-owners-killed.md)
+- **Open:** [One user can run a coordinator out of memory by requesting pages of over a thousand queries at once, each with megabytes of SQL](security-waiting-requests-hold-logs.md)
 - [One query can take a worker a fifth past `--memory`](exec-06-worker-passes-its-memory.md)
 - [Three range joins and a `GROUP BY` ended the worker, and their `EXPLAIN` the coordinator](exec-09-guessed-size-makes-millions-of-partitions.md)
 - [Results that nobody read took a worker far beyond its memory](faults-08-paused-results-outgrow-a-worker.md)
@@ -276,8 +276,8 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [The memory that commits share was counted in pages, whatever their size](writes-commits-are-counted-in-pages.md)
 
 ## A query or a node is stuck
-- **Open:** [A hostile statement can keep a worker's memory, or a planning thread, for long after it was cancelled](security-loops-of-libraries.md)
-- **Open:** [A stranger with some 8,000 silent connections keeps everybody else from connecting](security-strangers-fill-the-backlog.md)
+- **Open:** [A statement built to do harm can hold a worker's memory, or a planning thread, long after it was cancelled](security-loops-of-libraries.md)
+- **Open:** [About 8,000 idle, unauthenticated connections to a node keep everybody else from connecting](security-strangers-fill-the-backlog.md)
 - [Forty `LEFT JOIN`s on one id were never planned](exec-04-many-left-joins-plan-for-ever.md)
 - [Thirty-two window totals over a million rows were never planned](exec-05-many-windows-plan-for-ever.md)
 - [A range join whose held side did not fit tried every pair of rows](exec-band-join-becomes-a-nested-loop.md)
@@ -331,30 +331,30 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A write with a request that is unaccounted for waits without end while its catalog takes no change](writes-wait-without-end.md)
 
 ## Other promises
-- **Open:** [More than eight `count(DISTINCT)` in one grouping fail for memory if the planner expects few values](exec-many-underestimated-distinct-counts.md)
-- **Open:** [A query on a file that is gone, damaged or forbidden can take minutes to fail while its owners keep being lost](faults-bad-file-fails-late-under-takeovers.md)
-- **Open:** [A task can crash more than three times if its query changes owners](faults-crash-that-nobody-hears-of.md)
-- **Open:** [A query fails with `PERMISSION_DENIED` if the only workers that may use its table are sick in another way](faults-denial-while-the-only-writer-is-sick.md)
-- **Open:** [A worker that was declared dead keeps useless outputs for a while if its first new link breaks at once](faults-expulsion-is-told-only-once.md)
-- **Open:** [Very rarely, a task is run again though its output is saved or still held](faults-rare-needless-reruns.md)
-- **Open:** [A worker whose tables hang is not examined if its queries end within 2 s](faults-short-hangs-go-unexamined.md)
-- **Open:** [Scans of small row groups are not shared, though the store is the limit](faults-small-row-groups-not-shared.md)
+- **Open:** [More than eight `count(DISTINCT)` in one grouping can run out of memory if the planner underestimates their values](exec-many-underestimated-distinct-counts.md)
+- **Open:** [A query on a missing, damaged or forbidden file can take minutes to fail while coordinators keep being lost](faults-bad-file-fails-late-under-takeovers.md)
+- **Open:** [A task that crashes can be tried more than three times if its query's coordinator is lost meanwhile](faults-crash-that-nobody-hears-of.md)
+- **Open:** [A query fails with `PERMISSION_DENIED`, instead of waiting, if the only workers with access to its table are briefly unhealthy](faults-denial-while-the-only-writer-is-sick.md)
+- **Open:** [A worker that returns after being declared dead can hold unneeded task outputs for a while, which wastes space](faults-expulsion-is-told-only-once.md)
+- **Open:** [Very rarely, a task is run again though its output still exists, which costs time](faults-rare-needless-reruns.md)
+- **Open:** [A worker whose reads of tables hang keeps getting tasks if the queries time out or are cancelled within 2 s](faults-short-hangs-go-unexamined.md)
+- **Open:** [Concurrent queries do not share their scans of row groups of only a few thousand rows, which costs time](faults-small-row-groups-not-shared.md)
 - **Open:** [A query that waits five minutes for a core fails with `NO_PROGRESS` if it loses a worker before and after](faults-wait-for-a-core-counts-as-a-stall.md)
 - **Open:** [A write that a Trino client cancels just as it starts can have two lines in the audit log](promises-cancelled-write-has-two-lines.md)
-- **Open:** [An accepted query fails if its owner is lost and no other coordinator has room for it](promises-orphan-without-room-is-shed.md)
-- **Open:** [A takeover forgets what a stage has used if it has only just finished, and its outputs are gone too](promises-takeover-misses-recent-usage.md)
-- **Open:** [A running query that nobody has taken over stops counting against `queries_at_once` after 10 s](promises-unclaimed-query-is-not-counted.md)
-- **Open:** [`SHOW TABLES` lists a table that is denied only by a link within it](security-listed-though-denied-by-a-link.md)
-- **Open:** [A session's own limits on scans and CPU do not hold for a query on another user's view](security-session-limits-beneath-a-view.md)
-- **Open:** [A window fails for a partition that a condition on its key drops, if that key is a float or a map](sql-condition-on-a-partition-of-floats.md)
-- **Open:** [A subquery's select list can fail for a row that its correlation drops, unless that is a plain equality with one column](sql-correlation-does-not-guard-every-item.md)
-- **Open:** [A subquery's condition fails for a row that its correlation drops](sql-correlation-does-not-guard.md)
-- **Open:** [An Iceberg table whose totals Spark has left too high fails with `CORRUPT_FILE` once only PyIceberg's snapshots are left](tables-high-totals-after-expiry.md)
-- **Open:** [The files of lost attempts stay if their table cannot be read, or through REST is gone and has left a metadata file and a manifest](writes-garbage-beside-stray-metadata.md)
-- **Open:** [Through REST a `RENAME` that is in doubt ends with `COMMIT_UNKNOWN` if another engine renames or drops its table first](writes-overtaken-rename-is-unknown.md)
-- **Open:** [An owner's own pause shortens the time that a commit waits for a failing catalog](writes-owners-pause-counts-against-the-catalog.md)
-- **Open:** [After an outage, a write can wait minutes on coordinators that are still cut off, beside a sound one](writes-slow-round-after-an-outage.md)
-- **Open:** [Trino cannot read a view of Holdfast's that has a `char(n)`, a time with over six digits, or an extension of the SQL](writes-views-that-trino-cannot-read.md)
+- **Open:** [An accepted query fails with `OUT_OF_MEMORY` if its coordinator is lost and no other has the memory to take it over](promises-orphan-without-room-is-shed.md)
+- **Open:** [A query's scanned bytes and CPU time can be undercounted if it loses its coordinator and its workers at once](promises-takeover-misses-recent-usage.md)
+- **Open:** [A user can exceed `queries_at_once` if a running query has had no coordinator for 10 s](promises-unclaimed-query-is-not-counted.md)
+- **Open:** [`SHOW TABLES` can list a table that the user may not read, if the rule denies it by another name or through a symbolic link](security-listed-though-denied-by-a-link.md)
+- **Open:** [Session properties that limit scanned bytes and CPU time are ignored for a query on another user's view](security-session-limits-beneath-a-view.md)
+- **Open:** [A window partitioned by a float or a map can raise an error, such as a division by zero, for a partition that an outer `WHERE` excludes](sql-condition-on-a-partition-of-floats.md)
+- **Open:** [A correlated subquery's select list can raise an error for a row that matches no outer row](sql-correlation-does-not-guard-every-item.md)
+- **Open:** [A correlated subquery's `WHERE` can raise an error for a row that matches no outer row](sql-correlation-does-not-guard.md)
+- **Open:** [A valid Iceberg table fails with `CORRUPT_FILE` if Spark left its file totals too high, PyIceberg appended, and Spark's snapshots expired](tables-high-totals-after-expiry.md)
+- **Open:** [A write's unused files are not deleted if their table cannot be read, or was dropped from a REST catalog and left metadata files behind](writes-garbage-beside-stray-metadata.md)
+- **Open:** [On a REST catalog, an interrupted `RENAME` ends with `COMMIT_UNKNOWN` if another engine renames or drops the table meanwhile](writes-overtaken-rename-is-unknown.md)
+- **Open:** [A write can fail early with `CATALOG_UNAVAILABLE` if its coordinator was paused during the commit](writes-owners-pause-counts-against-the-catalog.md)
+- **Open:** [After an outage of the catalog, a write can wait for minutes if only some coordinators reach it again](writes-slow-round-after-an-outage.md)
+- **Open:** [Trino cannot read a view that Holdfast created with a `char(n)`, a time with over six digits, or syntax that Trino lacks](writes-views-that-trino-cannot-read.md)
 - [After a restore, queries whose archived results were missing told the operator to run `holdfast adopt` again](archive-adopt-is-advised-in-vain.md)
 - [`holdfast demo` left its cluster running after SIGTERM](clients-demo-outlives-sigterm.md)
 - [An expression failed on a part of a group that a join was about to drop](exec-02-filter-leaves-half-a-group.md)

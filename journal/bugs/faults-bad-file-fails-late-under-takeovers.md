@@ -1,4 +1,4 @@
-# A query on a file that is gone, damaged or forbidden can take minutes to fail while its owners keep being lost
+# A query on a missing, damaged or forbidden file can take minutes to fail while coordinators keep being lost
 Kind: promise. State: open.
 
 **Found by** the recorded check, in one of 36,624 queries.

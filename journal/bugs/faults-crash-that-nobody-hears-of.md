@@ -1,4 +1,4 @@
-# A task can crash more than three times if its query changes owners
+# A task that crashes can be tried more than three times if its query's coordinator is lost meanwhile
 Kind: promise. State: open.
 
 **Found by** a reviewer of the documents.

@@ -1,4 +1,4 @@
-# A worker that was declared dead keeps useless outputs for a while if its first new link breaks at once
+# A worker that returns after being declared dead can hold unneeded task outputs for a while, which wastes space
 Kind: promise. State: open.
 
 **Found by** the simulator, in seed 1080007538.

@@ -1,4 +1,4 @@
-# Very rarely, a task is run again though its output is saved or still held
+# Very rarely, a task is run again though its output still exists, which costs time
 Kind: promise. State: open.
 
 **Found by** the simulator.

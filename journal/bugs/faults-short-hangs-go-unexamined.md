@@ -1,4 +1,4 @@
-# A worker whose tables hang is not examined if its queries end within 2 s
+# A worker whose reads of tables hang keeps getting tasks if the queries time out or are cancelled within 2 s
 Kind: promise. State: open.
 
 **Found by** the simulator: seeds 1060800541, 1064400191 and 1069800183 of `a0753e41`, with `--mix sick --writes`.

@@ -1,4 +1,4 @@
-# Scans of small row groups are not shared, though the store is the limit
+# Concurrent queries do not share their scans of row groups of only a few thousand rows, which costs time
 Kind: promise. State: open.
 
 **Showed.** Crowds of 36 dashboards read the same 64 row groups of 4,096 rows from a store of 4 MB/s, and no task ever rode with another.
@@ -9,5 +9,7 @@ row groups of 32,768 rows.
 be the limit.
 
 **Fix.** Not tried yet. Start with how a worker decides that it waits for the store.
+
+**Workaround.** Write larger row groups.
 
 **Test.** `tests/known_issues/test_faults.py::test_scans_of_small_row_groups_are_shared_when_the_store_is_the_limit`

@@ -9,6 +9,8 @@ After the second loss it failed with the retryable `NO_PROGRESS`, on a sound fle
 **Cause.** `Query::circumstance` takes a query for waiting only while it has no attempt. One that a worker has queued, or gives no core, counts as being tried.
 Another owner's queries do not keep it from being launched, so the wait is on the worker, and uses up `--stall-seconds`.
 
-**Fix.** None was tried. The stall's clock should stand while all attempts wait for a place or a core. Meanwhile, submit the query again, or raise `--stall-seconds`.
+**Fix.** None was tried. The stall's clock should stand while all attempts wait for a place or a core.
+
+**Workaround.** Submit the query again, or raise `--stall-seconds`.
 
 **Test.** `crates/simulator/tests/known_issues.rs::a_query_that_waits_for_a_core_outlives_two_losses`

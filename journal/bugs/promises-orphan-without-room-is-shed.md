@@ -1,4 +1,4 @@
-# An accepted query fails if its owner is lost and no other coordinator has room for it
+# An accepted query fails with `OUT_OF_MEMORY` if its coordinator is lost and no other has the memory to take it over
 Kind: promise. State: open.
 
 **Found by** a reviewer of the documents.
@@ -9,6 +9,7 @@ Kind: promise. State: open.
 
 **Fix.** None keeps every promise. To claim it regardless is what `6e38e5b` did, and that [ended one coordinator after another](security-18-texts-of-live-queries.md).
 To leave it waiting means that it may never end, for only an owner holds it to its time limit. Room that is kept at acceptance does not help once the coordinator that kept it is lost too.
-Start another coordinator within `--stall-seconds`, or send the query again.
+
+**Workaround.** Start another coordinator within `--stall-seconds`, or submit the query again.
 
 **Test.** `tests/known_issues/test_orphans.py::test_an_accepted_query_waits_for_a_coordinator_with_room`

@@ -1,4 +1,4 @@
-# A takeover forgets what a stage has used if it has only just finished, and its outputs are gone too
+# A query's scanned bytes and CPU time can be undercounted if it loses its coordinator and its workers at once
 Kind: promise. State: open.
 
 **Found by** a reviewer of the documents.

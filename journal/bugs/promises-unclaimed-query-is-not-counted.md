@@ -1,4 +1,4 @@
-# A running query that nobody has taken over stops counting against `queries_at_once` after 10 s
+# A user can exceed `queries_at_once` if a running query has had no coordinator for 10 s
 Kind: promise. State: open.
 
 **Found by** a reviewer of the documents.

@@ -1,4 +1,4 @@
-# A hostile statement can keep a worker's memory, or a planning thread, for long after it was cancelled
+# A statement built to do harm can hold a worker's memory, or a planning thread, long after it was cancelled
 Kind: hang. State: open.
 
 **Found by** an attacker.
@@ -10,6 +10,8 @@ in planning.
 
 **Fix.** [Each loop that was found in our own code checks](security-more-loops-cannot-be-stopped.md), and sizes are limited for those known in DataFusion. For this one,
 Arrow would have to be given a few rows at a time; that was not tried. The class ends only with planning and tasks in processes that can be killed. Such a step gets
-almost no CPU on a worker. Restart the node.
+almost no CPU on a worker.
+
+**Workaround.** Restart the node.
 
 **Test.** `tests/known_issues/test_sql.py::test_a_cancel_stops_a_like_on_one_huge_text_that_a_join_repeats`

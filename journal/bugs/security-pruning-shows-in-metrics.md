@@ -1,4 +1,4 @@
-# A query's time and pages tell whether a row that a view hides lies in a range
+# A query's duration and paging can reveal the range of values in rows that a view or a row filter hides
 Kind: hole. State: open.
 
 **Showed.** The reader of a view sends `WHERE salary > n`, and sees whether anything was scanned. By halving, that gives the greatest value
@@ -17,5 +17,7 @@ leave the time. Only a view that lets nothing in closes all three, and then a da
 **Row filters and masks** of the access rules have the same barrier. Under a filter, a user can learn the least and the greatest value of an unmasked column in a file, a row group or a page, hidden rows included;
 and by `=`, whether a partition, a dictionary or a Bloom filter has a value. The time of a full scan tells roughly how large the table is. No comparison on a masked column crosses, so none of this
 holds for its values, and a table with masks alone has no hidden rows to tell of.
+
+**Workaround.** Mask the column, or leave it out of the view.
 
 **Test.** `tests/known_issues/test_security.py::test_no_result_tells_whether_a_hidden_row_lies_in_a_range`

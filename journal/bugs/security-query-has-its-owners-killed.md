@@ -1,4 +1,4 @@
-# A query that has its owners killed for memory ends every coordinator that takes it over
+# A query that gets its coordinator killed by the kernel for memory does the same to each coordinator that takes it over
 Kind: crash. State: open.
 
 **Showed.** With a silent exit built in for one query, it ends all five coordinators in turn. [A write's commit](security-commits-have-no-budget.md) really does this.
@@ -16,6 +16,6 @@ An owner's [plans](known-09-wide-scans-add-up.md) and [texts](security-18-texts-
 - An owner could name a query when its memory runs short. But the one in hand then need not be the one that holds the memory, and a
   coordinator that is merely too small would fail sound queries for good.
 
-Cancel the query: any coordinator that has not claimed it can, unless it is a write that is committing.
+**Workaround.** Cancel the query at a coordinator that has not taken it over. A write that is committing cannot be cancelled.
 
 **Test.** `tests/known_issues/test_faults.py::test_a_query_that_has_its_owners_killed_does_not_end_them_all`

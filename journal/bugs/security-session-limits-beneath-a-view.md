@@ -1,4 +1,4 @@
-# A session's own limits on scans and CPU do not hold for a query on another user's view
+# Session properties that limit scanned bytes and CPU time are ignored for a query on another user's view
 Kind: promise. State: open.
 
 **Found by** a reviewer of the documents.
@@ -8,5 +8,7 @@ Kind: promise. State: open.
 **Cause.** [The barrier](security-01-view-leaks-rows.md) drops them. Whether a query passes a limit that its user chooses would measure the rows that the view hides.
 
 **Fix.** None keeps both promises. Refusing the query would break each dashboard whose connection sets such a limit.
+
+**Workaround.** Set those limits in `--limits`.
 
 **Test.** `tests/known_issues/test_security.py::test_a_sessions_limit_on_scans_holds_for_a_query_on_a_view`

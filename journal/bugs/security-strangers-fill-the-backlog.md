@@ -1,4 +1,4 @@
-# A stranger with some 8,000 silent connections keeps everybody else from connecting
+# About 8,000 idle, unauthenticated connections to a node keep everybody else from connecting
 Kind: hang. State: open.
 
 **Found by** an attacker.
@@ -9,6 +9,7 @@ Kind: hang. State: open.
 kernel drops the rest, whoever sends them.
 
 **Fix.** Not tried. A shorter grace would evict users on slow links, who are strangers until they have sent their token. Evicting by address does not help behind a proxy.
-Limit connections for each address in a firewall.
+
+**Workaround.** Limit the connections of each address in a firewall.
 
 **Test.** `tests/known_issues/test_security.py::test_a_user_does_not_wait_behind_the_silent_connections_of_a_stranger`

@@ -1,4 +1,4 @@
-# One user's requests for pages of many queries with long texts end a coordinator
+# One user can run a coordinator out of memory by requesting pages of over a thousand queries at once, each with megabytes of SQL
 Kind: crash. State: open.
 
 **Found by** an attacker.

@@ -1,4 +1,4 @@
-# An Iceberg table whose totals Spark has left too high fails with `CORRUPT_FILE` once only PyIceberg's snapshots are left
+# A valid Iceberg table fails with `CORRUPT_FILE` if Spark left its file totals too high, PyIceberg appended, and Spark's snapshots expired
 Kind: promise. State: open.
 
 **Showed.** Spark deletes [a file that was listed twice](tables-totals-that-are-too-high.md), PyIceberg appends, and Spark's last snapshot expires. Reads and `INSERT`s are
@@ -8,5 +8,7 @@ refused, though the table is valid, until Spark or Trino commits. So too if [Duc
 
 **Fix.** None is known: a truncated list looks the same. An `INSERT` by Holdfast before the expiry mends the totals for good. Holdfast's own `expire_snapshots` keeps the
 snapshots that are needed as proof, so only another engine's expiry leads here.
+
+**Workaround.** Commit to the table once with Spark or Trino.
 
 **Test.** `tests/known_issues/test_tables.py::test_a_table_whose_total_is_too_high_is_read_after_javas_snapshot_has_expired`

@@ -1,4 +1,4 @@
-# The files of lost attempts stay if their table cannot be read, or through REST is gone and has left a metadata file and a manifest
+# A write's unused files are not deleted if their table cannot be read, or was dropped from a REST catalog and left metadata files behind
 Kind: promise. State: open.
 
 **Showed.** Under lost and repeated requests and takeovers, 37 folders of `CREATE TABLE AS` kept their garbage, against promise 5. No row is at stake. They also stay while their catalog is down, and for good if their table cannot be read: only the table can say that it does not name them.

@@ -1,4 +1,4 @@
-# Through REST a `RENAME` that is in doubt ends with `COMMIT_UNKNOWN` if another engine renames or drops its table first
+# On a REST catalog, an interrupted `RENAME` ends with `COMMIT_UNKNOWN` if another engine renames or drops the table meanwhile
 Kind: promise. State: open.
 
 **Showed.** Its request was lost, or it was taken over. Promise 4 has `TABLE_NOT_FOUND` for it. No row is touched, and nothing untrue is said.

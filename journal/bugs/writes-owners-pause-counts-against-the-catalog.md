@@ -1,4 +1,4 @@
-# An owner's own pause shortens the time that a commit waits for a failing catalog
+# A write can fail early with `CATALOG_UNAVAILABLE` if its coordinator was paused during the commit
 Kind: promise. State: open.
 
 **Found by** the simulator, in seed 7310451343 with `--writes --mix coinciding`.
@@ -8,5 +8,7 @@ Kind: promise. State: open.
 **Cause.** In `scheduler/owner/query/commit.rs`, a commit is overdue once it has *lasted* as long as the stall limit, and that includes its owner's pauses. The next request that breaks is then taken for a refusal.
 
 **Fix.** Not tried. `put_off_for` leaves such pauses out, but it also leaves out the time for which a catalog hangs.
+
+**Workaround.** Submit the statement again.
 
 **Test.** `crates/simulator/tests/known_issues.rs::an_owners_pause_is_not_held_against_the_catalog`

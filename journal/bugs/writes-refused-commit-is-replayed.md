@@ -1,4 +1,4 @@
-# Through REST, a failed `INSERT` takes effect if a gateway replays its refused commit after the cause of the refusal has gone
+# On a REST catalog, an `INSERT` that was refused can still take effect if a gateway resends its commit later
 Kind: outcome. State: open.
 
 **Found by** a review of [its sibling](writes-receipt-is-erased.md).
@@ -8,6 +8,8 @@ before any other commit to the table. A gateway that has kept a copy of the answ
 
 **Cause.** A write makes its requests impossible before it fails only if one of them went unanswered.
 
-**Fix.** To do so after every refusal takes an empty snapshot, which a writer without the right cannot add. Every plain denial would then end with `COMMIT_UNKNOWN`. Turn off retries of `POST` in gateways.
+**Fix.** To do so after every refusal takes an empty snapshot, which a writer without the right cannot add. Every plain denial would then end with `COMMIT_UNKNOWN`.
+
+**Workaround.** Turn off retries of `POST` in gateways in front of the catalog.
 
 **Test.** `tests/known_issues/test_writes.py::test_a_refused_commit_that_a_gateway_replays_has_no_effect`

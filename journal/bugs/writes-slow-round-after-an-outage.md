@@ -1,4 +1,4 @@
-# After an outage, a write can wait minutes on coordinators that are still cut off, beside a sound one
+# After an outage of the catalog, a write can wait for minutes if only some coordinators reach it again
 Kind: promise. State: open.
 
 **Found by** the simulator, with a script made from [a failing seed](promises-offers-pass-over-a-peer.md).
@@ -10,6 +10,7 @@ and a peer that has recovered cannot say so.
 
 **Fix.** We tried a patience of 12 s at most. The test then passes, but in an outage that all share a write changes hands 28 times in five minutes,
 where `all-coordinators-cut-off.txt` allows 20, and never slows down. So that was undone. A fix needs a sign that a peer reaches the catalog again.
-Meanwhile, stop the coordinators that are cut off.
+
+**Workaround.** Stop the coordinators that are still cut off.
 
 **Test.** `crates/simulator/tests/known_issues.rs::a_write_soon_comes_to_the_only_coordinator_that_has_the_catalog_back`

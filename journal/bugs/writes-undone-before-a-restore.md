@@ -1,4 +1,4 @@
-# Through REST, a ledger that is restored without `holdfast adopt` repeats a statement that was made and undone since the backup
+# On a REST catalog, restoring etcd and the store from a backup without `holdfast adopt` can run a statement a second time
 Kind: outcome. State: open.
 
 **Found by** a review of [its sibling](writes-receipt-is-erased.md).
@@ -12,5 +12,7 @@ Conversely, a `CREATE TABLE` that had failed since is reported as complete if it
 
 **Fix.** None is known but to end with `COMMIT_UNKNOWN` every such statement that meets a restart of all coordinators, which breaks the promise that a query outlives them. Version 1 alone could be mended, by
 recording the metadata file at planning and reading the metadata log back to it. `holdfast adopt` avoids all of it, and a warehouse has a record of each statement.
+
+**Workaround.** Run `holdfast adopt` after every restore.
 
 **Test.** `tests/known_issues/test_writes.py::test_a_restored_ledger_does_not_create_a_table_again_that_has_been_purged`

@@ -1,4 +1,4 @@
-# Trino cannot read a view of Holdfast's that has a `char(n)`, a time with over six digits, or an extension of the SQL
+# Trino cannot read a view that Holdfast created with a `char(n)`, a time with over six digits, or syntax that Trino lacks
 Kind: promise. State: open.
 
 **Found by** a tester of the clients.
@@ -11,5 +11,7 @@ Trino always fails, and gives no wrong row. Holdfast reads them all.
 **Fix.** None is safe. Refusing such views, as Trino does, would withdraw every view over pandas' nanoseconds from those who have no Trino. Storing the text with casts
 would round times, and change how a `char` compares. Storing it twice, with casts for Trino only, would give the two engines different rows, and earlier releases the rounded ones.
 An extension would need a translator into Trino's SQL: under another dialect's name Trino fails all the same, and so would earlier releases.
+
+**Workaround.** Cast such columns in the view, and keep to Trino's syntax.
 
 **Test.** `tests/known_issues/test_writes.py::test_trino_reads_every_view_that_holdfast_creates`
