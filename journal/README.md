@@ -4,6 +4,17 @@ One entry for each decision or bottleneck: the problem, what was tried, the numb
 what was true when they were written. The present figures are in [performance.md](../docs/performance.md) and
 [scale.md](../docs/scale.md).
 
+The project was written by AI models. So were its tests and reviews: a tester, reviewer or attacker in an entry is a model that had not written the code in question.
+
+## Trade-offs that were built both ways
+| question | chosen | the other design | figures |
+|---|---|---|---|
+| What guards a shuffle against a silent loss? | No copy, and a rebuild in pieces (`13b8def9`) | A second copy in the store (`130ea7d7`, removed by `88110641`; and `--durability write-through`) | [rebuild-in-pieces.md](rebuild-in-pieces.md#a-second-copy-or-none) |
+| What happens to a slow worker's task? | It moves whole (`e0b40a3b`) | It is cut (`899adc9e`, removed by `3bac1193`); or all tasks are small (`--split-bytes`, without merging their outputs) | [slow-workers.md](slow-workers.md), simulated only |
+| How is the ledger written? | A log for each query, in shared transactions (`635e356a`) | A log for each coordinator (`99352b1e`, removed by `fd122838`) | [ledger-writes.md](ledger-writes.md) |
+| Where does reused work live? | On two workers (`c48e5838`) | In packs in the store (`f616362a`, removed by `c48e5838`) | [partial-results.md](partial-results.md#where-entries-live) |
+| How are rows changed? | By delete files and vectors (`a488761f`) | By rewriting data files (`e4996158`, removed by `2ac21419`) | [changing-rows.md](changing-rows.md#delete-files-or-rewriting-data-files) |
+
 ## Old words
 Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossary) has today's.
 
@@ -86,6 +97,7 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [A dashboard cannot wait for a timeout](laggards.md)
 - [Admission: predicted work over a measured rate](admission.md)
 - [A result that waits for its reader](paused-results.md)
+- [Scale, as measured until version 0.2](scale-until-0.2.md)
 - [What real machines showed](real-machines.md)
 - [Where the speed-up went](speed-up.md)
 - [A backlog at etcd must not feed itself](ledger-overload.md)
@@ -96,6 +108,7 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [A worker's requests to one peer are not joined](joined-requests.md)
 
 ## Speed
+- [Speed, as measured until version 0.2](speed-until-0.2.md)
 - [What the first quiet timings showed](first-quiet-timings.md)
 - [Planning stages from real sizes](adaptive-stages.md)
 - [Join order, and totals before joins](join-order.md)

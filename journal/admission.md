@@ -62,7 +62,7 @@ none; one was still under way at the end. The link would have allowed 39, had no
 **Fifty endless queries** cost another user 2.9x and 3.2x in their first 20 s, where a busy machine had shown 1.5x: its quiet p95 was twice as long.
 The short queries' times made a sawtooth from 25 to 70 ms, for as long as the endless ones filled their lane. A worker took a place back for a
 newcomer only on its tick, every 50 ms. It now does so at once. On a busy machine, 18 of 18 short queries had queued for 7 to 51 ms once the lane was full, and now none of 24 queues.
-Timed again at `146d85b`, the first 20 s cost 1.3x to 1.7x ([every run](../docs/performance.md#overload)).
+Timed again at `146d85b`, the first 20 s cost 1.3x to 1.7x ([every run](speed-until-0.2.md#overload)).
 
 **The calm path**, against `81ccc44` in three turns each, with all the changes between the two builds. The small query's median was 12.3, 14.4 and 15.2 ms
 then, and 13.2, 14.8 and 10.9 now; the burst's p95 was 21, 24 and 22 ms, and 23, 25 and 21. That spread cannot show a loss of 2%, or rule one out. Beside long

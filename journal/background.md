@@ -53,7 +53,7 @@ loses it slowly. So we took 1 s and not the best row.
 
 ## What it gives, and costs
 Real processes on a quiet 32-core machine, before and after in turn, six seeds together
-([performance.md](../docs/performance.md#the-mix-under-churn-) has each). Seconds, calm and under `harsh`:
+([speed-until-0.2.md](speed-until-0.2.md#the-mix-under-churn-) has each). Seconds, calm and under `harsh`:
 
 | | before | after |
 |---|---|---|

@@ -34,7 +34,7 @@ worker fills its cache in the same way.
 | **`all`**, two runs | 0.17, 0.35 s; 0.14, 0.32 s | 6.5 s; 4.8 s | 14; 17 | 2.0 to 2.7 s |
 
 The store's load falls by two thirds, and a replacement is ready three times sooner. The gain in p95 is about as large
-as the noise between runs, and ad hoc queries gained nothing that we could see. [performance.md](../docs/performance.md)
+as the noise between runs, and ad hoc queries gained nothing that we could see. [speed-until-0.2.md](speed-until-0.2.md)
 has the runs on a quiet machine. We chose `all`, because a saturated store is the one overload that admission
 [does not notice](real-machines.md).
 

@@ -32,7 +32,7 @@ The median met the target, and one run in three missed it by far. We have two su
 its slice of 2.8 ms, and a tile wakes a thread on a worker several times for each stage. Since Linux 6.12 a thread with
 a shorter slice preempts at once, so ad hoc threads now ask for 5 ms (4202b19). That could explain 20 ms but not 200.
 Our one attempt to measure it alone, on a busy machine, showed only noise. The table is from before this change;
-[performance.md](../docs/performance.md) has the later runs.
+[speed-until-0.2.md](speed-until-0.2.md) has the later runs.
 
 **One disk.** In this benchmark the store is a folder on the disk that etcd syncs to, and the long queries save their
 outputs there. Each tile waits for two to four of those syncs. `--set durability=lineage` would tell.

@@ -1,6 +1,6 @@
 # A second hunt for cliffs, with a generator
 
-[The first](cliffs.md) used 74 queries, written by hand, over TPC-H. Its keys are even and it has no NULLs. `scripts/bench cliffs`
+[The first](cliffs.md) used 74 queries, written one by one, over TPC-H. Its keys are even and it has no NULLs. `scripts/bench cliffs`
 fills 44 shapes at random, over a shop's events with hot keys and NULLs, at two sizes, and checks each answer against DuckDB.
 It compares CPU seconds, and the *span*: how long the stages must take when each has all cores. Both can be had on a busy
 machine. All figures here are from one or two runs on one, with 2 workers of 2 cores and 4 million events, unless said otherwise.

@@ -1,6 +1,6 @@
 # The standard rig, build by build
 
-[docs/performance.md](../docs/performance.md#cold-on-real-machines) has only the latest figures. These came before, and say where the time went.
+[speed-until-0.2.md](speed-until-0.2.md#cold-on-real-machines) has the figures of version 0.2. These came before, and say where the time went.
 
 With no engine, the store gives 3.26 GB/s at best. Holdfast is commit `b8d1749`, with default settings but for the caches. Every answer equalled DuckDB's.
 

@@ -13,7 +13,7 @@ upload, and mostly nobody will need the copy. `--durability` keeps all five answ
 | `adaptive` | `drain`, and saves in the background what has been kept long enough ([when-to-save.md](when-to-save.md)). |
 
 ## The numbers
-All **simulated**, in seconds, as medians over seeds. [performance.md](../docs/performance.md) has real processes. In the
+All **simulated**, in seconds, as medians over seeds. [speed-until-0.2.md](speed-until-0.2.md) has real processes. In the
 last two tables `adaptive` is from commit `fbb0175` and the others from `80c9231`; the rule for background saves changed
 in between.
 

@@ -44,7 +44,7 @@ With one read in 100 stopping half way, q6, q14 and q19 took 12.9 s against 11.5
 The window was later made shorter, for the sake of small queries in a burst ([least work first](least-work-first.md)), and the suite was no slower for it.
 
 ## What is left
-The suite takes 115 s with all of this round's changes, against a floor of 51.
+The suite takes 115 s with all the changes of that time, against a floor of 51.
 From q6, q7, q8, q14 and q17, the median worker ends a scan of `lineitem` after about 0.8 s plus its bytes at 3.1 GB/s, which is the store's best rate.
 The 0.8 s does not grow with the number of tasks: eight a slot were no slower than four. It fits a cost for each request. A query wants
 two to four separate ranges of a few MB from each row group, and this store gives 2.4 GB/s for ranges of 2 MiB, with no engine at all.

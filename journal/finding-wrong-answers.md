@@ -11,7 +11,7 @@ DataFusion's.
 | DataFusion's own corpus, against DataFusion on one thread | 8,500 queries | none |
 | Intricate random queries over tiny tables, against DuckDB | over 45,000 | `INTERSECT ALL` and `EXCEPT ALL`, at first; later filters beneath totals, and false keys |
 | Plain random queries over large tables, against DuckDB | about 7,000 | 0.0 and -0.0 |
-| Queries written by hand at an optimizer's known weak spots, against DuckDB | about 450 | all the rest |
+| Queries aimed at an optimizer's known weak spots, against DuckDB | about 450 | all the rest |
 
 The corpus shows that spreading a query changes nothing, and it cannot see a mistake that its oracle shares. We might have
 compared with the answers written in it, but those are DataFusion's too, and assume data that the crate lacks. The tiny tables
@@ -44,7 +44,7 @@ value has the name of a column. Both are repaired by giving names.
 - Fifty differed by dialect or release, and the repairs below added 18. Each is pinned to the answer that we looked at, so that the list excuses nothing else.
 
 ## A second search
-The false keys were found by what was meant to be the last run, of 13,500 queries. So we wrote about 1,100 more by hand, one to
+The false keys were found by what was meant to be the last run, of 13,500 queries. So we wrote about 1,100 more, one to
 a line, and ran each against DuckDB shuffled, broadcast and as one task. The commonest of the finds come first.
 
 | query | what happened | now |
@@ -98,7 +98,7 @@ PRECEDING` leaves out some of a row's peers.
 ## What dashboards write
 The next search ran each query as one task, distributed, and with nothing broadcast, over 40,000 orders. 2,400 generated
 chains of CTEs (groups, `ROLLUP`, windows with frames, the first rows of each group, paging, outer joins, unions) gave no
-wrong answer. 824 queries written by hand gave these, the same in all three runs. Most are about names: DataFusion finds a
+wrong answer. 824 queries that were written one by one gave these, the same in all three runs. Most are about names: DataFusion finds a
 column by its name, and our generators had given every subquery an alias.
 
 | query | what went wrong | now |
@@ -130,7 +130,7 @@ An independent check read the changes that brought these, and then tried them on
 | 1,900 queries over 500,000 rows that spill: sparse joins, runtime filters, large `DISTINCT`, frames. The older generators, with new seeds. | Nothing |
 | 3,900 joins with conditions that may fail | No wrong rows. A join without keys can still fail despite an `OR` that guards its condition. |
 | 590 queries over a file on S3 that was overwritten 57 times meanwhile | Nothing: one whole version, or `SNAPSHOT_GONE`. |
-| About 150 statements by hand: views, time travel, listings, the restored syntax | The first four rows below |
+| About 150 statements, written one by one: views, time travel, listings, the restored syntax | The first four rows below |
 | 550 probes of hidden columns, and of rows that a view leaves out | No hidden column. The last row below. |
 
 | query | what went wrong | now |

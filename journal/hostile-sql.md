@@ -43,4 +43,4 @@ A third search called 196 functions with every mix of ordinary and extreme argum
 - The first mend stopped folding at 256 KiB, and the test passed in 108 s. DataFusion names an expression by printing
   it, constants and all, again at every level. At 1 KiB it takes seconds.
 
-The list is of what we found. Each search by hand found more, so it is surely not complete.
+The list is of what we found. Each new search found more, so it is surely not complete.

@@ -1,9 +1,9 @@
 # The independent check
 
 ## The problem
-The fault tests were written by people who knew the engine, so they share its blind spots. [check/](../check) was
-written from the brief, the public interface and the documents alone, with its own clients, oracle, services and
-faults. [docs/guarantees.md](../docs/guarantees.md#the-independent-check) has the counts of the full runs. The figures
+The fault tests were written with knowledge of the engine, so they share its blind spots. [check/](../check) was
+written from the requirements, the public interface and the documents alone, with its own clients, oracle, services and
+faults. [docs/guarantees.md](../docs/guarantees.md#the-independent-check) has the latest run. The figures
 here are from a 32-core machine, which was busy with other work unless it says otherwise.
 
 ## Faults mostly miss
@@ -108,7 +108,7 @@ All of these were found before the full runs.
   likely cause is a child of another thread that held a copy of the descriptor; that was not proved.
 
 ## Reviewing changed tests
-The same person checked each change to an existing test, after workers began to [borrow](borrowing.md) cached data.
+Each change to an existing test was reviewed in the same way, apart from its author, after workers began to [borrow](borrowing.md) cached data.
 
 - **The cascade test is as strict without a disk cache.** With one, a rebuild finished while the store was held in five
   of six trials (three of them gave new workers 4 s to inherit). One trial had tasks rebuilt twice, and each first copy was on a worker that the test had killed.
@@ -124,7 +124,7 @@ A test that stops a query by holding the store should assert that the query stop
 
 ## Widening it
 The check had passed engines that computed a `WITH` query once for each mention and read spill files without a checksum: its
-workload had no such query and never spilled. A second person, who had not read the engine either, added both. Runs from
+workload had no such query and never spilled. Both were added, again without reading the engine. Runs from
 before and after cannot be compared query for query.
 
 - **Named twice.** Each of nine queries has one right answer provided that all mentions see one execution, so DuckDB can
@@ -151,7 +151,7 @@ statement that cannot be planned, and only with its own error. The same record t
 A client of Trino's protocol still gets an id for a refused statement that the API does not know.
 
 ## Writes
-A third person, who had not read the engine either, added writes, access rules, the audit log, zones, wrong clocks and a full store.
+Writes, access rules, the audit log, zones, wrong clocks and a full store were added, also without reading the engine.
 
 - **The table is its own witness.** Each snapshot names its query, so PyIceberg gives the order of the commits and the judge need not
   search for one. That order is held against the times at which clients saw things, and each snapshot's rows against DuckDB's.
@@ -239,6 +239,67 @@ No row was wrong or lost. Of 311 time limits in the first two runs none struck e
 
 **The judge's own.** It gave a write 30 s in a siege of 45, while an owner whose requests hang [gives a commit a minute](bugs/promises-21-cut-off-owner-keeps-commit.md), and no promise
 asks for less. To excuse such writes would have left the handover unchecked, so those two sieges now last 90 s, and a write has 75.
+
+## The first full runs
+| commit | where | minutes | seed | queries | complete | after a takeover | after re-run tasks | faults | violations |
+|---|---|---|---|---|---|---|---|---|---|
+| `fbb0175` | a busy 32-core machine | 60 | 2026 | 32,960 | 31,118 | 2,592 | 5,391 | 1,982 | 0 |
+| `fbb0175` | 9 VMs | 20 | 2027 | 12,115 | 11,495 | 506 | 1,325 | 583, plus 24 machines' power and 12 partitions | 0 |
+| `1c69b1e` | a busy 32-core machine | 33 | 2026 | 17,500 | 16,443 | 1,526 | 2,916 | 1,090 | 0 |
+| `1c69b1e` | 9 VMs | 20 | 2027 | 12,316 | 11,639 | 438 | 1,228 | 580, plus 21 machines' power and 10 partitions | 0 |
+| `09e5974` | 9 VMs | 20 | 2027 | 12,063 | 11,442 | 547 | 1,313 | 584, plus 11 machines' power and 5 partitions | 0 |
+| `00c0369` | 9 VMs | 20 | 2027 | 12,297 | 11,670 | 593 | 1,422 | 580, plus 26 machines' power and 11 partitions | 0 |
+| `00c0369` | an overloaded 32-core machine | 60 | 2026 | 29,180 | 27,260 | 2,949 | 5,399 | 1,979 | **38 too slow** |
+| `d1edae4` | a busy 32-core machine | 40 | 2026 | 21,961 | 20,732 | 1,951 | 3,765 | 1,324 | 0 |
+| `d1edae4` | 9 VMs | 20 | 2027 | 12,156 | 11,500 | 627 | 1,455 | 583, plus 24 machines' power and 11 partitions | 0 |
+| `f3f4dbb` | a quiet 32-core machine | 60 | 2026 | 34,090 | 32,169 | 2,653 | 6,067 | 1,982 | 0 |
+| `f3f4dbb` | 9 VMs | 20 | 2027 | 11,878 | 11,200 | 766 | 1,902 | 579, plus 31 machines' power and 24 partitions | 0 |
+| `024e603` | a quiet 32-core machine | 60 | 2026 | 35,539 | 33,583 | 2,284 | 5,939 | 1,988 | 0 |
+| `024e603` | 9 VMs | 20 | 2027 | 11,844 | 11,226 | 740 | 1,736 | 577, plus 32 machines' power and 26 partitions | 0 |
+| `c8f229e` | a busy 32-core machine | 10 | 2026 | 6,649 | 6,271 | 593 | 2,132 | 401 | **10, by a mistake of the judge**; 0 once mended |
+| `8f70b95` | a busy 32-core machine | 9 | 2027 | 6,124 | 5,756 | 605 | 2,136 | 372 | 0 |
+| `cde2369` | an overloaded 32-core machine | 1.5 | 1 | 969 | 907 | 96 | 272 | 56 | **70, of writes under a wrong clock** |
+| `0618242` | an overloaded 32-core machine | 1.5 | 1 | 897 | 812 | 130 | 299 | 57 | 0 |
+| `0618242` | an overloaded 32-core machine | 19 | 2029 | 11,730 | 10,941 | 1,528 | 3,865 | 783 | 0 |
+| `0618242` | 9 VMs | 9 | 31 | 5,573 | 5,207 | 569 | 1,802 | 345, plus 15 machines' power and 5 partitions | 0 |
+
+[The next section](#the-runs-of-02) has the runs of version 0.2, with those that failed. In the longer run of `0618242`, each of the 50 kinds of
+fault struck at least five times, and the slowest query took 47 s. One got the retryable `OUTPUT_LOST`, just after saved outputs were deleted.
+Of the complete queries, 2,724 had made up for a loss. That run also checked [writes](#writes), which the table leaves out:
+
+| | |
+|---|---|
+| Writes | 2,244, of which 1,853 completed (444 after a takeover), 243 were cancelled, and 67 lost a race to create a table. The other 81 were not accepted. |
+| Snapshots read back by PyIceberg and DuckDB | 1,677, one for each complete write to a shared table. No file was missing, and no data file left over. |
+| Reads of written tables; changes of names; denied statements | 1,553; 176; 369 |
+| Queries and writes in the audit log | 16,017, refused ones included. Each accepted one had one line with its final state. |
+
+**`cde2369` failed.** After a coordinator whose clock was 11 minutes ahead had committed to a table, the others could not write to it: 52 of 174
+writes got `COMMIT_CONFLICT`, and some replacements `INVALID_QUERY`. No row was wrong. `0c44d96` mended it. A long run on `cde2369` was
+then stopped unjudged, after 12 minutes.
+
+The run on `c8f229e` failed as first judged. Five statements with an unknown column got an id from Trino's protocol, then their error, and then 404
+from the API. They had been refused, but the judge took the id for an acceptance.
+[It was mended](#an-id-is-not-an-acceptance), and the same record judged again.
+
+**`024e603`, of version 0.1, passed the full hour and the run on VMs.** Its slowest queries took 21 s
+and 19 s. Each run was made once; one on `73a54c0` was stopped unjudged after 12 minutes.
+
+**The earlier hour on `00c0369` failed**: 38 queries took longer than the 180 s that the check allows. All of them
+completed within about five minutes, and no row, page or acknowledgement was wrong. The machine was short of CPU for
+those ten minutes, and what took it is not proved. A shortage reproduced the failure, and the same faults with enough
+CPU did not ([journal](#the-hour-that-failed)). The last two hours had enough, so they do not
+show that the engine now copes better with too little.
+
+In each hour, all 40 kinds of fault that it then had struck at least 18 times, including a power loss of all seven machines of the engine
+and etcd at once. Queries that did not complete were cancelled, never accepted, wrong on purpose, or got `SNAPSHOT_GONE`
+on the table that is overwritten. Two each on `00c0369` and `d1edae4`, three on `f3f4dbb` and one on `024e603` got the
+retryable `OUTPUT_LOST`, during or just after damage to saved outputs.
+
+**It has led to two fixes in the engine, and it has missed some bugs.** One is that of the clock. The study of the failed hour found the collector
+looking into emptied folders on every pass. But the check had only 25 shapes of SQL (now 43), and passed `fbb0175` and `f3f4dbb`, in
+which [other searches](../docs/sql.md) then found wrong answers. It then allowed any `OUTPUT_LOST`, so it could not see
+[a race that caused one needlessly](stale-not-found.md).
 
 ## The runs of 0.2
 Each was on one machine, under other load. No row was wrong, and no write lost or doubled.

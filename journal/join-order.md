@@ -48,4 +48,4 @@ Against DuckDB on the same 16 cores of the busy machine, one run, before the new
 17.9 s, with q23 the worst at 5.0 times. A later run, on a machine so loaded that both were three to five times slower, gave 2.6
 times, and 10.4 for q37; one of DuckDB's queries was interrupted in it. With keys hidden, all 99 were still right, and the CPU seconds of
 the first pass had not grown: 201 after 207. Quiet figures belong in
-[docs/performance.md](../docs/performance.md).
+[speed-until-0.2.md](speed-until-0.2.md).

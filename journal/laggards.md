@@ -20,4 +20,4 @@ load. At most a quarter of the fleet lags at once, since a coordinator that paus
 
 ## The figures
 In the simulator, the slowest dashboard beside a vanished worker takes 0.52 to 0.58 s, and 1.22 to 1.28 without this (`scenarios/dashboard-beside-silence.txt`).
-[Real processes](../docs/performance.md#the-burst-with-three-faults) are in the documents.
+[Real processes](speed-until-0.2.md#the-burst-with-three-faults) are in the documents.

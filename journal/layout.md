@@ -2,7 +2,7 @@
 
 **The problem.** An independent review counted that 54% of `planner` was the workers' operators, and a third of `catalog`
 the scan and its caches. A worker depended on the SQL parser to get at a registry of functions and a classifier of
-errors. So an edit to an optimizer rule rebuilt the operators, and two people could not work on the scan and on the
+errors. So an edit to an optimizer rule rebuilt the operators, and work could not go on side by side on the scan and on the
 front end without meeting.
 
 **What was done.** Files moved and behaviour did not: `exec`, `scan`, `plan`, `tables` and `functions` became crates, in

@@ -23,7 +23,7 @@ So we gave it more passes, a heap of fixed size on huge pages, and more compiler
 
 The passes did most of it, and it levels off at the fourth. We did not try the flags one by one. It is still a quarter
 above the 22.6 s and 33.2 s that were measured earlier. Another benchmark ran on the other 16 cores, which may be why, so
-[performance.md](../docs/performance.md) gives our ratio to both.
+[speed-until-0.2.md](speed-until-0.2.md) gives our ratio to both.
 
 ## Under churn, our client was unfair
 Streaming Trino fails a query when it loses a worker, and the benchmark is meant to submit it again. It caught

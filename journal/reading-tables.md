@@ -13,7 +13,7 @@ hold, and DuckDB answers from those, never from the files. Queries run as one ta
 |---|---|---|
 | Random, over 120 tables, before the repairs | 9,840 | 41 |
 | Random, over those and 200 more, with the repairs | 26,240 | 0 |
-| By hand: the edges of 16 types, nine of them as partitions too, and row groups of 400,000 rows | 1,768 | 0 |
+| Chosen cases: the edges of 16 types, nine of them as partitions too, and row groups of 400,000 rows | 1,768 | 0 |
 
 The random failures that we read were the first and third below. We had already found those, and all the rest, by reading the
 code and aiming some 200 queries at what looked weak. The generator's worth is in what it did not find: nothing in deletes,

@@ -1,6 +1,6 @@
 # What real machines showed
 
-The figures are in [scale.md](../docs/scale.md#real-machines). This is what we learnt in getting them.
+The figures are in [scale-until-0.2.md](scale-until-0.2.md#real-machines). This is what we learnt in getting them.
 
 ## The control plane was not the problem
 We expected 2,500 workers to break the coordinators first. They joined within seconds, and the first storm passed as it

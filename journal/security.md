@@ -37,4 +37,4 @@ quotes its signed URL. The test runs a cluster at the debug level, and searches 
 ## The cost
 `scripts/bench tpch --secure` and `scripts/bench small --secure` run with users and TLS on every port.
 On a busy 32-core machine, TPC-H at scale factor 1 took 5.8 to 6.3 CPU seconds without and 4.4 to 6.6 with, in four runs
-each: no difference that such a machine can show. [performance.md](../docs/performance.md) has the quiet comparison.
+each: no difference that such a machine can show. [speed-until-0.2.md](speed-until-0.2.md) has the quiet comparison.

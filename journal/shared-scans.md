@@ -36,7 +36,7 @@ It has three parts.
 | Shares of 55, 20 and 25, for 60, 15 and 25 | 2.0 | 8.6 | 14.6 | 22.4 |
 
 Two runs of one setting can differ by a second in the first two columns. In the simulator, 40 dashboards over the same 320 MB end after 20 s, and after 127 s
-without riders (`scenarios/shared-scans.txt`). [The figures on 16 VMs](../docs/performance.md#the-cold-mix-under-churn) are the ones to quote.
+without riders (`scenarios/shared-scans.txt`). [The figures on 16 VMs](speed-until-0.2.md#the-cold-mix-under-churn) are the ones to quote.
 
 What we had got wrong:
 - A third of the dashboards group by day, so they were cut into key ranges, which no two queries have alike.

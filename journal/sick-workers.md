@@ -56,7 +56,7 @@ start of the illness, against a fleet without the worker (0.48 s and 1.16 s). Th
 | at 5% of its speed | 1.8 s | 2.8 s | 1.18 | 1.02 |
 | cut off from three peers | 4.4 s | 1.7 s | 1.17 | **1.27**; 1.03 once set aside |
 
-![Each query's time, while one worker is sick](../docs/plots/sick.png)
+![Each query's time, while one worker is sick](plots/sick.png)
 
 That is one run, made before the change to slowness below, and noise is about a tenth. The other runs:
 

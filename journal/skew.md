@@ -15,7 +15,7 @@ producer, and each gets the other side's partition whole. No row moves again, an
 allowed only if the repeated side's rows leave no trace without a match. The result is no longer partitioned by the key.
 
 `bench skew`, 100 million rows with 25 million, 8 workers of 2 cores on a quiet 32-core machine, at 8d8ed1a: 1.24 s on hot
-keys and 1.37 s on even ones. [performance.md](../docs/performance.md) has the current figures.
+keys and 1.37 s on even ones. [speed-until-0.2.md](speed-until-0.2.md) has later figures.
 
 ## A surprise
 Hot keys are *cheaper*: their place in the table stays in the processor's cache. With 40 million rows on a busy machine, the

@@ -3,7 +3,7 @@
 ## The problem
 With one scale factor of TPC-H for each machine, 32 machines were 37% as efficient as four. We had two guesses and no
 proof: broadcasts that grow with the data, and cache misses. The present figures are in
-[scale.md](../docs/scale.md#speed-up-the-target-is-missed).
+[scale-until-0.2.md](scale-until-0.2.md#speed-up-the-target-is-missed).
 
 ## Finding it with counts
 What grows for each worker is the limit, and counts do not need a quiet machine. Four workers at scale 4 against 32 at

@@ -35,7 +35,7 @@ An 8-core VM, 8 workers of one core, the same query at half the size. Medians ov
 | **Rule 3** (three runs) | 1.07 (1.04 to 1.08) | 1.15 (1.13 to 1.27) | 856 MB | |
 | Both (three kills, two freezes) | 1.11 | 1.17 | not recorded | TPC-H as above |
 
-This machine is noisy: its calm times ranged from 16 to 24 s. [performance.md](../docs/performance.md) has the figures of
+This machine is noisy: its calm times ranged from 16 to 24 s. [speed-until-0.2.md](speed-until-0.2.md) has the figures of
 a quiet one, and what the uploads cost a calm query.
 
 We expected smaller tasks to be the cure, since they bound any rebuild. They lost on the cache: with several rounds of

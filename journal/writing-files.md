@@ -18,7 +18,7 @@ a task, rows wait in their batches and partitions are written one after the othe
 We use `parquet`'s own writer, and take a manifest's statistics from the footer, so no value is looked at twice.
 
 ## What it costs
-[performance.md](../docs/performance.md#writing) has the comparison with DuckDB, and under churn. These are single runs of SF10's
+[speed-until-0.2.md](speed-until-0.2.md#writing) has the comparison with DuckDB, and under churn. These are single runs of SF10's
 `lineitem` in random order, on four workers of two cores on a busy machine:
 
 | written | CPU seconds | files |

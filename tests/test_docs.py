@@ -39,6 +39,12 @@ def test_every_link_leads_to_a_file_and_a_heading():
     assert not broken, "\n".join(broken)
 
 
+def test_every_image_is_shown_by_a_document():
+    text = "".join(document.read_text() for document in DOCUMENTS)
+    images = [image for name in ("docs", "journal") for image in (paths.ROOT / name).rglob("*.png")]
+    assert [image.name for image in images if f"/{image.name})" not in text] == []
+
+
 def test_the_journal_lists_every_entry():
     listed = (paths.ROOT / "journal/README.md").read_text()
     entries = {entry.name for entry in (paths.ROOT / "journal").glob("*.md")} - {"README.md"}

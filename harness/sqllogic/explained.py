@@ -1,4 +1,4 @@
-"""Answers that differ from those of DataFusion's Python package, and were each found right by hand.
+"""Answers that differ from those of DataFusion's Python package, each model-labelled as right.
 
 Trino could not judge them, since each statement is partly in DataFusion's own dialect. Each place is listed with a
 fingerprint of the answer that was looked at, so any other answer there is a failure again.
