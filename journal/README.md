@@ -15,25 +15,6 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 | Where does reused work live? | On two workers (`c48e5838`) | In packs in the store (`f616362a`, removed by `c48e5838`) | [partial-results.md](partial-results.md#where-entries-live) |
 | How are rows changed? | By delete files and vectors (`a488761f`) | By rewriting data files (`e4996158`, removed by `2ac21419`) | [changing-rows.md](changing-rows.md#delete-files-or-rewriting-data-files) |
 
-## Old words
-Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossary) has today's.
-
-| then | now |
-|---|---|
-| `planner/task`; `catalog/scan` | the crates `exec`; `scan` |
-| aligned join; sent join | co-located join; range-partitioned join |
-| stretch, border, hand, deal | key range, boundary, a task's range, assign |
-| meeting; spread; kept stage | join distribution; partitioning; materialized stage |
-| contenders; early totals; digits | partial top-N; eager aggregation; normalized keys |
-| frugal, frugality | spilling mode, spill level |
-| borrow, lender, loan, `--borrow`; inherit | peer cache, `--peer-cache`; cache warm-up |
-| backup; overdue | speculative attempt; straggler |
-| directory; source, place (of an output) | shuffle locations; location |
-| places (of a worker) | attempts per slot |
-| tenant; story; caution | a worker's local query; profile recorder; poison-task backoff |
-| pulse, beat; survey; roster | heartbeat; failure detector; membership |
-| in hand, grip; shun; seat | per-query lock, guard; avoid a silent peer; supervisor |
-
 ## Bugs
 [Each has an entry of its own](bugs/README.md), with its cause, its fix and its test.
 
@@ -205,3 +186,55 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [A month of statements in SQL](history-in-sql.md)
 - [Login by browser](login-by-browser.md)
 - [Row filters and column masks](filters-and-masks.md)
+
+## Words
+Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossary) has today's.
+
+| then | now |
+|---|---|
+| `planner/task`; `catalog/scan` | the crates `exec`; `scan` |
+| aligned join; sent join | co-located join; range-partitioned join |
+| stretch, border, hand, deal | key range, boundary, a task's range, assign |
+| meeting; spread; kept stage | join distribution; partitioning; materialized stage |
+| contenders; early totals; digits | partial top-N; eager aggregation; normalized keys |
+| frugal, frugality | spilling mode, spill level |
+| borrow, lender, loan, `--borrow`; inherit | peer cache, `--peer-cache`; cache warm-up |
+| backup; overdue | speculative attempt; straggler |
+| directory; source, place (of an output) | shuffle locations; location |
+| places (of a worker) | attempts per slot |
+| tenant; story; caution | a worker's local query; profile recorder; poison-task backoff |
+| pulse, beat; survey; roster | heartbeat; failure detector; membership |
+| in hand, grip; shun; seat | per-query lock, guard; avoid a silent peer; supervisor |
+
+Entries also use these words, each of which belongs to one mechanism.
+
+| word | meaning |
+|---|---|
+| metastore, grant | Whatever knows a catalog's tables and where they are; and the name under which it vends one table's credentials. |
+| read | A task's part of an earlier stage: some producers by some partitions. |
+| scope | What an attempt's steps run in, so that they can be stopped wherever they are, and their memory counted. |
+| block | Some rows of one partition of an output, with a checksum. In the scan: a run of one column's decoded values. |
+| work, standing, ticket | CPU time and bytes from the store, as one figure; a query's lane and work when an attempt is launched; and a running attempt's account of what it has had. |
+| step | One poll of an attempt, or of a statement that is being planned, during which it has a core or a thread. |
+| cell, rider, convoy | A task that is cut at fixed places of a file; one that starts out of turn, beside another query's that fetches the same bytes; and all those together. |
+| parked | Of an attempt: it has long waited for its reader, has no place, and is stopped if its memory is wanted. |
+| laggard | A worker that has lately answered late, and is the last choice for a while. |
+| window, head start | The bytes that a worker may have on their way from the store; and what a scan fetches while its task still builds its joins. |
+| summary row | One of two rows, with the least and the greatest values, that stand for whole files beneath `count`, `min` and `max`. |
+| forecast, stash | The tasks that a scan will probably have, once its stage is defined; and the table data that one query keeps on a worker for its later tasks. |
+| bucket | The rows of a sixteenth of the keys, which an operator has spilled to deal with by themselves. |
+| lower | To turn DataFusion's plan into our *graph* of plain data. |
+| fragment | Operators that will run in the same tasks, before they have become a stage. |
+| body, template, port | What a worker is told of a stage; one DataFusion operator in it, with holes for its inputs; the number of a scan, read or union in it. |
+| wave | One of the growing parts in which a `LIMIT` without an order, or a `DISTINCT` beneath one, scans its table. |
+| pairing | The marker in the store that names its one ledger. |
+| store generation | An object that each starting coordinator puts in the store and names in the ledger. An old copy of the store lacks it. |
+| retire, outline | To shrink an ended query's log to one value; and what stays in the ledger of a value that is moved to the store. |
+| inventory, adopt | What a worker tells a new owner that it has; and the owner's taking those attempts as its own. |
+| search, lead | An owner's looking in the store for saves that it has not heard of; and an output that may be there. |
+| last words, contain | What a worker that is crashing says of the attempt that caused it; and to carry on without the crashed thread instead. |
+| overflow | Where the ledger keeps a large record that the store would not take. |
+| head | An empty object that names the latest record of one history of a warehouse. |
+| private name, holding, note | A name in a REST catalog that only one statement uses; the one through which it creates or drops a relation; and what a commit puts in the query's log for later tries. |
+| risk, premium | How often workers are being lost; and the share of work that goes to saving even when none is. |
+| rollback, stake | Discarding a choice with everything that was made from it; and the work that this would throw away. |

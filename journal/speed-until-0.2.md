@@ -427,6 +427,31 @@ memory, on four workers of two cores. DuckDB copies it to Parquet on the same co
 A calm write takes 0.91 of DuckDB's time, against a target of 1.5x. **The target of 1.2x under `harsh` is missed.** Each of these 6-second writes met a fault, which took one
 worker of four. On a busy machine (`a71e0f9`), partitioning rows in random order into 84 months took 95 CPU seconds against 44, and gave 140 files.
 
+## What the fixes before 0.2 cost
+| what the fixes cost | before | after |
+|---|---:|---:|
+| `INSERT` through REST | 3 requests, 94 ms | 5 requests, 121 ms |
+| `CREATE TABLE AS` through REST | 7 requests, 89 ms | 23 requests, 135 ms |
+| `DROP TABLE` through REST | 3 requests, 120 ms | 11 requests, 128 ms |
+| TPC-H SF0.1 through other users' views | 1x | 1.07x |
+| TPC-H SF10, first pass; second pass | 3.39 s; 2.07 s | 3.31 s; 2.08 s |
+| The small query's median | 15.7 ms | 15.9 ms |
+| The burst's p95 | 25 ms | 26 ms |
+| `CREATE TABLE AS` of 60,000 rows, into a warehouse in a folder | 120 ms | 136 ms |
+
+The last four are medians of three runs of `6e38e5b` and `96443f8` in turn, on 32 cores. Three runs cannot tell any of those differences from noise. An earlier
+such comparison, of `7540e79`, had TPC-H and the small query 6 to 10% slower.
+
+These came after the first four were measured: two reads of the ledger for each look at a warehouse, a listing for each commit, one to three more calls to a
+Hive Metastore for each table, a second copy of each row group that is written, and one more aggregate in a grouping by floats or maps. No join is co-located through a barrier.
+A user from whom a rule takes a table of 50,000 files on a disk waited 190 ms for a small query, and 14 ms before, on a busy machine.
+A `DROP` or `RENAME` through REST takes locks in the ledger: a `RENAME` went from 50 to 130 ms, on a busy machine. A denial waits up to 2 s for peers. After workers have left, a bad file
+fails its query up to 30 s later. After a restart, a catalog that hangs delays a write's takeover by up to 5 s. A request to a store in a folder makes two `stat`s, and one to a ledger or a warehouse there opens a file twice.
+
+**The first look of a ledger at a warehouse reads every record**, also after an upgrade from `6e38e5b`, and statements on that catalog wait for it: 90 s for 8,000 writes at 60 ms a request, on a busy machine.
+In a table with imported files, manifests no longer prune by decimals, or by an upper end of a timestamp alone. A scan over several partition specs reads all manifests of deletes.
+Through REST a name that is absent costs up to three more listings.
+
 ## Not measured
 - Writing to S3, or into partitions on a quiet machine.
 - Fault-tolerant Trino under churn: [four tries did not end](measuring-peers.md) in the time that we allowed.
