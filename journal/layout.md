@@ -22,5 +22,5 @@ kept the dependency alive, so it is the crate `local`, which nothing but tests i
 table in ARCHITECTURE.md. Cargo forbids only circles, and a worker that imports the planner is not one.
 
 **Words.** The same review searched for "co-located", "speculative" and "prefetch" and found none, though the engine did
-all three. The [key](README.md#old-words) lists the renames. The "sent join" did not become a "range join", because
+all three. The [key](README.md#words) lists the renames. The "sent join" did not become a "range join", because
 that term already means a join on an inequality.
