@@ -1,12 +1,18 @@
-"""The README's commands, word for word but for the port and the folders. test_demo.py has `make demo`."""
+"""The README's commands, word for word but for the port and the folders, and then the examples of writes.
+
+test_demo.py has `make demo`.
+"""
 
 import os
 import re
+import shlex
 import subprocess
 import sys
 
 from harness import paths
 from harness.system.process import Process, free_port
+
+WRITTEN = "SELECT sum(quantity) FROM local.reports.daily"
 
 
 def test_a_newcomer_can_follow_the_readme(tmp_path):
@@ -26,7 +32,10 @@ def test_a_newcomer_can_follow_the_readme(tmp_path):
     try:
         cluster.wait_for(lambda: re.search("tables .*shipments", cluster.log.read_text()), "the tables were listed")
         shell, pandas, curl = (run(*block) for block in rest)
+        writes = "".join(re.findall(r"```sql\n(.*?)```", (paths.ROOT / "docs/writes.md").read_text(), re.S))
+        days = run("sh", shlex.join([str(paths.BINARY), "sql", "--format", "csv", "-c", f"{writes} {WRITTEN}"]))
     finally:
         cluster.stop()
     assert "│ shipments " in shell and "\n6001215\n" in shell
     assert "l_shipmode" in pandas and "[[6001215]]" in curl
+    assert days.endswith("\n6001215\n")
