@@ -50,6 +50,8 @@ class Tile:
     rows: list[list[Any]] = field(default_factory=list)
     error: str | None = None
     repeats: int = 0
+    # The last port that left one of its requests unanswered.
+    silent_port: int = 0
     reuse: bool = True
     # Only Trino's protocol tells it without a further request.
     scanned_bytes: int = 0
@@ -126,6 +128,7 @@ class Client:
     async def _ask(self, tile: Tile, method: str, path: str, body: str, headers: str) -> Reply | None:
         while time.monotonic() < tile.due + self.patience:
             reply = await self.balancer.request(method, path, body, headers)
+            tile.silent_port = reply.port or tile.silent_port
             if reply.status not in (0, 429, 503) or not (self.insists or tile.id):
                 return reply
             await _pause(tile)

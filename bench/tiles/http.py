@@ -15,11 +15,12 @@ MOST_IDLE = 500
 
 
 class Reply(NamedTuple):
-    """The status is 0 if there was no answer."""
+    """The status is 0 if there was no answer. Only then is `port` set, to the one that was asked."""
 
     status: int = 0
     body: Any = None
     retry_after: int = 0
+    port: int = 0
 
 
 class _Connection(asyncio.Protocol):
@@ -68,7 +69,7 @@ class Balancer:
         try:
             link = await self._connect(port)
         except OSError:
-            return Reply()
+            return Reply(port=port)
         link.reply, timer = loop.create_future(), loop.call_later(TIMEOUT_S, link.transport.abort)
         head = f"{method} {path} HTTP/1.1\r\nHost: 127.0.0.1:{port}\r\n{headers}Content-Length: {len(body)}\r\n\r\n"
         link.transport.write((head + body).encode())
@@ -79,7 +80,7 @@ class Balancer:
             self._idle[port].append(link)
         else:
             link.transport.abort()
-        return reply
+        return reply if reply.status else Reply(port=port)
 
     async def _connect(self, port: int) -> _Connection:
         while self._idle[port]:

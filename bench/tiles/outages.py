@@ -112,8 +112,11 @@ def run(options: Options) -> bool:
         before = summary([tile for tile in tiles if tile.due < began - 1])
         after = summary([tile for tile in tiles if tile.due >= began - 1])
         recovery = _last_slow_moment(tiles, options.usual) - repaired
+        lost = {int(node.url.rpartition(":")[2]) for node in rig.cluster.nodes if node.vanished}
+        spared = summary([tile for tile in tiles if tile.due >= began - 1 and tile.silent_port not in lost])
         line = (
             f"{options.fault}: usual waits {max(0, recovery):.1f} s after the repair; p95 {after['p95']:.2f} s, "
+            f"and {spared['p95']:.2f} s for the {spared['tiles']} that met no vanished coordinator; "
             f"{after['failed']} of {after['tiles']} failed; the export is {'right' if export.result() else 'WRONG'}"
         )
         return rig.report({"before": before, "from the fault on": after}, tiles, line) and export.result()
