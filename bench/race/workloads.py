@@ -10,6 +10,7 @@ from harness import Oracle, tpc
 from harness.answers.compare import Expected
 from harness.paths import DATA, build_once
 
+from ..cold.queries import UNJUDGED
 from ..cold.tables import Tables
 from ..options import Options
 from . import encodings, web_log
@@ -35,7 +36,8 @@ def tables(options: Options) -> Path:
 
 def queries(options: Options) -> dict[str, Query]:
     if options.workload in tpc.QUERY_NAMES and not options.file:
-        found = {name: Query(sql) for name, sql in tpc.queries(options.workload).items()}
+        texts, unjudged = tpc.queries(options.workload), UNJUDGED[options.workload]
+        found = {name: Query(sql) for name, sql in texts.items() if name not in unjudged}
     elif options.workload == "encodings" and not options.file:
         found = {name: Query(sql) for name, sql in encodings.QUERIES.items()}
     else:
