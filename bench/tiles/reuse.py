@@ -113,14 +113,18 @@ def _unique(run: Run) -> str:
 
 
 def _large(run: Run) -> str:
+    """Each timed tile follows an append of its own, so both kinds pay for reading a new snapshot and a new file."""
+
     def seconds(reuse: bool) -> float:
         return run.send([TextTile("trino", 0, 0, 0, reuse=reuse, text=WHOLE_TABLE)])[0].seconds
 
-    times = []
-    for _ in range(7):
-        run.rig.table.append(run.options.rows // 100)
-        times.append((seconds(True), seconds(False)))
+    def seconds_after_an_append(reuse: bool) -> float:
+        seconds(reuse)
         time.sleep(0.5)
+        run.rig.table.append(run.options.rows // 100)
+        return seconds(reuse)
+
+    times = [(seconds_after_an_append(True), seconds_after_an_append(False)) for _ in range(7)]
     on, off = zip(*times[2:], strict=True)
     share = statistics.median(on) / statistics.median(off)
     return f"after 1% more rows, a tile over all takes {spread(on)} s against {spread(off)} s: {share:.2f} (0.1)"
