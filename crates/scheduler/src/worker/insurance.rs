@@ -6,6 +6,7 @@
 //!
 //! That holds while the link has room. If tasks are waiting for their bytes, an upload keeps all of the worker's slots
 //! waiting, and with them every reader of its outputs. So the more they have waited lately, the dearer it is.
+//! The same surcharge falls on the bytes that would have to be read to make the output again.
 //!
 //! An output is saved in either of two cases:
 //! - It *pays*: the loss that is to be expected, at the rate that the fleet is seeing, is more than the upload.
@@ -125,21 +126,23 @@ impl Insurance {
 
     /// Whether it is worth saving even though its readers must wait for others to be made again.
     pub fn is_dear_to_make(&self, held: &Held) -> bool {
-        self.price(held) <= DEAR_TO_MAKE
+        self.price(held, 1.0).min(self.price(held, self.surcharge())) <= DEAR_TO_MAKE
     }
 
     pub fn pays(&self, held: &Held, age: Duration, life: Duration) -> bool {
-        held.exposure(age) >= life.mul_f64(self.price(held) * self.surcharge())
+        held.exposure(age) >= life.mul_f64(self.price(held, self.surcharge()))
     }
 
     /// One that is only kept in case its readers' outputs are lost is a candidate too, but only if it is cheap.
     pub fn is_bargain(&self, held: &Held, age: Duration, needed: bool, least_age: Duration) -> bool {
-        age >= PREMIUM_HORIZON.mul_f64(self.price(held)) || (needed && age >= least_age * LATEST_PREMIUM)
+        age >= PREMIUM_HORIZON.mul_f64(self.price(held, 1.0)) || (needed && age >= least_age * LATEST_PREMIUM)
     }
 
     /// The upload, as a part of making the output again.
-    fn price(&self, held: &Held) -> f64 {
-        held.upload_bytes() as f64 / self.bytes_per_us() / held.remake_us() as f64
+    fn price(&self, held: &Held, surcharge: f64) -> f64 {
+        let upload_us = held.upload_bytes() as f64 * surcharge / self.bytes_per_us();
+        let crowding_us = held.remake_bytes() as f64 * (surcharge - 1.0) / self.bytes_per_us();
+        upload_us / (held.remake_us() as f64 + crowding_us)
     }
 
     /// What an upload costs now, as a multiple of its cost on an idle link. Tasks that wait a little do so for latency,
@@ -182,12 +185,19 @@ impl Held {
 
     /// Not the time that it ran: that grows on a congested fleet, which has least room for more uploads.
     fn work_us(&self) -> u64 {
-        let metrics = &self.output.metrics;
-        metrics.cpu_us + (metrics.scanned_bytes + metrics.fetched_bytes) / UPLOAD_BYTES_PER_US
+        self.output.metrics.cpu_us + self.input_bytes() / UPLOAD_BYTES_PER_US
+    }
+
+    fn input_bytes(&self) -> u64 {
+        self.output.metrics.scanned_bytes + self.output.metrics.fetched_bytes
     }
 
     /// It guesses that each stage upstream would cost as much once more.
     fn remake_us(&self) -> u64 {
         self.work_us().saturating_mul(u64::from(1 + self.depth)).clamp(1, 1 << 40)
+    }
+
+    fn remake_bytes(&self) -> u64 {
+        self.input_bytes().saturating_mul(u64::from(1 + self.depth))
     }
 }

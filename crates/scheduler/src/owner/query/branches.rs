@@ -31,9 +31,11 @@ pub(super) fn postponed_stages(graph: &Graph, attempts: &Attempts, slots: u32) -
     graph.ids().filter(|id| !branch.contains(id)).collect()
 }
 
+/// A stage that only makes a few lost outputs again does not count: it would leave most of the fleet idle.
 fn reads_large_shuffle(graph: &Graph, stage: &StageState, slots: u32) -> bool {
     let bytes = || graph.inputs(stage.id()).map(|input| input.tally().profile().bytes).sum::<u64>();
     stage.need().missing() > 0
+        && !stage.tally().has_finished()
         && stage.tasks().len() >= slots as usize
         && graph.inputs(stage.id()).all(|input| input.tally().has_finished())
         && bytes() > LARGE_BYTES_PER_SLOT * u64::from(slots.max(1))
