@@ -297,3 +297,4 @@ def test_a_kept_result_is_no_way_around_a_limit(place):
     for name, code in [("query_max_scan_physical_bytes", "SCAN"), ("query_max_result_size", "RESULT")]:
         with pytest.raises(QueryFailed, match=f"EXCEEDED_{code}_LIMIT"):
             place.query("TABLE t", limits={name: "1B"})
+    assert not place.is_reused("TABLE t", limits={"result_max_unread_size": "1B"})

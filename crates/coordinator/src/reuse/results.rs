@@ -42,14 +42,15 @@ impl KeptResult {
 
     /// Whether its run kept to these limits. If not, a query that has them must run, and meet them itself.
     pub(super) fn is_within(&self, limits: &Limits) -> bool {
-        let Limits { run_ms, execution_ms, cpu_ms, scan_bytes, result_bytes, unread_bytes: _, concurrency: _ } =
-            *limits;
+        let Limits { run_ms, execution_ms, cpu_ms, scan_bytes, result_bytes, unread_bytes, concurrency: _ } = *limits;
         let used = [
             (self.execution_ms, run_ms),
             (self.execution_ms, execution_ms),
             (self.stats.cpu_ms, cpu_ms),
             (self.table_bytes(), scan_bytes),
             (self.stats.published_bytes, result_bytes),
+            // A copy is made whole, without waiting for its reader.
+            (self.stats.published_bytes, unread_bytes),
         ];
         used.into_iter().all(|(used, limit)| limit.is_none_or(|limit| used <= limit))
     }
