@@ -306,14 +306,15 @@ impl Log {
         Ok(record)
     }
 
+    /// After a takeover many writes search the same records at once, so they share each read.
     async fn receipt_at(&self, position: u64) -> Result<Arc<Receipt>> {
-        match self.receipts.get(&position).await {
-            Some(receipt) => Ok(receipt),
-            None => match self.read(position).await? {
+        let read = async {
+            match self.objects.read(position).await? {
                 Some(record) => Ok(Arc::new(record.receipt)),
                 None => Err(corrupt(self.objects.record(position), "the catalog's log lacks it")),
-            },
-        }
+            }
+        };
+        self.receipts.try_get_with(position, read).await.map_err(Arc::unwrap_or_clone)
     }
 
     /// Tries to write the record that follows `state`. Only reading the log can tell whose record got the position, even
@@ -352,4 +353,16 @@ async fn those_who_wait_for_a_check_share_its_failure() {
     write(r#"{"token": "t", "query": "q", "edits": []}"#);
     assert_eq!(second.await.unwrap_err(), error);
     assert_eq!(log.look_first(&hold).await.unwrap().position, 1);
+}
+
+#[tokio::test]
+async fn searches_at_once_read_a_record_once() {
+    let folder = tempfile::tempdir().unwrap();
+    let root = holdfast_tables::storage::parse_address(folder.path().to_str().unwrap()).unwrap();
+    let log = Log::new(Storage::new(std::time::Duration::ZERO), root);
+    std::fs::create_dir(folder.path().join("_catalog")).unwrap();
+    assert!(log.receipt_at(1).await.is_err());
+    std::fs::write(format!("/{}", log.objects.record(1).path), r#"{"token": "t", "query": "q", "edits": []}"#).unwrap();
+    let (first, second) = tokio::try_join!(log.receipt_at(1), log.receipt_at(1)).unwrap();
+    assert!(Arc::ptr_eq(&first, &second));
 }
