@@ -15,6 +15,8 @@ VOLUME_SERVERS = 3
 # Short enough for a long run to see queries expire.
 RETENTION_SECONDS = 600
 EXPIRY_SLACK_SECONDS = 90
+# A statement is in `system.runtime.history` two sweeps after its end.
+HISTORY_SECONDS = 20
 # How long the clients have after the last fault, to finish and look at everything again.
 SETTLE_SECONDS = 240
 LEAST_INSPECTION_SECONDS = 240

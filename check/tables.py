@@ -1,5 +1,6 @@
 """The rows of every table, as a function of the seed. The writer and the oracle each make their own copy."""
 
+import functools
 import io
 from decimal import Decimal
 
@@ -29,6 +30,7 @@ LAYOUTS = {
 STATES = ["booked", "afloat", "held", "landed", "délivré"]
 
 
+@functools.cache
 def fixed(seed: int) -> dict[str, pa.Table]:
     draw = np.random.default_rng(seed)
     return {

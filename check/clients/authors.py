@@ -20,12 +20,9 @@ from check.record import Record
 # A pair of tables is then left for a new one, so that reads cost the same all through a run.
 TABLE_SECONDS = 25
 PACE_SECONDS = 3
-# Writes start in the moments before each fault, and more of them if it strikes a coordinator, which commits.
-VOLLEY, VOLLEY_AT_COORDINATORS = 1, 5
-VOLLEY_SECONDS = 1.5
-VOLLEY_CLIENTS = 24
-# A calm cluster is quick, and a siege must find some writes as they commit.
-VOLLEY_AT_A_SIEGE, SIEGE_VOLLEY_SECONDS = 16, 0.8
+# Writes start in the moments before each fault.
+VOLLEY = 1
+VOLLEY_SECONDS, SIEGE_VOLLEY_SECONDS = 1.5, 0.8
 # In a harsh run: further clients that move names, and that have three of these race each other for the table x.
 MOVERS, RACERS = 2, 2
 RIVALS = (
@@ -71,12 +68,18 @@ READING = {api.read: 1}
 
 
 class Authors:
+    TEAM = ""
+    # A volley is larger if the fault strikes a coordinator, which commits. It is larger still for a siege: a calm
+    # cluster is quick, and the siege must find some writes as they commit.
+    VOLLEY_AT_COORDINATORS, VOLLEY_AT_A_SIEGE = 5, 16
+    VOLLEY_CLIENTS = 24
+
     def __init__(self, plan: Plan, record: Record, deadline: Callable[[], float], revisit: Callable, catalog: str):
         self._plan = plan
         self.catalog = catalog
         self._through_rest = catalog == statements.REST_CATALOG
-        # It keeps their names, ids and choices apart from those of the other catalog's authors.
-        self._prefix = f"{catalog}_" if self._through_rest else ""
+        # It keeps their names, ids and choices apart from those of other authors.
+        self._prefix = (f"{catalog}_" if self._through_rest else "") + self.TEAM
         self._record = record
         self._deadline = deadline
         self._revisit = revisit
@@ -128,14 +131,14 @@ class Authors:
         draw = random.Random(f"{self._plan.seed} {self._prefix}volleys of writes")
         shots = []
         for fault in schedule(self._plan):
-            many = VOLLEY_AT_COORDINATORS if "coordinator" in fault.kind or fault.action == "power" else VOLLEY
+            many = self.VOLLEY_AT_COORDINATORS if "coordinator" in fault.kind or fault.action == "power" else VOLLEY
             within = VOLLEY_SECONDS
             if fault.id.startswith(CATALOG):
-                many = VOLLEY_AT_COORDINATORS if self._through_rest else 0
+                many = self.VOLLEY_AT_COORDINATORS if self._through_rest else 0
             elif fault.id.startswith(SIEGE):
-                many, within = VOLLEY_AT_A_SIEGE, SIEGE_VOLLEY_SECONDS
+                many, within = self.VOLLEY_AT_A_SIEGE, SIEGE_VOLLEY_SECONDS
             shots += [(fault.at - draw.uniform(0, within), fault) for _ in range(many)]
-        with ThreadPoolExecutor(VOLLEY_CLIENTS) as pool:
+        with ThreadPoolExecutor(self.VOLLEY_CLIENTS) as pool:
             fired = []
             for number, (at, fault) in enumerate(sorted(shots, key=lambda shot: shot[0])):
                 sleep_until(at)
@@ -233,7 +236,7 @@ class Authors:
 
     def _run(self, client: Client, template: Template, values: dict, habits: dict, user: str | None = None) -> Query:
         draw, marker = client.draw, next(self._markers)
-        values = values | {"a": draw.randrange(queries.VARIANTS), "marker": marker, "catalog": self.catalog}
+        values = {"a": draw.randrange(queries.VARIANTS)} | values | {"marker": marker, "catalog": self.catalog}
         sql = template.sql.format(**values)
         query = Query(f"w{self._prefix}{marker}", user or draw.choice(USERS), {}, self._deadline())
         about = {"event": "query", "template": template.name, "values": values, "user": query.user, "t0": now()}

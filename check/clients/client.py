@@ -35,8 +35,10 @@ class Query:
     request: dict
     deadline: float
     read_whole: bool = False
-    # Its final state, once a status has given it.
+    # Its final state, once a status has given it, and when that first was.
     ended: str | None = None
+    ended_by: float = float("inf")
+    failed_after_a_takeover: bool = False
     # By when it must have expired, or was seen to have.
     expired_at: float = float("inf")
     # The check has damaged its pages in the store.

@@ -4,24 +4,29 @@ import contextlib
 import datetime
 import functools
 import io
+import itertools
 import json
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import duckdb
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import requests
 from pyiceberg.io import FileIO
-from pyiceberg.table.metadata import TableMetadataUtil
+from pyiceberg.io.pyarrow import _read_deletes
+from pyiceberg.manifest import DataFileContent
+from pyiceberg.table.metadata import TableMetadata, TableMetadataUtil
+from pyiceberg.table.snapshots import Snapshot
 
-from check import statements
+from check import changes, statements
 from check.bucket import Bucket
 from check.clients import api
 from check.clients.client import Client, GaveUpError, Query
 from check.clients.iceberg import ROOT
 from check.journal import now
-from check.plan import ADMIN, SKEW_SECONDS, Plan, token
+from check.plan import ADMIN, HISTORY_SECONDS, SKEW_SECONDS, Plan, token
 from check.record import Record
 
 # Both the audit log and the removal of files are promised within two sweeps, which are 20 s.
@@ -69,15 +74,18 @@ class Inspector:
         self._record = record
         self._bucket = Bucket(plan)
 
-    def read_tables(self, catalog: str, names: list[str]) -> None:
+    def read_tables(self, catalog: str, names: list[str], has_changes: bool, queries: list[Query]) -> None:
         with ThreadPoolExecutor(READERS) as pool:
             places = list(pool.map(functools.partial(self._metadata_file, catalog), names))
             files = _BucketIO(self._bucket, self._bucket.keys(f"{catalog}/"))
-            tables = list(pool.map(functools.partial(_read_table, catalog, files), places))
+            tables = list(pool.map(functools.partial(_read_table, catalog, files, has_changes), places))
         named = {path for table in tables for path in table.pop("files")}
+        kept = self._kept_folders(queries) if has_changes and catalog == statements.REST_CATALOG else set()
         deadline = now() + PATIENCE_SECONDS
         for name, table in zip(names, tables, strict=True):
-            while (strays := self._data_files(table["location"]) - named) and now() < deadline:
+            # An expiry may leave orphans.
+            expired = {snapshot["id"] for snapshot in table["snapshots"] if snapshot["rows"] is None}
+            while (strays := self._data_files(table["location"], expired | kept) - named) and now() < deadline:
                 time.sleep(1)
             self._record.add(event="table", table=name, strays=sorted(strays), **table)
 
@@ -89,6 +97,20 @@ class Inspector:
                 break
             time.sleep(2)
         self._record.add(event="audit log", lines=lines)
+
+    def read_history(self, queries: list[Query]) -> set[str]:
+        """Returns the accepted queries in it. They are in the archive, since their lines were written with it."""
+        began = now()
+        due = {query.id for query in queries if query.ended_by < began - HISTORY_SECONDS}
+        for attempt in itertools.count():
+            rows = self._ask(f"history-{attempt}", changes.HISTORY_COLUMNS)
+            lines = [dict(zip(AUDITED, row, strict=True)) for row in rows]
+            accepted = {line["id"] for line in lines if line["state"] != "refused"}
+            if due <= accepted or now() > began + PATIENCE_SECONDS:
+                break
+            time.sleep(2)
+        self._record.add(event="history", due=sorted(due), lines=lines)
+        return accepted
 
     def note_audited(self, engine: int) -> None:
         began = now()
@@ -126,18 +148,32 @@ class Inspector:
             time.sleep(2)
         self._record.add(event="leftovers", keys=sorted(keys))
 
-    def _data_files(self, location: str | None) -> set[str]:
-        return {ROOT + key for key in self._bucket.keys(f"{location.removeprefix(ROOT)}/data/")} if location else set()
+    def _kept_folders(self, queries: list[Query]) -> set[int]:
+        """A change of rows that is taken over and then meets a conflict may keep its files for an hour or two."""
+        failed = {query.id for query in queries if query.failed_after_a_takeover}
+        notes = (key.split("/")[2:] for key in self._bucket.keys("store/writes/"))
+        return {_snapshot_id(folder) for query, folder in notes if query in failed}
+
+    def _data_files(self, location: str | None, but_for: set[int]) -> set[str]:
+        keys = self._bucket.keys(f"{location.removeprefix(ROOT)}/data/") if location else ()
+        return {ROOT + key for key in keys if _snapshot_id(key.split("/data/")[1]) not in but_for}
 
     def _metadata_file(self, catalog: str, table: str) -> str | None:
         """Only the engine can say which is the current one. Without an answer, the table counts as never made."""
         sql = f'SELECT file FROM {catalog}.default."{table}$metadata_log_entries"'
-        client = Client(self._plan, self._record, table)
-        query = Query(f"find-{table}", ADMIN, {"sql": sql, "page_rows": 10_000}, now() + QUERY_SECONDS)
-        with contextlib.suppress(GaveUpError):
-            if api.submit(client, query) and (digest := api.page(client, query, 0)["body"].get("digest")):
-                return self._record.pages.get(digest)[-1][0]
-        return None
+        rows = self._ask(f"find-{table}", sql)
+        return rows[-1][0] if rows else None
+
+    def _ask(self, name: str, sql: str) -> list[tuple]:
+        query, rows = Query(name, ADMIN, {"sql": sql, "page_rows": 10_000}, now() + QUERY_SECONDS), []
+        with contextlib.suppress(GaveUpError), contextlib.closing(Client(self._plan, self._record, name)) as client:
+            for number in itertools.count() if api.submit(client, query) else ():
+                if "digest" not in (page := api.page(client, query, number)["body"]):
+                    break
+                rows += self._record.pages.get(page["digest"])
+                if page["last"]:
+                    return rows
+        return []
 
     def _audit_lines(self, engine: int = 0) -> list[dict]:
         span = (self._plan.start + min(SKEW_SECONDS), now() + max(SKEW_SECONDS))
@@ -146,33 +182,58 @@ class Inspector:
         headers = {"Authorization": f"Bearer {token(ADMIN)}"}
         try:
             answers = [requests.get(f"{url}/v1/audit/{day}", headers=headers, timeout=60) for day in days]
-        except requests.RequestException:
+        except requests.RequestException as error:
+            self._record.add(event="audit unread", t0=now(), why=repr(error))
             return []
+        for answer in answers:
+            if not answer.ok:
+                self._record.add(event="audit unread", t0=now(), why=answer.text)
         lines = [json.loads(line) for answer in answers if answer.ok for line in answer.content.splitlines()]
         return [{name: line.get(name) for name in AUDITED} for line in lines]
 
 
-def _read_table(catalog: str, files: _BucketIO, metadata_file: str | None) -> dict:
-    """Every snapshot in the order of their commits: the query that made it, and a summary of all its rows."""
+def _snapshot_id(folder: str) -> int:
+    """A write's folder is named after its token, whose first 63 bits are the id of the snapshot that it would add."""
+    return int(folder[:16], 16) >> 1
+
+
+def _read_table(catalog: str, files: _BucketIO, has_changes: bool, metadata_file: str | None) -> dict:
+    """Every snapshot in the order of their commits: the query that made it, and a summary of all its rows.
+
+    One that has expired is found in an earlier metadata file, and has `None` for its rows.
+    """
     table = {"location": None, "current": None, "snapshots": [], "missing": [], "files": set()}
     if not metadata_file:
         return table
     db, entries = duckdb.connect(config={"threads": 1}), {}
     rows_of = functools.cache(lambda path: pq.read_table(files.new_input(path).open()))
+    deletes_of = functools.cache(functools.partial(_read_deletes, files))
+
+    def summarise(snapshot: Snapshot) -> list[tuple]:
+        named = []
+        for manifest in snapshot.manifests(files):
+            if manifest.manifest_path not in entries:
+                entries[manifest.manifest_path] = manifest.fetch_manifest_entry(files)
+            named += [entry.data_file for entry in entries[manifest.manifest_path]]
+        table["files"] |= {file.file_path for file in named}
+        deletes = [deletes_of(file) for file in named if file.content != DataFileContent.DATA]
+        paths = [file.file_path for file in named if file.content == DataFileContent.DATA]
+        if not paths:
+            return []
+        parts = [_without(rows_of(path), [it[path] for it in deletes if path in it]) for path in paths]
+        db.register("snapshot", pa.concat_tables(parts, promote_options="permissive"))
+        return db.execute((changes if has_changes else statements).summary("snapshot")).fetchall()
+
+    def load(file: str) -> TableMetadata:
+        return TableMetadataUtil.parse_raw(files.new_input(file).open().read())
+
     try:
-        metadata = TableMetadataUtil.parse_raw(files.new_input(metadata_file).open().read())
+        metadata = load(metadata_file)
         table |= {"location": metadata.location, "current": metadata.current_snapshot_id}
-        for snapshot in sorted(metadata.snapshots, key=lambda snapshot: snapshot.sequence_number):
-            paths = []
-            for manifest in snapshot.manifests(files):
-                if manifest.manifest_path not in entries:
-                    entries[manifest.manifest_path] = manifest.fetch_manifest_entry(files)
-                paths += [entry.data_file.file_path for entry in entries[manifest.manifest_path]]
-            table["files"] |= set(paths)
-            rows = []
-            if paths:
-                db.register("snapshot", pa.concat_tables(map(rows_of, paths), promote_options="permissive"))
-                rows = db.execute(statements.summary("snapshot")).fetchall()
+        earlier = [load(entry.metadata_file) for entry in metadata.metadata_log] if has_changes else []
+        snapshots = {it.snapshot_id: it for version in (*earlier, metadata) for it in version.snapshots}
+        for snapshot in sorted(snapshots.values(), key=lambda snapshot: snapshot.sequence_number):
+            rows = summarise(snapshot) if metadata.snapshot_by_id(snapshot.snapshot_id) else None
             found = {"id": snapshot.snapshot_id, "query": snapshot.summary["holdfast.query-id"], "rows": rows}
             if (catalog, found["query"]) == (statements.REST_CATALOG, statements.FENCE) and table["snapshots"]:
                 table["snapshots"][-1]["fences"].append(found)
@@ -181,3 +242,10 @@ def _read_table(catalog: str, files: _BucketIO, metadata_file: str | None) -> di
     except MissingFileError as error:
         table["missing"].append(str(error))
     return table
+
+
+def _without(rows: pa.Table, deletes: list[pa.ChunkedArray]) -> pa.Table:
+    is_kept = np.ones(rows.num_rows, bool)
+    for positions in deletes:
+        is_kept[positions.to_numpy()] = False
+    return rows.filter(is_kept) if deletes else rows

@@ -11,18 +11,19 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
-from check import extremes, queries, statements
+from check import changes, extremes, queries, statements
 from check.bucket import Bucket, init_warehouse
 from check.clients import api, trino
 from check.clients.attacker import Attacker
 from check.clients.authors import Authors
+from check.clients.bookkeepers import Bookkeepers
 from check.clients.client import Client, GaveUpError, Query
 from check.clients.inspector import Inspector
 from check.clients.writer import PAUSE_SECONDS, Writer, load_fixed_tables
 from check.cluster.machine import faults_file
 from check.cluster.schedule import CATALOG, SIEGE, SPACE, Fault, schedule
 from check.journal import now, sleep_until
-from check.plan import ADMIN, RETENTION_SECONDS, SETTLE_SECONDS, USERS, WORKERS_PER_MACHINE, Plan
+from check.plan import ADMIN, GUEST, RETENTION_SECONDS, SETTLE_SECONDS, USERS, WORKERS_PER_MACHINE, Plan
 from check.queries import Template
 from check.record import Record
 
@@ -52,6 +53,13 @@ EXTREME_CLIENTS = 8
 EXTREME_VOLLEY = 2
 PAUSING_HABITS = HABITS | {api.dawdle: 150}
 
+# Further clients, each with the SQL that it chooses from. They send each query several times, as a dashboard does.
+_OF_FIXED_TABLES = tuple(queries.BY_NAME[name] for name in ("totals", "lookup", "heaviest"))
+REPORTERS = (changes.DASHBOARDS, changes.DASHBOARDS, _OF_FIXED_TABLES, changes.MASKED, (changes.OWN_HISTORY,)) * 2
+REFRESHES = 3
+# So many of the latest queries in the archive are sent again at the end.
+RECALLED = 400
+
 
 @dataclass(order=True)
 class Visit:
@@ -69,7 +77,11 @@ class Load:
         self._record = Record(plan.out)
         self._writers = [Writer(plan, self._record, kind) for kind in PAUSE_SECONDS]
         catalogs = (statements.CATALOG, statements.REST_CATALOG) if plan.harsh else (statements.CATALOG,)
-        self._authors = [Authors(plan, self._record, self._deadline, self._revisit, catalog) for catalog in catalogs]
+        self._authors = [
+            team(plan, self._record, self._deadline, self._revisit, catalog)
+            for catalog in catalogs
+            for team in (Authors, Bookkeepers)
+        ]
         self._queries: list[Query] = []
         self._numbers = itertools.count()
         self._visits: queue.PriorityQueue[Visit] = queue.PriorityQueue()
@@ -80,6 +92,7 @@ class Load:
         sleep_until(plan.start)
         self._record.add(event="run", seed=plan.seed, seconds=plan.seconds, harsh=plan.harsh, t0=now())
         jobs = [job for authors in self._authors for job in authors.jobs()] + (self._harsh_jobs() if plan.harsh else [])
+        jobs += [functools.partial(self._report, f"reporter {n}", templates) for n, templates in enumerate(REPORTERS)]
         with ThreadPoolExecutor(CLIENTS + AUDITORS + len(self._writers) + len(jobs) + 1) as pool:
             audits = [pool.submit(self._audit, f"auditor {n}") for n in range(AUDITORS)]
             work = [pool.submit(writer.run) for writer in self._writers]
@@ -124,6 +137,16 @@ class Load:
             self._one_query(client, templates)
             due = max(due, now())
 
+    def _report(self, name: str, templates: Sequence[Template]) -> None:
+        draw = random.Random(f"{self._plan.seed} {name}")
+        for number in itertools.count():
+            if (due := now() + draw.uniform(0, 2 if number % REFRESHES else 3 * PACE_SECONDS)) > self._plan.end:
+                return
+            sleep_until(due)
+            # Clients of one name make the same choices.
+            with contextlib.closing(Client(self._plan, self._record, f"{name} {number // REFRESHES}")) as client:
+                self._one_query(client, templates)
+
     def _fire_volleys(self, prefix: str = "", size: int = VOLLEY, templates=queries.TEMPLATES) -> None:
         draw = random.Random(f"{self._plan.seed} {prefix}volleys")
         faults = [fault for fault in schedule(self._plan) if not fault.id.startswith((SPACE, CATALOG))]
@@ -150,7 +173,8 @@ class Load:
         (template,) = draw.choices(templates, [template.weight for template in templates])
         values = {"a": draw.randrange(queries.VARIANTS), "table": draw.choice(self._writers).table}
         sql = template.sql.format(**values)
-        query = Query(f"q{next(self._numbers)}", draw.choice(USERS), {}, self._deadline())
+        user = GUEST if template in changes.MASKED else draw.choice(USERS)
+        query = Query(f"q{next(self._numbers)}", user, {}, self._deadline())
         about = {"event": "query", "template": template.name, "values": values, "user": query.user, "t0": now()}
         with self._patience(query):
             if draw.random() < TRINO_SHARE:
@@ -219,13 +243,25 @@ class Load:
                 with self._patience(query):
                     api.audit(client, query)
         inspector = Inspector(self._plan, self._record)
-        for authors in self._authors:
-            inspector.read_tables(authors.catalog, authors.tables)
-        if self._plan.harsh:
-            inspector.search_catalog()
-        ended = {query.id for query in self._queries if query.ended}
-        inspector.read_audit_log(ended)
-        inspector.search_store(ended, {query.id for query in self._queries if query.expired_at < now()})
+        archived = inspector.read_history(self._queries)
+        with ThreadPoolExecutor(AUDITORS) as pool:
+            recalls = pool.map(self._recall, [query for query in self._queries if query.id in archived][-RECALLED:])
+            for authors in self._authors:
+                inspector.read_tables(authors.catalog, authors.tables, isinstance(authors, Bookkeepers), self._queries)
+            if self._plan.harsh:
+                inspector.search_catalog()
+            ended = {query.id for query in self._queries if query.ended}
+            inspector.read_audit_log(ended)
+            inspector.search_store(ended, {query.id for query in self._queries if query.expired_at < now()})
+            list(recalls)
+
+    def _recall(self, query: Query) -> None:
+        query.deadline = now() + PATIENCE_SECONDS
+        with (
+            contextlib.closing(Client(self._plan, self._record, f"recall {query.id}")) as client,
+            self._patience(query),
+        ):
+            api.recall(client, query)
 
     def _deadline(self) -> float:
         return min(now() + PATIENCE_SECONDS, self._plan.end + SETTLE_SECONDS)

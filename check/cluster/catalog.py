@@ -131,6 +131,7 @@ class Catalog:
         metadata = (_new_table if kind == "tables" else _new_view)(request) | {"location": location}
         metadata["properties"] = dict(request.get("properties") or {})
         metadata["format-version"] = int(metadata["properties"].pop("format-version", metadata["format-version"]))
+        _begin_row_ids(metadata)
         return {"metadata": metadata} if request.get("stage-create") else self._keep(kind, place, metadata)
 
     def _commit(self, kind: str, place: tuple[str, str], request: dict) -> dict:
@@ -185,6 +186,11 @@ def _new_table(request: dict) -> dict:
     return metadata
 
 
+def _begin_row_ids(metadata: dict) -> None:
+    if metadata["format-version"] >= 3:
+        metadata.setdefault("next-row-id", 0)
+
+
 def _new_view(request: dict) -> dict:
     return {
         "view-uuid": str(uuid.uuid4()),
@@ -214,6 +220,7 @@ def _apply(update: dict, metadata: dict, last_added: dict[str, int]) -> None:
             metadata["table-uuid"] = update["uuid"]
         case "upgrade-format-version":
             metadata["format-version"] = update["format-version"]
+            _begin_row_ids(metadata)
         case "set-location":
             metadata["location"] = update["location"]
         case "set-properties":
@@ -222,6 +229,9 @@ def _apply(update: dict, metadata: dict, last_added: dict[str, int]) -> None:
             metadata["properties"] = {k: v for k, v in metadata["properties"].items() if k not in update["removals"]}
         case "add-snapshot":
             _add_snapshot(update["snapshot"], metadata)
+        case "remove-snapshots":
+            for name in ("snapshots", "snapshot-log"):
+                metadata[name] = [it for it in metadata[name] if it["snapshot-id"] not in update["snapshot-ids"]]
         case "set-snapshot-ref":
             _set_ref(update, metadata)
         case "remove-snapshot-ref":
@@ -249,6 +259,10 @@ def _add_snapshot(snapshot: dict, metadata: dict) -> None:
     is_there = any(other["snapshot-id"] == snapshot["snapshot-id"] for other in metadata["snapshots"])
     if is_there or snapshot["sequence-number"] <= metadata["last-sequence-number"]:
         raise RefusalError(400, "ValidationException", f"Cannot add the snapshot {snapshot['snapshot-id']}")
+    if "next-row-id" in metadata:
+        if snapshot["first-row-id"] < metadata["next-row-id"]:
+            raise RefusalError(400, "ValidationException", "Cannot add a snapshot whose row ids are taken")
+        metadata["next-row-id"] = snapshot["first-row-id"] + snapshot["added-rows"]
     metadata["snapshots"].append(snapshot)
     metadata["last-sequence-number"] = snapshot["sequence-number"]
 

@@ -55,6 +55,20 @@ hidden_columns = ["name"]
 
 [[rule]]
 users = ["{GUEST}"]
+table = "shipments"
+allow = ["read"]
+filter = "port <> length(current_user) AND customer IN (SELECT id FROM holdfast.default.customers WHERE tier < 4)"
+masks = {{ customer = "customer % 100", state = "substr(state, 1, 1) || '***'" }}
+
+[[rule]]
+users = ["{GUEST}"]
+table = "*books_*"
+allow = ["read"]
+filter = "(balance + pin) % 3 > 0"
+masks = {{ pin = "pin % 10" }}
+
+[[rule]]
+users = ["{GUEST}"]
 catalog = "{CATALOG}"
 allow = ["read"]
 

@@ -52,8 +52,8 @@ class Answers:
         template = story.template
         if template.rule == "must_fail":
             return "it has no answer, and yet it completed" if whole else None
-        if template.rule == "written":
-            # writes.py holds these against the table's history.
+        if template.rule in ("written", "history"):
+            # writes.py, accounts.py and archive.py hold these against the statements before them.
             return None
         sql = (template.oracle or template.sql).format(**story.about["values"] | {"table": "all_batches"})
         expected = self._oracle.answer(sql)

@@ -2,15 +2,16 @@
 
 import copy
 import dataclasses
+import itertools
 from collections.abc import Callable, Iterator
 
-from check import extremes
+from check import changes, extremes
 from check.cluster.schedule import HUNG_COORDINATOR
 from check.judge.errors import Losses
 from check.judge.harsh import Sieges
 from check.judge.history import History, Story, Table, is_done_without_rows
-from check.plan import ATTACKER, RETENTION_SECONDS
-from check.queries import NAMED_TWICE
+from check.plan import ATTACKER, GUEST, RETENTION_SECONDS, USERS
+from check.queries import NAMED_TWICE, Template
 
 
 def _repeat(story: Story, request: dict, **changes) -> None:
@@ -168,8 +169,65 @@ def _forgeries(history: History) -> Iterator[tuple[str, str, Callable, Callable]
         ("errors_are_deserved", "a conflict", _is_write, _fail_with("COMMIT_CONFLICT", True)),
     ):
         yield checker, name, suits, spoil
+    yield from _forged_reports(history)
     if history.run["harsh"]:
         yield from _harsh_forgeries(history)
+
+
+def _forged_reports(history: History) -> Iterator[tuple[str, str, Callable, Callable]]:
+    """Of reuse, masks, the archive and the history."""
+
+    def is_of(*templates: Template) -> Callable[[Story], bool]:
+        return lambda story: story.template in templates and bool(story.result(history.pages))
+
+    def is_due(story: Story) -> bool:
+        return _is_read(story) and story.id in history.due_in_history
+
+    def is_recalled(story: Story) -> bool:
+        return _is_read(story) and "archived" in story.answered("page")[-1]
+
+    def is_outdated(story: Story) -> bool:
+        table = story.about["values"]["table"]
+        is_appended = is_of(changes.DASHBOARDS[0])(story) and table.startswith("appended")
+        return is_appended and history.commits[table][-1]["t0"] > story.accepted_at
+
+    def shows_a_query(story: Story) -> bool:
+        return is_of(changes.OWN_HISTORY)(story) and any(
+            row[0] in history.due_in_history and row[3] == "complete"
+            for row in history.pages.get(story.pages[0]["digest"])
+        )
+
+    once, own = "in_the_history_once", "history_is_ones_own_and_grows"
+    unmask = _edit_first_page(lambda rows: [(*row[:2], "held", row[3]) for row in rows])
+    yield "right_rows", "a stale dashboard", is_outdated, lambda _, s: _send_at(s, 1e12)
+    yield "right_rows", "a value without its mask", is_of(changes.MASKED[0]), unmask
+    yield (
+        "one_query_for_an_id",
+        "an archived id run again",
+        is_recalled,
+        lambda _, s: s.answered("submit")[-1]["body"].update(accepted_at_us=1),
+    )
+    yield (
+        "pages_never_change",
+        "another page from the archive",
+        is_recalled,
+        lambda _, s: s.answered("page")[-1]["body"].update(digest=""),
+    )
+    yield once, "no row", is_due, lambda _, s: s.history_rows.clear()
+    yield once, "a row twice", is_due, lambda _, s: s.history_rows.extend(list(s.history_rows))
+    yield once, "another state", is_due, lambda _, s: [row.update(state="failed") for row in s.history_rows]
+    for name, edit in (
+        ("another user's row", lambda rows: [*rows, ("x", GUEST, GUEST, "complete", None)]),
+        ("a row twice", lambda rows: rows * 2),
+        ("another state", lambda rows: [(*row[:3], "failed", None) for row in rows if row[3] == "complete"]),
+    ):
+        yield own, name, shows_a_query, _edit_first_page(edit)
+    yield own, "rows that have gone", shows_a_query, _read_nothing_later
+
+
+def _read_nothing_later(history: History, story: Story) -> None:
+    _edit_first_page(lambda _: [])(history, story)
+    _send_at(story, 1e12)
 
 
 def _harsh_forgeries(history: History) -> Iterator[tuple[str, str, Callable, Callable]]:
@@ -297,7 +355,9 @@ def _reads(table: Table) -> list[Story]:
 def _was_written_and_read(table: Table) -> bool:
     """Some reader came after two commits and before a third, and the last commit was sent after the second ended."""
     commits = table.commits
-    return len(commits) > 2 and bool(_read_midway(table)) and commits[1].complete_at < commits[-1].submitted_at
+    if len(commits) < 3 or table.has_changes:
+        return False
+    return bool(_read_midway(table)) and commits[1].complete_at < commits[-1].submitted_at
 
 
 def _read_midway(table: Table) -> Story | None:
@@ -361,6 +421,64 @@ def _forged_tables() -> Iterator[tuple[str, str, Callable, Callable]]:
     yield "names_change_once", "a late read of a later table", _names_were_read, _read_late_but_before_it_is_made
 
 
+def _forged_accounts() -> Iterator[tuple[str, str, Callable, Callable]]:
+    def places(table: Table, *names: str) -> list[int]:
+        return [n for n, story in enumerate(table.commits) if story.template.name in names]
+
+    def of_one_branch(table: Table) -> tuple[int, int] | None:
+        variants = [story.about["values"]["a"] for story in table.commits]
+        pairs = itertools.product(places(table, "update"), places(table, "merge"))
+        return next(((m, n) for m, n in pairs if variants[m] == variants[n]), None)
+
+    def swap(table: Table) -> None:
+        first, second = (table.snapshots[n] for n in of_one_branch(table))
+        first["query"], second["query"] = second["query"], first["query"]
+
+    def read_by(*users: str) -> Callable[[Table], Story | None]:
+        """Finds a read of all branches that came before an update."""
+        return lambda table: next(
+            (
+                read
+                for n in places(table, "update", "merge")[-1:]
+                for read in _reads(table)
+                if read.about["user"] in users
+                and read.template.name in ("all balances", "balances in a window")
+                and read.accepted_at < table.commits[n].submitted_at
+            ),
+            None,
+        )
+
+    def conflict_alone(table: Table) -> None:
+        story = copy.deepcopy(table.commits[-1])
+        story.id = "alone"
+        story.ending["body"] |= {"state": "failed"} | _refusal("COMMIT_CONFLICT", True)
+        _send_at(story, 1e12)
+        table.stories.append(story)
+
+    serial, current = "changes_are_serial", "balances_are_current"
+    for name in ("update", "delete", "merge"):
+
+        def last(table: Table, name: str = name) -> int | None:
+            return max(places(table, name), default=None)
+
+        def repeat(table: Table, last: Callable = last) -> None:
+            table.snapshots.insert(last(table), table.snapshots[last(table)] | {"rows": None, "fences": []})
+
+        yield serial, f"{name}: made twice", last, repeat
+    yield serial, "two changes in the other order", of_one_branch, swap
+    yield (
+        serial,
+        "a deleted row that is back",
+        lambda t: t.has_changes and t.snapshots and t.snapshots[-1]["rows"],
+        _edit_last_snapshot(1, lambda n: n + 1),
+    )
+    by_user, by_guest = read_by(*USERS), read_by(GUEST)
+    yield current, "a stale result reused", by_user, lambda t: _send_at(by_user(t), 1e12)
+    yield current, "a result without its filter and mask", by_user, lambda t: by_user(t).about.update(user=GUEST)
+    yield current, "the guest's result reused", by_guest, lambda t: by_guest(t).about.update(user=USERS[0])
+    yield "conflicts_have_a_cause", "a conflict with nobody", lambda t: t.has_changes and t.commits, conflict_alone
+
+
 def _loser(table: Table) -> Story | None:
     """Of a race in which a drop lost to a rename, and the table was then read."""
     losers = [story for story in table.writes if story.template.verb == "drop" and story.outcome == "failed"]
@@ -373,6 +491,23 @@ def _lose_all_reads(table: Table) -> None:
         story.requests = [story.requests[0] | {"op": "submit", "code": 400, "body": _refusal("TABLE_NOT_FOUND", False)}]
 
 
+def _only_rename(table: Table) -> Story | None:
+    """Of a race in which nothing else took effect, or may have."""
+    made = [story for story in table.writes[1:] if story.outcome == "complete" or story.is_unknown]
+    is_read = len(table.reads) == 3 and all(
+        read in _reads(table) or read.error == "TABLE_NOT_FOUND" for read in table.reads
+    )
+    return made[0] if table.is_race and is_read and [story.template.verb for story in made] == ["rename"] else None
+
+
+def _lose_in_an_unknown_rename(table: Table) -> None:
+    rename = _only_rename(table)
+    rename.may_end_unknown = True
+    rename.ending["body"] |= {"state": "failed"} | _refusal("COMMIT_UNKNOWN", False)
+    table.stories = [table.writes[0], rename, *table.reads]
+    _lose_all_reads(table)
+
+
 def _forged_harsh_tables() -> Iterator[tuple[str, str, Callable, Callable]]:
     def fence_with_rows(table: Table) -> None:
         table.snapshots[0]["fences"].append(table.snapshots[1])
@@ -382,6 +517,7 @@ def _forged_harsh_tables() -> Iterator[tuple[str, str, Callable, Callable]]:
         yield checker, f"{name}, through REST", lambda table, suits=suits: table.through_rest and suits(table), spoil
     yield "races_have_an_order", "two winners", _loser, lambda t: _loser(t).ending["body"].update(state="complete")
     yield "races_have_an_order", "a table that is nowhere", _loser, _lose_all_reads
+    yield "races_have_an_order", "a table lost by a rename that ended unknown", _only_rename, _lose_in_an_unknown_rename
 
 
 def _forged_harsh_runs(history: History) -> tuple[tuple[str, str, dict], ...]:
@@ -404,12 +540,14 @@ def _forged_runs(history: History) -> Iterator[tuple[str, str, History]]:
     stolen = [story for story in history.stories if not story.most("recovery_attempts")]
     crash = {"event": "exit", "target": "engine0/worker0", "code": -11}
     sound_disks = [event for event in history.incidents if event.get("kind") != "spill files: damaged"]
-    for checker, name, changes in (
+    for checker, name, forged in (
         ("hard_enough", "no faults", {"incidents": []}),
         ("hard_enough", "no damaged spill file", {"incidents": sound_disks}),
         ("hard_enough", "faults that hit no query", {"stories": calm}),
         ("hard_enough", "tasks that were only stolen", {"stories": stolen}),
         ("hard_enough", "no writes", {"tables": []}),
+        ("hard_enough", "no changes of rows", {"accounts": []}),
+        ("hard_enough", "a history that was not read", {"due_in_history": set()}),
         ("mostly_answered", "most queries refused", {"stories": refused}),
         ("recovers", "a node that never came back", {"recoveries": [{"coordinator": 0, "active": 1, "nodes": 2}]}),
         ("no_node_crashes", "a crash", {"incidents": [crash]}),
@@ -417,7 +555,7 @@ def _forged_runs(history: History) -> Iterator[tuple[str, str, History]]:
         ("collected", "an output that stays", {"leftovers": ["store/outputs/q1/0"]}),
         *(_forged_harsh_runs(history) if history.run["harsh"] else ()),
     ):
-        yield checker, name, dataclasses.replace(history, **changes)
+        yield checker, name, dataclasses.replace(history, **forged)
 
 
 def examine(history: History, sound: list[Story], tables: list[Table], checkers: dict[str, Callable]) -> dict[str, str]:
@@ -428,7 +566,8 @@ def examine(history: History, sound: list[Story], tables: list[Table], checkers:
         if story:
             spoil(history, story)
         results[checker, name] = "not tried" if not story else "caught" if any(checkers[checker](story)) else "missed"
-    for checker, name, suits, spoil in (*_forged_tables(), *(_forged_harsh_tables() if history.run["harsh"] else ())):
+    of_harsh_tables = _forged_harsh_tables() if history.run["harsh"] else ()
+    for checker, name, suits, spoil in (*_forged_tables(), *_forged_accounts(), *of_harsh_tables):
         table = copy.deepcopy(next(filter(suits, tables), None))
         if table:
             spoil(table)

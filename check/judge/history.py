@@ -4,7 +4,7 @@ from collections import defaultdict
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 
-from check import extremes, journal, queries, statements
+from check import changes, extremes, journal, queries, statements
 from check.clients.client import NO_ANSWER
 from check.cluster.schedule import SIEGE
 from check.judge.unknown import Causes
@@ -13,7 +13,7 @@ from check.record import EVENTS_FILE, Pages
 
 FINAL = ("complete", "failed", "cancelled")
 NEVER = float("inf")
-TEMPLATES = queries.BY_NAME | statements.BY_NAME | extremes.BY_NAME
+TEMPLATES = queries.BY_NAME | statements.BY_NAME | extremes.BY_NAME | changes.OF_ACCOUNTS | changes.OF_REPORTS
 
 
 @dataclass
@@ -30,6 +30,7 @@ class Story:
     may_end_unknown: bool = False
     may_be_orphaned: bool = False
     audit_lines: list[dict] = field(default_factory=list)
+    history_rows: list[dict] = field(default_factory=list)
 
     @property
     def template(self) -> queries.Template:
@@ -110,6 +111,13 @@ class Story:
     def pages(self) -> dict[int, dict]:
         return {request["page"]: request["body"] for request in self.answered("page")}
 
+    def result(self, stored: Pages) -> list[tuple] | None:
+        """Its rows, if all were read. `right_rows` says if they could not be, and `right_trino_rows` if others were."""
+        pages = self.pages
+        if not any(page["last"] and len(pages) == number + 1 for number, page in pages.items()):
+            return None
+        return [row for _, page in sorted(pages.items()) for row in stored.get(page["digest"])]
+
     def most(self, statistic: str) -> int:
         return max((request["body"]["stats"][statistic] for request in self.statuses), default=0)
 
@@ -127,6 +135,10 @@ class Table:
         return self.name.startswith(statements.REST_CATALOG)
 
     @property
+    def has_changes(self) -> bool:
+        return any(story.about["template"] in changes.OF_ACCOUNTS for story in self.stories)
+
+    @property
     def is_race(self) -> bool:
         return any("race" in story.about["values"] for story in self.stories)
 
@@ -136,7 +148,7 @@ class Table:
 
     @property
     def reads(self) -> list[Story]:
-        return [story for story in self.stories if story.template.rule == "written"]
+        return [story for story in self.stories if story.template.rule == "written" and not story.template.verb]
 
     @property
     def snapshots(self) -> list[dict]:
@@ -147,6 +159,13 @@ class Table:
         writes = {story.id: story for story in self.writes}
         return [writes[snapshot["query"]] for snapshot in self.snapshots if snapshot["query"] in writes]
 
+    def versions_for(self, read: Story) -> range:
+        """The numbers of the commits that were the latest at some moment between its submission and its acceptance."""
+        commits = self.commits
+        oldest = max((n for n, write in enumerate(commits) if write.complete_at < read.submitted_at), default=0)
+        later = (n for n, write in enumerate(commits) if write.submitted_at > read.accepted_at)
+        return range(oldest, next(later, len(commits)))
+
 
 @dataclass
 class History:
@@ -154,6 +173,11 @@ class History:
     # Those of queries.py. The tables have those of statements.py.
     stories: list[Story]
     tables: list[Table]
+    # Those of changes.py: the tables whose rows change, and the other queries.
+    accounts: list[Table]
+    reports: list[Story]
+    # The queries that had ended two sweeps before `system.runtime.history` was read.
+    due_in_history: set[str]
     commits: dict[str, list[dict]]
     recoveries: list[dict]
     # What the machines say that they did and saw.
@@ -175,8 +199,13 @@ class History:
         return [story for table in self.tables if table.through_rest for story in table.stories]
 
     @property
+    def account_stories(self) -> list[Story]:
+        return [story for table in self.accounts for story in table.stories]
+
+    @property
     def all_stories(self) -> list[Story]:
-        return self.stories + self.warehouse_stories + self.rest_stories + self.extreme_stories
+        of_tables = self.warehouse_stories + self.rest_stories
+        return self.stories + of_tables + self.extreme_stories + self.account_stories + self.reports
 
     @property
     def sieges(self) -> list[dict]:
@@ -186,10 +215,19 @@ class History:
         def early(stories: list[Story]) -> list[Story]:
             return [story for story in stories if story.about["t0"] < self.run["t0"] + self.run["seconds"]]
 
+        def early_tables(tables: list[Table]) -> list[Table]:
+            return [replace(table, stories=begun) for table in tables if (begun := early(table.stories))]
+
         if not self.run["harsh"]:
             return self
-        tables = [replace(table, stories=begun) for table in self.tables if (begun := early(table.stories))]
-        return replace(self, stories=early(self.stories), extreme_stories=early(self.extreme_stories), tables=tables)
+        return replace(
+            self,
+            stories=early(self.stories),
+            extreme_stories=early(self.extreme_stories),
+            reports=early(self.reports),
+            tables=early_tables(self.tables),
+            accounts=early_tables(self.accounts),
+        )
 
     @property
     def faults(self) -> list[dict]:
@@ -218,6 +256,9 @@ def load(out: Path) -> History:
     for line in (line for log in events["audit log"] for line in log["lines"]):
         if story := by_any_id.get(line["id"]):
             story.audit_lines.append(line)
+    for line in (line for read in events["history"] for line in read["lines"]):
+        if story := by_any_id.get(line["id"]):
+            story.history_rows.append(line)
     for event in incidents:
         if event["event"] == "refusal" and (story := by_any_id.get(event["query"])):
             story.turned_away = True
@@ -228,19 +269,25 @@ def load(out: Path) -> History:
             story.may_end_unknown = causes.hide_outcome(verb, story.about["values"], *lifetime)
             story.may_be_orphaned = causes.restart_every_coordinator(*lifetime)
     plain, extreme, tables = [], [], {found["table"]: Table(found["table"], [], found) for found in events["table"]}
+    reports = []
     for story in stories.values():
         name = story.about["values"]["table"]
         if story.about["template"] in queries.BY_NAME:
             plain.append(story)
         elif story.about["template"] in extremes.BY_NAME:
             extreme.append(story)
+        elif story.about["template"] in changes.OF_REPORTS:
+            reports.append(story)
         else:
             tables.setdefault(name, Table(name, [], None)).stories.append(story)
     leftovers = next((search["keys"] for search in events["leftovers"]), None)
     return History(
         run=events["run"][0],
         stories=plain,
-        tables=list(tables.values()),
+        tables=[table for table in tables.values() if not table.has_changes],
+        accounts=[table for table in tables.values() if table.has_changes],
+        reports=reports,
+        due_in_history={query for read in events["history"] for query in read["due"]},
         commits=commits,
         recoveries=events["recovery"],
         incidents=incidents,

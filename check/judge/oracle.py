@@ -17,5 +17,8 @@ class Oracle:
 
     def answer(self, sql: str) -> list[tuple]:
         if sql not in self._answers:
-            self._answers[sql] = [tuple(map(as_json, row)) for row in self._db.execute(sql).fetchall()]
+            self._answers[sql] = self.run(sql)
         return self._answers[sql]
+
+    def run(self, sql: str) -> list[tuple]:
+        return [tuple(map(as_json, row)) for row in self._db.execute(sql).fetchall()]

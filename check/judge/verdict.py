@@ -8,7 +8,19 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from check.judge import doctor, errors, harsh, history, lifecycle, paging, security, whole_run, writes
+from check.judge import (
+    accounts,
+    archive,
+    doctor,
+    errors,
+    harsh,
+    history,
+    lifecycle,
+    paging,
+    security,
+    whole_run,
+    writes,
+)
 from check.judge.answers import Answers
 from check.record import Pages
 
@@ -31,6 +43,7 @@ OF_EACH_QUERY = (
     security.rules_hold,
     security.audited_once,
 )
+OF_ANY_TABLE = (writes.final_state_agrees, writes.writes_keep_their_order, writes.files_are_kept_and_removed)
 OF_THE_RUN = (
     whole_run.hard_enough,
     whole_run.mostly_answered,
@@ -56,15 +69,14 @@ def judge(out: Path) -> bool:
     broken = [story for story in stories if found[story.id]]
     violations += [f"{wrong} ({story.id}, {story.template.name})" for story in broken for wrong in found[story.id]]
     sound = [story for story in stories if not found[story.id]]
-    of_each_table, sound_tables = _of_each_table(run), []
-    for table in run.tables:
-        wrongs = [
-            f"{checker.__name__}: {wrong} ({table.name})" for checker in of_each_table for wrong in checker(table)
-        ]
+    of_each_table, of_accounts, sound_tables = _of_each_table(run), _of_accounts(run), []
+    for table in run.tables + run.accounts:
+        its_checkers = of_accounts if table.has_changes else of_each_table
+        wrongs = [f"{checker.__name__}: {wrong} ({table.name})" for checker in its_checkers for wrong in checker(table)]
         violations += wrongs
         broken += table.stories if wrongs else []
         sound_tables += [] if wrongs else [table]
-    checkers = {checker.__name__: checker for checker in _of_each_query(run) + of_each_table + of_the_run}
+    checkers = {checker.__name__: checker for checker in _of_each_query(run) + of_each_table + of_accounts + of_the_run}
     forgeries = doctor.examine(run, sound, sound_tables, checkers)
     violations += [f"a forgery was missed: {name}" for name, result in forgeries.items() if result == "missed"]
     verdict = {
@@ -83,11 +95,13 @@ def judge(out: Path) -> bool:
 
 
 def _of_each_query(run: history.History) -> tuple:
-    answers = Answers(run)
+    answers, statements = Answers(run), archive.StatementHistory(run)
     return (
         *OF_EACH_QUERY,
         answers.right_rows,
         answers.right_trino_rows,
+        statements.in_the_history_once,
+        statements.history_is_ones_own_and_grows,
         errors.Losses(run).only_the_store_loses_outputs,
         *(_of_each_harsh_query(run) if run.run["harsh"] else ()),
     )
@@ -108,14 +122,17 @@ def _of_each_harsh_query(run: history.History) -> tuple:
 def _of_each_table(run: history.History) -> tuple:
     contents = writes.Contents(run)
     return (
-        writes.final_state_agrees,
-        writes.writes_keep_their_order,
-        writes.files_are_kept_and_removed,
+        *OF_ANY_TABLE,
         contents.once_and_whole,
         contents.readers_see_a_current_version,
         contents.names_change_once,
         *([contents.races_have_an_order] if run.run["harsh"] else []),
     )
+
+
+def _of_accounts(run: history.History) -> tuple:
+    replay = accounts.Replay(run)
+    return (*OF_ANY_TABLE, replay.changes_are_serial, replay.balances_are_current, accounts.conflicts_have_a_cause)
 
 
 def _object_in_parallel(run: history.History, out: Path) -> dict[str, list[str]]:

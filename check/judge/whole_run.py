@@ -3,10 +3,10 @@
 from collections import Counter
 from collections.abc import Iterator
 
-from check import extremes
+from check import changes, extremes
 from check.cluster.schedule import BASIC_LANES, lanes
 from check.judge.history import History, Story
-from check.plan import SIEGES
+from check.plan import GUEST, SIEGES
 from check.queries import NAMED_TWICE
 
 # The least that a run must show for each of its minutes.
@@ -35,6 +35,20 @@ LEAST_A_MINUTE = {
     "reads of written tables": 8,
     "changes of names": 1,
     "statements denied": 1,
+    "changes of rows complete": 3,
+    "reads of changed rows": 3,
+    "complete behind a mask": 2,
+    "reads of a user's history": 1,
+    "due in the history": 100,
+}
+# These are too rare to be sure of in a run of less than ten minutes.
+LONG_MINUTES = 10
+LEAST_A_MINUTE_IF_LONG = {
+    "changes of rows complete after a loss or a takeover": 1,
+    "compactions committed": 1,
+    "snapshots expired": 5,
+    "reads of changing tables that reused work": 5,
+    "reads of changing tables that reused a whole result": 1,
 }
 LEAST_A_HARSH_MINUTE = LEAST_A_MINUTE | {
     "writes complete through REST": 15,
@@ -50,6 +64,9 @@ LEAST_A_HARSH_MINUTE = LEAST_A_MINUTE | {
     "queries of a flood accepted": 5,
     "connections held by the attacker": 200,
 }
+# The least that a run of any length must show.
+LEAST = {"archived ids sent again": 50, "archived pages read": 50}
+LEAST_IF_HARSH = LEAST | {"sieges": SIEGES, "audit logs read during a siege": SIEGES}
 # Of the queries that have an answer and that their user wanted to see.
 LEAST_SHARE_COMPLETE = 0.9
 
@@ -109,6 +126,7 @@ def counts(history: History) -> dict[str, int]:
         "seen to expire": sum(any(request["code"] == 410 for request in story.requests) for story in stories),
         "in the audit log": sum(bool(story.audit_lines) for story in history.all_stories),
         **_counts_of_writes(history),
+        **_counts_of_changes(history),
         **(_counts_of_a_harsh_run(history) if history.run["harsh"] else {}),
     }
 
@@ -171,18 +189,48 @@ def _counts_of_writes(history: History) -> dict[str, int]:
     }
 
 
+def _counts_of_changes(history: History) -> dict[str, int]:
+    complete = [story for story in history.account_stories + history.reports if story.outcome == "complete"]
+    changed = [story for story in complete if story.template.verb == "change"]
+    reads = [story for story in complete if story.template in changes.READS + changes.DASHBOARDS]
+    commits = [story for table in history.accounts for story in table.commits]
+    stories = history.all_stories
+    recalls = Counter(r["op"] for story in stories for r in story.requests if "archived" in r and r["code"] == 200)
+    return {
+        "changes of rows complete": len(changed),
+        "changes of rows complete after a loss or a takeover": sum(
+            story.most("recovery_attempts") + story.most("takeovers") > 0 for story in changed
+        ),
+        "conflicts": sum(story.error == "COMMIT_CONFLICT" for story in history.account_stories),
+        "compactions committed": sum(story.template.name.startswith("optimize") for story in commits),
+        "snapshots expired": sum(it["rows"] is None for table in history.accounts for it in table.snapshots),
+        "reads of changed rows": sum(story.template in changes.READS for story in reads),
+        "reads of changing tables that reused work": sum(
+            story.most("reused_result") or story.most("reused_bytes") > 0 for story in reads
+        ),
+        "reads of changing tables that reused a whole result": sum(story.most("reused_result") for story in reads),
+        "complete behind a mask": sum(story.about["user"] == GUEST for story in complete),
+        "reads of a user's history": sum(story.template is changes.OWN_HISTORY for story in complete),
+        "due in the history": sum(story.id in history.due_in_history for story in stories),
+        "archived ids sent again": recalls["submit"],
+        "archived pages read": recalls["page"],
+    }
+
+
 def failures(history: History) -> Counter:
     return Counter(story.error for story in history.all_stories if story.outcome == "failed")
 
 
 def hard_enough(history: History) -> Iterator[str]:
     found, minutes, harsh = counts(history.before_the_sieges()), history.run["seconds"] / 60, history.run["harsh"]
-    for name, least in (LEAST_A_HARSH_MINUTE if harsh else LEAST_A_MINUTE).items():
+    floors = LEAST_A_HARSH_MINUTE if harsh else LEAST_A_MINUTE
+    for name, least in (floors | (LEAST_A_MINUTE_IF_LONG if minutes >= LONG_MINUTES else {})).items():
         if found[name] < least * minutes:
             yield f"{name}: only {found[name]}, and {least * minutes:.0f} are needed"
-    for name in ("sieges", "audit logs read during a siege") if harsh else ():
-        if found[name] < SIEGES:
-            yield f"{name}: only {found[name]} of {SIEGES}"
+    found = counts(history) if harsh else found
+    for name, least in (LEAST_IF_HARSH if harsh else LEAST).items():
+        if found[name] < least:
+            yield f"{name}: only {found[name]} of {least}"
     for lane in set(lanes(harsh)) - set(map(_lane, history.faults)):
         # On real machines, whoever runs the check cuts the network and the power.
         if lane != "network":
@@ -199,6 +247,8 @@ def mostly_answered(history: History) -> Iterator[str]:
         ("queries", history.stories),
         ("statements on the warehouse", undecided(history.warehouse_stories)),
         ("statements through REST", undecided(history.rest_stories)),
+        ("statements on changing rows", undecided(history.account_stories)),
+        ("dashboards and reads of masks or the history", [s for s in history.reports if s.error != "SNAPSHOT_GONE"]),
         ("queries that pause or are close to a limit", undecided(history.extreme_stories)),
     ):
         wanted = [

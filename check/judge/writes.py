@@ -19,7 +19,9 @@ def final_state_agrees(table: Table) -> Iterator[str]:
         times, wanted = made.pop(story.id, 0), int(story.outcome == "complete")
         # One that was accepted after its client had left, and expired unseen, may have ended either way.
         unseen = not story.outcome and any(request["code"] == 410 for request in story.requests)
-        if times != wanted and not (unseen and times == 1):
+        # A procedure may find nothing to do, and in a warehouse an expiry adds no snapshot.
+        needs_none = story.template.verb == "upkeep" and times == 0
+        if times != wanted and not (unseen and times == 1) and not needs_none:
             yield f"{story.id} is {story.outcome or 'not accepted'}, and has {times} snapshots"
     for query in made:
         yield f"a snapshot was made by {query}, which no client started on this table"
@@ -64,14 +66,11 @@ class Contents:
     def readers_see_a_current_version(self, table: Table) -> Iterator[str]:
         commits, versions = table.commits, self._versions(table)
         for story in table.reads if table.found else ():
-            if (rows := self._result(story)) is None:
+            if (rows := story.result(self._pages)) is None:
                 continue
-            oldest = max((n for n, write in enumerate(commits) if write.complete_at < story.submitted_at), default=0)
-            newest = next(
-                (n for n, write in enumerate(commits) if write.submitted_at > story.accepted_at), len(commits)
-            )
-            if all(rules.bag(rows, version, whole=True) for version in versions[oldest:newest]):
-                allowed = [write.id for write in commits[oldest:newest]]
+            current = table.versions_for(story)
+            if all(rules.bag(rows, versions[n], whole=True) for n in current):
+                allowed = [commits[n].id for n in current]
                 yield f"{story.id} read {sorted(rows)}, which is not the table after any of {allowed}"
 
     def names_change_once(self, table: Table) -> Iterator[str]:
@@ -102,7 +101,7 @@ class Contents:
                     missing.add(name)
                     if old_names.get(name) in missing:
                         yield f"{story.id} did not find {name}, after {old_names[name]} had gone too"
-                elif not verb and (rows := self._result(story)) is not None:
+                elif not verb and (rows := story.result(self._pages)) is not None:
                     reads.append((story, rows, [unknown[name]]))
                 continue
             if story.error == ("TABLE_NOT_FOUND" if name in names else "ALREADY_EXISTS") or (
@@ -112,7 +111,7 @@ class Contents:
             elif story.outcome != "complete":
                 continue
             elif not verb:
-                if (rows := self._result(story)) is not None:
+                if (rows := story.result(self._pages)) is not None:
                     reads.append((story, rows, [names.get(name)]))
             else:
                 if verb.startswith("make"):
@@ -132,7 +131,7 @@ class Contents:
             return
         seen = {read.about["values"]["name"]: None for read in table.reads if read.error == "TABLE_NOT_FOUND"}
         for read in table.reads:
-            if (rows := self._result(read)) is not None:
+            if (rows := read.result(self._pages)) is not None:
                 seen[read.about["values"]["name"]] = sorted(rows)
         first, *rivals = table.writes
         known, unknown = [s for s in rivals if not s.is_unknown], [s for s in rivals if s.is_unknown]
@@ -140,17 +139,25 @@ class Contents:
         if not was_moved and (inserts := [s.id for s in unknown if s.template.verb == "add"]):
             yield f"{inserts} ended unknown, though the table was neither dropped nor renamed"
         landings = (landed for n in range(len(unknown) + 1) for landed in itertools.combinations(unknown, n))
-        explained: set[str] = set()
         for order in (order for landed in landings for order in itertools.permutations([*known, *landed])):
-            names: dict[str, rules.Rows] = {}
-            if all(self._replay(s, names) for s in (first, *order)):
-                agreeing = {name for name, rows in seen.items() if names.get(name) == rows}
-                # A rename that ended unknown may also land between two of the reads.
-                explained = explained | agreeing if unknown else agreeing
-                if explained == seen.keys():
+            if not (last := self._last_states((first, *order))):
+                continue
+            # The names were read in turn, and a statement that ended unknown may land between two of the reads.
+            for states in itertools.combinations_with_replacement(last, len(seen)):
+                if all(state.get(name) == seen[name] for state, name in zip(states, sorted(seen), strict=True)):
                     return
         ends = [(story.id, story.template.verb, story.outcome, story.error) for story in rivals]
         yield f"in no order would {ends} have left {seen}"
+
+    def _last_states(self, order: tuple[Story, ...]) -> list[dict[str, rules.Rows]]:
+        """The names after the last statement whose end is known, and after each later one. Empty if it cannot be."""
+        names: dict[str, rules.Rows] = {}
+        states = []
+        for story in order:
+            if not self._replay(story, names):
+                return []
+            states = [*(states if story.is_unknown else ()), dict(names)]
+        return states
 
     def _replay(self, story: Story, names: dict[str, rules.Rows]) -> bool:
         """Makes the statement's change unless it failed for certain. Returns whether it could have ended so, here."""
@@ -180,13 +187,6 @@ class Contents:
         values = story.about["values"]
         sql = statements.summary(f"({statements.SOURCES[source].format(marker=0, a=values['a'])})")
         return (values["marker"], *self._oracle.answer(sql)[0][1:])
-
-    def _result(self, story: Story) -> rules.Rows | None:
-        """Its rows, if all were read. `right_rows` says if they could not be, and `right_trino_rows` if others were."""
-        pages = story.pages
-        if not any(page["last"] and len(pages) == number + 1 for number, page in pages.items()):
-            return None
-        return [row for _, page in sorted(pages.items()) for row in self._pages.get(page["digest"])]
 
 
 def a_cancel_wins_or_says_so(story: Story) -> Iterator[str]:
