@@ -13,11 +13,22 @@ from harness import History, paths
 
 from . import churn, engines, load
 from .cascade import play_cascade
-from .cores import Cores
+from .cold.measure import NO_CACHES
+from .cores import Cores, pinned
 from .freight import tables, writer
 from .freight.answers import Checker
 from .freight.queries import Templates
-from .options import Commands, Options, add_command, add_node_options, add_service_options, names, with_settings
+from .options import (
+    Commands,
+    Options,
+    absolute,
+    add_command,
+    add_node_options,
+    add_service_options,
+    changed,
+    names,
+    with_settings,
+)
 from .reclaimer import Reclaimer
 from .record import Meter, Record, network_bytes
 from .report import report
@@ -34,11 +45,19 @@ def add_commands(commands: Commands) -> None:
     add("--profiles", type=names, default="calm,harsh", help=f"any of {','.join(churn.PROFILES)}")
     add("--seeds", type=names, default="1,2,3", help="of the arrivals, the parameters and the faults")
     add("--durability", type=names, default="", help="settings to run under churn beside the default")
+    add("--builds", type=names, default="", help="NAME=PATH of other builds, to run in turn with --binary")
     add("--peers", type=names, default="", help="trino, trino-fte or both")
     add(
         "--peer-warm-seconds", type=float, default=60, help="of every template in turn first, for a peer's JIT compiler"
     )
     add("--mbit", type=int, help=f"each worker's bandwidth; {STORM_MBIT} if one of the profiles is storm")
+    add(
+        "--layout",
+        choices=list(tables.ID_FACTORS),
+        default="lake",
+        help="ordered is by the join key as well as by date",
+    )
+    add("--caches", action="store_true", help="leave the workers' caches on, so that few bytes come from the store")
     add_load_options(parser)
     add_node_options(parser, coordinators=2, stable=1)
     add_service_options(parser, ledger="etcd", store="cloud")
@@ -61,17 +80,24 @@ def add_load_options(parser) -> None:
     add("--front-door", action="store_true", help="clients use only the stable coordinators")
 
 
-def live_files(options: Options) -> list[Path]:
-    return tables.live_events(options.scale, options.data_seed, math.ceil(options.duration / writer.INTERVAL_SECONDS))
+def live_files(options: Options, layout: str = "ordered") -> list[Path]:
+    count = math.ceil(options.duration / writer.INTERVAL_SECONDS)
+    return tables.live_events(options.scale, options.data_seed, count, layout)
 
 
 def run_mix(options: Options) -> bool:
     """Dashboards, ad hoc, long and export queries, calm and under churn. Needs root, for network namespaces."""
-    base = tables.tables(options.scale, options.data_seed)
-    checker, records = Checker(base, live_files(options)), []
+    base = tables.tables(options.scale, options.data_seed, options.layout)
+    checker, records = Checker(base, live_files(options, options.layout)), []
+    if not options.caches:
+        options = changed(options, worker_set=[*NO_CACHES.items(), *options.worker_set])
+    cores = Cores(options.workers, options.worker_cores)
     engines.install(options.peers)
     options.mbit = options.mbit or (STORM_MBIT if "storm" in options.profiles else None)
     with _linked_copy(base) as folder, open_site(options, folder, hosts=True) as site:
+        if site.proxy:
+            # Or the S3 service would need nearly as many cores as the workers, and be the limit.
+            site.proxy.mirror(site.tables, folder)
         rate = options.rate or _calibrate(options, site)
         for seed in map(int, options.seeds):
             counts = load.mixed_counts(rate, options.duration)
@@ -79,17 +105,20 @@ def run_mix(options: Options) -> bool:
             for label, profile, its_options in _contestants(options):
                 record = Record(label, profile, seed, options.duration)
                 answers = _run(record, planned, its_options, site)
-                record.violations += checker.faults(answers)
+                with pinned([*cores.fleet, *cores.spare]):
+                    record.violations += checker.faults(answers)
                 record.save(options.out, "all")
                 records.append(record)
                 print(f"seed {seed}, {label}, {profile}: {len(answers)} of {len(planned)} queries completed")
-    fleet = Cores(options.workers, options.worker_cores).describe()
+    fleet = cores.describe()
     return report(records, options.out, f"{fleet}; freight scale {options.scale:g}, {rate:.2f} queries a second")
 
 
 def _contestants(options: Options) -> Iterator[tuple[str, str, Options]]:
     for profile in options.profiles:
         yield "holdfast", profile, options
+        for name, path in (text.split("=", 1) for text in options.builds):
+            yield f"holdfast+{name}", profile, changed(options, binary=absolute(path))
         for durability in options.durability if profile != "calm" else ():
             yield f"holdfast+{durability}", profile, with_settings(options, durability=durability)
         for peer in options.peers:
@@ -133,7 +162,7 @@ def _run(record: Record, planned: list[load.Arrival], options: Options, site: Si
         with fleet.sender(history) as send:
             warm_up(send, options, len(planned) / options.duration)
             start = reclaimer.start = time.time() + 1
-            appender = writer.Writer(live_files(options), site.tables, site.s3 and site.s3.client)
+            appender = writer.Writer(live_files(options, options.layout), site.tables, site.s3 and site.s3.client)
             with reclaimer, appender, meter_for(reclaimer, fleet, options, site.store_requests) as meter:
                 reclaimer.play(churn.schedule(record.profile, span, record.seed))
                 if record.profile == "cascade":
