@@ -33,12 +33,12 @@ pub(super) struct Need {
     pub work_us: u64,
     /// How long it would take on an idle fleet.
     pub alone_us: u64,
-    /// What the stages that are defined read of tables.
+    /// What its whole plan reads of tables.
     pub scan_bytes: u64,
 }
 
 impl Need {
-    /// For a query whose stages so far read this much. It may be a larger or a smaller one of the shape.
+    /// For a query whose plan reads this much. It may be a larger or a smaller one of the shape.
     pub fn scaled_to(self, scan_bytes: u64) -> Self {
         let ratio = if self.scan_bytes == 0 { 1.0 } else { scan_bytes as f64 / self.scan_bytes as f64 };
         let scale = |us: u64| (us as f64 * ratio) as u64;

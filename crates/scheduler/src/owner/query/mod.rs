@@ -181,6 +181,8 @@ pub(super) struct Query {
     reprieve: Option<Reprieve>,
     poison: PoisonBackoff,
     workload: Workload,
+    /// The slots that the fleet had when this owner got the query.
+    first_slots: u32,
     zone: Option<ZoneId>,
     spread: Spread,
     /// A copy of the setting.
@@ -229,6 +231,7 @@ impl Query {
             poison: PoisonBackoff::new(&log.crashes),
             workload: Workload::new(&log.acceptance),
             postponed: BTreeSet::new(),
+            first_slots: shared.fleet.placement.slots(),
             zone: None,
             spread: Spread::default(),
             overlap_after: shared.settings.overlap_after,
@@ -268,7 +271,7 @@ impl Query {
     /// `None` unless it competes for workers.
     pub fn priority(&self, shared: &Shared) -> Option<Priority> {
         (self.is_admitted && !self.is_paused(shared))
-            .then(|| Priority::of_query(self.context(), self.lane(), self.workload.work_us()))
+            .then(|| Priority::of_query(self.context(), self.lane(), self.workload.ranked_work_us()))
     }
 
     /// What it has yet to do, unless it is paused, and what it has done since this was last asked.
