@@ -1,0 +1,63 @@
+# Checking changes of rows, reuse, masks and the archive under faults
+
+## The problem
+[The independent check](independent-check.md) only appended to tables and replaced them. It sent no `UPDATE`, `DELETE`, `MERGE` or procedure, had no
+mask or row filter, and never read `system.runtime.history`. It met reuse by chance alone: 22 of 879 queries in 90 s on a quiet machine, and 0 to 9 on a busy one,
+where its floor is 2. Nothing showed that a query which it sent again had been archived.
+
+## The design
+**The order of changes.** No change is idempotent and no two commute, so the oracle needs the order of the commits, and expiry erases that.
+
+| option | |
+|---|---|
+| Search for an order that explains the reads | Not built. Twenty writes overlap in an outage, and the search grows exponentially with those. |
+| Let each change append its marker to a column | Not built. A delete leaves no trace. |
+| Keep the whole metadata log, and take the union of its snapshots | Chosen. The existing checkers of snapshots then apply unchanged. |
+
+DuckDB runs the same text in that order. Each count, each read and each snapshot that is left must agree with it. The guest's reads are held against the same versions, through
+a subquery that has the filter and the mask.
+
+**Reuse.** One user sends the same read before and after a change, and dashboards are sent three times. Reused results rose from 9 to 27 in 90 s on the same cores.
+
+**The archive.** A query in the history is in the archive. The last 400 of those are sent or read again.
+
+Each new checker has forgeries, 22 in all. Floors on rare events, such as compactions, hold only from ten minutes on.
+
+## The runs
+All were of `099dc389`, on 8 cores of a machine whose load was 100 to 270. Those are too few. The unchanged short form had a median latency of 2.8 s and a p95 of 25 s there,
+against 0.55 s and about 6 s on a quiet machine. In one sample the workers' threads waited for a core five times as long as they ran.
+
+| form | seed | seconds of churn | verdict |
+|---|---:|---:|---|
+| harsh, unchanged; and plain | 47001; 1 | 180; 90 | Run side by side by mistake. The first was stopped with 27 time-outs, and the second **failed** its floors and on the second mistake below. |
+| plain, three times as it was changed | 1 | 90 | Passed |
+| plain, unchanged | 1 | 90 | Passed |
+| harsh, with its sieges | 47002 | 120 | **Failed**, with 11 violations. No row was wrong. |
+| plain | 47101 | 800 of 3,600 | Stopped, with 62 time-outs in 6,455 statements. Their pages and errors were right; the written tables were not judged. |
+
+**In the engine:**
+
+- A kept result was copied whole for a query whose `result_max_unread_size` was smaller, so it did not pause. It is now reused only within that limit.
+- After a takeover, each write looks for its receipt in every record of the warehouse since its acceptance, and writes to different tables each read those for themselves. They now share
+  the reads. That was found by reading the code, and its gain was not measured.
+- Not mended: one table takes one commit at a time on each coordinator, and a change of rows takes about a dozen round trips. With 47 waiting, a starved store and owners that lasted 20 s, the table made one commit
+  in about six seconds, and a write waited ten minutes.
+- Not mended: while workers keep being lost, a query on an overwritten file made up to 344 attempts, which slows all others. That is [an open bug](bugs/faults-bad-file-fails-late-under-takeovers.md).
+- Not mended: an expiry took 50 s in a siege, where 30 are allowed. It twice waits for all submissions under way, and those through the check's REST catalog then took over 8 s.
+
+**Not explained:** the audit log could not be read during the attacker's siege. The check did not record why, and now does.
+
+**The check's own mistakes:**
+
+- Its REST catalog did not know format version 3, so four creations never ended.
+- The judge expected a count from a procedure by Trino's protocol, which has none.
+- It took the files of a change that was taken over and then met a conflict for strays, though [docs/writes.md](../docs/writes.md#what-is-promised) lets them stay for an hour or two. Only those, and only through REST, are now spared.
+- A client that gave up on creating the next table tried that name for ever, so all changes went to one table. And up to 24 clients sent them, whatever the table could take.
+  Now each try has a new name, and five changes at most are under way.
+
+## The changes to the checkers since 0.2
+- **Looser than it had to be, and mended:** where a statement of a race had ended unknown, each name could be explained by another order. So a rename could lose its table under both names
+  unnoticed. Now one order must explain the reads in turn, and a forgery shows that.
+- `COMMIT_UNKNOWN` was never accepted in 0.2. Each cause that is accepted now is in docs/writes.md.
+- The simulator's `rebuilds.rs` lets an output be made again from the notice on, but only if it is unsaved, cannot be saved in time at 5 MB/s, and is wanted beyond the deadline. That bounds a cost
+  and no answer, and it stays.
