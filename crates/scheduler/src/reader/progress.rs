@@ -21,6 +21,11 @@ const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const FIRST_PATIENCE: Duration = Duration::from_secs(2);
 /// Pauses and timeouts double this many times.
 const DOUBLINGS: u32 = 4;
+/// The store takes requests for each output, where a holder takes one for hundreds. All readers turn to it together, and
+/// would swamp it. So they ask it for only this many of the outputs of a holder that may be merely slow,
+const FEW_OUTPUTS: usize = 32;
+/// until the holder has failed so many rounds.
+const ROUNDS_WITHOUT_STORE: u32 = 2;
 
 /// The output is half read and nowhere to be had, so the attempt that reads it must start again.
 #[derive(Clone, Copy, Debug)]
@@ -270,10 +275,16 @@ impl Progress {
     }
 
     /// The holder's other producers need not find that out for themselves.
-    pub fn holder_unreachable(&mut self, holder: NodeId, sources: impl Iterator<Item = Source>) {
+    pub fn holder_unreachable(&mut self, holder: NodeId, sources: impl Iterator<Item = Source>, now: Time) {
         self.queues.turns.retain(|turn| turn.id != holder);
-        for source in sources.chain(self.queues.holders.remove(&holder).unwrap_or_default()) {
-            self.leave_holder(source, MissReason::HolderUnreachable);
+        for (place, source) in sources.chain(self.queues.holders.remove(&holder).unwrap_or_default()).enumerate() {
+            let producer = self.producers.get_mut(&source).expect("only unfinished producers are fetched");
+            if place < FEW_OUTPUTS || producer.rounds >= ROUNDS_WITHOUT_STORE {
+                self.leave_holder(source, MissReason::HolderUnreachable);
+            } else {
+                producer.holder_miss = Some(MissReason::HolderUnreachable);
+                self.end_round(source, now);
+            }
         }
     }
 
@@ -284,10 +295,15 @@ impl Progress {
             return Err(Vanished(begun.output));
         }
         producer.store_miss = Some(if lost { MissReason::StoreLostIt } else { MissReason::StoreFailed });
+        self.end_round(source, now);
+        Ok(())
+    }
+
+    fn end_round(&mut self, source: Source, now: Time) {
+        let producer = self.producers.get_mut(&source).expect("only unfinished producers are fetched");
         self.queues.paused.insert((now + doubled(FIRST_PAUSE, producer.rounds), source));
         producer.rounds += 1;
         self.lacking.insert(source);
-        Ok(())
     }
 
     fn leave_holder(&mut self, source: Source, reason: MissReason) {
@@ -299,9 +315,10 @@ impl Progress {
         let want =
             |source: &Source| self.producers[source].location.as_ref().map(|location| self.want(*source, location));
         let rounds = sources.iter().map(|source| self.producers[source].rounds).min().unwrap_or(0);
-        // Little is lost by giving up early on a holder whose outputs are all in the store.
+        // Little is lost by giving up early on a holder whose few outputs are all in the store.
         let saved = |source: &Source| self.producers[source].location.as_ref().is_some_and(|location| location.saved);
-        let timeout = if holder.is_some() && sources.iter().all(saved) { FIRST_PATIENCE / 4 } else { FIRST_PATIENCE };
+        let is_dispensable = holder.is_some() && sources.len() <= FEW_OUTPUTS && sources.iter().all(saved);
+        let timeout = if is_dispensable { FIRST_PATIENCE / 4 } else { FIRST_PATIENCE };
         let wants = sources.iter().filter_map(want).collect();
         let bundled = sources.first().and_then(|source| self.producers[source].location.as_ref()?.bundled);
         Fetch { holder, wants, bundled, timeout: doubled(timeout, rounds), again: rounds > 0 }

@@ -245,7 +245,9 @@ impl Reader {
                 }
                 wants.for_each(|want| self.progress.resume(want.source()));
             }
-            (Err(NoAnswer), Some(holder)) => self.progress.holder_unreachable(holder, wants.map(|want| want.source())),
+            (Err(NoAnswer), Some(holder)) => {
+                self.progress.holder_unreachable(holder, wants.map(|want| want.source()), self.now())
+            }
             (Err(NoAnswer), None) => {
                 wants.try_for_each(|want| self.progress.store_failed(want.source(), false, self.now()))?;
             }

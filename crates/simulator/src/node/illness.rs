@@ -35,7 +35,7 @@ pub enum Illness {
     HungTables,
     /// Its reads of a table hang beyond the first byte, which is all that a probe reads.
     HungWithinFiles,
-    /// It has room for a probe, and not for a task.
+    /// It has room for a probe, and not for a task or a restore.
     SmallDisk,
     /// Its tasks report absurd CPU times.
     WrongClock,

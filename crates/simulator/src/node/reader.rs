@@ -184,7 +184,7 @@ impl World {
         let host = self.workers[holder].host;
         if holder != turn.worker && !(connects && host.is_responsive(now)) {
             if now >= gives_up || (connects && host.life == Life::Killed) {
-                return window.progress.holder_unreachable(id, tasks(&fetch));
+                return window.progress.holder_unreachable(id, tasks(&fetch), now);
             }
             let look_again = if host.frozen_until > now { host.frozen_until.min(gives_up) } else { gives_up };
             let report_at = Time::from((gives_up + Fetch::REPORT_SILENCE_AFTER) - Time::from(fetch.timeout));

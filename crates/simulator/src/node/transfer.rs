@@ -114,7 +114,7 @@ impl World {
             return;
         }
         let name = self.queries[query].id.clone();
-        if succeeded {
+        if succeeded && !self.has(index, Illness::SmallDisk) {
             self.queries[query].executions.get_mut(output).expect("it was stored").copies.push(index);
             self.workers[index].outputs.insert(id);
             self.feed(index, |machine, now| machine.handle_restored(now, &name, output));

@@ -3,12 +3,12 @@
 //! A reader pays the store two requests for each output, however little of it it wants. With thousands of readers and
 //! of outputs that is tens of millions of requests. So when a saved output with many readers loses its holder, one
 //! worker downloads it whole and serves it, and the readers wait for that as they would for a rebuild. They go to the
-//! store meanwhile if few of them are running, and afterwards if the restore fails.
+//! store meanwhile if few of them are running, and afterwards if the restore is late or fails twice.
 //!
 //! Every reader waits for the holder that has most to send, so restores go to the workers that hold least for their links.
 //! They wait until the readers are about to start, or a long query would restore each output once for every holder it outlives.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use holdfast_protocol::{AttemptId, NodeId, StageId};
@@ -30,6 +30,8 @@ const MOST_SHARES: f64 = 1.4;
 const CANDIDATES: usize = 32;
 /// One can wait for its first byte while the other fills the link.
 const AT_ONCE_PER_WORKER: usize = 2;
+/// A worker is passed over for this long after a restore failed on it. With a full disk it fails at once, and would get them all.
+const REST_AFTER_FAILURE: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug)]
 struct Restore {
@@ -46,6 +48,10 @@ pub(super) struct Restores {
     holdings: BTreeMap<StageId, BTreeMap<NodeId, u64>>,
     /// One was called off, and lineage has yet to queue it again.
     stale: bool,
+    /// When a restore last failed on each worker.
+    last_failures: BTreeMap<NodeId, Time>,
+    /// The outputs of which a restore has failed.
+    failed: BTreeSet<AttemptId>,
 }
 
 impl Restores {
@@ -80,6 +86,17 @@ impl Restores {
     pub fn begin_review(&mut self) {
         self.stale = false;
         self.holdings.clear();
+    }
+
+    /// The first failure may be the worker's own, so another is asked before all readers are sent to the store.
+    fn note_failure(&mut self, shared: &mut Shared, graph: &mut Graph, worker: NodeId, id: AttemptId) {
+        self.last_failures.insert(worker, shared.now);
+        if self.failed.insert(id) {
+            self.under_way.remove(&id);
+            self.stale = true;
+        } else {
+            self.give_up(shared, graph, id);
+        }
     }
 
     fn give_up(&mut self, shared: &mut Shared, graph: &mut Graph, id: AttemptId) {
@@ -130,11 +147,16 @@ impl Query {
         downloads: &BTreeMap<NodeId, usize>,
     ) -> Option<NodeId> {
         let (stage, placement) = (&self.graph[id.task.stage], &shared.fleet.placement);
+        let key = hash::mix(shared.now.as_micros(), id.task.index.into());
+        let mut candidates = placement.safe_homes(key, self.zone, CANDIDATES);
+        let last_failures = &self.restores.last_failures;
+        let is_rested = |it: &NodeId| last_failures.get(it).is_none_or(|&at| shared.now - at >= REST_AFTER_FAILURE);
+        if candidates.iter().any(is_rested) {
+            candidates.retain(is_rested);
+        }
         let (holdings, estimator) = (self.restores.holdings(stage), self.speeds.estimator(stage));
         let link = |worker| estimator.map_or(1.0, |it| it.relative_link_speed(worker));
         let load = |worker, more: u64| (holdings.get(&worker).unwrap_or(&0) + more) as f64 / link(worker);
-        let key = hash::mix(shared.now.as_micros(), id.task.index.into());
-        let candidates = placement.safe_homes(key, self.zone, CANDIDATES);
         let mean = candidates.iter().map(|&worker| load(worker, bytes)).sum::<f64>() / candidates.len() as f64;
         let has_room = |&worker: &NodeId| {
             downloads.get(&worker).is_none_or(|&count| count < AT_ONCE_PER_WORKER)
@@ -182,7 +204,7 @@ impl Query {
 
     pub fn handle_dropped(&mut self, shared: &mut Shared, worker: NodeId, id: AttemptId) {
         if self.restores.under_way.get(&id).is_some_and(|restore| restore.worker == worker) {
-            self.restores.give_up(shared, &mut self.graph, id);
+            self.restores.note_failure(shared, &mut self.graph, worker, id);
         } else if self.graph.winner(id).is_some_and(|winner| winner.has_copy_on(worker)) {
             self.lose_copy(shared, worker, id);
         }
