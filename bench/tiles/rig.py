@@ -16,7 +16,7 @@ from harness import Cluster, Node
 from harness.services.etcd import Etcd, Member
 from harness.services.s3 import S3
 from harness.services.store_proxy import StoreProxy
-from harness.system.process import cpu_seconds
+from harness.system.process import cpu_seconds, memory_bytes
 from harness.tables.iceberg import rest_catalog
 
 from ..control import etcd_requests, etcd_revision
@@ -68,6 +68,10 @@ class Rig:
             "etcd calls": etcd_requests(self.etcd),
             "etcd writes": etcd_revision(self.etcd),
         }
+
+    def etcd_memory_bytes(self) -> int:
+        """Of the member that has most."""
+        return max(memory_bytes(_pid(member)) for member in self.etcd.members)
 
     def cost_of_each(self, tiles: list[Tile], before: dict[str, float]) -> Figures:
         """What was spent since `before`, for each tile that completed."""

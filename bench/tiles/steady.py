@@ -50,5 +50,6 @@ def _totals(rig: Rig) -> dict[str, float]:
 def _sizes(rig: Rig) -> Figures:
     return {
         "etcd MiB": etcd_bytes_in_use(rig.etcd) / 2**20,
+        "etcd memory MiB": rig.etcd_memory_bytes() / 2**20,
         "coordinator MiB": max(memory_bytes(node.pid) for node in rig.cluster.coordinators) / 2**20,
     }

@@ -36,6 +36,7 @@ class Member:
             f"--initial-cluster={peers}",
             f"--initial-cluster-state={state}",
             "--pre-vote",
+            "--snapshot-count=5000",
         ]
         self.process = Process(command, self.data_dir.with_suffix(".log"), env={"GOMAXPROCS": "4"})
 

@@ -65,6 +65,8 @@ spec:
             - --name=$(POD_NAME)
             - --data-dir=/var/lib/etcd/data
             - --pre-vote
+            # etcd keeps so many transactions in memory, and a busy coordinator's are large.
+            - --snapshot-count=5000
             # To etcd, 0.0.0.0 is every address of the pod, IPv6 included.
             - --listen-client-urls=http://0.0.0.0:2379
             - --listen-peer-urls=http://0.0.0.0:2380
