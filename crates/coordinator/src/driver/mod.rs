@@ -41,6 +41,9 @@ use crate::live_memory::Room;
 const INBOX_EVENTS: usize = 16_384;
 const EVENTS_PER_ROUND: usize = 2048;
 const TICK: Duration = Duration::from_millis(50);
+/// A tick visits every query. With more than these it comes less often, so that a backlog does not slow its own work.
+const QUERIES_PER_TICK: usize = 256;
+const LONGEST_TICK: Duration = Duration::from_millis(200);
 
 type Inspection = Box<dyn FnOnce(&mut Engine, Time) + Send>;
 
@@ -195,6 +198,9 @@ impl Engine {
                     let _ = timeout(LONGEST_LAST_WORDS, effects.blame(&query)).await;
                 }
                 resume_unwind(panic);
+            }
+            if ticked && let periods @ 2.. = self.scheduler.owned().len().div_ceil(QUERIES_PER_TICK) {
+                ticks.reset_after(LONGEST_TICK.min(TICK * periods as u32));
             }
         }
     }
