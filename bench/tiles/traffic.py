@@ -131,11 +131,12 @@ async def _closed_loop(client: Client, clients: int, seconds: float, protocols: 
 
 
 async def _read_again(client: Client, tiles: list[Tile]) -> list[Tile]:
-    copies = [dataclasses.replace(tile, rows=[], due=time.monotonic()) for tile in tiles]
+    copies = [dataclasses.replace(tile, rows=[]) for tile in tiles]
     unread = iter(copies)
 
     async def read() -> None:
         for tile in unread:
+            tile.due = time.monotonic()
             tile.error = await client.read_pages(tile)
 
     await asyncio.gather(*(read() for _ in range(32)))
