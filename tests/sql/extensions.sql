@@ -82,3 +82,10 @@ SELECT count(*) FROM generate_series(TIMESTAMP '2024-03-09 12:00', TIMESTAMP '20
 SELECT date_bin(INTERVAL '1' MONTH, ts, TIMESTAMP '2024-01-01 00:00:00 America/New_York')
 FROM (VALUES TIMESTAMP '2024-04-01 00:30:00 America/New_York', TIMESTAMP '2024-03-31 23:30:00 America/New_York') t(ts);
 --> extension timestamp(0) with time zone | [["2024-04-01 00:00:00 America/New_York"], ["2024-03-01 00:00:00 America/New_York"]]
+
+-- Trino has this function in a plugin that the tests' Trino lacks. The first two distances are a quarter and a half of a circle.
+SELECT round(great_circle_distance(a, b, c, d), 6)
+FROM (VALUES (0, 0, 90, 0), (10, -180, -10, 0), (36.12, -86.67, 33.94, -118.4), (5, 5, 5, 5), (1, NULL, 2, 3)) t(a, b, c, d);
+--> extension double | [[10007.559106], [20015.118212], [2886.448973], [0.0], [null]]
+SELECT great_circle_distance(0, 0, 91, 0); --> extension fails INVALID_VALUE: latitude
+SELECT great_circle_distance(0, nan(), 0, 0); --> extension fails INVALID_VALUE: longitude

@@ -3,6 +3,7 @@
 mod bitwise;
 mod distributions;
 mod elementary;
+mod great_circle;
 mod integers;
 mod notation;
 mod rounding;
@@ -21,6 +22,7 @@ pub(crate) fn register(registry: &mut Registry) {
     bitwise::register(registry);
     distributions::register(registry);
     elementary::register(registry);
+    great_circle::register(registry);
     integers::register(registry);
     notation::register(registry);
     rounding::register(registry);
