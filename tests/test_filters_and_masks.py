@@ -47,6 +47,19 @@ filter = "EXISTS (SELECT 1 FROM w.hr.acl WHERE region = correlated.region AND wh
 masks = { id = "transform(ARRAY[1], n -> n + id)[1]" }
 
 [[rule]]
+users = ["ann"]
+table = "reused*"
+allow = ["read"]
+filter = "held IS NULL"
+reused_names = ["HELD"]
+
+[[rule]]
+table = "reused*"
+allow = ["read"]
+filter = "held IS NULL AND tags[1].held_too IS NULL AND NOT EXISTS (SELECT 1 FROM w.hr.bans WHERE banned = current_user)"
+masks = { id = "IF(private IS NULL, id)" }
+
+[[rule]]
 groups = ["eu"]
 table = "pay*"
 allow = ["read", "write", "update", "delete"]
@@ -230,6 +243,35 @@ def test_no_rename_takes_a_mask_off(ann, bob):
     ):
         ann.query(f"ALTER TABLE w.hr.masked_still {change}")
         assert outcome(bob, "SELECT count(*) FROM w.hr.masked_still") == expected
+
+
+@pytest.mark.parametrize(
+    ("table", "change", "column"),
+    [
+        ("reused", "RENAME COLUMN held TO was_held", "held"),
+        ("reused", "DROP COLUMN held", "held"),
+        ("reused", "DROP COLUMN private", "private"),
+        ("reused", "DROP COLUMN tags.element.held_too", "tags.element.held_too"),
+        ("bans", "RENAME COLUMN banned TO was_banned", "banned"),
+    ],
+)
+def test_a_rule_is_refused_once_a_name_in_it_means_another_column(ann, bob, root, table, change, column):
+    for sql in (
+        "DROP TABLE IF EXISTS w.hr.reused",
+        "DROP TABLE IF EXISTS w.hr.bans",
+        "CREATE TABLE w.hr.bans AS SELECT 'eve' banned",
+        """CREATE TABLE w.hr.reused AS SELECT value id, IF(value = 1, 'x') held, IF(value = 2, 'x') private, '' unused,
+            ARRAY[CAST(ROW(0, IF(value = 3, 'x')) AS ROW(n int, held_too varchar))] tags FROM range(4)""",
+        "ALTER TABLE w.hr.reused DROP COLUMN unused",
+        "ALTER TABLE w.hr.reused ADD COLUMN unused varchar",
+    ):
+        root.query(sql)
+    read = "SELECT id FROM w.hr.reused ORDER BY 1"
+    assert outcome(bob, read) == [(0,), (None,)]
+    root.query(f"ALTER TABLE w.hr.{table} {change}")
+    root.query(f"ALTER TABLE w.hr.{table} ADD COLUMN {column} varchar")
+    assert outcome(bob, read) == DENIED
+    assert len(ann.query(read).rows) == (4 if column == "held" else 3)
 
 
 def test_a_view_shows_nobody_more_than_its_owner_sees(ann, bob, root):

@@ -49,6 +49,8 @@ pub struct RuleExpression {
     pub groups: Option<Vec<String>>,
     /// The columns that another rule hides or masks. A mask that names one gives NULL.
     pub withheld: Vec<String>,
+    /// The names that it may use although they have passed from one column to another, in lower case.
+    pub reused_names: Vec<String>,
 }
 
 /// What a statement changes.

@@ -47,6 +47,7 @@ pub use self::collect::{Collected, Ended};
 pub use self::commit::{Commit, Fence, Settled, Unsettled, Verdict};
 pub(crate) use self::commit::{Turns, will_pass};
 pub use self::definition::{ColumnDefinition, Property, TableDefinition};
+pub(crate) use self::evolution::names_reused_since;
 pub(crate) use self::files::Files;
 pub(crate) use self::group::{Append, Status, WaitingAppends, append_all};
 pub(crate) use self::intent::SHORT_TOKEN_DIGITS;

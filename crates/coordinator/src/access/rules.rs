@@ -60,6 +60,9 @@ pub struct Rule {
     /// Expressions in SQL, likewise, by the exact names of their columns.
     #[serde(default)]
     masks: BTreeMap<String, String>,
+    /// The names that the filter and the masks may use although they have passed from one column to another.
+    #[serde(default)]
+    reused_names: Vec<String>,
     /// Whom the rule is being applied to.
     #[serde(skip)]
     subject: Arc<Subject>,
@@ -86,7 +89,8 @@ impl Rule {
 
     fn expression(&self, sql: &str, withheld: Vec<String>) -> RuleExpression {
         let Subject { user, groups } = &*self.subject;
-        RuleExpression { sql: sql.to_owned(), user: user.clone(), groups: groups.clone(), withheld }
+        let reused_names = self.reused_names.iter().map(|name| name.to_lowercase()).collect();
+        RuleExpression { sql: sql.to_owned(), user: user.clone(), groups: groups.clone(), withheld, reused_names }
     }
 
     fn names_group(&self, group: &str) -> bool {

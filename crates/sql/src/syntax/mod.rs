@@ -17,6 +17,6 @@ pub use error::SqlError;
 pub use lexer::{first_token, first_tokens};
 pub use parameters::{bind_parameters, count_parameters};
 pub use parser::{is_plain_name, parse, parse_expression};
-pub use walk::{Node, calls, joins_using, names, tables};
+pub use walk::{Node, calls, joins_using, names, tables, uses_name};
 
 type Result<T> = std::result::Result<T, SqlError>;

@@ -117,6 +117,17 @@ pub fn names(query: &Query) -> Vec<&Name> {
         .collect()
 }
 
+/// Whether the query's own text may use a column or a nested field of this name, which is in lower case.
+pub fn uses_name(query: &Query, name: &str) -> bool {
+    let is_it = |ident: &Ident| ident.name.to_lowercase() == name;
+    joins_using(query, name)
+        || exprs(query).into_iter().any(|expr| match expr {
+            ExprKind::Name(path) => path.0.iter().any(is_it),
+            ExprKind::Field(_, field) => is_it(field),
+            _ => false,
+        })
+}
+
 /// Whether the query's own text calls this function anywhere.
 pub fn calls(query: &Query, function: &str) -> bool {
     exprs(query).into_iter().any(|expr| matches!(expr, ExprKind::Call(call) if call.name.name == function))
