@@ -55,4 +55,3 @@ joins would cut off that level. That takes 8 GB/s, and the real store was never 
 - Real workers that had just joined were often the last to end a rebuild, with much of their time in the kernel. The simulator knows nothing of that.
 - The owner starts no further readers while those under way wait.
 - Placement does not heed the room on a worker's disk.
-- A spare output that cannot be made again, because its file has gone, now fails the query even if no later loss would have called for it.

@@ -189,6 +189,7 @@ pub(super) struct Query {
     overlap_after: Duration,
     /// The stages that wait while a large shuffle of another branch is read.
     postponed: BTreeSet<StageId>,
+    spares: spares::Spares,
     latency: Latency,
     recorder: ProfileRecorder,
 }
@@ -232,6 +233,7 @@ impl Query {
             workload: Workload::new(&log.acceptance),
             postponed: BTreeSet::new(),
             first_slots: shared.fleet.placement.slots(),
+            spares: spares::Spares::default(),
             zone: None,
             spread: Spread::default(),
             overlap_after: shared.settings.overlap_after,

@@ -222,6 +222,9 @@ impl Query {
             self.shelve_if_paused(id);
         }
         self.write_off(shared, id, if returned { AttemptEnd::Returned } else { AttemptEnd::Failed });
+        if !returned && self.spares.give_up_for(id.task.stage) {
+            return self.doubt_worker(shared, worker, id.task, &failure);
+        }
         let mut verdict = self.graph[id.task.stage].note_failure(shared, id.task.index, worker, &failure).err();
         if let Failure::Unreadable(_) = failure {
             verdict = verdict.and_then(|error| self.judge_file(shared, id, error));
@@ -229,16 +232,22 @@ impl Query {
         if let Some(error) = verdict {
             self.fail(shared, error);
         } else if let Failure::Transient(error) | Failure::Unreadable(error) = &failure {
-            shared.triage.note_concern(worker, Concern::Own);
-            if error.code != ErrorCode::DiskFull && error.code != ErrorCode::DiskFailed {
-                self.doubt_files(shared, worker, id.task);
-            }
+            self.doubt_worker(shared, worker, id.task, &failure);
             // Each witness brings the verdict nearer, and may take long to get as far as the file.
             let retries = self.graph[id.task.stage].retries(id.task.index);
             if matches!(failure, Failure::Unreadable(_)) && retries.is_gathering_witnesses(shared) {
                 self.stall.note_progress(shared.now);
             }
             self.stall.note_trouble(unconfirmed(error));
+        }
+    }
+
+    /// Has the worker examined, if the failure may be its own.
+    fn doubt_worker(&self, shared: &mut Shared, worker: NodeId, task: TaskId, failure: &Failure) {
+        let (Failure::Transient(error) | Failure::Unreadable(error)) = failure else { return };
+        shared.triage.note_concern(worker, Concern::Own);
+        if error.code != ErrorCode::DiskFull && error.code != ErrorCode::DiskFailed {
+            self.doubt_files(shared, worker, task);
         }
     }
 

@@ -2,7 +2,8 @@
 //!
 //! A stage is *spare* once its readers have finished. If the output of one such reader is lost, its rebuild needs the whole
 //! spare stage, and the fleet stands still while all that has been lost of it since is made again. So if another loss is
-//! likely, that work is done now, while nobody waits for it.
+//! likely, that work is done now, while nobody waits for it. The query may never need it, so it must
+//! not fail the query either.
 
 use std::collections::BTreeSet;
 
@@ -16,10 +17,31 @@ use crate::owner::Shared;
 /// silent losses are to be expected.
 const LEAST_EXPECTED_LOSSES: f64 = 0.25;
 
+#[derive(Debug, Default)]
+pub(super) struct Spares {
+    /// The stages that are being made whole ahead of need.
+    pub remaking: BTreeSet<StageId>,
+    is_given_up: bool,
+}
+
+impl Spares {
+    /// An attempt of this stage has failed. Returns whether it may have run ahead of need, and if so, ends all such work.
+    /// A task that is really needed then runs again, and its next failure counts.
+    pub fn give_up_for(&mut self, stage: StageId) -> bool {
+        // A stage's inputs come before it.
+        let is_early = self.remaking.last().is_some_and(|&last| stage <= last);
+        self.is_given_up |= is_early;
+        is_early
+    }
+}
+
 impl Query {
     /// Returns the stages that lack outputs which the next loss is likely to call for.
     pub(super) fn spares_to_remake(&self, shared: &Shared) -> BTreeSet<StageId> {
         let mut spares = BTreeSet::new();
+        if self.spares.is_given_up {
+            return spares;
+        }
         let is_being_read = |it: &&StageState| it.need().is_wanted() && it.tally().has_finished() && !it.is_volatile();
         for stage in self.graph.stages().iter().filter(is_being_read) {
             for (input, read) in self.graph.inputs(stage.id()).zip(&stage.definition().tasks[0].reads) {

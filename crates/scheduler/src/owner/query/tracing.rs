@@ -56,8 +56,8 @@ impl Query {
         // A task with an attempt under way needs its inputs, whatever the store may have.
         let is_coming = |task| self.attempts.of(task).any(|(_, attempt)| attempt.is_reliable(&shared.fleet));
         let is_sought = |task| self.search.awaits(task) && !is_coming(task);
-        let spares = self.spares_to_remake(shared);
-        self.graph.find_missing(&self.planning.open().collect(), &spares, &shared.fleet, is_sought);
+        self.spares.remaking = self.spares_to_remake(shared);
+        self.graph.find_missing(&self.planning.open().collect(), &self.spares.remaking, &shared.fleet, is_sought);
     }
 
     pub(super) fn send_patches(&mut self, shared: &mut Shared) {
