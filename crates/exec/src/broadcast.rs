@@ -15,16 +15,12 @@ use holdfast_plan::graph::NodeIndex;
 use holdfast_plan::template::Exec;
 use holdfast_protocol::{Generation, StageId};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 use super::hash_join::Table;
 use super::runtime_filter::bloom::Combined;
 use super::runtime_filter::key_set::KeySet;
 use super::spill::Hoard;
-
-/// A task waits for another's build without a core. If the builder is blocked on a lost input, the worker counts those that
-/// wait as blocked too, since they have the same read. If the builder is stopped, one of them takes over. So this limit is
-/// only for a builder whose thread has crashed, and will never let go.
-const PATIENCE: Duration = Duration::from_secs(60);
 
 /// What no task holds is kept this long for the next task of its stage.
 const LINGER: Duration = Duration::from_millis(500);
@@ -54,6 +50,7 @@ struct Slot {
 pub struct SharedBuilds {
     pool: Arc<dyn MemoryPool>,
     slots: Mutex<HashMap<(StageId, Generation, Product), Slot>>,
+    abandoned: Notify,
 }
 
 /// Charged to the pool for as long as anyone holds it.
@@ -65,11 +62,11 @@ pub struct Charged<T> {
 
 impl SharedBuilds {
     pub fn new(pool: Arc<dyn MemoryPool>) -> Self {
-        Self { pool, slots: Mutex::default() }
+        Self { pool, slots: Mutex::default(), abandoned: Notify::new() }
     }
 
     pub(crate) async fn rows(&self, broadcast: &Broadcast) -> Result<Arc<Charged<RecordBatch>>> {
-        self.once(broadcast, Product::Rows, collect(&broadcast.plan, &broadcast.context, &self.pool)).await
+        self.once(broadcast.producer, Product::Rows, collect(&broadcast.plan, &broadcast.context, &self.pool)).await
     }
 
     pub(crate) async fn key_set(&self, broadcast: &Broadcast, source: KeySource) -> Result<Arc<KeySet>> {
@@ -79,7 +76,7 @@ impl SharedBuilds {
                 KeySource::Bloom { words } => self.combine_parts(broadcast, words as usize).await?,
             }))
         };
-        self.once(broadcast, Product::KeySet(source), build).await
+        self.once(broadcast.producer, Product::KeySet(source), build).await
     }
 
     async fn keys(&self, broadcast: &Broadcast, column: usize) -> Result<Vec<ArrayRef>> {
@@ -114,7 +111,7 @@ impl SharedBuilds {
             let reservation = MemoryConsumer::new("broadcast join").register(&self.pool);
             Ok(Arc::new(Table::build(self.rows(broadcast).await?, keys, nulls_match, reservation)?))
         };
-        self.once(broadcast, Product::Table { join }, build).await
+        self.once(broadcast.producer, Product::Table { join }, build).await
     }
 
     /// Drops what no task has wanted lately. A task that still uses it has it from its own reference.
@@ -122,21 +119,35 @@ impl SharedBuilds {
         self.slots.lock().retain(|_, slot| slot.wanted_at.elapsed() < LINGER || slot.is_in_use());
     }
 
+    /// Has the builds that are under way begun anew by tasks that wait for them. It is for when a thread has crashed, since
+    /// that never lets go of what it was building.
+    pub fn abandon_unfinished(&self) {
+        self.slots.lock().retain(|_, slot| slot.made.try_lock().is_ok());
+        self.abandoned.notify_waiters();
+    }
+
+    /// A task waits for another's build without a core, and for however long that takes. If the builder is blocked on a lost
+    /// input, the worker counts those that wait as blocked too, since they have the same read. If the builder is stopped, one
+    /// of them takes over.
     async fn once<T: Any + Send + Sync>(
         &self,
-        broadcast: &Broadcast,
+        (stage, history): (StageId, Generation),
         product: Product,
         make: impl Future<Output = Result<Arc<T>>>,
     ) -> Result<Arc<T>> {
-        let slot = {
-            let mut slots = self.slots.lock();
-            let empty = || Slot { made: Arc::default(), wanted_at: Instant::now() };
-            let slot = slots.entry((broadcast.producer.0, broadcast.producer.1, product)).or_insert_with(empty);
-            slot.wanted_at = Instant::now();
-            Arc::clone(&slot.made)
-        };
-        let Ok(mut slot) = tokio::time::timeout(PATIENCE, slot.lock()).await else {
-            return make.await;
+        let mut slot = loop {
+            let abandoned = self.abandoned.notified();
+            let slot = {
+                let mut slots = self.slots.lock();
+                let empty = || Slot { made: Arc::default(), wanted_at: Instant::now() };
+                let slot = slots.entry((stage, history, product)).or_insert_with(empty);
+                slot.wanted_at = Instant::now();
+                Arc::clone(&slot.made)
+            };
+            tokio::select! {
+                slot = slot.lock_owned() => break slot,
+                () = abandoned => {}
+            }
         };
         let made = match &*slot {
             Some(made) => Arc::clone(made),
@@ -168,5 +179,32 @@ async fn collect(
 impl Slot {
     fn is_in_use(&self) -> bool {
         self.made.try_lock().map_or(true, |made| made.as_ref().is_some_and(|made| Arc::strong_count(made) > 1))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::{pending, ready};
+    use std::pin::pin;
+
+    use datafusion::execution::memory_pool::UnboundedMemoryPool;
+    use futures::FutureExt;
+    use futures::future::try_join_all;
+
+    use super::*;
+
+    /// It runs without a runtime, so a wait that had a time limit would panic.
+    #[test]
+    fn waiters_never_copy_a_blocked_build_and_one_takes_over_a_crashed_one() {
+        let builds = SharedBuilds::new(Arc::new(UnboundedMemoryPool::default()));
+        let producer = (StageId(0), Generation::default());
+        let mut stuck = pin!(builds.once::<u8>(producer, Product::Rows, pending()));
+        let wait = |waiter: u8| builds.once(producer, Product::Rows, ready(Ok(Arc::new(waiter))));
+        let mut waiters = pin!(try_join_all((0..8).map(wait)));
+        assert!(stuck.as_mut().now_or_never().is_none() && waiters.as_mut().now_or_never().is_none());
+
+        builds.abandon_unfinished();
+        let made = waiters.now_or_never().unwrap().unwrap();
+        assert!(made.iter().all(|it| Arc::ptr_eq(it, &made[0])));
     }
 }

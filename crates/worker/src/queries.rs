@@ -372,6 +372,8 @@ impl Queries {
     pub fn note_leak(&mut self, attempt: Option<&(QueryId, AttemptId)>) {
         let running = attempt.and_then(|(id, attempt)| self.queries.get(id)?.running.get(attempt));
         self.leaked_bytes += STACK_BYTES + running.map_or(0, |running| running.pool.footprint());
+        let struck = self.queries.iter().filter(|(id, _)| attempt.is_none_or(|(culprit, _)| culprit == *id));
+        struck.for_each(|(_, query)| query.shared.abandon_unfinished());
     }
 
     pub fn has_leaked_much(&self) -> bool {
