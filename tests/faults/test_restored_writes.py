@@ -14,6 +14,7 @@ from harness.services.gateway import Answer, Gateway, Request
 from harness.services.iceberg_rest import IcebergRest
 from harness.services.s3 import s3_env
 from harness.system.files import file_sizes, matches
+from harness.system.process import free_port
 from harness.workloads.lake import ALWAYS, Lake, lake_cluster, rewrite_and_expire
 from harness.workloads.writes import init_warehouse
 
@@ -184,6 +185,22 @@ def test_a_cancel_wins_without_the_catalog_if_a_peer_has_outlived_the_writes_own
         owner.freeze()
         gateway.on(".", lambda _: Answer(503), ALWAYS)
         assert Client([newcomer.url]).cancel(query)["state"] == "cancelled"
+
+
+def test_a_newcomer_that_reaches_neither_that_peer_nor_the_catalog_leaves_the_cancel_to_it(iceberg_rest, tmp_path):
+    with lake_cluster(tmp_path, iceberg_rest.url, takeover_after_ms=600_000) as (cluster, gateway):
+        lake = Lake(cluster, gateway, iceberg_rest.pyiceberg())
+        lake.direct("CREATE TABLE t AS SELECT 1 AS n")
+        [owner], port = cluster.coordinators, free_port()
+        # Nobody listens at the address that its peers know.
+        cluster.workers[0].kill(), cluster.add_coordinator(advertise="http://127.0.0.1:9", port=port)
+        query = Client([owner.url]).submit("INSERT INTO t VALUES 2", catalog="lake", schema=lake.schema)["id"]
+        owner.freeze()
+        newcomer = cluster.add_coordinator()
+        gateway.on(".", lambda _: Answer(503), ALWAYS)
+        answer = Client([newcomer.url]).request("DELETE", f"/v1/queries/{query}")
+        assert answer.status == 503, answer.json()["error"]
+        assert Client([f"http://127.0.0.1:{port}"]).cancel(query)["state"] == "cancelled"
 
 
 def test_after_a_restart_a_write_is_taken_over_though_its_catalog_is_slow(iceberg_rest, tmp_path):

@@ -48,7 +48,7 @@ impl QueryService {
                 Some(self.prompt_end_of_foreign_write(&reading.log).await)
             }
             Some(_) => None,
-            None => self.completion_while_orphaned(&reading.log).await,
+            None => self.completion_while_orphaned(&reading.log).await?,
         };
         let (started, query) = (Instant::now(), &reading.log.id.clone());
         while reading.log.can_be_cancelled() {

@@ -5,7 +5,8 @@
 //! write is not taken over, and the only ending that it can get is `COMMIT_UNKNOWN`.
 //!
 //! No coordinator outlives a restore, however. So a peer that has been running since before a query was accepted proves
-//! that the query's log is whole, and the query then no longer counts as inherited.
+//! that the query's log is whole, and the query then no longer counts as inherited. While a live peer has yet to answer,
+//! a cancel is refused for now, since that peer could make it win.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -29,22 +30,27 @@ const BACKOFF: Backoff = Backoff::from_millis(100, 30_000);
 
 /// The queries whose logs may have lost records to a restore. Until the first census, that is any query.
 #[derive(Default)]
-pub struct Inherited(Mutex<Option<HashSet<QueryId>>>);
+pub struct Inherited {
+    queries: Mutex<Option<HashSet<QueryId>>>,
+    /// The peers that have been asked which of them they vouch for, and have not answered.
+    awaited_peers: Mutex<HashSet<NodeId>>,
+}
 
 impl Inherited {
     /// Only the first census counts.
     pub fn note(&self, live: &[LiveQuery]) {
-        self.0.lock().get_or_insert_with(|| live.iter().map(|query| query.id.clone()).collect());
+        self.queries.lock().get_or_insert_with(|| live.iter().map(|query| query.id.clone()).collect());
     }
 
     pub fn may_contain(&self, query: &QueryId) -> bool {
-        self.0.lock().as_ref().is_none_or(|queries| queries.contains(query))
+        self.queries.lock().as_ref().is_none_or(|queries| queries.contains(query))
     }
 
-    fn intersect(&self, of_peer: &HashSet<QueryId>) {
-        if let Some(queries) = self.0.lock().as_mut() {
+    fn intersect(&self, peer: NodeId, of_peer: &HashSet<QueryId>) {
+        if let Some(queries) = self.queries.lock().as_mut() {
             queries.retain(|query| of_peer.contains(query));
         }
+        self.awaited_peers.lock().remove(&peer);
     }
 }
 
@@ -52,12 +58,13 @@ impl QueryService {
     /// Asks each peer, in the background, which queries it has inherited. It vouches for all others.
     pub fn ask_peers_about_inherited(self: &Arc<Self>) {
         for peer in self.membership.active_peers() {
+            self.commits.inherited.awaited_peers.lock().insert(peer.id);
             let (service, mut pauses) = (self.clone(), BACKOFF.pauses());
             tokio::spawn(async move {
                 let is_alive = |member: &Member| member.id == peer.id && member.state != NodeState::Gone;
                 while service.membership.members().iter().any(is_alive) {
                     match service.membership.call(peer.id, calls::INHERITED, &service.id).await {
-                        Some(Some(queries)) => return service.commits.inherited.intersect(&queries),
+                        Some(Some(queries)) => return service.commits.inherited.intersect(peer.id, &queries),
                         _ => sleep(pauses.draw()).await,
                     }
                 }
@@ -67,11 +74,17 @@ impl QueryService {
 
     /// Answers that question. A coordinator of a copy of this cluster is told nothing, since it has other logs.
     pub async fn inherited_for_peer(&self, peer: NodeId) -> Option<HashSet<QueryId>> {
-        if self.shares_ledger_with(peer).await { self.commits.inherited.0.lock().clone() } else { None }
+        if self.shares_ledger_with(peer).await { self.commits.inherited.queries.lock().clone() } else { None }
+    }
+
+    /// Whether a peer that may vouch for inherited queries is alive, by its heartbeat, and has not answered.
+    fn awaits_live_peer(&self) -> bool {
+        let (peers, awaited) = (self.membership.members(), self.commits.inherited.awaited_peers.lock());
+        peers.iter().any(|peer| peer.state != NodeState::Gone && awaited.contains(&peer.id))
     }
 
     /// For a cancel. Whoever takes the write over has asked already, and would go on to prepare it meanwhile.
-    pub(super) async fn completion_while_orphaned(&self, log: &QueryLog) -> Option<Vec<Entry>> {
+    pub(super) async fn completion_while_orphaned(&self, log: &QueryLog) -> Result<Option<Vec<Entry>>, QueryError> {
         let has_grown = |found| matches!(found, Found::Query(it) if it.log.next_position > log.next_position);
         let moves_on = async {
             loop {
@@ -79,7 +92,7 @@ impl QueryService {
                 if !self.commits.inherited.may_contain(&log.id)
                     || self.logs.read_at_least_outline(&log.id).await.is_ok_and(has_grown)
                 {
-                    return None;
+                    return Ok(None);
                 }
             }
         };
@@ -88,9 +101,10 @@ impl QueryService {
             loop {
                 let pause = pauses.draw();
                 match self.completion_from_catalog(log, deadline - Instant::now()).await {
-                    Ok(completion) => return completion,
+                    Ok(completion) => return Ok(completion),
                     Err(error) if error.code.retryable() && Instant::now() + pause < deadline => sleep(pause).await,
-                    Err(error) => return Some(self.unknown_ending(log, &error)),
+                    Err(_) if self.awaits_live_peer() => return Err(ask_elsewhere()),
+                    Err(error) => return Ok(Some(self.unknown_ending(log, &error))),
                 }
             }
         };
@@ -114,6 +128,9 @@ impl QueryService {
         let found = match tokio::time::timeout(patience, self.commits.find(log)).await.map_err(silent).flatten() {
             // A peer has vouched for the log meanwhile.
             Err(_) if !self.commits.inherited.may_contain(&log.id) => None,
+            Err(error) if error.code == ErrorCode::CommitUnknown && self.awaits_live_peer() => {
+                return Err(ask_elsewhere());
+            }
             Err(error) if error.code == ErrorCode::CommitUnknown => {
                 return Ok(Some(vec![Entry::Ended(self.ending(log, Outcome::Failed(error)))]));
             }
@@ -133,4 +150,9 @@ impl QueryService {
         );
         vec![Entry::Ended(self.ending(log, Outcome::Failed(QueryError::new(ErrorCode::CommitUnknown, message))))]
     }
+}
+
+fn ask_elsewhere() -> QueryError {
+    let message = "this coordinator can learn the write's fate neither from its catalog nor from a peer; ask another";
+    QueryError::new(ErrorCode::CatalogUnavailable, message)
 }
