@@ -15,6 +15,7 @@ ENDLESS = "SELECT max(a.l_partkey + b.l_suppkey) FROM lineitem a, lineitem b"
 ENDLESS_RESULT = "SELECT a.l_partkey, b.l_suppkey FROM lineitem a, lineitem b"
 EXPORT = "SELECT l_orderkey, l_comment FROM lineitem"
 SMALL_EXPORT = f"{EXPORT} WHERE l_orderkey <= 100000"
+HUNGRY = "SELECT count(DISTINCT o_comment) FROM orders"
 LIMITS = """
     [[group]]
     name = "analysts"
@@ -49,6 +50,9 @@ def test_each_limit_has_its_own_error_that_is_not_retryable(cluster):
     assert error_of(client, ENDLESS, query_max_cpu_time="500ms") == ("EXCEEDED_CPU_LIMIT", False)
     assert error_of(client, EXPORT, query_max_scan_physical_bytes="1MB") == ("EXCEEDED_SCAN_LIMIT", False)
     assert error_of(client, ENDLESS_RESULT, query_max_result_size="20MB") == ("EXCEEDED_RESULT_LIMIT", False)
+    for name in ("query_max_memory", "query_max_total_memory", "query_max_memory_per_node"):
+        assert error_of(client, HUNGRY, **{name: "1MB"}) == ("MEMORY_LIMIT_EXCEEDED", False)
+    assert client.query(HUNGRY, limits={"query_max_memory": "1GB", "query_max_memory_per_node": "1GB"}).rows
     assert client.query(COUNT, limits={"query_max_cpu_time": "1m", "query_max_result_size": "1kB"}).rows == [(23,)]
     with pytest.raises(QueryFailed, match="query_max_cpu_time is a time"):
         client.submit(COUNT, limits={"query_max_cpu_time": "soon"})

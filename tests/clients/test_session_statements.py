@@ -101,7 +101,7 @@ def test_only_a_hint_is_ignored_in_silence(server):
         return [warning["message"] for warning in cursor.warnings]
 
     assert warnings(join_distribution_type="BROADCAST") == []
-    assert "not enforced" in warnings(query_max_memory="1GB")[0]
+    assert "not enforced" in warnings(query_max_stage_count="500")[0]
     assert "ignored" in warnings(of_another_release="true")[0]
     for name, value, error in [
         ("query_clas", "dashboard", "BAD_REQUEST"),

@@ -23,12 +23,15 @@ const AT_ONCE: &str = "queries_at_once";
 type Field = fn(&mut Limits) -> &mut Option<u64>;
 type Parser = fn(&str) -> Option<u64>;
 
-/// The first four are Trino's.
-const PROPERTIES: [(&str, Field, Parser); 6] = [
+/// All but the last two are Trino's.
+const PROPERTIES: [(&str, Field, Parser); 9] = [
     ("query_max_run_time", |it| &mut it.run_ms, milliseconds),
     ("query_max_execution_time", |it| &mut it.execution_ms, milliseconds),
     ("query_max_cpu_time", |it| &mut it.cpu_ms, milliseconds),
     ("query_max_scan_physical_bytes", |it| &mut it.scan_bytes, bytes),
+    ("query_max_memory", |it| &mut it.memory_bytes, bytes),
+    ("query_max_total_memory", |it| &mut it.memory_bytes, bytes),
+    ("query_max_memory_per_node", |it| &mut it.worker_memory_bytes, bytes),
     ("query_max_result_size", |it| &mut it.result_bytes, bytes),
     (UNREAD, |it| &mut it.unread_bytes, bytes),
 ];
@@ -119,7 +122,8 @@ impl Rule {
                 _ => {
                     let known = property(&key, &value.try_into::<String>().map_err(wrong)?).map_err(|it| it.message)?;
                     let (field, limit) = known.ok_or_else(|| format!("there is no limit '{key}'"))?;
-                    *field(&mut rule.limits) = Some(limit);
+                    let set = field(&mut rule.limits);
+                    *set = Some(set.map_or(limit, |by_other_name| by_other_name.min(limit)));
                 }
             }
         }

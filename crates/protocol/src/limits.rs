@@ -11,6 +11,9 @@ pub struct Limits {
     pub execution_ms: Option<u64>,
     pub cpu_ms: Option<u64>,
     pub scan_bytes: Option<u64>,
+    /// What its operators may hold at once, on all workers and on any one.
+    pub memory_bytes: Option<u64>,
+    pub worker_memory_bytes: Option<u64>,
     pub result_bytes: Option<u64>,
     /// How far its result may get ahead of its reader before it pauses.
     pub unread_bytes: Option<u64>,

@@ -78,6 +78,8 @@ pub struct TaskMetrics {
     /// Those of `fetched_bytes` that came from workers in other zones.
     pub cross_zone_bytes: u64,
     pub spilled_bytes: u64,
+    /// The most that its operators have held, and its part of the builds that it shares with other attempts.
+    pub peak_memory_bytes: u64,
     /// Read from the store or written to it.
     pub store_bytes: u64,
     /// Requests for table data, and for its own uploads.
@@ -137,6 +139,7 @@ impl TaskMetrics {
             fetched_bytes: combine(self.fetched_bytes, other.fetched_bytes),
             cross_zone_bytes: combine(self.cross_zone_bytes, other.cross_zone_bytes),
             spilled_bytes: combine(self.spilled_bytes, other.spilled_bytes),
+            peak_memory_bytes: combine(self.peak_memory_bytes, other.peak_memory_bytes),
             store_bytes: combine(self.store_bytes, other.store_bytes),
             store_gets: combine(self.store_gets, other.store_gets),
             store_puts: combine(self.store_puts, other.store_puts),

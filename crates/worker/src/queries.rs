@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use datafusion::execution::memory_pool::MemoryPool;
 use holdfast_exec::{SharedBuilds, read_ahead};
 use holdfast_protocol::{
     AttemptId, ExpectedTask, Failure, Forecast, Generation, Holder, Lane, Launch, Miss, Output, QueryContext, QueryId,
@@ -72,6 +73,12 @@ struct Query {
     waits: Vec<Wait>,
 }
 
+impl Query {
+    fn shared_bytes_each(&self) -> usize {
+        self.shared_pool.reserved() / self.running.len().max(1)
+    }
+}
+
 struct Running {
     computation: Computation,
     allowance: Arc<Allowance>,
@@ -103,7 +110,8 @@ impl Running {
         self.pool.footprint() + FETCHED_AHEAD_BYTES
     }
 
-    fn metrics(&self) -> TaskMetrics {
+    /// `shared_bytes` is its part of what its query's attempts share.
+    fn metrics(&self, shared_bytes: usize) -> TaskMetrics {
         let blocked = self.blocked_for + self.blocked_since.map_or(Duration::ZERO, |since| since.elapsed());
         let (blocked_us, fetched_bytes) = (blocked.as_micros() as u64, self.fetched.bytes.load(Relaxed));
         let cross_zone_bytes = self.fetched.cross_zone_bytes.load(Relaxed);
@@ -115,6 +123,7 @@ impl Running {
             result_bytes,
             fetched_bytes,
             cross_zone_bytes,
+            peak_memory_bytes: (self.pool.peak_bytes() + shared_bytes) as u64,
             ..self.computation.metrics()
         }
     }
@@ -199,9 +208,10 @@ impl Queries {
 
     /// Holds the output of an attempt that is still wanted, and returns its report.
     pub fn finish(&mut self, id: &QueryId, Finished { mut report, held }: Finished) -> Option<Output> {
-        let running = self.queries.get_mut(id)?.running.remove(&report.id)?;
+        let query = self.queries.get_mut(id)?;
+        let (shared_bytes, running) = (query.shared_bytes_each(), query.running.remove(&report.id)?);
         let TaskMetrics { scanned_bytes, reused_bytes, spilled_bytes, .. } = report.metrics;
-        report.metrics = TaskMetrics { scanned_bytes, reused_bytes, spilled_bytes, ..running.metrics() };
+        report.metrics = TaskMetrics { scanned_bytes, reused_bytes, spilled_bytes, ..running.metrics(shared_bytes) };
         if let Some(held) = held {
             self.runner.outputs.hold(id, report.id, held);
         }
@@ -312,7 +322,7 @@ impl Queries {
         self.queries.iter().flat_map(|(id, query)| {
             query.running.iter().map(move |(&attempt, running)| {
                 let held_bytes = running.held_bytes() + query.shared_pool.footprint() / query.running.len();
-                (id, attempt, running.metrics(), held_bytes as u64)
+                (id, attempt, running.metrics(query.shared_bytes_each()), held_bytes as u64)
             })
         })
     }

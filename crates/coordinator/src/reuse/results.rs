@@ -42,7 +42,18 @@ impl KeptResult {
 
     /// Whether its run kept to these limits. If not, a query that has them must run, and meet them itself.
     pub(super) fn is_within(&self, limits: &Limits) -> bool {
-        let Limits { run_ms, execution_ms, cpu_ms, scan_bytes, result_bytes, unread_bytes, concurrency: _ } = *limits;
+        // No run's memory is known here, and a reused result takes none.
+        let Limits {
+            run_ms,
+            execution_ms,
+            cpu_ms,
+            scan_bytes,
+            result_bytes,
+            memory_bytes: _,
+            worker_memory_bytes: _,
+            unread_bytes,
+            concurrency: _,
+        } = *limits;
         let used = [
             (self.execution_ms, run_ms),
             (self.execution_ms, execution_ms),

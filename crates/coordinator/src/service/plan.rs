@@ -148,9 +148,10 @@ impl QueryService {
 
     /// Whether a query passes a limit of its user's own choosing would measure what lies beneath a view.
     fn without_probes(&self, user: &User, context: &QueryContext) -> Result<Arc<QueryContext>, QueryError> {
-        let Limits { scan_bytes, cpu_ms, .. } = self.rules.borrow().limits(user, &BTreeMap::new())?;
+        let Limits { scan_bytes, cpu_ms, memory_bytes, worker_memory_bytes, .. } =
+            self.rules.borrow().limits(user, &BTreeMap::new())?;
         Ok(Arc::new(QueryContext {
-            limits: Limits { scan_bytes, cpu_ms, ..context.limits.clone() },
+            limits: Limits { scan_bytes, cpu_ms, memory_bytes, worker_memory_bytes, ..context.limits.clone() },
             ..context.clone()
         }))
     }

@@ -190,6 +190,8 @@ message!(Limits for live::Limits {
     result_bytes: Option<u64> = (uint64, optional, tag = "5"),
     unread_bytes: Option<u64> = (uint64, optional, tag = "6"),
     concurrency: Vec<Concurrency> = (message, repeated, tag = "7"),
+    memory_bytes: Option<u64> = (uint64, optional, tag = "8"),
+    worker_memory_bytes: Option<u64> = (uint64, optional, tag = "9"),
 });
 
 message!(Concurrency for live::Concurrency {

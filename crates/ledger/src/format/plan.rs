@@ -139,4 +139,5 @@ message!(TaskMetrics for live::TaskMetrics {
     store_gets: u64 = (uint64, tag = "20"),
     store_puts: u64 = (uint64, tag = "21"),
     cross_zone_bytes: u64 = (uint64, tag = "30"),
+    peak_memory_bytes: u64 = (uint64, tag = "50"),
 });

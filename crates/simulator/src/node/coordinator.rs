@@ -256,6 +256,8 @@ impl World {
         let context = Arc::new(QueryContext {
             user,
             limits: Limits {
+                memory_bytes: None,
+                worker_memory_bytes: None,
                 unread_bytes: self.settings.unread_bytes.filter(|_| change.is_none()),
                 run_ms,
                 execution_ms: self.settings.execution_limit.map(|limit| limit.as_millis() as u64),

@@ -12,13 +12,9 @@ use super::session::PROPERTIES;
 const HINTS: &str = include_str!("trino_hints.txt");
 const HINT_PREFIX: &str = "fault_tolerant_execution_";
 
-const SPILLS: &str = "a query that outgrows its share of a worker's memory spills to disk instead";
 const FIXED: &str = "the engine has a fixed limit of its own";
 /// Limits that people raise so that Trino will finish a query. Each has the reason why it does not apply.
-const NOT_ENFORCED: [(&str, &str); 9] = [
-    ("query_max_memory", SPILLS),
-    ("query_max_memory_per_node", SPILLS),
-    ("query_max_total_memory", SPILLS),
+const NOT_ENFORCED: [(&str, &str); 6] = [
     ("query_max_stage_count", "stages are not cut as in Trino"),
     ("max_grouping_sets", FIXED),
     ("max_recursion_depth", FIXED),
@@ -100,7 +96,7 @@ mod tests {
         assert_eq!(outcome("compression_codec", "ZSTD"), Ok(Ignored::Unknown));
         assert_eq!(outcome("hive.insert_existing_partitions_behavior", "APPEND"), Ok(Ignored::Hint));
         assert_eq!(outcome("hive.insert_existing_partitions_behavior", "OVERWRITE"), Err(ErrorCode::NotSupported));
-        assert!(matches!(outcome("query_max_memory", "1GB"), Ok(Ignored::NotEnforced(_))));
+        assert!(matches!(outcome("query_max_stage_count", "500"), Ok(Ignored::NotEnforced(_))));
         for slip in ["query_clas", "lake.query_partition_filter_requird", "lake.query_max_run_time"] {
             assert_eq!(outcome(slip, "true"), Err(ErrorCode::BadRequest));
         }

@@ -46,6 +46,7 @@ impl TaskMemory {
             all: self.clone(),
             spill_at_bytes: self.spill_at_bytes.unbounded_shr(spill_level.into()),
             used_bytes: AtomicUsize::new(0),
+            peak_bytes: AtomicUsize::new(0),
             scope: Scope::new(self.allocations.clone()),
         })
     }
@@ -74,6 +75,7 @@ pub struct TaskPool {
     all: Arc<TaskMemory>,
     spill_at_bytes: usize,
     used_bytes: AtomicUsize,
+    peak_bytes: AtomicUsize,
     /// Each step of the attempt runs in it.
     pub scope: Scope,
 }
@@ -86,6 +88,11 @@ impl TaskPool {
     /// Not every operator tells its pool what it holds.
     pub fn footprint(&self) -> usize {
         self.reserved().max(self.scope.held_bytes())
+    }
+
+    /// The most that operators have reserved at once.
+    pub fn peak_bytes(&self) -> usize {
+        self.peak_bytes.load(Relaxed)
     }
 
     fn allows(&self, reservation: &MemoryReservation, more: usize) -> bool {
@@ -106,7 +113,7 @@ impl MemoryPool for TaskPool {
     }
 
     fn grow(&self, _: &MemoryReservation, more: usize) {
-        self.used_bytes.fetch_add(more, Relaxed);
+        self.peak_bytes.fetch_max(self.used_bytes.fetch_add(more, Relaxed) + more, Relaxed);
         self.all.used_bytes.fetch_add(more, Relaxed);
     }
 

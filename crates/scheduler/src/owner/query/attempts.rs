@@ -157,6 +157,12 @@ impl Attempts {
         self.counted
     }
 
+    /// The memory that those tasks hold on one worker.
+    pub fn memory_on(&self, worker: NodeId) -> u64 {
+        let first_runs = self.running.values().filter(|attempt| attempt.worker == worker && !attempt.is_counted);
+        first_runs.map(|attempt| attempt.metrics.peak_memory_bytes).sum()
+    }
+
     fn counted_for(&self, task: TaskId) -> TaskMetrics {
         let first_runs = self.of(task).filter(|(_, attempt)| !attempt.is_counted);
         first_runs.map(|(_, attempt)| attempt.metrics).fold(TaskMetrics::default(), TaskMetrics::max)

@@ -32,13 +32,25 @@ impl Query {
         let run_ms = Some(self.time_limit(shared).as_millis() as u64);
         let seconds: fn(u64) -> String = |ms| format!("{} s", ms as f64 / 1000.0);
         let bytes: fn(u64) -> String = |bytes| format!("{bytes} bytes");
-        use ErrorCode::{ExceededCpuLimit, ExceededResultLimit, ExceededScanLimit, ExceededTimeLimit};
+        use ErrorCode::{
+            ExceededCpuLimit, ExceededResultLimit, ExceededScanLimit, ExceededTimeLimit, MemoryLimitExceeded,
+        };
+        let (held, held_on_one) = (self.usages.peak_memory_bytes, self.usages.peak_worker_memory_bytes);
         let all = [
             (ExceededTimeLimit, "time", "query_max_run_time", age_ms, run_ms, seconds),
             (ExceededTimeLimit, "time", "query_max_execution_time", executed_ms, limits.execution_ms, seconds),
             (ExceededCpuLimit, "CPU", "query_max_cpu_time", stats.cpu_ms, limits.cpu_ms, seconds),
             (ExceededScanLimit, "scan", "query_max_scan_physical_bytes", table_bytes, limits.scan_bytes, bytes),
             (ExceededResultLimit, "result", "query_max_result_size", result_bytes, limits.result_bytes, bytes),
+            (MemoryLimitExceeded, "memory", "query_max_memory", held, limits.memory_bytes, bytes),
+            (
+                MemoryLimitExceeded,
+                "memory",
+                "query_max_memory_per_node",
+                held_on_one,
+                limits.worker_memory_bytes,
+                bytes,
+            ),
         ];
         let passed = all.into_iter().find_map(|(code, kind, name, used, limit, show)| {
             let limit = show(limit.filter(|&limit| used > limit)?);

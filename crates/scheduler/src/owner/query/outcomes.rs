@@ -61,6 +61,7 @@ impl Query {
             self.workload.note(id.task.stage, before.metrics, metrics);
             self.speeds.note_progress(shared.now, id.task.stage, worker, metrics.minus(before.metrics));
             self.stealing.note_news();
+            self.note_memory(worker);
             self.recorder.bill(metrics.minus(before.metrics));
             self.latency
                 .note(self.as_shown(id.task.stage, before.started, metrics.minus(before.metrics)), before.rerun);

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use holdfast_protocol::{Entry, QueryLog, StageId, TaskId, TaskMetrics, Usage};
+use holdfast_protocol::{Entry, NodeId, QueryLog, StageId, TaskId, TaskMetrics, Usage};
 
 use super::Query;
 use super::graph::StageState;
@@ -17,6 +17,9 @@ pub(super) struct Usages {
     recorded: BTreeSet<StageId>,
     /// Of the tasks that this owner has published.
     published: TaskMetrics,
+    /// The most memory that attempts have been seen to hold at once, in all and on one worker.
+    pub peak_memory_bytes: u64,
+    pub peak_worker_memory_bytes: u64,
 }
 
 impl Usages {
@@ -25,7 +28,13 @@ impl Usages {
             (stage, TaskMetrics { cpu_us, scanned_bytes, reused_bytes, fetched_bytes, ..TaskMetrics::default() })
         };
         let inherited = log.used.values().map(metrics).collect();
-        Self { inherited, recorded: BTreeSet::new(), published: TaskMetrics::default() }
+        Self {
+            inherited,
+            recorded: BTreeSet::new(),
+            published: TaskMetrics::default(),
+            peak_memory_bytes: 0,
+            peak_worker_memory_bytes: 0,
+        }
     }
 
     pub fn note_published(&mut self, metrics: TaskMetrics) {
@@ -48,6 +57,15 @@ impl Query {
             let sum = sum.plus(self.usages.inherited(stage));
             if self.usages.is_settled(stage) { sum } else { sum.plus(stage.tally().profile().metrics) }
         })
+    }
+
+    /// Call it with each report, since an attempt's memory no longer counts once it has ended.
+    pub(super) fn note_memory(&mut self, worker: NodeId) {
+        self.usages.peak_memory_bytes = self.usages.peak_memory_bytes.max(self.attempts.counted().peak_memory_bytes);
+        if self.context().limits.worker_memory_bytes.is_some() {
+            self.usages.peak_worker_memory_bytes =
+                self.usages.peak_worker_memory_bytes.max(self.attempts.memory_on(worker));
+        }
     }
 
     /// Whether the task has been counted already, so that a further attempt adds nothing.
