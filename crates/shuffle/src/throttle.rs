@@ -35,6 +35,14 @@ impl Throttle {
     }
 
     /// Like `pass`, in steps, so that peers' reads get their turns in between.
+    pub async fn pass_in_steps(&self, bytes: usize) {
+        for passed in (0..bytes).step_by(UPLOAD_STEP_BYTES) {
+            self.pass(UPLOAD_STEP_BYTES.min(bytes - passed)).await;
+        }
+    }
+
+    /// Like `pass_in_steps`, for a save in the background. An attempt must not use it, since it would keep its turn while
+    /// it waits for a core.
     ///
     /// Uploads go one after another. Side by side they would all end together, and a drain that is cut short would have
     /// saved nothing. The one whose turn it is also takes the steps of those that wait.
@@ -61,5 +69,23 @@ impl Throttle {
         if until > Instant::now() {
             tokio::time::sleep_until(until).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::StreamExt;
+    use futures::stream::FuturesUnordered;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn saves_end_in_the_order_in_which_they_began() {
+        let throttle = &Throttle::new(Some(10 << 20));
+        let save = async |steps: usize| {
+            throttle.pass_upload(steps * UPLOAD_STEP_BYTES).await;
+            steps
+        };
+        assert_eq!(FuturesUnordered::from_iter([9, 4, 1].map(save)).collect::<Vec<_>>().await, [9, 4, 1]);
     }
 }

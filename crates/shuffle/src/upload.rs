@@ -130,7 +130,11 @@ impl Upload {
     }
 
     async fn take_pending(&mut self) -> PutPayload {
-        self.access.sending.pass_upload(self.pending.iter().map(Bytes::len).sum()).await;
+        let bytes = self.pending.iter().map(Bytes::len).sum();
+        match self.access.turn {
+            Some(_) => self.access.sending.pass_in_steps(bytes).await,
+            None => self.access.sending.pass_upload(bytes).await,
+        }
         self.pending_bytes = 0;
         self.pending.drain(..).collect()
     }
@@ -167,5 +171,19 @@ mod tests {
         assert!(upload.as_mut().now_or_never().is_none() && ticket.is_awaiting_store());
         upload.await.unwrap();
         assert!(!ticket.is_awaiting_store());
+    }
+
+    #[tokio::test]
+    async fn an_attempt_that_waits_for_a_core_holds_up_no_save() {
+        let access = StoreAccess { sending: Throttle::new(Some(10 << 20)), ..memory_store() };
+        let upload = async |access, key| {
+            let mut upload = Upload::new(access, key);
+            upload.write(vec![0; 1 << 20].into()).await?;
+            upload.finish().await
+        };
+        let turn = Some((UploadWindow::new(Shares::default()), Ticket::default()));
+        let mut of_attempt = Box::pin(upload(StoreAccess { turn, ..access.clone() }, "page"));
+        assert!(futures::poll!(&mut of_attempt).is_pending());
+        tokio::time::timeout(std::time::Duration::from_secs(60), upload(access, "output")).await.unwrap().unwrap();
     }
 }
