@@ -119,7 +119,9 @@ def race_merges(changes: Changes) -> None:
 
 @pytest.mark.parametrize("url", ["warehouse"], indirect=True)
 def test_merges_that_race_on_a_disk_equal_a_serial_order(start, url):
-    changes = Changes(unless_in_conflict(Place(start(url).client(), "lake", url).run), "format_version = 2")
+    changes = Changes(
+        unless_in_conflict(Place(start(url, listed_files=0).client(), "lake", url).run), "format_version = 2"
+    )
     race_merges(changes)
     changes.check()
 

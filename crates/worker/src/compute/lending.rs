@@ -53,26 +53,23 @@ mod tests {
     fn endless_work_has_a_core_only_until_an_attempt_wants_it() {
         const PATIENCE: Duration = Duration::from_secs(60);
         let (compute, (worked, has_worked)) = (Compute::start(1, Shares::default()).unwrap(), mpsc::channel());
-        let ticket = Ticket::default();
-        compute.idle_cores().lend(&ticket, 5, Arc::new(move || worked.send(()).is_ok()));
+        compute.idle_cores().lend(&Ticket::default(), 5, Arc::new(move || worked.send(()).is_ok()));
         has_worked.recv_timeout(PATIENCE).unwrap();
 
-        let ((began, has_begun), (ended, has_ended)) = (mpsc::channel(), mpsc::channel::<()>());
-        let attempt = async move {
-            began.send(()).unwrap();
-            _ = has_ended.recv();
-        };
-        let _attempt = compute.spawn(ticket.clone(), Box::pin(attempt));
+        // It always wants a core, so the endless work meets it whenever its own next turn comes.
+        let (began, has_begun) = mpsc::sync_channel(1);
+        let attempt = poll_fn(move |context| {
+            _ = began.try_send(());
+            context.waker().wake_by_ref();
+            Poll::Pending
+        });
+        let _attempt = compute.spawn(Ticket::default(), Box::pin(attempt));
         has_begun.recv_timeout(PATIENCE).unwrap();
-
-        let refused: SpareWork = Arc::new(|| true);
-        compute.idle_cores().lend(&ticket, 5, refused.clone());
-        assert_eq!(Arc::strong_count(&refused), 1);
-
-        // The endless work may still be queued. It ends at its next turn, since another attempt waits behind it.
-        let _next = compute.spawn(ticket, Box::pin(async {}));
-        drop(ended);
         let end = std::iter::repeat_with(|| has_worked.recv_timeout(PATIENCE)).find_map(Result::err);
         assert_eq!(end, Some(mpsc::RecvTimeoutError::Disconnected));
+
+        let refused: SpareWork = Arc::new(|| true);
+        compute.idle_cores().lend(&Ticket::default(), 5, refused.clone());
+        assert_eq!(Arc::strong_count(&refused), 1);
     }
 }
