@@ -121,6 +121,8 @@ def test_the_console_signs_in_and_returns_to_its_view(cluster, url, page):
     before = set(cluster.folder.glob("store/logins/*"))
     page.goto(f"{url}/#/editor")
     page.get_by_role("button", name="Use single sign-on").click()
+    # That is the answer of a coordinator that is leaving.
+    page.route("**/oauth2/token/*", lambda route: route.fulfill(json={"nextUri": route.request.url}), times=1)
     sign_in_at_provider(page)
     page.get_by_label("SQL").fill(WHO)
     page.get_by_role("button", name="Run").click()

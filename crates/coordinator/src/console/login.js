@@ -5,6 +5,8 @@ import { card, failure, fill, html, note } from "./dom.js";
 
 /** The id of the console's own login, where its token will be, and the view to return to. */
 const PENDING = "login";
+/** A coordinator that is leaving, or cannot read the store, answers without the token although it is there. */
+const MOST_POLLS = 5;
 
 function toProvider(main, label, id, beforeLeaving = () => {}) {
   const onclick = async () => {
@@ -39,7 +41,8 @@ export async function showSignedIn(main, signal, id) {
   if (!pending || pending.id !== id) {
     return fill(main, html("div", { class: "sign-in" }, card("Signed in", null, note("Your program carries on. You can close this tab."))));
   }
-  const answer = await request(signal, "GET", pending.path);
+  let answer = {};
+  for (let polls = 0; polls < MOST_POLLS && !answer.token; polls++) answer = await request(signal, "GET", pending.path);
   if (answer.token) token.set(answer.token);
   sessionStorage.removeItem(PENDING);
   await fetch(pending.path, { method: "DELETE" }).catch(() => {});
