@@ -6,7 +6,7 @@ from harness import Up, wait_until
 from harness.cluster import DISTRIBUTE
 from harness.workloads.stalled import WIDE_SHUFFLE
 
-ENDLESS = "SELECT count(*) FROM generate_series(1, 1000000000000) WHERE value % 7 = 9"
+ENDLESS = "SELECT max(a.l_partkey + b.l_suppkey * c.l_tax) FROM lineitem a, lineitem b, lineitem c"
 
 
 def test_a_bill_agrees_with_what_the_workers_did(new_cluster, tpch_on_s3, services):
@@ -38,7 +38,9 @@ def test_saves_in_the_background_are_billed_too(stalled_scan):
 
 
 def test_up_grows_with_the_work_and_drains_what_is_no_longer_wanted(tmp_path, tpch):
-    with Up(tmp_path, tpch, workers=1, max_workers=2, worker_cores=1, shrink_after_seconds=3) as up:
+    # Many tasks make a backlog. A single one counts only by the CPU that it gets, which a busy machine keeps low.
+    env = {"HOLDFAST_SPLIT_BYTES": "1KiB", "HOLDFAST_SINGLE_TASK_BYTES": "0"}
+    with Up(tmp_path, tpch, env=env, workers=1, max_workers=2, worker_cores=1, shrink_after_seconds=3) as up:
         client = up.client()
         assert len(up.nodes("worker")) == 1
         queries = [client.submit(ENDLESS)["id"] for _ in range(3)]
