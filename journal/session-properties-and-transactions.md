@@ -15,9 +15,10 @@ property was dropped in silence, even `query_partition_filter_required` and the 
 The names come from a real Trino's `SHOW SESSION`, with its hidden ones. A hint is ignored, a guard is enforced, and a property that changes a
 result is refused. An unknown name from a driver gets a warning, but fails if it is within two edits of one that has an effect.
 
-`query_max_memory` is the weak spot. Workers count memory by task and spill, and no owner knows a query's sum. People mostly raise it so that
-Trino will finish, so refusing it fails scripts for nothing. It is taken with a warning on every query. Enforcing it needs that sum in the
-workers' reports.
+`query_max_memory` was at first taken with a warning. People mostly raise it so that Trino will finish, so refusing it fails scripts for nothing.
+Now each attempt reports the peak of its operators' reservations, and the owner adds up those that run at once. The present figure would miss
+every task that ends between two reports. The price is that peaks which never coincided may be added. Spilling at the limit, instead of failing,
+would need each task's part of it before the fleet is known, and was not built.
 
 ## The partition filter
 The check is on the bound plan with only its filters pushed down. The final plan would not do: it has no scan for a `count(*)` that is answered

@@ -56,7 +56,7 @@ reused_names = ["HELD"]
 [[rule]]
 table = "reused*"
 allow = ["read"]
-filter = "held IS NULL AND tags[1].held_too IS NULL AND NOT EXISTS (SELECT 1 FROM w.hr.bans WHERE banned = current_user)"
+filter = "held IS NULL AND tags[1].held_too IS NULL AND NOT EXISTS (SELECT 1 FROM w.hr.bans WHERE banned = 'bob')"
 masks = { id = "IF(private IS NULL, id)" }
 
 [[rule]]

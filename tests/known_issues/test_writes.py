@@ -1,5 +1,7 @@
 """What Iceberg's REST protocol, or one of its servers, leaves no way to prevent."""
 
+from pathlib import Path
+
 import pytest
 
 from harness import wait_until
@@ -97,13 +99,50 @@ def test_lost_files_go_though_their_table_cannot_be_read(lake, iceberg_rest):
     assert not list(folder.rglob(lost))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-views-that-trino-cannot-read.md")
-def test_trino_reads_every_view_that_holdfast_creates(lake, iceberg_rest, tmp_path):
+@pytest.fixture(scope="module")
+def trino_on_lake(tmp_path_factory, iceberg_rest):
     rest = {"iceberg.catalog.type": "rest", "iceberg.rest-catalog.uri": iceberg_rest.url, "fs.hadoop.enabled": True}
+    catalog = {"connector.name": "iceberg", "iceberg.expire-snapshots.min-retention": "0s", **rest}
+    with small_trino(tmp_path_factory.mktemp("trino"), {"lake": catalog}) as url:
+        yield url
+
+
+@pytest.mark.xdist_group("trino_on_lake")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-trino-expires-a-former-tag.md")
+def test_trinos_expiry_of_a_snapshot_that_had_a_tag_keeps_the_live_files(lake, trino_on_lake):
+    expire = "ALTER TABLE t EXECUTE expire_snapshots(retention_threshold => '0s')"
+    with scene():
+        lake.direct("CREATE TABLE t AS SELECT 0 AS n", "INSERT INTO t VALUES 1")
+        lake.table().manage_snapshots().create_tag(lake.table().current_snapshot().snapshot_id, "kept").commit()
+        for sql in ("INSERT INTO t VALUES 2", "ALTER TABLE t EXECUTE optimize_manifests", expire):
+            lake.direct(sql), lake.wait_until_tidy()
+        lake.table().manage_snapshots().remove_tag("kept").commit()
+        assert lake.contents() == {"t": [0, 1, 2]}
+        assert Endpoint(trino_on_lake, "lake", lake.schema).ask(expire).error is None
+        files = [task.file.file_path for task in lake.table().scan().plan_files()]
+    assert all(Path(file.removeprefix("file:")).exists() for file in files)
+
+
+@pytest.mark.xdist_group("trino_on_lake")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-views-that-trino-cannot-read.md")
+def test_trino_reads_every_view_that_holdfast_creates(lake, trino_on_lake):
     values = ["'a'", "CAST('a' AS char(3))", "TIMESTAMP '2020-01-01 10:00:00.123456789'", "1::bigint"]
-    with scene(), small_trino(tmp_path / "trino", {"lake": {"connector.name": "iceberg", **rest}}) as url:
+    with scene():
         for n, value in enumerate(values):
             assert lake.run(f"CREATE VIEW v{n} AS SELECT {value} AS x") == "complete"
-        control, *errors = (Endpoint(url, "lake", lake.schema).ask(f"TABLE v{n}").error for n in range(len(values)))
+        control, *errors = (
+            Endpoint(trino_on_lake, "lake", lake.schema).ask(f"TABLE v{n}").error for n in range(len(values))
+        )
         assert control is None
     assert errors == [None] * 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-optimize-beside-merge.md")
+def test_a_compaction_commits_beside_a_merge_into_its_files(lake):
+    merge = "MERGE INTO t USING (VALUES 1) s(n) ON t.n = s.n WHEN MATCHED THEN UPDATE SET n = 9"
+    with scene():
+        lake.direct("CREATE TABLE t (n) AS VALUES 1, 2", "INSERT INTO t VALUES 3")
+        lake.gateway.on(COMMIT, lambda it: lake.direct(merge) and it.forward())
+        ending = lake.run("ALTER TABLE t EXECUTE optimize")
+        assert ending in ("complete", "COMMIT_CONFLICT") and lake.contents() == {"t": [2, 3, 9]}
+    assert ending == "complete"
