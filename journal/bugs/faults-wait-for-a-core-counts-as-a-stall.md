@@ -1,5 +1,5 @@
 # A query that waits five minutes for a core fails with `NO_PROGRESS` if it loses a worker before and after
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Found by** the simulator, in seed 1074803882 of `--mix coinciding`, where the stall timeout is 30 s.
 
@@ -9,8 +9,6 @@ After the second loss it failed with the retryable `NO_PROGRESS`, on a sound fle
 **Cause.** `Query::circumstance` takes a query for waiting only while it has no attempt. One that a worker has queued, or gives no core, counts as being tried.
 Another owner's queries do not keep it from being launched, so the wait is on the worker, and uses up `--stall-seconds`.
 
-**Fix.** None was tried. The stall's clock should stand while all attempts wait for a place or a core.
+**Fix.** The stall's clock stands while each attempt's last report shows nine tenths of its time as a wait for a place or a core.
 
-**Workaround.** Submit the query again, or raise `--stall-seconds`.
-
-**Test.** `crates/simulator/tests/known_issues.rs::a_query_that_waits_for_a_core_outlives_two_losses`
+**Test.** `crates/simulator/scenarios/two-losses-while-waiting-for-a-core.txt`

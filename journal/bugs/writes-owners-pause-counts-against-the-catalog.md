@@ -1,5 +1,5 @@
 # A write can fail early with `CATALOG_UNAVAILABLE` if its coordinator was paused during the commit
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Found by** the simulator, in seed 7310451343 with `--writes --mix coinciding`.
 
@@ -7,8 +7,6 @@ Kind: promise. State: open.
 
 **Cause.** In `scheduler/owner/query/commit.rs`, a commit is overdue once it has *lasted* as long as the stall limit, and that includes its owner's pauses. The next request that breaks is then taken for a refusal.
 
-**Fix.** Not tried. `put_off_for` leaves such pauses out, but it also leaves out the time for which a catalog hangs.
+**Fix.** Gaps of over a second between the owner's own looks at the commit do not count towards its being overdue. A catalog that hangs still does.
 
-**Workaround.** Submit the statement again.
-
-**Test.** `crates/simulator/tests/known_issues.rs::an_owners_pause_is_not_held_against_the_catalog`
+**Test.** `crates/simulator/tests/simulation.rs::an_owners_pause_is_not_held_against_the_catalog`

@@ -35,13 +35,6 @@ fn a_crash_counts_while_there_is_neither_a_coordinator_nor_a_store() {
     play(include_str!("../known_issues/crash-without-coordinator-or-store.txt"));
 }
 
-/// `journal/bugs/faults-wait-for-a-core-counts-as-a-stall.md`
-#[test]
-#[should_panic(expected = "its workers kept going away")]
-fn a_query_that_waits_for_a_core_outlives_two_losses() {
-    play(include_str!("../known_issues/two-losses-while-waiting-for-a-core.txt"));
-}
-
 /// `journal/bugs/faults-denial-while-the-only-writer-is-sick.md`
 #[test]
 #[should_panic(expected = "PERMISSION_DENIED")]
@@ -63,21 +56,9 @@ fn no_task_runs_again_while_its_output_would_do() {
     play(include_str!("../known_issues/doomed-by-a-small-budget.txt"));
 }
 
-/// `journal/bugs/writes-owners-pause-counts-against-the-catalog.md`
-#[test]
-#[should_panic(expected = "failed with CATALOG_UNAVAILABLE")]
-fn an_owners_pause_is_not_held_against_the_catalog() {
-    // About one seed in forty breaks the first request.
-    play_seeds(include_str!("../known_issues/owner-paused-before-a-commit.txt"), 400);
-}
-
 /// A change to the scheduler may spare one seed by luck.
 fn play(text: &str) {
-    play_seeds(text, 5);
-}
-
-fn play_seeds(text: &str, seeds: u64) {
-    for seed in 0..seeds {
+    for seed in 0..5 {
         if let Err(error) = script::play(text, seed, Default::default()) {
             panic!("seed {seed}, {error}");
         }

@@ -215,6 +215,16 @@ fn a_seed_replays_exactly() {
     assert_ne!(run(0..1).fingerprint, run(1..2).fingerprint);
 }
 
+/// Only about one seed in forty breaks the first request.
+#[test]
+fn an_owners_pause_is_not_held_against_the_catalog() {
+    for seed in 0..400 {
+        let played =
+            script::play(include_str!("../scenarios/owner-paused-before-a-commit.txt"), seed, Default::default());
+        assert_eq!(played.err().map(|error| format!("seed {seed}, {error}")), None);
+    }
+}
+
 #[test]
 fn every_scenario_goes_as_it_says() {
     let mut plays = Vec::new();

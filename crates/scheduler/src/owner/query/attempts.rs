@@ -23,6 +23,8 @@ pub(super) struct Running {
     pub stolen: bool,
     /// It was waiting for its reader when it last reported.
     pub paused: bool,
+    /// Between its last two reports it did little but wait for a place or a core on its worker.
+    pub awaits_core: bool,
     /// Since when its reports have said that it waits for inputs that it cannot get.
     pub blocked_since: Option<Time>,
     /// Since when they have said that it waits for the store, and gets nothing, though it is not behind others.
@@ -192,10 +194,11 @@ impl Attempts {
         let is_hung = mostly(more.store_wait_us)
             && got_nothing
             && !(paused || is_blocked || shared.fleet.is_working_off_store_queue(worker));
+        let awaits_core = more.queued_us + more.core_wait_us > (more.queued_us + more.run_us) / 10 * 9;
         let blocked_since = is_blocked.then(|| before.blocked_since.unwrap_or(shared.now));
         let hung_since = is_hung.then(|| before.hung_since.unwrap_or(shared.now));
         self.change(id.task, |running| {
-            running.insert(id, Running { metrics, paused, blocked_since, hung_since, ..before })
+            running.insert(id, Running { metrics, paused, awaits_core, blocked_since, hung_since, ..before })
         })
     }
 
@@ -252,6 +255,7 @@ impl Attempts {
                 straggler: false,
                 stolen: false,
                 paused: false,
+                awaits_core: false,
                 blocked_since: None,
                 hung_since: None,
                 is_counted,

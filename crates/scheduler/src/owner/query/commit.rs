@@ -13,6 +13,7 @@ use holdfast_protocol::{Entry, ErrorCode, Outcome, QueryError, Segment};
 use holdfast_retry::Backoff;
 use serde::{Deserialize, Serialize};
 
+use super::stall::LONGEST_TICK;
 use super::{Phase, Query};
 use crate::owner::{Action, CommitOutcome, CommitProgress, Shared};
 use crate::{Event, Sabotage, Time};
@@ -51,6 +52,9 @@ pub(super) struct Commit {
     /// The position of the record that prepared it, or of its latest note. A try must find those in the log.
     recorded_at: u32,
     since: Time,
+    /// When this owner last looked at it, and for how long the owner has itself stood still in between its looks.
+    looked_at: Time,
+    owner_paused_for: Duration,
     turn: Turn,
     /// How often this owner has offered it to its peers.
     offers: u32,
@@ -66,6 +70,8 @@ impl Commit {
         Self {
             recorded_at: 0,
             since: now,
+            looked_at: now,
+            owner_paused_for: Duration::ZERO,
             turn,
             offers: 0,
             has_failed: false,
@@ -113,6 +119,8 @@ impl Query {
         }
         let stats = self.stats();
         let Some(commit) = &mut self.commit else { return };
+        let unseen_for = shared.now - std::mem::replace(&mut commit.looked_at, shared.now);
+        commit.owner_paused_for += unseen_for.saturating_sub(LONGEST_TICK);
         let Turn::Pausing { until, is_offered } = &mut commit.turn else { return };
         if *until > shared.now {
             return;
@@ -125,7 +133,7 @@ impl Query {
             commit.turn = Turn::Trying { since: shared.now };
             let (query, epoch) = (self.orders.query().clone(), self.orders.epoch());
             let (in_doubt, lasted) = (commit.tries.in_doubt, commit.tries(shared.now).lasted);
-            let is_overdue = lasted >= shared.settings.stall_timeout;
+            let is_overdue = lasted.saturating_sub(commit.owner_paused_for) >= shared.settings.stall_timeout;
             let is_last_to_try = commit.has_failed && self.round.is_over(shared, shared.now - commit.since);
             let progress = CommitProgress { in_doubt, lasted, is_overdue, is_last_to_try };
             shared.act(Action::Commit { query, epoch, progress });

@@ -437,6 +437,9 @@ impl Query {
             () if shared.fleet.placement.workers() == 0 => Circumstance::NoWorkers,
             () if self.is_paused(shared) => Circumstance::Waiting,
             () if self.attempts.is_empty() && is_waiting() => Circumstance::Waiting,
+            () if !self.attempts.is_empty() && self.attempts.iter().all(|(_, it)| it.awaits_core) => {
+                Circumstance::Waiting
+            }
             () if can_run() || waits_for_slot() => Circumstance::BeingTried,
             () => Circumstance::Blocked,
         }

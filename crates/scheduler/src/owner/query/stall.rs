@@ -9,7 +9,7 @@ use crate::Time;
 use crate::owner::Shared;
 
 /// A longer gap between two ticks is a pause of the coordinator, or its takeover, and no fault of the query.
-const LONGEST_TICK: Duration = Duration::from_secs(1);
+pub(super) const LONGEST_TICK: Duration = Duration::from_secs(1);
 
 const LONGEST_PATIENCE: Duration = Duration::from_secs(10);
 const PATIENCE_PARTS_OF_LIMIT: u32 = 3;
@@ -23,7 +23,7 @@ pub(super) fn patience_with_store(shared: &Shared) -> Duration {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Circumstance {
     NoWorkers,
-    /// For admission, a slot or the ledger. Whatever went wrong before, nothing is going wrong now.
+    /// For admission, a slot, a core or the ledger. Whatever went wrong before, nothing is going wrong now.
     Waiting,
     /// An attempt has all its inputs, or is about to be launched.
     BeingTried,
