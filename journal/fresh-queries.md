@@ -9,6 +9,7 @@ Every earlier race had been tuned to. These are the first figures of `099dc389`,
 | over DuckDB | time | CPU | the worst query |
 |---|---:|---:|---:|
 | `scripts/bench race analysts`, 46 new queries | 1.01 | 0.94 | 8.6 |
+| `scripts/bench race unseen`, 20 more, written later and never profiled | 0.60 | 0.56 | 4.7 |
 | TPC-DS SF1, 89 queries | 1.14 | 0.77 | 1.6 |
 
 The targets are 0.5 of the CPU, and 1.5 for the worst query. Joins on flat columns and set operations took 0.4 to 1.1. Most cliffs were in the aggregates that keep a general state, and in nested columns.
@@ -27,6 +28,9 @@ Each figure is the least and the greatest of three runs, with the two builds in 
 | Its shortest digits were formatted twice, and parsed | The library `ryu` | `CAST(x AS varchar)` | 0.57 to 0.93 | 0.32 to 0.34 |
 | A decimal's text took two divisions of 128 bits | The point is put between its digits | The same, of a decimal | 0.20 to 0.27 | 0.11 to 0.15 |
 | Each mark in a URL was looked for in two strings | A table | `url_extract_host` | 0.72 to 0.91 | 0.54 to 0.67 |
+
+With 512 MiB for the worker, the first three took 4.6, 4.3 and 2.0 against 11.4, 12.7 and 3.1, in one or two runs. TPC-H at SF0.01 took 1.01 of its time and 0.96 of its CPU.
+The measured build also had the six changes below.
 
 ## Built, and not in the product
 These six are new mechanisms, and were ready only after the release had been closed to those. Each has a test, and together they passed `tests/sql` and 388 end-to-end tests of frames, memory and nested columns.
@@ -66,4 +70,3 @@ A profile of its first 27 queries has zstd at 31%, `memmove`, page faults and th
 ## What is left
 - `histogram_by_group` still takes 2.6 times DuckDB's CPU. Half of that is in the lookups, probably as cache misses.
 - `json_value` and `json_exists` build a tree of each document, and take 1.7 times DuckDB's CPU. `CASE` with computed branches takes about twice.
-- `scripts/bench race unseen` has twenty more queries, which nobody has profiled.
