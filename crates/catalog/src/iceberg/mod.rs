@@ -15,6 +15,7 @@ mod statistics;
 mod tests;
 mod totals;
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 pub(crate) use holdfast_iceberg::types::data_type;
@@ -189,6 +190,22 @@ impl Iceberg {
         key: Key,
         load: impl Future<Output = Result<IcebergSnapshot>>,
     ) -> Result<Arc<IcebergSnapshot>> {
-        self.snapshots.try_get_with(key, async { load.await.map(Arc::new) }).await.map_err(Arc::unwrap_or_clone)
+        let load = async {
+            let snapshot = load.await?;
+            self.forget_superseded(&snapshot.metadata().iceberg).await;
+            Ok(Arc::new(snapshot))
+        };
+        self.snapshots.try_get_with(key, load).await.map_err(Arc::unwrap_or_clone)
+    }
+
+    /// Keeps a table that gets many commits from filling the cache with its earlier versions. The last of those stays, for
+    /// the queries that asked the catalog just before the commit.
+    async fn forget_superseded(&self, table: &TableMetadata) {
+        let files: HashSet<&String> = table.metadata_log().iter().rev().skip(1).map(|it| &it.metadata_file).collect();
+        let keys = self.snapshots.iter().map(|(key, _)| key);
+        let superseded = Vec::from_iter(keys.filter(|key| files.contains(&key.metadata_file)));
+        for key in superseded {
+            self.snapshots.invalidate(&*key).await;
+        }
     }
 }
