@@ -12,6 +12,7 @@ import pyarrow as pa
 from harness import History, Node
 from harness.answers.compare import Rounded
 from harness.clients.client import rows_of
+from harness.trino import server as trino_server
 
 from ..load import Sender
 from ..options import Options
@@ -56,7 +57,7 @@ class Fleet(Engine, Protocol):
 def install(peers: list[str]) -> None:
     """Ahead of time, because the registries are out of reach from within a closed network."""
     for peer in set(peers) - {"duckdb"}:
-        {"chdb": chdb, "polars": polars, "spark": spark}.get(peer, trino).home()
+        {"chdb": chdb, "polars": polars, "spark": spark}.get(peer, trino_server).home()
 
 
 def slots(fleet: Fleet, options: Options) -> list[tuple[str, int]]:

@@ -31,11 +31,18 @@ JVM = [
 ]
 # By default it takes minutes to give up on a worker, which would be no contest.
 QUICK_TO_NOTICE = {"query.remote-task.max-error-duration": "5s", "shutdown.grace-period": "1s"}
+COORDINATOR = {
+    "node-scheduler.include-coordinator": False,
+    "scheduler.http-client.request-timeout": "4s",
+    "scheduler.http-client.idle-timeout": "4s",
+}
 RETRIES = {
     "retry-policy": "TASK",
     "retry-initial-delay": "100ms",
     "task-retry-attempts-per-task": 20,
-    "fault-tolerant-execution-task-memory": "512MB",
+    "fault-tolerant-execution-task-memory": "1GB",
+    "fault-tolerant-execution-exchange-encryption-enabled": False,
+    "exchange.compression-codec": "LZ4",
     "fault-tolerant-execution-coordinator-task-memory": "256MB",
     # At the default of 512 MB, one worker would scan a small table alone.
     "fault-tolerant-execution-arbitrary-distribution-compute-task-target-size-min": "64MB",
@@ -157,7 +164,7 @@ def settings(
         "discovery.uri": f"http://{coordinator}",
         "plugin.dir": trino_server.home() / "plugin",
         "query.max-memory": "1TB",
-        **({} if is_worker else {"node-scheduler.include-coordinator": False}),
+        **({} if is_worker else COORDINATOR),
         **QUICK_TO_NOTICE,
         **(RETRIES if exchange else {}),
     }
