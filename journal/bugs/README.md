@@ -5,6 +5,7 @@ One that names no finder came up among the first fixes, from the outside checks'
 a test that is [expected to fail](../../tests/known_issues/README.md). `make docs` writes this page from their first lines.
 
 ## Lost or damaged data
+- **Open:** [Trino 476's `expire_snapshots` can delete live files once a tag is dropped, whether Holdfast or Trino ran the expiry before it](writes-trino-expires-a-former-tag.md)
 - [The Python client could fail over to a copy of its cluster that was made since it last asked, and write there](clients-python-fails-over-to-a-copy.md)
 - [The Python client failed over to an earlier copy of its cluster, and wrote there](clients-python-fails-over-to-an-earlier-copy.md)
 - [The Python client failed over to another cluster, read its rows and wrote to its tables](clients-python-fails-over-to-another-cluster.md)
@@ -219,6 +220,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [`CONSTRAINT_VIOLATION` named a hidden column](security-constraint-names-hidden-column.md)
 - [A denied table could be read by its folder once it was dropped](security-dropped-table-is-open.md)
 - [Under a second name, errors and listings told of a denied table](security-errors-under-a-second-name.md)
+- [A row filter showed hidden rows once another column took the name of one that it read](security-filter-goes-by-a-reused-name.md)
 - [A row filter shows every row once the table of its subquery loses a column](security-filter-opens-when-its-list-loses-a-column.md)
 - [An idle fleet's metrics told any user what was pruned beneath a view](security-fleet-figures.md)
 - [A reader's condition took a view's computed key of grouping sets down to the hidden rows](security-grouping-sets-cross-the-barrier.md)
@@ -249,6 +251,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - **Open:** [One user can run a coordinator out of memory by requesting pages of over a thousand queries at once, each with megabytes of SQL](security-waiting-requests-hold-logs.md)
 - [One query can take a worker a fifth past `--memory`](exec-06-worker-passes-its-memory.md)
 - [Three range joins and a `GROUP BY` ended the worker, and their `EXPLAIN` the coordinator](exec-09-guessed-size-makes-millions-of-partitions.md)
+- [Each task that had waited 60 s for a shared build made its own copy, beyond the memory limit](exec-waiters-copy-a-blocked-build.md)
 - [Results that nobody read took a worker far beyond its memory](faults-08-paused-results-outgrow-a-worker.md)
 - [Several scans of many files at once end a coordinator](known-09-wide-scans-add-up.md)
 - [One statement of long chains in brackets ends a coordinator](security-08-chains-overflow-the-stack.md)
@@ -276,6 +279,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [The memory that commits share was counted in pages, whatever their size](writes-commits-are-counted-in-pages.md)
 
 ## A query or a node is stuck
+- **Open:** [A shuffle of thousands of saved outputs can swamp a small store, and stand still while part of that store is down](faults-readers-swamp-the-store.md)
 - **Open:** [A statement built to do harm can hold a worker's memory, or a planning thread, long after it was cancelled](security-loops-of-libraries.md)
 - **Open:** [About 8,000 idle, unauthenticated connections to a node keep everybody else from connecting](security-strangers-fill-the-backlog.md)
 - [Forty `LEFT JOIN`s on one id were never planned](exec-04-many-left-joins-plan-for-ever.md)
@@ -339,7 +343,6 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - **Open:** [Very rarely, a task is run again though its output still exists, which costs time](faults-rare-needless-reruns.md)
 - **Open:** [A worker whose reads of tables hang keeps getting tasks if the queries time out or are cancelled within 2 s](faults-short-hangs-go-unexamined.md)
 - **Open:** [Concurrent queries do not share their scans of row groups of only a few thousand rows, which costs time](faults-small-row-groups-not-shared.md)
-- **Open:** [A query that waits five minutes for a core fails with `NO_PROGRESS` if it loses a worker before and after](faults-wait-for-a-core-counts-as-a-stall.md)
 - **Open:** [A write that a Trino client cancels just as it starts can have two lines in the audit log](promises-cancelled-write-has-two-lines.md)
 - **Open:** [An accepted query fails with `OUT_OF_MEMORY` if its coordinator is lost and no other has the memory to take it over](promises-orphan-without-room-is-shed.md)
 - **Open:** [A query's scanned bytes and CPU time can be undercounted if it loses its coordinator and its workers at once](promises-takeover-misses-recent-usage.md)
@@ -351,8 +354,8 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - **Open:** [A correlated subquery's `WHERE` can raise an error for a row that matches no outer row](sql-correlation-does-not-guard.md)
 - **Open:** [A valid Iceberg table fails with `CORRUPT_FILE` if Spark left its file totals too high, PyIceberg appended, and Spark's snapshots expired](tables-high-totals-after-expiry.md)
 - **Open:** [A write's unused files are not deleted if their table cannot be read, or was dropped from a REST catalog and left metadata files behind](writes-garbage-beside-stray-metadata.md)
+- **Open:** [`optimize` fails with `COMMIT_CONFLICT` if a `MERGE`, `UPDATE` or `DELETE` changes one of its files meanwhile](writes-optimize-beside-merge.md)
 - **Open:** [On a REST catalog, an interrupted `RENAME` ends with `COMMIT_UNKNOWN` if another engine renames or drops the table meanwhile](writes-overtaken-rename-is-unknown.md)
-- **Open:** [A write can fail early with `CATALOG_UNAVAILABLE` if its coordinator was paused during the commit](writes-owners-pause-counts-against-the-catalog.md)
 - **Open:** [After an outage of the catalog, a write can wait for minutes if only some coordinators reach it again](writes-slow-round-after-an-outage.md)
 - **Open:** [Trino cannot read a view that Holdfast created with a `char(n)`, a time with over six digits, or syntax that Trino lacks](writes-views-that-trino-cannot-read.md)
 - [After a restore, queries whose archived results were missing told the operator to run `holdfast adopt` again](archive-adopt-is-advised-in-vain.md)
@@ -392,9 +395,11 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A worker that could not read the tables was set aside late, and several such were not at all](faults-sick-tables-not-set-aside.md)
 - [A write took up to a minute to find the one worker that had its warehouse's mount](faults-slow-search-for-a-sound-worker.md)
 - [A slow worker that had been set aside was given tasks again while it was still slow](faults-slow-worker-taken-back.md)
+- [A query failed for a file that only a spare output needed](faults-spare-output-without-its-file.md)
 - [A ledger and a store in folders passed for a pair when they were swapped](faults-swapped-ledger-and-store.md)
 - [Two coordinators that started at once on two copies of the store were both let in](faults-two-starts-on-two-copies.md)
 - [Two coordinators that started at once, on two copies of a store with one URL, could both pass](faults-two-starts-with-one-url.md)
+- [A query that waits five minutes for a core fails with `NO_PROGRESS` if it loses a worker before and after](faults-wait-for-a-core-counts-as-a-stall.md)
 - [A condition failed on a dropped row in a join without keys, in an outer join's `ON`, or by an overflow](known-04-guarded-condition-fails.md)
 - [One worker's absurd CPU clock failed queries for good, and filled their bills](known-06-absurd-cpu-time.md)
 - [Each takeover gave a query its whole `query_max_execution_time` again](known-13-takeover-resets-execution-time.md)
@@ -417,6 +422,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [With `AWS_SKIP_SIGNATURE`, the collector asked the cloud's metadata service for credentials](promises-29-unsigned-store-asks-for-credentials.md)
 - [A statement failed for good if a catalog's bucket refused only the coordinator that it reached](promises-bucket-refuses-one-coordinator.md)
 - [A page that was collected while it was read got `OUTPUT_LOST`, and not its query's own error](promises-collected-page-is-called-lost.md)
+- [A new coordinator that reached neither its peers nor the catalog answered a cancel with `COMMIT_UNKNOWN`](promises-cut-off-newcomer-cancels.md)
 - [Statements for a catalog that hung filled the queue for planning, and others' `SELECT 1` got 429](promises-down-catalog-fills-the-queue.md)
 - [On a slow ledger a cut-off owner kept its write from the peer that it had offered it to](promises-handover-on-slow-ledger.md)
 - [A write by Trino's protocol failed at its catalog's first error if one request for its link was hung up](promises-hang-up-fails-held-write.md)
@@ -479,6 +485,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [Another engine's append of no rows made a replacement fail with `COMMIT_CONFLICT`](writes-empty-append-fails-a-replacement.md)
 - [Through REST, one worker that lacked the mount failed a third of all `CREATE TABLE AS`](writes-new-table-without-the-mount.md)
 - [Through REST a `RENAME` in doubt ended with `COMMIT_UNKNOWN` if the cluster's own next statement moved or dropped its table](writes-own-statement-overtakes-a-rename.md)
+- [A write can fail early with `CATALOG_UNAVAILABLE` if its coordinator was paused during the commit](writes-owners-pause-counts-against-the-catalog.md)
 - [After `CREATE OR REPLACE TABLE`, Spark could not set a table's properties](writes-replace-leaves-a-metrics-mode.md)
 - [Through REST an `INSERT` whose table had gone took minutes to end while other tables kept moving](writes-search-in-a-busy-catalog.md)
 - [On SeaweedFS `CREATE TABLE "a b"` ran for `--stall-seconds`, and held up other statements](writes-seaweedfs-odd-name.md)
