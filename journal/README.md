@@ -87,6 +87,8 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [Ended queries leave the ledger](archive.md)
 - [Fewer writes to the ledger, and a log for each query or each coordinator](ledger-writes.md)
 - [A worker's requests to one peer are not joined](joined-requests.md)
+- [The largest query, on real machines](largest-query.md)
+- [What limits tiles: a long run, overload, many appends and more coordinators](tiles-limits.md)
 
 ## Speed
 - [Speed, as measured until version 0.2](speed-until-0.2.md)
@@ -139,6 +141,8 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [Partial results that outlast appends and churn](partial-results.md)
 - [A second profile: NULLs, aggregates' states and the shuffle's loops](second-profile.md)
 - [Reuse and the second profile, timed together](reuse-and-cpu-timed.md)
+- [Forty-six fresh queries, and a sweep of a hundred expressions](fresh-queries.md)
+- [Version 0.3 against its targets, on one machine](release-timed.md)
 
 ## Right answers, and how we know
 - [Arithmetic that is exact or fails](exact-arithmetic.md)
@@ -168,6 +172,7 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [Telling a truncated manifest list from a complete one](truncated-manifest-lists.md)
 - [Testing upgrades on archives of what earlier builds stored](earlier-builds.md)
 - [Keeping a busy machine out of the tests' verdicts](tests-and-luck.md)
+- [Checking changes of rows, reuse, masks and the archive under faults](checking-changes-of-rows.md)
 
 ## Users and operators
 - [Trino's protocol over durable pages](trino-protocol.md)
@@ -186,6 +191,7 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [A month of statements in SQL](history-in-sql.md)
 - [Login by browser](login-by-browser.md)
 - [Row filters and column masks](filters-and-masks.md)
+- [A running cluster of 0.2 was upgraded under load](upgrade-to-0.3.md)
 
 ## Words
 Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossary) has today's.
