@@ -24,7 +24,7 @@ a subquery that has the filter and the mask.
 Each new checker has forgeries, 22 in all. Floors on rare events, such as compactions, hold only from ten minutes on.
 
 ## The runs
-All were of `099dc389`, on 8 cores of a machine whose load was 100 to 270. Those are too few. The unchanged short form had a median latency of 2.8 s and a p95 of 25 s there,
+All but the last were of `099dc389`, on 8 cores of a machine whose load was 100 to 270. Those are too few. The unchanged short form had a median latency of 2.8 s and a p95 of 25 s there,
 against 0.55 s and about 6 s on a quiet machine. In one sample the workers' threads waited for a core five times as long as they ran.
 
 | form | seed | seconds of churn | verdict |
@@ -34,6 +34,11 @@ against 0.55 s and about 6 s on a quiet machine. In one sample the workers' thre
 | plain, unchanged | 1 | 90 | Passed |
 | harsh, with its sieges | 47002 | 120 | **Failed**, with 11 violations. No row was wrong. |
 | plain | 47101 | 800 of 3,600 | Stopped, with 62 time-outs in 6,455 statements. Their pages and errors were right; the written tables were not judged. |
+| plain | 47101 | 2,460 | **Failed**: 76 time-outs, and two of the new floors (23 of 41 compactions, 61 of 205 snapshots expired). No other checker objected. |
+| plain, on `95387192` | 1 | 90 | Passed |
+
+The run of 2,460 s had 12,836 queries, 2,144 writes, 152 complete changes of rows and 1,721 faults. All 76 late statements completed with the right rows, the slowest after 363 s.
+Want of CPU is their likely cause, but that run was not repeated with more. Nor were the two floors ever tried on a quiet machine.
 
 **In the engine:**
 
