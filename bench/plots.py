@@ -21,6 +21,8 @@ def plot_class(groups: dict[tuple[str, str], list[Record]], kind: str, file: Pat
         style = "--" if profile == "calm" else "-"
         axes.step(finished, shares, style, where="post", label=f"{engine}, {profile}")
     axes.axhline(95, color="grey", linewidth=0.5)
+    # A logarithmic axis needs a value, also if no query has finished.
+    axes.update_datalim([(1, 95)])
     axes.set(title=f"{kind} queries", xscale="log", xlabel="seconds from submit to last page", ylabel="% finished")
     axes.legend(frameon=False)
     figure.savefig(file, dpi=110)
