@@ -342,6 +342,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - **Open:** [A worker that returns after being declared dead can hold unneeded task outputs for a while, which wastes space](faults-expulsion-is-told-only-once.md)
 - **Open:** [Very rarely, a task is run again though its output still exists, which costs time](faults-rare-needless-reruns.md)
 - **Open:** [A worker whose reads of tables hang keeps getting tasks if the queries time out or are cancelled within 2 s](faults-short-hangs-go-unexamined.md)
+- **Open:** [A stage that reads thousands of small saved outputs crawls while workers are lost every few seconds](faults-small-outputs-are-restored-slowly.md)
 - **Open:** [Concurrent queries do not share their scans of row groups of only a few thousand rows, which costs time](faults-small-row-groups-not-shared.md)
 - **Open:** [A write that a Trino client cancels just as it starts can have two lines in the audit log](promises-cancelled-write-has-two-lines.md)
 - **Open:** [An accepted query fails with `OUT_OF_MEMORY` if its coordinator is lost and no other has the memory to take it over](promises-orphan-without-room-is-shed.md)
