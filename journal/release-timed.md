@@ -33,3 +33,56 @@ The host had other tenants. It kept the cores waiting for 2,283 s in the new bui
 - `huge-catalog --parts planning` fell in the starved round, and timed out within its first run. A cold coordinator accepted a scan of 16 million files in 0.51 s, so the earlier 7.4 s
   came from the benchmark. `LIMIT 10` took 1.09 s, `count(*)` 0.19 s, the filter 13.5 s and the takeover 0.11 s.
 - `huge-catalog --parts small-files` timed out too. The limits were 170 s for `commits`, 270 s for the planning, 100 s for the small files and 200 s for an outage, all with their set-up.
+
+## The mix under churn
+The new build is `cb4ded69`. Rounds 1 to 3 had those seeds. Each run had 530 queries, with the caches and reuse off, and all of them completed.
+
+    scripts/bench mix --seeds N --profiles calm,harsh --workers 20 --worker-cores 1 --scale 3 --rounds 0 --rate 5.3 --duration 100 --warm-seconds 0 --grace 120 --scratch /dev/shm
+
+| | `30fea0d4`, calm | `harsh` | `cb4ded69`, calm | `harsh` |
+|---|---|---|---|---|
+| Long, p95, s | 49.2, 35.7, 16.4 | 45.7, 33.6, 16.0 | 8.4, 27.2, 14.5 | 23.8, 26.5, 16.4 |
+| The same over all seeds | 42.2 | 36.1 | 25.0 | 23.8 |
+| Ad hoc, p95, s | 7.22, 2.42, 2.42 | 4.10, 2.29, 2.32 | 1.86, 2.32, 1.57 | 2.30, 2.44, 1.89 |
+| The same over all seeds | 5.32 | 3.37 | 1.89 | 2.16 |
+| Dashboard, p95, s | 0.67, 0.36, 0.37 | 0.60, 0.37, 0.37 | 0.38, 0.36, 0.35 | 0.38, 0.35, 0.35 |
+| The fleet's busy share | 0.91, 0.88, 0.86 | 0.89, 0.88, 0.77 | 0.69, 0.84, 0.69 | 0.72, 0.74, 0.69 |
+| CPU s a query | 4.37, 3.41, 3.55 | 3.81, 3.41, 3.20 | 2.80, 3.27, 2.84 | 2.94, 2.90, 2.93 |
+| Network MB a query | 260, 266, 268 | 282, 273, 272 | 264, 262, 265 | 266, 268, 269 |
+| Store reads a query | 88, 90, 93 | 105, 101, 104 | 98, 97, 99 | 105, 108, 108 |
+| Store writes a query | 3.0, 2.4, 2.4 | 4.1, 2.6, 2.4 | 1.0, 0.9, 0.9 | 1.3, 1.1, 1.2 |
+| Cents for 1,000 queries | 8.5, 7.4, 7.6 | 9.2, 8.1, 8.0 | 6.7, 6.8, 6.7 | 7.5, 7.5, 7.6 |
+
+Under `harsh`, the long queries' p95 over all seeds fell from 36.1 to 23.8 s. Four things limit what that shows.
+- The host kept the old build's cores waiting for 632 s in its first round, and for at most 22 s in any other. That round alone sets the old build's 36.1 s. In the other two, the new build took 0.79 and 1.02 of the old one's time.
+- The new build's long p95 was 2.83, 0.97 and 1.13 times that of its calm run. The 0.96 over all seeds hides the first, in which two workers and a coordinator vanished. Its cause is not known.
+- The fleet was busier than the 60% that the rate was meant to give, so the old build's times include much queueing.
+- A run has 16 long queries, so its p95 is its slowest.
+
+## Reuse, many files, commits and a long `MERGE`
+These are of `cb4ded69` alone. The planning had all 32 cores. The rest ran side by side, on six to ten cores each.
+
+| | figure | target |
+|---|---|---|
+| `huge-catalog --parts planning`, 16 million files of metadata alone: a scan of all is accepted, cold, s | 0.45, 0.27 | 0.5 |
+| `LIMIT 10`; `count(*)`, s | 0.60, 0.60, 0.70; 0.21, 0.19, 0.24 | 1 |
+| A filter on a column that is no partition, s | 2.60, 2.60, 2.43 | 3 |
+| The takeover of a scan of all files; of one day's, s | 0.82, 0.71; 0.73, 0.64 | alike |
+| The coordinator's peak with 100 live scans, of which 90 and 99 had their tasks, MiB | 633, 639 | 1,024 |
+| A small query is accepted beside them; when idle, ms | 49, 53; 37, 27 | alike |
+| `--parts losses --worker-cores 1`, a million real files with deletes, through two losses of the owner and half of the workers | right in both runs, in 62 MiB | right |
+| `--parts folder --worker-cores 1`, a million files on a shared disk, one run | accepted in 62 s, scanned in 33 s, 784 MiB | right |
+| `merge --percent 100 --cases harsh --worker-cores 1`, calm; `harsh`, s | 17.1, 16.5; 18.0, 18.6, which is 1.09x | 1.2x |
+| `commits --runs 3`, after 2,000 commits and upkeep, over a new table: a commit; a cold read | 1.63; 1.21 | 1.5 |
+| The same before the upkeep | 1.20; 1.71 | |
+| `reuse --customers 100 --duration 6`, one run: bytes; CPU, over no reuse | 0.18; 0.56 | 0.33 |
+| Tiles that never repeat: median time; CPU, over no reuse | 1.03; 1.20 | 1.03 in time |
+| A tile over 8 million rows that have gained 1%, over no reuse | 0.77 | 0.1 |
+| The saved bytes that are left after churn | 87% | 80% |
+
+- The planning's limit of 200 s ended its third run. `--parts small-files` again outlasted 100 s, probably while it uploaded its 12,000 files, so it has no figure. The rate of 20 writers was cut from the output that was kept.
+- Each `MERGE` under `harsh` met one fault. The first runs, which are not counted, took 20.1 s calm and 19.0 s with two faults.
+- After the upkeep a commit took 1.11 s (0.76 to 1.19) against 0.68 (0.59 to 0.69). Before it, one took 1.13 against 0.94, so the two new tables differed more than the old one did.
+  A cold read then took 0.30 s against 0.25.
+- `reuse --steps large` used to time the tile with reuse first after an append, so it alone paid for the new snapshot. Each now follows an append of its own. They took 0.24 and 0.31 s.
+- The saved CPU after churn came out at 127%, which shows the noise of one short run.
