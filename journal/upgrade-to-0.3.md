@@ -20,7 +20,7 @@ At the end, on fresh nodes, each statement of our own API was sent again under i
 | All are paused for 70 s, and get requests again when they wake | 985 | 326 | 3 |
 | The new fleet is retired instead, before the archive begins | 173 | 91 | 0 |
 
-No row was lost or doubled, no page changed, and no id was forgotten. The archive waited for each paused coordinator.
+No row was lost or doubled, no page changed, and no id was forgotten. The archive waited for each paused coordinator. The fifth run was repeated with `95387192` as the new build, and ended the same.
 
 **What it changed.** The steps gave every old coordinator its notice at once. One that has a notice takes over nothing, so for as long as the longest query ran, the
 reclaim of one spot machine failed its queries. The steps now wait until the old coordinators are idle. A change to the code would not have helped this upgrade, since the old release decides.
