@@ -5,6 +5,7 @@ The main claim is the p95 of the worst class under lasting churn. The targets ar
 arrivals. `scripts/bench mix` could not judge them. Its tables fitted the caches, and lay in the order of their join key, so that its joins shuffled nothing.
 
 On six workers, **the ratio is missed**: 1.13, 1.36 and 1.30. The seconds were 0.45 of the old build's, in the one pair that was run.
+[On 20 workers of a quiet machine](release-timed.md), both targets were missed.
 
 ## Making the run fair
 | choice | why |
