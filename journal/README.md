@@ -53,6 +53,7 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [A query that outlasts its workers](outlasting-the-fleet.md)
 - [A terabyte on real machines](terabyte.md)
 - [A loss late in a query](late-losses.md)
+- [The worst class under churn, on a cold and busy fleet](the-number.md)
 
 ## Writing
 - [A write happens once: prepare in the ledger, then commit by token](exactly-once-writes.md)
