@@ -49,8 +49,24 @@ It took 1.82x its calm time, where `bb02d9df` had taken 1.40x. In its last stage
 **We do not know whether the build or the machines are the cause**, as no other build ran on them. They had two workers of 16 and 35 MB/s, and the small store machines.
 Three things were seen in the standstills: restores, which are never raced, ended up to 10 s after the loss; up to 250 outputs were restored within 3 s; and background saves ran at 3 to 4 GB/s, because blocked readers make a link look idle.
 
+## On a quarter of the rig it did not finish either
+16 workers ran SF100 with `5a22496c`, which has all four changes. The store's best rate was 2.2 GB/s. `large-fleet` is four times as hard on so few workers: each lasts about 100 s.
+Calm, `largest-tenth:27` read 182 GB in 95 s, where the floor is 83 s. Then `largest:27` ran under `large-fleet-storm`, once:
+
+| seconds | what happened |
+|---|---|
+| 0 to 340 | The first round's scans, at 1.4 to 1.9 GB/s. Churn was hardly felt. |
+| 340 to 770 | Its join and window. No restore failed and the store was not swamped, but [small outputs were restored too slowly](bugs/faults-small-outputs-are-restored-slowly.md). |
+| 778 | The owner was killed. Its successor adopted 81 attempts and 3,229 outputs. |
+| 780 to 1,240 | The second round's scans at full speed, and its join |
+| 1,240 to 2,080 | The query made little but rebuilds, 12,000 of them. Then the time was up, and we took the machines away. |
+
+**The last part is not explained, and has no test.** The new owner counted 9,590 `store_copy_lost`, about as many as the second round's scans and join had outputs. Nothing shows that the store had lost a machine.
+So the first suspect is that saved outputs were released and deleted after the takeover, and then needed again. That costs time and no answer, but the simulator's `deletion` checker says that it must not happen.
+The logs of that part were not kept. After the takeover, the status's `tasks_finished` also stood still while tasks were finishing.
+
 ## For the next run
 - A rehearsal needs the full length of one round, not a tenth. Rehearse on a quarter of the rig, where a fault costs a quarter as much: the rig also runs while a mended build compiles.
 - Store machines need more than 4 GiB, and the tables a second copy.
 - `cold-bucket` takes about two minutes to empty a full bucket. A new bucket has to wait for that too.
-- Setting up took 120 core-hours, and all the runs above 400 more.
+- Setting up took 120 core-hours, the runs on 64 workers 400 more, and the quarter rig 100.
