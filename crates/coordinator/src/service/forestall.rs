@@ -12,8 +12,9 @@ use holdfast_protocol::{
     Acceptance, Access, ENGINE_VERSION, Entry, ErrorCode, Outcome, QueryContext, QueryError, QueryId, QueryLog, Record,
 };
 
-use super::QueryService;
-use super::submit::{Request, SHARE_IS_FULL, Submitted, unsettled};
+use super::admission::SHARE_IS_FULL;
+use super::submit::unsettled;
+use super::{QueryService, Request, Submitted};
 
 impl QueryService {
     pub(super) async fn submit_write(self: Arc<Self>, request: Request) -> Result<Submitted, QueryError> {

@@ -12,8 +12,7 @@ use holdfast_protocol::ErrorCode::{CatalogUnavailable, Overloaded, PermissionDen
 use holdfast_protocol::{NodeId, QueryError};
 use rand::seq::SliceRandom;
 
-use super::QueryService;
-use super::submit::{Request, Submitted};
+use super::{QueryService, Request, Submitted};
 use crate::membership::calls;
 
 /// A peer can be heard through the ledger and still be cut off from this node.

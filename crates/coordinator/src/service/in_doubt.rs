@@ -16,8 +16,8 @@ use holdfast_retry::Budget;
 use moka::policy::EvictionPolicy;
 use moka::sync::Cache;
 
-use super::QueryService;
-use super::submit::{Request, Submitted, unsettled};
+use super::submit::unsettled;
+use super::{QueryService, Request, Submitted};
 
 /// Far longer than a peer or the ledger's client keeps trying.
 const REMEMBERED_FOR: Duration = Duration::from_secs(120);

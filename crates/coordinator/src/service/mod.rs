@@ -1,5 +1,7 @@
 //! What a client can do with a query, in no particular protocol. Any coordinator does all of it for any query.
 
+mod accept;
+mod admission;
 mod cancel;
 mod conceal;
 mod deferred;
@@ -12,7 +14,9 @@ pub mod inherited;
 mod list;
 mod page_reader;
 mod pages;
+mod plan;
 mod status;
+mod submission;
 mod submit;
 mod system;
 mod turned_away;
@@ -30,7 +34,7 @@ pub use in_doubt::InDoubt;
 pub use page_reader::PageReader;
 pub use pages::{NumberedPage, PageReply};
 pub use status::Status;
-pub use submit::{Request, Submission, parse_reuse, parse_zone};
+pub use submission::{Request, Submission, Submitted, parse_reuse, parse_zone};
 use tokio_util::sync::CancellationToken;
 use turned_away::TurnedAway;
 

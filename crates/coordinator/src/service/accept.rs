@@ -1,0 +1,103 @@
+//! Accepting a query: plan it, write it to the ledger, and only then tell the scheduler and the client.
+
+use std::sync::Arc;
+
+use futures::future::OptionFuture;
+use holdfast_ledger::{Appended, LedgerError};
+use holdfast_net::clock::wall_us;
+use holdfast_protocol::keys::statement_id;
+use holdfast_protocol::{QueryContext, QueryError, QueryLog};
+use holdfast_scheduler::owner::Shape;
+
+use super::deferred::LONGEST_DEFERRAL;
+use super::plan::Planned;
+use super::{QueryService, Request, Status};
+use crate::membership::calls;
+use crate::reuse::Source;
+
+impl QueryService {
+    /// `None` if the id is taken.
+    pub(super) async fn accept(self: &Arc<Self>, request: &Request) -> Result<Option<Status>, QueryError> {
+        let query = &request.query;
+        // A cancel that finds nothing in the ledger must find this instead, for as long as the acceptance is under way.
+        let listed = self.being_planned.list(query, Some(&request.user.name));
+        let Planned { record, log, forecasts, room, result_key, .. } = self.plan(request).await?;
+        if let Some(change) = &log.acceptance.change {
+            self.leftovers.expect(&self.catalogs, query, change).await?;
+        }
+        let context = log.acceptance.context.clone();
+        let source = OptionFuture::from(result_key.map(|key| self.find_source(key, &context))).await;
+        listed.check()?;
+        if let Some(Source::Kept(_, result)) = &source
+            && let Some(record) = self.record_with_result(&log, result).await
+        {
+            let log = Arc::new(QueryLog::new(query.clone(), &record).expect("the record starts with an acceptance"));
+            let is_accepted = self.note_acceptance(&log, self.write_with_result(&log, &record).await).await?;
+            return Ok(is_accepted.then(|| Status::new(&request.user, &log, None, None, &self.settings.prices)));
+        }
+        let (lead, followed) = match source {
+            Some(Source::Lead(lead)) => (Some(lead), None),
+            other => (None, other),
+        };
+        let (user, class) = (&request.user.name, context.class);
+        if log.acceptance.change.is_none() && followed.is_none() && self.is_worth_deferring(request).await {
+            let log = QueryLog { id: statement_id(wall_us(), self.number_for_id()), ..Arc::unwrap_or_clone(log) };
+            // The next try at this request is not deferred, so that a slow ledger gets no more than two queries for it.
+            let log = self
+                .accept_deferred(&request.user, log, record, forecasts, room)
+                .await
+                .inspect_err(|_| self.in_doubt.note(query))?;
+            tracing::info!(query = %log.id, user, ?class, "accepted");
+            if let Some(lead) = lead {
+                self.lead(lead, log.id.clone());
+            }
+            return Ok(Some(Status::new(&request.user, &log, None, self.view(&log).await, &self.settings.prices)));
+        }
+        let appended = self.ledger.append_within(query, 0, &record, &self.quota.share(user)).await;
+        if !self.note_acceptance(&log, appended).await? {
+            return Ok(None);
+        }
+        match followed {
+            Some(source) => {
+                self.driver.accepted_follower(log.clone(), forecasts, room).await;
+                self.follow(source, query.clone(), context);
+            }
+            None => self.driver.accepted(log.clone(), forecasts, room).await,
+        }
+        if let Some(lead) = lead {
+            self.lead(lead, query.clone());
+        }
+        if listed.check().is_err() {
+            return self.cancel(&request.user, query).await.map(Some);
+        }
+        Ok(Some(Status::new(&request.user, &log, None, self.view_here(query).await, &self.settings.prices)))
+    }
+
+    /// Takes note of what became of the write of a query's first record. False if the id is taken.
+    async fn note_acceptance(
+        &self,
+        log: &Arc<QueryLog>,
+        appended: Result<(Appended, u64), LedgerError>,
+    ) -> Result<bool, QueryError> {
+        let (query, QueryContext { user, class, .. }) = (&log.id, &*log.acceptance.context);
+        if appended.is_err() {
+            self.in_doubt.note(query);
+            self.membership.tell_all(calls::DOUBT, query).await;
+        }
+        match appended? {
+            (Appended::Written, bytes) => self.quota.charge(user, query, bytes),
+            (Appended::Conflict, _) => return Ok(false),
+        }
+        tracing::info!(%query, user, ?class, "accepted");
+        self.logs.remember(log.clone());
+        Ok(true)
+    }
+
+    async fn is_worth_deferring(&self, request: &Request) -> bool {
+        if !request.may_rename || !self.ledger.accepts_several_records() || self.in_doubt.contains(&request.query) {
+            return false;
+        }
+        let shape = Shape::new(&request.user.name, &request.submission.sql);
+        self.driver.inspect(move |it, _| it.is_quicker_than(shape, LONGEST_DEFERRAL)).await
+    }
+}

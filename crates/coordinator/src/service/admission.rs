@@ -1,0 +1,50 @@
+//! Whether this node takes on another query. A refusal is made from memory, before any work is spent on the query.
+
+use std::time::Duration;
+
+use holdfast_net::User;
+use holdfast_planner::Fleet;
+use holdfast_protocol::{Class, ErrorCode, QueryError};
+use holdfast_scheduler::owner::{Refusal, Shape};
+
+use super::{QueryService, Request};
+
+pub(super) const SHARE_IS_FULL: &str =
+    "your queries fill your share of the ledger (--user-ledger-bytes) until some end and move to the store";
+
+impl QueryService {
+    /// The fleet to plan the query for, unless it is refused.
+    pub(super) async fn admit(&self, request: &Request) -> Result<Fleet, QueryError> {
+        // Until then the ledger's clock has not been read.
+        self.ledger.pairing()?;
+        if self.ledger.is_behind() {
+            return Err(QueryError::new(ErrorCode::Overloaded, "the ledger is behind; try again shortly"));
+        }
+        if !self.quota.has_room(&request.user.name) {
+            return Err(QueryError::new(ErrorCode::Overloaded, SHARE_IS_FULL));
+        }
+        let (user, shape) = (request.user.name.clone(), Shape::new(&request.user.name, &request.submission.sql));
+        self.driver.admit(request.submission.class.unwrap_or_default(), user, shape).await.map_err(refused)
+    }
+
+    /// When a submission that was refused for load is worth sending again.
+    pub async fn retry_after(&self, user: &User, class: Class, shape: Shape) -> Option<Duration> {
+        let user = user.name.clone();
+        match self.driver.inspect(move |it, _| it.refusal(class, &user, shape)).await? {
+            Refusal::Backlog { retry_after, .. } => Some(retry_after),
+            Refusal::QueueFull => None,
+        }
+    }
+}
+
+fn refused(refusal: Refusal) -> QueryError {
+    let message = match refusal {
+        Refusal::QueueFull => "too many queries are queued; try again shortly".to_owned(),
+        Refusal::Backlog { lane, retry_after } => format!(
+            "the fleet has more {} work than it can start within --longest-wait-seconds; try again in {} s",
+            lane.name(),
+            retry_after.as_secs() + 1
+        ),
+    };
+    QueryError::new(ErrorCode::Overloaded, message)
+}
