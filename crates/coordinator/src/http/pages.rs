@@ -8,20 +8,16 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use holdfast_net::{ApiError, JsonBody, Paid, User};
-use holdfast_protocol::{Column, ErrorCode, QueryError};
-use holdfast_shuffle::Page;
+use holdfast_protocol::{ErrorCode, QueryError};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::{Id, Service};
-use crate::json::{Spelling, bounded, in_background, write_rows};
+use crate::json::{Spelling, bounded, in_background_unless, is_small_as_json, write_rows};
 use crate::service::{NumberedPage, PageReply};
 
 const ARROW: &str = "application/vnd.apache.arrow.stream";
 const WAIT: Duration = Duration::from_secs(5);
-/// A page of up to this many values is encoded in less time than it takes to hand it to another thread and back.
-const VALUES_ENCODED_IN_PLACE: u64 = 2000;
-const BYTES_ENCODED_IN_PLACE: usize = 64 << 10;
 
 pub async fn page(
     State(service): Service,
@@ -41,16 +37,8 @@ pub async fn page(
     }
     let is_small = is_small_as_json(&page.page, &page.log.acceptance.columns);
     let encode = move || charge.cover(bounded(|| to_json(&page))?);
-    let body = if is_small { encode()? } else { in_background(&user.name, encode).await? };
+    let body = in_background_unless(is_small, &user.name, encode).await?;
     Ok((labels, Extension(Paid), [(CONTENT_TYPE, "application/json")], body).into_response())
-}
-
-/// A nested value may be far larger as JSON: NULLs take no bytes as Arrow, and each row repeats its fields' names.
-fn is_small_as_json(page: &Page, columns: &[Column]) -> bool {
-    let is_nested = |column: &Column| ["array(", "map(", "row("].iter().any(|it| column.sql_type.starts_with(it));
-    page.rows * columns.len() as u64 <= VALUES_ENCODED_IN_PLACE
-        && page.ipc.len() <= BYTES_ENCODED_IN_PLACE
-        && !columns.iter().any(is_nested)
 }
 
 fn to_json(page: &NumberedPage) -> Result<Vec<u8>, QueryError> {
@@ -81,11 +69,4 @@ pub async fn acknowledge(
     JsonBody(Acknowledgement { page }): JsonBody<Acknowledgement>,
 ) -> Result<Json<Value>, ApiError> {
     Ok(Json(json!({ "acknowledged": service.acknowledge(&user, &query, page).await? })))
-}
-
-#[test]
-fn no_nested_value_is_encoded_in_place() {
-    let page = Page::empty(&arrow::datatypes::Schema::empty()).unwrap();
-    let is_small = |ty: &str| is_small_as_json(&page, &[Column { name: "x".into(), sql_type: ty.into() }]);
-    assert!(is_small("decimal(15,2)") && !is_small("array(array(unknown))"));
 }

@@ -2,6 +2,7 @@
 
 mod bounded;
 mod rows;
+mod small;
 mod texts;
 
 use arrow::error::ArrowError;
@@ -9,6 +10,7 @@ pub use bounded::{answer_in_background, bounded, in_background};
 use holdfast_functions::Type;
 use holdfast_protocol::Column;
 pub use rows::write_rows;
+pub use small::{in_background_unless, is_small_as_json};
 
 /// What differs between the protocols.
 #[derive(Clone, Copy)]

@@ -45,7 +45,7 @@ pub use self::retry_queue::RetryQueues;
 use self::session::Session;
 pub use self::statement::release;
 use self::statement::{Fate, Started, not_started, withdraw};
-use crate::json::{answer_in_background, bounded, in_background};
+use crate::json::{answer_in_background, bounded, in_background_unless, is_small_as_json};
 use crate::service::{NumberedPage, PageReply, QueryService, Status};
 
 type Service = Arc<QueryService>;
@@ -152,6 +152,8 @@ async fn end(State(service): State<Service>, session: Session, Path(id): Path<Qu
                 None => Vec::new(),
             };
             let blank = document();
+            let without_rows = Page { ipc: log.acceptance.schema.clone(), rows: 0 };
+            let is_small = is_small_as_json(&without_rows, &log.acceptance.columns);
             let describe = move || {
                 let document = with_log(blank, &log).rows(&log.acceptance.columns, &[])?;
                 Ok(match &log.acceptance.change {
@@ -159,7 +161,7 @@ async fn end(State(service): State<Service>, session: Session, Path(id): Path<Qu
                     None => document.into_json(),
                 })
             };
-            match in_background(&user.name, || bounded(describe)).await {
+            match in_background_unless(is_small, &user.name, || bounded(describe)).await {
                 Ok(json) => return Ok(document::json_response(json)),
                 Err(error) if matches!(error.code, ErrorCode::OutOfMemory | ErrorCode::Overloaded) => {}
                 Err(error) => return Err(error.into()),
@@ -214,8 +216,9 @@ async fn next(
             if encoded.is_some() || number.is_multiple_of(TRY_AHEAD_EVERY) {
                 ahead::encode_next(&service, &user.name, &page, session.knows_precisions);
             }
+            let is_small = is_small_as_json(&page.page, &page.log.acceptance.columns);
             let encode = move || charge.cover(bounded(|| with_page(blank, &page, encoded).map(Document::into_json))?);
-            match in_background(&user.name, encode).await {
+            match in_background_unless(is_small, &user.name, encode).await {
                 Ok(json) => return Ok((Extension(Paid), document::json_response(json)).into_response()),
                 Err(error) if matches!(error.code, ErrorCode::OutOfMemory | ErrorCode::Overloaded) => {
                     sleep(BACKOFF.pauses().draw()).await;
