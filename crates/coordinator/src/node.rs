@@ -174,6 +174,7 @@ fn assemble(
         live_memory: LiveMemory::new(settings.live_query_memory as usize),
         plans: Plans::new(settings.reuse_memory / 2),
         results: Results::new(settings.reuse_memory / 2),
+        acceptances: Default::default(),
         too_large: Default::default(),
         locks: Default::default(),
         driver,

@@ -18,7 +18,8 @@ use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Notify;
 
-use self::places::{InUse, Place, Places};
+use self::places::InUse;
+pub use self::places::{Place, Places};
 use crate::being_planned::{FLOOR_BYTES, Listed};
 
 /// Plans are walked, and dropped, recursively. Only the pages that a deep plan touches cost memory.

@@ -25,6 +25,7 @@ impl QueryService {
         if let Some(change) = &log.acceptance.change {
             self.leftovers.expect(&self.catalogs, query, change).await?;
         }
+        let place = self.acceptances.wait_for_place(&request.user.name).await?;
         let context = log.acceptance.context.clone();
         let source = OptionFuture::from(result_key.map(|key| self.find_source(key, &context))).await;
         listed.check()?;
@@ -44,7 +45,7 @@ impl QueryService {
             let log = QueryLog { id: statement_id(wall_us(), self.number_for_id()), ..Arc::unwrap_or_clone(log) };
             // The next try at this request is not deferred, so that a slow ledger gets no more than two queries for it.
             let log = self
-                .accept_deferred(&request.user, log, record, forecasts, room)
+                .accept_deferred(&request.user, log, record, forecasts, room, place)
                 .await
                 .inspect_err(|_| self.in_doubt.note(query))?;
             tracing::info!(query = %log.id, user, ?class, "accepted");

@@ -6,6 +6,7 @@ use holdfast_net::User;
 use holdfast_planner::Fleet;
 use holdfast_protocol::{Class, ErrorCode, QueryError};
 use holdfast_scheduler::owner::{Refusal, Shape};
+use tokio::time::Instant;
 
 use super::{QueryService, Request};
 
@@ -17,6 +18,7 @@ impl QueryService {
     pub(super) async fn admit(&self, request: &Request) -> Result<Fleet, QueryError> {
         // Until then the ledger's clock has not been read.
         self.ledger.pairing()?;
+        self.acceptances.check_room(&request.user.name, Instant::now())?;
         if self.ledger.is_behind() {
             return Err(QueryError::new(ErrorCode::Overloaded, "the ledger is behind; try again shortly"));
         }

@@ -8,6 +8,7 @@
 //! one try. A client's own id could be running on another coordinator, under the same names of attempts and pages.
 
 use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,16 +18,19 @@ use holdfast_protocol::{Forecast, Profile, QueryError, QueryId, QueryLog, Record
 use holdfast_scheduler::worker::ASK_AFTER;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::QueryService;
 use super::submit::unsettled;
 use crate::live_memory::Room;
+use crate::planning::Place;
 
 pub const LONGEST_DEFERRAL: Duration = Duration::from_millis(250);
 /// A worker that has not heard from a query's owner asks the peers about it, and drops for good one that the ledger lacks.
 /// So a query that has taken nearly that long to get there, as after a freeze, is given up unless it has ended.
 const TOO_LATE: Duration = ASK_AFTER.saturating_sub(Duration::from_secs(1));
+/// A query that runs for longer gives up its place among the acceptances, or a slow store would cap their rate.
+const KEEPS_PLACE_FOR: Duration = Duration::from_millis(100);
 /// So many of the largest size fit one request to etcd.
 const MOST_RECORDS: usize = 8;
 
@@ -38,6 +42,13 @@ pub enum Wanted {
 
 /// The sender is used if the write is seen to here, and dropped if it is not.
 type Offer = (Wanted, oneshot::Sender<()>);
+
+/// What a query has come to while it was deferred.
+struct Gathered {
+    log: QueryLog,
+    records: Vec<Arc<Record>>,
+    retirement: Option<(Arc<Profile>, oneshot::Sender<()>)>,
+}
 
 /// The queries that are running and not yet in the ledger.
 #[derive(Clone, Default)]
@@ -61,6 +72,7 @@ impl QueryService {
         first: Record,
         forecasts: Vec<Forecast>,
         room: Room,
+        place: Place,
     ) -> Result<Arc<QueryLog>, QueryError> {
         let started = Instant::now();
         let (query, (sender, mut offers)) = (log.id.clone(), mpsc::unbounded_channel());
@@ -68,7 +80,15 @@ impl QueryService {
         let _guard = self.locks.lock(&query).await;
         self.deferred.0.lock().insert(query.clone(), sender);
         self.driver.accepted(Arc::new(log.clone()), forecasts, room).await;
-        let written = self.gather_and_write(log, first, &mut offers).await;
+        let written = {
+            let mut gathering = pin!(gather(log, first, &mut offers));
+            if let Ok(gathered) = timeout(KEEPS_PLACE_FOR, &mut gathering).await {
+                self.write_gathered(gathered).await
+            } else {
+                drop(place);
+                self.acceptances.reclaim_place_during(&user.name, self.write_gathered(gathering.await)).await
+            }
+        };
         if written.is_err() {
             self.driver.abandon(&query).await;
         }
@@ -81,27 +101,9 @@ impl QueryService {
         Ok(log)
     }
 
-    async fn gather_and_write(
-        &self,
-        mut log: QueryLog,
-        first: Record,
-        offers: &mut mpsc::UnboundedReceiver<Offer>,
-    ) -> Result<Arc<QueryLog>, LedgerError> {
-        let (deadline, user) = (Instant::now() + LONGEST_DEFERRAL, log.acceptance.context.user.clone());
-        let (mut records, mut retirement) = (vec![Arc::new(first)], None);
-        while retirement.is_none()
-            && records.len() < MOST_RECORDS
-            && let Ok(Some((wanted, taken))) = timeout_at(deadline, offers.recv()).await
-        {
-            match wanted {
-                Wanted::Append(record) => {
-                    log.apply(&record);
-                    records.push(record);
-                    let _ = taken.send(());
-                }
-                Wanted::Retirement(profile) => retirement = Some((profile, taken)),
-            }
-        }
+    async fn write_gathered(&self, gathered: Gathered) -> Result<Arc<QueryLog>, LedgerError> {
+        let Gathered { log, records, retirement } = gathered;
+        let user = log.acceptance.context.user.clone();
         let is_retired = match &retirement {
             Some((profile, _)) => self.ledger.accept_retired(&log, profile, self.quota.footprint(&user)).await?,
             None => false,
@@ -118,4 +120,24 @@ impl QueryService {
         }
         Ok(log)
     }
+}
+
+/// Collects what the scheduler wants written, until the query has ended or may be deferred no longer.
+async fn gather(mut log: QueryLog, first: Record, offers: &mut mpsc::UnboundedReceiver<Offer>) -> Gathered {
+    let deadline = Instant::now() + LONGEST_DEFERRAL;
+    let (mut records, mut retirement) = (vec![Arc::new(first)], None);
+    while retirement.is_none()
+        && records.len() < MOST_RECORDS
+        && let Ok(Some((wanted, taken))) = timeout_at(deadline, offers.recv()).await
+    {
+        match wanted {
+            Wanted::Append(record) => {
+                log.apply(&record);
+                records.push(record);
+                let _ = taken.send(());
+            }
+            Wanted::Retirement(profile) => retirement = Some((profile, taken)),
+        }
+    }
+    Gathered { log, records, retirement }
 }

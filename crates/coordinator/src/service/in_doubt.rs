@@ -72,7 +72,8 @@ impl QueryService {
         if source == IdSource::ThisNode {
             return Err(refusal);
         }
-        if self.ledger.is_behind() || !self.in_doubt.proofs.try_spend(Instant::now()) {
+        let is_busy = self.acceptances.is_overloaded() || self.ledger.is_behind();
+        if is_busy || !self.in_doubt.proofs.try_spend(Instant::now()) {
             self.in_doubt.unproved.insert(request.query.clone(), ());
             let message = format!("{}. Too busy to look for an earlier request with this id", refusal.message);
             return Err(QueryError::new(ErrorCode::LedgerUnavailable, message));

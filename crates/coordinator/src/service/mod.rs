@@ -1,6 +1,7 @@
 //! What a client can do with a query, in no particular protocol. Any coordinator does all of it for any query.
 
 mod accept;
+mod acceptance_queue;
 mod admission;
 mod cancel;
 mod conceal;
@@ -24,6 +25,7 @@ mod turned_away;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+use acceptance_queue::AcceptanceQueue;
 pub use deferred::{Deferred, LONGEST_DEFERRAL, Wanted};
 use from_owner::OwnIds;
 use holdfast_catalog::Catalogs;
@@ -69,6 +71,7 @@ pub struct QueryService {
     /// By class, so that no dashboard waits behind the planning of large queries.
     pub planning: [Planning; 2],
     pub being_planned: BeingPlanned,
+    pub acceptances: AcceptanceQueue,
     pub plans: crate::reuse::Plans,
     pub results: Arc<crate::reuse::Results>,
     pub live_memory: LiveMemory,

@@ -66,7 +66,7 @@ impl Archive {
     async fn find(&self, view: &View, version: u64, query: &QueryId) -> Result<Option<Entry>, LedgerError> {
         let key = keys::ended(query);
         let runs = view.runs.iter().filter(|run| run.info.first_version <= version && self.reader.may_have(run, &key));
-        let lookups = Vec::from_iter(runs.map(|run| self.reader.get(run, &key)));
+        let lookups = Vec::from_iter(runs.map(|run| Box::pin(self.reader.get(run, &key))));
         let found: Vec<_> = stream::iter(lookups).buffer_unordered(RUNS_AT_ONCE).try_collect().await?;
         let remembered = found.into_iter().flatten().filter(|it| it.ended_at_us > view.manifest.forgotten_by_us);
         Ok(remembered.max_by_key(Entry::precedence))
@@ -84,7 +84,7 @@ impl Ledger {
                 other => return other,
             }
         }
-        self.archive.find(&*self.latest_view().await?, version, query).await
+        self.archive.find(&*Box::pin(self.latest_view()).await?, version, query).await
     }
 
     /// The value that `ended/<query>` had.

@@ -164,7 +164,10 @@ impl Kv for Etcd {
         };
         request.compare.extend(condition.iter().map(|condition| self.compare(condition)));
         request.failure.extend(condition.iter().map(|condition| self.read_op(condition.read())));
-        let reply = self.queue.call(Kind::Write, priority_of_put(&key), request).await?;
+        // A query that is retired without having been live is being accepted.
+        let accepts_retired = key.starts_with(keys::ENDED) && !matches!(condition, Some(Condition::Exists(_)));
+        let priority = if accepts_retired { Priority::New } else { priority_of_put(&key) };
+        let reply = self.queue.call(Kind::Write, priority, request).await?;
         if reply.succeeded {
             return Ok(Created::Yes);
         }
