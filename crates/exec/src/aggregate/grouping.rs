@@ -12,6 +12,7 @@ use datafusion::physical_expr::GroupsAccumulatorAdapter;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use holdfast_functions::aggregate::{GroupCounts, group_extremes};
 
+use super::distinct_counts::DistinctCounts;
 use super::keys::{self, Keys};
 
 /// A table of this many groups still fits the core's own cache.
@@ -185,6 +186,9 @@ fn accumulators(functions: &[Arc<AggregateFunctionExpr>]) -> Result<Vec<Box<dyn 
     let accumulator = |function: &Arc<AggregateFunctionExpr>| {
         if GroupCounts::can_run(function) {
             return Ok(Box::new(GroupCounts::default()) as _);
+        }
+        if let Some(value) = DistinctCounts::value_of(function) {
+            return Ok(Box::new(DistinctCounts::new(value)?) as _);
         }
         if let Some(extremes) = group_extremes(function) {
             return Ok(extremes);

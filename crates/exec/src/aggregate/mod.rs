@@ -3,6 +3,7 @@
 //! It takes every final aggregate that has to hold its groups, since DataFusion's can run out of memory while it spills,
 //! and the common partial ones.
 
+mod distinct_counts;
 mod grouping;
 pub mod keys;
 mod overflow;
@@ -23,6 +24,7 @@ use holdfast_plan::template::{Exec, Expr};
 use super::batches::{Batches, coalesced, sliced};
 use super::spill;
 use super::stand_in::{self, with_inputs};
+use distinct_counts::DistinctCounts;
 use grouping::{Grouping, Rows, Terms};
 use overflow::Overflow;
 use sets::Sets;
@@ -60,7 +62,10 @@ fn is_ours(aggregate: &AggregateExec) -> bool {
     match aggregate.mode() {
         AggregateMode::Partial => {
             keys.iter().all(|key| keys::is_supported(key.data_type()))
-                && aggregate.aggr_expr().iter().all(|f| f.groups_accumulator_supported() && f.order_bys().is_empty())
+                && aggregate.aggr_expr().iter().all(|f| {
+                    (f.groups_accumulator_supported() || DistinctCounts::value_of(f).is_some())
+                        && f.order_bys().is_empty()
+                })
         }
         AggregateMode::Final | AggregateMode::Single => !groups.has_grouping_set(),
         _ => false,

@@ -31,6 +31,10 @@ pub fn is_supported(data_type: &DataType) -> bool {
     data_type.is_primitive() || matches!(data_type, DataType::Utf8View | DataType::Utf8 | DataType::Boolean)
 }
 
+pub fn can_pack(field: &FieldRef) -> bool {
+    lanes(std::slice::from_ref(field)).is_some()
+}
+
 pub fn new(fields: &[FieldRef]) -> Result<Box<dyn Keys>> {
     with_vectors(fields, Vectors::widest())
 }
