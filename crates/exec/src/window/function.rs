@@ -110,7 +110,10 @@ fn of_window_function(call: &WindowUDFExpr, frame: Option<Frame>, input: &Schema
         is_flat(&value.data_type(input).ok()?).then_some(Box::new(Pick::new(value.clone(), frame?, choice)))
     };
     Some(match (call.fun().name(), call.args()) {
-        _ if call.is_reversed() || call.ignore_nulls() => return None,
+        _ if call.is_reversed() => return None,
+        ("first_value", [value]) if call.ignore_nulls() => pick(value, Choice::FirstNotNull)?,
+        ("last_value", [value]) if call.ignore_nulls() => pick(value, Choice::LastNotNull)?,
+        _ if call.ignore_nulls() => return None,
         ("row_number", _) => Box::new(Ranking::new(Rank::RowNumber)),
         ("rank", _) => Box::new(Ranking::new(Rank::WithGaps)),
         ("dense_rank", _) => Box::new(Ranking::new(Rank::Dense)),

@@ -41,6 +41,8 @@ impl Function for Shift {
 pub enum Choice {
     First,
     Last,
+    FirstNotNull,
+    LastNotNull,
     /// The least or the greatest.
     Extreme(Ordering),
 }
@@ -79,7 +81,12 @@ impl Function for Pick {
                 UInt64Array::from_iter_values(frames.iter().map(|frame| first(frame.start)))
             }
             Choice::Last => UInt64Array::from_iter_values(frames.iter().map(|frame| frame.end as u64 - 1)),
-            Choice::Extreme(better) => extremes(&values, better, chunk, &frames, carried)?,
+            Choice::FirstNotNull => best_rows(&values, |_, _| true, chunk, &frames, carried),
+            Choice::LastNotNull => best_rows(&values, |_, _| false, chunk, &frames, carried),
+            Choice::Extreme(better) => {
+                let compare = make_comparator(&values, &values, SortOptions::default())?;
+                best_rows(&values, |older, row| compare(older, row) == better, chunk, &frames, carried)
+            }
         };
         let picked = take(&values, &rows, None)?;
         if self.frame.grows() {
@@ -89,15 +96,14 @@ impl Function for Pick {
     }
 }
 
-/// The best row of each frame. The frames of the first piece also hold the row `carried`.
-fn extremes(
+/// The best row of each frame that is not NULL. The frames of the first piece also hold the row `carried`.
+fn best_rows(
     values: &ArrayRef,
-    better: Ordering,
+    beats_later: impl Fn(usize, usize) -> bool,
     chunk: &Chunk,
     frames: &[Range<usize>],
     mut carried: Option<usize>,
-) -> Result<UInt64Array> {
-    let compare = make_comparator(values, values, SortOptions::default())?;
+) -> UInt64Array {
     let mut best = UInt64Array::builder(frames.len());
     // The rows that no later one equals or beats, so the best is the oldest.
     let mut partial_top_n = VecDeque::new();
@@ -108,7 +114,7 @@ fn extremes(
         let mut entered = frames[0].start;
         for frame in frames {
             for row in (entered..frame.end).filter(|row| values.is_valid(*row)) {
-                while partial_top_n.back().is_some_and(|older| compare(*older, row) != better) {
+                while partial_top_n.back().is_some_and(|older| !beats_later(*older, row)) {
                     partial_top_n.pop_back();
                 }
                 partial_top_n.push_back(row);
@@ -120,7 +126,7 @@ fn extremes(
             best.append_option(partial_top_n.front().map(|row| *row as u64));
         }
     }
-    Ok(best.finish())
+    best.finish()
 }
 
 /// Puts `extra` after the values, and says where.

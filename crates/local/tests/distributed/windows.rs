@@ -235,3 +235,13 @@ async fn sums_near_overflowing() {
         assert_eq!(error.map(|error| error.code), Some(ErrorCode::NumericOverflow), "{sql}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn first_and_last_values_that_are_not_null() {
+    let windows = [
+        "order by i",
+        "order by i desc rows between 2 preceding and 1 following",
+        "order by i desc rows between unbounded preceding and unbounded following",
+    ];
+    check("first_value(late) ignore nulls over w, last_value(late) ignore nulls over w, last_value(s) ignore nulls over w", &windows).await;
+}
