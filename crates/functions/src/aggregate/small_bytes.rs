@@ -1,11 +1,12 @@
 //! The bytes of one value in a group's state. Those of a number or a date lie in the state itself.
 
+use std::borrow::Borrow;
 use std::ops::Deref;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SmallBytes(SmallVec<[u8; 16]>);
 
 impl SmallBytes {
@@ -23,6 +24,12 @@ impl Deref for SmallBytes {
 
     fn deref(&self) -> &[u8] {
         &self.0
+    }
+}
+
+impl Borrow<[u8]> for SmallBytes {
+    fn borrow(&self) -> &[u8] {
+        self
     }
 }
 

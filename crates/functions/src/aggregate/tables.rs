@@ -1,7 +1,7 @@
 //! Aggregates that keep something for each distinct key: maps, histograms and the commonest values.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 use std::fmt::Debug;
 use std::sync::Arc;
 
@@ -10,13 +10,14 @@ use datafusion::common::Result;
 use itertools::Itertools;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use serde_bytes::{ByteBuf, Bytes};
+use serde_bytes::ByteBuf;
 
 use super::function::{Aggregate, Repeatable, Setup};
+use super::small_bytes::SmallBytes;
 use super::state::State;
-use super::values::{Encoded, decode_one, decode_or_null, entry_types, lists, maps};
-use crate::Type;
+use super::values::{Encoded, decode_one, decode_or_null, entry_types, lists, maps, type_of};
 use crate::error::invalid_value;
+use crate::{Type, ops};
 
 pub fn functions() -> Vec<Aggregate> {
     vec![
@@ -74,51 +75,63 @@ impl Tally for Vec<ByteBuf> {
     }
 }
 
-/// In the order of the keys, so that it does not depend on the order of the rows. NULL is no key.
+/// NULL is no key.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Table<T> {
-    /// By the form under which keys are equal; with the key as it first came.
-    entries: BTreeMap<ByteBuf, (ByteBuf, T)>,
+    /// By the form under which keys are equal; with the key as it first came, or nothing if that is the same.
+    entries: HashMap<SmallBytes, (SmallBytes, T), foldhash::fast::RandomState>,
     bytes: usize,
 }
 
 struct Entries {
     keys: Encoded,
-    shown_keys: Encoded,
+    /// `None` if the keys can be decoded themselves.
+    shown_keys: Option<Encoded>,
     values: Option<Encoded>,
 }
 
 impl Entries {
     fn new(keys: &ArrayRef, values: Option<&ArrayRef>) -> Result<Self> {
         let encode = |column| Encoded::values(std::slice::from_ref(column));
-        Ok(Self { keys: Encoded::key(keys)?, shown_keys: encode(keys)?, values: values.map(encode).transpose()? })
+        let (shown_keys, values) = (encode(keys)?, values.map(encode).transpose()?);
+        Ok(match keys.data_type().is_nested() || ops::has_key(&type_of(keys.data_type())?) {
+            true => Self { keys: Encoded::key(keys)?, shown_keys: Some(shown_keys), values },
+            false => Self { keys: shown_keys, shown_keys: None, values },
+        })
     }
 }
 
 impl<T: Tally> Table<T> {
-    /// A tree's nodes are half full at worst, and the first has room for eleven entries.
-    const ENTRY_BYTES: usize = 2 * size_of::<(ByteBuf, ByteBuf, T)>();
+    /// A hash table keeps an eighth of its slots free, and a byte for each.
+    const ENTRY_BYTES: usize = (size_of::<(SmallBytes, SmallBytes, T)>() + 1) * 8 / 7;
 
     fn change(&mut self, key: &[u8], shown_key: &[u8], change: impl FnOnce(&mut T) -> usize) {
-        self.bytes += match self.entries.get_mut(Bytes::new(key)) {
+        self.bytes += match self.entries.get_mut(key) {
             Some((_, tally)) => change(tally),
             None => {
                 let mut tally = T::default();
-                let bytes = change(&mut tally) + key.len() + shown_key.len();
-                self.entries.insert(ByteBuf::from(key), (ByteBuf::from(shown_key), tally));
+                let (key, shown_key) = (SmallBytes::new(key), SmallBytes::new(shown_key));
+                let bytes = change(&mut tally) + key.heap_bytes() + shown_key.heap_bytes();
+                self.entries.insert(key, (shown_key, tally));
                 bytes
             }
         };
     }
 
-    fn tallies(tables: &[Self]) -> impl Iterator<Item = &T> {
-        tables.iter().flat_map(|table| table.entries.values().map(|(_, tally)| tally))
+    /// Each key as it first came, with its tally. They are sorted, so that no result depends on the order of the rows.
+    fn in_order(&self) -> impl DoubleEndedIterator<Item = (&[u8], &T)> {
+        let entries = self.entries.iter().map(|(key, rest)| (&key[..], rest)).sorted_unstable_by(|a, b| {
+            holdfast_interrupt::check();
+            a.0.cmp(b.0)
+        });
+        entries.map(|(key, (shown_key, tally))| (if shown_key.is_empty() { key } else { shown_key }, tally))
     }
 
-    fn to_maps(tables: &[Self], values: ArrayRef, setup: &Setup) -> Result<ArrayRef> {
-        let keys = tables.iter().flat_map(|table| table.entries.values().map(|(key, _)| &key[..]));
+    /// `values` is given the tallies of all the tables.
+    fn to_maps(tables: &[Self], setup: &Setup, values: impl Fn(Vec<&T>) -> Result<ArrayRef>) -> Result<ArrayRef> {
+        let (keys, tallies): (Vec<_>, _) = tables.iter().flat_map(Self::in_order).unzip();
         let keys = decode_one(entry_types(&setup.result)?[0], keys)?;
-        maps(&setup.result, tables.iter().map(|table| table.entries.len()), [keys, values])
+        maps(&setup.result, tables.iter().map(|table| table.entries.len()), [keys, values(tallies)?])
     }
 }
 
@@ -133,8 +146,9 @@ impl<T: Tally> State for Table<T> {
 
     fn add(&mut self, entries: &Entries, row: usize) -> Result<()> {
         if let Some(key) = entries.keys.unless_null(row) {
-            let value = entries.values.as_ref().map_or(&[][..], |values| values.at(row));
-            self.change(key, entries.shown_keys.at(row), |tally| tally.add(value));
+            let [shown_key, value] =
+                [&entries.shown_keys, &entries.values].map(|part| part.as_ref().map_or(&[][..], |part| part.at(row)));
+            self.change(key, shown_key, |tally| tally.add(value));
         }
         Ok(())
     }
@@ -147,34 +161,33 @@ impl<T: Tally> State for Table<T> {
     }
 
     fn heap_bytes(&self) -> usize {
-        self.bytes + if self.entries.is_empty() { 0 } else { self.entries.len().max(6) * Self::ENTRY_BYTES }
+        self.bytes + self.entries.capacity() * Self::ENTRY_BYTES
     }
 }
 
 fn histogram(tables: &[Table<i64>], setup: &Setup) -> Result<ArrayRef> {
-    Table::to_maps(tables, Arc::new(Int64Array::from_iter_values(Table::tallies(tables).copied())), setup)
+    Table::to_maps(tables, setup, |counts| Ok(Arc::new(Int64Array::from_iter_values(counts.into_iter().copied()))))
 }
 
 /// Of values that are as common, the first in the call's order, or the least.
 fn mode(tables: &[Table<i64>], setup: &Setup) -> Result<ArrayRef> {
-    let is_descending = setup.is_descending();
-    let modes = tables.iter().map(|table| {
-        let mut entries = table.entries.values();
-        let in_order = std::iter::from_fn(|| if is_descending { entries.next_back() } else { entries.next() });
-        in_order.min_by_key(|(_, count)| Reverse(*count)).map(|(value, _)| &value[..])
+    let modes = tables.iter().map(|table| match setup.is_descending() {
+        true => table.in_order().max_by_key(|(_, count)| *count),
+        false => table.in_order().rev().max_by_key(|(_, count)| *count),
     });
-    decode_or_null(&setup.result, modes)
+    decode_or_null(&setup.result, modes.map(|mode| Some(mode?.0)))
 }
 
 fn first_values(tables: &[Table<ByteBuf>], setup: &Setup) -> Result<ArrayRef> {
-    let values = decode_one(entry_types(&setup.result)?[1], Table::tallies(tables).map(|value| &value[..]))?;
-    Table::to_maps(tables, values, setup)
+    let value_type = entry_types(&setup.result)?[1];
+    Table::to_maps(tables, setup, |values| decode_one(value_type, values.iter().map(|value| &value[..])))
 }
 
 fn all_values(tables: &[Table<Vec<ByteBuf>>], setup: &Setup) -> Result<ArrayRef> {
-    let values = decode_one(&setup.arguments[1], Table::tallies(tables).flatten().map(|value| &value[..]))?;
-    let values = lists(entry_types(&setup.result)?[1], Table::tallies(tables).map(Vec::len), values)?;
-    Table::to_maps(tables, values, setup)
+    Table::to_maps(tables, setup, |of_keys| {
+        let values = decode_one(&setup.arguments[1], of_keys.iter().copied().flatten().map(|value| &value[..]))?;
+        lists(entry_types(&setup.result)?[1], of_keys.into_iter().map(Vec::len), values)
+    })
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -221,7 +234,8 @@ struct Frequent {
 impl Frequent {
     fn finish(states: &[Self], setup: &Setup) -> Result<ArrayRef> {
         let commonest = |state: &Self| {
-            let entries = state.counts.entries.iter().sorted_by_key(|(_, (_, count))| Reverse(*count));
+            let entries =
+                state.counts.entries.iter().sorted_unstable_by_key(|(key, (_, count))| (Reverse(*count), *key));
             Table { entries: entries.take(state.buckets).map(|(a, b)| (a.clone(), b.clone())).collect(), bytes: 0 }
         };
         histogram(&states.iter().map(commonest).collect_vec(), setup)
@@ -237,7 +251,8 @@ impl Frequent {
             *count -= least;
             *count > 0
         });
-        self.counts.bytes = self.counts.entries.iter().map(|(key, (shown_key, _))| key.len() + shown_key.len()).sum();
+        self.counts.bytes =
+            self.counts.entries.iter().map(|(key, (shown_key, _))| key.heap_bytes() + shown_key.heap_bytes()).sum();
     }
 }
 
