@@ -4,6 +4,7 @@ use datafusion::common::Result;
 use holdfast_interrupt::processor::prefetch;
 use serde::{Deserialize, Serialize};
 
+use super::Keyed;
 use super::bytes::{Stored, next, next_many};
 use crate::error::invalid_value;
 
@@ -26,36 +27,54 @@ pub struct TDigest {
     clusters: Vec<Cluster>,
     /// How many there were after the last compression.
     settled: usize,
+    /// The keys of the values of weight one that have come since. Such plain numbers are sorted far faster than clusters.
+    singles: Vec<u64>,
 }
 
 impl TDigest {
+    #[inline]
     pub fn insert(&mut self, value: f64, weight: f64) -> Result<()> {
         if !value.is_finite() || !weight.is_finite() || weight < 1. {
             return Err(invalid_value("a percentile needs finite values, and weights of at least 1"));
         }
-        self.extend(&[Cluster { mean: value, weight, is_point: true }]);
+        match weight {
+            1. => self.singles.push(value.key()),
+            _ => self.clusters.push(Cluster { mean: value, weight, is_point: true }),
+        }
+        self.compress_if_full();
         Ok(())
     }
 
     /// Prefetches what an insert will touch.
     #[inline]
     pub fn prefetch(&self) {
-        prefetch(&self.clusters, self.clusters.len() + 1);
+        prefetch(&self.singles, self.singles.len() + 1);
     }
 
     pub fn absorb(&mut self, other: &Self) {
-        self.extend(&other.clusters);
+        self.clusters.extend_from_slice(&other.clusters);
+        self.singles.extend_from_slice(&other.singles);
+        self.compress_if_full();
     }
 
-    fn extend(&mut self, clusters: &[Cluster]) {
-        self.clusters.extend_from_slice(clusters);
-        if self.clusters.len() > self.settled + BUFFER {
+    #[inline]
+    fn compress_if_full(&mut self) {
+        if self.clusters.len() + self.singles.len() > self.settled + BUFFER {
             self.compress();
         }
     }
 
-    fn compress(&mut self) {
+    /// Makes a cluster of each single value, and puts all in order.
+    fn sort(&mut self) {
+        self.singles.sort_unstable();
+        let point = |key| Cluster { mean: f64::from_key(key), weight: 1., is_point: true };
+        self.clusters.extend(self.singles.drain(..).map(point));
+        // It finds the runs that are sorted already, and only merges them.
         self.clusters.sort_by(|a, b| a.mean.total_cmp(&b.mean));
+    }
+
+    fn compress(&mut self) {
+        self.sort();
         let (total, mut before) = (self.weight(), 0.);
         self.clusters.dedup_by(|next, last| {
             let weight = last.weight + next.weight;
@@ -71,28 +90,30 @@ impl TDigest {
             }
             joins
         });
+        self.clusters.shrink_to_fit();
         self.settled = self.clusters.len();
     }
 
     fn weight(&self) -> f64 {
-        self.clusters.iter().map(|cluster| cluster.weight).sum()
+        self.clusters().map(|(_, weight)| weight).sum()
     }
 
     /// The mean and the weight of each cluster.
     pub fn clusters(&self) -> impl Iterator<Item = (f64, f64)> {
-        self.clusters.iter().map(|cluster| (cluster.mean, cluster.weight))
+        let singles = self.singles.iter().map(|key| (f64::from_key(*key), 1.));
+        self.clusters.iter().map(|cluster| (cluster.mean, cluster.weight)).chain(singles)
     }
 
     pub fn heap_bytes(&self) -> usize {
-        self.clusters.capacity() * size_of::<Cluster>()
+        self.clusters.capacity() * size_of::<Cluster>() + self.singles.capacity() * size_of::<u64>()
     }
 
     /// The curve from ranks to values: level along a point, and straight from one cluster's middle to the next.
     fn curve(&self) -> Vec<(f64, f64)> {
-        let mut clusters = self.clusters.clone();
-        clusters.sort_by(|a, b| a.mean.total_cmp(&b.mean));
+        let mut sorted = self.clone();
+        sorted.sort();
         let (mut curve, mut before) = (Vec::new(), 0.);
-        for Cluster { mean, weight, is_point } in clusters {
+        for Cluster { mean, weight, is_point } in sorted.clusters {
             match is_point {
                 true => curve.extend([(before, mean), (before + weight, mean)]),
                 false => curve.push((before + weight / 2., mean)),
@@ -153,6 +174,7 @@ impl Stored for TDigest {
                 is_point: weight == 1.,
             })
         };
-        Some(Self { clusters: means.into_iter().zip(weights).map(cluster).collect::<Option<_>>()?, settled: count })
+        let clusters = means.into_iter().zip(weights).map(cluster).collect::<Option<_>>()?;
+        Some(Self { clusters, settled: count, singles: Vec::new() })
     }
 }
