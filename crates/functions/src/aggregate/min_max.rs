@@ -14,7 +14,9 @@ use datafusion::common::Result;
 use datafusion::functions_aggregate::min_max::{Max, Min};
 use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
+use holdfast_interrupt::processor::{PREFETCH_ROWS, prefetch};
 
+use super::state::CACHED_BYTES;
 use super::total::{update_states, wanted_rows};
 
 /// `None` if the function is another one, or its type is left to DataFusion.
@@ -91,7 +93,14 @@ impl<const IS_MAX: bool> States for Texts<IS_MAX> {
     fn offer(&mut self, values: &ArrayRef, groups: &[usize], filter: Option<&BooleanArray>, len: usize) {
         self.best.resize(len, None);
         let (wanted, texts) = (wanted_rows(values, filter), values.as_string_view());
-        update_states(&mut self.best, groups, &Vec::from_iter(0..groups.len()), wanted.as_ref(), |state, row| {
+        let is_large = self.bytes() > CACHED_BYTES;
+        for row in (0..groups.len()).filter(|row| wanted.as_ref().is_none_or(|wanted| wanted.is_valid(*row))) {
+            // Where texts begin alike, as URLs do, each row reads its group's state and then its text.
+            if is_large && let Some(far) = groups.get(row + PREFETCH_ROWS) {
+                prefetch(&self.best, *far);
+                self.best[groups[row + PREFETCH_ROWS / 2]].iter().for_each(|(_, held)| prefetch(held.as_bytes(), 0));
+            }
+            let state = &mut self.best[groups[row]];
             let (prefix, text) = (((texts.views()[row] >> 32) as u32).swap_bytes(), texts.value(row));
             let wins = state.as_ref().is_none_or(|(held_prefix, held)| {
                 let order = prefix.cmp(held_prefix).then_with(|| match text.len().min(held.len()) {
@@ -106,7 +115,7 @@ impl<const IS_MAX: bool> States for Texts<IS_MAX> {
                 text.clone_into(held);
                 (*held_prefix, self.text_bytes) = (prefix, self.text_bytes + held.capacity() - before);
             }
-        });
+        }
     }
 
     fn take(&mut self, emit_to: EmitTo, _: &DataType) -> Result<ArrayRef> {

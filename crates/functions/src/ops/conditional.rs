@@ -3,6 +3,7 @@
 use arrow::array::{Array, ArrayRef};
 use arrow::compute::kernels::zip::zip;
 use arrow::compute::{interleave, is_not_null};
+use arrow::datatypes::DataType;
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::logical_expr::{Case, Expr};
 use itertools::Itertools;
@@ -14,6 +15,7 @@ use super::literal;
 use super::logic::condition;
 use super::operands::{Purpose, comparands, read_text, unify};
 use super::order::compare_arrays;
+use super::select::choose;
 use crate::cast::{cast_array, conversion_failures};
 use crate::error::{invalid_query, not_supported};
 use crate::failure::rules::{CallSite, Failures, never_if_flat};
@@ -126,7 +128,14 @@ pub fn coalesce(values: Vec<Typed>, context: &Context) -> Result<Typed> {
 
 fn first_given(call: &Invocation) -> Result<ArrayRef> {
     let first = call.array(0)?;
-    Ok(if first.null_count() == 0 { first } else { zip(&is_not_null(&first)?, &first, &call.array(1)?)? })
+    let is_plain = first.data_type().is_primitive() || *first.data_type() == DataType::Utf8View;
+    match first.nulls().filter(|given| given.null_count() > 0) {
+        None => Ok(first),
+        Some(given) if is_plain && first.data_type() == call.raw(1).data_type() => {
+            choose(given.inner(), &first, call.raw(1))
+        }
+        Some(_) => Ok(zip(&is_not_null(&first)?, &first, &call.array(1)?)?),
+    }
 }
 
 /// The second argument is a lambda, which is applied only to the rows that need it.

@@ -31,14 +31,19 @@ fn run(call: &Invocation) -> Result<ArrayRef> {
     let condition = condition.as_boolean();
     let holds =
         condition.nulls().map_or_else(|| condition.values().clone(), |known| known.inner() & condition.values());
+    choose(&holds, call.raw(1), call.raw(2))
+}
+
+/// A side with one row is a constant.
+pub(super) fn choose(holds: &BooleanBuffer, then: &ArrayRef, otherwise: &ArrayRef) -> Result<ArrayRef> {
     macro_rules! of_type {
         ($type:ty) => {
-            Ok(Arc::new(pick::<$type>(&holds, call.raw(1).as_primitive(), call.raw(2).as_primitive())))
+            Ok(Arc::new(pick::<$type>(holds, then.as_primitive(), otherwise.as_primitive())))
         };
     }
     downcast_primitive! {
-        call.raw(1).data_type() => (of_type),
-        DataType::Utf8View => Ok(Arc::new(pick_texts(&holds, call.raw(1).as_string_view(), call.raw(2).as_string_view()))),
+        then.data_type() => (of_type),
+        DataType::Utf8View => Ok(Arc::new(pick_texts(holds, then.as_string_view(), otherwise.as_string_view()))),
         other => internal_err!("a choice among values of {other}")
     }
 }

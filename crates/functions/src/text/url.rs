@@ -18,10 +18,10 @@ use crate::{Invocation, Registry};
 
 const ENCODED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b'*').remove(b' ');
 /// The punctuation that each part may have, beyond `_-!.~'()*`.
-const IN_QUERY: &str = ";/?:@&=+$,[]";
-const IN_PATH: &str = ":@&=+$,;/";
-const IN_USER: &str = ";:&=+$,";
-const IN_AUTHORITY: &str = "$,;:@&=+";
+const IN_QUERY: &Legal = &legal_with(";/?:@&=+$,[]");
+const IN_PATH: &Legal = &legal_with(":@&=+$,;/");
+const IN_USER: &Legal = &legal_with(";:&=+$,");
+const IN_AUTHORITY: &Legal = &legal_with("$,;:@&=+");
 
 pub fn register(registry: &mut Registry) {
     let parts: [(&str, &str, Run); 5] = [
@@ -86,12 +86,28 @@ struct Url<'a> {
     fragment: &'a str,
 }
 
-fn checked<'a>(part: &'a str, punctuation: &str) -> Option<&'a str> {
+/// For each byte, whether it is an ASCII character that may stand for itself in some part of a URL.
+type Legal = [bool; 256];
+
+const fn legal_with(punctuation: &str) -> Legal {
+    let everywhere = b"abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789_-!.~'()*";
+    allowing(allowing([false; 256], everywhere), punctuation.as_bytes())
+}
+
+const fn allowing(mut legal: Legal, mut bytes: &[u8]) -> Legal {
+    while let [byte, rest @ ..] = bytes {
+        (legal[*byte as usize], bytes) = (true, rest);
+    }
+    legal
+}
+
+fn checked<'a>(part: &'a str, legal: &Legal) -> Option<&'a str> {
+    let Some(first) = part.bytes().position(|byte| !legal[usize::from(byte)]) else { return Some(part) };
     let is_legal = |symbol: char| match symbol.is_ascii() {
-        true => symbol.is_ascii_alphanumeric() || "_-!.~'()*%".contains(symbol) || punctuation.contains(symbol),
+        true => legal[symbol as usize] || symbol == '%',
         false => !symbol.is_whitespace() && !symbol.is_control(),
     };
-    (part.chars().all(is_legal) && is_well_escaped(part)).then_some(part)
+    (part[first..].chars().all(is_legal) && is_well_escaped(&part[first..])).then_some(part)
 }
 
 impl<'a> Url<'a> {
