@@ -61,11 +61,35 @@ decimal_to_float!(decimal_to_double, f64, 22);
 decimal_to_float!(decimal_to_real, f32, 10);
 
 /// A float stands for the shortest decimal that reads back as it, so 0.285 rounds up although its double lies below.
-pub fn float_to_decimal(value: impl Float, scale: u8) -> Option<i128> {
+pub fn float_to_decimal<F: Float>(value: F, scale: u8) -> Option<i128> {
+    // That decimal and this product agree in their first `F::DIGITS` digits, so they round alike unless they are near a half.
+    let scaled = value.into() * ten_to(scale.min(18)) as i64 as f64;
+    let whole = scaled as i64;
+    let beyond_half = (scaled - whole as f64).abs() - 0.5;
+    if scale <= 18 && beyond_half < 0.5 && beyond_half.abs() * ten_to(F::DIGITS as u8) as f64 > scaled.abs() {
+        return Some((whole + i64::from(beyond_half > 0.) * scaled.signum() as i64).into());
+    }
     parse_decimal(&shortest_text(value), scale)
 }
 
 pub fn float_to_integer(value: f64) -> Option<i128> {
     // Beyond 128 bits it saturates, which no integer type holds either.
     (!value.is_nan()).then(|| value.round() as i128)
+}
+
+#[cfg(test)]
+#[test]
+fn a_float_becomes_the_decimal_that_its_text_does() {
+    use rand::prelude::*;
+    let random = &mut rand_chacha::ChaCha8Rng::seed_from_u64(1);
+    for _ in 0..20_000 {
+        let (digits, scale) = (random.random::<i64>() >> random.random_range(0..64), random.random_range(0..22));
+        let half: f64 = format!("{digits}.5e-{scale}").parse().unwrap();
+        let near = half * (1. + random.random_range(-1. ..1.) * 0.1_f64.powi(random.random_range(0..17)));
+        for value in [half, half.next_up(), half.next_down(), near, f64::from_bits(random.random()), f64::INFINITY] {
+            assert_eq!(float_to_decimal(value, scale), parse_decimal(&shortest_text(value), scale), "{value} {scale}");
+            let value = value as f32;
+            assert_eq!(float_to_decimal(value, scale), parse_decimal(&shortest_text(value), scale), "{value} {scale}");
+        }
+    }
 }

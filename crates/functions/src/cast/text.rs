@@ -14,8 +14,12 @@ pub fn decimal_text(digits: i128, scale: u8) -> String {
         return i64::try_from(digits)
             .map_or_else(|_| digits.to_string(), |short| itoa::Buffer::new().format(short).into());
     }
-    let (magnitude, one) = (digits.unsigned_abs(), POWERS_OF_TEN[scale].unsigned_abs());
-    format!("{sign}{}.{:0scale$}", magnitude / one, magnitude % one)
+    let mut buffer = itoa::Buffer::new();
+    let all = buffer.format(digits.unsigned_abs());
+    match all.split_at(all.len().saturating_sub(scale)) {
+        ("", fraction) => format!("{sign}0.{fraction:0>scale$}"),
+        (whole, fraction) => [sign, whole, ".", fraction].concat(),
+    }
 }
 
 /// Always with an exponent, as in `1.5E0`.
