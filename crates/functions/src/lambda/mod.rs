@@ -11,7 +11,7 @@ mod encoding;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-pub use attempt::{fails, null_on_failure, true_on_failure, try_};
+pub use attempt::{fails, is_caught, null_on_failure, true_on_failure, try_};
 pub use callable::Callable;
 pub use closure::Closure;
 use datafusion::common::{Result, ScalarValue};
