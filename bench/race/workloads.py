@@ -15,7 +15,17 @@ from ..cold.tables import Tables
 from ..options import Options
 from . import encodings, web_log
 
-WORKLOADS = ["web-log", "cliffs", "functions", "operators", "shapes", "analysts", "encodings", *tpc.QUERY_NAMES]
+WORKLOADS = [
+    "web-log",
+    "cliffs",
+    "functions",
+    "operators",
+    "shapes",
+    "analysts",
+    "unseen",
+    "encodings",
+    *tpc.QUERY_NAMES,
+]
 
 
 @dataclass
