@@ -13,11 +13,21 @@ from harness import History, paths
 
 from . import churn, engines, load
 from .cascade import play_cascade
+from .cold.measure import NO_CACHES
 from .cores import Cores
 from .freight import tables, writer
 from .freight.answers import Checker
 from .freight.queries import Templates
-from .options import Commands, Options, add_command, add_node_options, add_service_options, names, with_settings
+from .options import (
+    Commands,
+    Options,
+    add_command,
+    add_node_options,
+    add_service_options,
+    changed,
+    names,
+    with_settings,
+)
 from .reclaimer import Reclaimer
 from .record import Meter, Record, network_bytes
 from .report import report
@@ -39,6 +49,13 @@ def add_commands(commands: Commands) -> None:
         "--peer-warm-seconds", type=float, default=60, help="of every template in turn first, for a peer's JIT compiler"
     )
     add("--mbit", type=int, help=f"each worker's bandwidth; {STORM_MBIT} if one of the profiles is storm")
+    add(
+        "--layout",
+        choices=list(tables.ID_FACTORS),
+        default="lake",
+        help="ordered is by the join key as well as by date",
+    )
+    add("--caches", action="store_true", help="leave the workers' caches on, so that few bytes come from the store")
     add_load_options(parser)
     add_node_options(parser, coordinators=2, stable=1)
     add_service_options(parser, ledger="etcd", store="cloud")
@@ -61,14 +78,17 @@ def add_load_options(parser) -> None:
     add("--front-door", action="store_true", help="clients use only the stable coordinators")
 
 
-def live_files(options: Options) -> list[Path]:
-    return tables.live_events(options.scale, options.data_seed, math.ceil(options.duration / writer.INTERVAL_SECONDS))
+def live_files(options: Options, layout: str = "ordered") -> list[Path]:
+    count = math.ceil(options.duration / writer.INTERVAL_SECONDS)
+    return tables.live_events(options.scale, options.data_seed, count, layout)
 
 
 def run_mix(options: Options) -> bool:
     """Dashboards, ad hoc, long and export queries, calm and under churn. Needs root, for network namespaces."""
-    base = tables.tables(options.scale, options.data_seed)
-    checker, records = Checker(base, live_files(options)), []
+    base = tables.tables(options.scale, options.data_seed, options.layout)
+    checker, records = Checker(base, live_files(options, options.layout)), []
+    if not options.caches:
+        options = changed(options, worker_set=[*NO_CACHES.items(), *options.worker_set])
     engines.install(options.peers)
     options.mbit = options.mbit or (STORM_MBIT if "storm" in options.profiles else None)
     with _linked_copy(base) as folder, open_site(options, folder, hosts=True) as site:
@@ -133,7 +153,7 @@ def _run(record: Record, planned: list[load.Arrival], options: Options, site: Si
         with fleet.sender(history) as send:
             warm_up(send, options, len(planned) / options.duration)
             start = reclaimer.start = time.time() + 1
-            appender = writer.Writer(live_files(options), site.tables, site.s3 and site.s3.client)
+            appender = writer.Writer(live_files(options, options.layout), site.tables, site.s3 and site.s3.client)
             with reclaimer, appender, meter_for(reclaimer, fleet, options, site.store_requests) as meter:
                 reclaimer.play(churn.schedule(record.profile, span, record.seed))
                 if record.profile == "cascade":

@@ -1,7 +1,7 @@
 """Tables and plots for runs of the mix. Each class stands alone: one pooled p95 would be all dashboards."""
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -11,6 +11,8 @@ from .plots import plot_class, plot_timeline
 from .record import Record
 
 HEADLINE_CLASSES = ("dashboard", "adhoc", "long")
+# In dollars: an assumed price of a reclaimable core, and S3's list prices of requests.
+PRICES = {"cpu_seconds": 0.015 / 3600, "GET": 4e-7, "HEAD": 4e-7, "LIST": 5e-6, "PUT": 5e-6, "POST": 5e-6}
 
 
 def report(records: Sequence[Record], folder: Path, where: str) -> bool:
@@ -26,7 +28,7 @@ def report(records: Sequence[Record], folder: Path, where: str) -> bool:
         plot_class(groups, kind, folder / f"{kind}.png")
     for record in records:
         plot_timeline(record, folder / f"timeline.{record.engine}.{record.profile}.{record.seed}.png")
-    header = ["per completed query", "churn", "faults", "busy", "CPU s", "network MB", "store reads", "store writes"]
+    header = ["per query", "churn", "busy", "CPU s", "network MB", "reads", "writes", "cents for 1,000"]
     paragraphs.append(table(header, (_cost_row(key, its) for key, its in groups.items())))
     paragraphs.append("\n".join(_headline(groups, key) for key in groups))
     violations = [(record.engine, violation) for record in records for violation in record.violations]
@@ -82,18 +84,19 @@ def _cost_row(key: tuple[str, str], records: Sequence[Record]) -> list:
     busy = [its[-1]["worker_cpu_seconds"] / (its[0]["cores"] * len(its)) for its in arriving]
     return [
         *key,
-        sum(len(record.faults) for record in records),
         spread(busy or [math.nan]),
         each("cpu_seconds"),
         each("network_bytes") / 1e6,
         each("GET", "HEAD", "LIST"),
         each("PUT", "POST"),
+        100 * 1000 * sum(price * each(name) for name, price in PRICES.items()),
     ]
 
 
 def _headline(groups: dict, key: tuple[str, str]) -> str:
     ratios = {kind: _p95(groups[key], kind) / _p95(_calm(groups, key[0]), kind) for kind in HEADLINE_CLASSES}
     worst = max(ratios, key=ratios.get)
-    return (
-        f"{key[0]} under {key[1]}: worst class {worst}, p95 {_p95(groups[key], worst):.2f} s, {ratios[worst]:.2f}x calm"
-    )
+    classes = ", ".join(f"{kind} {_p95(groups[key], kind):.3f} s ({ratio:.2f}x)" for kind, ratio in ratios.items())
+    faults = Counter(f"{fault['role']} {fault['kind']}" for record in groups[key] for fault in record.faults)
+    met = ", ".join(f"{name} {count}" for name, count in sorted(faults.items())) or "none"
+    return f"{key[0]} under {key[1]}: worst class {worst}; p95 of {classes}; faults: {met}"
