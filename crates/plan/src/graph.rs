@@ -219,6 +219,14 @@ impl Scan {
     }
 }
 
+impl Graph {
+    /// A guess at the table data that all its scans read.
+    pub fn read_bytes(&self) -> u64 {
+        let bytes = |node: &Node| if let Kind::Scan(scan) = &node.kind { scan.read_bytes() } else { 0 };
+        self.nodes.iter().map(bytes).fold(0, u64::saturating_add)
+    }
+}
+
 impl Join {
     pub fn keys_of(&self, side: usize) -> Vec<usize> {
         self.keys.iter().map(|pair| pair[side]).collect()

@@ -45,6 +45,8 @@ pub struct Planned {
     pub columns: Vec<Column>,
     /// What [`advance`] needs, pinned snapshots included.
     pub plan: Bytes,
+    /// A guess at the table data that the whole plan scans.
+    pub scan_bytes: u64,
     /// Absent for a change that has no rows to write, and so can be committed at once.
     pub first: Option<PlanStep>,
     pub change: Option<Change>,
@@ -114,6 +116,7 @@ pub async fn plan_pinned(
             schema,
             columns,
             plan: Bytes::new(),
+            scan_bytes: 0,
             first: None,
             forecasts: Vec::new(),
             change: analyzed.change,
@@ -135,6 +138,7 @@ pub async fn plan_pinned(
         schema,
         columns,
         plan,
+        scan_bytes: if matches!(analyzed.mode, Mode::Explain { .. }) { 0 } else { graph.read_bytes() },
         first: Some(sendable(first)?),
         forecasts: sendable_forecasts(forecasts),
         change: analyzed.change,

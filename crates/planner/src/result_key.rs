@@ -17,12 +17,11 @@ pub struct ResultKey {
 
 impl ResultKey {
     pub(crate) fn of(mut graph: Graph) -> Self {
-        let (mut parts, mut scan_bytes) = (KeyBuilder::default(), 0u64);
+        let (mut parts, scan_bytes) = (KeyBuilder::default(), graph.read_bytes());
         graph.reusable.clear();
         for node in &mut graph.nodes {
             node.row_bytes = 0;
             if let Kind::Scan(scan) = &mut node.kind {
-                scan_bytes = scan_bytes.saturating_add(scan.read_bytes());
                 (scan.rows, scan.columns, scan.spec.estimates) = Default::default();
                 let files = std::mem::replace(&mut scan.files, Files::Listed(Splits(Vec::new())));
                 parts = parts.part("files", codec::encode(&files));

@@ -70,6 +70,8 @@ pub struct Acceptance {
     pub schema: Bytes,
     /// The whole plan with its pinned snapshots, in the planner's encoding.
     pub plan: Bytes,
+    /// A guess at the table data that the whole plan scans, or 0 if that is unknown.
+    pub scan_bytes: u64,
     pub origin: Option<Origin>,
     /// Present if the statement writes.
     pub change: Option<Change>,

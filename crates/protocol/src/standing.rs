@@ -35,7 +35,7 @@ impl From<Class> for Lane {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Standing {
     pub lane: Lane,
-    /// All the query's work, done and foreseen. See [`work_us`].
+    /// The work by which the query is ranked. See [`work_us`].
     pub work_us: u64,
     /// How many tasks of the stage run at once. Each is taken to need what this attempt does.
     pub width: u32,

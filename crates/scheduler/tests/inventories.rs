@@ -49,7 +49,8 @@ fn a_link_can_carry_the_inventory_of_a_worker_with_very_many_outputs() {
 fn discards_after(sessions: Vec<Vec<ToCoordinator>>) -> Vec<Vec<AttemptId>> {
     let me = NodeId::new(Role::Coordinator, 1);
     let (sql, context, engine_version, columns, schema, plan, origin, change, access) = Default::default();
-    let acceptance = Acceptance { sql, context, engine_version, columns, schema, plan, origin, change, access };
+    let acceptance =
+        Acceptance { scan_bytes: 0, sql, context, engine_version, columns, schema, plan, origin, change, access };
     let first = Record { writer: me, entries: vec![Entry::Accepted(acceptance.into())] };
     let mut scheduler = Scheduler::new(me, owner::Settings::default(), NOW);
     scheduler.handle_accepted(NOW, QueryLog::new("q".parse().unwrap(), &first).unwrap(), Vec::new());

@@ -24,6 +24,7 @@ fn accepted_by_another() -> QueryLog {
     let context = Arc::new(QueryContext::default());
     let (sql, engine_version, columns, schema, plan) = Default::default();
     let acceptance = Acceptance {
+        scan_bytes: 0,
         sql,
         context,
         engine_version,

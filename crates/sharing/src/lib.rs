@@ -4,7 +4,7 @@
 //!
 //! 1. Each lane has a guaranteed share ([`Shares`]). What a lane leaves unused goes to the shortest that wants it.
 //! 2. Within a lane, users get equal parts.
-//! 3. Of one user's queries, the one with the least work goes first. The oldest keeps a part all the same, so none is
+//! 3. Of one user's queries, the one with the least work left goes first. The oldest keeps a part all the same, so none is
 //!    passed over for ever.
 //!
 //! The crate reads no clock and does no I/O. It does not know what it shares out: costs are in the caller's unit.

@@ -108,6 +108,7 @@ impl QueryService {
             columns,
             schema,
             plan,
+            scan_bytes: 0,
             change,
         };
         Ok(Record { writer: self.id, entries: vec![Entry::Accepted(acceptance.into())] })

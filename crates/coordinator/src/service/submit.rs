@@ -446,6 +446,7 @@ impl QueryService {
             columns: planned.columns,
             schema: Page::empty(&planned.schema).map_err(no_schema)?.ipc,
             plan: planned.plan,
+            scan_bytes: planned.scan_bytes,
             origin: Some(origin),
             access: self.granted_to(&user, planned.access),
         };

@@ -189,7 +189,8 @@ impl World {
     async fn submit(&self, ledger: &Ledger, query: &QueryId, serial: u64) -> Result<(), LedgerError> {
         let context = QueryContext { ledger_time_us: ORIGIN.as_micros() as i64, ..QueryContext::default() }.into();
         let (origin, sql, engine_version, columns, schema, plan, change, access) = Default::default();
-        let acceptance = Acceptance { origin, sql, context, engine_version, columns, schema, plan, change, access };
+        let acceptance =
+            Acceptance { scan_bytes: 0, origin, sql, context, engine_version, columns, schema, plan, change, access };
         let writer = NodeId::new(Role::Coordinator, serial);
         let record = Record { writer, entries: vec![Entry::Accepted(acceptance.into())] };
         if ledger.append(query, 0, &record).await? == Appended::Written {

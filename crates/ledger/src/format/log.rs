@@ -137,6 +137,7 @@ message!(Acceptance for live::Acceptance {
     plan: Bytes = (bytes = "bytes", tag = "6"),
     change: Option<Change> = (message, optional, tag = "7"),
     origin: Option<Origin> = (message, optional, tag = "15"),
+    scan_bytes: u64 = (uint64, tag = "29"),
     access: Access = (message, required, tag = "30"),
 });
 

@@ -84,6 +84,7 @@ fn accepted() -> Record {
         reuse_scope: None,
     };
     record(Entry::Accepted(Arc::new(Acceptance {
+        scan_bytes: 0,
         sql: "SELECT 1".into(),
         context: context.into(),
         engine_version: 9,

@@ -21,6 +21,7 @@ fn node(number: u64) -> NodeId {
 fn acceptance(plan_bytes: usize) -> Record {
     let context = QueryContext { user: "ada".into(), ledger_time_us: ACCEPTED_AT_US, ..QueryContext::default() };
     let acceptance = Acceptance {
+        scan_bytes: 0,
         origin: None,
         sql: "SELECT 1".into(),
         context: context.into(),

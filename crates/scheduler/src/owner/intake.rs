@@ -65,7 +65,8 @@ impl Scheduler {
         let (lanes, readers) = (self.shared.pressure.own().clone(), self.relay.readers());
         let running = self.accounts.summary(&self.admissions, &self.shared.pressure.peers);
         let offers = self.queries.values().filter_map(|it| it.offer_to_peers(&self.shared)).take(MOST_OFFERS).collect();
-        codec::encode(&Demand { lanes, running, readers, offers, census: self.shared.census() })
+        let (census, history) = (self.shared.census(), self.shared.history.heaviest());
+        codec::encode(&Demand { lanes, running, readers, offers, census, history })
     }
 
     pub fn offered(&self) -> Offered {
@@ -83,6 +84,9 @@ impl Scheduler {
         let mut peers: Vec<_> = alive.iter().filter_map(demand).chain(orphaned).collect();
         for (id, page) in peers.iter_mut().flat_map(|peer| std::mem::take(&mut peer.readers)) {
             self.queries.get_mut(&id).into_iter().for_each(|query| query.handle_reader(&self.shared, page));
+        }
+        for (shape, need) in peers.iter_mut().flat_map(|peer| std::mem::take(&mut peer.history)) {
+            self.shared.history.adopt(shape, need);
         }
         self.shared.pressure.peers = peers;
     }

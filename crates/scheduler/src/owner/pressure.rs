@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::Settings;
 use super::admission::Running;
 use super::census::Census;
+use super::history::{Need, Shape};
 use super::query::Offer;
 use crate::Time;
 
@@ -38,6 +39,8 @@ pub(super) struct Demand {
     /// The queries that it asks its peers to take.
     pub offers: Vec<Offer>,
     pub census: Census,
+    /// What the heaviest queries that it knows of need.
+    pub history: Vec<(Shape, Need)>,
 }
 
 impl Demand {

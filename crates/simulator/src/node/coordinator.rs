@@ -279,6 +279,7 @@ impl World {
             columns,
             schema,
             plan,
+            scan_bytes: in_all(&shape.stages, |work| work.scan_bytes),
             origin: None,
             change,
             access: Default::default(),

@@ -268,7 +268,7 @@ impl Query {
     /// `None` unless it competes for workers.
     pub fn priority(&self, shared: &Shared) -> Option<Priority> {
         (self.is_admitted && !self.is_paused(shared))
-            .then(|| Priority::of_query(self.context(), self.lane(), self.workload.work_us()))
+            .then(|| Priority::of_query(self.context(), self.lane(), self.workload.ranked_work_us()))
     }
 
     /// What it has yet to do, unless it is paused, and what it has done since this was last asked.

@@ -23,6 +23,8 @@ pub(super) struct Workload {
     stages: Vec<Seen>,
     measured: Need,
     expected: Need,
+    /// The part of the work that it has done, as far as its shape foretold that.
+    foreseen_done_us: u64,
     lane: Lane,
     served_us: u64,
 }
@@ -48,8 +50,9 @@ impl Workload {
             shape: Shape::of(acceptance),
             class: acceptance.context.class,
             stages: Vec::new(),
-            measured: Need::default(),
+            measured: Need { scan_bytes: acceptance.scan_bytes, ..Need::default() },
             expected: Need::default(),
+            foreseen_done_us: 0,
             lane: acceptance.context.class.into(),
             served_us: 0,
         }
@@ -61,6 +64,12 @@ impl Workload {
 
     pub fn work_us(&self) -> u64 {
         self.expected.work_us
+    }
+
+    /// The work by which it is ranked: what is left of it. Work that its shape did not foretell stays counted when it is
+    /// done, since a query that has gone on for so long is likely to have as much again in stages that are not defined yet.
+    pub fn ranked_work_us(&self) -> u64 {
+        self.expected.work_us - self.foreseen_done_us
     }
 
     /// An attempt has got from `before` to `now`.
@@ -98,12 +107,14 @@ impl Workload {
         for estimate in graph.stages().iter().map(|stage| self.estimate(shared, stage)) {
             (all, computing_us) = (all.plus(estimate.all), estimate.computing_us.saturating_add(computing_us));
         }
-        let scan_bytes = graph.stages().iter().map(|stage| stage.definition().scan_bytes).sum();
+        let scan_bytes = self.measured.scan_bytes;
         let alone_us = computing_us.max(shared.store_rate.time_us(all.store_bytes));
         self.measured = Need { work_us: all.work_us(), alone_us, scan_bytes };
         let usual = shared.history.of(self.shape).unwrap_or_default().scaled_to(scan_bytes);
         self.expected =
             Need { work_us: usual.work_us.max(all.work_us()), alone_us: usual.alone_us.max(alone_us), scan_bytes };
+        let done_us = graph.stages().iter().map(|stage| stage.tally().profile().metrics.work_us()).sum();
+        self.foreseen_done_us = usual.work_us.min(done_us);
         let long_after_us = shared.settings.long_after.as_micros() as u64;
         let lane = if self.expected.alone_us > long_after_us { Lane::Long } else { self.class.into() };
         // It may never end, and fifty more like it should not each have to prove the same.
@@ -124,7 +135,7 @@ impl Workload {
         let left_us = (shared.settings.long_after.as_micros() as u64).saturating_sub(elsewhere_us);
         Standing {
             lane: self.lane,
-            work_us: self.work_us(),
+            work_us: self.ranked_work_us(),
             width: width as u32,
             long_after_us: left_us * width / tasks,
         }
