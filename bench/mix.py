@@ -92,6 +92,9 @@ def run_mix(options: Options) -> bool:
     engines.install(options.peers)
     options.mbit = options.mbit or (STORM_MBIT if "storm" in options.profiles else None)
     with _linked_copy(base) as folder, open_site(options, folder, hosts=True) as site:
+        if site.proxy:
+            # Or the S3 service would need nearly as many cores as the workers, and be the limit.
+            site.proxy.mirror(site.tables, folder)
         rate = options.rate or _calibrate(options, site)
         for seed in map(int, options.seeds):
             counts = load.mixed_counts(rate, options.duration)

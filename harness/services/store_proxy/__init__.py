@@ -9,7 +9,7 @@ from urllib.parse import urlencode, urlsplit
 from ...paths import CACHE, build_once
 from ...system.process import Process, free_port
 from ...system.wire import Connections, answers
-from ..s3 import s3_env
+from ..s3 import s3_client, s3_env
 
 SOURCE = Path(__file__).with_name("main.rs")
 # Time to first byte and throttling of a cloud object store on an ordinary day.
@@ -58,6 +58,17 @@ class StoreProxy:
     def hold(self, *texts: str) -> None:
         """Keeps just the requests whose path contains one of these waiting, which stops a query at a known point."""
         Connections().request("GET", self.endpoint, f"/_proxy/hold?{','.join(texts)}")
+
+    def mirror(self, url: str, folder: Path) -> None:
+        """Serves reads below the s3:// URL from its original in `folder`, at a fraction of the S3 service's CPU time.
+
+        They meet all conditions but `bytes_per_s`. The folder's files must not change.
+        """
+        place, client = urlsplit(url), s3_client(s3_env(f"http://{self._upstream}"))
+        for file in folder.rglob("*.parquet"):
+            key = f"{place.path.strip('/')}/{file.relative_to(folder)}"
+            e_tag = client.head_object(Bucket=place.netloc, Key=key)["ETag"].strip('"')
+            Connections().request("GET", self.endpoint, f"/_proxy/mirror?/{place.netloc}/{key},{e_tag},{file}")
 
     def release(self) -> None:
         self.hold()

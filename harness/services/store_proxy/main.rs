@@ -4,13 +4,17 @@
 //! conditions, among which `stall_every=N` stops every Nth read of a Parquet file half way through its body.
 //! `bytes_per_s=N` shares that much evenly among all connections, both ways together, and `full=1` refuses writes.
 //! `GET /_proxy/hold?A,B` keeps requests waiting while their path contains one of the texts.
+//! `GET /_proxy/mirror?PATH,ETAG,FILE` has ranged reads of that object answered from a local file.
 //! Any `/_proxy` request is answered with the counters. Other requests pass unchanged, so signatures hold.
 //! It needs only `rustc`, and a thread for each direction of a connection lets the kernel move the bytes.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Condvar, Mutex};
@@ -23,6 +27,8 @@ const Z_99: f64 = 2.326;
 
 /// By name. One that is absent is zero.
 static CONDITIONS: Mutex<BTreeMap<String, f64>> = Mutex::new(BTreeMap::new());
+/// By the path of an object: its ETag and its local file.
+static MIRRORS: Mutex<BTreeMap<String, (String, String)>> = Mutex::new(BTreeMap::new());
 static HOLD: Mutex<String> = Mutex::new(String::new());
 static HOLD_CHANGED: Condvar = Condvar::new();
 static COUNTERS: Mutex<BTreeMap<String, u64>> = Mutex::new(BTreeMap::new());
@@ -90,6 +96,10 @@ fn relay_requests(client: &TcpStream, mut server: &TcpStream, upstream: &str) ->
                 answer_half(client, upstream, &head)?;
                 return io::copy(&mut requests, &mut io::sink()).map(drop);
             }
+            if let Some((e_tag, file, range)) = (method == "GET").then(|| mirrored(target, &head)).flatten() {
+                answer_range(client, &e_tag, &file, range)?;
+                continue;
+            }
             server.write_all(head.as_bytes())?;
             carry(&mut body, server)?;
         }
@@ -117,6 +127,39 @@ fn carry(from: &mut impl Read, mut to: &TcpStream) -> io::Result<()> {
             return Ok(());
         }
     }
+}
+
+/// The ETag and the local file of a mirrored object, and the range that is asked for.
+fn mirrored(target: &str, head: &str) -> Option<(String, File, Range<u64>)> {
+    let (e_tag, file) = MIRRORS.lock().unwrap().get(target)?.clone();
+    let file = File::open(file).ok()?;
+    let size = file.metadata().ok()?.len();
+    let range = match header(head, "range")?.strip_prefix("bytes=")?.split_once('-')? {
+        ("", length) => size.saturating_sub(length.parse().ok()?)..size,
+        (first, "") => first.parse().ok()?..size,
+        (first, last) => first.parse().ok()?..size.min(last.parse::<u64>().ok()? + 1),
+    };
+    (!range.is_empty()).then_some((e_tag, file, range))
+}
+
+fn answer_range(mut client: &TcpStream, e_tag: &str, file: &File, range: Range<u64>) -> io::Result<()> {
+    const CHUNK_BYTES: usize = 120 << 10;
+    let (Range { start, end }, size) = (range, file.metadata()?.len());
+    let head = format!(
+        "HTTP/1.1 206 Partial Content\r\nETag: \"{e_tag}\"\r\nContent-Range: bytes {start}-{}/{size}\r\n\
+        Content-Length: {}\r\n\r\n",
+        end - 1,
+        end - start,
+    );
+    client.write_all(head.as_bytes())?;
+    let mut buffer = [0; CHUNK_BYTES];
+    for at in (start..end).step_by(CHUNK_BYTES) {
+        let chunk = &mut buffer[..CHUNK_BYTES.min((end - at) as usize)];
+        file.read_exact_at(chunk, at)?;
+        client.write_all(chunk)?;
+        count("bytes_carried", chunk.len() as u64);
+    }
+    Ok(())
 }
 
 fn is_due_to_stall() -> bool {
@@ -147,11 +190,12 @@ fn read_head(requests: &mut impl BufRead) -> io::Result<Option<String>> {
 
 /// S3 takes no body without one.
 fn content_length(head: &str) -> u64 {
-    head.lines()
-        .filter_map(|line| line.split_once(':'))
-        .find(|(name, _)| name.eq_ignore_ascii_case("content-length"))
-        .and_then(|(_, value)| value.trim().parse().ok())
-        .unwrap_or(0)
+    header(head, "content-length").and_then(|value| value.parse().ok()).unwrap_or(0)
+}
+
+fn header<'a>(head: &'a str, wanted: &str) -> Option<&'a str> {
+    let mut headers = head.lines().filter_map(|line| line.split_once(':'));
+    headers.find(|(name, _)| name.eq_ignore_ascii_case(wanted)).map(|(_, value)| value.trim())
 }
 
 fn answer(mut client: &TcpStream, status: &str, body: &str) -> io::Result<()> {
@@ -163,6 +207,10 @@ fn control(query: &str) -> String {
     if let Some(text) = query.strip_prefix("/hold?") {
         *HOLD.lock().unwrap() = text.to_owned();
         HOLD_CHANGED.notify_all();
+    } else if let Some(mirror) = query.strip_prefix("/mirror?") {
+        if let [path, e_tag, file] = mirror.splitn(3, ',').collect::<Vec<_>>()[..] {
+            MIRRORS.lock().unwrap().insert(path.to_owned(), (e_tag.to_owned(), file.to_owned()));
+        }
     } else if let Some(query) = query.strip_prefix('?') {
         let pairs = query.split('&').filter_map(|pair| pair.split_once('='));
         *CONDITIONS.lock().unwrap() =
