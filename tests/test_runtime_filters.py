@@ -53,6 +53,10 @@ def test_no_filter_is_made_of_a_whole_table_that_has_every_key(new_cluster, tmp_
 
     for side, filters in {"orders": False, "recent": True, "(SELECT * FROM orders WHERE k % 2 = 0)": True}.items():
         assert ("RuntimeFilter" in plan(f"SELECT count(*) FROM {side} JOIN lines USING (k)")) == filters, side
+    for join, filters in {"LEFT JOIN": False, "JOIN": True}.items():
+        side = f"(SELECT o.k, r.k AS other FROM orders o {join} recent r ON o.k = r.k + 5)"
+        stages = plan(f"SELECT count(other), sum(i) FROM {side} LEFT JOIN lines USING (k)").split("Stage ")
+        assert any("RuntimeFilter" in stage for stage in stages if "scan lines" in stage) == filters, stages
     # These lines have more bytes than the orders, but so few rows that their hash table is the smaller.
     joined = plan("SELECT max(s) FROM orders JOIN lines USING (k) WHERE sign(i % 50) <> 1")
     assert "Stage 0 (scan orders)" in joined and "[build] Read: stage 1\n" in joined, joined

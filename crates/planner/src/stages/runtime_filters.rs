@@ -6,7 +6,7 @@
 //! them, each task a part, and the scans read that. To lineage these are stages like any other.
 
 use holdfast_plan::body::{Action, KeyFilter, KeySource, Operator, Routing};
-use holdfast_plan::graph::{Join, Kind, NodeIndex, Origin, ScanColumn};
+use holdfast_plan::graph::{Join, Kind, NodeIndex, Origin, Scan, ScanColumn};
 use holdfast_protocol::{Repeatability, StageId};
 
 use super::exchange::Size;
@@ -151,13 +151,20 @@ impl Walk<'_> {
     /// Whether the side has every row of a table whose `key` spans all values of the other side's. Such a join is almost
     /// always along a foreign key, so a filter would drop nothing.
     fn is_whole_table_spanning(&self, side: NodeIndex, key: usize, size: Size, other: Reach) -> bool {
-        let mut node = &self.graph.nodes[side];
-        while node.is_projection {
-            node = &self.graph.nodes[node.inputs[0]];
-        }
         let ends = self.columns[side][key].reach.ends.zip(other.ends);
-        matches!(&node.kind, Kind::Scan(scan) if !scan.spec.has_filters() && size.rows >= scan.rows)
+        self.preserved_scan(side, key).is_some_and(|scan| !scan.spec.has_filters() && size.rows >= scan.rows)
             && ends.is_some_and(|(own, other)| own.0 <= other.0 && other.1 <= own.1)
+    }
+
+    /// The scan that a column comes from, if only projections and joins that preserve its rows lie between.
+    fn preserved_scan(&self, index: NodeIndex, column: usize) -> Option<&Scan> {
+        let node = &self.graph.nodes[index];
+        let origin = match &node.kind {
+            Kind::Scan(scan) => return Some(scan),
+            Kind::Join(join) => node.origins[column].iter().find(|origin| !join.sides[origin.input].needs_match)?,
+            _ => node.origins[column].first().filter(|_| node.is_projection)?,
+        };
+        self.preserved_scan(node.inputs[origin.input], origin.column)
     }
 
     /// `None` for a text, whose length is a guess that must not let too large a filter through.
