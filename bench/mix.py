@@ -14,13 +14,14 @@ from harness import History, paths
 from . import churn, engines, load
 from .cascade import play_cascade
 from .cold.measure import NO_CACHES
-from .cores import Cores
+from .cores import Cores, pinned
 from .freight import tables, writer
 from .freight.answers import Checker
 from .freight.queries import Templates
 from .options import (
     Commands,
     Options,
+    absolute,
     add_command,
     add_node_options,
     add_service_options,
@@ -44,6 +45,7 @@ def add_commands(commands: Commands) -> None:
     add("--profiles", type=names, default="calm,harsh", help=f"any of {','.join(churn.PROFILES)}")
     add("--seeds", type=names, default="1,2,3", help="of the arrivals, the parameters and the faults")
     add("--durability", type=names, default="", help="settings to run under churn beside the default")
+    add("--builds", type=names, default="", help="NAME=PATH of other builds, to run in turn with --binary")
     add("--peers", type=names, default="", help="trino, trino-fte or both")
     add(
         "--peer-warm-seconds", type=float, default=60, help="of every template in turn first, for a peer's JIT compiler"
@@ -89,6 +91,7 @@ def run_mix(options: Options) -> bool:
     checker, records = Checker(base, live_files(options, options.layout)), []
     if not options.caches:
         options = changed(options, worker_set=[*NO_CACHES.items(), *options.worker_set])
+    cores = Cores(options.workers, options.worker_cores)
     engines.install(options.peers)
     options.mbit = options.mbit or (STORM_MBIT if "storm" in options.profiles else None)
     with _linked_copy(base) as folder, open_site(options, folder, hosts=True) as site:
@@ -102,17 +105,20 @@ def run_mix(options: Options) -> bool:
             for label, profile, its_options in _contestants(options):
                 record = Record(label, profile, seed, options.duration)
                 answers = _run(record, planned, its_options, site)
-                record.violations += checker.faults(answers)
+                with pinned([*cores.fleet, *cores.spare]):
+                    record.violations += checker.faults(answers)
                 record.save(options.out, "all")
                 records.append(record)
                 print(f"seed {seed}, {label}, {profile}: {len(answers)} of {len(planned)} queries completed")
-    fleet = Cores(options.workers, options.worker_cores).describe()
+    fleet = cores.describe()
     return report(records, options.out, f"{fleet}; freight scale {options.scale:g}, {rate:.2f} queries a second")
 
 
 def _contestants(options: Options) -> Iterator[tuple[str, str, Options]]:
     for profile in options.profiles:
         yield "holdfast", profile, options
+        for name, path in (text.split("=", 1) for text in options.builds):
+            yield f"holdfast+{name}", profile, changed(options, binary=absolute(path))
         for durability in options.durability if profile != "calm" else ():
             yield f"holdfast+{durability}", profile, with_settings(options, durability=durability)
         for peer in options.peers:
