@@ -181,6 +181,8 @@ pub(super) struct Query {
     reprieve: Option<Reprieve>,
     poison: PoisonBackoff,
     workload: Workload,
+    /// The slots that the fleet had when this owner got the query.
+    first_slots: u32,
     zone: Option<ZoneId>,
     spread: Spread,
     /// A copy of the setting.
@@ -229,6 +231,7 @@ impl Query {
             poison: PoisonBackoff::new(&log.crashes),
             workload: Workload::new(&log.acceptance),
             postponed: BTreeSet::new(),
+            first_slots: shared.fleet.placement.slots(),
             zone: None,
             spread: Spread::default(),
             overlap_after: shared.settings.overlap_after,

@@ -9,6 +9,9 @@
 //! worker 3                               |- 7.2 -|
 //! ```
 //!
+//! The same holds for a stage that was planned with a task for each slot, if a worker has left since. Its surplus tasks
+//! would make a second round by themselves.
+//!
 //! The planner says how each task can be cut, and `graph` keeps the books. This file only decides when it pays.
 
 use std::time::Duration;
@@ -28,14 +31,16 @@ const LEAST_TASK_US: u64 = 250_000;
 const LATE_FACTOR: u64 = 3;
 
 impl Query {
-    /// Cuts the stage's lost tasks, unless so many are missing that whole ones keep the fleet busy.
+    /// Cuts the stage's surplus tasks, and its lost ones unless so many are missing that whole ones keep the fleet busy.
     pub(super) fn cut_lost_tasks(&mut self, shared: &mut Shared, id: StageId, under_way: &UnderWay) {
         let stage = &self.graph[id];
-        if stage.tally().mean_run_us().is_none_or(|us| us < LEAST_TASK_US)
-            || !self.leaves_fleet_idle(shared, stage, under_way)
-        {
+        if stage.tally().mean_run_us().unwrap_or_else(|| self.workload.task_work_us(shared, stage)) < LEAST_TASK_US {
             return;
         }
+        let (tasks, slots) = (stage.tasks().len() as u32, shared.fleet.placement.slots());
+        let has_surplus = tasks <= self.first_slots.min(slots + slots / 2);
+        let is_surplus = |index: u32| has_surplus && index >= slots && !stage.task(index).was_launched();
+        let leaves_fleet_idle = self.leaves_fleet_idle(shared, stage, under_way);
         let is_lost = |task: TaskId| {
             stage.has_loss(task.index) || self.attempts.of(task).any(|(_, it)| shared.fleet.is_suspect(it.worker))
         };
@@ -43,7 +48,11 @@ impl Query {
         let can_be_cut = |index: u32| {
             stage.pieces_of(index) > 0 && !stage.task(index).is_cut() && stage.retries(index).tried().is_empty()
         };
-        let is_due = |&task: &TaskId| !under_way.whole[task.index as usize] && can_be_cut(task.index) && is_lost(task);
+        let is_due = |&task: &TaskId| {
+            !under_way.whole[task.index as usize]
+                && can_be_cut(task.index)
+                && (is_surplus(task.index) || (leaves_fleet_idle && is_lost(task)))
+        };
         for task in Vec::from_iter(stage.missing().filter(is_due)) {
             shared.counters.count(Event::TaskCut);
             self.graph[id].cut(task.index);

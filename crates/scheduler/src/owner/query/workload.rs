@@ -146,6 +146,11 @@ impl Workload {
         self.estimate(shared, stage).all.cpu_us
     }
 
+    /// Of a mean task of the stage.
+    pub fn task_work_us(&self, shared: &Shared, stage: &StageState) -> u64 {
+        self.estimate(shared, stage).all.work_us() / stage.tasks().len() as u64
+    }
+
     fn longest_attempt_us(&self) -> u64 {
         self.stages.iter().map(|seen| seen.most_cpu_us).max().unwrap_or(0)
     }
