@@ -177,7 +177,9 @@ impl Placing<'_> {
     /// A task near the front whose home is free, or hardly busier than the worker that would get it otherwise.
     fn at_home(&self, first: u32, fallback: NodeId) -> Option<(u32, NodeId)> {
         let window = self.stage.need().pending().iter().take_while(|index| index.abs_diff(first) < AFFINITY_WINDOW);
-        window.map_while(|&index| Some((index, self.homes.of(index)?))).find(|&(index, home)| {
+        // Pieces come after the whole tasks, so that they even out the workers.
+        let whole = window.filter(|&&index| !self.stage.task(index).is_cut());
+        whole.map_while(|&index| Some((index, self.homes.of(index)?))).find(|&(index, home)| {
             let will_do = home == fallback
                 || self.placement.is_free(home, self.lane)
                 || self.placement.is_hardly_busier(home, fallback, self.lane);
