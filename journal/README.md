@@ -245,3 +245,11 @@ Entries also use these words, each of which belongs to one mechanism.
 | private name, holding, note | A name in a REST catalog that only one statement uses; the one through which it creates or drops a relation; and what a commit puts in the query's log for later tries. |
 | risk, premium | How often workers are being lost; and the share of work that goes to saving even when none is. |
 | rollback, stake | Discarding a choice with everything that was made from it; and the work that this would throw away. |
+| seal | To rule out a rollback, by saving the volatile outputs beneath a page. |
+| set aside | Quarantined: the worker gets no tasks, because it failed probes that others passed. |
+| canvass, reprieve | Before a file is reported as bad, its task is tried on every remaining worker; and the wait for workers that may yet join. |
+| witness | What detects a ledger that was rolled back: each coordinator, and the store, remember its highest sequence number. |
+| doomed | Said of an output that its holder's notice is too short to save. It can still be read while it is made again. |
+| needed, spare, released | What a stage's outputs are still good for: for readers; only in case a reader must run again; or nothing. |
+| announce, forestall | To note in the ledger that a write may be about to be accepted; and to abort it before that, by writing its first record with an ending. |
+| in doubt | Said of a commit of which an earlier request may have reached the catalog. |

@@ -52,7 +52,7 @@ So tasks with one range of hashes still cannot be cut. A notice of 30 s saves un
 and a fifth of the join run twice. Between losses the shuffle also moves 3.2 GB/s, not 5.5. Our guess is the fullest holder, since newcomers hold little. Placing tasks by what workers hold was not tried.
 
 ## 2,500 workers
-`large-query.txt` shuffles 5 TB in 2,253 s when calm, and in 2,372 under `brief`. That is **1.02 times the ideal** from the notices, against a target of 1.10.
+This is one seed, recorded in `d44c3d8f`. `large-query.txt` shuffles 5 TB in 2,253 s when calm, and in 2,372 under `brief`. That is **1.02 times the ideal** from the notices, against a target of 1.10.
 The same shuffle made by an eighth of the scans takes 460 and 546 s, which is 1.15 times. So the cost is mostly in the readers' one round of two minutes, and a long scan hides it.
 
 ## What is left
