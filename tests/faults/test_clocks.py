@@ -178,10 +178,11 @@ def test_a_coordinator_that_wakes_ages_nothing_that_its_replacement_began(new_cl
     client, began = Client([new.url]), time.monotonic()
     ended, waiting = (client.submit(SQL)["id"] for _ in range(2))
     client.cancel(ended)
-    # Only after this does "active" mean a new heartbeat, and not the one from before the pause.
-    wait_until(lambda: client.nodes()[old.id]["state"] != "active", "its silence to be noticed")
+    # It can move the clock only within 2 s of its replacement's start, so nothing may be waited for first.
     old.thaw()
     cluster.wait_ready()
+    # The heartbeat from before the pause still counts as "active". A new one comes within this time.
+    time.sleep(1)
     new.kill()
 
     # What the replacement began is now up to the one that woke.

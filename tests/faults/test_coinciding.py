@@ -1,7 +1,5 @@
 """Two faults at once. Every query still ends and frees its slots, and only what was lost is done again."""
 
-import re
-
 import pytest
 
 from harness import Client, Cluster, Node, wait_until
@@ -131,18 +129,11 @@ def test_losing_the_owner_with_every_worker_late_in_a_chain_repeats_no_saved_sta
     assert {attempt.stage for attempt in profile.attempts} == {profile.stages[-1]["id"]}
 
 
-def appends(coordinator: Node) -> int:
-    """How many records its scheduler has added to queries' logs."""
-    metrics = Client([coordinator.url]).request("GET", "/metrics").body.decode()
-    return sum(map(int, re.findall(r'holdfast_ledger_append_seconds_count\{outcome="written"\} (\d+)', metrics)))
-
-
 def test_tasks_that_run_again_are_counted_when_their_owner_is_lost_with_them(stalled_scan, tpch_oracle):
     scan = stalled_scan("lineage")
     owner = scan.cluster.coordinators[0]
-    # Launches reach the ledger with a checkpoint. The next one may have been drawn up already, so wait for two.
-    before = appends(owner)
-    wait_until(lambda: appends(owner) >= before + 2, "the launches to be in the ledger")
+    # Launches reach the ledger once a second. Waiting for an append would also pass on the one of an idle query.
+    let_age(owner, scan.query, 3)
     owner.kill()
     scan.holder.kill()
 

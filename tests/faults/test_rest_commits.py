@@ -471,6 +471,7 @@ def test_of_two_statements_that_drop_one_schema_only_one_is_complete(lake):
     lake.direct(f"CREATE SCHEMA {lake.schema}_new")
     lake.gateway.on("^DELETE", start_rival)
     assert (lake.run(sql), lake.ending(rivals[0])) == ("complete", "SCHEMA_NOT_FOUND")
+    lake.wait_until_tidy()
 
 
 @pytest.mark.parametrize(("words", "ending"), [("", "COMMIT_UNKNOWN"), ("IF EXISTS", "complete")])
@@ -962,15 +963,16 @@ def test_a_table_that_moves_below_the_levels_that_are_searched_is_not_taken_for_
         assert lake.run("INSERT INTO t VALUES 2") == "COMMIT_UNKNOWN"
 
 
+@pytest.mark.parametrize("arrives", [False, True])
 @pytest.mark.parametrize(("kind", "at"), [("insert", COMMIT), ("create table", COMMIT), ("create table", PUBLISH)])
-def test_a_write_waits_for_a_coordinator_that_has_its_catalog(kind, at, mortal, iceberg_rest, another_server):
+def test_a_write_waits_for_a_coordinator_that_has_its_catalog(kind, at, arrives, mortal, iceberg_rest, another_server):
     """The other catalog has the same schema, and the same table under the same name."""
     lake, (before, sql, after, _), other = mortal, STATEMENTS[kind], another_server.pyiceberg()
     lake.direct("SELECT 1", *before)
     other.create_namespace(lake.schema)
     for name in lake.other.list_tables(lake.schema):
         other.register_table(name, lake.other.load_table(name).metadata_location)
-    query = kill_owner_at(lake, sql, at, arrives=False)
+    query = kill_owner_at(lake, sql, at, arrives)
     with Gateway(another_server.url) as gateway:
         replace_owner(lake, gateway.url, iceberg_rest.url, stall_seconds=3600)
         successor = lake.cluster.coordinators[-1]
@@ -993,5 +995,5 @@ def test_a_write_is_finished_by_another_way_to_its_catalog(kind, arrives, tmp_pa
         # A rename that never arrived is not sent again.
         is_lost = kind == "rename" and not arrives
         replace_owner(lake, url, url, **{"stall_seconds": 2} if is_lost else {})
-        assert lake.ending(query) == ("COMMIT_UNKNOWN" if is_lost else "complete")
-        assert lake.other.table_exists((lake.schema, "t")) if is_lost else lake.contents() == after
+        expected = ("COMMIT_UNKNOWN", {"t": [1]}) if is_lost else ("complete", after)
+        assert (lake.ending(query), lake.contents()) == expected
