@@ -120,6 +120,40 @@ Each change to an existing test was reviewed in the same way, apart from its aut
 - **The simulator's upload of a discarded output now stores nothing**, as the real worker aborts it. No checker changed.
   An aborted upload that lands all the same is no longer modelled.
 
+### The changes since 0.2
+A reviewer who had written none of them read the lines that were removed from `tests/faults`, `check/` and the simulator's checkers since `30fea0d4`.
+No check of rows was lost. Most expectations that became `COMMIT_UNKNOWN` follow [the new commit](rest-commit.md), and each is still one exact ending.
+
+**Five tests had become weaker, and are as strict again.** The engine passes them all. None was tried against a broken engine.
+
+| test | what had been lost |
+|---|---|
+| Reruns are counted though their owner is lost | It waited for two appends, which an idle query makes every 10 s, so it no longer showed that launches are recorded each second. It now waits for 3 s of the query's age. |
+| A coordinator that wakes ages nothing | It waited 1.4 s for the silence to be noticed, of the 2 s in which the clock can be hurried. It wakes the coordinator at once again. |
+| A commit is taken over with another catalog | The case of a `CREATE` whose private table had already been made |
+| A lost rename is taken over by another way | It saw only that the old name was there. It reads every name's rows again. |
+| Two drops of one schema | That they leave nothing in the catalog |
+
+**Looser for a reason.** The cascade test allows pieces, and rebuilds that the scheduler counts as moved. Five files that silence no node have slower failure detectors.
+Two bounds of 30 s on a skewed clock allow for the time that a node waited for a core. Two seeds of the simulator that were expected to fail gave way to scripts.
+[The second mend of the durability test](tests-and-luck.md#an-owner-with-nothing-to-leave-behind) is as strict as the old test: only its victim is chosen differently.
+
+**Looser than they need be**, at the time of the review:
+
+- The check's mover gives up both names after *any* rename through REST that did not complete. So it no longer sees one that failed for certain strike a name that is used again.
+- The check excuses `COMMIT_UNKNOWN` for a rename that was not made whenever any fault of a coordinator or of etcd overlaps it. Only the 90% that must complete bound how often.
+- The simulator excuses `COMMIT_UNKNOWN` without asking whether a request was ever sent, if the table is gone or the catalog was out of reach. After a long cut it does so even for a read.
+
+**Six promises are narrower**, and [the changelog](../CHANGELOG.md#promises-that-are-narrower) has them.
+
+| id | the behaviour | was the narrowing planned? |
+|---|---|---|
+| A14, X2 | Changed, with reuse | Yes |
+| B4, W2 | The old text was untrue. `COMMIT_UNKNOWN` is also more common. | Yes |
+| W3 | Changed. The old text was [untrue after a restore](bugs/writes-restored-while-its-catalog-is-down.md), but held after a mere restart. | No. It follows from the rule that nothing is guessed. |
+| W5 | Changed, by [leases](leases-on-files.md), also for a cluster that has no copy | No. It follows from the rule that a copy deletes nothing that its original commits. |
+| L7 | Changed: [proofs of a 429 have a budget](ledger-overload.md). 0.2 already said 503 while an earlier request was in doubt. | No. It follows from answering refusals from memory. |
+
 A test that stops a query by holding the store should assert that the query stopped.
 
 ## Widening it
