@@ -26,6 +26,8 @@ const DOUBLINGS: u32 = 4;
 const FEW_OUTPUTS: usize = 32;
 /// until the holder has failed so many rounds.
 const ROUNDS_WITHOUT_STORE: u32 = 2;
+/// After so many failures in a row, the store is taken to refuse all the outputs that it failed to give when last asked.
+const CONCLUSIVE_STORE_FAILURES: usize = 8;
 
 /// The output is half read and nowhere to be had, so the attempt that reads it must start again.
 #[derive(Clone, Copy, Debug)]
@@ -88,6 +90,8 @@ pub struct Progress {
     lacking: BTreeSet<Source>,
     /// The tasks that are being read in pieces, and how many each has.
     cuts: BTreeMap<u32, usize>,
+    /// The fetches that the store has not answered since it last gave a piece.
+    store_failures: usize,
 }
 
 impl Progress {
@@ -101,6 +105,7 @@ impl Progress {
             producers,
             queues: Queues::default(),
             cuts: BTreeMap::new(),
+            store_failures: 0,
         }
     }
 
@@ -113,12 +118,18 @@ impl Progress {
         !self.is_done() && self.lacking.len() == self.producers.len()
     }
 
+    /// The owner gives up an output that is reported as refused for long. But one that failed once may wait that long for its
+    /// next turn, behind thousands of others. So such failures are not reported while the store is giving other outputs.
     pub fn misses(&self) -> Vec<Miss> {
+        let has_failed = |source: &&Source| self.producers[source].store_miss == Some(MissReason::StoreFailed);
+        let is_refusing =
+            self.store_failures >= self.lacking.iter().filter(has_failed).take(CONCLUSIVE_STORE_FAILURES).count();
         let mut misses = Vec::new();
         for source in &self.lacking {
             let producer = &self.producers[source];
             let Some(location) = &producer.location else { continue };
-            let store_miss = producer.store_miss.filter(|_| location.saved);
+            let store_miss =
+                producer.store_miss.filter(|&it| location.saved && (is_refusing || it != MissReason::StoreFailed));
             let output = self.want(*source, location).output;
             misses.extend(producer.holder_miss.into_iter().chain(store_miss).map(|reason| Miss { output, reason }));
         }
@@ -251,6 +262,9 @@ impl Progress {
     pub fn advanced(&mut self, want: Want, from_store: bool, locations: &Locations) {
         let source = want.source();
         self.lacking.remove(&source);
+        if from_store {
+            self.store_failures = 0;
+        }
         if want.is_met() {
             self.producers.remove(&source);
             return;
@@ -295,6 +309,7 @@ impl Progress {
             return Err(Vanished(begun.output));
         }
         producer.store_miss = Some(if lost { MissReason::StoreLostIt } else { MissReason::StoreFailed });
+        self.store_failures += usize::from(!lost);
         self.end_round(source, now);
         Ok(())
     }
