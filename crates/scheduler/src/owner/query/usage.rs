@@ -13,6 +13,8 @@ use super::graph::StageState;
 #[derive(Debug)]
 pub(super) struct Usages {
     inherited: BTreeMap<StageId, TaskMetrics>,
+    /// The tasks that earlier owners published.
+    inherited_published_tasks: u32,
     /// The finished stages that this owner has put in the log.
     recorded: BTreeSet<StageId>,
     /// Of the tasks that this owner has published.
@@ -30,6 +32,7 @@ impl Usages {
         let inherited = log.used.values().map(metrics).collect();
         Self {
             inherited,
+            inherited_published_tasks: log.segments.len() as u32,
             recorded: BTreeSet::new(),
             published: TaskMetrics::default(),
             peak_memory_bytes: 0,
@@ -57,6 +60,15 @@ impl Query {
             let sum = sum.plus(self.usages.inherited(stage));
             if self.usages.is_settled(stage) { sum } else { sum.plus(stage.tally().profile().metrics) }
         })
+    }
+
+    pub(super) fn tasks_finished(&self) -> u64 {
+        let finished = |stage: &StageState| match stage.tally().profile() {
+            profile if self.usages.is_settled(stage) => profile.tasks,
+            profile if stage.is_result() => profile.tasks_finished + self.usages.inherited_published_tasks,
+            profile => profile.tasks_finished,
+        };
+        self.graph.stages().iter().map(|stage| u64::from(finished(stage))).sum()
     }
 
     /// Call it with each report, since an attempt's memory no longer counts once it has ended.

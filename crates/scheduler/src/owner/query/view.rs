@@ -59,7 +59,7 @@ impl Query {
         // A successor may have yet to see again what earlier owners had counted, so it takes the larger figure.
         QueryStats {
             tasks: self.sum(|stage| stage.tasks.into()),
-            tasks_finished: self.sum(|stage| stage.tasks_finished.into()).max(base.tasks_finished),
+            tasks_finished: self.tasks_finished().max(base.tasks_finished),
             tasks_rerun: self.tasks_rerun(),
             attempts: self.attempts.total(),
             cpu_ms: (used.cpu_us / 1000).max(base.cpu_ms),
