@@ -61,12 +61,32 @@ Calm, `largest-tenth:27` read 182 GB in 95 s, where the floor is 83 s. Then `lar
 | 780 to 1,240 | The second round's scans at full speed, and its join |
 | 1,240 to 2,080 | The query made little but rebuilds, 12,000 of them. Then the time was up, and we took the machines away. |
 
-**The last part is not explained, and has no test.** The new owner counted 9,590 `store_copy_lost`, about as many as the second round's scans and join had outputs. Nothing shows that the store had lost a machine.
-So the first suspect is that saved outputs were released and deleted after the takeover, and then needed again. That costs time and no answer, but the simulator's `deletion` checker says that it must not happen.
-The logs of that part were not kept. After the takeover, the status's `tasks_finished` also stood still while tasks were finishing.
+The new owner counted 9,590 `store_copy_lost`, about as many as the second round's scans and join had outputs. Nothing shows that the store had lost a machine, though its machines were short of memory.
+After the takeover, the status's `tasks_finished` also stood still. That was [only the count](bugs/promises-progress-stands-after-a-takeover.md), and is mended.
+
+### Why the outputs were given up
+**The logs of that part were not kept, so the cause is not proved, and the rig has not run again.** We first suspected that saved outputs were released and deleted after the takeover, and then needed again. Nothing bears that out:
+
+| suspect | what speaks against it |
+|---|---|
+| A release | It drops the stage's winners before the log has it, and `store_copy_lost` counts only winners. A released output that is needed again is a rebuild, and is not counted there. |
+| The collector | It does not look at owners. Of a live query it deletes only attempts that the log has released, and a bundle only if that holds for all of it. |
+| Bundles that overwrite each other | A bundle is named by the hash of its directory. |
+| Anything else in a takeover | Simulated: three rounds on 16 workers under `large-fleet` and a storm, with the owner killed at nine moments, two seeds each. All 18 finished in 874 to 891 s with no `store_copy_lost`. |
+| The same, in the real collector and store | `largest:9` at SF1 on four real workers and SeaweedFS, with a worker lost every 4 s and the owner killed: three runs, with 8 to 14 releases by the successor, no `store_copy_lost`, and equal answers. They took 121 s, 180 s and over 240 s on a busy machine. Only the last had the mended reader. |
+
+The counter also counts outputs that the store has, and that readers report as refused for 10 s. That needs no takeover, and a strained store can bring it about in two ways. Both were reproduced on real processes, with a few outputs:
+
+1. [One timeout was enough](bugs/faults-one-timeout-costs-a-saved-output.md), if the reader took 10 s to come back to that output. A rebuild of a join's task reads all the scans' thousands of outputs straight from the store, so it has such a backlog. This is mended.
+2. [A store that answers for names and gives no data](bugs/faults-store-without-its-data-passes.md) passes the probe that should tell an outage. This is open.
+
+Either would spread from a join's outputs to its scans', since each rebuild sends more readers to the store. The simulator could show neither: its reads of the store never time out, and its probes fail whenever its reads do.
+
+For the first we did not put a failed output at the front of the queue, because outputs that hang would then take all of a reader's requests. Nor did we drop the report while an output waits its turn, because those would then be given up only four at a time.
 
 ## For the next run
 - A rehearsal needs the full length of one round, not a tenth. Rehearse on a quarter of the rig, where a fault costs a quarter as much: the rig also runs while a mended build compiles.
+- Keep the coordinators' counters, and the workers' and the store's logs, throughout. They tell a 404 from a timeout.
 - Store machines need more than 4 GiB, and the tables a second copy.
 - `cold-bucket` takes about two minutes to empty a full bucket. A new bucket has to wait for that too.
 - Setting up took 120 core-hours, the runs on 64 workers 400 more, and the quarter rig 100.
