@@ -30,10 +30,6 @@ const MOST_SHARES: f64 = 1.4;
 const CANDIDATES: usize = 32;
 /// One can wait for its first byte while the other fills the link.
 const AT_ONCE_PER_WORKER: usize = 2;
-/// Small outputs take mostly that wait, so a worker restores up to this many at once,
-const SMALL_AT_ONCE_PER_WORKER: usize = 16;
-/// as long as they have no more bytes together than a link carries meanwhile.
-const SMALL_BYTES_PER_WORKER: u64 = 32 << 20;
 /// A worker is passed over for this long after a restore failed on it. With a full disk it fails at once, and would get them all.
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(30);
 
@@ -42,25 +38,6 @@ struct Restore {
     worker: NodeId,
     bytes: u64,
     deadline: Time,
-}
-
-/// The restores that one worker has under way.
-#[derive(Clone, Copy, Debug, Default)]
-struct Downloads {
-    count: usize,
-    bytes: u64,
-}
-
-impl Downloads {
-    fn add(&mut self, bytes: u64) {
-        self.count += 1;
-        self.bytes += bytes;
-    }
-
-    fn has_room_for(self, bytes: u64) -> bool {
-        self.count < AT_ONCE_PER_WORKER
-            || (self.count < SMALL_AT_ONCE_PER_WORKER && self.bytes + bytes <= SMALL_BYTES_PER_WORKER)
-    }
 }
 
 /// Those that are under way.
@@ -139,8 +116,8 @@ impl Query {
     }
 
     fn start_restores_of(&mut self, shared: &mut Shared, stage: StageId) {
-        let mut downloads = BTreeMap::<NodeId, Downloads>::new();
-        self.restores.under_way.values().for_each(|it| downloads.entry(it.worker).or_default().add(it.bytes));
+        let mut downloads = BTreeMap::<NodeId, usize>::new();
+        self.restores.under_way.values().for_each(|it| *downloads.entry(it.worker).or_default() += 1);
         while shared.rebuilds.allows(shared.shares.rebuilds)
             && let Some(id) = self.graph[stage].next_to_restore()
         {
@@ -150,7 +127,7 @@ impl Query {
             {
                 let bytes = output.stored_bytes;
                 let Some(worker) = self.next_holder(shared, id, bytes, &downloads) else { return };
-                downloads.entry(worker).or_default().add(bytes);
+                *downloads.entry(worker).or_default() += 1;
                 *self.restores.holdings(&self.graph[stage]).entry(worker).or_default() += bytes;
                 shared.rebuilds.spend(bytes);
                 let deadline = shared.now + TIMEOUT + Duration::from_secs(bytes / SLOWEST_BYTES_PER_S);
@@ -167,7 +144,7 @@ impl Query {
         shared: &Shared,
         id: AttemptId,
         bytes: u64,
-        downloads: &BTreeMap<NodeId, Downloads>,
+        downloads: &BTreeMap<NodeId, usize>,
     ) -> Option<NodeId> {
         let (stage, placement) = (&self.graph[id.task.stage], &shared.fleet.placement);
         let key = hash::mix(shared.now.as_micros(), id.task.index.into());
@@ -182,7 +159,8 @@ impl Query {
         let load = |worker, more: u64| (holdings.get(&worker).unwrap_or(&0) + more) as f64 / link(worker);
         let mean = candidates.iter().map(|&worker| load(worker, bytes)).sum::<f64>() / candidates.len() as f64;
         let has_room = |&worker: &NodeId| {
-            downloads.get(&worker).is_none_or(|it| it.has_room_for(bytes)) && load(worker, 0) <= mean * MOST_SHARES
+            downloads.get(&worker).is_none_or(|&count| count < AT_ONCE_PER_WORKER)
+                && load(worker, 0) <= mean * MOST_SHARES
         };
         candidates.into_iter().filter(has_room).min_by(|&a, &b| load(a, bytes).total_cmp(&load(b, bytes)))
     }
