@@ -66,6 +66,19 @@ def test_fresh_ids_are_accepted_and_ended_while_the_store_is_down(new_cluster, t
     wait_until_archived(cluster, etcd)
 
 
+def test_acknowledgements_of_an_archived_query_do_not_each_fetch_its_log(new_cluster, tpch, etcd, s3, proxy):
+    places = {"ledger": etcd.new_url(), "store": s3.new_url(), "env": proxy.env}
+    cluster = new_cluster(tpch, **places, coordinator={"sweep_seconds": 1}).start(1, 1)
+    client = cluster.client()
+    result = client.query("SELECT o_comment FROM orders WHERE o_orderkey < 20000 ORDER BY 1", id="q", page_rows=100)
+    wait_until_archived(cluster, etcd)
+    assert client.status("q")["pages"] > 10
+    proxy.hold("/archive/results/")
+    assert client.result("q", acknowledge=True).table == result.table
+    status = client.status("q")
+    assert status["acknowledged"] == status["pages"] - 1
+
+
 def test_no_id_is_taken_for_fresh_while_a_part_of_the_archive_is_lost(new_cluster, tpch):
     cluster = new_cluster(tpch, coordinator={"sweep_seconds": 1}).start(1, 0)
     for id in "kept", "lost":

@@ -21,6 +21,7 @@ mod garbage;
 mod manifest;
 mod merge;
 mod objects;
+mod results;
 mod run;
 mod run_writer;
 #[cfg(test)]
@@ -38,6 +39,7 @@ use object_store::ObjectStore;
 use parking_lot::Mutex;
 
 pub(crate) use self::manifest::View;
+use self::results::ResultsReader;
 pub(crate) use self::run::Entry;
 use self::run::RunReader;
 use crate::kv::Pair;
@@ -50,12 +52,14 @@ pub(crate) struct Archive {
     /// The latest manifest that this node uses.
     view: Mutex<Arc<View>>,
     reader: RunReader,
+    results: ResultsReader,
     emptied: garbage::Emptied,
 }
 
 impl Archive {
     pub fn new(store: Arc<dyn ObjectStore>) -> Self {
-        Self { view: Mutex::default(), reader: RunReader::new(store), emptied: Default::default() }
+        let (reader, results) = (RunReader::new(store.clone()), ResultsReader::new(store));
+        Self { view: Mutex::default(), reader, results, emptied: Default::default() }
     }
 
     pub fn view(&self) -> Arc<View> {
@@ -92,7 +96,7 @@ impl Ledger {
         let Some(place) = entry.remains.filter(|_| entry.ended_at_us > expired_by_us) else {
             return Ok(Remains::Tombstone { user: entry.user });
         };
-        match objects::read_checked(&self.store, &objects::results(&entry.batch), place).await {
+        match self.archive.results.read(&entry.batch, place).await {
             Err(LedgerError::ArchiveLost(_)) if entry.ended_at_us <= self.expired_by_us().await? => {
                 Ok(Remains::Tombstone { user: entry.user })
             }
