@@ -168,6 +168,17 @@ def test_a_snapshot_has_the_time_of_the_store_and_not_of_its_coordinator(new_clu
     assert [began - 1 < at < time.time() + 1 for (at,) in times] == [True, True]
 
 
+def test_snapshots_expire_by_the_time_of_the_store(new_cluster, tpch, add_skewed, tmp_path):
+    cluster = new_cluster(tpch, coordinator={"catalog": [f"local=warehouse:{tmp_path / 'warehouse'}"]})
+    client = Client([add_skewed(cluster).url])
+    cluster.start(0, 1)
+    client.query("CREATE TABLE local.default.t AS SELECT 1 AS n")
+    client.query("INSERT INTO local.default.t VALUES 2")
+    for threshold, left in ("1h", 2), ("0s", 1):
+        client.query(f"ALTER TABLE local.default.t EXECUTE expire_snapshots(retention_threshold => '{threshold}')")
+        assert client.query('SELECT count(*) FROM local.default."t$snapshots"').rows == [(left,)]
+
+
 def test_a_coordinator_that_wakes_ages_nothing_that_its_replacement_began(new_cluster, tpch):
     seconds = 14
     cluster = new_cluster(tpch, coordinator={"retention_seconds": seconds, "time_limit_seconds": seconds})

@@ -44,8 +44,8 @@ impl Expiry {
     /// `None` if no snapshot is old enough.
     pub(super) fn new(table: &TableMetadata, retention: Duration, retain_last: Option<usize>) -> Option<Self> {
         let mut expiry = Self { retention, retain_last, candidates: Vec::new(), in_use: Arc::default() };
-        // This clock only proposes. The commit decides by that of the table's storage.
-        let retained = expiry.retained(table, chrono::Utc::now().timestamp_millis());
+        // This clock only proposes, and may be behind the table's last commit. The commit decides by that of the storage.
+        let retained = expiry.retained(table, chrono::Utc::now().timestamp_millis().max(table.last_updated_ms()));
         for snapshot in table.snapshots().filter(|it| !retained.contains(&it.snapshot_id)) {
             let (id, manifest_list) = (snapshot.snapshot_id, snapshot.manifest_list.clone());
             let statistics = table.statistics_files().filter(|it| it.0 == id).map(|it| it.1.to_owned()).collect();
