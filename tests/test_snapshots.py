@@ -69,6 +69,16 @@ def test_a_file_overwritten_during_a_query_fails_it(footer_is_cached, folder, ne
     assert client.query(TOTAL).rows == total(5, 10)
 
 
+def test_one_workers_word_is_enough_that_an_object_was_overwritten(folder, new_cluster, services, proxy):
+    url, put = folder
+    client = new_cluster(url, **services, worker_env=proxy.env).start(workers=4).client()
+    query = submit_and_hold(client, proxy)
+    put("city=S%C3%A3o Paulo/a.parquet", numbers(5, 10))
+    proxy.release()
+    assert client.wait_ended(query)["error"]["code"] == "SNAPSHOT_GONE"
+    assert len(client.profile(query).where(end="failed")) == 1
+
+
 def test_a_store_that_is_down_is_reported_as_such(folder, new_cluster, proxy):
     client = new_cluster(folder[0], env=proxy.env).start(workers=1).client()
     proxy.set(down=True)
