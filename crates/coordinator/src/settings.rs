@@ -132,8 +132,8 @@ pub struct Settings {
     pub longest_wait_seconds: [u64; 3],
 
     // Gains rights by table and column. That is no gain to measure, and its cost was measured only together with users
-    // and TLS (docs/performance.md). Off because only the operator knows the rules. Turn it on when not every user may
-    // read everything, or others than admins must write. See journal/access.md.
+    // and TLS (journal/speed-until-0.2.md). Off because only the operator knows the rules. Turn it on when not every
+    // user may read everything, or others than admins must write. See journal/access.md.
     /// A TOML file of rules on who may read and write what. It is read again when it changes. Without it, every user
     /// reads and only admins write.
     #[arg(long, value_name = "FILE", requires = "users")]

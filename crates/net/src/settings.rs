@@ -19,9 +19,9 @@ pub struct NodeSettings {
     #[arg(long, value_name = "URL")]
     pub advertise: Option<reqwest::Url>,
 
-    // Keeps strangers out, which is no gain to measure. With TLS, TPC-H took 4.32 s against 4.09 (docs/performance.md).
-    // Off so that a first try on loopback needs no set-up. Turn it on, with --cluster-secret, wherever others can reach
-    // a port. See journal/security.md.
+    // Keeps strangers out, which is no gain to measure. With TLS, TPC-H took 4.32 s against 4.09
+    // (journal/speed-until-0.2.md). Off so that a first try on loopback needs no set-up. Turn it on, with
+    // --cluster-secret, wherever others can reach a port. See journal/security.md.
     /// A TOML file of users and the hashes of their tokens, or an OIDC provider. With it, every request must be
     /// authenticated. It is read again when it changes.
     #[arg(long, value_name = "FILE")]
