@@ -28,7 +28,9 @@ from check.queries import Template
 from check.record import Record
 
 CLIENTS = 24
-AUDITORS = 8
+# Eight are busy most of the time, and in an outage all are. Those who fall behind would find the queries expired.
+AUDITORS = 48
+RECALLERS = 8
 # A client starts a query at most this often, on average.
 PACE_SECONDS = 4
 # Besides that, a volley of queries starts in the moment before each fault, so that it finds them at every stage.
@@ -216,6 +218,7 @@ class Load:
                 self._visits.put(visit)
                 time.sleep(0.2)
                 continue
+            self._record.add(event="visit", query=visit.query.id, late=now() - visit.due)
             visit.query.deadline = self._deadline()
             with self._patience(visit.query):
                 api.audit(client, visit.query)
@@ -244,7 +247,7 @@ class Load:
                     api.audit(client, query)
         inspector = Inspector(self._plan, self._record)
         archived = inspector.read_history(self._queries)
-        with ThreadPoolExecutor(AUDITORS) as pool:
+        with ThreadPoolExecutor(RECALLERS) as pool:
             recalls = pool.map(self._recall, [query for query in self._queries if query.id in archived][-RECALLED:])
             for authors in self._authors:
                 inspector.read_tables(authors.catalog, authors.tables, isinstance(authors, Bookkeepers), self._queries)

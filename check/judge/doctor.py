@@ -549,6 +549,7 @@ def _forged_runs(history: History) -> Iterator[tuple[str, str, History]]:
         ("hard_enough", "no changes of rows", {"accounts": []}),
         ("hard_enough", "a history that was not read", {"due_in_history": set()}),
         ("mostly_answered", "most queries refused", {"stories": refused}),
+        ("visits_keep_up", "visits that came after the expiry", {"latest_visit": 600}),
         ("recovers", "a node that never came back", {"recoveries": [{"coordinator": 0, "active": 1, "nodes": 2}]}),
         ("no_node_crashes", "a crash", {"incidents": [crash]}),
         ("no_node_crashes", "an exit that nobody asked for", {"incidents": [crash | {"code": 1}]}),

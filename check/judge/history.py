@@ -180,6 +180,8 @@ class History:
     due_in_history: set[str]
     commits: dict[str, list[dict]]
     recoveries: list[dict]
+    # The most seconds by which a query was looked at again later than was due.
+    latest_visit: float
     # What the machines say that they did and saw.
     incidents: list[dict]
     pages: Pages
@@ -290,6 +292,7 @@ def load(out: Path) -> History:
         due_in_history={query for read in events["history"] for query in read["due"]},
         commits=commits,
         recoveries=events["recovery"],
+        latest_visit=max((visit["late"] for visit in events["visit"]), default=0),
         incidents=incidents,
         pages=Pages(out),
         leftovers=leftovers,

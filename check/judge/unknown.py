@@ -33,7 +33,8 @@ class Causes:
 
     def restart_every_coordinator(self, t0: float, t1: float) -> bool:
         """One that has kept running can tell the others that the ledger was not restored."""
-        return all(_any_within(restarts, t0 - START_SECONDS, t1) for restarts in self._restarts_by_coordinator)
+        restarted = [_any_within(restarts, t0 - START_SECONDS, t1) for restarts in self._restarts_by_coordinator]
+        return bool(restarted) and all(restarted)
 
     def hide_outcome(self, verb: str, values: dict, t0: float, t1: float) -> bool:
         if not values["table"].startswith(REST_CATALOG):

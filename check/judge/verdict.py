@@ -47,6 +47,7 @@ OF_ANY_TABLE = (writes.final_state_agrees, writes.writes_keep_their_order, write
 OF_THE_RUN = (
     whole_run.hard_enough,
     whole_run.mostly_answered,
+    whole_run.visits_keep_up,
     whole_run.recovers,
     whole_run.no_node_crashes,
     whole_run.collected,

@@ -69,6 +69,8 @@ LEAST = {"archived ids sent again": 50, "archived pages read": 50}
 LEAST_IF_HARSH = LEAST | {"sieges": SIEGES, "audit logs read during a siege": SIEGES}
 # Of the queries that have an answer and that their user wanted to see.
 LEAST_SHARE_COMPLETE = 0.9
+# As long as a query may take.
+LATEST_VISIT_SECONDS = 180
 
 
 def _lane(fault: dict) -> str:
@@ -124,6 +126,7 @@ def counts(history: History) -> dict[str, int]:
         "cancelled": sum(story.outcome == "cancelled" for story in stories),
         "failed": sum(story.outcome == "failed" for story in stories),
         "seen to expire": sum(any(request["code"] == 410 for request in story.requests) for story in stories),
+        "seconds by which a visit was late, at most": round(history.latest_visit),
         "in the audit log": sum(bool(story.audit_lines) for story in history.all_stories),
         **_counts_of_writes(history),
         **_counts_of_changes(history),
@@ -261,6 +264,11 @@ def mostly_answered(history: History) -> Iterator[str]:
         complete = sum(story.outcome == "complete" for story in wanted)
         if complete < LEAST_SHARE_COMPLETE * len(wanted):
             yield f"only {complete} of {len(wanted)} {what} completed"
+
+
+def visits_keep_up(history: History) -> Iterator[str]:
+    if history.latest_visit > LATEST_VISIT_SECONDS:
+        yield f"a query was looked at again {history.latest_visit:.0f} s late, so pages may have expired unread"
 
 
 def recovers(history: History) -> Iterator[str]:
