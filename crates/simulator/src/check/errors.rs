@@ -85,7 +85,9 @@ pub fn ending(log: &QueryLog, query: &Query) -> Result<(), Violation> {
         ErrorCode::AlreadyExists | ErrorCode::SchemaNotFound | ErrorCode::SchemaNotEmpty => {
             catalog.truth.was_disturbed && !adds_snapshot
         }
-        ErrorCode::CommitUnknown => writes::cannot_be_told(log, catalog) || lost_its_catalog(query),
+        ErrorCode::CommitUnknown => {
+            log.acceptance.change.is_some() && (writes::cannot_be_told(log, catalog) || lost_its_catalog(query))
+        }
         ErrorCode::ExceededTimeLimit => ran_out_of_time(log, query),
         code if !code.retryable() => false,
         ErrorCode::NotRepeatable => has_flaw(Flaw::SecretlyVolatile),
