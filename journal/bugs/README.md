@@ -390,6 +390,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A query whose file was overwritten failed with a sick worker's `PERMISSION_DENIED`](faults-last-witness-names-the-error.md)
 - [Without an IMDSv2 token, a worker heard no notice from AWS](faults-no-notice-without-a-token.md)
 - [One request that timed out cost a saved output, if its reader had many others to fetch](faults-one-timeout-costs-a-saved-output.md)
+- [A query on an overwritten object took a minute to fail while nodes kept being lost](faults-overwritten-object-fails-late.md)
 - [A query that its owner still runs fails because a peer has no room for it](faults-query-of-a-leaving-owner-fails-for-lack-of-room.md)
 - [A worker that was refused the tables while it was alone was not set aside when others came](faults-refused-while-alone.md)
 - [A coordinator whose clock was ahead failed writes to a folder ledger, and a killed one left a file there for ten minutes](faults-scratch-files-age-by-the-wall-clock.md)
@@ -494,3 +495,4 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [Through REST an `INSERT` whose table had gone took minutes to end while other tables kept moving](writes-search-in-a-busy-catalog.md)
 - [On SeaweedFS `CREATE TABLE "a b"` ran for `--stall-seconds`, and held up other statements](writes-seaweedfs-odd-name.md)
 - [With SeaweedFS's catalog a `CREATE VIEW` that lost its connection failed with `ALREADY_EXISTS`, for its own private name](writes-seaweedfs-view-meets-its-own-half.md)
+- [`expire_snapshots` kept the latest snapshots if its coordinator's clock was behind, and said nothing](writes-slow-clock-expires-nothing.md)

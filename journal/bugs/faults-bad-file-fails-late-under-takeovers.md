@@ -8,6 +8,6 @@ Kind: promise. State: open.
 **Cause.** A file is blamed [only once every worker has refused it](faults-file-blamed-by-part-of-the-fleet.md). Each owner gathers those witnesses afresh, and the log
 has only how long it has waited for missing ones.
 
-**Fix.** Not tried. The witnesses would have to be in the log. Fewer of them would again let sick workers fail sound queries for good, which is worse.
+**Fix.** Only for [an overwritten object in a bucket](faults-overwritten-object-fails-late.md), which was that query's case. For other files the witnesses would have to be in the log. Fewer of them would again let sick workers fail sound queries for good, which is worse.
 
 **Test.** `crates/simulator/tests/known_issues.rs::a_bad_file_fails_its_query_though_no_owner_lasts`
