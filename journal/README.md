@@ -165,6 +165,7 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [A simulator round the production scheduler, and what it found](simulator.md)
 - [Hitting a query at a known point](fault-tests.md)
 - [The independent check](independent-check.md)
+- [Version 0.3 against fresh seeds, old reproductions and Trino's statements](release-swept.md)
 - [Two loops: `make check` and `make test`](test-loops.md)
 - [A benchmark in which churn is not free](benchmark-design.md)
 - [Measuring the peers fairly](measuring-peers.md)
