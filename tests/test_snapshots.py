@@ -1,6 +1,7 @@
 """Writers change a table on S3 while a query reads it. The store holds the query's reads until they have done so."""
 
 import io
+import time
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -8,7 +9,7 @@ import pytest
 
 from harness import QueryFailed, wait_until
 from harness.cluster import DISTRIBUTE
-from harness.services.s3 import BUCKET
+from harness.services.s3 import BUCKET, S3
 from harness.tables.iceberg import NAMESPACE, data_files, delete_positions, rest_catalog
 
 TOTAL = "SELECT count(*), sum(n) FROM t"
@@ -69,14 +70,37 @@ def test_a_file_overwritten_during_a_query_fails_it(footer_is_cached, folder, ne
     assert client.query(TOTAL).rows == total(5, 10)
 
 
-def test_one_workers_word_is_enough_that_an_object_was_overwritten(folder, new_cluster, services, proxy):
+def test_one_round_of_the_workers_shows_that_an_object_was_overwritten(folder, new_cluster, services, proxy):
     url, put = folder
-    client = new_cluster(url, **services, worker_env=proxy.env).start(workers=4).client()
+    cluster = new_cluster(url, **services, worker_env=proxy.env).start(workers=5)
+    client, leaving = cluster.client(), cluster.workers[0]
+    # No replacement for it is waited for.
+    leaving.notice(1)
+    leaving.process.wait()
+    # A coordinator blames no file in its first seconds.
+    time.sleep(4.5)
     query = submit_and_hold(client, proxy)
     put("city=S%C3%A3o Paulo/a.parquet", numbers(5, 10))
     proxy.release()
     assert client.wait_ended(query)["error"]["code"] == "SNAPSHOT_GONE"
-    assert len(client.profile(query).where(end="failed")) == 1
+    workers = [attempt.worker for attempt in client.profile(query).where(end="failed")]
+    assert len(set(workers)) == 4 and len(workers) < 8
+
+
+def test_workers_whose_endpoint_has_other_versions_fail_no_query(folder, new_cluster, s3, tmp_path):
+    url, put = folder
+    with S3(tmp_path / "other") as other:
+        pq.write_table(numbers(5, 10), stale := io.BytesIO())
+        for name in (f"city=Oslo/{n}.parquet" for n in range(8)):
+            put(name, numbers(0, 1000))
+            other.client.put_object(Bucket=BUCKET, Key=f"{url.split('/', 3)[3]}/t/{name}", Body=stale.getvalue())
+        cluster = new_cluster(url, env=s3.env, coordinator=DISTRIBUTE | {"split_bytes": 1000}).start(workers=1)
+        cluster.env["worker"] = other.env
+        misled = {cluster.add_worker().id for _ in range(3)}
+        cluster.wait_ready()
+        client = cluster.client()
+        assert client.query(f"{TOTAL} WHERE city = 'Oslo'", id="q").rows == [(8000, 8 * sum(range(1000)))]
+        assert {attempt.worker for attempt in client.profile("q").where(end="failed")} & misled
 
 
 def test_a_store_that_is_down_is_reported_as_such(folder, new_cluster, proxy):

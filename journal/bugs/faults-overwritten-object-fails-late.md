@@ -7,9 +7,9 @@ Kind: promise. State: fixed.
 
 **Cause.** An overwritten file was treated like a missing one, which may be one worker's missing mount. So [every worker had to refuse it](faults-file-blamed-by-part-of-the-fleet.md), and replacements were waited for.
 
-**Fix.** A worker fails the query at once if it reads a footer from a bucket, and finds another ETag or size than the listing pinned. The error is retryable. Files on disks still need every
-worker, since each machine may have its own copy. So do Iceberg files, whose ETag is only learnt, and changes if they are restored from a copy.
+**Fix.** A worker says so if it reads a footer from a bucket, and finds another ETag or size than the listing pinned. After two such workers the rest are asked at once, with no probes
+and no wait for replacements. Files on disks keep the slow way, and so do Iceberg files, whose ETag is only learnt and changes if they are restored from a copy.
 
-**Cost.** A worker that still had the old version in its cache no longer gets the chance to answer.
+The first form, `15be8f25`, took one worker's word, and the median fell to 2 s. But a tester gave one worker of three an endpoint with other versions of the files, and all six queries failed where none had.
 
-**Test.** `tests/test_snapshots.py::test_one_workers_word_is_enough_that_an_object_was_overwritten`
+**Test.** `tests/test_snapshots.py::test_one_round_of_the_workers_shows_that_an_object_was_overwritten`, `::test_workers_whose_endpoint_has_other_versions_fail_no_query`

@@ -108,6 +108,8 @@ pub struct QueryError {
     pub message: String,
 }
 
+const SUPERSEDED: &str = ": its bucket has another version";
+
 impl QueryError {
     /// A message that quotes a value can be of any length, and goes into logs, links, the ledger and every status.
     pub const MAX_MESSAGE_BYTES: usize = 4096;
@@ -121,6 +123,15 @@ impl QueryError {
         let kept = Self::MAX_MESSAGE_BYTES / 2 - 32;
         let (head, tail) = (message.floor_char_boundary(kept), message.ceil_char_boundary(message.len() - kept));
         Self { code, message: format!("{} [{} bytes left out] {}", &message[..head], tail - head, &message[tail..]) }
+    }
+
+    /// Adds that a bucket has shown another version of the file than the pinned one. No passing fault looks like that.
+    pub fn superseded(self) -> Self {
+        Self::new(self.code, self.message + SUPERSEDED)
+    }
+
+    pub fn is_superseded(&self) -> bool {
+        self.code == ErrorCode::SnapshotGone && self.message.ends_with(SUPERSEDED)
     }
 
     /// Without the message, unless that is of a kind that never tells of a table's values, files or size.

@@ -11,25 +11,12 @@ pub type Result<T, E = QueryError> = std::result::Result<T, E>;
 /// What a decoder gives to `decoding`, which adds the file's name to the reason.
 pub type Parsed<T> = Result<T, Box<dyn std::error::Error>>;
 
-const SUPERSEDED: &str = ": its bucket has another version";
-
 pub fn corrupt(file: impl Display, reason: impl Display) -> QueryError {
     QueryError::new(ErrorCode::CorruptFile, format!("cannot read {file}: {reason}"))
 }
 
 pub fn overwritten(file: impl Display) -> QueryError {
     QueryError::new(ErrorCode::SnapshotGone, format!("{file} was overwritten after the query's snapshot was taken"))
-}
-
-/// For an object whose bucket has shown another version than the pinned one. Unlike a file on a disk, which may be a
-/// machine's own copy, it is the same object to every worker.
-pub fn superseded(object: impl Display) -> QueryError {
-    QueryError::new(ErrorCode::SnapshotGone, format!("{}{SUPERSEDED}", overwritten(object).message))
-}
-
-/// Whether [`superseded`] made the error.
-pub fn is_superseded(error: &QueryError) -> bool {
-    error.code == ErrorCode::SnapshotGone && error.message.ends_with(SUPERSEDED)
 }
 
 pub fn unsupported(message: impl Into<String>) -> QueryError {

@@ -12,7 +12,7 @@ use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::FooterTail;
 use serde::{Deserialize, Serialize};
 
-use crate::error::{Result, corrupt, decoding, overwritten, superseded, unsupported};
+use crate::error::{Result, corrupt, decoding, overwritten, unsupported};
 use crate::file::{PinnedFile, Version};
 use crate::resized::resized;
 use crate::storage::{Storage, same_e_tag};
@@ -70,8 +70,8 @@ impl FooterReader {
         let size = found.size;
         // The size in a manifest may be wrong, so `Footer::decode` decides whether an Iceberg file was overwritten.
         if matches!(&file.version, Version::ETag(pinned) if size != file.size || !same_e_tag(pinned, &found)) {
-            let is_certain = address.volume != Volume::Disk && found.e_tag.is_some();
-            return Err(if is_certain { superseded(file) } else { overwritten(file) });
+            let is_object = address.volume != Volume::Disk && found.e_tag.is_some();
+            return Err(if is_object { overwritten(file).superseded() } else { overwritten(file) });
         }
         let malformed = |error| if size == file.size { error } else { resized(file, size) };
         let last = tail.last_chunk().ok_or_else(|| malformed(too_small()))?;

@@ -7,7 +7,6 @@ use datafusion::error::DataFusionError;
 use holdfast_interrupt::Interrupted;
 use holdfast_protocol::{ErrorCode, Failure, QueryError};
 use holdfast_shuffle::ShuffleError;
-use holdfast_tables::error::is_superseded;
 
 /// Carries an error of the shuffle through DataFusion's operators.
 pub fn wrap(error: ShuffleError) -> DataFusionError {
@@ -25,7 +24,6 @@ pub fn from_error(error: &DataFusionError) -> Failure {
     match error.code {
         ErrorCode::OutOfMemory => Failure::OutOfMemory(error),
         ErrorCode::Internal | ErrorCode::OutputLost => Failure::Crashed(error),
-        _ if is_superseded(&error) => Failure::Fatal(error),
         // This worker alone may have a stale key, a wrong clock, a missing mount or bad memory.
         ErrorCode::SnapshotGone | ErrorCode::PermissionDenied | ErrorCode::CorruptFile => Failure::Unreadable(error),
         code if code.retryable() => Failure::Transient(error),

@@ -20,7 +20,8 @@ impl Query {
         let is_in_doubt = !shared.is_discovered()
             || shared.peers_reach_others()
             || (is_denial && self.graph[stage].retries(index).lacks_credible_witnesses(shared))
-            || (is_changing && waited < shared.patience_with_replacements());
+            // A replacement would find the same version in the bucket.
+            || (is_changing && !error.is_superseded() && waited < shared.patience_with_replacements());
         if !is_in_doubt {
             return Some(error);
         } else if waited >= shared.settings.stall_timeout {

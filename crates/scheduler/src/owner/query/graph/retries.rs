@@ -157,7 +157,7 @@ impl Retries {
         };
         match failure {
             Failure::Returned | Failure::Transient(_) | Failure::KilledWorker(_) => {}
-            Failure::Unreadable(error) if !self.is_confirmed(shared, error.code) => {}
+            Failure::Unreadable(error) if !self.is_confirmed(shared, error) => {}
             Failure::OutOfMemory(_) if self.spill_level < MAX_SPILL_LEVEL => self.spill_level += 1,
             Failure::OutOfMemory(error) if self.was_crowded_out => {
                 return Err(QueryError { code: ErrorCode::OutOfMemory, ..error.clone() });
@@ -195,8 +195,13 @@ impl Retries {
         self.tried.push(worker);
     }
 
-    fn is_confirmed(&self, shared: &Shared, code: ErrorCode) -> bool {
-        let Shared { fleet, triage, .. } = shared;
+    /// Whether the rest of the fleet is now to be asked at once.
+    fn is_confirmed(&self, shared: &Shared, error: &QueryError) -> bool {
+        let (Shared { fleet, triage, .. }, code) = (shared, error.code);
+        // No probe is needed to rule out a passing fault.
+        if error.is_superseded() && self.witnesses().count() >= FIRM_WITNESSES {
+            return true;
+        }
         let witnesses = || self.mishaps.iter().filter(|it| it.code == code && triage.has_cleared(it.worker, it.at));
         let firm = witnesses().filter(|it| it.repeated.is_some_and(|at| triage.has_cleared(it.worker, at)));
         let unable = self.mishaps.iter().map(|it| it.worker).filter(|&it| self.cannot_witness(shared, it));
