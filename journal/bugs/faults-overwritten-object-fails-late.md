@@ -12,4 +12,7 @@ and no wait for replacements. Files on disks keep the slow way, and so do Iceber
 
 The first form, `15be8f25`, took one worker's word, and the median fell to 2 s. But a tester gave one worker of three an endpoint with other versions of the files, and all six queries failed where none had.
 
+**Cost.** A second tester had only misled workers left for 3 to 20 s, while the sound one was replaced or frozen. All seven queries got the retryable error, where they had waited and completed.
+We keep that: it takes a wrong endpoint that has the same keys, whereas the wait cost every query on an overwritten file 30 s.
+
 **Test.** `tests/test_snapshots.py::test_one_round_of_the_workers_shows_that_an_object_was_overwritten`, `::test_workers_whose_endpoint_has_other_versions_fail_no_query`

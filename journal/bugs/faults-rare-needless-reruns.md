@@ -1,4 +1,4 @@
-# Very rarely, a task is run again though its output still exists, which costs time
+# A task can be run again though its output still exists, mostly under heavy drains, which costs time
 Kind: promise. State: open.
 
 **Found by** the simulator.
@@ -9,5 +9,7 @@ Kind: promise. State: open.
 So does `sim play crates/simulator/experiments/wide-terabyte.txt churn=large-fleet --seed 4` at `b14c1d34`: a worker had said that it might not save a piece of 26 MB, and was still uploading it when it was made again, 6 s before the deadline.
 
 **Fix.** Not tried. A change to the scheduler may move these seeds without mending anything, and none of them fails any more. The script does.
+
+Under heavy drains it is not rare: a script of 16 workers with large outputs tripped the checker on 24 of 61 seeds. The one that was traced was of this kind.
 
 **Test.** `crates/simulator/tests/known_issues.rs::no_task_runs_again_while_its_output_would_do`

@@ -20,7 +20,7 @@ impl Query {
         let is_in_doubt = !shared.is_discovered()
             || shared.peers_reach_others()
             || (is_denial && self.graph[stage].retries(index).lacks_credible_witnesses(shared))
-            // A replacement would find the same version in the bucket.
+            // A replacement would see another version too, unless all these workers have the wrong endpoint.
             || (is_changing && !error.is_superseded() && waited < shared.patience_with_replacements());
         if !is_in_doubt {
             return Some(error);
