@@ -90,3 +90,16 @@ These are of `cb4ded69` alone. The planning had all 32 cores. The rest ran side 
 ## The races and tiles of `95387192`
 Three more rounds are in [performance.md](../docs/performance.md#time-and-cpu-on-one-machine). The host kept the new build's cores waiting for 167 s in the first, and for at most 9 s in the others.
 On a busy machine, TPC-H's CPU had seemed to be 0.54 to 0.60 of the peers'. On the quiet one it is 0.80 to 0.86 of each query's best peer's.
+
+## Small files, and the tiles of the last build
+`95387192` and `d41b9d88` took turns for three rounds, and the host kept the cores waiting for 2 s at most. Only the latter read the small files, twice in each round.
+
+| | `95387192` | `d41b9d88` |
+|---|---|---|
+| `tiles --patience 20`, p95, s | 0.22, 0.21, 0.20 | 0.22, 0.23, 0.22 |
+| CPU in coordinators and etcd, ms a tile | 5.9, 5.7, 5.5 | 5.8, 5.6, 5.5 |
+| `huge-catalog --parts small-files --runs 2`: 10,000 files and 2,020 of deletes, cold, s | not run | 26.5 to 28.0 |
+| Its tasks; its requests for each file | | 3; 1.10 |
+
+The small files miss their target, which is 1.5 times what the store's latency needs, by far. The query groups by the partition, and [such a plan has too few tasks](bugs/tables-key-ranges-of-small-files.md).
+The cache of archived logs was not timed by itself. In the recorded check, the median acknowledgement of an old query took 38 to 74 ms without it and 6 to 11 ms with it, in runs that were not taken in turn.
