@@ -60,6 +60,30 @@ Want of CPU is their likely cause, but that run was not repeated with more. Nor 
 - A client that gave up on creating the next table tried that name for ever, so all changes went to one table. And up to 24 clients sent them, whatever the table could take.
   Now each try has a new name, and five changes at most are under way.
 
+## The hour that failed, and its repeat
+| build | form | seed | seconds of churn | queries | faults | verdict |
+|---|---|---:|---:|---:|---:|---|
+| `95387192` | plain, 16 cores | 47201 | 3,600 | 33,083 | 2,503 | **Failed**, with 5,456 violations. Pages of complete queries could not be read, and so did not match the rows by Trino's protocol. |
+| `b14c1d34` | plain, 16 cores | 47201 | 3,600 | 38,267 | 2,511 | Passed: 5,386 writes, 535 changes of rows, 469 snapshots expired, 124 forgeries caught |
+| `b14c1d34` | harsh | 47002 | 600 | 8,138 | 537 | **Failed**, with 4 violations. No row was wrong, and 165 forgeries were caught. |
+
+**The first failure was the check's.** Its eight auditors visit each ended query, and they fell behind the 600 s for which a result is kept. That run's record is lost, so the evidence is indirect:
+
+- In an unchanged run of 20 minutes, seven or eight auditors were always busy, and their lag grew from 50 to 104 s.
+- A scaled-down reproduction, made apart from that diagnosis, gave the three commonest violations as 117:111:35, where the hour had 2,385:2,310:749. Of its 263, 262 had a 410 at their first audit.
+
+There are now 48 auditors, and `visits_keep_up` fails a run in which they lag. In the repeat the latest visit was 6 s late. With so many auditors, slow reads of the archive can go unnoticed.
+The failed hour also had 11 time-outs and too few expired snapshots. Those are not explained, and did not recur. One run between the two was stopped after 21 minutes, because the engine changed.
+
+**Writes slowed during the hour that passed**, from a median of 1.7 s to 8–15 s after 25 minutes. The slowest took 153 s of the 180 allowed. SeaweedFS's filer then used 375% of its four cores, and had 19,387 empty folders;
+`_catalog` had 4,756 records. Neither is proved to be the cause.
+
+**The harsh run** shared its cores with a sweep of seeds for ten minutes. Its record is lost too.
+
+- One `expire_snapshots` had not ended after 77 s while one coordinator's store stalled, and another after 30 s while three workers were refused the tables.
+- One private name of a table stayed in the REST catalog.
+- The audit log was read in only seven of the eight sieges.
+
 ## The changes to the checkers since 0.2
 - **Looser than it had to be, and mended:** where a statement of a race had ended unknown, each name could be explained by another order. So a rename could lose its table under both names
   unnoticed. Now one order must explain the reads in turn, and a forgery shows that.

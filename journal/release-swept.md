@@ -1,7 +1,7 @@
 # Version 0.3 against fresh seeds, old reproductions and Trino's statements
 
 Three checks were run on the release build of `953f9e3b`, apart from the writing of its code. They found no lost data, no wrong answer and no new bug.
-Later commits are not covered. The six cores were shared with builds and other tests, and each reproduction had a network namespace with only loopback.
+[A smaller repeat](#the-repeat) covers `b14c1d34`. The six cores were shared with builds and other tests, and each reproduction had a network namespace with only loopback.
 
 | check | result |
 |---|---|
@@ -56,6 +56,10 @@ A second run that passes proves little, so `known/01` was followed second by sec
 rebuilt everything, and the query ended after 22 to 23 s. Then the cluster was given one core, and six busy loops began there at the last loss. The back-off again ended after 14 s, but after 50 s the
 query still ran, with `waiting_for: slots` and 5 s of CPU used. The first run had ended with `slots` too. The script takes a worker that gets under 15% of a core for an idle one,
 and so cannot tell a starved worker from [the back-off that it looks for](bugs/known-01-backoff-outlasts-a-cascade.md).
+
+## The repeat
+On `b14c1d34`, 77,800 more seeds from 1,400,000,000 broke no promise, and none of the 192 reproductions showed its bug. Of Trino's statements, 7,900 were the same or left open,
+328 refused and the same 3 different, with and without `--distribute`.
 
 ## Not run
 - `promises/29`, which starts a node without keys for its bucket.

@@ -11,6 +11,7 @@ Kind: promise. State: fixed.
 and no wait for replacements. Files on disks keep the slow way, and so do Iceberg files, whose ETag is only learnt and changes if they are restored from a copy.
 
 The first form, `15be8f25`, took one worker's word, and the median fell to 2 s. But a tester gave one worker of three an endpoint with other versions of the files, and all six queries failed where none had.
+With the present form, 205 such queries in an hour took a median of 15 s, and up to 75 s.
 
 **Cost.** A second tester had only misled workers left for 3 to 20 s, while the sound one was replaced or frozen. All seven queries got the retryable error, where they had waited and completed.
 We keep that: it takes a wrong endpoint that has the same keys, whereas the wait cost every query on an overwritten file 30 s.
