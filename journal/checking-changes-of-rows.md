@@ -66,6 +66,7 @@ Want of CPU is their likely cause, but that run was not repeated with more. Nor 
 | `95387192` | plain, 16 cores | 47201 | 3,600 | 33,083 | 2,503 | **Failed**, with 5,456 violations. Pages of complete queries could not be read, and so did not match the rows by Trino's protocol. |
 | `b14c1d34` | plain, 16 cores | 47201 | 3,600 | 38,267 | 2,511 | Passed: 5,386 writes, 535 changes of rows, 469 snapshots expired, 124 forgeries caught |
 | `b14c1d34` | harsh | 47002 | 600 | 8,138 | 537 | **Failed**, with 4 violations. No row was wrong, and 165 forgeries were caught. |
+| `b14c1d34` | harsh, 32 quiet cores | 47002 | 600 | 7,990 | 538 | **Failed**, with 14 violations. No row was wrong, and 165 forgeries were caught. |
 
 **The first failure was the check's.** Its eight auditors visit each ended query, and they fell behind the 600 s for which a result is kept. That run's record is lost, so the evidence is indirect:
 
@@ -78,11 +79,21 @@ The failed hour also had 11 time-outs and too few expired snapshots. Those are n
 **Writes slowed during the hour that passed**, from a median of 1.7 s to 8–15 s after 25 minutes. The slowest took 153 s of the 180 allowed. SeaweedFS's filer then used 375% of its four cores, and had 19,387 empty folders;
 `_catalog` had 4,756 records. Neither is proved to be the cause.
 
-**The harsh run** shared its cores with a sweep of seeds for ten minutes. Its record is lost too.
+**The first harsh run** shared its cores with a sweep of seeds for ten minutes. Its record is lost too.
 
 - One `expire_snapshots` had not ended after 77 s while one coordinator's store stalled, and another after 30 s while three workers were refused the tables.
 - One private name of a table stayed in the REST catalog.
 - The audit log was read in only seven of the eight sieges.
+
+**The second** was made to find the causes. Neither the engine nor the check was changed for it, or after it.
+
+| violations | cause |
+|---|---|
+| Six late writes, and a late line in the audit log | [They were queued at the coordinator whose store stalled](bugs/faults-queue-stays-with-a-cut-off-owner.md). The first guess, a row of time-outs within the commit, was wrong: their status said `admission`. |
+| Four late expiries | Their status said `committing`, and [an expiry waits for every submission](bugs/writes-expiry-awaits-every-submission.md). A test shows that wait; the record does not say which submission each waited for. |
+| Three private names | They were of two creations that were taken over while they committed, and then failed with `ALREADY_EXISTS`. docs/writes.md lets such names stay for an hour or two. The check spares such a write's files, but not its names. |
+| The audit log unread in the attacker's siege | The read broke off 21 s into the next siege, which stalls the store of the coordinator that it had asked. It was due 12 s before that siege. Why it was so slow is not known. |
+| A `DROP` that took 33 s in the attacker's siege | Four of its submissions passed the client's 8 s, as did others through the REST catalog then. Why is not known. |
 
 ## The changes to the checkers since 0.2
 - **Looser than it had to be, and mended:** where a statement of a race had ended unknown, each name could be explained by another order. So a rename could lose its table under both names

@@ -340,6 +340,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - **Open:** [A task that crashes can be tried more than three times if its query's coordinator is lost meanwhile](faults-crash-that-nobody-hears-of.md)
 - **Open:** [A query fails with `PERMISSION_DENIED`, instead of waiting, if the only workers with access to its table are briefly unhealthy](faults-denial-while-the-only-writer-is-sick.md)
 - **Open:** [A worker that returns after being declared dead can hold unneeded task outputs for a while, which wastes space](faults-expulsion-is-told-only-once.md)
+- **Open:** [Queries that are queued at a coordinator which has lost the store can wait for minutes, though another coordinator could run them](faults-queue-stays-with-a-cut-off-owner.md)
 - **Open:** [A task can be run again though its output still exists, mostly under heavy drains, which costs time](faults-rare-needless-reruns.md)
 - **Open:** [A worker whose reads of tables hang keeps getting tasks if the queries time out or are cancelled within 2 s](faults-short-hangs-go-unexamined.md)
 - **Open:** [A stage that reads thousands of small saved outputs crawls while workers are lost every few seconds](faults-small-outputs-are-restored-slowly.md)
