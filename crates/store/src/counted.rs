@@ -111,6 +111,11 @@ impl<T: ObjectStore> ObjectStore for Counted<T> {
         self.0.list(prefix).map(count_failure).boxed()
     }
 
+    fn list_with_offset(&self, prefix: Option<&Path>, offset: &Path) -> BoxStream<'static, Result<ObjectMeta>> {
+        LISTS.fetch_add(1, Relaxed);
+        self.0.list_with_offset(prefix, offset).map(count_failure).boxed()
+    }
+
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
         count_list(self.0.list_with_delimiter(prefix)).await
     }

@@ -111,6 +111,10 @@ impl<T: ObjectStore> ObjectStore for Mounted<T> {
         self.root.around_all(self.store.list(prefix))
     }
 
+    fn list_with_offset(&self, prefix: Option<&Path>, offset: &Path) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.root.around_all(self.store.list_with_offset(prefix, offset))
+    }
+
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
         self.root.around(self.store.list_with_delimiter(prefix)).await
     }
