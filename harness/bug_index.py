@@ -1,4 +1,4 @@
-"""python -m harness.bug_index: writes the index of journal/bugs, and docs/known-issues.md, from the entries."""
+"""python -m harness.bug_index: writes the index of journal/bugs, and the README's known issues, from the entries."""
 
 import re
 from dataclasses import dataclass
@@ -25,13 +25,10 @@ An open one has
 a test that is [expected to fail](../../tests/known_issues/README.md). `make docs` writes this page \
 from their first lines.
 """
-KNOWN = """# Known issues
-
-These are the open bugs, the worst kinds first. Each links to its cause, and has a test that is
-[expected to fail](../tests/known_issues/README.md). [limits.md](limits.md) says what Holdfast does not do by design.
-
-`make docs` writes this page from the entries in [journal/bugs](../journal/bugs/README.md), \
-which has the fixed bugs too.
+KNOWN_HEADING = "\n## Known issues\n"
+KNOWN = """These are the open bugs, the worst kinds first. Each links to its cause, and has a test that is
+[expected to fail](tests/known_issues/README.md). `make docs` writes this list from \
+[journal/bugs](journal/bugs/README.md), which has the fixed bugs too.
 """
 # Most open bugs are of the last kind, so the known issues divide those by the first word of their entries' names.
 AREAS = {
@@ -80,22 +77,24 @@ def index(every: list[Bug]) -> str:
 
 
 def known_issues(every: list[Bug]) -> str:
-    page = KNOWN
+    page = KNOWN_HEADING + KNOWN
     for section in dict.fromkeys([*KINDS.values(), *AREAS.values(), OTHER_AREA]):
         rows = [
-            f"| [{bug.title}](../journal/bugs/{bug.file}) | {bug.workaround} |\n"
+            f"- [{bug.title}](journal/bugs/{bug.file}). {bug.workaround}".rstrip() + "\n"
             for bug in every
             if bug.is_open and bug.section == section
         ]
         if rows:
-            page += f"\n## {section}\n| what happens | workaround |\n|---|---|\n{''.join(rows)}"
+            page += f"\n### {section}\n{''.join(rows)}"
     return page
 
 
 def documents() -> dict[Path, str]:
     """What each generated page should say."""
     every = bugs()
-    return {FOLDER / "README.md": index(every), paths.ROOT / "docs/known-issues.md": known_issues(every)}
+    readme = paths.ROOT / "README.md"
+    by_hand = readme.read_text().partition(KNOWN_HEADING)[0]
+    return {FOLDER / "README.md": index(every), readme: by_hand + known_issues(every)}
 
 
 if __name__ == "__main__":
