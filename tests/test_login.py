@@ -130,6 +130,17 @@ def test_the_console_signs_in_and_returns_to_its_view(cluster, url, page):
     assert set(cluster.folder.glob("store/logins/*")) == before
 
 
+def test_a_login_that_is_cancelled_at_the_provider_can_be_tried_again(url, page, http):
+    link, token_url = challenge(http, url)
+    confirm(page, link)
+    page.get_by_role("link", name="Cancel").click()
+    expect(page.get_by_role("alert")).to_contain_text("access_denied", timeout=30_000)
+    page.get_by_role("link", name="Try again").click()
+    page.get_by_role("button", name="Continue").click()
+    sign_in_at_provider(page)
+    assert "token" in http.get(token_url).json()
+
+
 def test_only_the_client_that_began_a_login_gets_its_token(cluster, url, page, http):
     before = set(cluster.folder.glob("store/logins/*"))
     link, token_url = challenge(http, url)

@@ -3,7 +3,7 @@
 const RETRY_MS = 1000;
 const TIMEOUT_MS = 30_000;
 
-/** Reports "reachable", "unreachable" and "unauthenticated", whose detail is the challenge. */
+/** Reports "reachable"; "unreachable", whose detail is the reason, if any; and "unauthenticated", whose detail is the challenge. */
 export const events = new EventTarget();
 
 export const token = {
@@ -25,10 +25,10 @@ export const freshId = (prefix) =>
 
 export const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
-export const call = (signal, method, path, body) => request(signal, method, `v1/${path}`, body);
+export const call = (signal, method, path, ...more) => request(signal, method, `v1/${path}`, ...more);
 
 /** Throws a `Refusal`, or the reason of `signal` once the view that asked has been left. */
-export async function request(signal, method, path, body) {
+export async function request(signal, method, path, body, parse = JSON.parse) {
   const headers = token.get() ? { Authorization: `Bearer ${token.get()}` } : {};
   for (;;) {
     const options = { method, headers, body: JSON.stringify(body), signal: AbortSignal.any([signal, AbortSignal.timeout(TIMEOUT_MS)]) };
@@ -38,17 +38,21 @@ export async function request(signal, method, path, body) {
     signal.throwIfAborted();
     const isBusy = !reply || [429, 502, 503, 504].includes(reply.status);
     const kind = reply?.status === 401 ? "unauthenticated" : isBusy ? "unreachable" : "reachable";
-    events.dispatchEvent(new CustomEvent(kind, { detail: reply?.headers.get("WWW-Authenticate") }));
+    const detail = reply && (isBusy ? refusalIn(reply).message : reply.headers.get("WWW-Authenticate"));
+    events.dispatchEvent(new CustomEvent(kind, { detail }));
     if (isBusy) await pause(RETRY_MS);
-    else if (reply.status >= 400) throw new Refusal(JSON.parse(reply.text).error);
-    else if (reply.status !== 202) return JSON.parse(reply.text, keepDigits);
+    else if (reply.status >= 400) throw refusalIn(reply);
+    else if (reply.status !== 202) return parse(reply.text);
   }
 }
 
-/** A JavaScript number would round a large `bigint`, so that one is kept as it was written. */
-function keepDigits(_key, value, context) {
-  const isRounded = Number.isInteger(value) && !Number.isSafeInteger(value);
-  return isRounded && context ? JSON.rawJSON(context.source) : value;
+/** An answer in any other form is a proxy's, which says nothing of what the coordinator did. */
+function refusalIn({ status, text }) {
+  try {
+    return new Refusal(JSON.parse(text).error);
+  } catch {
+    return new Refusal({ code: `HTTP ${status}`, message: "This answer is not from a coordinator.", retryable: true });
+  }
 }
 
 /** Calls `refresh` again and again, for as long as it returns true. */

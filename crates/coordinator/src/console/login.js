@@ -36,6 +36,14 @@ export function showLogin(main, _signal, id) {
     toProvider(main, "Continue", id))));
 }
 
+/** The address has the error after the login's id. A program that asked for the login still waits for it. */
+export function showLoginFailure(main, _signal, id) {
+  const message = new URLSearchParams(location.hash.split("/")[3]).get("message");
+  const pending = JSON.parse(sessionStorage.getItem(PENDING));
+  const href = pending?.id === id ? pending.view || "#" : `#/login/${id}`;
+  fill(main, html("div", { class: "sign-in" }, card("The login has failed", null, failure({ message }), html("a", { href }, "Try again"))));
+}
+
 export async function showSignedIn(main, signal, id) {
   const pending = JSON.parse(sessionStorage.getItem(PENDING));
   if (!pending || pending.id !== id) {

@@ -1,16 +1,17 @@
 // Chooses the view from the address, and asks for a token when the coordinator wants one.
 
 import { Refusal, events, token } from "./api.js";
+import { resumeCancels } from "./cancel.js";
 import { card, failure, fill, html, note } from "./dom.js";
 import { showEditor } from "./editor.js";
 import { showFleet } from "./fleet.js";
 import { showHistory } from "./history.js";
-import { showLogin, showSignedIn, singleSignOn } from "./login.js";
+import { showLogin, showLoginFailure, showSignedIn, singleSignOn } from "./login.js";
 import { showOverview } from "./overview.js";
 import { showQueries } from "./queries.js";
 import { showQuery } from "./query.js";
 
-const VIEWS = { overview: showOverview, history: showHistory, editor: showEditor, fleet: showFleet, login: showLogin, "signed-in": showSignedIn };
+const VIEWS = { overview: showOverview, history: showHistory, editor: showEditor, fleet: showFleet, login: showLogin, "login-failed": showLoginFailure, "signed-in": showSignedIn };
 
 const main = document.querySelector("main");
 const connection = document.getElementById("connection");
@@ -23,6 +24,7 @@ async function route() {
   const [, section = "overview", id] = location.hash.split("/");
   for (const link of document.querySelectorAll("nav a")) link.classList.toggle("current", link.hash === `#/${section}`);
   signOut.hidden = !token.get();
+  resumeCancels();
   const show = VIEWS[section] ?? (id ? showQuery : showQueries);
   try {
     await show(fill(main), signal, id);
@@ -54,11 +56,11 @@ function askForToken({ detail: challenge }) {
 }
 
 signOut.onclick = () => {
-  token.forget();
+  sessionStorage.clear();
   route();
 };
 events.addEventListener("unauthenticated", askForToken);
-events.addEventListener("unreachable", () => fill(connection, "The coordinator is busy or away. Trying again…"));
+events.addEventListener("unreachable", ({ detail }) => fill(connection, "The coordinator is busy or away. Trying again…", detail && html("small", {}, detail)));
 events.addEventListener("reachable", () => fill(connection));
 addEventListener("hashchange", route);
 route();

@@ -32,6 +32,8 @@ pub fn router<S: Clone + Send + Sync + 'static>() -> Router<S> {
         "operators.js",
         "timeline.js",
         "editor.js",
+        "statement.js",
+        "cancel.js",
         "results.js",
         "fleet.js"
     );

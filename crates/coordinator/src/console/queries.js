@@ -35,7 +35,7 @@ function summary(queries) {
 }
 
 export async function showQueries(main, signal) {
-  let queries = [];
+  let [queries, whole] = [[], true];
   const [top, list] = [html("div"), html("div")];
   const search = html("input", { type: "search", placeholder: "Filter by SQL, id, user or state", "aria-label": "Filter", oninput: draw });
   fill(main, top, card("Queries", search, list));
@@ -44,14 +44,15 @@ export async function showQueries(main, signal) {
     const matches = ({ sql, id, user, state }) => `${sql} ${id} ${user} ${state}`.toLowerCase().includes(search.value.toLowerCase());
     const shown = queries.filter(matches);
     fill(top, summary(queries));
-    refill(list, shown.length ? table(COLUMNS, shown) : note(queries.length ? "No query matches." : "No queries yet. Try the editor."));
+    refill(list, !whole && note("Some queries are missing from this list, because the store does not answer."),
+      shown.length ? table(COLUMNS, shown) : note(queries.length ? "No query matches." : "No queries yet. Try the editor."));
   }
 
   let drawn;
   await poll(signal, async () => {
-    ({ queries } = await call(signal, "GET", `queries?limit=${LISTED}`));
-    if (queries.some(isLive) || drawn !== JSON.stringify(queries)) draw();
-    drawn = JSON.stringify(queries);
+    ({ queries, whole } = await call(signal, "GET", `queries?limit=${LISTED}`));
+    if (queries.some(isLive) || drawn !== JSON.stringify([queries, whole])) draw();
+    drawn = JSON.stringify([queries, whole]);
     return true;
   });
 }

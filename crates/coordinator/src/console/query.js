@@ -1,6 +1,7 @@
 // One query: what it did, what churn cost it, and why it waited.
 
 import { call, poll } from "./api.js";
+import { cancel } from "./cancel.js";
 import { badge, card, failure, figures, fill, html, meter, note, refill, table } from "./dom.js";
 import { operators } from "./operators.js";
 import { showResults } from "./results.js";
@@ -40,13 +41,12 @@ export async function showQuery(main, signal, id) {
   const [body, results] = [html("div"), html("div")];
   fill(main, body, results);
   const path = `queries/${encodeURIComponent(id)}`;
-  const cancel = () => call(signal, "DELETE", path);
   await poll(signal, async () => {
     const status = await call(signal, "GET", path);
     const profile = await call(signal, "GET", `${path}/profile`);
     const width = main.clientWidth;
     refill(body,
-      title(status, cancel),
+      title(status),
       status.error && failure(status.error),
       summary(status, profile),
       card("Timeline", legend(), profile.attempts.length ? timeline(profile, elapsed(status), width) : note(whyNoTasks(status))),
@@ -62,11 +62,11 @@ function whyNoTasks({ stats }) {
   return stats.reused_result ? "It ran no task: the result of an equal query was reused." : "No task is on record.";
 }
 
-function title(status, cancel) {
+function title(status) {
   return html("div", { class: "title" },
     html("h1", {}, status.id), badge(status.state),
     html("span", { class: "dim" }, `${status.user} · ${status.class} · ${moment(status.accepted_at_us)} · owner ${status.owner}`),
-    isLive(status) && html("button", { class: "danger", onclick: cancel }, "Cancel"));
+    isLive(status) && html("button", { class: "danger", onclick: () => cancel(status.id) }, "Cancel"));
 }
 
 function summary(status, { marks }) {

@@ -93,22 +93,40 @@ struct Outcome {
     error_description: String,
 }
 
+/// A browser shows this answer, so a failure too leads to a page of the console.
 async fn callback(
     State(service): Service,
     login: Login,
     BaseUrl(base): BaseUrl,
     headers: HeaderMap,
-    Query(Outcome { state, code, error, error_description }): Query<Outcome>,
-) -> Result<impl IntoResponse, ApiError> {
-    let (id, failed) = (state.parse()?, |why: &str| ApiError::new(ErrorCode::Unauthenticated, why));
+    Query(outcome): Query<Outcome>,
+) -> Result<Response, ApiError> {
+    let id = outcome.state.parse()?;
+    if let Err(ApiError { error, .. }) = store_token(&service, &login, &base, &headers, id, outcome).await {
+        let mut reason = url::form_urlencoded::Serializer::new(String::new());
+        let reason = reason.append_pair("message", &error.message).finish();
+        return Ok(Redirect::to(&format!("/#/login-failed/{id}/{reason}")).into_response());
+    }
+    Ok(([(SET_COOKIE, cookie(&base, id, "", 0))], Redirect::to(&format!("/#/signed-in/{id}"))).into_response())
+}
+
+async fn store_token(
+    service: &QueryService,
+    login: &Login,
+    base: &str,
+    headers: &HeaderMap,
+    id: LoginId,
+    Outcome { code, error, error_description, .. }: Outcome,
+) -> Result<(), ApiError> {
+    let failed = |why: &str| ApiError::new(ErrorCode::Unauthenticated, why);
     let code = code.ok_or_else(|| failed(&format!("the OIDC provider says {error:.80}: {error_description:.400}")))?;
-    let verifier = verifier_in(&headers, id)
+    let verifier = verifier_in(headers, id)
         .ok_or_else(|| failed("this login has expired, or was begun in another browser; begin again"))?;
     let token = login.finish(&code, verifier, &format!("{base}{CALLBACK}")).await?;
     let waiting = serde_json::to_vec(&Waiting { token, since_us: service.ledger.clock().now_us() });
     let sealed = login.seal(id, waiting.expect("a text and a number are JSON"));
     service.store.put(&place_of(id), sealed.into()).await.map_err(unavailable)?;
-    Ok(([(SET_COOKIE, cookie(&base, id, "", 0))], Redirect::to(&format!("/#/signed-in/{id}"))))
+    Ok(())
 }
 
 async fn token(State(service): Service, login: Login, base: BaseUrl, Path(secret): Path<String>) -> impl IntoResponse {

@@ -1,0 +1,28 @@
+// The last statement that this tab has sent. It outlives a reload, so that no write is repeated or lost from view by accident.
+
+import { freshId } from "./api.js";
+import { isLive } from "./units.js";
+
+/** `{ id, sql, status }`, or null. The status is the latest seen, and is missing until a coordinator has answered. */
+export const lastStatement = () => JSON.parse(sessionStorage.getItem("statement"));
+
+export const remember = (statement) => sessionStorage.setItem("statement", JSON.stringify(statement));
+
+/** A statement that has had no answer keeps its id, so that it runs once however often it is sent. */
+export function statementFor(sql) {
+  const last = lastStatement();
+  return last?.sql === sql && !last.status ? last : { id: freshId("web-"), sql };
+}
+
+/** Why the user must confirm that they want to send this SQL after the last statement, or null. */
+export function reasonToConfirm(sql) {
+  const last = lastStatement();
+  if (!last) return null;
+  const { status } = last;
+  if (!status) return last.sql === sql ? null : "The last statement has had no answer yet, and may still take effect.";
+  if (!status.writes) return null;
+  if (isLive(status)) return "The last write has been accepted, and goes on unless you cancel it.";
+  if (last.sql !== sql) return null;
+  if (status.error?.code === "COMMIT_UNKNOWN") return "This write may have been made already.";
+  return status.state === "complete" ? "This write has been made already." : null;
+}

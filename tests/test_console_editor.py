@@ -1,0 +1,213 @@
+"""The console's editor, in a real browser: one intention is one statement, and what it shows of one is true."""
+
+from collections.abc import Iterator
+from urllib.parse import urlsplit
+
+import pytest
+from playwright.sync_api import Locator, Page, expect
+
+from harness import Cluster, wait_until
+from harness.browser import browser_page
+from harness.cluster import DISTRIBUTE
+
+INSERT = "INSERT INTO local.default.t VALUES 4"
+
+
+@pytest.fixture
+def page() -> Iterator[Page]:
+    with browser_page() as page:
+        yield page
+
+
+@pytest.fixture
+def cluster(page, new_cluster, tables, tmp_path) -> Cluster:
+    """With a table of three rows, and the editor open."""
+    cluster = new_cluster(tables, coordinator={"catalog": f"local=warehouse:{tmp_path}/warehouse"}).start(1, 1)
+    cluster.client().query("CREATE TABLE local.default.t AS SELECT * FROM (VALUES 1, 2, 3) v(x)")
+    page.goto(cluster.urls()[0] + "/#/editor")
+    return cluster
+
+
+def button(page: Page, name: str) -> Locator:
+    return page.get_by_role("button", name=name)
+
+
+def run(page: Page, sql: str) -> None:
+    page.get_by_label("SQL").fill(sql)
+    button(page, "Run").click()
+
+
+def submitted_ids(page: Page) -> set[str]:
+    """Grows with each statement that the page sends."""
+    ids = set()
+    page.on("request", lambda request: request.method == "PUT" and ids.add(request.url.rpartition("/")[2]))
+    return ids
+
+
+def rows(cluster: Cluster) -> list[int]:
+    return [x for (x,) in cluster.client().query("SELECT x FROM local.default.t ORDER BY x").rows]
+
+
+def test_a_write_is_repeated_only_on_purpose(page, cluster):
+    ids = submitted_ids(page)
+    page.get_by_label("SQL").fill(INSERT)
+    button(page, "Run").dblclick()
+    expect(page.locator(".badge")).to_have_text("complete")
+    button(page, "Run").click()
+    for _ in range(5):
+        page.get_by_label("SQL").press("Control+Enter")
+    expect(page.locator(".badge")).to_have_text("complete")
+    assert len(ids) == 1 and rows(cluster) == [1, 2, 3, 4]
+
+    button(page, "Send it anyway").dblclick()
+    expect(page.locator(".badge")).to_have_text("complete")
+    assert len(ids) == 2 and rows(cluster) == [1, 2, 3, 4, 4]
+
+
+def test_a_read_a_new_write_and_one_that_has_failed_run_without_a_question(page, cluster):
+    for count in "34":
+        run(page, "SELECT count(*) FROM local.default.t")
+        expect(page.locator(".grid td")).to_have_text(count)
+        cluster.client().query(INSERT)
+    run(page, "INSERT INTO local.default.t SELECT 10 / (count(*) - 5) FROM local.default.t")
+    expect(page.locator(".badge")).to_have_text("failed")
+    cluster.client().query(INSERT)
+    button(page, "Run").click()
+    expect(page.locator(".badge")).to_have_text("complete")
+    run(page, "DELETE FROM local.default.t WHERE x = 4")
+    expect(page.locator(".grid td")).to_have_text("3")
+    assert rows(cluster) == [1, 2, 3, 10]
+
+
+def test_half_a_selected_delete_does_not_run_unasked(page, cluster):
+    ids, editor = submitted_ids(page), page.get_by_label("SQL")
+    editor.fill("DELETE FROM local.default.t\nWHERE x = 1;\nSELECT 1")
+    editor.press("Control+Home")
+    editor.press("Shift+End")
+    button(page, "Run").click()
+    expect(page.locator(".banner, .grid")).to_be_visible()
+    assert rows(cluster) == [1, 2, 3] and not ids
+    expect(button(page, "Run")).to_have_text("Run selection")
+
+    editor.evaluate("it => it.setSelectionRange(0, it.value.indexOf(';'))")
+    button(page, "Run selection").click()
+    expect(page.locator(".badge")).to_have_text("complete")
+    assert rows(cluster) == [2, 3]
+    editor.press("Control+End")
+    expect(button(page, "Run")).to_have_text("Run")
+
+
+def test_a_reload_shows_a_running_write_and_does_not_repeat_it(page, cluster):
+    cluster.workers[0].kill()
+    ids = submitted_ids(page)
+    run(page, INSERT)
+    expect(button(page, "Cancel")).to_be_visible()
+    page.reload()
+    button(page, "Run").click()
+    expect(button(page, "Cancel")).to_be_visible()
+    cluster.add_worker()
+    expect(page.locator(".badge")).to_have_text("complete")
+    assert len(ids) == 1 and rows(cluster) == [1, 2, 3, 4]
+
+
+@pytest.mark.parametrize("arrives", [True, False])
+def test_a_write_that_had_no_answer_before_a_reload_is_made_once(page, cluster, arrives):
+    ids = submitted_ids(page)
+    page.route("**/v1/queries/web-*", lambda route: (arrives and route.fetch(), route.abort()))
+    run(page, INSERT)
+    expect(page.get_by_role("status")).to_contain_text("Trying again")
+    page.reload()
+    button(page, "Run").click()
+    page.unroute_all(behavior="ignoreErrors")
+    expect(page.locator(".badge")).to_have_text("complete")
+    assert len(ids) == 1 and rows(cluster) == [1, 2, 3, 4]
+
+
+@pytest.mark.parametrize("reloads", [True, False])
+def test_a_cancel_is_delivered_after_its_view_is_left(page, cluster, reloads):
+    cluster.workers[0].kill()
+    ids, [coordinator] = submitted_ids(page), cluster.coordinators
+    run(page, "SELECT sum(x) FROM local.default.t")
+    expect(button(page, "Cancel")).to_be_visible()
+    coordinator.kill()
+    button(page, "Cancel").click()
+    page.get_by_role("link", name="Details").click()
+    expect(page.get_by_role("alert")).to_contain_text("has not been delivered yet", timeout=30_000)
+    if reloads:
+        page.route("**/v1/queries/web-*", lambda route: route.abort())
+    cluster.add_coordinator(port=urlsplit(coordinator.url).port)
+    if reloads:
+        page.reload()
+        page.unroute_all(behavior="ignoreErrors")
+    expect(page.locator(".badge")).to_have_text("cancelled")
+    expect(page.locator("#cancels")).to_be_empty()
+    assert cluster.client().status(*ids)["state"] == "cancelled"
+
+
+def test_a_query_that_fails_after_its_first_page_shows_the_error_and_no_rows(page, new_cluster, tables, write_table):
+    write_table("n", "SELECT i, md5(i::varchar) AS text FROM range(200000) r(i)", row_group_rows=5000)
+    (limits := tables.parent / "limits.toml").write_text('[default]\nresult_max_unread_size = "1MB"\n')
+    cluster = new_cluster(tables, coordinator=DISTRIBUTE | {"limits": limits, "split_bytes": "1KiB"}).start(1, 1)
+    page.goto(cluster.urls()[0] + "/#/editor")
+    ids = submitted_ids(page)
+    run(page, "SELECT text, sha512(to_utf8(text)) FROM n")
+    # It has paused, since nobody reads on.
+    expect(page.locator(".grid")).to_be_visible()
+    assert cluster.client().cancel(*ids)["state"] == "cancelled"
+    expect(page.locator(".badge")).to_have_text("cancelled")
+    assert page.locator(".grid").count() == button(page, "Download CSV").count() == 0
+    expect(page.get_by_role("alert")).to_contain_text("CANCELLED")
+
+
+def test_paging_skips_no_row_of_a_large_page(page, cluster):
+    sql = "SELECT n FROM UNNEST(sequence(1, 4000)) t(n) ORDER BY n"
+    cluster.client().query(sql, id="large", page_rows=2500)
+    page.goto(cluster.urls()[0] + "/#/queries/large")
+    cells, seen = page.locator(".grid td"), []
+    for first in 1, 1001, 2001, 2501:
+        expect(cells.first).to_have_text(str(first), timeout=30_000)
+        seen += cells.all_text_contents()
+        button(page, "Next").click()
+    expect(button(page, "Next")).to_be_disabled()
+    assert seen + cells.all_text_contents() == [str(n) for n in range(1, 4001)]
+    for first in 2501, 2001, 1001, 1:
+        button(page, "Previous").click()
+        expect(cells.first).to_have_text(str(first))
+
+
+def test_values_are_shown_as_the_coordinator_wrote_them(page, cluster):
+    shown = {
+        "-0e0": "-0.0",
+        "1e-6": "1e-6",
+        "ARRAY[9007199254740993, NULL]": "[9007199254740993,null]",
+        """CAST(ROW('a"]', 1, 2) AS ROW(name varchar, "25" int, "24" int))""": r'{"name":"a\"]","25":1,"24":2}',
+        "MAP(ARRAY[10, 2, -1], ARRAY[ARRAY[], NULL, ARRAY[true]])": '{"10":[],"2":null,"-1":[true]}',
+        "'[{\\'": "[{\\",
+        "NULL": "NULL",
+        "false": "false",
+    }
+    run(page, f"SELECT {', '.join(shown)}")
+    expect(page.locator(".grid")).to_be_visible()
+    assert page.locator(".grid td").all_text_contents() == list(shown.values())
+
+
+def test_the_next_user_of_a_tab_finds_an_empty_editor(page, cluster_with_users, security):
+    def sign_in(user: str) -> None:
+        page.get_by_label("Token").fill(security.tokens[user])
+        page.keyboard.press("Enter")
+
+    page.goto(cluster_with_users().urls()[0] + "/#/editor")
+    sign_in("ann")
+    run(page, "SELECT 'a secret'")
+    expect(page.locator(".badge")).to_have_text("complete")
+    button(page, "Sign out").click()
+    sign_in("bob")
+    assert page.get_by_label("SQL").input_value() == ""
+    assert "secret" not in page.evaluate("JSON.stringify(sessionStorage)")
+
+
+def test_a_list_that_lacks_queries_says_so(page, cluster):
+    page.route("**/v1/queries?*", lambda route: route.fulfill(json={"queries": [], "whole": False}))
+    page.get_by_role("link", name="Queries").click()
+    wait_until(page.locator(".note").count, "the list")
+    assert page.get_by_text("Some queries are missing").is_visible()
