@@ -109,6 +109,7 @@ pub struct QueryError {
 }
 
 const SUPERSEDED: &str = ": its bucket has another version";
+const OF_CREDENTIALS: &str = " (the node's credentials were not accepted)";
 
 impl QueryError {
     /// A message that quotes a value can be of any length, and goes into logs, links, the ledger and every status.
@@ -134,13 +135,29 @@ impl QueryError {
         self.code == ErrorCode::SnapshotGone && self.message.ends_with(SUPERSEDED)
     }
 
+    /// Adds to a denial that the service has not accepted who is asking. It then says nothing of the table that was asked for.
+    pub fn of_credentials(self) -> Self {
+        match self.code {
+            ErrorCode::PermissionDenied => Self::new(self.code, self.message + OF_CREDENTIALS),
+            _ => self,
+        }
+    }
+
+    pub fn is_of_credentials(&self) -> bool {
+        self.code == ErrorCode::PermissionDenied && self.message.ends_with(OF_CREDENTIALS)
+    }
+
     /// Without the message, unless that is of a kind that never tells of a table's values, files or size.
     pub fn concealed(self) -> Self {
         use ErrorCode::*;
         match self.code {
             Cancelled | AlreadyExists | CommitConflict | CommitUnknown | LedgerUnavailable | VersionGone => self,
             ExceededTimeLimit | ExceededCpuLimit | ExceededScanLimit | ExceededResultLimit => self,
-            code => Self::new(code, "the details may tell of what you may not read, so only an admin sees them"),
+            code => {
+                let hidden =
+                    Self::new(code, "the details may tell of what you may not read, so only an admin sees them");
+                if self.is_of_credentials() { hidden.of_credentials() } else { hidden }
+            }
         }
     }
 }

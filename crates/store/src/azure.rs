@@ -39,7 +39,8 @@ impl Azure {
         let mut tries = 0;
         loop {
             let whole = GetOptions { range: None, ..options.clone() };
-            let ObjectMeta { size, e_tag, .. } = self.0.get_opts(path, whole.clone().with_head(true)).await?.meta;
+            let ObjectMeta { size, e_tag, .. } =
+                crate::answers::get(&self.0, path, whole.clone().with_head(true)).await?.meta;
             let range = (size > bytes).then(|| GetRange::Offset(size - bytes));
             tries += 1;
             match self.0.get_opts(path, GetOptions { range, if_match: e_tag, ..whole }).await {

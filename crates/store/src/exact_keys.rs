@@ -75,7 +75,7 @@ impl<T: ObjectStore> ObjectStore for ExactKeys<T> {
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        self.0.get_opts(path, options).await
+        crate::answers::get(&self.0, path, options).await
     }
 
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {

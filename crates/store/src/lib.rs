@@ -4,6 +4,7 @@
 //! nothing of what is stored.
 
 mod address;
+mod answers;
 mod azure;
 mod counted;
 pub mod disk;

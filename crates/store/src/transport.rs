@@ -9,9 +9,8 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
 };
 use object_store::{BackoffConfig, ClientOptions, RetryConfig};
-use serde::Deserialize;
 
-use crate::exact_keys::fill_empty_segments;
+use crate::answers::Question;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// An object may be large, so a request is limited by how long the service says nothing, not by its duration.
@@ -83,11 +82,17 @@ struct Clients {
 #[async_trait]
 impl HttpService for Clients {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        match Question::of(&request) {
+            Some(question) => question.check(self.send(request).await?).await,
+            None => self.send(request).await,
+        }
+    }
+}
+
+impl Clients {
+    async fn send(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         if request.method().is_safe() {
-            let query = request.uri().query().unwrap_or_default();
-            let is_listing = query.split('&').any(|it| matches!(it, "list-type=2" | "comp=list"));
-            let response = self.reads.execute(request).await?;
-            return if is_listing { prepare_listing(response).await } else { Ok(response) };
+            return self.reads.execute(request).await;
         }
         let (bytes, started) = (request.body().content_length() as u64, Instant::now());
         let sending = Duration::from_millis(bytes * 1000 / self.upload_bytes_per_s.load(Relaxed));
@@ -98,63 +103,5 @@ impl HttpService for Clients {
                 .store(rate.clamp(SLOWEST_UPLOAD_BYTES_PER_SECOND, SLOW_UPLOAD_BYTES_PER_SECOND), Relaxed);
         }
         answer.map_err(|elapsed| HttpError::new(HttpErrorKind::Timeout, elapsed))?
-    }
-}
-
-/// Checks a page of a listing, and makes its keys acceptable to the library.
-async fn prepare_listing(page: HttpResponse) -> Result<HttpResponse, HttpError> {
-    let (head, body) = page.into_parts();
-    let body = body.bytes().await?;
-    check_continuable(&body)?;
-    let filled = str::from_utf8(&body).ok().and_then(fill_empty_segments);
-    Ok(HttpResponse::from_parts(head, filled.map_or_else(|| body.into(), Into::into)))
-}
-
-/// The library ends a listing at the first page without a token for the next. A service that has only the first version of
-/// the request gives no token, and says in another way that there is more.
-fn check_continuable(page: &[u8]) -> Result<(), HttpError> {
-    #[derive(Default, Deserialize)]
-    #[serde(rename_all = "PascalCase", default)]
-    struct End {
-        is_truncated: bool,
-        next_continuation_token: String,
-    }
-
-    let end: End = quick_xml::de::from_reader(page).unwrap_or_default();
-    if end.is_truncated && end.next_continuation_token.is_empty() {
-        let reason = "the listing is cut short and has no token to go on with; the service must support ListObjectsV2";
-        return Err(HttpError::new(HttpErrorKind::Decode, std::io::Error::other(reason)));
-    }
-    Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test]
-    async fn a_page_that_is_cut_short_needs_a_token() {
-        #[derive(Debug)]
-        struct Service(String);
-
-        #[async_trait]
-        impl HttpService for Service {
-            async fn call(&self, _: HttpRequest) -> Result<HttpResponse, HttpError> {
-                Ok(HttpResponse::new(self.0.clone().into()))
-            }
-        }
-
-        let file = "<Contents><Key>a</Key></Contents>";
-        for (end, is_taken) in [
-            ("<IsTruncated>false</IsTruncated>", true),
-            ("<IsTruncated>true</IsTruncated><NextContinuationToken>t</NextContinuationToken>", true),
-            ("<IsTruncated>true</IsTruncated><NextContinuationToken/>", false),
-            ("<IsTruncated>true</IsTruncated><NextMarker>a</NextMarker>", false),
-        ] {
-            let reads = HttpClient::new(Service(format!("<ListBucketResult>{file}{end}{file}</ListBucketResult>")));
-            let clients = Clients { writes: reads.clone(), reads, upload_bytes_per_s: 1.into() };
-            let request = http::Request::get("http://store/?list-type=2&prefix=t").body(Vec::new().into()).unwrap();
-            assert_eq!(clients.call(request).await.is_ok(), is_taken, "{end}");
-        }
     }
 }

@@ -11,6 +11,10 @@ pub type Result<T, E = QueryError> = std::result::Result<T, E>;
 /// What a decoder gives to `decoding`, which adds the file's name to the reason.
 pub type Parsed<T> = Result<T, Box<dyn std::error::Error>>;
 
+/// How S3 and Google, Azure, and a disk refuse a caller whom they know.
+const DENIALS_OF_ONE_PLACE: [&str; 4] =
+    ["AccessDenied", "AllAccessDisabled", "AuthorizationPermissionMismatch", "os error"];
+
 pub fn corrupt(file: impl Display, reason: impl Display) -> QueryError {
     QueryError::new(ErrorCode::CorruptFile, format!("cannot read {file}: {reason}"))
 }
@@ -41,7 +45,11 @@ pub fn from_store(address: impl Display, error: object_store::Error) -> QueryErr
         }
         Precondition { .. } => overwritten(address),
         PermissionDenied { .. } | Unauthenticated { .. } => {
-            QueryError::new(ErrorCode::PermissionDenied, format!("the store refuses access to {address}: {reason}"))
+            let denial = QueryError::new(
+                ErrorCode::PermissionDenied,
+                format!("the store refuses access to {address}: {reason}"),
+            );
+            if DENIALS_OF_ONE_PLACE.iter().any(|it| reason.contains(it)) { denial } else { denial.of_credentials() }
         }
         InvalidPath { .. } => corrupt(address, error),
         _ => QueryError::new(ErrorCode::StoreUnavailable, format!("cannot reach {address}: {reason}")),

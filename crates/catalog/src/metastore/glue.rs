@@ -60,7 +60,7 @@ impl Metastore for Glue {
 
     async fn schemas(&self) -> Result<Vec<String>> {
         let names = self.client.pages("GetDatabases", json!({}), "DatabaseList", |it| text(&it["Name"])).await?;
-        Ok(names.unwrap_or_default())
+        names.ok_or_else(|| self.client.failure(ErrorCode::CatalogUnavailable, "it has no such catalog"))
     }
 
     async fn table_names(&self, schema: &str) -> Result<Vec<String>> {
@@ -70,7 +70,7 @@ impl Metastore for Glue {
 
     async fn load(&self, schema: &str, name: &str) -> Result<Option<Definition>> {
         let request = json!({ "DatabaseName": schema, "Name": name });
-        let Some(reply) = self.client.call("GetTable", request).await? else { return Ok(None) };
+        let Some(reply) = self.client.call("GetTable", request, "Table").await? else { return Ok(None) };
         let table = &reply["Table"];
         let description = Description {
             name: format!("{schema}.{name}"),
@@ -121,7 +121,8 @@ impl Partitions for OfTable {
     }
 
     async fn is_same_table(&self) -> Result<bool> {
-        let found = self.client.call("GetTable", json!({ "DatabaseName": self.schema, "Name": self.name })).await?;
+        let request = json!({ "DatabaseName": self.schema, "Name": self.name });
+        let found = self.client.call("GetTable", request, "Table").await?;
         Ok(found.is_some_and(|reply| identity(&reply["Table"]) == self.identity))
     }
 }
@@ -151,7 +152,7 @@ impl Client {
         read: impl Fn(&Value) -> T,
     ) -> Result<Option<Vec<T>>> {
         let mut all = Vec::new();
-        while let Some(page) = self.call(action, request.clone()).await? {
+        while let Some(page) = self.call(action, request.clone(), member).await? {
             all.extend(items(&page[member]).iter().map(&read));
             match page["NextToken"].as_str().filter(|token| !token.is_empty()) {
                 Some(token) => request["NextToken"] = token.into(),
@@ -161,18 +162,21 @@ impl Client {
         Ok(None)
     }
 
-    /// `None` if there is no such thing.
-    async fn call(&self, action: &str, mut request: Value) -> Result<Option<Value>> {
+    /// `None` if there is no such thing. An answer without `member` is not Glue's.
+    async fn call(&self, action: &str, mut request: Value, member: &str) -> Result<Option<Value>> {
+        if !["DatabaseName", "Name"].iter().filter_map(|key| request[key].as_str()).all(is_valid_name) {
+            return Ok(None);
+        }
         if let Some(id) = &self.catalog_id {
             request["CatalogId"] = id.as_str().into();
         }
-        self.breaker.run(self.keep_trying(action, &request)).await
+        self.breaker.run(self.keep_trying(action, &request, member)).await
     }
 
-    async fn keep_trying(&self, action: &str, request: &Value) -> Result<Option<Value>> {
+    async fn keep_trying(&self, action: &str, request: &Value, member: &str) -> Result<Option<Value>> {
         let mut pauses = BACKOFF.pauses().take(RETRIES);
         loop {
-            match (self.send(action, request).await, pauses.next()) {
+            match (self.send(action, request, member).await, pauses.next()) {
                 (Err(error), Some(pause)) if error.code.retryable() && self.breaker.may_retry() => {
                     tokio::time::sleep(pause).await
                 }
@@ -181,31 +185,44 @@ impl Client {
         }
     }
 
-    async fn send(&self, action: &str, body: &Value) -> Result<Option<Value>> {
-        let fail = |code, reason: &str| QueryError::new(code, format!("cannot use Glue for {}: {reason}", self.name));
-        let unavailable = |error: reqwest::Error| fail(ErrorCode::CatalogUnavailable, &error.to_string());
+    async fn send(&self, action: &str, body: &Value, member: &str) -> Result<Option<Value>> {
+        let unavailable = |error: reqwest::Error| self.failure(ErrorCode::CatalogUnavailable, &error.to_string());
         let request = self.http.post(self.endpoint.clone()).header("x-amz-target", format!("AWSGlue.{action}"));
         let request = request.header(CONTENT_TYPE, "application/x-amz-json-1.1").body(body.to_string());
         let request = self.signer.sign(request.build().map_err(internal)?).await?;
         let response = self.http.execute(request).await.map_err(unavailable)?;
         let status = response.status();
-        if status.is_success() {
-            return response.json().await.map(Some).map_err(unavailable);
+        let reply: Value = serde_json::from_slice(&response.bytes().await.map_err(unavailable)?).unwrap_or_default();
+        if status.is_success() && (reply[member].is_array() || reply[member]["Name"].is_string()) {
+            return Ok(Some(reply));
         }
         // Its message is left out, since that of a bad signature quotes the session's token.
-        let kind = text(&response.json::<Value>().await.unwrap_or_default()["__type"]);
+        let kind = text(&reply["__type"]);
         let kind = kind.rsplit('#').next().unwrap_or_default();
-        let is_refusal = ["AccessDenied", "Signature", "UnrecognizedClient"].iter().any(|word| kind.contains(word));
-        match kind {
-            "EntityNotFoundException" => Ok(None),
-            // A name that it finds malformed is not the name of one of its tables.
-            "ValidationException" if action != "GetPartitions" => Ok(None),
-            _ if is_refusal || status == StatusCode::FORBIDDEN => {
-                Err(fail(ErrorCode::PermissionDenied, &format!("it refuses {action} with {status} {kind}")))
+        let denial = || self.failure(ErrorCode::PermissionDenied, &format!("it refuses {action} with {status} {kind}"));
+        Err(match kind {
+            // On a later page, it may be the token that was not found.
+            "EntityNotFoundException" if status.is_client_error() && body["NextToken"].is_null() => return Ok(None),
+            _ if kind.contains("AccessDenied") => denial(),
+            _ if kind.contains("Signature")
+                || kind.contains("UnrecognizedClient")
+                || status == StatusCode::FORBIDDEN =>
+            {
+                denial().of_credentials()
             }
-            _ => Err(fail(ErrorCode::CatalogUnavailable, &format!("it answers {action} with {status} {kind}"))),
-        }
+            _ => self.failure(ErrorCode::CatalogUnavailable, &format!("it answers {action} with {status} {kind}")),
+        })
     }
+
+    fn failure(&self, code: ErrorCode, reason: &str) -> QueryError {
+        QueryError::new(code, format!("cannot use Glue for {}: {reason}", self.name))
+    }
+}
+
+/// Glue has nothing of another name. Asked for one, it gives the same error as for any request that it finds malformed.
+fn is_valid_name(name: &str) -> bool {
+    let is_allowed = |it: char| matches!(it, '\t' | ' '..='\u{fffd}' | '\u{10000}'..);
+    (1..=255).contains(&name.encode_utf16().count()) && name.chars().all(is_allowed)
 }
 
 fn text(value: &Value) -> String {

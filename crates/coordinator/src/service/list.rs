@@ -56,12 +56,19 @@ impl Node {
 
 impl QueryService {
     /// Up to `limit` of the queries that the user may see: the live ones, and then the newest. Also says whether
-    /// the archive could be read. If not, its queries are left out, so that the live ones still show in an outage.
+    /// all could be read. Those that could not are left out, so that the others still show in an outage.
     pub async fn list(&self, user: &User, limit: usize) -> Result<(Vec<Digest>, bool), QueryError> {
         // In this order, a query that is retired in between is seen twice rather than never.
         let live = self.ledger.live_queries().await?.into_iter().map(|query| query.id);
-        let live = stream::iter(live).map(|query| self.live_digest(user, query)).buffer_unordered(READS_AT_ONCE);
-        let mut digests: Vec<Digest> = live.filter_map(std::future::ready).take(limit).collect().await;
+        let mut live = stream::iter(live).map(|query| self.live_digest(user, query)).buffer_unordered(READS_AT_ONCE);
+        let (mut digests, mut has_all_live) = (Vec::new(), true);
+        while digests.len() < limit
+            && let Some(digest) = live.next().await
+        {
+            has_all_live &= digest.is_ok();
+            digests.extend(digest.ok().flatten());
+        }
+        drop(live);
         let history = self.ledger.history((!user.admin).then_some(&user.name), limit).await?;
 
         let listed: HashSet<QueryId> = digests.iter().map(|digest| digest.id.clone()).collect();
@@ -72,19 +79,22 @@ impl QueryService {
         }
         digests.sort_by_key(|digest| (digest.elapsed_ms.is_some(), Reverse(digest.accepted_at_us)));
         digests.truncate(limit);
-        Ok((digests, history.is_whole))
+        Ok((digests, has_all_live && history.is_whole))
     }
 
-    async fn live_digest(&self, user: &User, query: QueryId) -> Option<Digest> {
+    async fn live_digest(&self, user: &User, query: QueryId) -> Result<Option<Digest>, QueryError> {
         if self.logs.cached(&query).is_some_and(|log| !self.may_read(user, &log)) {
-            return None;
+            return Ok(None);
         }
-        let Ok(Found::Query(reading)) = self.logs.read(&query).await else { return None };
-        let digest = Some(Digest::of(&reading.log)).filter(|_| self.may_read(user, &reading.log))?;
-        Some(match self.view(&reading.log).await {
+        let Found::Query(reading) = self.logs.read(&query).await? else { return Ok(None) };
+        if !self.may_read(user, &reading.log) {
+            return Ok(None);
+        }
+        let digest = Digest::of(&reading.log);
+        Ok(Some(match self.view(&reading.log).await {
             Some(live) => Digest { state: live.state, stats: live.stats, ..digest },
             None => digest,
-        })
+        }))
     }
 
     /// Fails if the fleet's figures could tell the user of something that the rules deny.

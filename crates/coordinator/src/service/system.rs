@@ -25,7 +25,7 @@ impl QueryService {
             "queries" => match self.list(user, QUERIES_LISTED).await? {
                 (digests, true) => queries(&digests, &self.settings.prices),
                 (_, false) => {
-                    return Err(QueryError::new(ErrorCode::StoreUnavailable, "cannot read the ended queries"));
+                    return Err(QueryError::new(ErrorCode::StoreUnavailable, "cannot read all the queries"));
                 }
             },
             "nodes" => nodes(&self.nodes_for(user).await),

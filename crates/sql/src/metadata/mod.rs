@@ -188,14 +188,14 @@ async fn tables_of(catalog: String, schema: String, tables: &dyn Tables) -> Resu
     Ok(names.unique_by(|(name, _)| name.clone()).sorted_by(|(a, _), (b, _)| a.cmp(b)).collect())
 }
 
-/// Leaves out tables that can never be read, so that one corrupt table does not hide the others.
+/// Leaves out tables that can never be read, so that one corrupt or denied table does not hide the others.
 async fn pin_all(
     names: Vec<TableName>,
     tables: &dyn Tables,
 ) -> Result<Vec<(TableName, Arc<dyn TableProvider>)>, QueryError> {
     let pins = names.into_iter().map(|name| async move {
         match tables.pin(&name, &Selection::Current).await {
-            Err(error) if error.code.retryable() => Err(error),
+            Err(error) if error.code.retryable() || error.is_of_credentials() => Err(error),
             pinned => Ok(Vec::from_iter(pinned.ok().flatten().map(|provider| (name, provider)))),
         }
     });

@@ -5,9 +5,7 @@
 
 use std::collections::HashMap;
 use std::fmt::Display;
-use std::sync::OnceLock;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,6 +13,7 @@ use holdfast_commit::{Answer, Unsettled};
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_retry::Backoff;
 use holdfast_tables::error::{Result, internal, unsupported};
+use parking_lot::Mutex;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::header::{CONTENT_TYPE, LOCATION};
 use reqwest::redirect::Policy;
@@ -26,20 +25,17 @@ use tokio::sync::OnceCell;
 use url::Url;
 
 use super::auth::Authenticator;
-use super::{Identifier, Page};
+use super::lookup::Features;
 use crate::metastore::breaker::Breaker;
 
 pub const TIMEOUT: Duration = Duration::from_secs(10);
-const BACKOFF: Backoff = Backoff::from_millis(400, 800);
-const RETRIES: usize = 2;
+pub const BACKOFF: Backoff = Backoff::from_millis(400, 800);
+pub const RETRIES: usize = 2;
 const MOST_REDIRECTS: usize = 5;
 /// Iceberg's servers decode a segment as they would a form, in which `+` is a space.
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
 /// Iceberg's status for a token that has expired.
 const TOKEN_EXPIRED: u16 = 419;
-
-/// The protocol's types of error for a relation that is not there. `NoSuchKey` and `NoSuchBucket` are a store's.
-const ABSENT: [&str; 4] = ["NoSuchTable", "NoSuchIcebergTable", "NoSuchView", "NoSuchNamespace"];
 
 pub type Query<'a> = &'a [(&'a str, &'a str)];
 
@@ -51,13 +47,13 @@ pub struct Request {
     pub body: Option<Value>,
 }
 
-struct Reply {
-    status: StatusCode,
-    body: Bytes,
+pub struct Reply {
+    pub status: StatusCode,
+    pub body: Bytes,
 }
 
 #[derive(Deserialize)]
-struct OwnError {
+pub struct OwnError {
     message: Option<String>,
     #[serde(rename = "type")]
     kind: String,
@@ -65,19 +61,16 @@ struct OwnError {
 
 #[derive(Deserialize)]
 struct Configuration {
-    #[serde(default)]
-    defaults: HashMap<String, String>,
-    #[serde(default)]
-    overrides: HashMap<String, String>,
+    defaults: Option<HashMap<String, String>>,
+    overrides: Option<HashMap<String, String>>,
     endpoints: Option<Vec<String>>,
 }
 
+#[derive(Clone)]
 struct Routes {
     prefix: Vec<String>,
-    /// Unset until the server has said so, or has answered for a view.
-    has_views: OnceLock<bool>,
-    /// Apache's server lists the routes of views over any catalog. If that has none, its answers are empty.
-    has_answered_for_views: AtomicBool,
+    /// `None` if the server does not list its routes.
+    has_views: Option<bool>,
     is_seaweed: bool,
 }
 
@@ -92,13 +85,36 @@ impl Request {
 }
 
 impl Reply {
-    fn own_error(&self) -> Option<OwnError> {
+    pub fn own_error(&self) -> Option<OwnError> {
         #[derive(Deserialize)]
         struct Body {
             error: OwnError,
         }
         serde_json::from_slice(&self.body).ok().map(|body: Body| body.error)
     }
+}
+
+impl OwnError {
+    /// Whether its type has one of these words.
+    pub fn is_of_type(&self, words: &[&str]) -> bool {
+        has_any(&self.kind, words)
+    }
+
+    /// Whether its type or its message has one of these words.
+    pub fn mentions(&self, words: &[&str]) -> bool {
+        self.is_of_type(words) || self.message.as_ref().is_some_and(|message| has_any(message, words))
+    }
+
+    /// Whether the request was turned away unread. AWS throttles with a 400, and a warehouse's prefix can change.
+    pub fn is_transient(&self) -> bool {
+        self.is_of_type(&["Throttl", "TooManyRequests", "SlowDown", "NoSuchWarehouse"])
+    }
+}
+
+/// Servers spell `NoSuchTable` also as `no_such_table`.
+fn has_any(text: &str, words: &[&str]) -> bool {
+    let text = text.replace(['_', ' '], "").to_lowercase();
+    words.iter().any(|word| text.contains(&word.to_lowercase()))
 }
 
 pub struct Client {
@@ -110,7 +126,9 @@ pub struct Client {
     authenticator: Authenticator,
     asks_for_credentials: bool,
     breaker: Breaker,
-    routes: OnceCell<Routes>,
+    /// Replaced by an empty cell when they may have changed.
+    routes: Mutex<Arc<OnceCell<Routes>>>,
+    pub(super) features: Features,
 }
 
 impl Client {
@@ -124,7 +142,8 @@ impl Client {
             authenticator,
             asks_for_credentials: false,
             breaker: Breaker::new(name),
-            routes: OnceCell::new(),
+            routes: Mutex::default(),
+            features: Features::default(),
         })
     }
 
@@ -147,74 +166,21 @@ impl Client {
         format!("{} {}", self.base, self.warehouse.as_deref().unwrap_or_default())
     }
 
-    /// `None` if the catalog has no such thing, or finds its name malformed. It is tried a few times.
-    pub async fn get<T: DeserializeOwned>(&self, segments: &[&str], query: Query<'_>) -> Result<Option<T>> {
-        self.keep_trying(segments, query, |reply| match reply.status {
-            StatusCode::BAD_REQUEST if reply.own_error().is_some() => Ok(None),
-            _ => self.decode(reply),
-        })
-        .await
+    /// `None` if the server does not list its routes.
+    pub async fn announces_views(&self) -> Result<Option<bool>> {
+        Ok(self.breaker.run(self.routes()).await?.has_views)
     }
 
     pub async fn finds_malformed(&self, segments: &[&str]) -> Result<bool> {
-        let is_malformed = |reply: &Reply| Ok(reply.status == StatusCode::BAD_REQUEST && reply.own_error().is_some());
+        let is_malformed = |reply: &Reply| {
+            Ok(reply.status == StatusCode::BAD_REQUEST
+                && reply.own_error().is_some_and(|it| it.is_of_type(&["BadRequest"])))
+        };
         self.keep_trying(segments, &[], is_malformed).await
     }
 
-    /// For a name that the catalog is known to take. A bare "not found" is about a route, or a metadata file.
-    pub async fn get_surely<T: DeserializeOwned>(&self, segments: &[&str]) -> Result<Option<T>> {
-        self.keep_trying(segments, &[], |reply| match reply.own_error() {
-            Some(error) if error.kind.starts_with("NotFound") => {
-                Err(self.unavailable(format!("it answered {}", error.kind)))
-            }
-            _ => self.decode(reply),
-        })
-        .await
-    }
-
-    /// Like [`Self::get`]. A server need not have views, and each has its own way to say so. Nor need we have
-    /// any right to them, so what is denied twice counts as absent. Once may be for a token that has since been renewed.
-    pub async fn get_of_views<T: DeserializeOwned>(&self, segments: &[&str], query: Query<'_>) -> Result<Option<T>> {
-        match self.ask_of_views(segments, query).await? {
-            Err(_) => Ok(self.ask_of_views(segments, query).await?.unwrap_or(None)),
-            found => found,
-        }
-    }
-
-    /// Like [`Self::get_of_views`], but a denial is an error.
-    pub async fn get_view_surely<T: DeserializeOwned>(&self, segments: &[&str]) -> Result<Option<T>> {
-        self.ask_of_views(segments, &[]).await?
-    }
-
-    /// The inner error is the catalog's own denial.
-    async fn ask_of_views<T: DeserializeOwned>(
-        &self,
-        segments: &[&str],
-        query: Query<'_>,
-    ) -> Result<Result<Option<T>>> {
-        let Routes { has_views, has_answered_for_views, .. } = self.breaker.run(self.routes()).await?;
-        if has_views.get() == Some(&false) {
-            return Ok(Ok(None));
-        }
-        self.keep_trying(segments, query, |reply| {
-            if reply.status == StatusCode::OK && reply.body.is_empty() && !has_answered_for_views.load(Relaxed) {
-                return Ok(Ok(None));
-            }
-            let error = reply.own_error();
-            if reply.status.is_success() || error.as_ref().is_some_and(|it| it.kind.starts_with("NoSuchView")) {
-                has_views.get_or_init(|| true);
-                has_answered_for_views.store(true, Relaxed);
-            }
-            match reply.status.as_u16() {
-                403 if error.is_some() || has_views.get().is_none() => Ok(self.decode(reply)),
-                400 | 404..=406 | 501 if error.is_some() || has_views.get().is_none() => Ok(Ok(None)),
-                _ => self.decode(reply).map(Ok),
-            }
-        })
-        .await
-    }
-
-    async fn keep_trying<T>(
+    /// Sends a GET until `decode` takes its reply, a few times at most.
+    pub async fn keep_trying<T>(
         &self,
         segments: &[&str],
         query: Query<'_>,
@@ -225,8 +191,7 @@ impl Client {
             loop {
                 let one_try = async {
                     let reply = self.read(segments, query).await?;
-                    let answer = decode(&reply)?;
-                    self.check_absence(segments, &reply).await.map(|()| answer)
+                    decode(&reply).inspect_err(|_| self.doubt_routes(&reply))
                 };
                 match (one_try.await, pauses.next()) {
                     (Err(_), Some(pause)) if self.breaker.may_retry() => tokio::time::sleep(pause).await,
@@ -237,31 +202,10 @@ impl Client {
         self.breaker.run(tries).await
     }
 
-    /// Some servers answer 404 or 400 for a relation whose metadata file they cannot read. It is still in their listing.
-    async fn check_absence(&self, segments: &[&str], reply: &Reply) -> Result<()> {
-        let (["namespaces", _, "tables" | "views", name], 400 | 404) = (segments, reply.status.as_u16()) else {
-            return Ok(());
-        };
-        let is_plain = |error: &OwnError| ABSENT.iter().any(|kind| error.kind.starts_with(kind));
-        let Some(error) = reply.own_error().filter(|error| !is_plain(error)) else { return Ok(()) };
-        let mut token = None::<String>;
-        loop {
-            let query = Vec::from_iter(token.as_deref().map(|token| ("pageToken", token)));
-            let listing = self.read(&segments[..3], &query).await?;
-            // It has no such listing, or none for us.
-            if matches!(listing.status.as_u16(), 400 | 403..=406 | 501)
-                || listing.body.is_empty() && listing.status.is_success()
-            {
-                return Ok(());
-            }
-            let Some(page) = self.decode::<Page<Identifier>>(&listing)? else { return Ok(()) };
-            if page.items.iter().flatten().any(|listed| listed.name == *name) {
-                return Err(self.unavailable(format!("it lists {name}, but answered {} when asked for it", error.kind)));
-            }
-            token = page.next_page_token.filter(|token| !token.is_empty());
-            if token.is_none() {
-                return Ok(());
-            }
+    /// After a reply that could not be used. A warehouse that is registered anew may get another prefix.
+    fn doubt_routes(&self, reply: &Reply) {
+        if matches!(reply.status.as_u16(), 400 | 404) {
+            *self.routes.lock() = Arc::default();
         }
     }
 
@@ -292,6 +236,10 @@ impl Client {
             (400..500, Some(kind)) if kind.contains("StateUnknown") => {
                 Answer::Broke(with(ErrorCode::CatalogUnavailable))
             }
+            (400 | 404, _) if error.as_ref().is_some_and(OwnError::is_transient) => {
+                self.doubt_routes(&reply);
+                Answer::Busy(with(ErrorCode::CatalogUnavailable))
+            }
             (401 | TOKEN_EXPIRED | 429, Some(_)) => Answer::Busy(with(ErrorCode::CatalogUnavailable)),
             (403, Some(_)) => Answer::Refused(with(ErrorCode::PermissionDenied)),
             (403, None) => Answer::Barred(with(ErrorCode::PermissionDenied)),
@@ -317,19 +265,26 @@ impl Client {
         query: Query<'_>,
         json: Option<Bytes>,
     ) -> Result<Reply, Unsettled> {
-        let prefix = self.routes().await?.prefix.iter().map(String::as_str);
+        let routes = self.routes().await?;
+        let prefix = routes.prefix.iter().map(String::as_str);
         self.send(method, self.url(prefix.chain(segments.iter().copied()), query), json).await
     }
 
-    /// The server says, once, under which prefix the warehouse's routes are.
-    async fn routes(&self) -> Result<&Routes> {
+    /// The server says under which prefix the warehouse's routes are.
+    async fn routes(&self) -> Result<Routes> {
         let ask = async || {
             let query: Vec<_> = self.warehouse.iter().map(|warehouse| ("warehouse", warehouse.as_str())).collect();
             let reply =
                 self.send(Method::GET, self.url(["config"], &query), None).await.map_err(Unsettled::into_error)?;
-            let found = if matches!(reply.status.as_u16(), 400 | 404) { None } else { self.decode(&reply)? };
-            let Configuration { defaults, overrides, endpoints } =
-                found.ok_or_else(|| self.unavailable("it has no /v1/config for this warehouse"))?;
+            let lacks_it = || self.unavailable("it has no /v1/config for this warehouse");
+            if matches!(reply.status.as_u16(), 400 | 404) {
+                return Err(lacks_it());
+            }
+            let Configuration { defaults, overrides, endpoints } = self.decode(&reply)?;
+            if defaults.is_none() && overrides.is_none() && endpoints.is_none() {
+                return Err(lacks_it());
+            }
+            let (defaults, overrides) = (defaults.unwrap_or_default(), overrides.unwrap_or_default());
             let prefix = overrides.get("prefix").or(defaults.get("prefix"));
             let segments = prefix.into_iter().flat_map(|prefix| prefix.split('/')).filter(|it| !it.is_empty());
             let prefix = segments.map(|it| percent_encoding::percent_decode_str(it).decode_utf8_lossy().into());
@@ -338,10 +293,10 @@ impl Client {
             let is_seaweed = echoed.as_ref() == defaults.get("warehouse") && (echoed.is_some() || endpoints.is_none());
             let has_views =
                 endpoints.filter(|all| !all.is_empty()).map(|all| all.iter().any(|it| it.contains("/views")));
-            let has_views = has_views.map_or_else(OnceLock::new, OnceLock::from);
-            Ok(Routes { prefix: prefix.collect(), has_views, has_answered_for_views: false.into(), is_seaweed })
+            Ok(Routes { prefix: prefix.collect(), has_views, is_seaweed })
         };
-        self.routes.get_or_try_init(ask).await
+        let cell = self.routes.lock().clone();
+        cell.get_or_try_init(ask).await.cloned()
     }
 
     fn url<'a>(&self, segments: impl IntoIterator<Item = &'a str>, query: Query<'_>) -> Url {
@@ -367,7 +322,11 @@ impl Client {
             }
             let mut request = request.build().map_err(internal)?;
             if url.origin() == self.base.origin() {
-                request = self.authenticator.sign(request).await.map_err(|it| self.failure(it.code, it.message))?;
+                request = self
+                    .authenticator
+                    .sign(request)
+                    .await
+                    .map_err(|it| self.failure(it.code, it.message).of_credentials())?;
             }
             let response = self.http.execute(request).await.map_err(|error| match error.is_connect() {
                 true => Unsettled::NotSent(self.unavailable(error)),
@@ -389,19 +348,24 @@ impl Client {
         Err(Unsettled::InDoubt(self.unavailable("it redirects in a circle")))
     }
 
-    fn decode<T: DeserializeOwned>(&self, reply: &Reply) -> Result<Option<T>> {
-        match reply.status {
-            StatusCode::NOT_FOUND if reply.own_error().is_some() => Ok(None),
-            status @ (StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN) => {
-                let remedy = self.authenticator.remedy(&self.name);
-                Err(self.failure(ErrorCode::PermissionDenied, format!("it answered {status}; {remedy}")))
-            }
+    /// The body of a success. Any other reply is an error.
+    pub fn decode<T: DeserializeOwned>(&self, reply: &Reply) -> Result<T> {
+        let status = reply.status;
+        if status.is_success() {
             // The parser's own words would quote the answer, which may hold credentials.
-            status if status.is_success() => serde_json::from_slice(&reply.body)
-                .map(Some)
-                .map_err(|error| self.unavailable(format!("its answer is malformed at column {}", error.column()))),
-            status => Err(self.unavailable(format!("it answered {status}"))),
+            return serde_json::from_slice(&reply.body)
+                .map_err(|error| self.unavailable(format!("its answer is malformed at column {}", error.column())));
         }
+        let denial = || {
+            let remedy = self.authenticator.remedy(&self.name);
+            self.failure(ErrorCode::PermissionDenied, format!("it answered {status}; {remedy}"))
+        };
+        Err(match (status.as_u16(), reply.own_error()) {
+            (403, Some(error)) if !error.is_of_type(&["Signature", "Token", "UnrecognizedClient"]) => denial(),
+            (401 | 403, _) => denial().of_credentials(),
+            (_, Some(error)) => self.unavailable(format!("it answered {status}, {:.100}", error.kind)),
+            (_, None) => self.unavailable(format!("it answered {status}")),
+        })
     }
 
     pub fn unavailable(&self, reason: impl Display) -> QueryError {

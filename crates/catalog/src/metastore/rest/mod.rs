@@ -3,6 +3,7 @@
 mod auth;
 mod client;
 mod commit;
+mod lookup;
 mod place;
 mod search;
 mod vending;
@@ -19,7 +20,7 @@ use holdfast_tables::error::{Result, unsupported};
 use holdfast_tables::vended::{Vended, Wanted};
 use itertools::Itertools;
 use serde::Deserialize;
-use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
 use url::Origin;
 use xxhash_rust::xxh3::xxh3_64;
@@ -62,14 +63,6 @@ struct LoadedTable {
     metadata: Box<RawValue>,
     config: Option<Properties>,
     storage_credentials: Option<Vec<StorageCredential>>,
-}
-
-#[derive(Deserialize)]
-#[serde(rename_all = "kebab-case")]
-struct Page<T> {
-    #[serde(alias = "namespaces", alias = "identifiers")]
-    items: Option<Vec<T>>,
-    next_page_token: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -181,29 +174,15 @@ impl RestCatalog {
 
     /// Private ones too.
     async fn namespaces(&self, nested: bool) -> Result<Vec<Namespace>> {
-        let (mut all, mut parents) = (self.list::<Namespace>(&["namespaces"], None).await?, 0);
+        let (mut all, mut parents) = (self.client.list::<Namespace>(&["namespaces"], None).await?, 0);
         for depth in (1..MOST_LEVELS).filter(|_| nested) {
             let names: Vec<_> = all[parents..].iter().map(|parent| parent.join(LEVEL_SEPARATOR)).collect();
-            let lists = names.iter().map(|parent| self.list::<Namespace>(&["namespaces"], Some(parent)));
+            let lists = names.iter().map(|parent| self.client.list::<Namespace>(&["namespaces"], Some(parent)));
             let children = stream::iter(Vec::from_iter(lists)).buffered(LISTINGS_AT_ONCE).try_concat().await?;
             parents = all.len();
             all.extend(children.into_iter().filter(|child| child.len() > depth));
         }
         Ok(all.into_iter().unique().collect())
-    }
-
-    async fn list<T: DeserializeOwned>(&self, segments: &[&str], parent: Option<&str>) -> Result<Vec<T>> {
-        let (mut items, mut token) = (Vec::new(), None::<String>);
-        loop {
-            let query = [("parent", parent), ("pageToken", token.as_deref())];
-            let query: Vec<_> = query.into_iter().filter_map(|(name, value)| Some((name, value?))).collect();
-            let Some(page) = self.client.get::<Page<T>>(segments, &query).await? else { return Ok(items) };
-            items.extend(page.items.into_iter().flatten());
-            token = page.next_page_token.filter(|token| !token.is_empty());
-            if token.is_none() {
-                return Ok(items);
-            }
-        }
     }
 }
 
@@ -223,7 +202,7 @@ impl Metastore for RestCatalog {
 
     async fn table_names(&self, schema: &str) -> Result<Vec<String>> {
         let Some(namespace) = self.namespace_of(schema) else { return Ok(Vec::new()) };
-        let tables: Vec<Identifier> = self.list(&["namespaces", &namespace, "tables"], None).await?;
+        let tables: Vec<Identifier> = self.client.list(&["namespaces", &namespace, "tables"], None).await?;
         Ok(tables.into_iter().map(|table| table.name).filter(|name| !is_private(name)).collect())
     }
 

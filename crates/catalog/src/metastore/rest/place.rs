@@ -122,7 +122,7 @@ impl Found {
 
 impl RestCatalog {
     pub(super) async fn load_at(&self, kind: Kind, place: &Place) -> Result<Option<Found>> {
-        self.client.get_surely(&route(kind, place)).await?.map(Found::new).transpose()
+        self.client.get(&route(kind, place), &[]).await?.map(Found::new).transpose()
     }
 
     /// Like [`Self::load_at`], but a table that has lost its metadata file counts as absent.
@@ -136,13 +136,20 @@ impl RestCatalog {
 
     /// Private ones too.
     pub(super) async fn places_in(&self, kind: Kind, namespace: &str) -> Result<Vec<Place>> {
-        let listed: Vec<Identifier> = self.list(&["namespaces", namespace, collection(kind)], None).await?;
+        let listed: Vec<Identifier> = self.client.list(&["namespaces", namespace, collection(kind)], None).await?;
         Ok(listed.into_iter().map(|it| Place { namespace: namespace.to_owned(), name: it.name }).collect())
     }
 
     pub(super) async fn properties_of(&self, namespace: &str) -> Result<Option<Value>> {
-        let loaded: Option<Value> = self.client.get(&["namespaces", namespace], &[]).await?;
-        Ok(loaded.map(|mut loaded| loaded["properties"].take()))
+        #[derive(Deserialize)]
+        struct Described {
+            /// Tells the catalog's answer from other JSON.
+            #[serde(rename = "namespace")]
+            _levels: serde::de::IgnoredAny,
+            #[serde(default)]
+            properties: Value,
+        }
+        Ok(self.client.get(&["namespaces", namespace], &[]).await?.map(|it: Described| it.properties))
     }
 
     /// One that `counts`, outside the private namespaces, and that a catalog of folders would delete with this folder.

@@ -19,7 +19,7 @@ use super::commit::{self, cascade, locks, tidy};
 use super::place::{levels_of, route};
 use super::search::Sought;
 use super::vending::{Access, StorageCredential};
-use super::{Identifier, LoadedTable, Page, RestCatalog, is_plain};
+use super::{Identifier, LoadedTable, RestCatalog, is_plain};
 use crate::iceberg::TableMetadata;
 use crate::view::ViewMetadata;
 use crate::write::{
@@ -72,31 +72,21 @@ impl RestCatalog {
 
     /// What has this name, if anything.
     pub(super) async fn kind_at(&self, place: &Place) -> Result<Option<Kind>> {
-        if self.client.get::<IgnoredAny>(&route(Kind::Table, place), &[]).await?.is_some() {
+        if self.client.get::<Loaded<IgnoredAny>>(&route(Kind::Table, place), &[]).await?.is_some() {
             return Ok(Some(Kind::Table));
         }
-        Ok(self.client.get_of_views::<IgnoredAny>(&route(Kind::View, place), &[]).await?.map(|_| Kind::View))
+        Ok(self.client.get_visible::<Loaded<IgnoredAny>>(&route(Kind::View, place)).await?.map(|_| Kind::View))
     }
 
     pub(super) async fn view_at(&self, place: &Place) -> Result<Option<ViewMetadata>> {
-        let loaded = self.client.get_of_views(&route(Kind::View, place), &[]).await?;
+        let loaded = self.client.get_visible(&route(Kind::View, place)).await?;
         Ok(loaded.map(|loaded: Loaded<ViewMetadata>| loaded.metadata))
     }
 
     /// Private ones too.
     pub(super) async fn views_in(&self, namespace: &str) -> Result<Vec<String>> {
-        let (route, mut names, mut token) = (["namespaces", namespace, "views"], Vec::new(), None::<String>);
-        loop {
-            let query = Vec::from_iter(token.as_deref().map(|token| ("pageToken", token)));
-            let Some(page) = self.client.get_of_views::<Page<Identifier>>(&route, &query).await? else {
-                return Ok(names);
-            };
-            names.extend(page.items.into_iter().flatten().map(|view| view.name));
-            token = page.next_page_token.filter(|token| !token.is_empty());
-            if token.is_none() {
-                return Ok(names);
-            }
-        }
+        let views: Vec<Identifier> = self.client.list_visible(&["namespaces", namespace, "views"]).await?;
+        Ok(views.into_iter().map(|view| view.name).collect())
     }
 
     /// Whether the write's new table has got a name, for a ledger that has been restored to before it had.
@@ -186,7 +176,7 @@ impl Writable for RestCatalog {
 
     async fn hidden_view(&self, schema: &str, name: &str) -> Result<Option<Relation>> {
         let Some(place) = self.place_of(schema, name) else { return Ok(None) };
-        let loaded = self.client.get_view_surely(&route(Kind::View, &place)).await?;
+        let loaded = self.client.get(&route(Kind::View, &place), &[]).await?;
         Ok(loaded.map(|loaded: Loaded<ViewMetadata>| Relation::View(loaded.metadata.into())))
     }
 
@@ -219,7 +209,7 @@ impl Writable for RestCatalog {
     async fn check_no_schema_within(&self, intent: &Intent) -> Result<()> {
         let namespace = self.place(&intent.schema, "")?.namespace;
         let (levels, children): (_, Vec<Vec<String>>) =
-            (levels_of(&namespace), self.list(&["namespaces"], Some(&namespace)).await?);
+            (levels_of(&namespace), self.client.list(&["namespaces"], Some(&namespace)).await?);
         let child = children.iter().find(|it| it.len() > levels.len() && it[..levels.len()] == levels[..]);
         let message = child.map(|child| format!("schema '{intent}' still has the schema {}", child.join(".")));
         message.map_or(Ok(()), |message| Err(QueryError::new(ErrorCode::SchemaNotEmpty, message)))
