@@ -326,6 +326,15 @@ def test_an_imported_file_of_nanoseconds_in_early_1970_is_not_pruned_by_its_unsc
     assert lake.files_scanned(table, "late BETWEEN TIMESTAMP '2024-01-01' AND TIMESTAMP '2025-01-01'") == 1
 
 
+def test_an_imported_file_is_found_though_its_statistics_of_text_are_wrong(lake):
+    """Old releases of pyarrow give categories such statistics, and importers copy them."""
+    rows, bounds = numbered([1, 2, 3], word=["m", "a", None]), {2: b"m"}
+    claims = {"lower_bounds": bounds, "upper_bounds": bounds, "null_value_counts": {2: 0}}
+    table = imported(lake, rows.schema, rows, folder="imported", **claims)
+
+    assert lake.ids(table, "word = 'a' OR word IS NULL") == [2, 3]
+
+
 def test_an_imported_file_is_found_though_its_bounds_are_in_its_own_scale(lake):
     wide, narrow = (numbered([1], amount=pa.array([Decimal(11)], pa.decimal128(8 + scale, scale))) for scale in (4, 2))
     bounds = {2: (1100).to_bytes(2, "big")}

@@ -6,8 +6,9 @@ use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, Int32Array, String
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Date32Type, Decimal128Type, Int32Type, Int64Type, TimeUnit};
 use datafusion::common::{Result, internal_err};
+use holdfast_protocol::ErrorCode;
 
-use crate::error::overflow;
+use crate::error::{error, overflow, quoted};
 use crate::{Context, Invocation, Kernel, Registry, Type, Typed};
 
 const MICROSECONDS_IN_HOUR: i64 = 3_600_000_000;
@@ -30,9 +31,10 @@ const DAY: Kernel = Kernel::new("$partition_day", |call| from_days(call, |days| 
 const HOUR: Kernel = Kernel::new("$partition_hour", hours);
 const BUCKET: Kernel = Kernel::new("$partition_bucket", bucket);
 const TRUNCATE: Kernel = Kernel::new("$partition_truncate", truncate);
+const TEXT: Kernel = Kernel::new("$partition_text", text);
 
 pub(crate) fn register(registry: &mut Registry) {
-    registry.kernels(&[YEAR, MONTH, DAY, HOUR, BUCKET, TRUNCATE]);
+    registry.kernels(&[YEAR, MONTH, DAY, HOUR, BUCKET, TRUNCATE, TEXT]);
 }
 
 impl Transform {
@@ -50,6 +52,27 @@ impl Transform {
             Self::Truncate(width) => TRUNCATE.call(vec![value, Typed::bigint(width.into())], ty, context),
         })
     }
+}
+
+/// The identity partition of text that is given as its stored bytes. It fails unless they are UTF-8, as a manifest's must be:
+/// readers take the column from the partition, and would lose the bytes.
+pub fn identity_of_stored_text(bytes: Typed, context: &Context) -> Typed {
+    TEXT.call(vec![bytes], Type::Varchar(None), context)
+}
+
+fn text(call: &Invocation) -> Result<ArrayRef> {
+    let refusal = |bytes: &[u8]| {
+        let text = quoted(&String::from_utf8_lossy(bytes));
+        let remedy = "update the value, or partition by bucket or truncate";
+        error(
+            ErrorCode::NotSupported,
+            format!("the stored text {text} is not UTF-8, and so cannot be a partition; {remedy}"),
+        )
+    };
+    let values = call.array(0)?;
+    let texts =
+        values.as_binary_view().iter().map(|it| it.map(|it| str::from_utf8(it).map_err(|_| refusal(it))).transpose());
+    Ok(Arc::new(texts.collect::<Result<StringViewArray>>()?))
 }
 
 /// A whole number or a date as it is, and any time in microseconds.

@@ -48,13 +48,13 @@ pub fn range_of_manifest(
     let range = || {
         let (position, field) = ordering_field(spec, column)?;
         let (summary, stored) = (summaries.get(position)?, field.transform.result_type(source).ok()?);
-        let undo = |bytes: &[u8]| {
-            let value = types::bound(bytes, stored.as_primitive_type()?)?;
-            Some(sources(field.transform, &value, column.field.data_type()))
-        };
-        let (start_of_last, max) = summary.upper_bound.as_ref().and_then(|bytes| undo(bytes)).unwrap_or_default();
-        // A last partition that has no start may have wrapped round, and then holds the least values of all.
-        let min = start_of_last.and(summary.lower_bound.as_ref()).and_then(|bytes| undo(bytes)?.0);
+        let [least, greatest] = [&summary.lower_bound, &summary.upper_bound]
+            .map(|bytes| types::bound(bytes.as_ref()?, stored.as_primitive_type()?));
+        let undo = |value| sources(field.transform, value, column.field.data_type());
+        let (start_of_last, max) = greatest.as_ref().map(undo).unwrap_or_default();
+        let ends = least.as_ref().zip(greatest.as_ref());
+        let least = ends.filter(|(least, greatest)| !may_wrap(field.transform, least, greatest));
+        let min = start_of_last.and(least).and_then(|(least, _)| undo(least).0);
         let nulls = (!summary.contains_null).then_some(0);
         Some(if types::may_be_uuid(column.field.data_type()) { (None, None, nulls) } else { (min, max, nulls) })
     };
@@ -102,9 +102,7 @@ fn sources(
                 String(prefix) => beyond_prefix(prefix).map(String),
                 _ => None,
             };
-            // Truncating a number near the least of its type wraps round, which is just when the last one overflows.
-            let wrapped = last.is_none() && matches!(value, Int(_) | Long(_));
-            (types::scalar(value, data_type).filter(|_| !wrapped), scalar(last))
+            (types::scalar(value, data_type).filter(|_| !may_wrap(transform, value, value)), scalar(last))
         }
         (Transform::Year | Transform::Month | Transform::Day | Transform::Hour, Int(unit)) => {
             // Early writers rounded times before 1970 up instead of down.
@@ -114,6 +112,22 @@ fn sources(
         }
         _ => (None, None),
     }
+}
+
+/// Whether a partition from `least` to `greatest` may hold the least numbers of a type. Truncating those wraps round, to less
+/// than one width below its greatest. That of an `int` stays there when the column is widened.
+fn may_wrap(transform: Transform, least: &PrimitiveLiteral, greatest: &PrimitiveLiteral) -> bool {
+    let number = |value: &PrimitiveLiteral| match value {
+        PrimitiveLiteral::Int(number) => Some(i128::from(*number)),
+        PrimitiveLiteral::Long(number) => Some(i128::from(*number)),
+        _ => None,
+    };
+    let (Transform::Truncate(width), Some(least), Some(greatest)) = (transform, number(least), number(greatest)) else {
+        return false;
+    };
+    [i32::MAX.into(), i64::MAX.into()]
+        .into_iter()
+        .any(|end: i128| least <= end && greatest + i128::from(width) - 1 > end)
 }
 
 /// A string that sorts after all that begin with `prefix`.
@@ -177,6 +191,7 @@ mod tests {
             (Transform::Hour, Int(1), micros, "3600000000 7199999999"),
             (Transform::Truncate(10), Int(-10), DataType::Int64, "-10 -1"),
             (Transform::Truncate(10), Int(i32::MAX - 1), DataType::Int32, "? ?"),
+            (Transform::Truncate(10), PrimitiveLiteral::Long(2_147_483_646), DataType::Int64, "? 2147483655"),
             (Transform::Truncate(2), String("az".into()), DataType::Utf8View, "az a{"),
             (Transform::Bucket(4), Int(1), DataType::Int32, "? ?"),
         ] {

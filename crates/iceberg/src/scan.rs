@@ -98,7 +98,9 @@ impl Scan {
         let bounds = manifest.bounds(self.column(position));
         let has_imported = self.table.iceberg.property(types::NAME_MAPPING_PROPERTY).is_some();
         let keep = |other: &Bounds| self.pruner.keep_by_column(&manifest.rows, position, other);
-        if has_imported { imported::credible(bounds, keep) } else { bounds }
+        let may_be_imported =
+            || manifest.entries.iter().map(|it| Some(it.may_be_imported(self.table.iceberg.location()))).collect();
+        if has_imported { imported::credible(bounds, keep, may_be_imported) } else { bounds }
     }
 
     fn column(&self, position: usize) -> &TableColumn {

@@ -148,7 +148,7 @@ mod tests {
     fn a_file_gets_a_new_name_when_only_its_partition_value_changes() {
         let ids_in = |day: i64| {
             let pinned =
-                PinnedFile { url: "s3://lake/0".into(), size: 9, version: Version::ETag("a".into()), grant: None };
+                PinnedFile { url: "s3://lake/0".into(), size: 9, version: Version::ETag("a".into(), 0), grant: None };
             let constants = vec![Constant { column: 1, value: day.into() }];
             let file = Arc::new(DataFile { constants, ..DataFile::new(pinned, Format::Parquet) });
             extent_ids(&[Split { file, extents: vec![Extent { bytes: 0..9, rows: 1 }] }])

@@ -2,7 +2,7 @@
 //! bytes, such as pandas' categories.
 //!
 //! Before version 6 it counts no NULLs in them. Before version 11 its bounds and its count cover only the first chunk of
-//! a chunked array. Nothing in the figures shows this, so the embedded Arrow schema has to.
+//! a chunked array. Nothing in the figures shows this, so the embedded Arrow schema has to. Without that, any text may be such.
 
 use std::slice::from_ref;
 
@@ -11,6 +11,7 @@ use parquet::arrow::parquet_to_arrow_schema;
 use parquet::basic::Type;
 use parquet::file::metadata::FileMetaData;
 
+use crate::leaves::has_arrow_schema;
 use crate::schema::children;
 
 const FIRST_SOUND_VERSION: u32 = 11;
@@ -23,8 +24,9 @@ pub fn with_wrong_statistics(file: &FileMetaData) -> Vec<usize> {
     // `decoded_fields` refuses a file for which this fails.
     let Ok(schema) = parquet_to_arrow_schema(file.schema_descr(), file.key_value_metadata()) else { return Vec::new() };
     let columns = file.schema_descr().columns().iter().zip(are_dictionaries(schema.fields())).enumerate();
-    let wrong =
-        columns.filter(|(_, (column, is_dictionary))| *is_dictionary && column.physical_type() == Type::BYTE_ARRAY);
+    let wrong = columns.filter(|(_, (column, is_dictionary))| {
+        (*is_dictionary || !has_arrow_schema(file)) && column.physical_type() == Type::BYTE_ARRAY
+    });
     wrong.map(|(leaf, _)| leaf).collect()
 }
 

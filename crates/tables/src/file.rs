@@ -15,7 +15,8 @@ use crate::storage::parse_address;
 /// What tells the pinned contents of a file from any others under the same name.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Version {
-    ETag(String),
+    /// With the time of writing in milliseconds since 1970. In S3 the same bytes get the same ETag whenever they are written.
+    ETag(String, i64),
     /// Stands for the Iceberg table and snapshot that added the file. The format forbids changing it, and has no ETag.
     Commit(i64, Metrics),
 }

@@ -175,6 +175,8 @@ impl Footer {
     fn decode_within(encoded: &EncodedFooter, memory: &ReadMemory) -> Result<Self> {
         let EncodedFooter { file, size, modified, e_tag, bytes } = encoded.clone();
         let address = file.address()?;
+        let modified_ms =
+            if let Version::ETag(_, listed_ms) = file.version { listed_ms } else { modified.timestamp_millis() };
         let data_bytes = size.saturating_sub((bytes.len() + FOOTER_SIZE) as u64);
         let decode = || {
             let metadata = footer_checks::decode(&bytes)?;
@@ -187,7 +189,7 @@ impl Footer {
                 resized: (size != file.size).then(|| Arc::new(Resized::new(file.clone(), size, modified))),
                 file,
                 size,
-                modified_ms: modified.timestamp_millis(),
+                modified_ms,
                 fingerprint,
                 reader,
                 narrow_reader,
@@ -396,6 +398,14 @@ impl Footer {
             (Some(MetadataColumn::FirstRowId), _) => {
                 ColumnOrigin::Constant(ScalarValue::Int64(file.entry.and_then(|entry| entry.first_row_id)))
             }
+            // A manifest holds only UTF-8, so its writer may have replaced bytes that the file still has.
+            (None, Some(value))
+                if file.entry.is_some()
+                    && crate::invalid_text::may_be_replaced(value)
+                    && let Some(field) = self.find(column)? =>
+            {
+                ColumnOrigin::Stored(field)
+            }
             (None, Some(value)) if column.parents.is_empty() => ColumnOrigin::Constant(value.clone()),
             // The only struct that a partition can spell is NULL.
             (None, Some(_)) => ColumnOrigin::Constant(column.default.clone()),
@@ -418,7 +428,7 @@ impl Footer {
             match values.data_type() {
                 // Arrow's own writer stores its signed ones as they are.
                 DataType::Interval(IntervalUnit::DayTime) if !has_arrow_schema(file) => unsigned_intervals(values),
-                _ if matches!(self.file.version, Version::ETag(_)) => calendar::as_written(file, is_int96, values),
+                _ if matches!(self.file.version, Version::ETag(..)) => calendar::as_written(file, is_int96, values),
                 _ => Ok(values.clone()),
             }
         };

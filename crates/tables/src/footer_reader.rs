@@ -69,7 +69,7 @@ impl FooterReader {
         let (tail, found) = self.storage.read_tail(&address, guess).await?;
         let size = found.size;
         // The size in a manifest may be wrong, so `Footer::decode` decides whether an Iceberg file was overwritten.
-        if matches!(&file.version, Version::ETag(pinned) if size != file.size || !same_e_tag(pinned, &found)) {
+        if matches!(&file.version, Version::ETag(pinned, _) if size != file.size || !same_e_tag(pinned, &found)) {
             let is_object = address.volume != Volume::Disk && found.e_tag.is_some();
             return Err(if is_object { overwritten(file).superseded() } else { overwritten(file) });
         }

@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use holdfast_store::Address;
 use holdfast_tables::error::{Result, unsupported};
 use holdfast_tables::file::{PinnedFile, Version};
+use itertools::Itertools;
 use object_store::ObjectMeta;
 
 use super::databricks::job_of_mark;
@@ -61,15 +62,21 @@ pub struct Listing {
 pub fn sort_out(location: &Address, objects: Vec<ObjectMeta>) -> Result<Listing> {
     let (mut files, mut marks, mut other_file) = (Vec::new(), Vec::new(), None);
     let markers = markers(&objects);
+    let partition_levels =
+        partition_levels(objects.iter().filter(|it| it.size > 0).map(|it| path_within(location, it)));
     for object in objects {
-        let relative = object.location.as_ref().strip_prefix(location.path.as_ref()).unwrap_or_default();
-        let relative = relative.trim_start_matches('/');
+        let relative = path_within(location, &object);
         refuse_other_formats(location, relative)?;
         let (folders, name) = relative.rsplit_once('/').unwrap_or(("", relative));
-        if job_of_mark(name).is_some() && !folders.split('/').any(is_hidden) {
+        let is_set_aside =
+            |(level, folder): (usize, &str)| folder.starts_with('_') && partition_levels.contains(&level);
+        if folders.split('/').any(is_hidden) || folders.split('/').enumerate().any(is_set_aside) {
+            continue;
+        }
+        if job_of_mark(name).is_some() {
             marks.push(location.at(object.location.clone()));
         }
-        if relative.is_empty() || relative.split('/').any(is_hidden) {
+        if relative.is_empty() || name.starts_with(['.', '_']) {
             continue;
         }
         let url = location.at(object.location.clone()).to_string();
@@ -98,6 +105,39 @@ pub fn sort_out(location: &Address, objects: Vec<ObjectMeta>) -> Result<Listing>
     }
     files.sort_by(|a, b| a.url.cmp(&b.url));
     Ok(Listing { files, marks })
+}
+
+fn path_within<'a>(location: &Address, object: &'a ObjectMeta) -> &'a str {
+    object.location.as_ref().strip_prefix(location.path.as_ref()).unwrap_or_default().trim_start_matches('/')
+}
+
+/// The depths at which files with plain paths have a partition's folder. Beside `day=1`, a folder `_day=1` or `_tmp_day=1` has
+/// been set aside or is being written. Elsewhere it may be a partition of a column such as `_year`.
+fn partition_levels<'a>(paths: impl Iterator<Item = &'a str>) -> HashSet<usize> {
+    let plain = paths.filter(|path| !path.split('/').any(|segment| segment.starts_with(['.', '_'])));
+    let folders = plain.filter_map(|path| Some(path.rsplit_once('/')?.0)).dedup();
+    folders.flat_map(|folders| folders.split('/').positions(|folder| folder.contains('='))).collect()
+}
+
+/// Fails if only some of a table's files are in partitions of a column that starts with `_`. Those may be data or a copy.
+pub fn check_underscored_partitions(location: &Address, files: &[PinnedFile]) -> Result<()> {
+    let start = location.to_string().len();
+    let columns = files.iter().flat_map(|file| {
+        let folders = file.url[start..].split('/').filter(|folder| folder.starts_with('_'));
+        folders.filter_map(|folder| Some(folder.split_once('=')?.0)).dedup()
+    });
+    match columns
+        .counts()
+        .into_iter()
+        .filter(|(_, count)| *count < files.len())
+        .min_by_key(|(name, count)| (*count, *name))
+    {
+        Some((column, _)) => Err(unsupported(format!(
+            "only some files of {location} are in folders named {column}=..., which may be partitions or hidden; \
+             start their names with . to have them passed over"
+        ))),
+        None => Ok(()),
+    }
 }
 
 /// The empty objects that have others below them. In a bucket some tools put one for each folder, whatever its name ends in.
@@ -142,7 +182,7 @@ fn is_acid_folder(name: &str) -> bool {
     number.len() >= 7 && number.starts_with('0') && number.bytes().all(|byte| byte.is_ascii_digit())
 }
 
-/// Writers keep their bookkeeping and their unfinished work under such names.
+/// Writers keep their bookkeeping and their unfinished work under such names. `_year=2024` may be a partition.
 pub fn is_hidden(segment: &str) -> bool {
     segment.starts_with('.') || (segment.starts_with('_') && !segment.contains('='))
 }
@@ -150,7 +190,12 @@ pub fn is_hidden(segment: &str) -> bool {
 fn pin(url: String, object: ObjectMeta) -> Result<PinnedFile> {
     let e_tag =
         object.e_tag.ok_or_else(|| unsupported(format!("{url} is a link to nothing, or has no ETag to pin it by")))?;
-    Ok(PinnedFile { url, size: object.size, version: Version::ETag(e_tag), grant: None })
+    Ok(PinnedFile {
+        url,
+        size: object.size,
+        version: Version::ETag(e_tag, object.last_modified.timestamp_millis()),
+        grant: None,
+    })
 }
 
 #[test]

@@ -255,6 +255,7 @@ pub async fn data_files(
     if !is_recursive {
         files.retain(|file| !is_in_subfolder(file, location));
     }
+    listing::check_underscored_partitions(location, &files)?;
     databricks::committed(storage, &marks, files).await
 }
 

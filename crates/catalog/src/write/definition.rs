@@ -49,7 +49,7 @@ pub(super) struct Shape {
     pub spec: UnboundPartitionSpec,
     pub sort_order: Vec<SortField>,
     pub properties: HashMap<String, String>,
-    pub format_version: FormatVersion,
+    pub format_version: Option<FormatVersion>,
 }
 
 impl Shape {
@@ -57,7 +57,8 @@ impl Shape {
     pub fn draft(&self) -> Result<TableMetadata> {
         let (schema, spec, properties) = (self.schema.clone(), self.spec.clone(), self.properties.clone());
         let order = SortOrder { order_id: i64::from(!self.sort_order.is_empty()), fields: self.sort_order.clone() };
-        let draft = TableMetadataBuilder::new(schema, spec, order, "/".to_owned(), self.format_version, properties);
+        let version = self.format_version.unwrap_or(FormatVersion::V2);
+        let draft = TableMetadataBuilder::new(schema, spec, order, "/".to_owned(), version, properties);
         let draft = draft.and_then(TableMetadataBuilder::build).map_err(|error| invalid(error.message()))?;
         serde_json::value::to_raw_value(&draft.metadata).map_err(internal)?.try_into().map_err(internal)
     }
@@ -119,7 +120,7 @@ impl TableDefinition {
             spec: spec.unwrap_or_default(),
             sort_order: sort_order.unwrap_or_default(),
             properties: comment.chain(stored).collect(),
-            format_version: format_version.unwrap_or(FormatVersion::V2),
+            format_version,
         })
     }
 }

@@ -9,7 +9,7 @@ pub use holdfast_commit::Kind;
 use holdfast_commit::Version;
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_tables::error::{Result, internal};
-use iceberg::spec::{PartitionSpec, Schema, SortField, Type};
+use iceberg::spec::{FormatVersion, PartitionSpec, Schema, SortField, Type};
 use serde::{Deserialize, Serialize};
 
 use super::Alteration;
@@ -144,6 +144,8 @@ pub(crate) struct Replacement {
     pub has_other_writers: bool,
     #[serde(default)]
     pub sort_order: Vec<SortField>,
+    /// `None` if the statement names none, so that the table keeps its own.
+    pub format_version: Option<FormatVersion>,
 }
 
 impl Base {

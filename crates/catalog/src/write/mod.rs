@@ -31,6 +31,7 @@ mod rows;
 mod summary;
 mod table;
 mod traces;
+mod transition;
 pub(crate) mod types;
 pub(crate) mod upkeep;
 

@@ -123,7 +123,17 @@ impl Catalog {
         };
         let cascades = matches!(request, Request::DropSchema { cascades: true, .. });
         let mut planner = Planner { metastore, plan: Plan { intent, layout: None }, metadata_folder: None };
+        let redefined = match (&request, &found) {
+            (Request::Insert | Request::ChangeRows { .. }, _) => None,
+            (_, Some(Relation::Table(table))) => Some(table.clone()),
+            _ => None,
+        };
         planner.plan.intent.operation = planner.operation(request, found).await?;
+        if let (Some(table), intent @ Intent { operation: Operation::Write(write), .. }) =
+            (redefined, &planner.plan.intent)
+        {
+            Box::pin(write.transition(write.files(&self.readers.storage), intent, &table)).await?;
+        }
         if cascades && planner.plan.intent.changes_anything() {
             planner.plan.intent.operation = self.plan_cascade(metastore, &planner.plan.intent).await?;
         }
@@ -302,8 +312,8 @@ impl Planner<'_> {
         // It must be fit to be a new table.
         shape.draft()?;
         let (last_column_id, has_other_writers) = (table.last_column_id(), self.metastore.has_other_writers());
-        let (properties, sort_order) = (shape.properties, shape.sort_order);
-        let replacement = Replacement { properties, sort_order, last_column_id, has_other_writers };
+        let (properties, sort_order, format_version) = (shape.properties, shape.sort_order, shape.format_version);
+        let replacement = Replacement { properties, sort_order, last_column_id, has_other_writers, format_version };
         let updates = replace::updates(table, &shape.schema, shape.spec.fields(), &replacement)?;
         self.write(&table.updated(&updates, None)?, Base::Replace(replacement), Rows::New)
     }

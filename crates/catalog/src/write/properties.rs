@@ -5,8 +5,11 @@
 
 use std::collections::HashMap;
 
+use holdfast_iceberg::types::NAME_MAPPING_PROPERTY;
 use holdfast_tables::error::{Result, unsupported};
-use iceberg::spec::{FormatVersion, NullOrder, Schema, SortDirection, SortField, Transform, UnboundPartitionSpec};
+use iceberg::spec::{
+    FormatVersion, NameMapping, NullOrder, Schema, SortDirection, SortField, Transform, UnboundPartitionSpec,
+};
 use itertools::Itertools;
 
 use super::Property;
@@ -134,6 +137,10 @@ impl TableProperties {
 }
 
 fn check_extra(key: &str, value: &str) -> Result<()> {
+    if key == NAME_MAPPING_PROPERTY {
+        serde_json::from_str::<NameMapping>(value)
+            .map_err(|error| invalid(format!("{key} is no name mapping: {error}")))?;
+    }
     // A path would let SQL write outside the catalog.
     let is_ours = key.ends_with("path") || key.contains("location") || key.starts_with("holdfast.");
     let is_unwritable = key == FORMAT && !value.eq_ignore_ascii_case("parquet") || key.starts_with("encryption.");

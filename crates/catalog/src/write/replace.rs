@@ -21,9 +21,12 @@ pub fn updates(
     table: &TableMetadata,
     schema: &Schema,
     partitioning: &[UnboundPartitionField],
-    Replacement { properties, sort_order, has_other_writers, .. }: &Replacement,
+    Replacement { properties, sort_order, has_other_writers, format_version, .. }: &Replacement,
 ) -> Result<Vec<Update>> {
-    let mut updates = schema_updates(table, schema)?;
+    let mut updates = Vec::from_iter(format_update(table, *format_version)?);
+    let upgraded = (!updates.is_empty()).then(|| table.updated(&updates, None)).transpose()?;
+    let table = upgraded.as_ref().unwrap_or(table);
+    updates.extend(schema_updates(table, schema)?);
     // Without such a column Trino cannot even read a table of version 1.
     if *has_other_writers || table.format_version() == FormatVersion::V1 {
         check_columns(table, schema)?;
@@ -32,6 +35,16 @@ pub fn updates(
     updates.extend(sort_order_updates(table, sort_order));
     updates.extend(property_updates(metrics::stale_properties(table, schema), properties.clone()));
     Ok(updates)
+}
+
+pub fn format_update(table: &TableMetadata, wanted: Option<FormatVersion>) -> Result<Option<Update>> {
+    let present = table.format_version();
+    match wanted.filter(|it| *it != present) {
+        Some(lower) if lower < present => {
+            Err(unsupported(format!("format_version is {}, and cannot be lowered", present as u8)))
+        }
+        higher => Ok(higher.map(|format_version| Update::UpgradeFormatVersion { format_version })),
+    }
 }
 
 pub fn schema_updates(table: &TableMetadata, schema: &Schema) -> Result<Vec<Update>> {

@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_plan::write::WrittenFile;
 use holdfast_tables::error::{Result, decoding, unsupported};
 use holdfast_tables::storage::Storage;
-use iceberg::spec::{FormatVersion, MAIN_BRANCH, ManifestFile, PartitionSpec, Transform};
+use iceberg::spec::{FormatVersion, MAIN_BRANCH, ManifestFile, PartitionSpec};
 use itertools::Itertools;
 
 use super::alter::ALTERED;
@@ -21,7 +21,7 @@ use super::rows::RowCommitter;
 use super::summary::Summary;
 use super::traces::TOKENS;
 use super::upkeep::{Compactor, Upkeep};
-use super::{Base, Commit, Files, Intent, TableWrite, manifest_list, manifests, replace};
+use super::{Base, Commit, Files, Intent, TableWrite, manifest_list, manifests};
 use crate::iceberg::{ManifestList, Snapshot, TableMetadata, Update, count_entries};
 use crate::off_thread::off_thread;
 
@@ -115,7 +115,7 @@ impl<'a> TableCommitter<'a> {
         if self.write.base.is_outdated_by(current) {
             return Err(self.commit.intent.conflict("had its rows changed by another writer"));
         }
-        let mut updates = self.reshaping(current)?;
+        let mut updates = self.write.transition(self.storage, self.commit.intent, current).await?;
         let shaped =
             if updates.is_empty() { Cow::Borrowed(current) } else { Cow::Owned(current.updated(&updates, None)?) };
         updates.extend(self.write.base.history_updates(self.storage, self.commit.intent, current).await?);
@@ -282,17 +282,6 @@ impl<'a> TableCommitter<'a> {
             }
         };
         fits.then_some(()).ok_or_else(|| self.commit.intent.conflict("got other columns"))
-    }
-
-    fn reshaping(&self, current: &TableMetadata) -> Result<Vec<Update>> {
-        if let Base::Alter(alteration) = &self.write.base {
-            return alteration.updates(current);
-        }
-        let Some(new) = self.write.base.replacement() else { return Ok(Vec::new()) };
-        let fields = self.write.spec.fields().iter().filter(|field| field.transform != Transform::Void);
-        let partitioning = Vec::from_iter(fields.map(|field| field.clone().into_unbound()));
-        replace::updates(current, &self.write.schema, &partitioning, new)
-            .map_err(|error| self.commit.intent.conflict(&format!("changed ({})", error.message)))
     }
 
     pub(super) async fn manifests(

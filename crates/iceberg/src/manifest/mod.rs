@@ -124,6 +124,14 @@ impl Manifest {
     }
 }
 
+impl Entry {
+    /// The id of the snapshot that added the file, and of how many columns its sizes are recorded. Files in which both agree
+    /// were written with one schema.
+    pub fn provenance(&self) -> (i64, u32) {
+        (self.added_by, self.column_sizes.columns)
+    }
+}
+
 fn table_types(listed: &ManifestFile, table: &Metadata) -> Result<TableTypes> {
     let schemas = Vec::from_iter(table.iceberg.schemas().cloned());
     Ok(TableTypes { spec: table.spec(listed)?.clone(), read_schema: table.schema.clone(), schemas })

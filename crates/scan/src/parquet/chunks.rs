@@ -4,12 +4,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
-use holdfast_tables::error::{Result, corrupt};
+use holdfast_tables::error::{Result, corrupt, unreadable};
 use holdfast_tables::footer::{Footer, RowGroup, byte_range};
 use parquet::errors::ParquetError;
 use parquet::file::reader::{ChunkReader, Length};
+use parquet::schema::types::ColumnDescriptor;
 
-use super::checksum::count_values;
+use super::checksum::Headers;
 use crate::fetch::Requester;
 
 /// What the caches know a column's chunks by: the version of a file, a row group and a field.
@@ -58,39 +59,38 @@ impl Chunks {
         Ok(fetched)
     }
 
-    /// Some pages of a field. Each of `ranges` begins at a page. As in `fetch`, damage is given a second chance.
+    /// Some pages of a column. Each of `ranges` begins at a page. As in `fetch`, damage is given a second chance.
     pub async fn fetch_pages(
         requester: &Requester,
         footer: &Footer,
-        field: usize,
+        column: &ColumnDescriptor,
         ranges: &[Range<u64>],
     ) -> Result<Self> {
-        let mut offset = 0;
-        for _ in 0..2 {
-            let starts = ranges.iter().map(|range| range.start);
-            let pieces: Arc<[(u64, Bytes)]> = starts.zip(requester.read(footer, ranges).await?).collect();
-            match pieces.iter().find_map(|(start, bytes)| Some(start + count_values(bytes).err()? as u64)) {
-                Some(damaged) => offset = damaged,
-                None => return Ok(Self { pieces }),
-            }
-            footer.forget_contents();
+        let read = async || {
+            let pages = requester.read(footer, ranges).await?;
+            Result::<Self>::Ok(Self { pieces: ranges.iter().map(|range| range.start).zip(pages).collect() })
+        };
+        let checked = |chunks: Self| {
+            chunks.pieces.iter().try_for_each(|(start, pages)| check_pages(footer, column, *start, pages).map(drop))?;
+            Ok(chunks)
+        };
+        if let Ok(chunks) = checked(read().await?) {
+            return Ok(chunks);
         }
-        let column = footer.field(field).decoded.name();
-        Err(corrupt(&footer.file, format!("the page of {column} at byte {offset} fails its checksum")))
+        footer.forget_contents();
+        checked(read().await?)
     }
 
     fn verify(&self, footer: &Footer, row_group: &RowGroup, field: usize) -> Result<()> {
         for chunk in footer.chunks(row_group, field) {
             let (start, length) = chunk.byte_range();
-            let column = chunk.column_path();
-            let reason = match self.get_bytes(start, length as usize).map_or(Ok(None), |bytes| count_values(&bytes)) {
-                Err(page) => format!("the page of {column} at byte {} fails its checksum", start + page as u64),
-                Ok(Some(values)) if values != chunk.num_values() => {
-                    format!("the pages of {column} have {values} values, and the footer says {}", chunk.num_values())
-                }
-                Ok(_) => continue,
-            };
-            return Err(corrupt(&footer.file, reason));
+            let Ok(pages) = self.get_bytes(start, length as usize) else { continue };
+            let (column, expected) = (chunk.column_path(), chunk.num_values());
+            if let Some(values) = check_pages(footer, chunk.column_descr(), start, &pages)?.filter(|it| *it != expected)
+            {
+                let reason = format!("the pages of {column} have {values} values, and the footer says {expected}");
+                return Err(corrupt(&footer.file, reason));
+            }
         }
         Ok(())
     }
@@ -121,6 +121,20 @@ impl Chunks {
             Some((skipped, bytes)) => Ok(bytes.slice(skipped..)),
             None => Err(ParquetError::EOF(format!("the page at {start} is outside its column chunk"))),
         }
+    }
+}
+
+/// Returns how many values the pages have, if their headers tell. They begin at the byte `start` of the file.
+fn check_pages(footer: &Footer, column: &ColumnDescriptor, start: u64, pages: &[u8]) -> Result<Option<i64>> {
+    let name = column.path();
+    let damaged = |at: usize| {
+        corrupt(&footer.file, format!("the page of {name} at byte {} fails its checksum", start + at as u64))
+    };
+    let headers = Headers::read(pages).map_err(damaged)?;
+    // The format packs them from the highest bit of each byte, and Arrow from the lowest. A file does not say which it has.
+    match headers.has_bit_packed_levels(column) {
+        true => Err(unreadable(&name.string(), &footer.file, "its levels have the obsolete encoding BIT_PACKED")),
+        false => Ok(headers.values),
     }
 }
 

@@ -72,7 +72,8 @@ impl PageChoice {
         row_group: RowGroup,
         field: usize,
     ) -> Result<SomePages> {
-        let chunks = Chunks::fetch_pages(requester, &footer, field, &self.ranges).await?;
+        let column = footer.chunks(&row_group, field)[0].column_descr();
+        let chunks = Chunks::fetch_pages(requester, &footer, column, &self.ranges).await?;
         let reader = decoding(&footer.file, || self.index.reader(&footer))?;
         Ok(SomePages { footer, row_group, field, reader, chunks, rows: self.rows })
     }

@@ -16,7 +16,7 @@ use datafusion::common::TableReference;
 use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, lit};
 use holdfast_catalog::{Layout, Plan, RowSource};
 use holdfast_functions::ops::{self, literal};
-use holdfast_functions::partition::Transform;
+use holdfast_functions::partition::{Transform, identity_of_stored_text};
 use holdfast_functions::{Context, Type, Typed, call, cast};
 use holdfast_protocol::{ErrorCode, QueryError};
 use itertools::Itertools;
@@ -160,8 +160,10 @@ impl Binder<'_> {
 
     /// The partition of a value, which may be text as its stored bytes. A bucket is of those bytes, and any other is text.
     pub(super) fn partition_of(&self, mut value: Typed, is_text_as_bytes: bool, transform: Transform) -> Result<Typed> {
-        if is_text_as_bytes && matches!(transform, Transform::Identity | Transform::Truncate(_)) {
-            value = call("from_utf8", vec![value], self.context)?;
+        match transform {
+            Transform::Identity if is_text_as_bytes => value = identity_of_stored_text(value, self.context),
+            Transform::Truncate(_) if is_text_as_bytes => value = call("from_utf8", vec![value], self.context)?,
+            _ => {}
         }
         Ok(transform.apply(value, self.context)?)
     }

@@ -71,7 +71,7 @@ fn choose_files(sample: &Bytes) -> Option<Vec<File>> {
 
 async fn read_first_bytes(storage: Storage, files: Vec<File>) -> Reading {
     let read = async |(address, version): &File| {
-        let e_tag = if let Version::ETag(e_tag) = version { Some(e_tag.as_str()) } else { None };
+        let e_tag = if let Version::ETag(e_tag, _) = version { Some(e_tag.as_str()) } else { None };
         storage.read_range(address, e_tag, 0..1).await
     };
     let Err(error) = try_join_all(files.iter().map(read)).await else { return Reading::Done };

@@ -11,7 +11,7 @@ use holdfast_tables::error::{Result, internal, unsupported};
 use iceberg::spec::{PartitionSpec, Schema, Type};
 use serde_json::{Value, json};
 
-use super::{ColumnChange, ColumnPosition, name_mapping};
+use super::{ColumnChange, ColumnPosition};
 use crate::iceberg::{TableMetadata, Update, parse};
 use crate::write::definition::invalid;
 use crate::write::evolution::can_become;
@@ -43,8 +43,7 @@ pub fn updates(
     }
     let schema = parse::schema(&edited.to_string()).map_err(|error| invalid(editor.cannot(error)))?;
     editor.check_sources(table, &schema)?;
-    let mapping = Vec::from_iter(name_mapping::update(table, &schema)?);
-    Ok([replace::schema_updates(table, &schema)?, column_property_updates(table, &schema), mapping].concat())
+    Ok([replace::schema_updates(table, &schema)?, column_property_updates(table, &schema)].concat())
 }
 
 struct Editor<'a> {

@@ -8,9 +8,8 @@
 //! take effect one after the other, and none undoes another.
 
 mod columns;
-mod name_mapping;
 
-use holdfast_tables::error::{Result, unsupported};
+use holdfast_tables::error::Result;
 use serde::{Deserialize, Serialize};
 
 use super::properties::TableProperties;
@@ -92,15 +91,7 @@ impl Alteration<iceberg::spec::Type> {
 fn set_properties(table: &TableMetadata, given: &[(String, Option<Property>)]) -> Result<Vec<Update>> {
     let (schema, mut updates) = (table.current_schema(), Vec::new());
     let wanted = TableProperties::parse(given.iter().map(|(name, value)| (name.as_str(), value.as_ref())), schema)?;
-    if let Some(format_version) = wanted.format_version.filter(|it| *it != table.format_version()) {
-        if format_version < table.format_version() {
-            return Err(unsupported(format!(
-                "format_version is {}, and cannot be lowered",
-                table.format_version() as u8
-            )));
-        }
-        updates.push(Update::UpgradeFormatVersion { format_version });
-    }
+    updates.extend(replace::format_update(table, wanted.format_version)?);
     if let Some(spec) = &wanted.spec {
         updates.extend(replace::spec_updates(table, schema, spec.fields())?);
     }

@@ -16,6 +16,8 @@ use holdfast_tables::schema::schema_of;
 use iceberg::spec::{ManifestContentType, PartitionSpec};
 use itertools::Itertools;
 
+use crate::write::transition::has_grown_row;
+
 pub struct Selection {
     /// The files to rewrite, by partition. Within each the oldest comes first, so that rows stay in their order of arrival.
     pub partitions: Vec<Vec<Chosen>>,
@@ -63,11 +65,20 @@ pub async fn select(
         tokio::task::yield_now().await;
     }
 
+    let leaves = table.schema.field_id_to_fields().values().filter(|it| it.field_type.is_primitive()).count() as u32;
+    let has_grown_row = has_grown_row(&table.iceberg);
+    let may_lack_subfields = |entry: &Entry| {
+        let (added_by, columns) = entry.provenance();
+        let written_under = table.iceberg.snapshot_by_id(added_by).and_then(|it| it.schema_id);
+        let has_other_schema = written_under.map(|id| id != table.schema.schema_id());
+        has_grown_row && has_other_schema.unwrap_or(columns != leaves)
+    };
     let mut partitions = Vec::<Vec<Chosen>>::new();
     for mut files in candidates.into_values() {
         if let [(spec, only)] = &files[..]
             && spec.spec_id() == current.spec_id()
             && !has_deletes(spec, only)
+            && !may_lack_subfields(only)
         {
             needs.keep(spec, only);
             continue;

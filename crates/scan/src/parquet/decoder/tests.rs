@@ -198,7 +198,8 @@ async fn a_damaged_page_gives_an_error_or_the_values_that_arrow_reads() {
             let mut damaged = bytes.to_vec();
             damaged[random.random_range(pages.clone()) as usize] = random.random();
             // A fetch refuses pages whose counts of values do not add up.
-            let count = crate::parquet::checksum::count_values(&damaged[pages.start as usize..pages.end as usize]);
+            let count = crate::parquet::checksum::Headers::read(&damaged[pages.start as usize..pages.end as usize])
+                .map(|it| it.values);
             if count.is_ok_and(|count| count.is_some_and(|count| count != rows.len() as i64)) {
                 continue;
             }
