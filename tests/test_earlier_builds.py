@@ -17,7 +17,7 @@ from harness.services.etcd import Etcd
 # All cases need the same folder, so more processes would only wait for its lock.
 pytestmark = pytest.mark.xdist_group("earlier-builds")
 
-RELEASES = ["6e38e5b", "30fea0d4"]
+RELEASES = ["6e38e5b", "30fea0d4", "8a86cb85"]
 SETTINGS = {"retention_seconds": 50 * 365 * 86_400, "version_wait_seconds": 1, "sweep_seconds": 1}
 
 

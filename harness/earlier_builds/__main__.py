@@ -89,7 +89,7 @@ def end_queries(up: Up) -> list[dict[str, Any]]:
     complete = [request(f"write-{n}", sql) for n, sql in enumerate(WRITES)]
     complete += [request(f"read-{n}", sql, page_rows=900) for n, sql in enumerate(READS)]
     # The log of this one is too large for the ledger, which keeps it in the store.
-    complete.append(request("long", f"SELECT '{random.Random(0).randbytes(4000).hex()}' AS digits"))
+    complete.append(request("long", f"SELECT '{random.Random(0).randbytes(24_000).hex()}' AS digits"))
     for sent in complete:
         client.result(client.submit(**sent)["id"])
     wait_until(lambda: any(FOLDER.glob("store/records/long/*")), "the large log to reach the store")
