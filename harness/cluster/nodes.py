@@ -207,9 +207,9 @@ class Cluster:
     def add_worker(self, *, port: int = 0, cpus: Iterable[int] | None = None, **settings: Any) -> Node:
         return self._add("worker", port, cpus, {"join": ",".join(self.urls()), **settings})
 
-    def adopt(self, *, move: bool = False) -> Self:
+    def adopt(self, **options: bool) -> Self:
         """Runs `holdfast adopt` on the ledger and the store. If that fails, the `RuntimeError` has its message."""
-        command = [str(self.binary), "adopt", *flags({"ledger": self.ledger, "store": self.store, "move": move})]
+        command = [str(self.binary), "adopt", *flags({"ledger": self.ledger, "store": self.store, **options})]
         env = {**os.environ, **(self.env["coordinator"] or {})}
         if (done := subprocess.run(command, env=env, capture_output=True, text=True)).returncode:
             raise RuntimeError(done.stderr)

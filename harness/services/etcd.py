@@ -23,7 +23,7 @@ class Member:
         self.peer_url = f"http://{address}:{peer_port}"
         self.process: Process | None = None
 
-    def start(self, peers: str, state: str) -> None:
+    def start(self, peers: str, state: str, *flags: str) -> None:
         command = [
             *(self.host.enter if self.host else []),
             tool("etcd"),
@@ -37,6 +37,7 @@ class Member:
             f"--initial-cluster-state={state}",
             "--pre-vote",
             "--snapshot-count=5000",
+            *flags,
         ]
         self.process = Process(command, self.data_dir.with_suffix(".log"), env={"GOMAXPROCS": "4"})
 
@@ -93,9 +94,9 @@ class Etcd:
 
         return wait_until(find, "an etcd leader")
 
-    def restart(self, member: Member) -> None:
+    def restart(self, member: Member, *flags: str) -> None:
         """Brings a killed member back with its disk."""
-        member.start(self._peers, "existing")
+        member.start(self._peers, "existing", *flags)
 
     def replace(self, member: Member) -> None:
         """Brings a killed member back with an empty disk, the only safe way: as a new member."""

@@ -21,6 +21,11 @@ pub struct Settings {
     /// unfinished writes. Without this it is a copy or a restore: it gets a new id, and leaves those writes to the original.
     #[arg(long = "move")]
     is_move: bool,
+
+    /// The ledger has gone back in time or is older than the store, and there is no later one. The cluster gets a new
+    /// id, and forgets the queries that neither the ledger nor the store's archive has.
+    #[arg(long, conflicts_with = "is_move")]
+    accept_loss: bool,
 }
 
 pub async fn run(settings: Settings) -> anyhow::Result<ExitCode> {
@@ -34,6 +39,7 @@ pub async fn run(settings: Settings) -> anyhow::Result<ExitCode> {
     let ledger = Ledger::open(&settings.ledger, store).context("--ledger")?;
     let (adoption, outcome) = match settings.is_move {
         true => (Adoption::Move, "keeps its id"),
+        false if settings.accept_loss => (Adoption::AcceptLoss, "has the new id"),
         false => (Adoption::Copy, "has the new id"),
     };
     let id = ledger.adopt(&Address::parse(&settings.store)?, adoption).await?;

@@ -54,14 +54,19 @@ pub enum LedgerError {
     StoreInUse(Path),
     #[error(
         "the ledger has gone back in time, or is an old copy, and could give wrong answers; check --ledger. If there \
-         is no later one, start the cluster with an empty ledger and a new prefix or folder in the store"
+         is no later one, stop all nodes and run `holdfast adopt --accept-loss`"
     )]
     Rewound,
-    /// Said by a node that does not know yet that its store is the ledger's own, so either may be the wrong one.
+    #[error(
+        "an earlier build has concluded that the ledger has gone back in time, which it also did of sound ledgers; stop \
+         all coordinators and run `holdfast adopt --move`, which checks the ledger and keeps all that it has"
+    )]
+    CondemnedWithoutProof,
+    /// The store has a number that the ledger has not reached, but either of them may be the wrong one.
     #[error(
         "the ledger has gone back in time, or is an old copy, or the store is that of another copy of the cluster; \
-         check --ledger, --store and the AWS_* variables. Only if all are right and there is no later ledger, start \
-         the cluster with an empty one and a new prefix or folder in the store"
+         check --ledger, --store and the AWS_* variables. Only if all are right, there is no later ledger and no other \
+         cluster uses the store, stop all nodes and run `holdfast adopt --accept-loss`"
     )]
     BehindStore,
     #[error(
@@ -94,6 +99,7 @@ impl LedgerError {
                 | StoreIsLedger
                 | StoreInUse(_)
                 | Rewound
+                | CondemnedWithoutProof
                 | BehindStore
                 | OldStore
                 | NotAdopted { .. }

@@ -56,6 +56,7 @@ impl Gate {
         let shut = |error| _ = self.shut_by.set(error);
         match answer {
             Err(LedgerError::Rewound) => shut(|| LedgerError::Rewound),
+            Err(LedgerError::CondemnedWithoutProof) => shut(|| LedgerError::CondemnedWithoutProof),
             Err(LedgerError::BehindStore) => shut(|| LedgerError::BehindStore),
             Err(LedgerError::OldStore) => shut(|| LedgerError::OldStore),
             Err(LedgerError::Adopted) => shut(|| LedgerError::Adopted),

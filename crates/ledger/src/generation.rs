@@ -10,12 +10,12 @@ use holdfast_protocol::keys::GENERATIONS;
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutPayload};
 
-use crate::kv::{Read, Write, numbered};
+use crate::kv::{Create, Created, Read, Write, numbered};
 use crate::{Ledger, LedgerError, keys};
 
 /// A replica of the store may lag, so the store counts as old only after several looks.
-const LOOKS_AT_STORE: u32 = 4;
-const BETWEEN_LOOKS: Duration = Duration::from_millis(500);
+pub(crate) const LOOKS_AT_STORE: u32 = 4;
+pub(crate) const BETWEEN_LOOKS: Duration = Duration::from_millis(500);
 /// The ledger keeps several generations, so that a listing which overlaps a write and a deletion still finds one.
 const KEPT_IN_LEDGER: usize = 4;
 
@@ -66,7 +66,8 @@ impl Ledger {
         loop {
             let next = Generation { number: latest_number().await? + 1, id: hex::encode(rand::random::<[u8; 8]>()) };
             self.store.put(&next.object().into(), PutPayload::new()).await?;
-            if self.create_once(&next.key(), next.id.clone().into()).await? == next.id {
+            let create = Create { key: next.key(), value: next.id.clone().into(), ..Create::default() };
+            if self.gate.back_end.create(create).await? == Created::Yes {
                 // A node that was paused may have created a key that had been used and deleted.
                 latest_number().await?;
                 // The next start deletes what this one fails to.
@@ -81,7 +82,7 @@ impl Ledger {
         if let Some(latest) = self.generations().await?.pop() {
             self.store.put(&latest.object().into(), PutPayload::new()).await?;
         }
-        Ok(())
+        self.gate.back_end.write(vec![Write::Delete(keys::WITNESSED.into())]).await
     }
 
     /// Those that the ledger has, oldest first.
@@ -105,5 +106,76 @@ impl Ledger {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+    use holdfast_store::Address;
+    use object_store::memory::InMemory;
+
+    use super::*;
+    use crate::kv::{self, Kv, Pair};
+
+    /// A peer takes the first generation that this node tries for, and has pruned it by the time that the node hears so.
+    struct Overtaken {
+        kv: Arc<dyn Kv>,
+        peer: Ledger,
+        has_lost: AtomicBool,
+    }
+
+    #[async_trait::async_trait]
+    impl Kv for Overtaken {
+        async fn create(&self, create: Create) -> Result<Created, LedgerError> {
+            if !create.key.starts_with(keys::GENERATION) || self.has_lost.swap(true, Relaxed) {
+                return self.kv.create(create).await;
+            }
+            self.peer.leave_copies_behind().await?;
+            let created = self.kv.create(create).await;
+            for _ in 0..KEPT_IN_LEDGER {
+                self.peer.leave_copies_behind().await?;
+            }
+            created
+        }
+
+        async fn read(&self, reads: Vec<Read>) -> Result<Vec<Vec<Pair>>, LedgerError> {
+            self.kv.read(reads).await
+        }
+
+        async fn count(&self, prefix: String) -> Result<u64, LedgerError> {
+            self.kv.count(prefix).await
+        }
+
+        async fn write(&self, writes: Vec<Write>) -> Result<(), LedgerError> {
+            self.kv.write(writes).await
+        }
+
+        async fn compact(&self) -> Result<(), LedgerError> {
+            self.kv.compact().await
+        }
+
+        async fn location(&self) -> Result<String, LedgerError> {
+            self.kv.location().await
+        }
+    }
+
+    #[tokio::test]
+    async fn a_start_whose_generation_is_taken_and_pruned_tries_the_next_and_condemns_nothing() {
+        let (folder, store) = (tempfile::tempdir().unwrap(), Arc::new(InMemory::new()));
+        let (url, address) = (format!("file://{}", folder.path().display()), Address::parse("s3://bucket").unwrap());
+        let peer = Ledger::open(&url, store.clone()).unwrap();
+        let mut peers_witness = peer.pair(&address).await.unwrap();
+
+        let kv = Arc::new(Overtaken { kv: kv::open(&url).unwrap(), peer, has_lost: false.into() });
+        let slow = Ledger::on(kv.clone(), &url, store);
+        let mut witness = slow.pair(&address).await.unwrap();
+        slow.leave_copies_behind().await.unwrap();
+
+        assert!(kv.has_lost.load(Relaxed));
+        witness.round().await.unwrap();
+        peers_witness.round().await.unwrap();
     }
 }

@@ -33,6 +33,9 @@ pub(crate) struct Identity {
     /// The tokens of the writes that were live when the cluster got a new id.
     #[prost(string, repeated, tag = "4")]
     foreign_writes: Vec<String>,
+    /// The ids of the clusters that this one was copied or restored from.
+    #[prost(string, repeated, tag = "5")]
+    pub earlier_ids: Vec<String>,
 }
 
 /// What the operator says has happened to a cluster.
@@ -42,6 +45,8 @@ pub enum Adoption {
     Move,
     /// It was copied, or restored from a backup. The original may have run on since, and may still.
     Copy,
+    /// Like `Copy`, but the ledger may have gone back in time, or be older than the store. What it lacks is given up.
+    AcceptLoss,
 }
 
 impl Ledger {
@@ -59,12 +64,19 @@ impl Ledger {
 
     /// Binds a stopped cluster to the present location of its ledger and store. Returns its id.
     ///
-    /// It takes effect in one write to the ledger, so it can be interrupted and run again.
+    /// It can be interrupted and run again.
     pub async fn adopt(self, store: &Address, adoption: Adoption) -> Result<String, LedgerError> {
         let pairing = self.existing_pairing().await?;
         self.check_is_stopped().await?;
-        let (_, before) = self.read_marks(&pairing).await?;
-        self.check_ledger_is_current().await?;
+        if adoption != Adoption::AcceptLoss {
+            match self.check_is_not_condemned(&pairing).await {
+                // The store's sequence number decides.
+                Err(LedgerError::CondemnedWithoutProof) => {}
+                outcome => outcome?,
+            }
+            self.check_ledger_is_current().await?;
+        }
+        let before = self.read_identity().await?;
         if before.is_none() && adoption == Adoption::Move {
             self.check_earlier_stamp().await?;
         }
@@ -73,17 +85,27 @@ impl Ledger {
             Some(before) => self.located_here(before, store).await?,
             None => self.first_identity(&pairing, store).await?,
         };
-        match adoption {
-            Adoption::Move => _ = self.check_store_is_current().await?,
-            Adoption::Copy => {
-                self.gate.open(pairing, identity.clone());
-                identity.cluster_id = hex::encode(rand::random::<[u8; 16]>());
-                self.fit_archive_to_store().await?;
-                identity.foreign_writes.extend(self.live_writes().await?.into_iter().map(|change| change.token));
-                self.accept_store().await?;
-            }
+        self.gate.open(pairing, identity.clone());
+        if adoption == Adoption::Move {
+            self.check_store_is_current().await?;
+            self.check_store_has_number(self.read_mark(keys::WITNESSED).await?).await?;
+            self.check_store_has_archive().await?;
+        } else {
+            let new_id = hex::encode(rand::random::<[u8; 16]>());
+            identity.earlier_ids.push(std::mem::replace(&mut identity.cluster_id, new_id));
+            self.fit_archive_to_store(adoption == Adoption::AcceptLoss).await?;
+            identity.foreign_writes.extend(self.live_writes().await?.into_iter().map(|change| change.token));
         }
         self.gate.back_end.write(vec![Write::Put(keys::IDENTITY.into(), identity.encode_to_vec().into())]).await?;
+
+        // Only now may the guards let a coordinator through.
+        if adoption != Adoption::Move {
+            self.accept_store().await?;
+        }
+        if adoption == Adoption::AcceptLoss {
+            self.accept_ledger().await?;
+        }
+        self.lift_condemnation().await?;
         Ok(identity.cluster_id)
     }
 

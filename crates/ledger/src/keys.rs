@@ -28,12 +28,15 @@ pub const ID: &str = "cluster/id";
 pub const PAIRING: &str = "cluster/pairing";
 pub const IDENTITY: &str = "cluster/identity";
 pub const SEQUENCE: &str = "cluster/sequence";
+pub const WITNESSED: &str = "cluster/witnessed";
 pub const GENERATION: &str = "cluster/generation.";
+pub const SPARE: &str = "cluster/spare";
 pub const TIME: &str = "cluster/time";
 pub const PURGED: &str = "cluster/purged";
 pub const EXPIRED: &str = "cluster/expired";
 pub const CONDEMNED: &str = "cluster/condemned";
 pub const REWOUND: &str = "cluster/rewound";
+pub const PROVEN: &str = "cluster/proven";
 
 pub fn announced(query: &QueryId) -> String {
     format!("{ANNOUNCED}{query}.")

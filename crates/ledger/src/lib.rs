@@ -23,10 +23,13 @@
 //! | `heartbeat/<node>` | A coordinator's sign of life. | until a peer removes it |
 //! | `silent/<node>` | The last heartbeat of a coordinator of an earlier release that may yet wake. | until the archive begins |
 //! | `cluster/id`, `cluster/pairing` | The ledger's name, and the marker of its store. | for ever |
-//! | `cluster/sequence`, `cluster/time`, `cluster/condemned`, `cluster/rewound` | What shows that the ledger has not gone back in time, or that it has. | for ever |
+//! | `cluster/sequence`, `cluster/time` | What shows that the ledger has not gone back in time. | for ever |
+//! | `cluster/condemned`, `cluster/rewound`, `cluster/proven` | The finding that it has. | until `holdfast adopt` lifts it |
+//! | `cluster/witnessed` | A sequence number that the store has taken, and that an older copy of it lacks. | until `holdfast adopt` accepts such a copy |
 //! | `cluster/generation.<number>` | The id of an object that the store has taken, and that an older copy of it lacks. | until a few more coordinators have started |
 //! | `cluster/identity` | The cluster's id, where its ledger and store are, and the writes that are its original's. | until `holdfast adopt` replaces it |
 //! | `warehouse/<catalog>[.<position>...]` | The last record that a coordinator has seen in that warehouse's log, since it gave up those up to each position. With `.sample`, a late record's token. | for ever |
+//! | `cluster/spare` | Nothing. It is all that a node of another cluster can write to etcd. | for ever |
 //! | `cluster/swept.<duty>` | When the collector last did that. | for ever |
 //!
 //! `format` declares the values, in an encoding that every later version can read and add to.
@@ -37,6 +40,7 @@ mod announcements;
 mod archive;
 mod audit;
 mod clock;
+mod condemnation;
 mod error;
 mod expiry;
 mod fence;

@@ -113,14 +113,14 @@ impl Ledger {
         Ok(String::from_utf8_lossy(&self.create_once(key, value.to_owned().into()).await?).into())
     }
 
-    /// Returns what the key holds afterwards.
+    /// For a key that is never deleted. Returns what it holds afterwards.
     pub(crate) async fn create_once(&self, key: &str, value: Bytes) -> Result<Bytes, LedgerError> {
         let create = Create { key: key.into(), value: value.clone(), ..Create::default() };
         if self.gate.back_end.create(create).await? == Created::Yes {
             return Ok(value);
         }
         let [mut found] = self.gate.back_end.read_each([Read::Get(key.into())]).await?;
-        found.pop().map(|pair| pair.value).ok_or(LedgerError::Rewound)
+        found.pop().map(|pair| pair.value).ok_or_else(|| LedgerError::Unavailable(format!("{key} is gone")))
     }
 
     pub(crate) async fn read_text(&self, object: &str) -> Result<Option<String>, LedgerError> {

@@ -1,7 +1,11 @@
-//! The sequence number, which shows that the ledger is older than the store.
+//! The sequence number, which shows that the ledger is older than the store, or the store older than the ledger.
 //!
 //! It is written first to the ledger's `cluster/sequence`, and then to the store's [`SequenceNumbers`]. So if the store's
-//! copy is read first and is the higher, the ledger has gone back in time.
+//! copy is read first and is the higher, the ledger has gone back in time. Last it goes to the ledger's `cluster/witnessed`.
+//! So if that is read first and is the higher, the store is an old copy.
+//!
+//! A number under another cluster's id says nothing of this ledger. It shows that a copy of the ledger was adopted with
+//! this store, and that one of the two clusters must stop. That is the copy, unless its original has been away.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{MutexGuard, PoisonError};
@@ -12,12 +16,15 @@ use holdfast_store::SequenceNumbers;
 use object_store::ObjectStoreExt;
 use tokio::sync::Mutex;
 
+use crate::generation::{BETWEEN_LOOKS, LOOKS_AT_STORE};
 use crate::kv::{Read, Write};
 use crate::log::mark;
 use crate::{Ledger, LedgerError, keys};
 
 /// A start raises the number by up to this much, so that two copies of a ledger which start together do not stay level.
 const LONGEST_STEP: u64 = 1024;
+/// A node that has not compared the numbers for this long has been away, and a copy may have taken its cluster's place.
+const AWAY_AFTER: Duration = Duration::from_secs(300);
 /// The object in which earlier releases kept the store's copy.
 const EARLIER_COPY: &str = "cluster/sequence";
 /// What that object holds once earlier releases are shut out. No ledger reaches it.
@@ -32,6 +39,8 @@ pub(crate) struct SequenceWriter {
     in_store: AtomicU64,
     /// When the first write began, of those since the last that succeeded.
     trying_since: std::sync::Mutex<Option<Instant>>,
+    /// When the last write succeeded.
+    succeeded_at: parking_lot::Mutex<Option<Instant>>,
     /// Whether this node has begun a generation of its store. Until then a store that is ahead may just be the wrong store.
     is_store_proven: AtomicBool,
 }
@@ -51,6 +60,11 @@ impl Ledger {
     /// The sequence number that the store was last known to have.
     pub fn sequence_in_store(&self) -> u64 {
         self.sequence.in_store.load(Relaxed)
+    }
+
+    /// Like [`Self::sequence_in_store`], but 0 while this node's store may be the wrong one.
+    pub(crate) fn sequence_in_proven_store(&self) -> u64 {
+        if self.sequence.is_store_proven.load(Relaxed) { self.sequence_in_store() } else { 0 }
     }
 
     /// Raises the number and copies it to the store. Once this succeeds, a ledger that lacks anything which was written
@@ -93,11 +107,33 @@ impl Ledger {
         self.raise(0).await.map(drop)
     }
 
-    /// Refuses a ledger that was restored without its store. Returns the sequence number.
-    pub(crate) async fn check_ledger_is_current(&self) -> Result<u64, LedgerError> {
+    /// Refuses a ledger that was restored without its store.
+    pub(crate) async fn check_ledger_is_current(&self) -> Result<(), LedgerError> {
+        let in_store = self.highest_in_store().await?;
+        if self.read_mark(keys::SEQUENCE).await? < in_store { Err(LedgerError::BehindStore) } else { Ok(()) }
+    }
+
+    /// Makes even an old ledger pass for current.
+    pub(crate) async fn accept_ledger(&self) -> Result<(), LedgerError> {
+        self.gate.back_end.write(vec![Write::Raise(keys::SEQUENCE.into(), self.highest_in_store().await?)]).await
+    }
+
+    /// Refuses a copy of the store that was made before the store took this number. One that has lost all its numbers
+    /// shows no age.
+    pub(crate) async fn check_store_has_number(&self, witnessed: u64) -> Result<(), LedgerError> {
+        for _ in 0..LOOKS_AT_STORE {
+            if !(1..witnessed).contains(&SequenceNumbers::list(&self.store).await?.highest()) {
+                return Ok(());
+            }
+            tokio::time::sleep(BETWEEN_LOOKS).await;
+        }
+        Err(LedgerError::OldStore)
+    }
+
+    async fn highest_in_store(&self) -> Result<u64, LedgerError> {
         let earlier = self.read_text(EARLIER_COPY).await?.and_then(|text| text.parse().ok());
         let earlier = earlier.filter(|number| *number != SHUT_OUT).unwrap_or(0);
-        self.sequence_of_at_least(SequenceNumbers::list(&self.store).await?.highest().max(earlier)).await
+        Ok(SequenceNumbers::list(&self.store).await?.highest().max(earlier))
     }
 
     /// An earlier release reads its copy before each commit, and stops for good if that is ahead of the ledger.
@@ -108,12 +144,25 @@ impl Ledger {
         Ok(())
     }
 
-    async fn sequence_of_at_least(&self, in_store: u64) -> Result<u64, LedgerError> {
-        match self.read_mark(keys::SEQUENCE).await? {
-            found if found >= in_store => Ok(found),
-            _ if self.sequence.is_store_proven.load(Relaxed) => Err(LedgerError::Rewound),
-            _ => Err(LedgerError::BehindStore),
+    /// The number to go on from, given the ledger's and the store's `copies`, which were read first.
+    fn least_number(&self, in_ledger: u64, copies: &SequenceNumbers) -> Result<u64, LedgerError> {
+        if copies.highest() <= in_ledger {
+            return Ok(in_ledger);
         }
+        if !self.sequence.is_store_proven.load(Relaxed) {
+            return Err(LedgerError::BehindStore);
+        }
+        let identity = &self.gate.check()?.identity;
+        let is_ahead = |cluster: &String| copies.highest_of(cluster) > in_ledger;
+        if is_ahead(&identity.cluster_id) {
+            return Err(LedgerError::Rewound);
+        }
+        let has_been_away = self.sequence.succeeded_at.lock().is_none_or(|at| at.elapsed() > AWAY_AFTER);
+        if has_been_away || identity.earlier_ids.iter().any(is_ahead) {
+            return Err(LedgerError::BehindStore);
+        }
+        // A copy is using this store. It stops when it finds its original ahead.
+        Ok(copies.highest() + LONGEST_STEP)
     }
 
     /// Checks the number against the store's copy, raises it by `step`, and returns it once the store has it.
@@ -123,8 +172,9 @@ impl Ledger {
         let copies = SequenceNumbers::list(&store).await?;
         let in_store = copies.highest_of(cluster);
         self.sequence.in_store.store(in_store, Relaxed);
-        let number = self.sequence_of_at_least(copies.highest()).await? + step;
-        if step > 0 {
+        let found = self.read_mark(keys::SEQUENCE).await?;
+        let number = self.least_number(found, &copies)? + step;
+        if number > found {
             self.gate.back_end.write(vec![Write::Raise(keys::SEQUENCE.into(), number)]).await?;
         }
         if number > in_store {
@@ -133,6 +183,7 @@ impl Ledger {
         }
         self.sequence.in_store.store(number, Relaxed);
         *self.sequence.trying_since() = None;
+        *self.sequence.succeeded_at.lock() = Some(Instant::now());
         Ok(number)
     }
 

@@ -5,6 +5,12 @@
 //! coordinator remembers the highest number that it has seen, and the store holds one (see `sequence`). The
 //! number rises within a round or two of any change to a query. On etcd, each reply's revision is checked as well.
 //!
+//! [`LedgerError::Rewound`] stops the whole cluster, so it takes one of three proofs:
+//!
+//! 1. A mark is lower than this node has seen it.
+//! 2. The store that this node has been using holds a higher number under this cluster's own id.
+//! 3. A majority of etcd's members reply with a lower revision than this node has seen.
+//!
 //! The same rounds keep the ledger's [clock](crate::Clock) for a time when no coordinator runs.
 
 use std::sync::atomic::Ordering::Relaxed;
@@ -19,7 +25,7 @@ use crate::heartbeats::{heartbeats_in, latest_time};
 use crate::identity::Identity;
 use crate::kv::{Read, Write};
 use crate::log::mark;
-use crate::{Ledger, LedgerError, keys};
+use crate::{Ledger, LedgerError, condemnation, keys};
 
 /// The most that the clock is set back when every coordinator has stopped.
 const SAVE_TIME_EVERY_SECONDS: u64 = 5;
@@ -27,8 +33,6 @@ const SAVE_TIME_EVERY_SECONDS: u64 = 5;
 const LOOK_AT_STORE_EVERY: Duration = Duration::from_secs(10);
 /// A coordinator starts though the store or the ledger takes no writes, and raises the number once they do.
 const LONGEST_WAIT_FOR_FIRST_RAISE: Duration = Duration::from_secs(2);
-/// What earlier builds wrote to condemn a ledger.
-pub(crate) const UNNAMED_VERDICT: &str = "yes";
 
 pub struct Witness {
     ledger: Ledger,
@@ -43,10 +47,12 @@ pub struct Witness {
 }
 
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Marks {
+struct Marks {
     sequence: u64,
     /// Since the clock's origin.
     seconds: u64,
+    /// A sequence number that the store has taken.
+    witnessed: u64,
 }
 
 impl Witness {
@@ -56,8 +62,9 @@ impl Witness {
         let asked = Instant::now();
         let mut witness =
             Self { ledger, pairing, identity, seen: Marks::default(), telling: None, told_at: asked, untold: false };
-        witness.seen = witness.condemn_if_rewound(witness.read_marks().await).await?;
+        witness.seen = witness.read_marks().await?;
         witness.ledger.check_store_is_current().await?;
+        witness.ledger.check_store_has_number(witness.seen.witnessed).await?;
         let [pairs] = witness.ledger.gate.back_end.read_each([Read::all(keys::HEARTBEAT)]).await?;
         witness.ledger.clock.observe(asked, latest_time(&heartbeats_in(&pairs), witness.seen.seconds));
         witness.ledger.gate.open(witness.pairing.clone(), witness.identity.clone());
@@ -79,15 +86,10 @@ impl Witness {
         self.condemn_if_rewound(outcome).await
     }
 
-    /// In time the old ledger would reach the numbers that gave it away, and pass for sound. That is no reason to
-    /// condemn it for [`LedgerError::BehindStore`]: a node that is refused raises no number.
-    ///
-    /// The verdict names its ledger, since a new one at the same address looks just like one that has gone back.
+    /// [`LedgerError::BehindStore`] needs no mark in the ledger: a node that is refused raises no number.
     async fn condemn_if_rewound<T>(&self, outcome: Result<T, LedgerError>) -> Result<T, LedgerError> {
         if matches!(outcome, Err(LedgerError::Rewound)) {
-            let verdicts =
-                [keys::CONDEMNED, keys::REWOUND].map(|key| Write::Put(key.into(), self.pairing.clone().into()));
-            let _ = self.ledger.gate.back_end.write(verdicts.into()).await;
+            let _ = self.ledger.condemn(&self.pairing).await;
         }
         outcome
     }
@@ -105,9 +107,13 @@ impl Witness {
         // While a peer keeps raising the number it does so for all, and this node's turn comes when it stops.
         let raises = next.sequence == before.sequence && gate.unwitnessed.swap(false, Relaxed);
         next.sequence += u64::from(raises);
+        next.witnessed = next.witnessed.max(self.ledger.sequence_in_proven_store());
 
-        let marks =
-            [(keys::SEQUENCE, self.seen.sequence, next.sequence), (keys::TIME, self.seen.seconds, next.seconds)];
+        let marks = [
+            (keys::SEQUENCE, self.seen.sequence, next.sequence),
+            (keys::TIME, self.seen.seconds, next.seconds),
+            (keys::WITNESSED, self.seen.witnessed, next.witnessed),
+        ];
         let risen = marks.into_iter().filter(|(_, was, is)| is > was);
         let writes: Vec<Write> = risen.map(|(key, _, is)| Write::Raise(key.into(), is)).collect();
         if !writes.is_empty() {
@@ -140,39 +146,30 @@ impl Witness {
         }
     }
 
+    /// Reads all that a round needs in one request. Fails if the ledger has been replaced, condemned, set back or adopted.
     async fn read_marks(&self) -> Result<Marks, LedgerError> {
-        let (marks, identity) = self.ledger.read_marks(&self.pairing).await?;
-        if marks.sequence < self.seen.sequence || marks.seconds < self.seen.seconds {
-            return Err(LedgerError::Rewound);
-        }
-        if identity.as_ref() == Some(&self.identity) { Ok(marks) } else { Err(LedgerError::Adopted) }
-    }
-}
-
-impl Ledger {
-    /// Reads all that a round needs in one request. Fails if the ledger has been replaced by another, or condemned.
-    pub(crate) async fn read_marks(&self, own_pairing: &str) -> Result<(Marks, Option<Identity>), LedgerError> {
-        let reads = [
-            Read::Mark(keys::SEQUENCE.into()),
-            Read::Mark(keys::TIME.into()),
-            Read::Get(keys::IDENTITY.into()),
-            Read::Get(keys::REWOUND.into()),
-            Read::Mark(keys::PURGED.into()),
-            Read::Get(keys::CONDEMNED.into()),
-            Read::Get(keys::PAIRING.into()),
-        ];
-        let [sequence, seconds, mut identity, earlier_verdict, purged, mut verdict, pairing] =
-            self.gate.back_end.read_each(reads).await?;
-        // Once the archive has begun, the key in which earlier releases have their verdict only shuts those out.
-        verdict.extend(earlier_verdict.into_iter().filter(|_| purged.is_empty()));
-        if pairing.iter().any(|pair| pair.value != own_pairing) {
+        let [condemned, rewound, proven, purged] = condemnation::reads();
+        let [sequence, seconds, witnessed] =
+            [keys::SEQUENCE, keys::TIME, keys::WITNESSED].map(|it| Read::Mark(it.into()));
+        let [identity, pairing] = [keys::IDENTITY, keys::PAIRING].map(|key| Read::Get(key.into()));
+        let reads = [sequence, seconds, witnessed, identity, condemned, rewound, proven, purged, pairing];
+        let [sequence, seconds, witnessed, mut identity, verdicts @ .., pairing] =
+            self.ledger.gate.back_end.read_each(reads).await?;
+        if pairing.iter().any(|pair| pair.value != self.pairing) {
             return Err(LedgerError::OtherLedger);
         }
-        if verdict.iter().any(|pair| pair.value == own_pairing || pair.value == UNNAMED_VERDICT) {
-            return Err(LedgerError::Rewound);
+        condemnation::check(&self.pairing, verdicts)?;
+        let [sequence, seconds, witnessed] = [sequence, seconds, witnessed].map(|mut it| it.pop().map_or(Ok(0), mark));
+        let marks = Marks { sequence: sequence?, seconds: seconds?, witnessed: witnessed? };
+        let has_fallen = marks.sequence < self.seen.sequence || marks.seconds < self.seen.seconds;
+        match identity.pop() {
+            Some(pair) if Identity::decode(&pair.value[..])? != self.identity => Err(LedgerError::Adopted),
+            Some(pair) if !has_fallen => {
+                self.ledger.gate.back_end.guard_writes(pair);
+                Ok(marks)
+            }
+            None if !has_fallen => Err(LedgerError::Unavailable(format!("{} is gone", keys::IDENTITY))),
+            _ => Err(LedgerError::Rewound),
         }
-        let [sequence, seconds] = [sequence, seconds].map(|mut found| found.pop().map_or(Ok(0), mark));
-        let identity = identity.pop().map(|pair| Identity::decode(pair.value)).transpose()?;
-        Ok((Marks { sequence: sequence?, seconds: seconds? }, identity))
     }
 }

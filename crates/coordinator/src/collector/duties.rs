@@ -65,16 +65,22 @@ impl Collector {
         let (collector, mut sweeps) = (Arc::new(self), JoinSet::new());
         let (mut running, mut tried_at) = (HashSet::new(), HashMap::<Duty, Instant>::new());
         let tick = collector.period(Duty::Outputs);
+        let (mut ledger_time_us, mut moved_at) = (0, Instant::now());
         loop {
             sleep(tick).await;
             let (Some(rank), Ok(done)) = (collector.rank(), collector.service.ledger.sweeps().await) else { continue };
             while let Some(finished) = sweeps.try_join_next() {
                 running.remove(&finished.expect("a sweep has panicked"));
             }
+            if std::mem::replace(&mut ledger_time_us, done.now_us) != done.now_us {
+                moved_at = Instant::now();
+            }
             for (duty, name) in DUTIES {
                 // What will be due before the next tick is due now.
                 let period = collector.period(duty) - tick / 2;
-                let is_due = done.since(name) >= period + LEAST_WAIT_FOR_PEER.max(period / 2) * rank;
+                // A full etcd takes no heartbeats, so its clock stands still until it has been compacted.
+                let uncounted = if duty == Duty::Ledger { moved_at.elapsed() } else { Duration::ZERO };
+                let is_due = done.since(name) + uncounted >= period + LEAST_WAIT_FOR_PEER.max(period / 2) * rank;
                 if is_due && tried_at.get(&duty).is_none_or(|at| at.elapsed() >= period) && running.insert(duty) {
                     tried_at.insert(duty, Instant::now());
                     let (collector, began_at_us) = (collector.clone(), done.now_us);

@@ -15,9 +15,9 @@ use sha2::{Digest, Sha256};
 use super::manifest::{FIRST_VERSION, Manifest, RunInfo};
 use super::run::Run;
 use super::{merge, objects};
+use crate::condemnation::UNNAMED_VERDICT;
 use crate::heartbeats::knows_archive;
 use crate::kv::{Read, Write};
-use crate::witness::UNNAMED_VERDICT;
 use crate::{Ledger, LedgerError, format, keys};
 
 /// The queue in which earlier releases kept tombstones until they were forgotten.
@@ -67,14 +67,22 @@ impl Ledger {
         self.latest_view().await.map(drop)
     }
 
+    /// Refuses a store that lacks a part of any run that the manifest names.
+    pub(crate) async fn check_store_has_archive(&self) -> Result<(), LedgerError> {
+        for run in &self.latest_view().await?.manifest.runs {
+            self.verify_run(run.name.clone()).await?.ok_or(LedgerError::OldStore)?;
+        }
+        Ok(())
+    }
+
     /// Makes the manifest name only runs that the store has whole. If it lacks any, as an old copy does, all its other
-    /// runs are named too, since they may be what a lost one was merged from.
-    pub(crate) async fn fit_archive_to_store(&self) -> Result<(), LedgerError> {
+    /// runs are named too, since they may be what a lost one was merged from. So they are if it `may_be_newer`.
+    pub(crate) async fn fit_archive_to_store(&self, may_be_newer: bool) -> Result<(), LedgerError> {
         let (view, mut runs) = (self.latest_view().await?, Vec::new());
         for run in &view.manifest.runs {
             runs.extend(self.verify_run(run.name.clone()).await?.map(|_| run.clone()));
         }
-        if runs.len() == view.runs.len() {
+        if runs.len() == view.runs.len() && !may_be_newer {
             return Ok(());
         }
         for folder in self.store.list_with_delimiter(Some(&objects::RUNS.into())).await?.common_prefixes {
@@ -82,6 +90,9 @@ impl Ledger {
             if objects::time_of(name).is_some() && view.manifest.runs.iter().all(|run| run.name != name) {
                 runs.extend(self.verify_run(name.into()).await?);
             }
+        }
+        if !runs.is_empty() && !self.has_archive() {
+            self.begin_archive().await?;
         }
         self.publish(|manifest, _| Some(Manifest { runs: runs.clone(), ..manifest })).await.map(drop)
     }

@@ -11,15 +11,15 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Read as _, Write as _};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use holdfast_store::Held;
 
-use super::{Create, Created, Kv, Pair, Read, Write, numbered};
+use super::{Create, Created, Kv, Pair, REPLACED, Read, Write, numbered};
 use crate::LedgerError;
 use crate::keys::PAIRING;
 
@@ -35,6 +35,7 @@ pub struct Folder {
     root: Arc<Path>,
     /// Whether the pairing has been seen there. It is never removed.
     is_paired: Arc<AtomicBool>,
+    guard: Arc<OnceLock<Pair>>,
 }
 
 #[async_trait]
@@ -48,11 +49,15 @@ impl Kv for Folder {
     }
 
     async fn create(&self, create: Create) -> Result<Created, LedgerError> {
-        self.blocking(move |folder| folder.create_fenced(create)).await
+        self.guarded(move |folder| folder.create_fenced(create)).await
     }
 
     async fn write(&self, writes: Vec<Write>) -> Result<(), LedgerError> {
-        self.blocking(move |folder| writes.into_iter().try_for_each(|write| folder.write_one(write))).await
+        self.guarded(move |folder| writes.into_iter().try_for_each(|write| folder.write_one(write))).await
+    }
+
+    fn guard_writes(&self, by: Pair) {
+        let _ = self.guard.set(by);
     }
 
     async fn compact(&self) -> Result<(), LedgerError> {
@@ -71,7 +76,7 @@ impl Folder {
         for folder in root.ancestors().filter_map(|path| File::open(path).ok()).take(4) {
             folder.sync_all()?;
         }
-        Ok(Self { root: root.into(), is_paired: Arc::default() })
+        Ok(Self { root: root.into(), is_paired: Arc::default(), guard: Arc::default() })
     }
 
     async fn blocking<T: Send + 'static>(
@@ -92,6 +97,18 @@ impl Folder {
             if Held::open(&pairing)? == Some(held) { done } else { Err(gone()) }
         };
         Ok(tokio::task::spawn_blocking(on_its_disk).await.map_err(io::Error::other)??)
+    }
+
+    /// A folder has no transactions, so a process that freezes just after the check still makes this one write.
+    async fn guarded<T: Send + 'static>(
+        &self,
+        write: impl FnOnce(&Self) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, LedgerError> {
+        self.blocking(move |folder| match folder.guard.get() {
+            Some(Pair { key, value }) if fs::read(folder.root.join(key))? != *value => Err(io::Error::other(REPLACED)),
+            _ => write(folder),
+        })
+        .await
     }
 
     fn read_one(&self, read: Read) -> io::Result<Vec<Pair>> {

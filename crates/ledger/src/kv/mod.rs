@@ -121,6 +121,9 @@ pub enum Created {
 /// The most writes that one call may carry, which is a little under etcd's default limit.
 pub const MAX_WRITES: usize = 120;
 
+/// Why a write has failed its [guard](Kv::guard_writes).
+const REPLACED: &str = "it has been replaced or adopted since this node started";
+
 #[async_trait]
 pub trait Kv: Send + Sync {
     /// Answers each read in turn.
@@ -132,6 +135,10 @@ pub trait Kv: Send + Sync {
     async fn create(&self, create: Create) -> Result<Created, LedgerError>;
 
     async fn write(&self, writes: Vec<Write>) -> Result<(), LedgerError>;
+
+    /// From now on, every write fails unless the key still holds this value. So a node that wakes from a pause changes
+    /// nothing in a ledger that has taken the place of its own. Only the first call counts.
+    fn guard_writes(&self, _by: Pair) {}
 
     /// Whether the operations of one call take effect at once, so that a refused key is never seen.
     fn is_atomic(&self) -> bool {

@@ -178,11 +178,39 @@ async fn a_store_that_is_ahead_refuses_a_newcomer_but_condemns_the_ledger_only_f
         assert!(matches!(pair(url, &busier, "").await, Err(LedgerError::BehindStore)));
         witness.round().await.unwrap();
 
-        SequenceNumbers::put(&store, "copy", 1_000_000).await.unwrap();
+        SequenceNumbers::put(&store, ledger.cluster_id().unwrap(), 1_000_000).await.unwrap();
         assert!(ledger.witness_now(Duration::from_secs(60)).await.is_err());
         assert!(matches!(witness.round().await, Err(LedgerError::Rewound)));
         assert!(matches!(pair(url, &sound, "").await, Err(LedgerError::Rewound)));
-        assert!(matches!(adopt(url, &sound, "", Adoption::Copy).await, Err(LedgerError::Rewound)));
+        for adoption in [Adoption::Move, Adoption::Copy] {
+            assert!(matches!(adopt(url, &sound, "", adoption).await, Err(LedgerError::Rewound)));
+        }
+
+        let id = adopt(url, &store, "", Adoption::AcceptLoss).await.unwrap();
+        assert_eq!(pair(url, &store, "").await.unwrap(), id);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_running_cluster_overtakes_the_number_of_its_copy_and_gives_way_to_that_of_its_original() {
+    on_each_back_end(async |url| {
+        let store = Arc::new(InMemory::new());
+        let original = pair(url, &store, "").await.unwrap();
+        let id = adopt(url, &store, "", Adoption::Copy).await.unwrap();
+        let ledger = Ledger::open(url, store.clone()).unwrap();
+        let mut witness = ledger.pair(&address("")).await.unwrap();
+        ledger.leave_copies_behind().await.unwrap();
+
+        SequenceNumbers::put(&store, "copy", 1_000_000).await.unwrap();
+        ledger.witness_now(Duration::from_secs(60)).await.unwrap();
+        assert!(SequenceNumbers::list(&store).await.unwrap().highest_of(&id) > 1_000_000);
+
+        let own = Arc::new(store.fork());
+        SequenceNumbers::put(&store, &original, 2_000_000).await.unwrap();
+        assert!(ledger.witness_now(Duration::from_secs(60)).await.is_err());
+        assert!(matches!(witness.round().await, Err(LedgerError::BehindStore)));
+        assert_eq!(pair(url, &own, "").await.unwrap(), id);
     })
     .await;
 }

@@ -1,7 +1,7 @@
 //! Joins calls into one etcd transaction, in which each keeps its own condition and outcome.
 //!
 //! ```text
-//! writes:  Txn { then: [Txn { if a, then .., else .. }, Txn { if b, then .., else .. }] }
+//! writes:  Txn { if guard, then: [Txn { if a, then .., else .. }, Txn { if b, then .., else .. }] }
 //! reads:   Txn { then: [a's ranges.., b's ranges..] }
 //! ```
 //!
@@ -13,20 +13,28 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use bytes::Bytes;
 use prost::Message;
 use tokio::sync::oneshot;
 
-use super::wire::{Op, PutRequest, TxnRequest, TxnResponse};
+use super::wire::{Compare, Op, PutRequest, TxnRequest, TxnResponse};
 use crate::LedgerError;
 use crate::keys::PURGED;
-use crate::kv::MAX_WRITES;
+use crate::kv::{MAX_WRITES, REPLACED};
 
 /// A third of the largest request that etcd takes by default.
 const MAX_JOINED_BYTES: usize = 512 << 10;
 
 pub type Answer = Result<TxnResponse, LedgerError>;
+
+/// See [`Kv::guard_writes`](crate::kv::Kv::guard_writes).
+pub struct Guard {
+    pub condition: OnceLock<Compare>,
+    /// A key that means nothing.
+    pub spare_key: Bytes,
+}
 
 /// One caller's transaction.
 pub struct Call {
@@ -141,15 +149,15 @@ impl Batch {
         self.calls.len()
     }
 
-    pub fn request(&self) -> TxnRequest {
+    pub fn request(&self, guard: &Guard) -> TxnRequest {
         let requests = self.calls.iter().map(|call| call.request.clone());
         match &self.calls[..] {
-            [only] => only.request.clone(),
             [first, ..] if first.writes() => {
-                // This put never runs, since no condition can fail. It subjects the nested puts to etcd's quota.
-                let put = || Op::Put(PutRequest { key: first.footprint[0].start.clone(), value: Bytes::new() }).into();
+                // This put runs only if the guard fails. It is there to subject the nested puts to etcd's quota.
+                let put = || Op::Put(PutRequest { key: guard.spare_key.clone(), value: Bytes::new() }).into();
                 let failure = Vec::from_iter(needs_space(&first.request).then(put));
-                TxnRequest { compare: Vec::new(), success: requests.map(|it| Op::Txn(it).into()).collect(), failure }
+                let compare = Vec::from_iter(guard.condition.get().cloned());
+                TxnRequest { compare, success: requests.map(|it| Op::Txn(it).into()).collect(), failure }
             }
             _ => TxnRequest { success: requests.flat_map(|request| request.success).collect(), ..Default::default() },
         }
@@ -167,8 +175,11 @@ impl Batch {
     /// Gives each caller its part of the reply. One whose part is missing finds its channel closed.
     pub fn answer(self, reply: TxnResponse) {
         let parts: Vec<Option<TxnResponse>> = match &self.calls[..] {
-            [_] => vec![Some(reply)],
+            [first, ..] if first.writes() && !reply.succeeded => {
+                return self.fail(&LedgerError::Unavailable(REPLACED.into()));
+            }
             [first, ..] if first.writes() => reply.responses.into_iter().map(|response| response.txn).collect(),
+            [_] => vec![Some(reply)],
             reads => {
                 let mut responses = reply.responses.into_iter();
                 let part = |call: &Call| {

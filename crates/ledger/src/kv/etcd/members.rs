@@ -5,7 +5,7 @@
 //! a [`Budget`].
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicI64, AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -19,7 +19,8 @@ use tonic::metadata::MetadataValue;
 use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
 use tonic::{Code, Status};
 
-use super::wire::{STATUS, StatusResponse, TXN, TxnRequest, TxnResponse};
+use super::revisions::{Revisions, Verdict};
+use super::wire::{Header, MEMBER_LIST, MemberListResponse, STATUS, StatusResponse, TXN, TxnRequest, TxnResponse};
 use crate::LedgerError;
 
 /// A member that has answered no request at all for this long may be cut off or frozen.
@@ -33,6 +34,7 @@ const BACKOFF: Backoff = Backoff::steady(130);
 /// Outlasts an election at etcd's default timeouts.
 pub const DEADLINE: Duration = Duration::from_secs(4);
 const SEEK_LEADER_EVERY: Duration = Duration::from_secs(5);
+const ALONE: &str = "a member of etcd is a cluster of one, but --ledger lists several; replace that member";
 
 pub struct Members {
     channels: Vec<Channel>,
@@ -41,9 +43,11 @@ pub struct Members {
     leader_sought_at: Mutex<Option<Instant>>,
     /// A member that lost its disk can come back as a new, empty cluster. It must not be believed.
     cluster_id: OnceLock<u64>,
-    /// The highest revision and Raft term in any reply so far.
-    revision: AtomicI64,
+    revisions: Revisions,
+    /// The highest Raft term in any reply so far.
     term: AtomicU64,
+    /// For each member, the term in which it was last seen to have peers.
+    term_with_peers: Mutex<Vec<Option<u64>>>,
     /// When each member last answered a request.
     answered_at: Mutex<Vec<Option<Instant>>>,
     last_refusal: Mutex<Option<(Instant, String)>>,
@@ -76,27 +80,31 @@ impl Members {
         let channels: Vec<_> = addresses.split(',').map(connect).collect::<Option<_>>()?;
         Some(Self {
             answered_at: Mutex::new(vec![None; channels.len()]),
+            term_with_peers: Mutex::new(vec![None; channels.len()]),
+            revisions: Revisions::new(channels.len()),
             channels,
             preferred: AtomicUsize::new(0),
             leader_sought_at: Mutex::default(),
             cluster_id: OnceLock::new(),
-            revision: AtomicI64::new(0),
             term: AtomicU64::new(0),
             last_refusal: Mutex::default(),
             repeats: Budget::new(MOST_REPEATS_AT_ONCE, REPEATS_PER_SECOND),
         })
     }
 
-    /// A linearizable reply shows all that was seen before its request was sent, unless etcd has gone back in time.
     pub async fn transact(self: &Arc<Self>, request: TxnRequest) -> Result<TxnResponse, LedgerError> {
         // A member answers an empty transaction by itself, however far behind it is.
-        let seen = if request.success.is_empty() { 0 } else { self.revision.load(Ordering::SeqCst) };
-        let reply = self.call(TXN, request).await?;
-        self.revision.fetch_max(reply.header.revision, Ordering::SeqCst);
-        if reply.header.revision < seen { Err(LedgerError::Rewound) } else { Ok(reply) }
+        let least_revision = (!request.success.is_empty()).then(|| self.revisions.highest());
+        self.call(TXN, request, least_revision).await
     }
 
-    pub async fn call<M>(self: &Arc<Self>, method: &'static str, request: M) -> Result<TxnResponse, LedgerError>
+    /// A linearizable request has a `least_revision`, by which [`Revisions`] judges its replies.
+    pub async fn call<M>(
+        self: &Arc<Self>,
+        method: &'static str,
+        request: M,
+        least_revision: Option<i64>,
+    ) -> Result<TxnResponse, LedgerError>
     where
         M: prost::Message + Clone + 'static,
     {
@@ -112,7 +120,7 @@ impl Members {
             if Instant::now() >= next_at {
                 if latest.as_ref().is_none_or(|latest| self.may_repeat(latest)) {
                     let member = (first + asked) % self.channels.len();
-                    let reply = self.ask::<M, TxnResponse>(member, method, request.clone());
+                    let reply = self.ask_unless_alone(member, method, request.clone());
                     asked += 1;
                     under_way.push(async move { (asked, member, reply.await) });
                     let term = self.term.load(Ordering::Relaxed);
@@ -124,15 +132,20 @@ impl Members {
                 sleep_until(next_at.min(deadline)).await;
                 continue;
             };
+            let judge = |revision| least_revision.map(|least| self.revisions.judge(member, revision, least));
             let status = match reply {
-                Ok(response) if response.header.cluster_id == cluster_id => {
-                    if member != first {
-                        self.preferred.store(member, Ordering::Relaxed);
+                Ok(response) if response.header.cluster_id == cluster_id => match judge(response.header.revision) {
+                    Some(Verdict::MajorityIsBehind) => return Err(LedgerError::Rewound),
+                    Some(Verdict::MemberIsBehind) => Status::unavailable("a member of etcd lacks confirmed writes"),
+                    Some(Verdict::Current) | None => {
+                        if member != first {
+                            self.preferred.store(member, Ordering::Relaxed);
+                        }
+                        self.answered_at.lock()[member] = Some(Instant::now());
+                        self.term.fetch_max(response.header.raft_term, Ordering::Relaxed);
+                        return Ok(response);
                     }
-                    self.answered_at.lock()[member] = Some(Instant::now());
-                    self.term.fetch_max(response.header.raft_term, Ordering::Relaxed);
-                    return Ok(response);
-                }
+                },
                 Ok(_) => Status::unavailable("a member of etcd belongs to another cluster"),
                 Err(status) => status,
             };
@@ -178,25 +191,30 @@ impl Members {
     }
 
     /// The cluster that most of the members that answer belong to. It is found once, and then never doubted.
-    pub async fn cluster_id(&self) -> Result<u64, LedgerError> {
+    pub async fn cluster_id(self: &Arc<Self>) -> Result<u64, LedgerError> {
         if let Some(id) = self.cluster_id.get() {
             return Ok(*id);
         }
-        let ask = |member| self.ask::<_, TxnResponse>(member, TXN, TxnRequest::default());
+        let ask = |member| self.ask_unless_alone(member, TXN, TxnRequest::default());
         let mut replies: FuturesUnordered<_> = (0..self.channels.len()).map(ask).collect();
         let (mut votes, mut deadline) = (HashMap::<u64, usize>::new(), Instant::now() + DEADLINE);
+        let mut why_none = "no member of etcd has answered yet";
         while votes.values().all(|count| count * 2 <= self.channels.len())
             && let Ok(Some(reply)) = timeout_at(deadline, replies.next()).await
         {
-            if let Ok(response) = reply {
-                *votes.entry(response.header.cluster_id).or_default() += 1;
-                deadline = deadline.min(Instant::now() + DEADLINE / 4);
+            match reply {
+                Ok(response) => {
+                    *votes.entry(response.header.cluster_id).or_default() += 1;
+                    deadline = deadline.min(Instant::now() + DEADLINE / 4);
+                }
+                Err(status) if status.message() == ALONE => why_none = ALONE,
+                Err(_) => {}
             }
         }
         let answers: usize = votes.values().sum();
         match votes.into_iter().find(|(_, count)| count * 2 > answers) {
             Some((id, _)) => Ok(*self.cluster_id.get_or_init(|| id)),
-            None if answers == 0 => Err(LedgerError::Unavailable("no member of etcd has answered yet".into())),
+            None if answers == 0 => Err(LedgerError::Unavailable(why_none.into())),
             None => Err(LedgerError::Unavailable("the members of etcd belong to different clusters".into())),
         }
     }
@@ -214,10 +232,44 @@ impl Members {
                 let status = timeout_at(Instant::now() + SILENT_AFTER, members.ask(member, STATUS, ())).await;
                 if let Ok(Ok(StatusResponse { header, leader })) = status
                     && (header.cluster_id, header.member_id) == (cluster_id, leader)
+                    && members.check_has_peers(member, &header).await.is_ok()
                 {
                     members.preferred.store(member, Ordering::Relaxed);
                 }
             });
+        }
+    }
+
+    async fn ask_unless_alone<M>(
+        self: &Arc<Self>,
+        member: usize,
+        method: &'static str,
+        message: M,
+    ) -> Result<TxnResponse, Status>
+    where
+        M: prost::Message + 'static,
+    {
+        let response: TxnResponse = self.ask(member, method, message).await?;
+        self.check_has_peers(member, &response.header).await.map(|()| response)
+    }
+
+    /// Refuses the reply of a member that is a cluster by itself, while the other listed members could have a quorum.
+    /// `--force-new-cluster` makes one that keeps its keys and the cluster's id. That takes a restart, and so a new term.
+    async fn check_has_peers(self: &Arc<Self>, member: usize, reply: &Header) -> Result<(), Status> {
+        if self.channels.len() < 3 || self.term_with_peers.lock()[member] == Some(reply.raft_term) {
+            return Ok(());
+        }
+        let members = self.clone();
+        let check = async move {
+            let list: MemberListResponse = members.ask(member, MEMBER_LIST, ()).await?;
+            let has_peers = list.members.len() > 1;
+            members.term_with_peers.lock()[member] = has_peers.then_some(list.header.raft_term);
+            if has_peers { Ok(()) } else { Err(Status::unavailable(ALONE)) }
+        };
+        // It outlasts its caller, so that on a slow link no call has to fit two round trips into its deadline.
+        match tokio::spawn(timeout_at(Instant::now() + DEADLINE, check)).await {
+            Ok(Ok(outcome)) => outcome,
+            _ => Err(Status::unavailable("a member of etcd has not listed its peers")),
         }
     }
 

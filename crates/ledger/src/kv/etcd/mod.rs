@@ -3,12 +3,14 @@
 mod batch;
 mod members;
 mod queue;
+mod revisions;
 mod tls;
 mod wire;
 
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use batch::Guard;
 use bytes::Bytes;
 use holdfast_retry::Priority;
 use members::Members;
@@ -20,7 +22,7 @@ use wire::{CompactionRequest, Compare, DeleteRequest, Op, PutRequest, RangeReque
 use super::{Condition, Create, Created, Kv, Pair, Read, Write, numbered};
 use crate::{LedgerError, keys};
 
-const MOST_READS_IN_LOOKUP: usize = 8;
+const MOST_READS_IN_LOOKUP: usize = 9;
 
 pub struct Etcd {
     members: Arc<Members>,
@@ -38,7 +40,9 @@ impl Etcd {
         let (addresses, prefix) = location.split_once('/').unwrap_or((location, ""));
         let prefix = Some(prefix.trim_matches('/')).filter(|prefix| !prefix.is_empty()).unwrap_or("holdfast");
         let members = Arc::new(Members::new(addresses, tls)?);
-        Some(Self { queue: Arc::new(Queue::new(members.clone())), members, root: format!("/{prefix}/") })
+        let root = format!("/{prefix}/");
+        let guard = Guard { condition: Default::default(), spare_key: format!("{root}{}", keys::SPARE).into() };
+        Some(Self { queue: Arc::new(Queue::new(members.clone(), guard)), members, root })
     }
 
     fn key(&self, key: &str) -> Bytes {
@@ -188,6 +192,10 @@ impl Kv for Etcd {
         self.queue.call(Kind::Write, priority, request).await.map(drop)
     }
 
+    fn guard_writes(&self, by: Pair) {
+        self.queue.guard.condition.get_or_init(|| Compare::equal(self.key(&by.key), by.value));
+    }
+
     fn is_atomic(&self) -> bool {
         true
     }
@@ -197,8 +205,10 @@ impl Kv for Etcd {
     }
 
     async fn compact(&self) -> Result<(), LedgerError> {
-        let revision = self.members.transact(TxnRequest::default()).await?.header.revision;
-        match self.members.call(wire::COMPACT, CompactionRequest { revision }).await {
+        // A member that is killed in mid-compaction takes its revision from the keys that are left. If the newest was a
+        // deletion and had been compacted away, it would seem to have gone back in time.
+        let revision = self.members.transact(TxnRequest::default()).await?.header.revision - 1;
+        match self.members.call(wire::COMPACT, CompactionRequest { revision }, None).await {
             Err(LedgerError::Unavailable(reason)) if reason.contains("has been compacted") => Ok(()),
             other => other.map(drop),
         }

@@ -8,7 +8,7 @@ use holdfast_retry::{Budget, Permit, Priority, Window};
 use parking_lot::Mutex;
 use tokio::time::{sleep_until, timeout};
 
-use super::batch::{Answer, Batch, Call};
+use super::batch::{Answer, Batch, Call, Guard};
 use super::members::{DEADLINE, Members};
 use super::wire::TxnRequest;
 use crate::LedgerError;
@@ -36,6 +36,7 @@ pub enum Kind {
 
 pub struct Queue {
     members: Arc<Members>,
+    pub guard: Guard,
     windows: [Mutex<Window<Call>>; 3],
     /// For each window, when it may send again.
     spaced_until: [Mutex<Option<Instant>>; 3],
@@ -43,10 +44,11 @@ pub struct Queue {
 }
 
 impl Queue {
-    pub fn new(members: Arc<Members>) -> Self {
+    pub fn new(members: Arc<Members>, guard: Guard) -> Self {
         // One request at a time makes the largest batches. But a long scan must not hold up the short ones.
         Self {
             members,
+            guard,
             windows: [1..=8, 1..=8, 4..=8].map(|bounds| Mutex::new(Window::new(bounds))),
             spaced_until: Default::default(),
             unspaced: Budget::new(UNSPACED_AT_ONCE, UNSPACED_PER_SECOND),
@@ -93,7 +95,7 @@ impl Queue {
     }
 
     async fn send(self: Arc<Self>, kind: Kind, mut batch: Batch, permit: Permit) {
-        let request = batch.request();
+        let request = batch.request(&self.guard);
         let reply = tokio::select! {
             reply = self.members.transact(request) => Some(reply),
             () = batch.abandoned() => None,

@@ -6,6 +6,7 @@ use prost::{Message, Oneof};
 
 pub const TXN: &str = "/etcdserverpb.KV/Txn";
 pub const COMPACT: &str = "/etcdserverpb.KV/Compact";
+pub const MEMBER_LIST: &str = "/etcdserverpb.Cluster/MemberList";
 pub const STATUS: &str = "/etcdserverpb.Maintenance/Status";
 
 #[derive(Clone, PartialEq, Message)]
@@ -26,6 +27,15 @@ pub struct StatusResponse {
     pub header: Header,
     #[prost(uint64, tag = "4")]
     pub leader: u64,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct MemberListResponse {
+    #[prost(message, required, tag = "1")]
+    pub header: Header,
+    /// They are only counted.
+    #[prost(bytes = "bytes", repeated, tag = "2")]
+    pub members: Vec<Bytes>,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -89,6 +99,11 @@ impl Compare {
 
     pub fn present(key: Bytes) -> Self {
         Self { result: Self::GREATER, ..Self::absent(key) }
+    }
+
+    /// False for a key that is absent.
+    pub fn equal(key: Bytes, value: Bytes) -> Self {
+        Self { result: Self::EQUAL, ..Self::above(key, value) }
     }
 
     /// False for a key that is absent.
