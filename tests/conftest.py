@@ -120,10 +120,16 @@ def s3(tmp_path_factory: pytest.TempPathFactory) -> Iterator[S3]:
 
 
 @pytest.fixture(scope="session")
-def iceberg_rest(tmp_path_factory: pytest.TempPathFactory) -> Iterator[IcebergRest]:
-    """Apache's reference catalog. Give your namespaces names of their own."""
+def iceberg_rest_server(tmp_path_factory: pytest.TempPathFactory) -> Iterator[IcebergRest]:
     with IcebergRest(tmp_path_factory.mktemp("iceberg-rest")) as server:
         yield server
+
+
+@pytest.fixture(scope="module")
+def iceberg_rest(iceberg_rest_server: IcebergRest) -> IcebergRest:
+    """Apache's reference catalog. It is empty for each module, since a deletion of files checks every table."""
+    iceberg_rest_server.clear()
+    return iceberg_rest_server
 
 
 @pytest.fixture(scope="session")

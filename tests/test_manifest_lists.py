@@ -140,3 +140,18 @@ def test_a_total_that_is_too_high_does_not_hide_a_cut(table, total, then):
     elif then == "the total is mended":
         change_summary(table, lambda it: it | {"total-data-files": "3"})
     assert total() == "CORRUPT_FILE"
+
+
+def test_a_list_that_ends_in_a_full_block_must_account_for_its_parents_files(table, total):
+    append(table, 1, 2, 4)
+    change_summary(table, lambda _: {"operation": "overwrite"})
+    snapshot = table.current_snapshot()
+    manifests = list(read_manifest_list(table.io.new_input(snapshot.manifest_list)))
+    # A long spelling of one path fills the block.
+    manifests[0][0] = manifests[0].manifest_path.replace("/metadata/", "/metadata/" + "./" * 8_000)
+    path_of(snapshot.manifest_list).unlink()
+    with write_manifest_list(
+        2, table.io.new_output(snapshot.manifest_list), snapshot.snapshot_id, None, 3, "null"
+    ) as it:
+        it.add_manifests(manifests[:2])
+    assert (total(), total("trusted")) == ("CORRUPT_FILE", 6)

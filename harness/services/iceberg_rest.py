@@ -1,6 +1,7 @@
 """Apache Iceberg's own REST catalog server, the reference for the protocol. It asks nobody to sign in."""
 
 import contextlib
+import sqlite3
 import urllib.request
 from pathlib import Path
 from typing import Self
@@ -57,6 +58,12 @@ class IcebergRest:
         command = ["java", *SMALL_JVM, "-cp", f"{jars()}/*", "org.apache.iceberg.rest.RESTCatalogServer"]
         self.process = Process(command, self._folder / "rest.log", env=env)
         self.process.wait_for(self._answers, "the REST catalog answered")
+
+    def clear(self) -> None:
+        """Forgets every namespace, table and view, also one that the server cannot load. Their files stay."""
+        with contextlib.closing(sqlite3.connect(self._folder / "catalog.db", timeout=30)) as database, database:
+            database.execute("DELETE FROM iceberg_tables")
+            database.execute("DELETE FROM iceberg_namespace_properties")
 
     def pyiceberg(self) -> RestCatalog:
         return RestCatalog("writer", uri=self.url)

@@ -4,7 +4,7 @@ import contextlib
 import json
 import re
 import uuid
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 from pyiceberg.catalog.rest import RestCatalog
@@ -116,12 +116,16 @@ def rewrite_and_expire(table: Table, keeps_tokens: bool, keeps_metadata_files: b
 
 @contextlib.contextmanager
 def lake_cluster(
-    folder: Path, url: str, env: Mapping[str, str] | None = None, **settings: object
+    folder: Path, url: str, env: Mapping[str, str] | None = None, more_catalogs: Sequence[str] = (), **settings: object
 ) -> Iterator[tuple[Cluster, Gateway]]:
     server, mark, options = url.partition("?")
     env = dict(env or s3_env("http://127.0.0.1:9"))
     env |= {f"ICEBERG_CREDENTIAL_{name}": env.get("ICEBERG_CREDENTIAL", "") for name in ("LAKE", "DIRECT")}
     with Gateway(server) as gateway:
-        settings = {"catalog": [f"lake={gateway.url}{mark}{options}", f"direct={url}"], "sweep_seconds": 1, **settings}
+        settings = {
+            "catalog": [f"lake={gateway.url}{mark}{options}", f"direct={url}", *more_catalogs],
+            "sweep_seconds": 1,
+            **settings,
+        }
         with Cluster(folder, None, env=env, coordinator=settings) as cluster:
             yield cluster.start(workers=1), gateway

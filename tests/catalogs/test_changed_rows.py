@@ -75,9 +75,11 @@ def test_a_row_keeps_its_id_and_its_sequence_number_tells_of_its_last_update(lak
         assert (row_id, sequence_number > old_number) == (old_id, word != old_word), key
 
 
-def test_the_java_librarys_expiry_of_one_deletion_vector_spares_the_others(lakehouse):
+@pytest.mark.parametrize("first", ["holdfast", "spark"])
+def test_the_java_librarys_expiry_of_one_deletion_vector_spares_the_others(lakehouse, first):
     table, session = create(lakehouse, 3), lakehouse.session
-    for condition in ("id < 12", "id = 12", "id = 18"):
+    getattr(lakehouse, first)(f"DELETE FROM {table} WHERE id < 12")
+    for condition in ("id = 12", "id = 18"):
         lakehouse.holdfast(f"DELETE FROM {table} WHERE {condition}")
     loaded = session._jvm.org.apache.iceberg.spark.Spark3Util.loadIcebergTable(session._jsparkSession, table)
     loaded.expireSnapshots().expireOlderThan(2**62).commit()

@@ -22,6 +22,7 @@ use crate::metastore::{Definition, Metastore, refuse_overlap};
 use crate::server_locations::ServerLocations;
 use crate::snapshot::{Origin, Snapshot};
 use crate::table::Table;
+use crate::write::gate::Neighbours;
 use crate::write::{Kind, Turns};
 use crate::{Location, MetadataTable, Selection};
 
@@ -61,6 +62,7 @@ pub struct Catalog {
     pub(crate) metastore: Arc<dyn Metastore>,
     pub(crate) readers: Readers,
     pub(crate) turns: Turns,
+    pub(crate) neighbours: Neighbours,
     /// Present if the metastore is a server.
     pub(crate) locations: Option<Arc<ServerLocations>>,
     /// By schema and name. A metastore is asked with the cluster's own credentials, so its answer is the same for all
@@ -69,9 +71,9 @@ pub struct Catalog {
 }
 
 impl Catalog {
-    pub(crate) fn new(metastore: Arc<dyn Metastore>, readers: Readers) -> Self {
+    pub(crate) fn new(metastore: Arc<dyn Metastore>, readers: Readers, neighbours: Neighbours) -> Self {
         let locations = metastore.is_server().then(|| Arc::new(ServerLocations::new(metastore.clone())));
-        Self { metastore, readers, locations, turns: Turns::default(), definitions: SharedLooks::default() }
+        Self { metastore, readers, neighbours, locations, turns: Turns::default(), definitions: SharedLooks::default() }
     }
 
     pub(crate) fn packing_footers_in(mut self, store: Arc<dyn ObjectStore>) -> Self {

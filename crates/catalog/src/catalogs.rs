@@ -16,6 +16,7 @@ use object_store::ObjectStore;
 use crate::aliases::Source;
 use crate::catalog::{Catalog, Readers};
 use crate::metastore::{self, Metastore};
+use crate::write::gate::Neighbours;
 use crate::{DEFAULT_CATALOG, Positions, SYSTEM_CATALOG};
 
 /// A client is waiting for the pin. It is better told soon that the store is down, and to send its query again.
@@ -96,7 +97,9 @@ impl Catalogs {
         }
         let metastores = Arc::new(Metastores(metastores));
         let readers = Readers::new(storage.vended_by(metastores.clone()), store.cloned());
-        let by_name = metastores.0.iter().map(|(name, it)| (name.clone(), Catalog::new(it.clone(), readers.clone())));
+        let neighbours = Neighbours::new(metastores.0.clone(), readers.storage.clone());
+        let catalog = |metastore| Catalog::new(metastore, readers.clone(), neighbours.clone());
+        let by_name = metastores.0.iter().map(|(name, it)| (name.clone(), catalog(it.clone())));
         let sources = urls.iter().map(|given| (given.name.clone(), metastore::source(&given.url))).collect();
         Ok(Self { by_name: by_name.collect(), sources, metastores })
     }
@@ -107,6 +110,16 @@ impl Catalogs {
             let unknown = || unsupported(format!("--trust-manifest-lists: there is no catalog {name}"));
             self.by_name.get_mut(&name.to_lowercase()).ok_or_else(unknown)?.readers.iceberg.trust_manifest_lists();
         }
+        Ok(self)
+    }
+
+    /// Lets files be deleted without a look at these catalogs, schemas and tables.
+    pub fn assuming_unshared(mut self, names: &[String]) -> Result<Self> {
+        let mut catalogs = names.iter().filter_map(|name| name.split('.').next());
+        if let Some(unknown) = catalogs.find(|name| !self.by_name.contains_key(&name.to_lowercase())) {
+            return Err(unsupported(format!("--assume-unshared: there is no catalog {unknown}")));
+        }
+        self.by_name.values_mut().for_each(|catalog| catalog.neighbours.assume_unshared(names));
         Ok(self)
     }
 

@@ -45,7 +45,8 @@ pub use table::{
     with_subfields, with_summary_rows,
 };
 pub use view::View;
-pub use write::upkeep::{CompactionSource, InUse, LiveWrite, Procedure};
+pub use write::gate::{InUse, LiveWrite, Queries};
+pub use write::upkeep::{CompactionSource, Procedure};
 pub use write::{
     Alteration, Collected, ColumnChange, ColumnDefinition, ColumnPosition, Commit, Ended, Fence, IfExists, Intent,
     Kind, Layout, Plan, Positions, Property, Request, RowSource, Settled, StoredColumn, TableDefinition, TableRead,

@@ -19,11 +19,14 @@ use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 
 use crate::collector::sweep_each;
+use crate::in_use::LiveQueries;
 use crate::schema_room::SchemaRoom;
 use crate::service::QueryService;
 
 /// A dropped table's files stay this long, for the queries that are reading them.
 const READERS_GRACE: Duration = Duration::from_secs(3600);
+/// If it still cannot be told who else needs a dropped table's files after this long, they stay for good.
+const PURGE_PATIENCE: Duration = Duration::from_hours(24);
 
 /// What is left to do for a write after a look at it. Times are on the ledger's clock.
 enum Next {
@@ -161,18 +164,19 @@ impl Leftovers {
         let is_settled = is_foreign || (log.prepared.is_some() && (is_applied || log.withdrawn));
         // Anybody may end a write that is not prepared, but only its owner gives up the files of one that is.
         let by = (log.prepared.is_some() && !is_foreign).then_some(log.owner);
-        let memory = &service.commits.memory;
+        let (memory, queries) = (&service.commits.memory, &LiveQueries::of(service));
+        let is_overdue = now_us - ended_at_us > PURGE_PATIENCE.as_micros() as i64;
         // A drop that ended unknown may have hidden a relation. Its own is then purged, and any other is put back.
         let is_unknown_drop = intent.drops() && log.error().is_some_and(|it| it.code == ErrorCode::CommitUnknown);
-        let ended = Ended { is_applied: is_applied || is_unknown_drop, by, note: &log.note };
+        let ended = Ended { is_applied: is_applied || is_unknown_drop, by, note: &log.note, is_foreign, is_overdue };
         let mut next = Next::Collected(Some(again_us));
         if (is_settled || is_unknown_drop)
-            && let Err(error) = memory.run_repeatable(|| catalog.tidy(&intent, ended)).await
+            && let Err(error) = memory.run_repeatable(|| catalog.tidy(&intent, ended, queries)).await
         {
             tracing::warn!(%error, target = %intent, "what a commit left in its catalog was not collected");
             // A table may be waiting to be put back, which only the note leads to.
             if intent.drops() {
-                return Ok(next);
+                return Ok(if is_overdue { next } else { Next::Deferred(again_us) });
             }
             if error.code.retryable() && !is_applied {
                 next = Next::Deferred(again_us);
@@ -180,7 +184,7 @@ impl Leftovers {
         }
         if !intent.drops() {
             let is_garbage = |attempt| is_foreign || log.has_given_up_files_of(attempt);
-            match memory.run_repeatable(|| catalog.collect(&intent, ended, is_garbage)).await? {
+            match memory.run_repeatable(|| catalog.collect(&intent, ended, is_garbage, queries)).await? {
                 Collected::Files(removed) => (0..removed).for_each(|_| service.metrics.object_collected()),
                 Collected::NotYet => {
                     tracing::info!(query = %log.id, "a write's files are kept for now, as a clone may commit them");
@@ -194,8 +198,11 @@ impl Leftovers {
         if now_us < purge_at_us {
             return Ok(Next::Collected(Some(purge_at_us.min(again_us))));
         }
-        if is_applied {
-            catalog.purge(&intent).await?;
+        if is_applied && let Err(error) = memory.run_repeatable(|| catalog.purge(&intent, queries)).await {
+            tracing::warn!(%error, target = %intent, for_good = is_overdue, "the files of a dropped table are kept");
+            if !is_overdue {
+                return Ok(Next::Deferred(again_us));
+            }
         }
         self.remove(note).await
     }

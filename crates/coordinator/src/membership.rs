@@ -142,6 +142,19 @@ impl Membership {
         }
     }
 
+    /// Returns once a peer has finished the submissions that it has under way, or has exited. It is asked whatever its
+    /// state and version, since one that is draining, or cut off for a while, can still accept a query that it has planned.
+    pub async fn await_submissions(&self, peer: &Member) {
+        let url = format!("{}{}", peer.url, path_in(peer.engine_version, calls::AWAIT_SUBMISSIONS));
+        while peer.id != self.me.id
+            && post::<()>(&self.client, url.clone(), peer.id, &()).await.is_none()
+            // A firewall can refuse a connection too, so the heartbeat must have stopped as well.
+            && (answering(&self.members(), peer.id).is_some() || !self.has_exited(peer.id, &peer.url).await)
+        {
+            tokio::time::sleep(PROBE_EVERY).await;
+        }
+    }
+
     /// True unless the peer says that it will not accept the query, or has exited.
     pub async fn may_accept(&self, peer: &Heartbeat, query: &QueryId) -> bool {
         let asking = post(&self.client, peer.url.clone() + &path(calls::MAY_ACCEPT), peer.id, query);

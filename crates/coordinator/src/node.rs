@@ -70,6 +70,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     // Before the store is opened, which would make its folder among the tables.
     let catalogs = Catalogs::open(&settings.catalog_urls(), Some(&address))
         .and_then(|catalogs| catalogs.trusting_manifest_lists(&settings.trust_manifest_lists))
+        .and_then(|catalogs| catalogs.assuming_unshared(&settings.assume_unshared))
         .map_err(StartError::Catalogs)?;
     let store = holdfast_store::open(&settings.store)?;
     let ledger = Ledger::open(&settings.ledger, store.clone())?;

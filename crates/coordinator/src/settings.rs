@@ -49,6 +49,13 @@ pub struct Settings {
     #[arg(long, value_name = "CATALOG", value_delimiter = ';')]
     pub trust_manifest_lists: Vec<String>,
 
+    // Lets files be deleted beside tables that cannot be read, and saves a request for each table. Off because such a table
+    // loses any file that it does share. See journal/deletion-gate.md.
+    /// Delete other tables' files without checking whether the tables of this catalog or schema, or this table, have them too.
+    /// Repeat it, or put ; between several.
+    #[arg(long, value_name = "CATALOG[.SCHEMA[.TABLE]]", value_delimiter = ';')]
+    pub assume_unshared: Vec<String>,
+
     /// The least retention_threshold that remove_orphan_files takes. No write of another engine or cluster may last as long.
     #[arg(long, value_name = "SECONDS", default_value_t = 86_400)]
     pub least_orphan_age_seconds: u64,

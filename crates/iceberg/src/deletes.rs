@@ -7,7 +7,7 @@ use holdfast_protocol::QueryError;
 use holdfast_tables::error::{Result, corrupt, unsupported};
 use holdfast_tables::file::{DeleteKind, DeleteList, Deletes, PinnedFile};
 use holdfast_tables::schema::TableColumn;
-use iceberg::spec::{DataContentType, DataFileFormat, NestedField, PartitionSpec, PrimitiveLiteral, StructType, Type};
+use iceberg::spec::{DataContentType, DataFileFormat, NestedField, PartitionSpec, StructType, Type};
 
 use super::manifest::{Entry, Partition};
 use super::partitions::is_orphan;
@@ -26,14 +26,8 @@ enum Scope {
 }
 
 impl Scope {
-    /// The same partition must compare equal before and after its column's type was promoted.
     fn partition(spec: &PartitionSpec, entry: &Entry) -> Self {
-        let promote = |value: &Option<PrimitiveLiteral>| match value {
-            Some(PrimitiveLiteral::Int(number)) => Some(PrimitiveLiteral::Long((*number).into())),
-            Some(PrimitiveLiteral::Float(number)) => Some(PrimitiveLiteral::Double(f64::from(number.0).into())),
-            other => other.clone(),
-        };
-        Self::Partition(spec.spec_id(), entry.partition.iter().map(promote).collect())
+        Self::Partition(spec.spec_id(), entry.partition.clone())
     }
 }
 

@@ -137,7 +137,7 @@ fn stem(name: &str) -> Option<&str> {
 }
 
 /// Of `v7.metadata.json`, or of `00007-` and anything.
-fn version(name: &str) -> Option<u64> {
+pub fn version(name: &str) -> Option<u64> {
     let stem = stem(name).filter(|stem| !is_uuid(stem))?;
     stem.strip_prefix('v').or(stem.split_once('-').map(|(number, _)| number))?.parse().ok()
 }

@@ -24,6 +24,7 @@ pub(crate) use holdfast_iceberg::{
     for_each_path, parse,
 };
 use holdfast_iceberg::{Locator, Manifests, Unverified};
+use holdfast_interrupt::Charge;
 use holdfast_store::Address;
 use moka::future::Cache;
 use object_store::ListResult;
@@ -32,10 +33,10 @@ use xxhash_rust::xxh3::xxh3_128;
 
 pub use self::declaration::{Declaration, DeclaredColumn};
 use self::location::MetadataFiles;
-pub(crate) use self::location::{read_metadata, read_metadata_for_a_while};
+pub(crate) use self::location::{read_metadata, read_metadata_for_a_while, version as metadata_version};
 pub use self::snapshot::IcebergSnapshot;
 use crate::AsOf;
-use crate::off_thread::off_thread;
+use crate::off_thread::{off_thread, off_thread_for_a_while};
 use holdfast_tables::error::{Result, decoding};
 use holdfast_tables::footer::Footers;
 use holdfast_tables::shared_looks::SharedLooks;
@@ -66,6 +67,15 @@ impl SentMetadata {
 }
 
 impl IcebergTable {
+    /// The metadata counts against the caller's memory only until the charge is dropped.
+    pub async fn read_for_a_while(&self, storage: &Storage) -> Result<(TableMetadata, Arc<Charge>)> {
+        let (file, grant) = (self.metadata_location.clone(), self.grant.clone());
+        match self.metadata.clone() {
+            Some(sent) => off_thread_for_a_while(move || decoding(&file, || sent.json.clone().try_into())).await,
+            None => read_metadata_for_a_while(storage, &Address { grant, ..parse_address(&file)? }).await,
+        }
+    }
+
     /// The table's folder, going by the usual `FOLDER/metadata/FILE`, or else the folder of its metadata file.
     pub fn location(&self) -> Option<Address> {
         let (folder, _) = self.metadata_location.rsplit_once('/')?;

@@ -42,6 +42,23 @@ pub trait Metastore: Debug + Send + Sync {
     /// What has exactly this name now. It is asked for each table of each query, and so should take one request.
     async fn load(&self, schema: &str, name: &str) -> Result<Option<Definition>>;
 
+    /// Every schema that the server has, also one that SQL does not show. Only the next two methods take these names.
+    async fn all_schemas(&self) -> Result<Vec<String>> {
+        self.schemas().await
+    }
+
+    async fn all_tables(&self, schema: &str) -> Result<Vec<String>> {
+        self.table_names(schema).await
+    }
+
+    /// Loads one of [`Self::all_tables`].
+    async fn load_listed(&self, schema: &str, name: &str) -> Result<Listed> {
+        match self.load(schema, name).await {
+            Err(error) if error.code == ErrorCode::NotSupported => Ok(Listed::OutOfScope),
+            loaded => Ok(loaded?.map_or(Listed::Gone, Listed::Table)),
+        }
+    }
+
     async fn view_names(&self, _schema: &str) -> Result<Vec<String>> {
         Ok(Vec::new())
     }
@@ -87,6 +104,15 @@ pub enum Definition {
     Folder(Address),
     Iceberg(IcebergTable),
     Hive(Box<HiveTable>),
+}
+
+/// What stands behind a name that a metastore has listed.
+pub enum Listed {
+    Table(Definition),
+    /// It has been dropped or renamed since.
+    Gone,
+    /// It is none of the cluster's tables: a view, a table of another format, or one outside the configured namespace.
+    OutOfScope,
 }
 
 /// The URL's scheme says which kind it is. `all` are the catalogs of the cluster.

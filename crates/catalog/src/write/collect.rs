@@ -1,16 +1,19 @@
 //! Removing what writes leave behind.
 
+use std::sync::Arc;
 use std::time::SystemTime;
 
-use futures::{StreamExt, stream};
-use holdfast_protocol::{AttemptId, NodeId, keys};
+use holdfast_protocol::{AttemptId, ErrorCode, NodeId, keys};
 use holdfast_store::Address;
-use holdfast_tables::error::{Result, from_store};
+use holdfast_tables::error::Result;
+use itertools::Itertools;
 use object_store::path::Path;
 
+use super::gate::{Garbage, Gate, Queries, Subject, despite_expiry};
 use super::lease::is_marker;
-use super::{Base, Intent, Leases, Operation, TableWrite, Whereabouts, will_pass};
+use super::{Base, Files, Intent, Leases, Operation, TableWrite, Whereabouts, will_pass};
 use crate::Catalog;
+use crate::iceberg::{TableMetadata, metadata_version, read_metadata};
 
 /// What the ledger says of a write that has ended.
 #[derive(Clone, Copy)]
@@ -20,6 +23,10 @@ pub struct Ended<'a> {
     pub by: Option<NodeId>,
     /// The last note that its commit made.
     pub note: &'a [u8],
+    /// Whether it was left to the cluster of which this one is a copy, so that the ledger cannot know its outcome.
+    pub is_foreign: bool,
+    /// Whether it ended so long ago that files which still cannot be shown to be garbage are left for good.
+    pub is_overdue: bool,
 }
 
 /// The outcome of [`Catalog::collect`].
@@ -42,6 +49,7 @@ impl Catalog {
         intent: &Intent,
         ended: Ended<'_>,
         is_garbage: impl Fn(AttemptId) -> bool,
+        queries: &dyn Queries,
     ) -> Result<Collected> {
         let Operation::Write(write) = &intent.operation else { return Ok(Collected::Files(0)) };
         let folder = write.files(&self.readers.storage).address(&write.folder)?;
@@ -56,7 +64,8 @@ impl Catalog {
             {
                 return Ok(None);
             }
-            self.unnamed(intent, write, garbage).await.map(Some)
+            let files = Vec::from_iter(garbage.into_iter().map(|path| folder.at(path)));
+            despite_expiry(|| self.unnamed(intent, write, ended, files.clone(), self.gate(queries))).await.map(Some)
         };
         let removed = match unnamed.await {
             Err(error) if !will_pass(&error) => {
@@ -65,11 +74,13 @@ impl Catalog {
             }
             Err(error) => return Err(error),
             Ok(None) => return Ok(Collected::NotYet),
-            Ok(Some(garbage)) => self.delete(&folder, garbage).await?,
+            Ok(Some(garbage)) => garbage.delete(&self.readers.storage).await?,
         };
         // Until the files are gone, another collector may be relying on a marker.
         if removed == count {
-            self.delete(&folder, markers).await?;
+            Garbage::unpublished(markers.into_iter().map(|path| folder.at(path))).delete(&self.readers.storage).await?;
+        } else {
+            tracing::warn!(folder = write.folder, "files that the ledger has given up are kept: a table may have them");
         }
         self.remove_landmark(intent).await;
         // Not every service lists them, and credentials that were vended for the table are not used for this.
@@ -116,56 +127,84 @@ impl Catalog {
         }
     }
 
-    /// Those of the files that are known to be in no snapshot.
-    async fn unnamed(&self, intent: &Intent, write: &TableWrite, mut files: Vec<Path>) -> Result<Vec<Path>> {
+    /// Those of the files that no table has.
+    ///
+    /// A ledger that was restored may have given up a write that was committed, and whose files other tables share by now.
+    /// So the gate decides, unless the table's history shows them to be unpublished, or the table was never created.
+    async fn unnamed(
+        &self,
+        intent: &Intent,
+        write: &TableWrite,
+        ended: Ended<'_>,
+        mut files: Vec<Address>,
+        gate: Gate<'_>,
+    ) -> Result<Garbage> {
         if files.is_empty() {
-            return Ok(files);
+            return Ok(Garbage::default());
         }
-        let (storage, count) = (&self.readers.storage, files.len());
-        match self.writable(&intent.catalog)?.whereabouts(intent, write, storage).await? {
-            Whereabouts::Here(table) => {
+        let storage = &self.readers.storage;
+        let subject = match self.writable(&intent.catalog)?.whereabouts(intent, write, storage).await? {
+            Whereabouts::Here(table) if write.was_never_in(intent, &table) => return Ok(Garbage::unpublished(files)),
+            Whereabouts::Here(table) if table.snapshot_by_id(intent.snapshot_id()).is_some() => {
                 let named = write.named_in(storage, &table, intent.snapshot_id()).await?;
-                files.retain(|file| file.filename().is_some_and(|name| !named.contains(name)));
+                files.retain(|file| file.path.filename().is_some_and(|name| !named.contains(name)));
+                return Ok(Garbage::unpublished(files));
             }
-            Whereabouts::Nowhere => {}
-            Whereabouts::Unknown => files.clear(),
-        }
-        if files.len() < count {
-            tracing::warn!(folder = write.folder, "files that the ledger has given up are kept: a table may have them");
-        }
-        Ok(files)
+            Whereabouts::Here(table) => Subject::Live(table.into()),
+            Whereabouts::Nowhere if matches!(write.base, Base::New(_)) && !ended.is_foreign => {
+                return Ok(Garbage::unpublished(files));
+            }
+            Whereabouts::Nowhere => {
+                let location = write.folder.rsplit_once("/data/").map_or(&*write.folder, |it| it.0);
+                let folder = write.files(storage).address(&format!("{location}/metadata"))?;
+                let last = self.last_metadata(&self.files_in(&folder).await?).await?;
+                Subject::Dropped { location: write.folder.clone(), last }
+            }
+            Whereabouts::Unknown => return Ok(Garbage::default()),
+        };
+        Ok(gate.survey(intent, write.files(storage), async { Ok(subject) }).await?.sift(files).await)
     }
 
     /// For a write that has ended with a certain outcome.
-    pub async fn tidy(&self, intent: &Intent, ended: Ended<'_>) -> Result<()> {
-        self.writable(&intent.catalog)?.tidy(intent, ended, &self.readers.storage).await
+    pub async fn tidy(&self, intent: &Intent, ended: Ended<'_>, queries: &dyn Queries) -> Result<()> {
+        self.writable(&intent.catalog)?.tidy(intent, ended, &self.readers.storage, self.gate(queries)).await
     }
 
     /// Removes the files of each table or view that the intent has dropped, unless its catalog does that itself.
-    pub async fn purge(&self, intent: &Intent) -> Result<usize> {
+    pub async fn purge(&self, intent: &Intent, queries: &dyn Queries) -> Result<usize> {
         let dropped = match &intent.operation {
             Operation::Drop(relation) => vec![relation],
             Operation::DropSchemaCascade(members) => members.values().collect(),
             _ => Vec::new(),
         };
-        let mut count = 0;
+        let (storage, mut count) = (&self.readers.storage, 0);
         for relation in dropped {
             let Some(folder) = self.writable(&intent.catalog)?.abandoned_folder(relation).await? else { continue };
-            let files = self.readers.storage.descendants(&folder).await?;
-            count += self.delete(&folder, files.into_iter().map(|file| file.location).collect()).await?;
+            let files = self.files_in(&folder).await?;
+            if files.is_empty() {
+                continue;
+            }
+            let location = relation.location.clone();
+            let load = async { Ok(Subject::Dropped { location, last: self.last_metadata(&files).await? }) };
+            let survey = self.gate(queries).survey(intent, Files { storage, grant: None }, load).await?;
+            count += survey.sift(files).await.delete(storage).await?;
         }
         Ok(count)
     }
 
-    pub(super) async fn delete(&self, folder: &Address, files: Vec<Path>) -> Result<usize> {
-        let (store, count) = (self.readers.storage.store(folder).await?, files.len());
-        let mut deletions = store.delete_stream(stream::iter(files).map(Ok).boxed());
-        while let Some(deletion) = deletions.next().await {
-            match deletion {
-                Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
-                Err(error) => return Err(from_store(folder, error)),
+    async fn files_in(&self, folder: &Address) -> Result<Vec<Address>> {
+        Ok(self.readers.storage.descendants(folder).await?.into_iter().map(|file| folder.at(file.location)).collect())
+    }
+
+    /// The latest metadata among the files of a dropped table. A view has none, and a table may be dropped for being damaged.
+    async fn last_metadata(&self, files: &[Address]) -> Result<Option<Arc<TableMetadata>>> {
+        let versions = files.iter().filter_map(|file| Some((metadata_version(file.path.filename()?)?, file)));
+        for (_, file) in versions.sorted_by_key(|(version, _)| *version).rev() {
+            match read_metadata(&self.readers.storage, file).await {
+                Err(error) if error.code == ErrorCode::CorruptFile => {}
+                read => return Ok(Some(Arc::new(read?))),
             }
         }
-        Ok(count)
+        Ok(None)
     }
 }

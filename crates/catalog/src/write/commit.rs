@@ -13,8 +13,8 @@ use holdfast_tables::error::Result;
 use tokio::sync::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::gate::{InUse, Queries};
 use super::summary::CHANGED_ROWS;
-use super::upkeep::InUse;
 use super::{Intent, Operation, Relation, Whereabouts};
 use crate::Catalog;
 
@@ -70,6 +70,13 @@ pub trait Fence: Sync {
     }
 }
 
+#[async_trait]
+impl Queries for Commit<'_> {
+    async fn in_use(&self, intent: &Intent) -> Result<InUse> {
+        self.fence.in_use(intent).await
+    }
+}
+
 impl Intent {
     pub(crate) fn cannot_tell(&self, why: &str) -> QueryError {
         QueryError::new(ErrorCode::CommitUnknown, format!("it cannot be told whether '{self}' was changed: {why}"))
@@ -109,7 +116,7 @@ impl Catalog {
         if let Some(outcome) = append.and_then(|append| append.outcome()) {
             return outcome;
         }
-        metastore.commit(commit, &self.readers.storage).await
+        metastore.commit(commit, &self.readers.storage, self.gate(commit)).await
     }
 
     /// Whether it is a warehouse whose storage has just let this node write.

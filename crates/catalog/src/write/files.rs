@@ -10,6 +10,7 @@ use holdfast_tables::error::{Result, from_store};
 use holdfast_tables::storage::{Storage, parse_address};
 use object_store::ObjectStoreExt;
 
+use super::gate::Garbage;
 use super::manifests;
 use crate::iceberg::TableMetadata;
 
@@ -58,12 +59,16 @@ impl Files<'_> {
         now_ms
     }
 
-    /// A small file that stays behind harms nobody.
+    /// Fails if the table's storage refuses to delete.
+    pub async fn check_deletable(self, table: &TableMetadata) -> Result<()> {
+        let probe = manifests::path(table, "probe");
+        self.put(&probe, Bytes::new()).await?;
+        Garbage::unpublished([self.address(&probe)?]).delete(self.storage).await.map(drop)
+    }
+
+    /// For a file that is [unpublished](Garbage::unpublished). A small file that stays behind harms nobody.
     pub async fn remove(self, file: &str) {
-        if let Ok(address) = self.address(file)
-            && let Ok(store) = self.storage.store(&address).await
-            && let Err(error) = store.delete(&address.path).await
-        {
+        if let Err(error) = Garbage::unpublished(self.address(file)).delete(self.storage).await {
             tracing::debug!(%error, file, "could not remove a file that no commit names");
         }
     }

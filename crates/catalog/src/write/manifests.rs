@@ -151,7 +151,7 @@ impl Format {
             added_rows_count: Some(files.iter().map(|file| file.rows).sum()),
             existing_rows_count: Some(0),
             deleted_rows_count: Some(0),
-            partitions: Some(self.partition.iter().map(|column| column.summary(files)).try_collect()?),
+            partitions: PartitionColumn::summaries(&self.partition, files)?,
             key_metadata: None,
             first_row_id: None,
         };

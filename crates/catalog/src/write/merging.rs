@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_iceberg::{Manifest, Metadata, Original, Rewrite};
 use holdfast_tables::error::{Result, decoding};
-use iceberg::spec::{FieldSummary, ManifestFile};
+use iceberg::spec::ManifestFile;
 use itertools::Itertools;
 
 use super::Files;
@@ -53,19 +53,19 @@ impl<'a> Merger<'a> {
         listed: Vec<ManifestFile>,
         how: Merging,
     ) -> Result<Vec<ManifestFile>> {
-        let listed = self.substitute(listed);
+        let listed = self.substitute(table, listed);
         let bins = self.choose(table, &listed, how);
         if bins.is_empty() {
             return Ok(listed);
         }
-        let table = self.storage.snapshot(Arc::new(table.clone()), Vec::new())?;
+        let snapshot = self.storage.snapshot(Arc::new(table.clone()), Vec::new())?;
         for bin in bins {
-            match self.merge_bin(&table, bin).await {
+            match self.merge_bin(&snapshot, bin).await {
                 Err(error) if how == Merging::WhenMany => tracing::warn!(%error, "a commit has not merged manifests"),
                 outcome => outcome?,
             }
         }
-        Ok(self.substitute(listed))
+        Ok(self.substitute(table, listed))
     }
 
     /// Forgets the manifests that it has written, and returns them.
@@ -74,7 +74,8 @@ impl<'a> Merger<'a> {
     }
 
     /// Puts each merged manifest in the place of its originals, if no other writer has touched any of them.
-    fn substitute(&self, mut listed: Vec<ManifestFile>) -> Vec<ManifestFile> {
+    fn substitute(&self, table: &TableMetadata, mut listed: Vec<ManifestFile>) -> Vec<ManifestFile> {
+        let key = |it: &ManifestFile| key(it, table.format_version());
         for (merged, originals) in &self.merged {
             let found = listed.iter().positions(|it| originals.contains(&key(it))).collect_vec();
             if found.len() == originals.len() && found.iter().map(|at| &listed[*at].manifest_path).all_unique() {
@@ -103,14 +104,16 @@ impl<'a> Merger<'a> {
         let tier = |it: &ManifestFile| if how == Merging::All { 0 } else { files_in(it).max(1).ilog(FAN_IN) };
         let small = listed.iter().filter(|it| it.added_snapshot_id != self.snapshot_id && is_mergeable(table, it));
         let tiers = small.into_group_map_by(|it| (tier(it), it.content as u8, it.partition_spec_id));
-        let due = tiers.into_values().filter(|tier| tier.len() >= least && partition_columns(table, tier[0]).is_some());
+        let due = tiers
+            .into_values()
+            .filter(|tier| tier.len() >= least && PartitionColumn::of_manifest(table, tier[0]).is_some());
         let bins = due.flat_map(pack).filter(|bin| bin.len() > 1);
         if how == Merging::All { bins.collect() } else { Vec::from_iter(bins.max_by_key(Vec::len)) }
     }
 
     /// Entries are copied as bytes, so there is one new manifest for each encoding that several in the bin have.
     async fn merge_bin(&mut self, table: &Metadata, bin: Vec<&ManifestFile>) -> Result<()> {
-        let Some(columns) = partition_columns(&table.iceberg, bin[0]) else { return Ok(()) };
+        let Some(columns) = PartitionColumn::of_manifest(&table.iceberg, bin[0]) else { return Ok(()) };
         let (storage, how) =
             (self.storage, Rewrite { version: table.iceberg.format_version(), snapshot_id: self.snapshot_id });
         let reads = Vec::from_iter(bin.iter().map(|listed| read(storage, table, listed)));
@@ -123,10 +126,15 @@ impl<'a> Merger<'a> {
         alike.retain(|_, originals| originals.len() > 1);
         for originals in alike.into_values() {
             let (merged, bytes) = decoding(&originals[0].listed.manifest_path, || how.merge(&originals))?;
-            let (manifest_path, partitions) =
-                (manifests::path(&table.iceberg, "manifest"), Some(summaries(&columns, &originals)?));
+            let (manifest_path, partitions) = (
+                manifests::path(&table.iceberg, "manifest"),
+                Some(PartitionColumn::summaries_of_entries(
+                    &columns,
+                    originals.iter().flat_map(|it| &it.manifest.entries),
+                )?),
+            );
             storage.put(&manifest_path, bytes).await?;
-            let keys = originals.iter().map(|it| key(it.listed)).collect();
+            let keys = originals.iter().map(|it| key(it.listed, how.version)).collect();
             self.merged.push((ManifestFile { manifest_path, partitions, ..merged }, keys));
         }
         Ok(())
@@ -151,14 +159,6 @@ fn is_mergeable(table: &TableMetadata, listed: &ManifestFile) -> bool {
         && fields == Some(listed.partitions.as_ref().map_or(0, Vec::len))
 }
 
-/// `None` if the manifest's partitions cannot be summarized, as when their column has been dropped.
-fn partition_columns(table: &TableMetadata, listed: &ManifestFile) -> Option<Vec<PartitionColumn>> {
-    let spec = table.partition_spec_by_id(listed.partition_spec_id)?;
-    PartitionColumn::all(spec, spec, table.current_schema())
-        .ok()
-        .filter(|all| all.iter().all(PartitionColumn::has_agreed_order))
-}
-
 /// Neighbours in the list share a bin, because they are near in time and so often in their partitions.
 fn pack(manifests: Vec<&ManifestFile>) -> Vec<Vec<&ManifestFile>> {
     let (mut bins, mut files, mut bytes) = (Vec::<Vec<_>>::new(), 0, 0);
@@ -173,14 +173,4 @@ fn pack(manifests: Vec<&ManifestFile>) -> Vec<Vec<&ManifestFile>> {
         }
     }
     bins
-}
-
-fn summaries(columns: &[PartitionColumn], originals: &[Original]) -> Result<Vec<FieldSummary>> {
-    let summary = |(position, column): (usize, &PartitionColumn)| {
-        let entries = originals.iter().flat_map(|it| &it.manifest.entries);
-        let values = entries.map(|entry| entry.partition.get(position).and_then(Option::as_ref));
-        let values: Vec<_> = values.map(|value| value.map(|it| column.binary_form(it)).transpose()).try_collect()?;
-        column.summary_of(values.iter().map(Option::as_ref))
-    };
-    columns.iter().enumerate().map(summary).collect()
 }

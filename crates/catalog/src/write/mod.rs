@@ -12,6 +12,7 @@ mod commit;
 mod definition;
 mod evolution;
 mod files;
+pub(crate) mod gate;
 mod group;
 mod intent;
 mod isolation;
@@ -50,6 +51,7 @@ pub(crate) use self::commit::{Turns, will_pass};
 pub use self::definition::{ColumnDefinition, Property, TableDefinition};
 pub(crate) use self::evolution::names_reused_since;
 pub(crate) use self::files::Files;
+use self::gate::Gate;
 pub(crate) use self::group::{Append, Status, WaitingAppends, append_all};
 pub(crate) use self::intent::SHORT_TOKEN_DIGITS;
 pub(crate) use self::intent::{Base, Identity, Operation, TableWrite};
@@ -157,7 +159,7 @@ pub(crate) trait Writable: Send + Sync {
     }
 
     /// `storage` has the credentials that catalogs vend.
-    async fn commit(&self, commit: &Commit<'_>, storage: &Storage) -> Result<Settled, Unsettled>;
+    async fn commit(&self, commit: &Commit<'_>, storage: &Storage, gate: Gate<'_>) -> Result<Settled, Unsettled>;
 
     async fn whereabouts(&self, intent: &Intent, write: &TableWrite, storage: &Storage) -> Result<Whereabouts>;
 
@@ -170,13 +172,8 @@ pub(crate) trait Writable: Send + Sync {
     }
 
     /// Removes what the commit of a statement that has ended may have left in the metastore itself.
-    async fn tidy(&self, _intent: &Intent, _ended: Ended<'_>, _storage: &Storage) -> Result<()> {
+    async fn tidy(&self, _intent: &Intent, _ended: Ended<'_>, _storage: &Storage, _gate: Gate<'_>) -> Result<()> {
         Ok(())
-    }
-
-    /// The folders of all its tables but the intent's. It may leave out those that cannot lie within that table's.
-    async fn folders_of_others(&self, _intent: &Intent) -> Result<Vec<String>> {
-        Ok(Vec::new())
     }
 
     /// The folder of a table or view that has been dropped for good, if it is for us to remove it.
@@ -211,6 +208,10 @@ impl Catalog {
     pub async fn note_position(&self) -> Result<()> {
         let Some(metastore) = self.metastore.writable() else { return Ok(()) };
         metastore.position().await.map(drop)
+    }
+
+    fn gate<'a>(&'a self, queries: &'a dyn gate::Queries) -> Gate<'a> {
+        Gate { neighbours: &self.neighbours, queries }
     }
 
     fn writable(&self, name: &str) -> Result<&dyn Writable> {

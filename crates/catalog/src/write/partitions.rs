@@ -1,11 +1,13 @@
 //! The partition values of a manifest's files: their types in Avro, their encoding, and their summary for the list.
 
 use bytes::Bytes;
+use holdfast_iceberg::{Entry, TableMetadata};
 use holdfast_plan::write::WrittenFile;
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_tables::error::{Result, internal};
 use iceberg::spec::{
-    Datum, FieldSummary, PartitionField, PartitionSpec, PrimitiveLiteral, PrimitiveType, Schema, Transform, Type,
+    Datum, FieldSummary, ManifestFile, PartitionField, PartitionSpec, PrimitiveLiteral, PrimitiveType, Schema,
+    Transform, Type,
 };
 use serde_json::{Value, json};
 
@@ -35,8 +37,14 @@ impl PartitionColumn {
         spec.fields().iter().map(column).collect()
     }
 
+    /// Those of a manifest. `None` if its partitions cannot be summarized, as when their column has been dropped.
+    pub fn of_manifest(table: &TableMetadata, listed: &ManifestFile) -> Option<Vec<Self>> {
+        let spec = table.partition_spec_by_id(listed.partition_spec_id)?;
+        Self::all(spec, spec, table.current_schema()).ok().filter(|all| all.iter().all(Self::has_agreed_order))
+    }
+
     /// Whether Iceberg's libraries agree on the order of its values, which they do not for UUIDs.
-    pub fn has_agreed_order(&self) -> bool {
+    fn has_agreed_order(&self) -> bool {
         self.kind != PrimitiveType::Uuid
     }
 
@@ -118,12 +126,28 @@ impl PartitionColumn {
         Ok(())
     }
 
-    pub fn summary(&self, files: &[&WrittenFile]) -> Result<FieldSummary> {
-        self.summary_of(files.iter().map(|file| self.value(file)))
+    /// What a manifest list says of the partitions of these files. It says nothing if a column has no agreed order: an engine
+    /// with the other order would rule the manifest out by its bounds, and a summary without bounds means that all are null.
+    pub fn summaries(columns: &[Self], files: &[&WrittenFile]) -> Result<Option<Vec<FieldSummary>>> {
+        let summaries = columns.iter().map(|column| column.summary_of(files.iter().map(|file| column.value(file))));
+        columns.iter().all(Self::has_agreed_order).then(|| summaries.collect()).transpose()
+    }
+
+    pub fn summaries_of_entries<'a>(
+        columns: &[Self],
+        entries: impl Iterator<Item = &'a Entry> + Clone,
+    ) -> Result<Vec<FieldSummary>> {
+        let summary = |(position, column): (usize, &Self)| {
+            let values = entries.clone().map(|entry| entry.partition.get(position).and_then(Option::as_ref));
+            let values: Vec<_> =
+                values.map(|value| value.map(|it| column.binary_form(it)).transpose()).collect::<Result<_>>()?;
+            column.summary_of(values.iter().map(Option::as_ref))
+        };
+        columns.iter().enumerate().map(summary).collect()
     }
 
     /// Summarizes values that are in their binary form.
-    pub fn summary_of<'a>(&self, given: impl Iterator<Item = Option<&'a Bytes>>) -> Result<FieldSummary> {
+    fn summary_of<'a>(&self, given: impl Iterator<Item = Option<&'a Bytes>>) -> Result<FieldSummary> {
         let (mut contains_null, mut contains_nan, mut values) = (false, false, Vec::new());
         for value in given {
             let typed = |bytes| Datum::try_from_bytes(bytes, self.kind.clone()).map(|datum| (datum, bytes));

@@ -8,9 +8,10 @@ use holdfast_iceberg::{Entry, Locator, Manifest, Manifests, Metadata, Rewrite};
 use holdfast_tables::error::{Result, decoding};
 use iceberg::spec::{FormatVersion, ManifestContentType, ManifestFile};
 
+use super::partitions::PartitionColumn;
 use super::summary::Summary;
 use super::{Files, manifests};
-use crate::iceberg::TableMetadata;
+use crate::iceberg::{Snapshot, TableMetadata};
 use crate::off_thread::off_thread_for_a_while;
 
 const REWRITES_AT_ONCE: usize = 4;
@@ -21,13 +22,30 @@ pub struct Remover<'a> {
     snapshot_id: i64,
     /// For each manifest that has been read. `None` if it stays as it is.
     seen: HashMap<Key, Option<(ManifestFile, Summary)>>,
+    erases: bool,
 }
 
-/// A manifest's path and first row id. One from before version 3 gets that id from the next commit, which may be another's.
-pub type Key = (String, Option<u64>);
+/// All that a rewritten manifest depends on, and that another writer's commit can change between two rounds: the original's
+/// path, its first row id, which one from before version 3 gets from the next commit, and the table's format version.
+pub type Key = (String, Option<u64>, u8);
 
-pub fn key(listed: &ManifestFile) -> Key {
-    (listed.manifest_path.clone(), listed.first_row_id)
+pub fn key(listed: &ManifestFile, version: FormatVersion) -> Key {
+    (listed.manifest_path.clone(), listed.first_row_id, version as u8)
+}
+
+/// Whether a manifest has `DELETED` entries whose bounds or partitions may be values of deleted rows.
+///
+/// Those that our own compaction leaves have no bounds, and their partitions live on in its new files. That does not hold if
+/// it has changed the partitioning, or applied equality deletes, which can empty a partition.
+pub fn may_show_deleted_rows(table: &TableMetadata, listed: &ManifestFile) -> bool {
+    let is_harmless = |it: &Arc<Snapshot>| {
+        let says = |name: &str, value: &str| it.summary.get(name).is_some_and(|it| it == value);
+        says("engine-name", "holdfast")
+            && says("operation", "replace")
+            && listed.partition_spec_id == table.default_partition_spec_id()
+            && it.count("removed-equality-delete-files").is_none()
+    };
+    listed.deleted_files_count > Some(0) && !table.snapshot_by_id(listed.added_snapshot_id).is_some_and(is_harmless)
 }
 
 impl Files<'_> {
@@ -41,7 +59,12 @@ impl Files<'_> {
 
 impl<'a> Remover<'a> {
     pub fn new(storage: Files<'a>, snapshot_id: i64) -> Self {
-        Self { storage, snapshot_id, seen: HashMap::new() }
+        Self { storage, snapshot_id, seen: HashMap::new(), erases: false }
+    }
+
+    /// Makes it also rewrite the manifests that [may show deleted rows](may_show_deleted_rows).
+    pub fn erase_deleted_rows(&mut self) {
+        self.erases = true;
     }
 
     /// Returns the manifests of the next snapshot. It reads only those that `may_list` a file to remove.
@@ -54,11 +77,15 @@ impl<'a> Remover<'a> {
     ) -> Result<Vec<ManifestFile>> {
         let (storage, reader) = (self.storage, Manifests::with_capacity(self.storage.storage.clone(), 0));
         let how = Rewrite { version: table.iceberg.format_version(), snapshot_id: self.snapshot_id };
+        let erases = self.erases;
+        let is_stale = |it: &ManifestFile| erases && may_show_deleted_rows(&table.iceberg, it);
         for content in [ManifestContentType::Data, ManifestContentType::Deletes] {
-            let read = table.manifests(&reader, content, |it| may_list(it) && !self.seen.contains_key(&key(it)));
+            let read = table.manifests(&reader, content, |it| {
+                (may_list(it) || is_stale(it)) && !self.seen.contains_key(&key(it, how.version))
+            });
             let rewrites = read.map_ok(|(listed, manifest)| {
                 let removed = manifest.entries.iter().map(is_removed).collect();
-                rewrite(storage, table, how, listed.clone(), manifest, removed)
+                rewrite(storage, table, how, listed.clone(), manifest, removed, is_stale(listed))
             });
             let mut rewrites = rewrites.try_buffered(REWRITES_AT_ONCE).boxed();
             while let Some((old, rewritten)) = rewrites.try_next().await? {
@@ -67,7 +94,7 @@ impl<'a> Remover<'a> {
         }
         let mut kept = Vec::new();
         for listed in &table.listed {
-            match self.seen.get(&key(listed)).cloned().flatten() {
+            match self.seen.get(&key(listed, how.version)).cloned().flatten() {
                 Some((rewritten, removed)) => {
                     kept.push(rewritten);
                     summary.merge(removed);
@@ -100,16 +127,23 @@ async fn rewrite(
     listed: ManifestFile,
     manifest: Arc<Manifest>,
     removed: Vec<bool>,
+    is_stale: bool,
 ) -> Result<(Key, Option<(ManifestFile, Summary)>)> {
-    let (old, mut summary) = (key(&listed), Summary::default());
-    if !removed.contains(&true) {
+    let (old, mut summary) = (key(&listed, how.version), Summary::default());
+    if !removed.contains(&true) && (!is_stale || removed.is_empty()) {
         return Ok((old, None));
     }
     manifest.entries.iter().zip(&removed).filter(|it| *it.1).for_each(|(entry, _)| summary.count_removed(entry));
+    // The old summary may have the partition of a file that left earlier. DuckDB may list deletes without their spec's fields.
+    let has_all_fields = |columns: &Vec<_>| listed.partitions.as_ref().is_some_and(|it| it.len() == columns.len());
+    let partitions = match PartitionColumn::of_manifest(&table.iceberg, &listed).filter(has_all_fields) {
+        Some(columns) => Some(PartitionColumn::summaries_of_entries(&columns, manifest.entries.iter())?),
+        None => listed.partitions.clone(),
+    };
     let file = storage.read(&listed.manifest_path).await?;
     let work = move || decoding(&listed.manifest_path, || how.without(&file, &listed, &manifest, &removed));
     let ((rewritten, bytes), _charge) = off_thread_for_a_while(work).await?;
     let manifest_path = manifests::path(&table.iceberg, "manifest");
     storage.put(&manifest_path, bytes).await?;
-    Ok((old, Some((ManifestFile { manifest_path, ..rewritten }, summary))))
+    Ok((old, Some((ManifestFile { manifest_path, partitions, ..rewritten }, summary))))
 }

@@ -6,6 +6,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_plan::write::WrittenFile;
 use holdfast_protocol::ErrorCode;
 use holdfast_store::Volume;
@@ -19,6 +20,7 @@ use crate::off_thread::off_thread;
 
 /// The tokens of the latest writes. A snapshot can be expired by anybody, at any moment, and this outlives it.
 pub(super) const TOKENS: &str = "holdfast.latest-writes";
+const LOOKS_AT_ONCE: usize = 32;
 
 /// What a catalog knows of the table that a write means, under any name.
 pub(crate) enum Whereabouts {
@@ -46,7 +48,7 @@ impl TableWrite {
         Files { storage, grant: self.grant.as_ref() }
     }
 
-    /// Whether one of the files is gone, or is about to go. A folder that may not be listed is taken on trust.
+    /// Whether one of the files is gone, or is about to go. If their folder may not be listed, each is asked for.
     pub(crate) async fn lacks_any(&self, storage: &Storage, files: &[WrittenFile]) -> Result<bool> {
         // A new table without files can still be about to be purged.
         if !files.iter().any(WrittenFile::is_stored) && !matches!(self.base, Base::New(_)) {
@@ -56,7 +58,9 @@ impl TableWrite {
         // A marker goes after the files, so it must be looked for before them. Only a bucket lists in that order.
         for _ in 0..if folder.volume == Volume::Disk { 2 } else { 1 } {
             let found = match storage.descendants(&folder).await {
-                Err(error) if error.code == ErrorCode::PermissionDenied => return Ok(false),
+                Err(error) if error.code == ErrorCode::PermissionDenied => {
+                    return self.lacks_any_by_name(storage, files).await;
+                }
                 found => found?,
             };
             let names = HashSet::<_>::from_iter(found.iter().filter_map(|file| file.location.filename()));
@@ -67,6 +71,16 @@ impl TableWrite {
             }
         }
         Ok(false)
+    }
+
+    async fn lacks_any_by_name(&self, storage: &Storage, files: &[WrittenFile]) -> Result<bool> {
+        let paths =
+            Vec::from_iter(files.iter().filter(|it| it.is_stored()).map(|it| format!("{}/{}", self.folder, it.name)));
+        let looks = Vec::from_iter(paths.iter().map(|path| self.files(storage).written_at(path)));
+        match stream::iter(looks).buffer_unordered(LOOKS_AT_ONCE).try_collect::<Vec<_>>().await {
+            Err(error) if error.code == ErrorCode::SnapshotGone => Ok(true),
+            found => found.map(|_| false),
+        }
     }
 
     /// Of a table that was there before the write, the folder is known only if its files are in their usual place.
@@ -86,15 +100,19 @@ impl TableWrite {
         })
     }
 
-    /// Those that came after the write was planned, and have files from a snapshot that has been expired.
-    pub(crate) fn heirs<'a>(&self, table: &'a TableMetadata) -> Vec<&'a Arc<Snapshot>> {
+    /// Those that came after the write was planned, and may have files from a snapshot that has been expired. Their
+    /// summaries cannot rule that out, since some writers count their totals from zero.
+    fn heirs<'a>(&self, table: &'a TableMetadata) -> Vec<&'a Arc<Snapshot>> {
         let is_heir = |it: &&Arc<Snapshot>| {
-            let (added, total) = (it.count("added-data-files"), it.count("total-data-files"));
             it.parent_snapshot_id.and_then(|parent| table.snapshot_by_id(parent)).is_none()
                 && self.sequence_number.zip(it.sequence_number).is_none_or(|(earliest, its)| its >= earliest)
-                && total != Some(added.unwrap_or(0))
         };
         table.snapshots().filter(is_heir).collect()
+    }
+
+    /// Whether the table's history is whole since the write was planned, and lacks it.
+    pub(super) fn was_never_in(&self, intent: &Intent, table: &TableMetadata) -> bool {
+        !intent.is_in(table) && self.heirs(table).is_empty()
     }
 
     /// The names in the write's folder that any snapshot has. `own` is the id of the one that its commit makes.
@@ -113,7 +131,7 @@ impl TableWrite {
                 let (bytes, within) = (storage.read(&listed.manifest_path).await?, format!("/{token}/"));
                 let read = move || {
                     let mut names = Vec::new();
-                    let keep = |path: &str| names.extend(path.rsplit_once(&within).map(|(_, name)| name.to_owned()));
+                    let keep = |path: &str, _| names.extend(path.rsplit_once(&within).map(|(_, name)| name.to_owned()));
                     decoding(&listed.manifest_path, || for_each_path(&bytes, &listed, keep)).map(|()| names)
                 };
                 names.extend(off_thread(read).await?);

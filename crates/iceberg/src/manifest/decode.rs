@@ -30,8 +30,8 @@ const RECORD_COUNT: i32 = 103;
 const FILE_SIZE: i32 = 104;
 const COLUMN_SIZES: i32 = 108;
 const NULL_COUNTS: i32 = 110;
-const LOWER_BOUNDS: i32 = 125;
-const UPPER_BOUNDS: i32 = 128;
+pub const LOWER_BOUNDS: i32 = 125;
+pub const UPPER_BOUNDS: i32 = 128;
 const KEY_METADATA: i32 = 131;
 const SPLIT_OFFSETS: i32 = 132;
 pub const CONTENT: i32 = 134;
@@ -239,7 +239,7 @@ impl Decoder {
             values[position] = partition_value(cursor, shape, &self.partition[position].1)?;
             Ok(())
         })?;
-        Ok(values)
+        Ok(Partition(values))
     }
 
     fn entry(&self, fields: Fields) -> Parsed<Entry> {
@@ -302,17 +302,27 @@ pub fn count_entries(file: &Bytes, listed: &mut ManifestFile) -> Parsed<()> {
     Ok(())
 }
 
-/// Of each entry's file, whatever its status.
-pub fn for_each_path(file: &Bytes, listed: &ManifestFile, mut visit: impl FnMut(&str)) -> Parsed<()> {
+/// Gives the path of each entry's file, and whether that is live. It needs nothing of the table, and fails if the manifest is cut short.
+pub fn for_each_path(file: &Bytes, listed: &ManifestFile, mut visit: impl FnMut(&str, bool)) -> Parsed<()> {
     check_length(file, listed)?;
-    let mut container = Container::open(file, super::PART_BYTES)?;
+    let (mut container, mut found) = (Container::open(file, super::PART_BYTES)?, 0);
+    container.shape.want(STATUS, "status");
     let file = container.shape.want(DATA_FILE, "data_file");
     file.and_then(|file| file.want(FILE_PATH, "file_path")).ok_or("its entries have no path")?;
     container.for_each_record(|cursor, shape| {
-        cursor.record(shape, |cursor, _, shape| {
-            cursor.record(shape, |cursor, _, shape| cursor.text(shape).map(|path| visit(path.unwrap_or_default())))
-        })
-    })
+        let (mut status, mut path) = (None::<i32>, None);
+        cursor.record(shape, |cursor, id, shape| match id {
+            STATUS => cursor.integer(shape).map(|found| status = found),
+            _ => cursor.record(shape, |cursor, _, shape| cursor.text(shape).map(|found| path = found)),
+        })?;
+        let is_live = status != Some(ManifestStatus::Deleted as i32);
+        found += u64::from(is_live);
+        visit(path.ok_or("an entry has no path")?, is_live);
+        Ok(())
+    })?;
+    let expected: u64 =
+        [listed.added_files_count, listed.existing_files_count].into_iter().flatten().map(u64::from).sum();
+    if found < expected { Err(format!("it has {found} of {expected} files").into()) } else { Ok(()) }
 }
 
 /// Marks the fields that `read` knows, and returns the shape of the partition.

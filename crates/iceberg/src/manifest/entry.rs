@@ -1,6 +1,7 @@
 //! What a manifest says of one file, apart from the bounds of its columns.
 
-use std::ops::Range;
+use std::hash::{Hash, Hasher};
+use std::ops::{Deref, Range};
 
 use holdfast_plan::split::Extent;
 use holdfast_tables::error::{Result, unsupported};
@@ -10,7 +11,63 @@ use iceberg::spec::{DataContentType, DataFileFormat, PrimitiveLiteral};
 use crate::Locator;
 
 /// A value for each field of a partition spec.
-pub type Partition = Vec<Option<PrimitiveLiteral>>;
+///
+/// Partitions are equal as Iceberg has it: floats by their bits, so that the two zeros differ, and whether or not a column's
+/// type has been promoted.
+#[derive(Clone, Debug, Default)]
+pub struct Partition(pub Vec<Option<PrimitiveLiteral>>);
+
+/// The form in which a value of a partition is compared.
+#[derive(PartialEq, Eq, Hash)]
+enum Comparable<'a> {
+    Integer(i64),
+    FloatBits(u64),
+    Other(&'a Option<PrimitiveLiteral>),
+}
+
+impl Partition {
+    fn comparable(&self) -> impl Iterator<Item = Comparable<'_>> {
+        let bits = |number: f64| Comparable::FloatBits(if number.is_nan() { f64::NAN } else { number }.to_bits());
+        self.0.iter().map(move |value| match value {
+            Some(PrimitiveLiteral::Int(number)) => Comparable::Integer((*number).into()),
+            Some(PrimitiveLiteral::Long(number)) => Comparable::Integer(*number),
+            Some(PrimitiveLiteral::Float(number)) => bits(number.0.into()),
+            Some(PrimitiveLiteral::Double(number)) => bits(number.0),
+            other => Comparable::Other(other),
+        })
+    }
+}
+
+impl PartialEq for Partition {
+    fn eq(&self, other: &Self) -> bool {
+        self.comparable().eq(other.comparable())
+    }
+}
+
+impl Eq for Partition {}
+
+impl Hash for Partition {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.comparable().for_each(|value| value.hash(state));
+    }
+}
+
+impl<'a> IntoIterator for &'a Partition {
+    type Item = &'a Option<PrimitiveLiteral>;
+    type IntoIter = std::slice::Iter<'a, Option<PrimitiveLiteral>>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.0.iter()
+    }
+}
+
+impl Deref for Partition {
+    type Target = [Option<PrimitiveLiteral>];
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
 
 /// A live data file or delete file.
 #[derive(Clone, Debug, PartialEq)]

@@ -2,13 +2,17 @@
 //!
 //! What an entry says of its file is copied as bytes, under its writer's own schema, so nothing is lost that our decoder
 //! skips. Whatever the entry inherited from the old manifest is written out, as the new one would give it other values.
+//! The entry of a file that leaves loses its bounds, since those are values of rows that may have to be erased.
 
 use bytes::Bytes;
+use holdfast_protocol::keys;
 use holdfast_tables::error::Parsed;
-use iceberg::spec::{FormatVersion, ManifestContentType, ManifestFile, ManifestStatus};
+use iceberg::spec::{DataContentType, FormatVersion, ManifestContentType, ManifestFile, ManifestStatus};
 use serde_json::{Value, json};
 
-use super::decode::{CONTENT, DATA_FILE, FIRST_ROW_ID, SEQUENCE_NUMBER, SNAPSHOT_ID, STATUS};
+use super::decode::{
+    CONTENT, DATA_FILE, FIRST_ROW_ID, LOWER_BOUNDS, SEQUENCE_NUMBER, SNAPSHOT_ID, STATUS, UPPER_BOUNDS,
+};
 use super::{Entry, Manifest};
 use crate::avro::writer::{Encoder, Writer, optional, record, required};
 use crate::avro::{Container, Cursor, Shape};
@@ -81,13 +85,20 @@ impl Rewrite {
                 Some(writer) => writer,
                 none => none.insert(self.writer(&container, listed.content, lacks_content)?),
             };
-            let mut live = manifest.entries.iter().zip((0..).map(&is_removed));
+            let mut live = manifest.entries.iter().zip((0..).map(&is_removed)).peekable();
             container.for_each_record(|cursor, shape| {
-                let stored = Stored::read(cursor, shape)?;
+                // The bounds of position deletes are paths, by which readers find the data file.
+                let drops_bounds = live.peek().is_some_and(|(entry, is_removed)| {
+                    *is_removed && entry.content != DataContentType::PositionDeletes
+                });
+                let stored = Stored::read(cursor, shape, drops_bounds)?;
                 if stored.status == Some(ManifestStatus::Deleted as i32) {
                     return Ok(());
                 }
                 let (entry, is_removed) = live.next().ok_or("it has changed since it was read")?;
+                if is_removed && may_share_its_file(entry) {
+                    return Ok(());
+                }
                 let inherits = stored.status == Some(ManifestStatus::Added as i32) || listed.sequence_number == 0;
                 let (out, snapshot_id) = (writer.record(), if is_removed { self.snapshot_id } else { entry.added_by });
                 out.long(if is_removed { ManifestStatus::Deleted } else { ManifestStatus::Existing } as i64);
@@ -181,22 +192,46 @@ impl Rewrite {
         let file = entry.want(DATA_FILE, "data_file").ok_or("its entries have no file")?;
         file.want(FIRST_ROW_ID, "first_row_id");
         let lacks_content = file.want(CONTENT, "content").is_none();
+        file.want(LOWER_BOUNDS, "lower_bounds");
+        file.want(UPPER_BOUNDS, "upper_bounds");
         file.want_others(COPIED);
         Ok(lacks_content && self.version > FormatVersion::V1)
     }
 }
 
+/// Whether it is a deletion vector in another engine's Puffin file, which may hold live vectors too. It leaves without a
+/// `DELETED` entry, because the expiry of Iceberg's Java library deletes the whole file of any such entry.
+fn may_share_its_file(entry: &Entry) -> bool {
+    entry.blob.is_some() && entry.path.rsplit('/').next().and_then(keys::writer_of).is_none()
+}
+
 impl Stored {
-    fn read(cursor: &mut Cursor, shape: &Shape) -> Parsed<Self> {
+    fn read(cursor: &mut Cursor, shape: &Shape, drops_bounds: bool) -> Parsed<Self> {
         let mut stored = Self::default();
         cursor.record(shape, |cursor, id, shape| match id {
             STATUS => cursor.integer(shape).map(|status| stored.status = status),
             FILE_SEQUENCE_NUMBER => cursor.integer(shape).map(|number| stored.file_sequence_number = number),
             _ => cursor.record(shape, |cursor, id, shape| match id {
                 FIRST_ROW_ID => cursor.skip(shape),
+                LOWER_BOUNDS | UPPER_BOUNDS if drops_bounds => {
+                    stored.file.push(empty_value(shape).ok_or("its bounds cannot be left out")?);
+                    cursor.skip(shape)
+                }
                 _ => cursor.raw(shape).map(|bytes| stored.file.extend(bytes)),
             }),
         })?;
         Ok(stored)
+    }
+}
+
+/// Avro's one byte for a null, or for an empty array or map.
+fn empty_value(shape: &Shape) -> Option<u8> {
+    match shape {
+        // The number of a union's branch is zigzag-encoded.
+        Shape::Union(branches) => {
+            branches.iter().take(2).position(|it| matches!(it, Shape::Null)).map(|at| 2 * at as u8)
+        }
+        Shape::Array(_) | Shape::Map(_) => Some(0),
+        _ => None,
     }
 }

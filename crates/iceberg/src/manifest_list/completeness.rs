@@ -7,10 +7,11 @@
 //! 2. A list with fewer files than its snapshot's totals is truncated, unless its ancestors show the totals to be wrong.
 //! 3. A list with just as many is complete.
 //! 4. The list of an append is truncated if it has fewer files than its parent's list and its own additions.
-//! 5. A list is accepted if it has a manifest of its own snapshot, or is not empty and has as many files as its parent's.
-//! 6. Any other list is [`Unverified`].
+//! 5. A list is [`Unverified`] if it ends in a full block, and nothing accounts for files of its parent's that it lacks.
+//! 6. A list is accepted if it has a manifest of its own snapshot, or is not empty and has as many files as its parent's.
+//! 7. Any other list is [`Unverified`].
 //!
-//! Rule 5 is no proof. It is there because DuckDB 1.4 records no totals, and nor do most writers that come after it.
+//! Rule 6 is no proof. It is there because DuckDB 1.4 records no totals, and nor do most writers that come after it.
 //! See journal/truncated-manifest-lists.md.
 
 use std::iter::successors;
@@ -22,12 +23,15 @@ use holdfast_store::Address;
 use holdfast_tables::error::{Parsed, Result, corrupt, decoding};
 use holdfast_tables::off_thread::off_thread_for_a_while;
 use holdfast_tables::storage::Storage;
+use iceberg::spec::ManifestFile;
 
 use super::ManifestList;
 use crate::avro::Container;
 use crate::{Snapshot, TableMetadata};
 
 const CONCURRENT_ANCESTORS: usize = 8;
+/// Half of the block of Avro's library for C, which is the smallest that any writer is known to use.
+const BELOW_DUCKDBS_BLOCK_BYTES: usize = 8_000;
 
 /// What to do with a manifest list that nothing shows to be either complete or truncated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -112,8 +116,9 @@ impl ManifestList {
         };
         let needs_parent = unverified == Unverified::Refuse
             && !list.manifests.iter().any(|manifest| manifest.added_snapshot_id == snapshot.snapshot_id);
+        let may_be_cut = unverified == Unverified::Refuse && list.ends_in_full_block;
         let parent = match parent {
-            Err(error) if error.code == StoreUnavailable && !needs_parent => None,
+            Err(error) if error.code == StoreUnavailable && !needs_parent && !may_be_cut => None,
             other => other?,
         };
         let least =
@@ -122,7 +127,8 @@ impl ManifestList {
         if snapshot.summary.get("operation").is_some_and(|it| it == "append") {
             has_parents_files.clone()?;
         }
-        if needs_parent && (parent.is_none() || has_parents_files.is_err() || list.manifests.is_empty()) {
+        let shows_cut = may_be_cut && parent.as_ref().is_some_and(|it| !list.accounts_for(it, snapshot));
+        if shows_cut || needs_parent && (parent.is_none() || has_parents_files.is_err() || list.manifests.is_empty()) {
             let reason = "it may be cut short, as neither its snapshot's totals nor its parent show that it is complete; \
                           to read the table as it is, start the coordinators with --trust-manifest-lists CATALOG";
             return Err(corrupt(url, reason));
@@ -151,6 +157,19 @@ impl ManifestList {
         let Some(found) = self.count(counter).filter(|found| *found < expected) else { return Ok(()) };
         let (total, remedy) = (counter.total, "restore it, or roll the table back to an earlier snapshot");
         Err(corrupt(url, format!("it lists {found} of its snapshot's {expected} {total}; {remedy}")))
+    }
+
+    /// Whether each file of the parent's list may have been kept, marked as deleted, or counted as removed.
+    fn accounts_for(&self, parent: &Self, snapshot: &Snapshot) -> bool {
+        let sum = |counts: [Option<u32>; 2]| counts.into_iter().flatten().map(u64::from).sum::<u64>();
+        let live = |it: &ManifestFile| sum([it.added_files_count, it.existing_files_count]);
+        let inherited = |it: &ManifestFile| match it.added_snapshot_id == snapshot.snapshot_id {
+            true => sum([it.existing_files_count, it.deleted_files_count]),
+            false => live(it),
+        };
+        let removed = [DATA, DELETES].iter().filter_map(|it| snapshot.count(it.removed)).fold(0, u64::saturating_add);
+        self.manifests.iter().map(inherited).fold(removed, u64::saturating_add)
+            >= parent.manifests.iter().map(live).sum()
     }
 
     /// How many files the snapshot's total counts beyond those of the list.
@@ -238,8 +257,6 @@ impl<'a, Locate: Fn(&str) -> Result<Address>> History<'a, Locate> {
 /// alone leaves out all of Iceberg's properties.
 pub(super) fn ends_in_final_block(list: &Container, snapshot: &Snapshot) -> Parsed<bool> {
     const JAVAS_BLOCK_BYTES: usize = 64_000;
-    /// Half of the smallest block of Avro's library for C.
-    const BELOW_DUCKDBS_BLOCK_BYTES: usize = 8_000;
     /// DuckDB 1.5 writes a list as one block, and other Avro files as a block for each chunk of so many rows.
     const DUCKDBS_CHUNK_RECORDS: usize = 2048;
     let Some(part) = list.parts.last() else { return Ok(false) };
@@ -252,4 +269,10 @@ pub(super) fn ends_in_final_block(list: &Container, snapshot: &Snapshot) -> Pars
         .is_some_and(|schema| String::from_utf8_lossy(schema).contains(r#""type":{"type":"string"}"#));
     let ends_in_no_chunk = is_spelt_as_by_duckdb && last.records != DUCKDBS_CHUNK_RECORDS;
     Ok(is_bare && (last.bytes.len() < BELOW_DUCKDBS_BLOCK_BYTES || ends_in_no_chunk))
+}
+
+/// Whether some writer would end a block at the size of the list's last.
+pub(super) fn ends_in_full_block(list: &Container) -> Parsed<bool> {
+    let Some(part) = list.parts.last() else { return Ok(false) };
+    Ok(list.codec.expand(part)?.pop().is_some_and(|last| last.bytes.len() >= BELOW_DUCKDBS_BLOCK_BYTES))
 }

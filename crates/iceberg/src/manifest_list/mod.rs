@@ -70,6 +70,8 @@ pub struct ManifestList {
     pub has_unknown_values: bool,
     /// Whether the last Avro block is one that its writer puts only at the end of a file.
     ends_in_final_block: bool,
+    /// Whether the last Avro block is so large that its writer may have ended it to begin another.
+    ends_in_full_block: bool,
     bytes: usize,
 }
 
@@ -83,6 +85,7 @@ impl ManifestList {
             list.take_room(size_of::<ManifestFile>())
         })?;
         list.ends_in_final_block = completeness::ends_in_final_block(&container, snapshot)?;
+        list.ends_in_full_block = completeness::ends_in_full_block(&container)?;
         Ok(list)
     }
 

@@ -3,6 +3,7 @@
 mod auth;
 mod client;
 mod commit;
+mod inventory;
 mod lookup;
 mod place;
 mod search;
@@ -30,7 +31,7 @@ use self::client::Client;
 use self::vending::{Access, StorageCredential, Vending};
 use super::aws::SigV4;
 use super::options::{Options, parse_url};
-use super::{Definition, Metastore, vends_nothing};
+use super::{Definition, Listed, Metastore, vends_nothing};
 use crate::iceberg::{IcebergTable, SentMetadata};
 use crate::write::Writable;
 use crate::{CatalogUrl, DEFAULT_CATALOG, DEFAULT_SCHEMA, View};
@@ -204,6 +205,18 @@ impl Metastore for RestCatalog {
         let Some(namespace) = self.namespace_of(schema) else { return Ok(Vec::new()) };
         let tables: Vec<Identifier> = self.client.list(&["namespaces", &namespace, "tables"], None).await?;
         Ok(tables.into_iter().map(|table| table.name).filter(|name| !is_private(name)).collect())
+    }
+
+    async fn all_schemas(&self) -> Result<Vec<String>> {
+        self.every_namespace().await
+    }
+
+    async fn all_tables(&self, namespace: &str) -> Result<Vec<String>> {
+        self.every_table(namespace).await
+    }
+
+    async fn load_listed(&self, namespace: &str, name: &str) -> Result<Listed> {
+        self.load_any(namespace, name).await
     }
 
     async fn view_names(&self, schema: &str) -> Result<Vec<String>> {

@@ -125,11 +125,6 @@ impl RestCatalog {
         self.client.get(&route(kind, place), &[]).await?.map(Found::new).transpose()
     }
 
-    /// Like [`Self::load_at`], but a table that has lost its metadata file counts as absent.
-    pub(super) async fn load_if_whole(&self, place: &Place) -> Result<Option<Found>> {
-        self.client.get(&route(Kind::Table, place), &[]).await?.map(Found::new).transpose()
-    }
-
     pub(super) async fn load_if_meant(&self, kind: Kind, place: &Place, uuid: &str) -> Result<Option<Found>> {
         Ok(self.load_at(kind, place).await?.filter(|found| found.uuid.eq_ignore_ascii_case(uuid)))
     }
@@ -152,11 +147,11 @@ impl RestCatalog {
         Ok(self.client.get(&["namespaces", namespace], &[]).await?.map(|it: Described| it.properties))
     }
 
-    /// One that `counts`, outside the private namespaces, and that a catalog of folders would delete with this folder.
+    /// One that `counts`, and that a catalog of folders would delete with this folder.
     pub(super) async fn table_within(&self, folder: &str, counts: fn(&Place) -> bool) -> Result<Option<Place>> {
         let namespaces = self.namespaces(false).await?.into_iter().map(|it| it.join(LEVEL_SEPARATOR));
         let folder = format!("{}/", folder.trim_end_matches('/'));
-        for namespace in namespaces.filter(|it| !is_private(it)) {
+        for namespace in namespaces {
             let places = match self.places_in(Kind::Table, &namespace).await {
                 Err(error) if error.code == ErrorCode::PermissionDenied => continue,
                 places => places?,
@@ -178,6 +173,6 @@ impl RestCatalog {
 
     /// A table that SQL can reach, and that has its files in this folder.
     pub(super) async fn public_table_at(&self, location: &str) -> Result<Option<Place>> {
-        self.table_within(location, |it| !is_private(&it.name)).await
+        self.table_within(location, |it| !is_private(&it.namespace) && !is_private(&it.name)).await
     }
 }

@@ -13,7 +13,6 @@ use itertools::Itertools;
 
 use super::place::Found;
 use super::{LEVEL_SEPARATOR, RestCatalog};
-use crate::write::upkeep::folders_of;
 use crate::write::{Base, Intent, Kind, Operation, will_pass};
 
 const NAMESPACES_AT_ONCE: usize = 4;
@@ -79,36 +78,6 @@ impl RestCatalog {
                 Some(last) if last.uuids == pass.uuids && !pass.has_double() => break,
                 _ => last = Some(pass),
             }
-        }
-        Ok(None)
-    }
-
-    /// The folders of every table but the one at `home`. One that is broken, or that we may not read, is passed over.
-    pub(super) async fn folders_beside(&self, home: &Place) -> Result<Vec<String>> {
-        let mut folders = Vec::new();
-        for namespace in self.readable_namespaces(home).await? {
-            // A private copy of a new table has that table's folder, and no file of its own.
-            let mut places = self.readable_tables(&namespace).await?;
-            places.retain(|place| place != home && !is_private(&place.name));
-            let loads = Vec::from_iter(places.iter().map(|place| self.load_unless_broken(place, home)));
-            let mut loads = stream::iter(loads).buffer_unordered(LOADS_AT_ONCE);
-            while let Some(loaded) = loads.try_next().await? {
-                let Some(it) = loaded else { continue };
-                folders.extend(folders_of(&it.location, |name| it.properties.get(name)?.as_str()));
-            }
-        }
-        Ok(folders)
-    }
-
-    /// A table is broken if it fails twice, though the catalog answers for the `sound` one after each failure.
-    async fn load_unless_broken(&self, place: &Place, sound: &Place) -> Result<Option<Found>> {
-        for _ in 0..2 {
-            match self.load_if_whole(place).await {
-                Err(error) if error.code == ErrorCode::PermissionDenied => break,
-                Err(error) => tracing::warn!(%error, place.namespace, place.name, "cannot tell where a table is"),
-                loaded => return loaded,
-            }
-            self.load_at(Kind::Table, sound).await?;
         }
         Ok(None)
     }

@@ -22,6 +22,7 @@ use super::vending::{Access, StorageCredential};
 use super::{Identifier, LoadedTable, RestCatalog, is_plain};
 use crate::iceberg::TableMetadata;
 use crate::view::ViewMetadata;
+use crate::write::gate::Gate;
 use crate::write::{
     Base, Commit, DELETES_OLD_METADATA, Ended, Intent, Kind, Operation, Relation, Settled, TableWrite, Unsettled,
     Whereabouts, Writable, will_pass,
@@ -249,8 +250,8 @@ impl Writable for RestCatalog {
         Some(self.digest(&self.id()))
     }
 
-    async fn commit(&self, commit: &Commit<'_>, storage: &Storage) -> Result<Settled, Unsettled> {
-        commit::run(self, storage, commit).await
+    async fn commit(&self, commit: &Commit<'_>, storage: &Storage, gate: Gate<'_>) -> Result<Settled, Unsettled> {
+        commit::run(self, storage, gate, commit).await
     }
 
     async fn whereabouts(&self, intent: &Intent, write: &TableWrite, storage: &Storage) -> Result<Whereabouts> {
@@ -270,18 +271,14 @@ impl Writable for RestCatalog {
         })
     }
 
-    async fn folders_of_others(&self, intent: &Intent) -> Result<Vec<String>> {
-        self.folders_beside(&self.home_of(intent)?).await
-    }
-
     async fn has_made(&self, intent: &Intent, write: &TableWrite, storage: &Storage) -> Result<bool> {
         commit::find::has_made(self, storage, intent, write).await
     }
 
-    async fn tidy(&self, intent: &Intent, ended: Ended<'_>, storage: &Storage) -> Result<()> {
+    async fn tidy(&self, intent: &Intent, ended: Ended<'_>, storage: &Storage, gate: Gate<'_>) -> Result<()> {
         match &intent.operation {
-            Operation::DropSchemaCascade(members) => cascade::sweep(self, storage, intent, members, ended).await,
-            _ => tidy::sweep(self, storage, intent, ended).await,
+            Operation::DropSchemaCascade(members) => cascade::sweep(self, storage, gate, intent, members, ended).await,
+            _ => tidy::sweep(self, storage, gate, intent, ended).await,
         }
     }
 }

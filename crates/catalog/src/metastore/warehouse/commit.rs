@@ -14,9 +14,10 @@ use super::followers::Followers;
 use super::record::{Edit, Pointer, Receipt, State};
 use crate::iceberg::{TableMetadata, Update};
 use crate::view::ViewMetadata;
+use crate::write::gate::Garbage;
 use crate::write::{
-    Base, Commit, DELETES_OLD_METADATA, Files, Identity, Intent, Kind, Lease, Operation, Relation, Settled,
-    TableCommitter, TableWrite, Unsettled, Verdict, append_all, will_pass,
+    Base, Commit, Files, Identity, Intent, Kind, Lease, Operation, Relation, Settled, TableCommitter, TableWrite,
+    Unsettled, Verdict, append_all, will_pass,
 };
 
 /// Another writer has won each of these, so the catalog is making progress. The scheduler asks again.
@@ -52,7 +53,7 @@ struct DraftFiles {
     /// The manifests and lists of a group, which no other draft shares, and the lease that they hold.
     of_group: Option<(Vec<String>, Lease)>,
     /// The metadata files that are of no more use once it is committed.
-    outdated: Vec<String>,
+    outdated: Garbage,
 }
 
 impl<'a> Committer<'a> {
@@ -290,7 +291,7 @@ impl<'a> Committer<'a> {
         let identity = Identity { kind: Kind::Table, uuid: write.uuid.clone(), location: base.location().into() };
         self.warehouse.check_own(&identity)?;
         let next = base.updated(&self.updates(write, &base, files).await?, at)?;
-        files.outdated = outdated_metadata(&base, &next);
+        files.outdated = Garbage::outdated_metadata(self.files(), &base, &next);
         Ok((identity, json(&next)?))
     }
 
@@ -335,16 +336,19 @@ impl<'a> Committer<'a> {
             Edit::Set { pointer, .. } => pointer.as_ref(),
             _ => None,
         });
-        let (storage, mut garbage) = (self.files(), Vec::new());
-        for Draft { pointer, files, .. } in &self.drafts {
-            if Some(pointer) == winner {
-                garbage.extend(&files.outdated);
+        let (storage, mut garbage, mut outdated) = (self.files(), Vec::new(), Garbage::default());
+        for Draft { pointer, files, .. } in &mut self.drafts {
+            if Some(&*pointer) == winner {
+                outdated = std::mem::take(&mut files.outdated);
             } else {
                 garbage.push(&pointer.metadata);
                 garbage.extend(files.of_group.iter().flat_map(|(written, _)| written));
             }
         }
-        join_all(Vec::from_iter(garbage.into_iter().map(|file| storage.remove(file)))).await;
+        let removals = join_all(Vec::from_iter(garbage.into_iter().map(|file| storage.remove(file))));
+        if let Err(error) = tokio::join!(outdated.delete(storage.storage), removals).0 {
+            tracing::debug!(%error, "could not remove outdated metadata");
+        }
         if self.drafts.iter().all(|draft| Some(&draft.pointer) == winner) {
             return;
         }
@@ -354,13 +358,6 @@ impl<'a> Committer<'a> {
             _ => {}
         }
     }
-}
-
-/// The metadata files that have just left the table's metadata log, unless the table keeps them.
-fn outdated_metadata(base: &TableMetadata, next: &TableMetadata) -> Vec<String> {
-    let deletes = next.property(DELETES_OLD_METADATA).is_none_or(|it| it.eq_ignore_ascii_case("true"));
-    let left = base.metadata_log().iter().take_while(|entry| deletes && !next.metadata_log().contains(entry));
-    left.map(|entry| entry.metadata_file.clone()).collect()
 }
 
 fn json(metadata: &impl Serialize) -> Result<Vec<u8>> {

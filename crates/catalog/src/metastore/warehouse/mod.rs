@@ -33,6 +33,7 @@ use self::record::{Pointer, State};
 use super::{Definition, Metastore, refuse_overlap};
 use crate::aliases::{Alias, Location, Matters, Place};
 use crate::iceberg::{IcebergTable, TableMetadata, Update, read_metadata};
+use crate::write::gate::Gate;
 use crate::write::{
     Commit, Identity, Intent, Kind, Relation, SHORT_TOKEN_DIGITS, Settled, TableWrite, Unsettled, Verdict,
     WaitingAppends, Whereabouts, Writable,
@@ -269,7 +270,7 @@ impl Writable for Warehouse {
         Some(&self.waiting)
     }
 
-    async fn commit(&self, commit: &Commit<'_>, _: &Storage) -> Result<Settled, Unsettled> {
+    async fn commit(&self, commit: &Commit<'_>, _: &Storage, _: Gate<'_>) -> Result<Settled, Unsettled> {
         commit::Committer::new(self, commit).run().await
     }
 

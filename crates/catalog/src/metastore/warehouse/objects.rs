@@ -91,6 +91,7 @@ impl Objects {
     }
 
     /// Stops at the first that cannot be removed.
+    #[expect(clippy::disallowed_methods, reason = "a head is no file of a table")]
     pub async fn remove_heads(&self, heads: Vec<&RecordId>) -> Result<()> {
         let store = self.storage.store(&self.folder).await?;
         let paths = Vec::from_iter(heads.into_iter().map(|head| Ok(self.head(head).path)));

@@ -18,6 +18,15 @@ use crate::{
 /// A warehouse needs none.
 struct NoFence;
 
+struct NoQueries;
+
+#[async_trait]
+impl crate::Queries for NoQueries {
+    async fn in_use(&self, _: &Intent) -> Result<crate::InUse> {
+        Ok(Default::default())
+    }
+}
+
 #[async_trait]
 impl Fence for NoFence {
     fn allows_groups(&self) -> bool {
@@ -215,10 +224,10 @@ async fn a_cascade_drops_and_purges_only_what_it_has_found() {
     let early = cascade().await;
     run(&catalog, "c", create("a", IfExists::Fail)).await;
     assert_eq!(code(commit(&catalog, &early).await), Some(ErrorCode::CommitConflict));
-    assert_eq!(catalog.purge(&early).await, Ok(0));
+    assert_eq!(catalog.purge(&early, &NoQueries).await, Ok(0));
     let late = cascade().await;
     assert_eq!(commit(&catalog, &late).await, Verdict::Applied);
-    assert_eq!(catalog.purge(&late).await, Ok(3 * 2), "a metadata file and a manifest list for each");
+    assert_eq!(catalog.purge(&late, &NoQueries).await, Ok(3 * 2), "a metadata file and a manifest list for each");
 }
 
 #[tokio::test]
@@ -241,7 +250,7 @@ async fn a_statement_means_the_table_that_it_found_and_the_columns_that_it_had()
     assert_eq!(code(commit(&catalog, &orphaned).await), Some(ErrorCode::CommitConflict));
     assert_eq!(code(commit(&catalog, &late_drop).await), Some(ErrorCode::TableNotFound));
     assert_eq!(catalog.purge(&plan(&catalog, "t", DROP).await).await, Ok(0));
-    assert!(catalog.purge(&dropped).await.unwrap() > 0);
+    assert!(catalog.purge(&dropped, &NoQueries).await.unwrap() > 0);
     run(&catalog, "t", Request::Insert).await;
 }
 
@@ -472,7 +481,7 @@ async fn a_copy_of_a_warehouse_neither_reads_nor_writes_the_originals_tables() {
     let insert = plan(&coordinator(&original), "a", Request::Insert).await;
     assert_eq!(code(commit_until_settled(&coordinator(&copy), &insert, false).await), Some(ErrorCode::NotSupported));
     let dropped = run(&coordinator(&copy), "a", DROP).await;
-    assert_eq!(coordinator(&copy).purge(&dropped).await, Ok(0));
+    assert_eq!(coordinator(&copy).purge(&dropped, &NoQueries).await, Ok(0));
 }
 
 #[tokio::test]

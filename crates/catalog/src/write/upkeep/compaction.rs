@@ -125,6 +125,7 @@ impl<'a> Compactor<'a> {
         let were_in: HashSet<_> = compaction.targets.0.iter().chain(&compaction.obsolete.0).map(|it| it.0).collect();
         let have_moved = !were_in.is_subset(&current.listed.iter().map(manifest_id).collect());
         let may_list = |listed: &ManifestFile| have_moved || were_in.contains(&manifest_id(listed));
+        remover.erase_deleted_rows();
         let kept = remover.remove(&current, &may_list, &|entry| leaving.contains(&entry.identity()), summary).await?;
         match summary.count("deleted-data-files") == replaced.targets.len() as u64 {
             true => Ok(kept),

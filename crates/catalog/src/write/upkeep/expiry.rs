@@ -14,8 +14,8 @@ use holdfast_tables::error::Result;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::{InUse, LiveWrite};
 use crate::iceberg::{ManifestList, Snapshot, TableMetadata, Update};
+use crate::write::gate::{InUse, LiveWrite};
 use crate::write::{Files, Operation};
 
 const LEAST_KEPT: &str = "history.expire.min-snapshots-to-keep";

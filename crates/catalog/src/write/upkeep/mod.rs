@@ -5,32 +5,35 @@
 //! change only metadata.
 //!
 //! Two of them delete files, which no commit can undo. `purge` deletes what only expired snapshots had, and `orphans` what
-//! no snapshot has. Both go by `reachable`, and both spare what live queries have [in use](InUse).
+//! no snapshot has. Both only propose files to [the gate](super::gate).
 
 mod compaction;
 mod expiry;
 mod orphans;
 mod purge;
-mod reachable;
 mod rollback;
 mod selection;
 mod source;
 
-use std::collections::HashSet;
 use std::time::Duration;
 
+use holdfast_protocol::QueryError;
 use holdfast_tables::error::{Result, unsupported};
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::compaction::{Compaction, Compactor};
 use self::expiry::Expiry;
-pub(crate) use self::orphans::{OrphanRemoval, folders_of};
+pub(crate) use self::orphans::OrphanRemoval;
 pub use self::source::CompactionSource;
+use super::gate::allows_deletion;
 use super::layout::Rows;
 use super::plan::Planner;
-use super::{Base, Commit, Files, Intent, Operation, Settled, Unsettled};
+use super::{Base, Commit, Files, Intent, Operation, Settled, Unsettled, Verdict, will_pass};
 use crate::Catalog;
 use crate::iceberg::{TableMetadata, Update};
+
+/// For a catalog or a storage that fails. The statement cannot be cancelled, and nothing is in doubt if it gives up.
+const PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug)]
 pub enum Procedure {
@@ -69,24 +72,6 @@ pub(crate) enum Upkeep {
 pub(crate) enum HistoryChange {
     Expiry(Expiry),
     Rollback { to: i64 },
-}
-
-/// What the cluster's other live queries need of one table.
-#[derive(Clone, Debug, Default)]
-pub struct InUse {
-    /// The snapshots that they have pinned, of any table.
-    pub snapshots: HashSet<i64>,
-    pub writes: Vec<LiveWrite>,
-}
-
-/// A write to the table that has not ended.
-#[derive(Clone, Debug)]
-pub struct LiveWrite {
-    pub intent: Intent,
-    /// The snapshots that it has pinned, of any table.
-    pub snapshots: Vec<i64>,
-    /// How long ago it was accepted.
-    pub age: Duration,
 }
 
 impl Planner<'_> {
@@ -196,9 +181,17 @@ impl Catalog {
     }
 }
 
-/// Iceberg's way to say that a table shares its files with another, as one that Spark's `snapshot` has made does.
+/// The outcome of a try that has failed without a request to change the catalog.
+fn retry_or_refuse(commit: &Commit<'_>, error: QueryError) -> Result<Settled, Unsettled> {
+    match will_pass(&error) && !commit.is_overdue && commit.lasted < PATIENCE {
+        true => Err(Unsettled::NotSent(error)),
+        false => Ok(Verdict::Refused(error).into()),
+    }
+}
+
+/// The gate would keep every file, so a procedure that is meant to delete some is refused.
 fn check_owns_files(intent: &Intent, table: &TableMetadata) -> Result<()> {
-    match table.property("gc.enabled").is_none_or(|it| it.eq_ignore_ascii_case("true")) {
+    match allows_deletion(table) {
         true => Ok(()),
         false => Err(unsupported(format!("'{intent}' has gc.enabled = false, so other tables may have its files"))),
     }

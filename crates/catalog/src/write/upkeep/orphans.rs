@@ -1,41 +1,37 @@
 //! `remove_orphan_files`: deletes the old files in a table's `data/` and `metadata/` that nothing leads to.
 //!
-//! It changes no catalog, and any number of tries may run. Each lists the files first, then looks for live writes, and
-//! loads the table last. So a write that has made a listed file is either seen to be live, or is in the table, or has failed.
+//! It changes no catalog, and any number of tries may run. Its candidates come from a listing, so unlike those of an expiry they
+//! may belong to anybody. It therefore spares more than [the gate](crate::write::gate) does:
 //!
 //! | a file also stays if | because |
 //! |---|---|
-//! | It is in the folder of a live write to the table, or no older than that write | It may yet be committed |
-//! | A manifest list that is a [lease](crate::write::lease), or that a query has pinned, leads to it | A commit may yet arrive, or a task read it |
-//! | It is in a folder of another table | |
-//! | Recent metadata of this table's UUID leads to it | Another catalog may have the table too, and be ahead |
+//! | It is no older than a live write to the table | It may yet be committed |
+//! | A manifest list that is a [lease](crate::write::lease) leads to it | A commit may yet arrive |
+//! | It is in a folder that has another table's metadata | That table may be in a catalog that we lack |
+//! | Recent metadata of this table's UUID leads to it | Such a catalog may have the table too, and be ahead |
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use holdfast_commit::LEASE;
+use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_store::Address;
 use holdfast_tables::error::{Result, unsupported};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::reachable::{Reachable, despite_expiry, unless_lost};
-use super::{InUse, check_owns_files};
+use super::{check_owns_files, retry_or_refuse};
 use crate::Catalog;
 use crate::iceberg::{TableMetadata, read_metadata_for_a_while};
 use crate::metastore::{Definition, refuse_overlap};
+use crate::write::gate::{FileId, Subject, Survey, despite_expiry, lists_of, snapshot_of_list};
 use crate::write::intent::snapshot_id_of;
-use crate::write::{Commit, Files, Intent, Relation, Settled, Unsettled, Verdict, latest_writes, will_pass};
+use crate::write::{Commit, Files, Intent, Relation, Settled, Unsettled, Verdict, latest_writes};
 
 const READS_AT_ONCE: usize = 8;
-/// For a catalog or a storage that fails. The statement cannot be cancelled, and nothing is in doubt if it gives up.
-const PATIENCE: Duration = Duration::from_secs(60);
 /// For a storage whose clock counts whole seconds, and whose servers disagree a little.
 const CLOCK_SLACK: Duration = Duration::from_secs(60);
-/// The properties by which a table keeps files outside its own folders.
-const PATH_PROPERTIES: [&str; 4] =
-    ["write.data.path", "write.metadata.path", "write.object-storage.path", "write.folder-storage.path"];
 /// The folders in which Delta Lake and Hudi keep a table's metadata.
 const OTHER_FORMATS: [&str; 2] = ["_delta_log", ".hoodie"];
 
@@ -44,12 +40,6 @@ pub(crate) struct OrphanRemoval {
     pub uuid: String,
     pub grant: Option<Arc<str>>,
     pub retention: Duration,
-}
-
-/// The folders into which a table's writers put files.
-pub(crate) fn folders_of<'a>(location: &str, property: impl Fn(&str) -> Option<&'a str>) -> Vec<String> {
-    let own = ["data", "metadata"].map(|name| format!("{}/{name}", location.trim_end_matches('/')));
-    own.into_iter().chain(PATH_PROPERTIES.into_iter().filter_map(property).map(str::to_owned)).collect()
 }
 
 struct Listed {
@@ -75,11 +65,6 @@ impl Listed {
     fn is_hidden_in(&self, folder: &Address) -> bool {
         let way = self.address.path.prefix_match(&folder.path).into_iter().flatten().collect_vec();
         way.iter().rev().skip(1).any(|name| name.as_ref().starts_with(['_', '.']) && !name.as_ref().contains('='))
-    }
-
-    /// Every writer that we know names a manifest list for its snapshot.
-    fn snapshot_id(&self) -> Option<i64> {
-        self.name().strip_prefix("snap-")?.split_once('-')?.0.parse().ok()
     }
 
     /// The folder of the table whose metadata this is, if that lies within `folder`.
@@ -110,72 +95,68 @@ impl Catalog {
                 tracing::info!(target = %commit.intent, files, "orphan files were deleted");
                 Ok(Verdict::Applied.into())
             }
-            Err(error) if will_pass(&error) && !commit.is_overdue && commit.lasted < PATIENCE => {
-                Err(Unsettled::NotSent(error))
-            }
-            Err(error) => Ok(Verdict::Refused(error).into()),
+            Err(error) => retry_or_refuse(commit, error),
         }
     }
 
     async fn sweep(&self, commit: &Commit<'_>, removal: &OrphanRemoval) -> Result<usize> {
         let (intent, files) = (commit.intent, Files { storage: &self.readers.storage, grant: removal.grant.as_ref() });
-        let (metastore, (before, _)) = (self.writable(&intent.catalog)?, self.load_table(intent, removal).await?);
-        let folders: Vec<_> =
-            folders_of(before.location(), |_| None).iter().map(|it| files.address(it)).try_collect()?;
-        let mut others = Vec::new();
-        for other in metastore.folders_of_others(intent).await? {
-            let Ok(other) = files.address(&other) else { continue };
-            match folders.iter().find_map(|own| other.below(own)) {
-                Some(way) if way.as_ref().is_empty() => return Err(shared(intent, &other)),
-                Some(_) => others.push(other),
-                None => {}
-            }
-        }
-        let listed = self.list_own(&folders, others, files.now_ms(&before).await?).await?;
-        let in_use = commit.fence.in_use(intent).await?;
-        let (table, metadata_file) = self.load_table(intent, removal).await?;
+        let (before, mut metadata_file) = self.load_table(intent, removal).await?;
+        let folder = |name| files.address(&format!("{}/{name}", before.location()));
+        let folders = [folder("data")?, folder("metadata")?];
+        let listed = self.list_own(&folders, files.now_ms(&before).await?).await?;
+        let mut table = before;
+        let load = async {
+            (table, metadata_file) = self.load_table(intent, removal).await?;
+            Ok(Subject::Live(table.clone()))
+        };
+        let mut survey = self.gate(commit).survey(intent, files, load).await?;
+        check_not_shared(intent, &table, &folders, &survey)?;
+        survey.reachable().add(&FileId::parse(&metadata_file));
+        survey.reachable().add_lists(files, leases(&listed, &table)).await?;
+        self.spare_recent_metadata(intent, files, &table, &listed, &mut survey).await?;
 
-        let mut reachable = Reachable::of_table(files, table.clone()).await?;
-        reachable.add(&metadata_file);
-        reachable
-            .add_lists(&Vec::from_iter(held_lists(&listed, &table, &in_use).iter().map(String::as_str)), None)
-            .await?;
-        let strays = listed.iter().filter(|file| file.is_metadata() && !reachable.contains(file.name()));
+        let ages = survey.in_use().writes.iter().map(|write| write.age + CLOCK_SLACK);
+        let least_age = ages.fold(removal.retention, Duration::max);
+        let old = listed.into_iter().filter(|it| it.age >= least_age && !it.is_bookkeeping()).map(|it| it.address);
+        // A symbolic link may lead out of the two folders.
+        let candidates = old.filter(|file| folders.iter().any(|own| file.below(own).is_some())).collect();
+        survey.sift(candidates).await.delete(files.storage).await
+    }
+
+    /// Follows the listed metadata files that are not in the table's log.
+    async fn spare_recent_metadata(
+        &self,
+        intent: &Intent,
+        files: Files<'_>,
+        table: &TableMetadata,
+        listed: &[Listed],
+        survey: &mut Survey<'_>,
+    ) -> Result<()> {
+        let (reachable, has_other_writers) = (survey.reachable(), self.writable(&intent.catalog)?.has_other_writers());
+        let strays = listed.iter().filter(|file| file.is_metadata() && !reachable.contains(&FileId::of(&file.address)));
         let read = async |file: &'_ Listed| {
             (file.address.clone(), read_metadata_for_a_while(files.storage, &file.address).await)
         };
         let mut reads = stream::iter(Vec::from_iter(strays.map(read))).buffered(READS_AT_ONCE);
         let history_begins_ms = table.metadata_log().first().map_or(table.last_updated_ms(), |it| it.timestamp_ms);
         while let Some((file, read)) = reads.next().await {
-            match unless_lost(read)?.map(|(stray, _charge)| stray) {
-                Some(stray) if !stray.uuid().eq_ignore_ascii_case(table.uuid()) => return Err(shared(intent, &file)),
-                Some(stray) if stray.last_updated_ms() < history_begins_ms || !metastore.has_other_writers() => {
-                    continue;
+            match read.map(|(stray, _charge)| stray) {
+                Ok(stray) if !stray.uuid().eq_ignore_ascii_case(table.uuid()) => {
+                    return Err(shared(intent, &format!("another table, which has {file}")));
                 }
-                Some(stray) => {
-                    let stray = Arc::new(stray);
-                    let lists = stray.snapshots().map(|snapshot| snapshot.manifest_list.as_str());
-                    let lists = lists.filter(|list| !reachable.contains(list)).collect_vec();
-                    reachable.add_lists(&lists, Some(stray.clone())).await?;
+                Ok(stray) if stray.last_updated_ms() < history_begins_ms || !has_other_writers => continue,
+                Ok(stray) => {
+                    reachable.add_lists(files, lists_of(&stray)).await?;
                     reachable.add_metadata(&stray);
                 }
                 // It may be a view's.
-                None => {}
+                Err(QueryError { code: ErrorCode::SnapshotGone | ErrorCode::CorruptFile, .. }) => {}
+                Err(error) => return Err(error),
             }
-            reachable.add(file.path.as_ref());
+            reachable.add(&FileId::of(&file));
         }
-
-        let least_age =
-            in_use.writes.iter().map(|write| write.age + CLOCK_SLACK).fold(removal.retention, Duration::max);
-        // The ledger's clock stands still while its cluster is down, so a live write may be older than it seems.
-        let is_of_live_write =
-            |it: &Listed| in_use.writes.iter().any(|write| it.address.path.as_ref().contains(&write.intent.token));
-        let is_needed = |it: &Listed| it.is_bookkeeping() || reachable.contains(it.name()) || is_of_live_write(it);
-        let orphans = listed.iter().filter(|it| it.age >= least_age && !is_needed(it)).map(|file| &file.address);
-        // A symbolic link may lead out of the table.
-        let orphans = orphans.filter(|file| folders.iter().any(|own| file.below(own).is_some()));
-        let orphans = orphans.map(|file| file.path.clone()).collect_vec();
-        self.delete(&folders[0], orphans).await
+        Ok(())
     }
 
     /// The table as it is now, and a metadata file that is its current one or in its log.
@@ -190,9 +171,9 @@ impl Catalog {
         }
     }
 
-    /// The files in `folders`, but for those in `others` and in the folders of any tables that the listing itself shows.
-    async fn list_own(&self, folders: &[Address], mut others: Vec<Address>, now_ms: i64) -> Result<Vec<Listed>> {
-        let mut listed = Vec::new();
+    /// The files in `folders`, but for those in the folders of any tables that the listing itself shows.
+    async fn list_own(&self, folders: &[Address], now_ms: i64) -> Result<Vec<Listed>> {
+        let (mut listed, mut others) = (Vec::new(), Vec::new());
         for folder in folders {
             self.readers.store.as_ref().map(|store| refuse_overlap(folder, store)).transpose()?;
             for file in self.readers.storage.descendants(folder).await? {
@@ -208,16 +189,26 @@ impl Catalog {
     }
 }
 
-/// The manifest lists of snapshots that the table lacks, and that a commit or a query may still need.
-fn held_lists(listed: &[Listed], table: &TableMetadata, in_use: &InUse) -> Vec<String> {
+/// The manifest lists of snapshots that the table lacks, and that a commit may still add.
+fn leases(listed: &[Listed], table: &TableMetadata) -> Vec<String> {
     let was_made = |id| latest_writes(table).any(|token| snapshot_id_of(token) == id);
-    let is_held = |file: &&Listed| {
-        let id = file.snapshot_id().filter(|id| table.snapshot_by_id(*id).is_none());
-        id.is_some_and(|id| in_use.snapshots.contains(&id) || (file.age < LEASE && !was_made(id)))
-    };
+    let is_held = |file: &&Listed| file.age < LEASE && snapshot_of_list(file.name()).is_some_and(|id| !was_made(id));
     listed.iter().filter(is_held).map(|file| file.address.to_string()).collect()
 }
 
-fn shared(intent: &Intent, evidence: &Address) -> holdfast_protocol::QueryError {
-    unsupported(format!("'{intent}' shares its folder with another table, which has {evidence}; nothing was removed"))
+/// Fails if another table writes to one of the folders. Each catalog may show the table itself once.
+fn check_not_shared(intent: &Intent, table: &TableMetadata, folders: &[Address], survey: &Survey) -> Result<()> {
+    let claims = survey.claims().iter();
+    let writers = claims.filter(|it| folders.iter().any(|own| it.folders.contains(&FileId::of(own)))).collect_vec();
+    let have_uuid = writers.iter().all(|it| it.uuid.as_ref().is_some_and(|it| it.eq_ignore_ascii_case(table.uuid())));
+    match have_uuid && writers.iter().map(|it| &it.table.catalog).all_unique() {
+        true => Ok(()),
+        false => {
+            Err(shared(intent, &format!("another table ({} have it)", writers.iter().map(|it| &it.table).join(", "))))
+        }
+    }
+}
+
+fn shared(intent: &Intent, other: &str) -> QueryError {
+    unsupported(format!("'{intent}' shares its folder with {other}; nothing was removed"))
 }

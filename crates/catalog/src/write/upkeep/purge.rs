@@ -5,14 +5,19 @@
 
 use std::sync::Arc;
 
+use holdfast_commit::is_private;
+use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_tables::error::Result;
 use itertools::Itertools;
 
 use super::expiry::Expiry;
-use super::reachable::{Reachable, despite_expiry};
-use super::{HistoryChange, Upkeep, check_owns_files, folders_of};
+use super::{HistoryChange, Upkeep, check_owns_files, retry_or_refuse};
 use crate::Catalog;
-use crate::write::{Base, Commit, Operation, Settled, TableWrite, Unsettled, Verdict, Whereabouts, will_pass};
+use crate::iceberg::{TableMetadata, read_metadata_for_a_while};
+use crate::write::gate::{Subject, despite_expiry};
+use crate::write::{
+    Base, Commit, Files, Intent, Operation, Settled, TableWrite, Unsettled, Verdict, Whereabouts, will_pass,
+};
 
 impl Catalog {
     pub(super) async fn expire_and_purge(
@@ -21,6 +26,10 @@ impl Catalog {
         write: &TableWrite,
         expiry: &Expiry,
     ) -> Result<Settled, Unsettled> {
+        let is_unsent = !commit.in_doubt && !commit.may_be_restored && commit.note.is_empty();
+        if is_unsent && let Err(error) = self.check_can_purge(commit, write).await {
+            return retry_or_refuse(commit, error);
+        }
         let mut intent = commit.intent.clone();
         if let Operation::Write(write) = &mut intent.operation
             && let Base::Upkeep(Upkeep::History { change: HistoryChange::Expiry(expiry), .. }) = &mut write.base
@@ -38,51 +47,81 @@ impl Catalog {
         match purge.await {
             Ok(files) => tracing::info!(target = %intent, files, "the files of expired snapshots were deleted"),
             Err(error) if will_pass(&error) && !commit.is_overdue => return Err(Unsettled::InDoubt(error)),
-            // The snapshots are gone, so the statement must not fail.
-            Err(error) => tracing::warn!(%error, target = %intent, "expired snapshots have left orphan files"),
+            // The snapshots are gone, and only this code says of a statement that it failed and yet may have changed something.
+            Err(error) => {
+                let message = format!(
+                    "the snapshots of '{intent}' were expired, but their files stay until remove_orphan_files deletes them: {}",
+                    error.message
+                );
+                return Ok(Verdict::Refused(QueryError::new(ErrorCode::CommitUnknown, message)).into());
+            }
         }
         Ok(settled)
     }
 
-    async fn purge_expired(&self, commit: &Commit<'_>, write: &TableWrite, expiry: &Expiry) -> Result<usize> {
+    /// Looks for what would stop the purge, while the statement can still fail without having changed anything.
+    async fn check_can_purge(&self, commit: &Commit<'_>, write: &TableWrite) -> Result<()> {
         let (intent, storage) = (commit.intent, &self.readers.storage);
-        let Whereabouts::Here(table) = self.writable(&intent.catalog)?.whereabouts(intent, write, storage).await?
-        else {
-            return Ok(0);
+        commit.files.clone()?;
+        if let Whereabouts::Here(table) = self.writable(&intent.catalog)?.whereabouts(intent, write, storage).await? {
+            self.gate(commit).check_neighbours().await?;
+            write.files(storage).check_deletable(&table).await?;
+        }
+        Ok(())
+    }
+
+    async fn purge_expired(&self, commit: &Commit<'_>, write: &TableWrite, expiry: &Expiry) -> Result<usize> {
+        let (intent, files) = (commit.intent, write.files(&self.readers.storage));
+        let mut survey = self.gate(commit).survey(intent, files, self.load_expired(intent, write)).await?;
+        let is_removed = |id| survey.table().is_some_and(|table| table.snapshot_by_id(id).is_none());
+        let expired = expiry.candidates.iter().filter(|it| is_removed(it.id)).collect_vec();
+        let lists = expired.iter().map(|it| it.manifest_list.clone()).collect_vec();
+        let statistics = expired.iter().flat_map(|it| it.statistics.clone()).collect_vec();
+        let (beyond, mut count) = (survey.reachable().beyond(files, lists.clone()).await?, 0);
+        for paths in [beyond.contents, beyond.manifests, statistics, lists] {
+            count += survey.sift_paths(&paths).await.delete(files.storage).await?;
+        }
+        beyond.damage.map_or(Ok(count), Err)
+    }
+
+    /// The table as it is after the expiry's commit.
+    async fn load_expired(&self, intent: &Intent, write: &TableWrite) -> Result<Subject> {
+        let (metastore, storage) = (self.writable(&intent.catalog)?, &self.readers.storage);
+        let Whereabouts::Here(table) = metastore.whereabouts(intent, write, storage).await? else {
+            return Err(QueryError::new(ErrorCode::TableNotFound, "the table has since left its catalog"));
         };
         check_owns_files(intent, &table)?;
         // A version from before the candidates were made lacks them too, and a cache in front of a server may give one.
         if write.base.adds_snapshot() && !intent.is_in(&table) {
             return Err(intent.cannot_tell("its catalog has since shown it without the expiry"));
         }
-        let (table, files) = (Arc::new(*table), write.files(storage));
-        // A query may have asked for an old snapshot since the last look.
-        let in_use = commit.fence.in_use(intent).await?;
-        let removed = expiry.candidates.iter().filter(|it| table.snapshot_by_id(it.id).is_none());
-        let (pinned, expired): (Vec<_>, Vec<_>) = removed.partition(|it| in_use.snapshots.contains(&it.id));
-        if expired.is_empty() {
-            return Ok(0);
+        if metastore.has_other_writers() {
+            check_no_reference_lost(intent, write.files(storage), &table).await?;
         }
-
-        let mut reachable = Reachable::of_table(files, table.clone()).await?;
-        reachable.add_lists(&pinned.iter().map(|it| it.manifest_list.as_str()).collect_vec(), None).await?;
-        let named = expired.iter().flat_map(|it| it.statistics.iter().chain([&it.manifest_list]));
-        let named = named.filter(|path| !reachable.contains(path)).cloned().collect_vec();
-        let garbage =
-            reachable.add_lists(&expired.iter().map(|it| it.manifest_list.as_str()).collect_vec(), None).await?;
-
-        // A manifest may name any file, such as one that was imported from another table.
-        let folders = folders_of(table.location(), |name| table.property(name)).into_iter();
-        let folders = folders.chain([table.location().into()]).filter_map(|it| files.address(&it).ok()).collect_vec();
-        let mut count = 0;
-        for paths in [garbage.contents, garbage.manifests, named] {
-            let addresses = paths.iter().filter_map(|path| files.address(path).ok());
-            let own =
-                addresses.filter_map(|it| Some((folders.iter().position(|own| it.below(own).is_some())?, it.path)));
-            for (folder, paths) in own.into_group_map() {
-                count += self.delete(&folders[folder], paths).await?;
-            }
-        }
-        Ok(count)
+        Ok(Subject::Live(Arc::from(table)))
     }
+}
+
+/// REST has no condition against a tag or a branch that is made while the commit is on its way, and a server removes it with its
+/// snapshot. The last version of the table before the commit shows it. Its files then stay, so that it can be recovered.
+async fn check_no_reference_lost(intent: &Intent, files: Files<'_>, table: &TableMetadata) -> Result<()> {
+    let mut later_references = table.all_references();
+    for entry in table.metadata_log().iter().rev() {
+        let (earlier, _charge) =
+            read_metadata_for_a_while(files.storage, &files.address(&entry.metadata_file)?).await?;
+        if intent.is_in(&earlier) {
+            later_references = earlier.all_references();
+            continue;
+        }
+        let lost =
+            earlier.references().map(|it| it.0).find(|it| !is_private(it) && !later_references.contains_key(*it));
+        let Some(name) = lost else { break };
+        let message = format!(
+            "the catalog has removed the tag or branch '{name}', which was made during the commit; \
+             register {} as another table to read it",
+            entry.metadata_file
+        );
+        return Err(QueryError::new(ErrorCode::CommitConflict, message));
+    }
+    Ok(())
 }

@@ -19,6 +19,7 @@ use super::selection::{Chosen, select};
 use crate::snapshot::{Found, Pruned, Search, Snapshot};
 use crate::table::with_snapshot;
 use crate::write::layout::lineage_fields;
+use crate::write::removal::may_show_deleted_rows;
 use crate::write::rows::{AddedColumns, pinned_target, stored_column};
 use crate::write::{Base, Operation, Plan, TableRead};
 
@@ -67,7 +68,8 @@ impl Plan {
             None => Some(HashSet::new()),
         };
         let selection = select(table, reader, allowed.as_ref(), compaction.file_size_threshold).await?;
-        if selection.partitions.is_empty() && selection.obsolete.is_empty() {
+        let has_rows_to_erase = table.listed.iter().any(|it| may_show_deleted_rows(&table.iceberg, it));
+        if selection.partitions.is_empty() && selection.obsolete.is_empty() && !has_rows_to_erase {
             (self.intent.operation, self.layout) = (Operation::Nothing, None);
             return Ok(None);
         }

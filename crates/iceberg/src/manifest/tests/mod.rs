@@ -74,7 +74,7 @@ fn convert(entry: &ManifestEntry, is_v1: bool) -> Entry {
         column_sizes,
         path: file.file_path().to_owned(),
         content: file.content_type(),
-        partition: file.partition().iter().map(|value| value.and_then(Literal::as_primitive_literal)).collect(),
+        partition: Partition(file.partition().iter().map(|it| it.and_then(Literal::as_primitive_literal)).collect()),
         is_partition_lost: false,
         id: Default::default(),
         first_row_id: file.first_row_id().map(|id| id as u64),

@@ -18,6 +18,7 @@ use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::super::RestCatalog;
 use super::tidy;
+use crate::write::gate::Gate;
 use crate::write::{Commit, Ended, Fence, Identity, Intent, Operation, Settled, Unsettled, Verdict};
 
 type Members = BTreeMap<String, Identity>;
@@ -39,6 +40,7 @@ fn steps(whole: &Intent, members: &Members) -> Vec<Intent> {
 pub async fn run(
     catalog: &RestCatalog,
     storage: &Storage,
+    gate: Gate<'_>,
     whole: &Commit<'_>,
     members: &Members,
 ) -> Result<Settled, Unsettled> {
@@ -47,7 +49,7 @@ pub async fn run(
         let note = if step == first { whole.note.clone() } else { Bytes::new() };
         let fence = &StepFence { query: whole.fence, step };
         let commit = Commit { intent, note, fence, files: whole.files.clone(), ..*whole };
-        match super::run_one(catalog, storage, &commit).await {
+        match super::run_one(catalog, storage, gate, &commit).await {
             Ok(Settled { verdict: Verdict::Applied | Verdict::Skipped, .. }) => {}
             failure if step == 0 => return failure,
             Ok(Settled { verdict: Verdict::Refused(error), .. }) => {
@@ -64,6 +66,7 @@ pub async fn run(
 pub async fn sweep(
     catalog: &RestCatalog,
     storage: &Storage,
+    gate: Gate<'_>,
     whole: &Intent,
     members: &Members,
     ended: Ended<'_>,
@@ -72,7 +75,7 @@ pub async fn sweep(
     // The step after that of the note may have begun too.
     for (step, intent) in steps(whole, members).iter().enumerate().take(last + 2) {
         let ended = if step == last { ended } else { Ended { is_applied: step < last, note: &[], ..ended } };
-        tidy::sweep(catalog, storage, intent, ended).await?;
+        tidy::sweep(catalog, storage, gate, intent, ended).await?;
     }
     Ok(())
 }

@@ -21,22 +21,27 @@ use tokio::time::{Instant, sleep};
 use super::super::place::{Found, levels_of};
 use super::super::search::Sought;
 use super::super::{RestCatalog, client};
-use super::tidy::{Tidier, private_places};
+use super::tidy::{Patience, Tidier, private_places};
 use super::{MARK, RENAMED_BY, TOKEN, find, requests};
 use crate::iceberg::{TableMetadata, read_metadata};
 use crate::view::ViewMetadata;
+use crate::write::gate::Gate;
 use crate::write::{Base, Commit, Intent, Kind, Operation, TableCommitter, TableWrite, Verdict, Writable, will_pass};
 
 const BACKOFF: Backoff = Backoff::from_millis(10, 500);
 /// A check of the ledger that took longer is made again, as the coordinator may have been paused.
 const CHECK_HOLDS_FOR: Duration = Duration::from_secs(2);
 const LONGEST_REQUEST: Duration = Duration::from_secs(12);
+/// A `DROP` that takes longer to find out whether its table may be purged leaves that to the collector.
+const LONGEST_SURVEY: Duration = Duration::from_secs(10);
 /// Stands in for a query's id, in the summary of a snapshot that only moves `main`.
 const FENCE: &str = "fence";
 
 pub struct Driver<'a> {
     catalog: &'a RestCatalog,
     storage: &'a Storage,
+    /// `None` for a try that only looks.
+    gate: Option<Gate<'a>>,
     commit: &'a Commit<'a>,
     home: Place,
     /// The relation that was found last. [`Call`] says which calls are about it.
@@ -49,10 +54,17 @@ pub struct Driver<'a> {
 }
 
 impl<'a> Driver<'a> {
-    pub fn new(catalog: &'a RestCatalog, storage: &'a Storage, commit: &'a Commit<'a>, home: Place) -> Self {
+    pub fn new(
+        catalog: &'a RestCatalog,
+        storage: &'a Storage,
+        gate: Option<Gate<'a>>,
+        commit: &'a Commit<'a>,
+        home: Place,
+    ) -> Self {
         Self {
             catalog,
             storage,
+            gate,
             commit,
             home,
             current: None,
@@ -320,8 +332,19 @@ impl<'a> Driver<'a> {
             }
         }
         let (catalog, storage, ended_by) = (self.catalog, self.storage, Some(self.commit.owner));
-        let tidied =
-            Tidier { catalog, storage, intent, settled, ended_by }.run(note.holding.as_ref(), has_strays).await;
+        let gate = self.gate.ok_or_else(|| internal("a look has nothing to tidy"))?;
+        // An error in place of the files says that the last try had too little memory.
+        let wait = if self.commit.files.is_ok() { LONGEST_SURVEY } else { Duration::ZERO };
+        let tidier = Tidier {
+            catalog,
+            storage,
+            gate,
+            intent,
+            settled,
+            ended_by,
+            patience: Patience::Until(Instant::now() + wait),
+        };
+        let tidied = tidier.run(note.holding.as_ref(), has_strays).await;
         tidied.inspect_err(|error| tracing::warn!(%error, target = %intent, "a write's receipt was not removed"))
     }
 }

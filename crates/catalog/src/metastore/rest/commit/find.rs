@@ -54,7 +54,7 @@ async fn has_added_snapshot(catalog: &RestCatalog, storage: &Storage, intent: &I
         fence: &NotTheOwner,
     };
     let statement = statement(catalog, intent)?;
-    let driver = Driver::new(catalog, storage, &commit, statement.home.clone());
+    let driver = Driver::new(catalog, storage, None, &commit, statement.home.clone());
     let look = Try { only_looks: true, may_be_restored: true, ..Try::default() };
     match drive(catalog, intent, driver, statement, look).await.map_err(Unsettled::into_error)?.verdict {
         Verdict::Applied => Ok(true),

@@ -14,6 +14,7 @@ use holdfast_tables::storage::Storage;
 
 use self::driver::Driver;
 use super::RestCatalog;
+use crate::write::gate::Gate;
 use crate::write::{Base, Commit, Identity, Intent, Kind, Operation, Settled, Unsettled, Verdict};
 
 /// The property of a namespace that has the token of the statement which created it.
@@ -24,14 +25,24 @@ const MARK: &str = "holdfast.creating.";
 const RENAMED_BY: &str = "holdfast.renamed-by";
 
 /// Makes one try.
-pub async fn run(catalog: &RestCatalog, storage: &Storage, commit: &Commit<'_>) -> Result<Settled, Unsettled> {
+pub async fn run(
+    catalog: &RestCatalog,
+    storage: &Storage,
+    gate: Gate<'_>,
+    commit: &Commit<'_>,
+) -> Result<Settled, Unsettled> {
     match &commit.intent.operation {
-        Operation::DropSchemaCascade(members) => cascade::run(catalog, storage, commit, members).await,
-        _ => run_one(catalog, storage, commit).await,
+        Operation::DropSchemaCascade(members) => cascade::run(catalog, storage, gate, commit, members).await,
+        _ => run_one(catalog, storage, gate, commit).await,
     }
 }
 
-async fn run_one(catalog: &RestCatalog, storage: &Storage, commit: &Commit<'_>) -> Result<Settled, Unsettled> {
+async fn run_one(
+    catalog: &RestCatalog,
+    storage: &Storage,
+    gate: Gate<'_>,
+    commit: &Commit<'_>,
+) -> Result<Settled, Unsettled> {
     let (intent, mut note) = (commit.intent, Note::decode(&commit.note).map_err(Unsettled::InDoubt)?);
     // Several receipts are an absence, which any other catalog shows too. The scheduler offers the commit to peers.
     if let Err(error) = catalog.check_id(intent) {
@@ -45,7 +56,7 @@ async fn run_one(catalog: &RestCatalog, storage: &Storage, commit: &Commit<'_>) 
     if commit.in_doubt && !intent.logs_requests {
         note.delivery = Delivery::Sent;
     }
-    let driver = Driver::new(catalog, storage, commit, statement.home.clone());
+    let driver = Driver::new(catalog, storage, Some(gate), commit, statement.home.clone());
     if !intent.uses_private_names && matches!(statement.change, Change::Create(_) | Change::Drop { .. }) {
         let is_made = driver.find_created().await?;
         return Ok(if is_made { Verdict::Applied.into() } else { intent.unknown("its requests have left no receipt") });

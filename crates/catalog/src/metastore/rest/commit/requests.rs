@@ -9,6 +9,7 @@ use super::super::place::{collection, levels_of, route};
 use super::{MARK, RENAMED_BY, TOKEN};
 use crate::iceberg::{LAST_ADDED, TableMetadata};
 use crate::view::{COMMENT, COMMENTED_BY, OWNER, ViewComment, ViewMetadata};
+use crate::write::gate::Purge;
 use crate::write::{Base, Kind};
 
 /// Applies the updates if the table is still as `table` shows it.
@@ -117,9 +118,9 @@ pub fn rename(kind: Kind, from: &Place, to: &Place) -> Request {
     Request::post(&[collection(kind), "rename"], json!({"source": identifier(from), "destination": identifier(to)}))
 }
 
-pub fn drop(kind: Kind, place: &Place, purges: bool) -> Request {
-    let query = match (kind, purges) {
-        (Kind::Table, true) => &[("purgeRequested", "true")][..],
+pub fn drop(kind: Kind, place: &Place, purge: Option<Purge>) -> Request {
+    let query = match (kind, purge) {
+        (Kind::Table, Some(_)) => &[("purgeRequested", "true")][..],
         _ => &[],
     };
     Request { query, ..Request::delete(&route(kind, place)) }

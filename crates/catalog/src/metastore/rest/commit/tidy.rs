@@ -2,27 +2,44 @@
 //!
 //! Each request here names a private name, tag or property, so it may be sent by anybody, and arrive at any time.
 
+use std::sync::Arc;
+
 use holdfast_commit::{Note, Place, private_mark};
 use holdfast_protocol::{ErrorCode, NodeId, QueryError};
 use holdfast_tables::error::Result;
 use holdfast_tables::storage::Storage;
+use tokio::time::{Instant, timeout_at};
 
 use super::super::RestCatalog;
 use super::super::client::Request;
-use super::super::place::Found;
+use super::super::place::{Found, route};
 use super::super::search::Sought;
 use super::{MARK, kind_of, requests};
-use crate::write::{Base, Ended, Identity, Intent, Kind, Leases, Operation, Settled, Verdict};
+use crate::write::gate::{Disposal, Garbage, Gate, Purge, Subject};
+use crate::write::{Base, Ended, Files, Identity, Intent, Kind, Leases, Operation, Settled, Verdict};
 
 const TRIES: usize = 3;
 
 pub(super) struct Tidier<'a> {
     pub catalog: &'a RestCatalog,
     pub storage: &'a Storage,
+    pub gate: Gate<'a>,
+    pub patience: Patience,
     pub intent: &'a Intent,
     pub settled: &'a Settled,
     /// See [`Ended::by`].
     pub ended_by: Option<NodeId>,
+}
+
+/// What becomes of a dropped table while the gate cannot say which of its files are garbage.
+#[derive(Clone, Copy)]
+pub(super) enum Patience {
+    /// It stays hidden for the collector, also if the gate has not decided by then.
+    Until(Instant),
+    /// It stays hidden until the next sweep.
+    UntilNextSweep,
+    /// It leaves the catalog, and its files stay.
+    Exhausted,
 }
 
 fn makes_private_names(intent: &Intent) -> bool {
@@ -33,12 +50,23 @@ fn makes_private_names(intent: &Intent) -> bool {
 }
 
 /// For a statement that has ended. A late request may have made a private name again.
-pub async fn sweep(catalog: &RestCatalog, storage: &Storage, intent: &Intent, ended: Ended<'_>) -> Result<()> {
-    let Ended { is_applied, by: ended_by, note } = ended;
+pub async fn sweep(
+    catalog: &RestCatalog,
+    storage: &Storage,
+    gate: Gate<'_>,
+    intent: &Intent,
+    ended: Ended<'_>,
+) -> Result<()> {
+    let Ended { is_applied, by: ended_by, note, is_overdue, .. } = ended;
+    let patience = if is_overdue { Patience::Exhausted } else { Patience::UntilNextSweep };
     let Note { holding, settled, is_untidy, .. } = Note::decode(note)?;
     let settled = settled.unwrap_or(if is_applied { Verdict::Applied } else { Verdict::Skipped }.into());
     match is_untidy || makes_private_names(intent) {
-        true => Tidier { catalog, storage, intent, settled: &settled, ended_by }.run(holding.as_ref(), true).await,
+        true => {
+            Tidier { catalog, storage, gate, patience, intent, settled: &settled, ended_by }
+                .run(holding.as_ref(), true)
+                .await
+        }
         false => Ok(()),
     }
 }
@@ -128,14 +156,11 @@ impl Tidier<'_> {
             Some(found)
                 if self.settled.verdict == Verdict::Applied && found.uuid.eq_ignore_ascii_case(&dropped.uuid) =>
             {
-                // A rename that met another engine's change may have left the table a second name.
-                if found.is_a_folder()
-                    && let Some(twin) = self.catalog.public_table_at(&found.location).await?
-                {
-                    tracing::warn!(target = %self.intent, twin.name, "a dropped table stays hidden, as another has its files");
+                let is_gone = self.dispose(dropped.kind, place, &found).await?;
+                if !is_gone {
+                    tracing::warn!(target = %self.intent, "a dropped table stays hidden, as another may have its files");
                     return Ok(());
                 }
-                self.ask(requests::drop(dropped.kind, place, true)).await?;
             }
             Some(_) => {
                 let is_taken = self.catalog.kind_at(home).await?.is_some();
@@ -151,9 +176,60 @@ impl Tidier<'_> {
         Ok(())
     }
 
+    /// Takes a dropped relation out of the catalog, and deletes those of its files that the gate lets go. Returns false if
+    /// it must stay, because a catalog of folders would delete files that are needed with it.
+    async fn dispose(&self, kind: Kind, place: &Place, found: &Found) -> Result<bool> {
+        let disposal = match (kind, self.patience) {
+            (Kind::View, _)
+                if found.is_a_folder() && self.catalog.public_table_at(&found.location).await?.is_some() =>
+            {
+                None
+            }
+            (Kind::View, _) => Some(Disposal::Forget(Garbage::default())),
+            (Kind::Table, Patience::Until(deadline)) => {
+                let too_slow = |_| self.catalog.client.unavailable("it takes long to check whether files are shared");
+                timeout_at(deadline, self.disposal(place, found)).await.map_err(too_slow)??
+            }
+            (Kind::Table, Patience::UntilNextSweep) => self.disposal(place, found).await?,
+            (Kind::Table, Patience::Exhausted) => self.disposal(place, found).await.unwrap_or_else(|error| {
+                tracing::warn!(%error, found.location, "the files of a dropped table stay for good");
+                (!found.is_a_folder()).then(|| Disposal::Forget(Garbage::default()))
+            }),
+        };
+        match disposal {
+            Some(Disposal::Purge(purge)) => self.ask(requests::drop(kind, place, Some(purge))).await?,
+            Some(Disposal::Forget(garbage)) => {
+                self.ask(requests::drop(kind, place, None)).await?;
+                if let Err(error) = garbage.delete(self.storage).await {
+                    tracing::warn!(%error, found.location, "some files of a dropped table stay for good");
+                }
+            }
+            None => return Ok(false),
+        }
+        Ok(true)
+    }
+
+    async fn disposal(&self, place: &Place, found: &Found) -> Result<Option<Disposal>> {
+        let Self { catalog, storage, gate, intent, .. } = *self;
+        let decide = async {
+            // Credentials for its files now come only with its private name.
+            let loaded = catalog.client.get(&route(Kind::Table, place), &[]).await?;
+            let grant = loaded.and_then(|loaded| catalog.receive(&intent.schema, &intent.name, loaded).0.grant);
+            let (location, last) = (found.location.clone(), Some(Arc::new(found.parse()?)));
+            let (files, subject) = (Files { storage, grant: grant.as_ref() }, Subject::Dropped { location, last });
+            let survey = gate.survey(intent, files, async { Ok(subject) }).await?;
+            match found.is_a_folder() && !survey.is_abandoned() {
+                true => Ok(None),
+                false => survey.disposal(found.metadata_file()).await.map(Some),
+            }
+        };
+        // Only the catalog's denial of the drop itself may take the statement back.
+        Box::pin(decide).await.map_err(|error: QueryError| QueryError { code: ErrorCode::CatalogUnavailable, ..error })
+    }
+
     /// Whether the relation was created, by this cluster or a clone. Fails while a clone may still be creating a table.
     async fn is_created(&self) -> Result<bool> {
-        let Self { catalog, storage, intent, settled, ended_by } = *self;
+        let Self { catalog, storage, intent, settled, ended_by, .. } = *self;
         if settled.verdict == Verdict::Applied {
             return Ok(true);
         }
@@ -180,11 +256,11 @@ impl Tidier<'_> {
             Some(found)
                 if !is_applied
                     && !self.is_at(home, &found).await?
-                    && self.ask(requests::drop(kind, place, true)).await.is_ok() =>
+                    && self.ask(requests::drop(kind, place, Some(Purge::of_unpublished_table()))).await.is_ok() =>
             {
                 Ok(())
             }
-            Some(_) => self.ask(requests::drop(kind, place, false)).await,
+            Some(_) => self.ask(requests::drop(kind, place, None)).await,
             None => Ok(()),
         }
     }

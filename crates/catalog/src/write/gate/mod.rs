@@ -1,0 +1,262 @@
+//! The gate through which every deletion of a table's file goes, a purge by a catalog too.
+//!
+//! A deleter only proposes candidates. [`Gate::survey`] finds out what is needed, [`Survey::sift`] makes [`Garbage`] of the
+//! rest, and only that can be deleted: `clippy.toml` forbids this crate any other way.
+//!
+//! | a file stays if | because |
+//! |---|---|
+//! | Its table has `gc.enabled = false` | Tables that we cannot see may have it |
+//! | It lies outside its table's folders | It was imported |
+//! | A snapshot of its table leads to it | Tags and branches are snapshots too |
+//! | A snapshot that a live query has pinned leads to it, or a live write has made it | A task may read it, or a commit name it |
+//! | Another table of any catalog leads to it, or has a folder of its own around it | It is shared, or was never ours |
+//!
+//! **What cannot be found out is an error, never an absence.** A statement then fails, and a collector tries again later.
+//! See journal/deletion-gate.md.
+
+mod file_id;
+mod garbage;
+mod neighbours;
+mod reachable;
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use holdfast_protocol::{ErrorCode, QueryError};
+use holdfast_store::Address;
+use holdfast_tables::error::Result;
+
+pub(crate) use self::file_id::FileId;
+pub(crate) use self::garbage::{Garbage, Purge};
+use self::neighbours::Claim;
+pub(crate) use self::neighbours::Neighbours;
+use self::reachable::{Reachable, named_by_metadata};
+pub(crate) use self::reachable::{despite_expiry, lists_of};
+use super::{Files, Intent, manifests};
+use crate::iceberg::TableMetadata;
+
+/// The properties by which a table keeps files outside its location.
+const PATH_PROPERTIES: [&str; 4] =
+    ["write.data.path", "write.metadata.path", "write.object-storage.path", "write.folder-storage.path"];
+
+/// The cluster's queries that have not ended.
+#[async_trait]
+pub trait Queries: Sync {
+    /// What all but the intent's own need of its table.
+    async fn in_use(&self, intent: &Intent) -> Result<InUse>;
+}
+
+/// What the cluster's other live queries need of one table.
+#[derive(Clone, Debug, Default)]
+pub struct InUse {
+    /// The snapshots that they have pinned, of any table.
+    pub snapshots: HashSet<i64>,
+    pub writes: Vec<LiveWrite>,
+}
+
+/// A write to the table that has not ended.
+#[derive(Clone, Debug)]
+pub struct LiveWrite {
+    pub intent: Intent,
+    /// The snapshots that it has pinned, of any table.
+    pub snapshots: Vec<i64>,
+    /// How long ago it was accepted.
+    pub age: Duration,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Gate<'a> {
+    pub neighbours: &'a Neighbours,
+    pub queries: &'a dyn Queries,
+}
+
+/// The table whose files are to be deleted.
+pub(crate) enum Subject {
+    /// As its catalog has it now.
+    Live(Arc<TableMetadata>),
+    /// With its last metadata, unless that is lost.
+    Dropped { location: String, last: Option<Arc<TableMetadata>> },
+}
+
+/// Who needs what in one table's folders. A deleter may add to it, and cannot take from it.
+pub(crate) struct Survey<'a> {
+    files: Files<'a>,
+    subject: Subject,
+    folders: Vec<Address>,
+    in_use: InUse,
+    claims: Vec<Claim>,
+    reachable: Reachable,
+}
+
+/// How a catalog is to drop a table.
+pub(crate) enum Disposal {
+    Purge(Purge),
+    /// The catalog must only forget it. Of its files, these may go afterwards.
+    Forget(Garbage),
+}
+
+/// A table's location, and the folders into which its writers put files.
+fn folders_of(location: &str, table: Option<&TableMetadata>) -> Vec<String> {
+    let own = ["", "/data", "/metadata"].map(|name| format!("{}{name}", location.trim_end_matches('/')));
+    own.into_iter().chain(PATH_PROPERTIES.iter().filter_map(|name| table?.property(name)).map(str::to_owned)).collect()
+}
+
+/// `gc.enabled = false` is Iceberg's way to say that a table shares its files, as one that Spark's `snapshot` has made does.
+pub(crate) fn allows_deletion(table: &TableMetadata) -> bool {
+    table.property("gc.enabled").is_none_or(|it| it.eq_ignore_ascii_case("true"))
+}
+
+/// The snapshot of which a file with this name is a manifest list. Every writer that we know names them so.
+pub(crate) fn snapshot_of_list(name: &str) -> Option<i64> {
+    name.strip_prefix("snap-")?.split_once('-')?.0.parse().ok()
+}
+
+impl Subject {
+    fn metadata(&self) -> Option<&Arc<TableMetadata>> {
+        match self {
+            Self::Live(table) => Some(table),
+            Self::Dropped { last, .. } => last.as_ref(),
+        }
+    }
+
+    fn location(&self) -> &str {
+        match self {
+            Self::Live(table) => table.location(),
+            Self::Dropped { location, .. } => location,
+        }
+    }
+}
+
+impl Gate<'_> {
+    /// Fails if a survey would, for a table that cannot be checked. A statement asks this before it changes anything.
+    pub async fn check_neighbours(self) -> Result<()> {
+        self.neighbours.claims(&Reachable::new(Vec::new())).await.map(drop)
+    }
+
+    /// Candidates must exist before the call. It looks for live queries first and runs `load` then, so a write that has
+    /// made a candidate is either seen to be live, or is in the table, or has failed.
+    ///
+    /// It fails for a dropped table that a query still reads, since nobody would come back for the files that it spared.
+    pub async fn survey<'a>(
+        self,
+        intent: &Intent,
+        files: Files<'a>,
+        load: impl Future<Output = Result<Subject>>,
+    ) -> Result<Survey<'a>> {
+        let in_use = self.queries.in_use(intent).await?;
+        let subject = load.await?;
+        let folders = folders_of(subject.location(), subject.metadata().map(Arc::as_ref));
+        let folders = Vec::from_iter(folders.iter().filter_map(|folder| files.address(folder).ok()));
+        let reachable = Reachable::new(folders.iter().map(FileId::of).collect());
+        let mut survey = Survey { files, subject, folders, in_use, claims: Vec::new(), reachable };
+        if !survey.allows_deletion() {
+            return Ok(survey);
+        }
+        let pinned = survey.pinned_lists().await?;
+        match &survey.subject {
+            Subject::Live(table) => {
+                survey.reachable.add_table(files, table).await?;
+                survey.reachable.add_lists(files, pinned).await?;
+            }
+            // No write can commit to it any more.
+            Subject::Dropped { .. } if pinned.is_empty() => survey.in_use.writes.clear(),
+            Subject::Dropped { .. } => {
+                return Err(QueryError::new(ErrorCode::CatalogUnavailable, format!("a query still reads '{intent}'")));
+            }
+        }
+        survey.claims = self.neighbours.claims(&survey.reachable).await?;
+        survey.claims.iter().for_each(|claim| survey.reachable.add_hashes(&claim.files));
+        Ok(survey)
+    }
+}
+
+impl Survey<'_> {
+    pub fn table(&self) -> Option<&Arc<TableMetadata>> {
+        self.subject.metadata()
+    }
+
+    pub fn in_use(&self) -> &InUse {
+        &self.in_use
+    }
+
+    /// Those of a live table include its own.
+    pub fn claims(&self) -> &[Claim] {
+        &self.claims
+    }
+
+    pub fn reachable(&mut self) -> &mut Reachable {
+        &mut self.reachable
+    }
+
+    fn allows_deletion(&self) -> bool {
+        self.table().is_none_or(|table| allows_deletion(table))
+    }
+
+    /// The manifest lists of the snapshots that queries have pinned, also of those that have since left the table.
+    async fn pinned_lists(&self) -> Result<Vec<String>> {
+        let pinned = &self.in_use.snapshots;
+        let in_table = pinned.iter().filter_map(|id| self.table()?.snapshot_by_id(*id));
+        let mut lists = Vec::from_iter(in_table.map(|snapshot| snapshot.manifest_list.clone()));
+        if lists.len() < pinned.len() {
+            let usual = || format!("{}/metadata", self.subject.location());
+            let folder = self.files.address(&self.table().map_or_else(usual, |table| manifests::folder(table)))?;
+            for file in self.files.storage.descendants(&folder).await? {
+                if file.location.filename().and_then(snapshot_of_list).is_some_and(|id| pinned.contains(&id)) {
+                    lists.push(folder.at(file.location).to_string());
+                }
+            }
+        }
+        Ok(lists)
+    }
+
+    /// Those of the candidates that nobody needs.
+    pub async fn sift(&self, candidates: Vec<Address>) -> Garbage {
+        // Iceberg tables that have the very same folder are told apart by the files that they name.
+        let mut of_others = Vec::new();
+        for claim in &self.claims {
+            let is_its_own = |folder: &&FileId| claim.uuid.is_none() || !self.reachable.folders.contains(folder);
+            of_others.extend(claim.folders.iter().filter(is_its_own).cloned());
+        }
+        let mut garbage = Vec::new();
+        for file in candidates {
+            let id = FileId::of(&file);
+            let is_needed = !self.allows_deletion()
+                || self.reachable.contains(&id)
+                || id.is_in_any(&of_others)
+                || self.in_use.writes.iter().any(|write| file.path.as_ref().contains(&write.intent.token))
+                || self.folders.iter().all(|own| file.below(own).is_none());
+            garbage.extend((!is_needed).then_some(file));
+            tokio::task::consume_budget().await;
+        }
+        Garbage(garbage)
+    }
+
+    /// Like [`Self::sift`], for paths as metadata spells them.
+    pub async fn sift_paths(&self, paths: &[String]) -> Garbage {
+        self.sift(paths.iter().filter_map(|path| self.files.address(path).ok()).collect()).await
+    }
+
+    /// Whether nobody needs anything in the folders of a dropped table.
+    pub fn is_abandoned(&self) -> bool {
+        matches!(self.subject, Subject::Dropped { .. }) && self.allows_deletion() && self.claims.is_empty()
+    }
+
+    /// For a dropped table. A catalog's purge deletes every file that the metadata leads to, wherever it lies. So it is
+    /// allowed only if all of those are garbage.
+    pub async fn disposal(&self, metadata_file: &str) -> Result<Disposal> {
+        let Some(table) = self.table().filter(|_| self.allows_deletion()) else {
+            return Ok(Disposal::Forget(Garbage::default()));
+        };
+        let beyond = self.reachable.beyond(self.files, lists_of(table)).await?;
+        let mut paths = beyond.contents;
+        paths.extend(beyond.manifests);
+        paths.extend(named_by_metadata(table).chain([metadata_file]).map(str::to_owned));
+        let garbage = self.sift_paths(&paths).await;
+        Ok(match self.is_abandoned() && beyond.damage.is_none() && garbage.0.len() == paths.len() {
+            true => Disposal::Purge(Purge(())),
+            false => Disposal::Forget(garbage),
+        })
+    }
+}

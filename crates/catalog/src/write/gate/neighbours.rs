@@ -1,0 +1,251 @@
+//! Finds what the tables of all the cluster's catalogs have in one table's folders.
+//!
+//! Nothing in a table says who has imported its files or registered its metadata. So every table is loaded, and its lists and
+//! manifests are followed. Those never change, and nearly all lead only to their own table's folders, which is remembered.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use holdfast_commit::is_private;
+use holdfast_protocol::{ErrorCode, QueryError};
+use holdfast_tables::error::Result;
+use holdfast_tables::storage::Storage;
+use iceberg::spec::ManifestFile;
+use moka::sync::Cache;
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::reachable::{Reachable, is_missing, named_by_metadata, read_lists, read_manifests};
+use super::{FileId, folders_of};
+use crate::TableName;
+use crate::iceberg::{IcebergTable, TableMetadata};
+use crate::metastore::{Definition, Listed, Metastore};
+use crate::write::Files;
+
+const TABLES_AT_ONCE: usize = 8;
+/// Of one catalog. A table that is renamed during one listing may be missing from it, so there are at least two.
+const MOST_LISTINGS: usize = 8;
+/// Of a table that lacks some of its files, as it does if it was loaded just before an expiry.
+const MOST_LOADS: usize = 6;
+const MOST_REMEMBERED: u64 = 250_000;
+
+#[derive(Clone, Debug)]
+pub struct Neighbours {
+    catalogs: BTreeMap<String, Arc<dyn Metastore>>,
+    storage: Storage,
+    /// The values of `--assume-unshared`, in lower case.
+    unshared: Vec<String>,
+    /// The lists and manifests that lead only to their own table's folders, by [`Walk::key`].
+    self_contained: Cache<u128, ()>,
+}
+
+/// What one table has in the folders that were asked about.
+pub struct Claim {
+    pub table: TableName,
+    /// `None` for a Hive table, which has whatever lies in its folder.
+    pub uuid: Option<String>,
+    /// Those of its own folders that lie there.
+    pub folders: Vec<FileId>,
+    /// Hashes of the [`FileId`]s that it leads to there.
+    pub(super) files: HashSet<u64>,
+}
+
+impl Neighbours {
+    /// It leaves out folders of tables. Those name no files, and only show whatever lies in them.
+    pub fn new(mut catalogs: BTreeMap<String, Arc<dyn Metastore>>, storage: Storage) -> Self {
+        catalogs.retain(|_, metastore| metastore.is_server() || metastore.writable().is_some());
+        Self { catalogs, storage, unshared: Vec::new(), self_contained: Cache::new(MOST_REMEMBERED) }
+    }
+
+    pub fn assume_unshared(&mut self, names: &[String]) {
+        self.unshared = names.iter().map(|name| name.to_lowercase()).collect();
+    }
+
+    /// `name` is that of a catalog, a schema or a table, with dots.
+    fn is_unshared(&self, name: &str) -> bool {
+        let name = format!("{}.", name.to_lowercase());
+        self.unshared.iter().any(|prefix| name.strip_prefix(prefix).is_some_and(|rest| rest.starts_with('.')))
+    }
+
+    /// The claims on the folders of `known`, apart from what that has followed. It fails if any table cannot be checked.
+    pub(super) async fn claims(&self, known: &Reachable) -> Result<Vec<Claim>> {
+        let mut claims = Vec::new();
+        for (catalog, metastore) in &self.catalogs {
+            if !self.is_unshared(catalog) {
+                claims.extend(self.claims_in(catalog, &**metastore, known).await?);
+            }
+        }
+        Ok(claims)
+    }
+
+    async fn claims_in(&self, catalog: &str, metastore: &dyn Metastore, known: &Reachable) -> Result<Vec<Claim>> {
+        let (mut claims, mut checked, mut vanished) = (Vec::new(), HashSet::new(), None);
+        for listing in 0..MOST_LISTINGS {
+            if vanished.take().is_none() && listing >= 2 {
+                break;
+            }
+            let mut names = self.tables_of(catalog, metastore).await?;
+            names.retain(|name| !checked.contains(name));
+            let look = |name: TableName| async move { (self.claim_of(metastore, &name, known).await, name) };
+            let mut looks = stream::iter(names).map(look).buffer_unordered(TABLES_AT_ONCE).boxed();
+            while let Some((claim, name)) = looks.next().await {
+                let Some(claim) = claim.map_err(|error| unchecked(&name.to_string(), error))? else {
+                    vanished = Some(name);
+                    continue;
+                };
+                claims.extend((!claim.folders.is_empty() || !claim.files.is_empty()).then_some(claim));
+                checked.insert(name);
+            }
+        }
+        let error = QueryError::new(ErrorCode::CatalogUnavailable, "its catalog lists it, but does not give it");
+        vanished.map_or(Ok(claims), |name| Err(unchecked(&name.to_string(), error)))
+    }
+
+    /// A table with a private name is left out: it has been dropped, or is new and has only files of its own.
+    async fn tables_of(&self, catalog: &str, metastore: &dyn Metastore) -> Result<Vec<TableName>> {
+        let mut schemas = metastore.all_schemas().await.map_err(|error| unchecked(catalog, error))?;
+        let dotted = |name: String| name.replace(char::is_control, ".");
+        schemas.retain(|schema| !is_private(schema) && !self.is_unshared(&dotted(format!("{catalog}.{schema}"))));
+        let list = |schema: String| async move { (metastore.all_tables(&schema).await, schema) };
+        let (mut listings, mut names) = (stream::iter(schemas).map(list).buffered(TABLES_AT_ONCE).boxed(), Vec::new());
+        while let Some((tables, schema)) = listings.next().await {
+            let tables = tables.map_err(|error| unchecked(&format!("{catalog}.{schema}"), error))?;
+            names.extend(tables.iter().map(|table| TableName::new(catalog, &schema, table)));
+        }
+        names.retain(|name| !is_private(&name.table) && !self.is_unshared(&dotted(name.to_string())));
+        Ok(names)
+    }
+
+    /// `None` if no table has that name any more. Files count as missing once the same version has lacked them twice.
+    async fn claim_of(&self, metastore: &dyn Metastore, name: &TableName, known: &Reachable) -> Result<Option<Claim>> {
+        let mut claim = Claim { table: name.clone(), uuid: None, folders: Vec::new(), files: HashSet::new() };
+        let mut last_version = None;
+        for _ in 0..MOST_LOADS {
+            let is_settled = match metastore.load_listed(&name.schema, &name.table).await? {
+                Listed::Gone => return Ok(None),
+                Listed::Table(Definition::Iceberg(pointer)) => {
+                    let last_version = last_version.replace(pointer.metadata_location.clone());
+                    self.follow(&pointer, known, &mut claim).await? || last_version == Some(pointer.metadata_location)
+                }
+                Listed::Table(Definition::Hive(table)) => {
+                    claim.folders = vec![FileId::parse(&table.description.folder.location)];
+                    true
+                }
+                Listed::Table(Definition::Folder(_)) | Listed::OutOfScope => true,
+            };
+            if is_settled {
+                claim.folders.retain(|folder| folder.is_in_any(&known.folders));
+                return Ok(Some(claim));
+            }
+        }
+        Err(QueryError::new(ErrorCode::CatalogUnavailable, "it keeps changing, and each version lacks some files"))
+    }
+
+    /// Adds to `claim` what the table leads to. Returns false if some of its metadata is missing.
+    async fn follow(&self, pointer: &IcebergTable, known: &Reachable, claim: &mut Claim) -> Result<bool> {
+        let read = pointer.read_for_a_while(&self.storage).await;
+        if is_missing(&read) {
+            return Ok(false);
+        }
+        let (table, _charge) = read?;
+        claim.uuid = Some(table.uuid().to_owned());
+        claim.folders = folders_of(table.location(), Some(&table)).iter().map(|it| FileId::parse(it)).collect();
+        let files = Files { storage: &self.storage, grant: pointer.grant.as_ref() };
+        let mut walk = Walk { self_contained: &self.self_contained, files, known, claim, is_whole: true };
+        let named = named_by_metadata(&table).chain([pointer.metadata_location.as_str()]);
+        named.for_each(|path| _ = walk.visit(&FileId::parse(path)));
+        walk.follow_lists(&table).await?;
+        Ok(walk.is_whole)
+    }
+}
+
+/// One pass over a table's lists and manifests.
+struct Walk<'a> {
+    self_contained: &'a Cache<u128, ()>,
+    files: Files<'a>,
+    known: &'a Reachable,
+    claim: &'a mut Claim,
+    is_whole: bool,
+}
+
+impl Walk<'_> {
+    /// Claims the file if it lies in the folders that were asked about. Returns whether it lies in its own table's.
+    fn visit(&mut self, file: &FileId) -> bool {
+        if file.is_in_any(&self.known.folders) {
+            self.claim.files.insert(file.hash());
+        }
+        file.is_in_any(&self.claim.folders)
+    }
+
+    /// A table that is made again may use the same paths, but has other snapshot ids.
+    fn key(&self, path: &str, snapshot_id: i64) -> u128 {
+        xxh3_128(format!("{:?} {path} {snapshot_id}", self.claim.folders).as_bytes())
+    }
+
+    /// Whether a list or a manifest is known to lead to no file in the folders that were asked about.
+    fn leads_elsewhere(&self, path: &str, snapshot_id: i64) -> bool {
+        let (own, asked) = (&self.claim.folders, &self.known.folders);
+        let overlap = own.iter().any(|it| it.is_in_any(asked)) || asked.iter().any(|it| it.is_in_any(own));
+        !overlap && self.self_contained.get(&self.key(path, snapshot_id)).is_some()
+    }
+
+    fn unless_missing<T>(&mut self, read: Result<T>) -> Result<Option<T>> {
+        self.is_whole &= !is_missing(&read);
+        if is_missing(&read) { Ok(None) } else { read.map(Some) }
+    }
+
+    async fn follow_lists(&mut self, table: &TableMetadata) -> Result<()> {
+        let mut ids: HashMap<_, _> = table.snapshots().map(|it| (it.manifest_list.clone(), it.snapshot_id)).collect();
+        ids.retain(|path, id| !self.known.has_followed(path) && !self.leads_elsewhere(path, *id));
+        let (mut lists, mut verdicts) = (read_lists(self.files, ids.keys().cloned().collect()), HashMap::new());
+        while let Some((path, read)) = lists.next().await {
+            if let Some(manifests) = self.unless_missing(read)?
+                && self.follow_manifests(manifests, &mut verdicts).await?
+            {
+                self.self_contained.insert(self.key(&path, ids[&path]), ());
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether all are known to be self-contained. `verdicts` says that of each which this walk has read.
+    async fn follow_manifests(&mut self, all: Vec<ManifestFile>, verdicts: &mut HashMap<String, bool>) -> Result<bool> {
+        let (mut unread, mut are_contained) = (Vec::new(), true);
+        for listed in all {
+            match verdicts.get(&listed.manifest_path) {
+                Some(is_contained) => are_contained &= is_contained,
+                None if self.known.has_followed(&listed.manifest_path) => {
+                    self.visit(&FileId::parse(&listed.manifest_path));
+                    are_contained = false;
+                }
+                None if self.leads_elsewhere(&listed.manifest_path, listed.added_snapshot_id) => {}
+                None => unread.push(listed),
+            }
+        }
+        let mut reads = read_manifests(self.files, unread);
+        while let Some((listed, read)) = reads.next().await {
+            let named = self.unless_missing(read)?;
+            let mut is_contained = self.visit(&FileId::parse(&listed.manifest_path)) && named.is_some();
+            for file in named.iter().flatten().filter(|file| file.is_live) {
+                is_contained &= self.visit(&file.id);
+            }
+            if is_contained {
+                self.self_contained.insert(self.key(&listed.manifest_path, listed.added_snapshot_id), ());
+            }
+            are_contained &= is_contained;
+            verdicts.insert(listed.manifest_path, is_contained);
+        }
+        Ok(are_contained)
+    }
+}
+
+fn unchecked(name: &str, error: QueryError) -> QueryError {
+    let name = name.replace(char::is_control, ".");
+    // The cause may quote paths of a table that the statement's user has no right to read.
+    tracing::warn!(%error, name, "cannot tell which files a table has");
+    let message = format!(
+        "cannot check whether '{name}' shares files with this table (the coordinator's log has the cause); \
+         make it readable, drop it, or start the coordinators with --assume-unshared {name}"
+    );
+    QueryError::new(error.code, message)
+}

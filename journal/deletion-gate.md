@@ -1,0 +1,46 @@
+# One gate for every deletion of a table's file
+
+Four deleters each had rules of their own, and each lacked some that another had. Independent tests lost data through every gap:
+
+| deleter | live queries | `gc.enabled` | other tables |
+|---|---|---|---|
+| `remove_orphan_files` | yes | yes | their folders, unless denied or failing |
+| `expire_snapshots` | only of its own candidates | yes | no |
+| `DROP` in a warehouse | a timer | no | no |
+| `DROP` through REST | no | no | only on SeaweedFS |
+
+Now a deleter only proposes candidates to `catalog/write/gate/`. The type `Garbage` alone can delete, a request to purge takes the type `Purge`, and Clippy forbids the crate any other call that deletes.
+The rules are in [the manual](../docs/upkeep.md#which-files-are-deleted). Two constructors skip the survey, and are the places to review: `unpublished`, for probes and for the files of attempts and commits that lost,
+and `outdated_metadata`, which heeds `gc.enabled` but asks no other table.
+
+## Who else has a file
+Nothing in a table says who has imported its files or registered its metadata. Only the chosen option was built.
+
+| option | verdict |
+|---|---|
+| Trust `gc.enabled`, as other engines do | Free, but plain use loses data until somebody knows to set it. |
+| Load every table, and compare UUIDs and folders | Finds twins and nested tables, but no importer. |
+| **Also follow every table's manifests** | Chosen. Lists and manifests never change, so a coordinator remembers up to 250,000 that lead only to their own table's folders. After that a check costs two listings of each catalog and one load of each table. |
+
+An expiry checks twice, so that it can still fail without a change. A `DROP` through REST gives the check ten seconds, and leaves a slower one to the collector. No catalog of thousands of tables was timed.
+
+## A table that cannot be checked
+Passing over a denied table deleted its files. No rule can tell garbage from the files of a table that we may not see, since that table's `write.data.path` may be any folder. So one unreadable table
+stops all deletion but that of unpublished files, the error names it, and the operator can vouch for it with `--assume-unshared`. That is a real price in a catalog with mixed rights. It is paid in space and in an error, where the old rule was paid in rows.
+
+A manifest that is *missing* is no such obstacle, once the same version of its table has lacked it twice. Stale twins have many.
+
+## One file, several spellings
+Files were known by their last name alone, so that `s3a://` could not make a live file look like garbage. A deleted `part-0.parquet` then stayed while any partition had one. They are now compared by a normalized path.
+A path of the table itself that seems to lie outside its folders may be a second mount, and still spares any file with its last two names.
+
+## Erased values in manifests
+| option | verdict |
+|---|---|
+| Write no `DELETED` entries | Other engines find conflicts and changes by them. |
+| Let an expiry replace the current snapshot with a clean copy | It promises to keep the current snapshot, on which other engines' streams and writes rest. |
+| **Drop the bounds at once, and let `optimize` drop earlier entries** | Chosen. An entry must have its partition, so a compaction that empties or leaves a partition needs a second run. |
+
+## What is not covered
+- An expiry waits 30 s for a coordinator's submissions, and then goes on. A query that takes longer to be accepted can still fail with `SNAPSHOT_GONE`. To fail the expiry instead would let any hanging catalog stop it.
+- No protocol keeps an import apart from a deletion that has already been decided.

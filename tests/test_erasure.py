@@ -1,0 +1,130 @@
+"""Deleted rows never return, and the steps that erase them leave their values in no file."""
+
+import math
+import re
+import uuid
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from pyiceberg.avro.file import AvroFile
+from pyiceberg.io.pyarrow import PyArrowFileIO
+from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
+from pyiceberg.typedef import Record
+
+from harness import Cluster
+from harness.services.gateway import Answer, Gateway
+from harness.services.s3 import s3_env
+from harness.tables.iceberg import delete_equal
+from harness.workloads.lake import ALWAYS, Lake, lake_cluster
+from harness.workloads.shared_files import files_below, on_disk
+
+pytestmark = pytest.mark.xdist_group("erasure")
+EXPIRE = "EXECUTE expire_snapshots(retention_threshold => '0s')"
+
+
+@pytest.fixture(scope="module")
+def own(tmp_path_factory, iceberg_rest):
+    folder = tmp_path_factory.mktemp("erasure")
+    more = [f"local=warehouse:{folder}/warehouse"]
+    with lake_cluster(folder / "cluster", iceberg_rest.url, more_catalogs=more) as own:
+        yield own
+
+
+@pytest.fixture
+def lake(own, iceberg_rest) -> Lake:
+    return Lake(*own, iceberg_rest.pyiceberg())
+
+
+def holders(folder: Path, text: str) -> list[str]:
+    def contents(file: Path) -> str:
+        if file.suffix == ".parquet":
+            return repr(pq.ParquetFile(file).read().to_pylist())
+        with AvroFile(PyArrowFileIO().new_input(str(file))) as records:
+            return repr(list(records))
+
+    return [file.name for file in files_below(folder) if text in contents(file)]
+
+
+@pytest.mark.parametrize("catalog", ["direct", "local"])
+@pytest.mark.parametrize("partitioning", ["", "WITH (partitioning = ARRAY['mail'])"])
+def test_erased_values_are_in_no_bound_and_no_partition(lake, catalog, partitioning):
+    table = f"local.default.{lake.schema}" if catalog == "local" else "t"
+    lake.direct(f"CREATE TABLE {table} (n, mail) {partitioning} AS VALUES (1, 'ann@x.test'), (2, 'zoe@x.test')")
+    folder = on_disk(lake.direct(f'SELECT "$path" FROM {table}')[0][0]).parents[2]
+    assert len(holders(folder, "zoe@")) >= 2
+    lake.direct(f"DELETE FROM {table} WHERE n = 2", f"ALTER TABLE {table} EXECUTE optimize")
+    lake.direct(f"ALTER TABLE {table} {EXPIRE}")
+    assert (holders(folder, "zoe@"), lake.direct(f"TABLE {table}")) == ([], [(1, "ann@x.test")])
+
+
+def test_a_namesake_of_a_live_file_is_erased_and_each_spelling_of_a_live_file_stays(lake):
+    table = lake.other.create_table((lake.schema, "t"), pa.schema({"n": pa.int64()}))
+    data = on_disk(table.location()) / "data"
+    files = [data / f"p={n}/part-0.parquet" for n in range(5)]
+    for n, file in enumerate(files):
+        file.parent.mkdir(parents=True)
+        pq.write_table(pa.table({"n": [n]}), file)
+    (data.parents[1] / "link").symlink_to(files[4].parent)
+    table.add_files([f"file://{file}" for file in files])
+    lake.direct("DELETE FROM t")
+    respelt = [f"file:{files[1]}", str(files[2]), f"file://{data}//p=3/./part-0.parquet"]
+    table.refresh().add_files([*respelt, f"file://{data.parents[1]}/link/part-0.parquet"])
+    lake.direct(f"ALTER TABLE t {EXPIRE}")
+    assert [file.exists() for file in files] == [False, True, True, True, True]
+
+
+def test_an_expiry_says_so_if_the_storage_refuses_to_delete(tmp_path, s3):
+    def refuse_each(request):
+        reason = "<Code>AccessDenied</Code><Message>Access Denied</Message>"
+        errors = [f"<Error>{key}{reason}</Error>" for key in re.findall("<Key>.*?</Key>", request.body.decode())]
+        return Answer(200, f"<DeleteResult>{''.join(errors)}</DeleteResult>".encode())
+
+    settings = {"catalog": f"w=warehouse:{s3.new_url()}", "stall_seconds": 20}
+    with Gateway(s3.endpoint) as gateway, Cluster(tmp_path, None, env=s3_env(gateway.url), coordinator=settings) as it:
+        client = it.start(1, 1).client()
+        client.query("CREATE TABLE w.default.t AS SELECT 1 AS n")
+        client.query("CREATE OR REPLACE TABLE w.default.t AS SELECT 2 AS n")
+        # A refusal of all deletes is found before the commit, and one of the data files only after it.
+        for refused, code, snapshots in [("", "PERMISSION_DENIED", 2), ("parquet", "COMMIT_UNKNOWN", 1)]:
+            gateway.clear()
+            gateway.on(rf"(?s)^POST \S*\?delete.*{refused}", refuse_each, ALWAYS)
+            error = client.wait_ended(client.submit(f"ALTER TABLE w.default.t {EXPIRE}")["id"])["error"]
+            assert error and error["code"] == code and "AccessDenied" in error["message"]
+            assert client.query('SELECT count(*) FROM w.default."t$snapshots"').rows == [(snapshots,)]
+
+
+def test_a_merge_of_manifests_that_loses_a_round_to_an_upgrade_brings_no_rows_back(lake):
+    def upgrade(request):
+        lake.direct("ALTER TABLE t SET PROPERTIES format_version = 2", "DELETE FROM t WHERE n > 10")
+        return request.forward()
+
+    lake.direct("CREATE TABLE t (n) WITH (format_version = 1) AS VALUES 1, 11", "INSERT INTO t VALUES 2, 12")
+    lake.gateway.on("^POST .*add-snapshot", upgrade)
+    assert (lake.run("ALTER TABLE t EXECUTE optimize_manifests"), lake.contents()) == ("complete", {"t": [1, 2]})
+
+
+def test_deletes_from_partitions_by_uuid_are_listed_without_bounds(lake):
+    """Iceberg's Java library orders UUIDs as signed numbers, and would take these two for an empty range."""
+    table = lake.other.create_table((lake.schema, "t"), pa.schema({"tenant": pa.uuid(), "n": pa.int64()}))
+    table.update_spec().add_identity("tenant").commit()
+    schema = pa.schema([pa.field("n", pa.int64(), metadata={"PARQUET:field_id": "2"})])
+    with table.transaction() as transaction, transaction.update_snapshot().fast_append() as append:
+        for digit in "1e":
+            pq.write_table(pa.table({"n": [1, 2]}, schema), file := on_disk(table.location()) / f"{digit}.parquet")
+            described = {"file_path": str(file), "record_count": 2, "file_size_in_bytes": file.stat().st_size}
+            kind = {"content": DataFileContent.DATA, "file_format": FileFormat.PARQUET}
+            append.append_data_file(
+                DataFile.from_args(partition=Record(uuid.UUID(digit * 32).bytes), **described, **kind)
+            )
+    assert lake.direct("DELETE FROM t WHERE n = 1", "SELECT n FROM t") == [(2,), (2,)]
+    [deletes] = [it for it in table.refresh().current_snapshot().manifests(table.io) if it.content]
+    assert deletes.partitions is None
+
+
+def test_an_equality_delete_of_the_partition_zero_spares_minus_zero(lake):
+    lake.direct("CREATE TABLE t (n, p) WITH (partitioning = ARRAY['p']) AS VALUES (1, 0e0), (2, 0e0), (1, -0e0)")
+    delete_equal(lake.table(), {"n": [1]}, [0.0])
+    for sql in ("SELECT 1", "ALTER TABLE t EXECUTE optimize"):
+        assert [(n, math.copysign(1, p)) for n, p in lake.direct(sql, "TABLE t ORDER BY n")] == [(1, -1), (2, 1)]

@@ -1,0 +1,286 @@
+"""No statement or collector deletes a file that a table or a query needs, and true garbage goes all the same."""
+
+import itertools
+import os
+import random
+import re
+import time
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from pyiceberg.table import StaticTable
+
+from harness import wait_until
+from harness.services.gateway import Answer
+from harness.workloads.lake import ALWAYS, Lake, lake_cluster
+from harness.workloads.shared_files import files_below, import_files, needed_files, on_disk
+
+pytestmark = pytest.mark.xdist_group("shared_files")
+EXPIRE = "EXECUTE expire_snapshots(retention_threshold => '0s')"
+ORPHANS = "EXECUTE remove_orphan_files"
+NO_GC = "WITH (extra_properties = MAP(ARRAY['gc.enabled'], ARRAY['false']))"
+OWN_FILE = r"(metadata|data|data/[0-9a-f]{32})/[^/]+"
+ONE = pa.table({"n": pa.array([1], pa.int32())})
+
+
+@pytest.fixture(scope="module")
+def own(tmp_path_factory, iceberg_rest):
+    folder = tmp_path_factory.mktemp("shared-files")
+    more = [f"local=warehouse:{folder}/warehouse"]
+    settings = {"retention_seconds": 8, "reuse": "off"}
+    with lake_cluster(folder / "cluster", iceberg_rest.url, more_catalogs=more, **settings) as own:
+        yield own
+
+
+@pytest.fixture
+def lake(own, iceberg_rest) -> Lake:
+    iceberg_rest.clear()
+    return Lake(*own, iceberg_rest.pyiceberg())
+
+
+def load(lake: Lake, name: str):
+    return lake.other.load_table((lake.schema, name))
+
+
+def create(lake: Lake, name: str, **options):
+    return lake.other.create_table((lake.schema, name), ONE.schema, **options)
+
+
+def create_in_warehouse(lake: Lake, options: str = "") -> tuple[str, StaticTable]:
+    name = f"local.default.{lake.schema}"
+    files = lake.direct(
+        f"CREATE TABLE {name} {options} AS SELECT 1 AS n",
+        f'SELECT file FROM local.default."{lake.schema}$metadata_log_entries"',
+    )
+    return name, StaticTable.from_metadata(max(files)[0])
+
+
+def drop_and_collect(lake: Lake, table: str) -> None:
+    query = lake.submit(f"DROP TABLE {table}")
+    assert lake.ending(query) == "complete"
+    notes = lake.cluster.folder / "store/writes" / query
+    assert notes.parent.exists()
+    wait_until(lambda: not list(notes.glob("*")), "the drop to be collected")
+
+
+def make_old(folder: Path) -> None:
+    for file in files_below(folder):
+        os.utime(file, (time.time() - 8 * 86_400,) * 2)
+
+
+def plant_orphan(table) -> Path:
+    orphan = on_disk(table.location()) / "data/orphan.parquet"
+    orphan.parent.mkdir(exist_ok=True)
+    orphan.touch()
+    make_old(on_disk(table.location()))
+    return orphan
+
+
+def missing(files: set[Path]) -> set[Path]:
+    return {file for file in files if not file.exists()}
+
+
+def deny(_) -> Answer:
+    return Answer.of_catalog(403, "ForbiddenException")
+
+
+@pytest.mark.parametrize("sharing", ["registered", "imported"])
+@pytest.mark.parametrize("statement", ["DROP TABLE t", f"ALTER TABLE t {EXPIRE}"])
+def test_only_the_files_that_no_other_table_has_are_deleted(lake, sharing, statement):
+    lake.direct("CREATE TABLE t AS SELECT 1 AS n")
+    if sharing == "registered":
+        lake.other.register_table((lake.schema, "u"), lake.table().metadata_location)
+    else:
+        import_files(create(lake, "u"), lake.table())
+    lake.direct("CREATE OR REPLACE TABLE t AS SELECT 2 AS n", "CREATE OR REPLACE TABLE t AS SELECT 3 AS n")
+    folder, shared = on_disk(lake.table().location()), needed_files([load(lake, "u")])
+    assert lake.run(statement) == "complete"
+    lake.wait_until_tidy()
+    assert not missing(shared)
+    assert files_below(folder) <= needed_files(map(lake.other.load_table, lake.other.list_tables(lake.schema)))
+
+
+def test_a_file_that_only_an_importer_has_is_no_orphan(lake):
+    lake.direct("CREATE TABLE t AS SELECT 1 AS n")
+    import_files(create(lake, "u"), lake.table())
+    first = lake.table().current_snapshot().snapshot_id
+    lake.direct("CREATE OR REPLACE TABLE t AS SELECT 2 AS n")
+    lake.table().maintenance.expire_snapshots().by_id(first).commit()
+    shared, orphan = needed_files([load(lake, "u")]), plant_orphan(lake.table())
+    lake.direct(f"ALTER TABLE t {ORPHANS}")
+    assert missing(shared | {orphan}) == {orphan}
+
+
+@pytest.mark.parametrize("catalog", ["lake", "local"])
+def test_a_drop_deletes_nothing_of_a_table_without_gc(lake, catalog):
+    lake.direct(f"CREATE TABLE t {NO_GC} AS SELECT 1 AS n")
+    name, table = ("t", lake.table()) if catalog == "lake" else create_in_warehouse(lake, NO_GC)
+    files = needed_files([table])
+    drop_and_collect(lake, name)
+    assert (missing(files), lake.leftovers()) == (set(), [])
+
+
+def test_a_drop_spares_what_a_table_of_another_catalog_has(lake):
+    name, table = create_in_warehouse(lake)
+    files = needed_files([table])
+    lake.other.register_table((lake.schema, "twin"), table.metadata_location)
+    drop_and_collect(lake, "twin")
+    assert not missing(files)
+    import_files(create(lake, "u"), table)
+    drop_and_collect(lake, name)
+    assert missing(files) == {file for file in files if file.suffix != ".parquet"}
+
+
+def test_a_drop_spares_an_imported_file_outside_its_table(lake, tmp_path):
+    pq.write_table(ONE, imported := tmp_path / "imported.parquet")
+    create(lake, "t").add_files([str(imported)])
+    files = needed_files([lake.table()])
+    drop_and_collect(lake, "t")
+    assert missing(files) == files - {imported}
+
+
+def test_an_expiry_spares_a_table_that_lies_within_its_own(lake):
+    lake.direct("CREATE TABLE t (n int)")
+    create(lake, "nested", location=f"{lake.table().location()}/staging").append(ONE)
+    import_files(lake.table(), load(lake, "nested"))
+    files = needed_files([load(lake, "nested")])
+    lake.direct("DELETE FROM t", f"ALTER TABLE t {EXPIRE}")
+    assert not missing(files)
+
+
+def test_a_table_that_cannot_be_checked_stops_deletion_until_it_can(lake):
+    lake.direct("CREATE TABLE t AS SELECT 1 AS n", "CREATE OR REPLACE TABLE t AS SELECT 2 AS n")
+    create(lake, "guest", properties={"write.data.path": f"{lake.table().location()}/data/guest"}).append(ONE)
+    plant_orphan(before := lake.table())
+    folder, guests = on_disk(before.location()), needed_files([load(lake, "guest")])
+    files, named = files_below(folder), needed_files([before])
+    lake.gateway.on(r"^GET \S+/tables/guest", deny, ALWAYS)
+    for procedure in (ORPHANS, EXPIRE):
+        error = lake.client.wait_ended(lake.submit(f"ALTER TABLE t {procedure}"))["error"]
+        assert error and error["code"] == "PERMISSION_DENIED" and f"lake.{lake.schema}.guest" in error["message"]
+    assert lake.table().metadata_location == before.metadata_location
+    assert (lake.run("DROP TABLE t"), files_below(folder)) == ("complete", files)
+    lake.gateway.on(r"^GET \S+/tables/guest", lambda request: request.forward(), ALWAYS)
+    lake.wait_until_tidy()
+    assert missing(named | guests) == named
+
+
+def test_a_table_that_is_assumed_unshared_stops_nothing(tmp_path, iceberg_rest):
+    with lake_cluster(tmp_path, iceberg_rest.url, assume_unshared="lake.unshared") as own:
+        lake = Lake(*own, iceberg_rest.pyiceberg())
+        lake.other.create_namespace("unshared")
+        lake.other.create_table("unshared.denied", ONE.schema)
+        lake.gateway.on(r"^GET \S+/tables/denied", deny, ALWAYS)
+        lake.direct("CREATE TABLE t AS SELECT 1 AS n")
+        orphan = plant_orphan(lake.table())
+        assert (lake.run(f"ALTER TABLE t {ORPHANS}"), orphan.exists()) == ("complete", False)
+
+
+def test_a_live_query_keeps_its_files_through_a_second_expiry_and_a_drop(lake):
+    lake.direct("CREATE TABLE t AS SELECT 1 AS n", "INSERT INTO t VALUES 2", "ALTER TABLE t EXECUTE optimize")
+    first, folder = lake.table().history()[0].snapshot_id, on_disk(lake.table().location())
+    # Without a worker, the query stays live.
+    worker, readers = lake.cluster.workers[-1], []
+    worker.kill()
+    lake.cluster.wait_until_gone(worker)
+
+    def read(request):
+        readers.append(lake.submit(f"SELECT n FROM t FOR VERSION AS OF {first} ORDER BY n", "direct"))
+        return request.forward()
+
+    try:
+        lake.gateway.on("^POST .*remove-snapshots", read)
+        for sql in (f"ALTER TABLE t {EXPIRE[:-1]}, retain_last => 2)", f"ALTER TABLE t {EXPIRE}", "DROP TABLE t"):
+            assert lake.run(sql) == "complete"
+        assert lake.leftovers()
+    finally:
+        lake.cluster.add_worker()
+    assert lake.client.result(readers[0]).rows == [(1,)]
+    lake.wait_until_tidy()
+    assert not list(folder.rglob("*.metadata.json"))
+
+
+def test_an_expiry_that_has_lost_a_new_tag_says_so_and_keeps_its_files(lake):
+    lake.direct("CREATE TABLE t AS SELECT 1 AS n", "CREATE OR REPLACE TABLE t AS SELECT 2 AS n")
+    files = needed_files([lake.table()])
+
+    def tag(request):
+        lake.table().manage_snapshots().create_tag(lake.table().history()[0].snapshot_id, "audit").commit()
+        return request.forward()
+
+    lake.gateway.on("^POST .*remove-snapshots", tag)
+    error = lake.client.wait_ended(lake.submit(f"ALTER TABLE t {EXPIRE}"))["error"]
+    assert not missing(files)
+    assert error["code"] == "COMMIT_UNKNOWN" and "'audit'" in error["message"]
+    [file] = [word for word in error["message"].split() if word.endswith(".metadata.json")]
+    lake.other.register_table((lake.schema, "u"), file)
+    assert lake.direct("SELECT n FROM u FOR VERSION AS OF 'audit'") == [(1,)]
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("SHARED_FILES_SEEDS", 3))))
+def test_random_deleters_over_tables_that_share_files_while_lookups_fail(lake, seed):
+    rng, numbers = random.Random(seed), itertools.count()
+    names: list[str] = []
+
+    def add_table() -> None:
+        new, source = f"t{next(numbers)}", load(lake, rng.choice(names)) if names else None
+        match rng.choice(["plain", "twin", "importer", "nested", "guest"]) if source else "plain":
+            case "plain":
+                lake.direct(f"CREATE TABLE {new} AS SELECT 0 AS n")
+            case "twin":
+                lake.other.register_table((lake.schema, new), source.metadata_location)
+            case "importer":
+                import_files(create(lake, new), source)
+            case "nested":
+                create(lake, new, location=f"{source.location()}/{rng.choice(['data/', ''])}{new}").append(ONE)
+                import_files(source, load(lake, new))
+            case "guest":
+                create(lake, new, properties={"write.data.path": f"{source.location()}/data/{new}"}).append(ONE)
+        names.append(new)
+
+    def break_a_lookup(target: str) -> None:
+        others = [rf"/tables/{name}\b" for name in names if name != target]
+        route = rng.choice([*others, r"/namespaces(\?\S*)? ", rf"/{lake.schema}/tables(\?\S*)? "])
+        answer, times = rng.choice(
+            [
+                (Answer.of_catalog(403, "ForbiddenException"), ALWAYS),
+                (Answer.of_catalog(400, "BadRequestException"), 1),
+                (Answer.of_catalog(404, "NoSuchTableException"), 1),
+                (Answer.of_catalog(429, "TooManyRequests"), 4),
+                (Answer.of_catalog(503, "ServiceUnavailableException"), 4),
+                (Answer(200, b"<html>Sign in</html>"), 2),
+                (None, 2),
+            ]
+        )
+        lake.gateway.on(rf"^GET \S*{route}", lambda _: answer, times)
+
+    def needed() -> set[Path]:
+        return needed_files(load(lake, name) for name in names)
+
+    for step in range(24):
+        while len(names) < 2 or (len(names) < 5 and rng.random() < 0.3):
+            add_table()
+        table = load(lake, name := rng.choice(names))
+        earlier = rng.choice(table.snapshots()).snapshot_id
+        changes = [f"INSERT INTO {name} VALUES {step}", f"CREATE OR REPLACE TABLE {name} AS SELECT {step} AS n"]
+        changes += [f"ALTER TABLE {name} EXECUTE {it}" for it in ("optimize", f"rollback_to_snapshot({earlier})")]
+        deleters = [f"DROP TABLE {name}", f"ALTER TABLE {name} {EXPIRE}", f"ALTER TABLE {name} {ORPHANS}"]
+        sql, before = rng.choice(rng.choice([changes, deleters])), needed()
+        # A deleter answers for the files that its table had in its own location.
+        own = {it for it in needed_files([table]) if re.fullmatch(rf"{on_disk(table.location())}/{OWN_FILE}", str(it))}
+        own = {plant_orphan(table)} if sql.endswith(ORPHANS) else own if sql in deleters else set()
+        is_faulty = sql in deleters and rng.random() < 0.6
+        if is_faulty:
+            break_a_lookup(name)
+        ending = lake.run(sql)
+        lake.gateway.on("^GET ", lambda request: request.forward(), ALWAYS)
+        lake.wait_until_tidy()
+        has_twin = [load(lake, it).location() for it in names if it != name].count(table.location())
+        assert ending == "complete" or is_faulty or (ending == "NOT_SUPPORTED" and has_twin), (step, sql, ending)
+        if sql.startswith("DROP") and ending == "complete":
+            names.remove(name)
+        after = needed()
+        assert not missing(after), (step, sql)
+        assert missing(own) == own - after if ending == "complete" else not missing(before), (step, sql, ending)
