@@ -67,6 +67,10 @@ impl<T: ObjectStore> ObjectStore for ExactKeys<T> {
         self.0.list(prefix).map_ok(restore_object).boxed()
     }
 
+    fn list_with_offset(&self, prefix: Option<&Path>, offset: &Path) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.0.list_with_offset(prefix, offset).map_ok(restore_object).boxed()
+    }
+
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
         let mut listing = self.0.list_with_delimiter(prefix).await?;
         listing.objects = listing.objects.into_iter().map(restore_object).collect();
