@@ -1,10 +1,11 @@
 """The cursor of DB-API 2.0."""
 
+import contextlib
 import itertools
 from collections.abc import Iterable, Iterator, Sequence
 from typing import TYPE_CHECKING, Any, Self
 
-from .errors import InterfaceError, ProgrammingError
+from .errors import Error, InterfaceError, ProgrammingError
 from .query import Query
 from .values import rows_of
 
@@ -31,8 +32,9 @@ class Cursor:
         """Waits for the first page, so that a statement's error is raised here as a rule, and a write has ended."""
         if self._is_closed:
             raise InterfaceError("the cursor is closed")
-        self.query, self._rows, self.rowcount = None, None, -1
-        self.query = self.connection.sql(sql, parameters or ())
+        self._abandon_result()
+        self.query, self.rowcount = None, -1
+        self.query = self.connection.sql(sql, () if parameters is None else parameters)
         pages = self.query.pages(keep_zones=True)
         first = next(pages)
         self._rows = _Rows(itertools.chain([first], pages), self.query.columns)
@@ -68,10 +70,16 @@ class Cursor:
         pass
 
     def close(self) -> None:
+        self._is_closed = True
+        self._abandon_result()
+
+    def _abandon_result(self) -> None:
         """Cancels a query whose result is not whole yet, since nobody will read it."""
-        if self._rows is not None and not self._rows.has_ended:
-            self.query.cancel()
-        self._rows, self._is_closed = None, True
+        rows, self._rows = self._rows, None
+        if rows is not None and not rows.has_ended and not self.query._writes:
+            # A query that has expired meanwhile needs no cancel, and must not fail the next statement.
+            with contextlib.suppress(Error):
+                self.query.cancel()
 
     def __enter__(self) -> Self:
         return self

@@ -55,8 +55,19 @@ pub(crate) fn resolve(sql: &str, context: &Context) -> Result<Request, QueryErro
             let bound = bind_parameters(&inner, &parameters, sql).map_err(render)?;
             request(parse(&bound).map_err(|error| error.render(&bound))?, &bound, context)
         }
-        statement => request(statement, sql, context),
+        statement => {
+            if is_carried_out(&statement) && sql.contains('?') {
+                bind_parameters(sql, &[], sql).map_err(render)?;
+            }
+            request(statement, sql, context)
+        }
     }
+}
+
+/// Such a statement needs a value for each `?`. One that is only described or explained takes NULL for it.
+fn is_carried_out(statement: &Statement) -> bool {
+    use Statement::{Call, Explain, Query, ShowStats, Write};
+    matches!(statement, Query(_) | Write(..) | Call(_) | ShowStats(_) | Explain { kind: ExplainKind::Analyze, .. })
 }
 
 fn request(statement: Statement, sql: &str, context: &Context) -> Result<Request, QueryError> {

@@ -266,7 +266,7 @@ mod tests {
     #[test]
     fn a_prepared_statement_becomes_its_text() {
         let query = |text: &str| Ok(Command::Query(text.into()));
-        assert_eq!(run("EXECUTE s USING -1;", "SELECT 'é?', 1-?"), query("SELECT 'é?', 1- (+-1) "));
+        assert_eq!(run("EXECUTE s USING -1;", "SELECT 'é?', 1-?"), query("SELECT 'é?', 1- (-1) "));
         assert_eq!(run("EXPLAIN ANALYZE EXECUTE s USING 1", "SELECT ?"), query("EXPLAIN ANALYZE SELECT  1 "));
         assert_eq!(run("DESCRIBE input", ""), query("DESCRIBE input"));
         assert_eq!(run("EXECUTE s", "USE a"), Ok(Command::Use { catalog: None, schema: "a".into() }));

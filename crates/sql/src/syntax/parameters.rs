@@ -16,9 +16,22 @@ const BEFORE_A_KEY: [&str; 6] = ["by", "all", "distinct", ",", "(", "-"];
 /// Each `?`, and whether it may be a key of `ORDER BY` or the like.
 fn marks(sql: &str) -> Result<Vec<(Span, bool)>> {
     let spans = std::iter::once(Span::default()).chain(tokenize(sql)?.into_iter().map(|token| token.span));
-    let opens_key = |before: Span| BEFORE_A_KEY.iter().any(|word| word.eq_ignore_ascii_case(before.text(sql)));
-    let marks = spans.tuple_windows().filter(|(_, span)| span.text(sql) == "?");
-    Ok(marks.map(|(before, mark)| (mark, opens_key(before))).collect())
+    let is_any = |span: Span, words: &[&str]| words.iter().any(|word| word.eq_ignore_ascii_case(span.text(sql)));
+    // Keys stand only after `BY` or `DISTINCT ON`, up to the bracket that closes their query, and in no list of `IN`.
+    let (mut among_keys, mut outside) = (false, Vec::new());
+    let mut marks = Vec::new();
+    for (before, span) in spans.tuple_windows() {
+        match span.text(sql) {
+            "?" => marks.push((span, among_keys && is_any(before, &BEFORE_A_KEY))),
+            "(" => {
+                outside.push(among_keys);
+                among_keys &= !is_any(before, &["in"]);
+            }
+            ")" => among_keys = outside.pop().unwrap_or(among_keys),
+            _ => among_keys |= is_any(span, &["by", "on"]),
+        }
+    }
+    Ok(marks)
 }
 
 pub fn count_parameters(sql: &str) -> Result<usize> {

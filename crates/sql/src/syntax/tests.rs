@@ -170,7 +170,7 @@ fn a_parameter_stays_one_value() {
     let source = r"EXECUTE s USING '\'' OR ?, --', -1, 1 + 2";
     let Statement::Execute { parameters, .. } = tree(source) else { unreachable!() };
     let bound = bind_parameters("SELECT '?', ?, -- ?\n 1-?, ?*3", &parameters, source).unwrap();
-    assert_alike(&[(&bound, r"SELECT '?', '\'' OR ?, --', 1 - (+-1), (1 + 2) * 3")]);
+    assert_alike(&[(&bound, r"SELECT '?', '\'' OR ?, --', 1 - (-1), (1 + 2) * 3")]);
     assert!(bind_parameters("SELECT ?", &parameters, source).is_err());
 }
 
