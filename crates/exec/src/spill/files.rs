@@ -4,9 +4,10 @@
 //! is therefore written in frames whose lengths and checksums stay in memory, and no byte is handed back before its
 //! frame has been checked. That also catches a file that was cut short, and a write that the disk lost or misplaced.
 
+use std::fs::File;
 use std::io::{self, Write};
-use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -37,7 +38,9 @@ pub struct Folder(pub PathBuf);
 impl Folder {
     pub(super) fn create(&self) -> io::Result<Contents> {
         std::fs::create_dir_all(&self.0)?;
-        Ok(Contents { file: NamedTempFile::new_in(&self.0)?, written: Mutex::default() })
+        // `NamedTempFile::new_in` would drop the system's error number, by which a failure is put down to the disk.
+        let open = |path: &Path| File::options().read(true).write(true).create_new(true).mode(0o600).open(path);
+        Ok(Contents { file: tempfile::Builder::new().make_in(&self.0, open)?, written: Mutex::default() })
     }
 }
 
@@ -184,5 +187,11 @@ mod tests {
             assert_eq!(read_back(flip).await, Err(ErrorCode::DiskFailed), "a bit at {at}");
             assert_eq!(read_back(|file| file.set_len(at).unwrap()).await, Err(ErrorCode::DiskFailed), "cut at {at}");
         }
+    }
+
+    #[test]
+    fn a_file_that_cannot_be_created_is_a_failure_of_the_disk() {
+        let error = Folder("/proc".into()).create_temp_file("").err().unwrap();
+        assert_eq!(holdfast_functions::classify(&error).code, ErrorCode::DiskFailed);
     }
 }

@@ -70,6 +70,8 @@ impl<'a> BoundsBuilder<'a> {
 }
 
 /// Decodes Iceberg's binary form of single values. A bound that does not decode is unknown.
+///
+/// Caches keep these arrays, so views are compacted: their builder takes 8 KiB for the first value of over 12 bytes.
 fn array<'a>(kind: &PrimitiveType, values: impl Iterator<Item = Option<&'a [u8]>>) -> Parsed<ArrayRef> {
     let data_type = types::data_type(kind);
     let plain: ArrayRef = match data_type {
@@ -79,8 +81,10 @@ fn array<'a>(kind: &PrimitiveType, values: impl Iterator<Item = Option<&'a [u8]>
                 .collect::<BooleanArray>(),
         ),
         // DuckDB 1.5 truncates a bound in the middle of a character.
-        DataType::Utf8View => Arc::new(values.map(|bytes| str::from_utf8(bytes?).ok()).collect::<StringViewArray>()),
-        DataType::BinaryView => Arc::new(values.collect::<BinaryViewArray>()),
+        DataType::Utf8View => {
+            Arc::new(values.map(|bytes| str::from_utf8(bytes?).ok()).collect::<StringViewArray>().gc())
+        }
+        DataType::BinaryView => Arc::new(values.collect::<BinaryViewArray>().gc()),
         // A bound that was cut short does not fit, and the cast makes it unknown.
         DataType::FixedSizeBinary(_) => Arc::new(values.collect::<BinaryArray>()),
         DataType::Int32 | DataType::Date32 => Arc::new(numbers::<Int32Type>(kind, values, |literal| match literal {
@@ -116,4 +120,12 @@ fn numbers<'a, T: ArrowPrimitiveType>(
     number: impl Fn(&PrimitiveLiteral) -> Option<T::Native>,
 ) -> PrimitiveArray<T> {
     values.map(|bytes| number(&types::bound(bytes?, kind)?)).collect()
+}
+
+#[test]
+fn one_bound_takes_about_its_own_size() {
+    for kind in [PrimitiveType::String, PrimitiveType::Binary] {
+        let bounds = array(&kind, [Some(b"thirteen long".as_slice())].into_iter()).unwrap();
+        assert!(bounds.get_buffer_memory_size() < 256, "{kind}: {}", bounds.get_buffer_memory_size());
+    }
 }
