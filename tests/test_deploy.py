@@ -55,6 +55,11 @@ def render(**values: object) -> list[dict]:
     return [resource for resource in yaml.safe_load_all(helm("template", "sql", values=values)) if resource]
 
 
+def test_a_bare_off_turns_reuse_off():
+    settings = yaml.safe_load("reuse: off")
+    assert "--reuse=off" in helm("template", "sql", values={"coordinators": {"settings": settings}})
+
+
 def test_the_dockerfile_passes_its_linter_and_has_the_right_compiler():
     subprocess.run([paths.tool("hadolint"), paths.ROOT / "deploy/Dockerfile"], check=True)
     assert f"FROM rust:{PACKAGE['rust-version']}-" in (paths.ROOT / "deploy/Dockerfile").read_text()

@@ -37,7 +37,8 @@ app.kubernetes.io/component: {{ . }}
 {{- .Values.ledger | default (print "etcd://" (join "," $members)) }}
 {{- end }}
 
-{{/* Settings as a command line. A list repeats its option, and JSON keeps a large number from becoming 1e+06. */}}
+{{/* Settings as a command line. A list repeats its option, and JSON keeps a large number from becoming 1e+06.
+     False leaves a switch out. But YAML also reads a bare `off` as false, and that is a value of `reuse`. */}}
 {{- define "holdfast.options" -}}
 {{- range $name, $setting := . }}
 {{- range kindIs "slice" $setting | ternary $setting (list $setting) }}
@@ -47,6 +48,8 @@ app.kubernetes.io/component: {{ . }}
 - --{{ $name }}={{ toJson . }}
 {{- else if . }}
 - --{{ $name }}
+{{- else if eq $name "reuse" }}
+- --reuse=off
 {{- end }}
 {{- end }}
 {{- end }}
