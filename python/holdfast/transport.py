@@ -26,7 +26,7 @@ FIRST_TIMEOUT_SECONDS = 8
 # With another coordinator to go to, a request that has taken this long makes the client ask whether this one is there
 # at all, and allow as long for that. It doubles too, in case they are all slow.
 FIRST_PROBE_SECONDS = 0.5
-# An address that has never answered is more likely mistyped than failing over.
+# An address that has never answered, nor even taken a request, is more likely mistyped than failing over.
 FIRST_ANSWER_SECONDS = 10
 # Coordinators on spot machines come and go.
 DISCOVER_EVERY_SECONDS = 60
@@ -63,7 +63,7 @@ class Transport:
         stop = stop or threading.Event()
         started, timeout, probe = time.monotonic(), FIRST_TIMEOUT_SECONDS, FIRST_PROBE_SECONDS
         # A coordinator that is frozen, or behind a gateway, may get to it after another has said no.
-        is_on_its_way = False
+        is_on_its_way, is_slow = False, False
         while True:
             pause = random.uniform(0.15, 0.5)
             refusal, silence = None, None
@@ -75,6 +75,7 @@ class Transport:
                     probe *= 2 if isinstance(error, ReadTimeoutError) else 1
                     if isinstance(error, SSLError) and not self._has_answered:
                         raise errors.OperationalError(f"no trusted connection to {url}: {error}") from None
+                    is_slow |= isinstance(error, ReadTimeoutError)
                     timeout *= 2 if isinstance(error, ReadTimeoutError) else 1
                     silence = silence or errors.OperationalError(f"no answer from {url}: {error}", retryable=True)
                     silence.is_unsettled = True
@@ -91,7 +92,8 @@ class Transport:
                 is_on_its_way |= refusal.code is None
                 if (seconds := response.headers.get("Retry-After", "")).isdigit():
                     pause = max(pause, int(seconds))
-            patience = self._retry_seconds if self._has_answered else min(self._retry_seconds, FIRST_ANSWER_SECONDS)
+            is_there = self._has_answered or is_slow
+            patience = self._retry_seconds if is_there else min(self._retry_seconds, FIRST_ANSWER_SECONDS)
             if time.monotonic() - started >= patience or stop.wait(pause):
                 raise refusal or silence
 

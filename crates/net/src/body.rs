@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::extract::{FromRequest, Request};
 use axum::http::StatusCode;
 use futures::StreamExt;
-use holdfast_protocol::ErrorCode;
+use holdfast_protocol::{ErrorCode, QueryError};
 use hyper::body::Body;
 use serde::de::DeserializeOwned;
 
@@ -40,9 +40,7 @@ impl Payer {
     }
 
     async fn pay(&self, bytes: usize) -> Result<(), ApiError> {
-        // Not 429, which says that a query will not run. This may repeat a submission that was accepted.
-        let busy = |error| ApiError::from(error).with_status(StatusCode::SERVICE_UNAVAILABLE);
-        let _ = self.charge.set(self.allowance.charge(&self.user, bytes).await.map_err(busy)?);
+        let _ = self.charge.set(self.allowance.charge(&self.user, bytes).await.map_err(unread)?);
         Ok(())
     }
 }
@@ -78,11 +76,12 @@ async fn read(request: Request) -> Result<Vec<u8>, ApiError> {
     }
     let deadline = tokio::time::Instant::now() + READ_TIMEOUT;
     let mut chunks = request.into_body().into_data_stream();
+    let incomplete = |why: &str| unread(QueryError::new(ErrorCode::Overloaded, format!("{why}; send it again")));
     let (mut body, mut seen_bytes) = (Vec::new(), 0);
     while seen_bytes <= MAX_DISCARDED_BYTES {
         let next = tokio::time::timeout_at(deadline, chunks.next()).await;
-        let Some(chunk) = next.map_err(|_| bad("the body took too long to arrive"))? else { break };
-        let chunk = chunk.map_err(|error| bad(format!("the body was cut short: {error}")))?;
+        let Some(chunk) = next.map_err(|_| incomplete("the body took too long to arrive"))? else { break };
+        let chunk = chunk.map_err(|error| incomplete(&format!("the body was cut short: {error}")))?;
         seen_bytes += chunk.len();
         if seen_bytes <= MAX_BODY_BYTES {
             body.extend_from_slice(&chunk);
@@ -92,6 +91,11 @@ async fn read(request: Request) -> Result<Vec<u8>, ApiError> {
         return Err(ApiError::new(ErrorCode::BodyTooLarge, "a request body may hold at most 4 MiB"));
     }
     Ok(body)
+}
+
+/// A request that was not read may repeat a submission that was accepted. A 400 or a 429 would say that it will not run.
+fn unread(error: QueryError) -> ApiError {
+    ApiError::from(error).with_status(StatusCode::SERVICE_UNAVAILABLE)
 }
 
 fn bad(message: impl Into<String>) -> ApiError {

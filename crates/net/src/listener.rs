@@ -32,6 +32,8 @@ use crate::{ApiError, NodeSettings, SetupError, api_error, client, sites, tls};
 
 /// A whole fleet dials a new coordinator at once.
 const BACKLOG: u32 = 4096;
+/// Trino's Java clients send a header for each prepared statement that is open.
+const MAX_HEADERS: usize = 4096;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a connection may go without sending a whole request head. Longer than load balancers keep theirs idle.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
@@ -203,6 +205,7 @@ where
 {
     let mut http = hyper::server::conn::http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(MAX_HEAD_BYTES);
+    http.max_headers(MAX_HEADERS);
     // Otherwise an answer might be copied, and its charge end before it has been sent.
     http.writev(true);
     let router = TowerToHyperService::new(router);

@@ -106,6 +106,25 @@ async fn each_route_admits_only_whom_it_names() {
 }
 
 #[tokio::test]
+async fn a_request_may_have_a_header_for_each_of_many_prepared_statements() {
+    let url = serve(&NodeSettings::default()).await;
+    let request = user_client(&[], None, None).unwrap().get(format!("{url}/inverse/1"));
+    let prepare = |request: RequestBuilder, n| request.header("X-Trino-Prepared-Statement", format!("s{n}=SELECT+{n}"));
+    assert_eq!((0..1000).fold(request, prepare).send().await.unwrap().status(), 200);
+}
+
+#[tokio::test]
+async fn a_body_that_does_not_arrive_gets_no_final_refusal() {
+    let url = serve(&NodeSettings::default()).await;
+    let mut stream = TcpStream::connect(url.strip_prefix("http://").unwrap()).await.unwrap();
+    stream.write_all(b"POST /body HTTP/1.1\r\nHost: localhost\r\nContent-Length: 9\r\n\r\n\"half").await.unwrap();
+    stream.shutdown().await.unwrap();
+    let mut reply = String::new();
+    stream.read_to_string(&mut reply).await.unwrap();
+    assert!(reply.starts_with("HTTP/1.1 503") && reply.contains(r#""retryable":true"#), "{reply}");
+}
+
+#[tokio::test]
 async fn a_link_needs_the_secret_a_trusted_certificate_and_the_same_version() {
     let (dir, other_dir) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let settings = secured(dir.path());

@@ -8,6 +8,7 @@ use holdfast_protocol::{ErrorCode, QueryError, QueryId};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::held::Kept;
 use crate::service::QueryService;
 
 /// Each coordinator holds up to this part of a user's share of the ledger.
@@ -29,7 +30,7 @@ struct Account {
 }
 
 impl HeldQuota {
-    /// Any coordinator may have started a statement. The ledger is asked about that only when room is short.
+    /// Any coordinator may have started or withdrawn a statement. That is looked up only when room is short.
     pub async fn charge(&self, service: &QueryService, user: &str, id: &QueryId, bytes: u64) -> Result<(), QueryError> {
         let (bytes, limit_bytes) = (bytes.max(LEAST_BYTES), service.settings.user_ledger_bytes / PARTS);
         for _ in 0..MOST_LOOKED_UP {
@@ -49,6 +50,7 @@ impl HeldQuota {
             if other == *id
                 || since.elapsed() > CHARGED_FOR
                 || !matches!(service.logs.read(&other).await?, Found::Nothing)
+                || matches!(service.held_writes.read(&other).await?, Some(Kept::Withdrawn { .. }))
             {
                 self.release(user, &other);
             }
