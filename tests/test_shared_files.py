@@ -21,7 +21,7 @@ pytestmark = pytest.mark.xdist_group("shared_files")
 EXPIRE = "EXECUTE expire_snapshots(retention_threshold => '0s')"
 ORPHANS = "EXECUTE remove_orphan_files"
 NO_GC = "WITH (extra_properties = MAP(ARRAY['gc.enabled'], ARRAY['false']))"
-OWN_FILE = r"(metadata|data|data/[0-9a-f]{32})/[^/]+"
+OWN_FILE = r"(metadata|data|data/[0-9a-f]{32})/[^/]+\.(avro|parquet)"
 ONE = pa.table({"n": pa.array([1], pa.int32())})
 
 

@@ -249,7 +249,7 @@ async fn a_statement_means_the_table_that_it_found_and_the_columns_that_it_had()
     run(&catalog, "t", create("a", IfExists::Fail)).await;
     assert_eq!(code(commit(&catalog, &orphaned).await), Some(ErrorCode::CommitConflict));
     assert_eq!(code(commit(&catalog, &late_drop).await), Some(ErrorCode::TableNotFound));
-    assert_eq!(catalog.purge(&plan(&catalog, "t", DROP).await).await, Ok(0));
+    assert_eq!(catalog.purge(&plan(&catalog, "t", DROP).await, &NoQueries).await, Ok(0));
     assert!(catalog.purge(&dropped, &NoQueries).await.unwrap() > 0);
     run(&catalog, "t", Request::Insert).await;
 }
