@@ -301,6 +301,18 @@ def test_an_imported_file_is_found_though_its_bounds_are_in_its_own_unit(lake, u
     assert lake.ids(table, "at BETWEEN TIMESTAMP '2024-03-01' AND TIMESTAMP '2024-09-01'") == [1]
 
 
+def test_fields_without_ids_within_a_column_need_the_name_mapping(lake):
+    rows = numbered([1], r=[{"a": 5}])
+    table = lake.create(rows.schema)
+    fields = [field.with_metadata({"PARQUET:field_id": str(id)}) for id, field in enumerate(rows.schema, 1)]
+    pq.write_table(rows.cast(pa.schema(fields)), file := pa.BufferOutputStream())
+    commit_files(table, [file.getvalue().to_pybytes()])
+
+    for condition in ("r.a = 5", "r = ROW(5)"):
+        with pytest.raises(QueryFailed, match="field a has no id"):
+            lake.ids(table, condition)
+
+
 def imported(lake: Lake, schema: pa.Schema, rows: pa.Table, **entry) -> Table:
     """A table with a name mapping, and a file without ids."""
     table = lake.create(schema)

@@ -14,6 +14,7 @@ import boto3
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+import requests
 from pyiceberg.catalog.glue import GlueCatalog
 
 from harness import QueryFailed
@@ -230,3 +231,23 @@ def test_a_rest_catalog_that_gets_another_prefix_is_followed(rest):
     assert once(cluster.start(1, 1), f"TABLE lake.{schema}.a") == []
     prefix = "second"
     assert once(cluster, f"TABLE lake.{schema}.a") == []
+
+
+def test_a_list_of_queries_that_lacks_a_live_one_says_so(moto, new_cluster, etcd):
+    """The record of a large plan is in the store. Without a worker, the query stays live."""
+    endpoint, gateway, _, _ = moto
+    cluster = new_cluster(None, store="s3://lake/store", ledger=etcd.new_url(), env=s3_env(endpoint)).start(1, 0)
+    owner = cluster.client()
+    cluster.env["coordinator"] = {"AWS_ENDPOINT_URL": gateway.url}
+    peer = cluster.add_coordinator()
+    cluster.wait_ready()
+    gateway.on("^GET [^?]*/records/", lambda _: Answer(403), math.inf)
+    id = owner.submit(f"SELECT '{secrets.token_hex(200_000)}' || CAST(value AS varchar) FROM range(9)")["id"]
+
+    def listed() -> tuple[bool, list[str]]:
+        found = requests.get(f"{peer.url}/v1/queries", timeout=120).json()
+        return found["whole"], [query["id"] for query in found["queries"]]
+
+    assert listed() == (False, [])
+    gateway.clear()
+    assert listed() == (True, [id])

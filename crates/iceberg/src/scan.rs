@@ -37,6 +37,7 @@ impl Scan {
         clusterings: &mut [Option<Clustering>],
     ) -> Result<Vec<Split>> {
         let spec = self.table.spec(listed)?;
+        manifest.check_types(&self.table, (0..self.read.len()).map(|position| self.column(position)))?;
         let mut keep = self.keep(listed, manifest)?;
         let mut splits = self.summarize(spec, manifest, &self.deletes, &mut keep);
         if !splits.is_empty() {

@@ -14,6 +14,36 @@ use itertools::Itertools;
 use super::TableMetadata;
 
 pub const NAME_MAPPING_PROPERTY: &str = "schema.name-mapping.default";
+/// A copy of the mapping that Holdfast last set. At a change of columns, SeaweedFS replaces the mapping by one that has only
+/// their present names.
+pub const KEPT_NAME_MAPPING_PROPERTY: &str = "holdfast.name-mapping";
+
+/// The table's name mapping, if it has one, with the names that its catalog has since taken out of it.
+pub fn name_mapping(table: &TableMetadata) -> Result<Option<Vec<MappedField>>> {
+    let Some(json) = table.property(NAME_MAPPING_PROPERTY) else { return Ok(None) };
+    let parse = |json| {
+        decoding(format!("the name mapping of {}", table.location()), || serde_json::from_str::<NameMapping>(json))
+    };
+    let kept = parse(table.property(KEPT_NAME_MAPPING_PROPERTY).unwrap_or("[]"))?;
+    Ok(Some(with_lost_names(parse(json)?.fields().to_vec(), kept.fields())))
+}
+
+pub fn mapped_within(field: &MappedField) -> Vec<MappedField> {
+    field.fields().iter().map(|it| it.as_ref().clone()).collect()
+}
+
+/// A name that `mapped` gives to another field stays with that.
+fn with_lost_names(mut mapped: Vec<MappedField>, kept: &[MappedField]) -> Vec<MappedField> {
+    let taken: HashSet<_> = mapped.iter().flat_map(MappedField::names).map(|name| name.to_lowercase()).collect();
+    for kept in kept {
+        let present = mapped.iter().position(|it| it.field_id() == kept.field_id()).map(|at| mapped.remove(at));
+        let lost = kept.names().iter().filter(|name| !taken.contains(&name.to_lowercase()));
+        let names = present.iter().flat_map(MappedField::names).chain(lost).cloned().collect();
+        let within = with_lost_names(present.as_ref().map(mapped_within).unwrap_or_default(), &mapped_within(kept));
+        mapped.push(MappedField::new(kept.field_id(), names, within));
+    }
+    mapped
+}
 
 /// The names of fields in files that were written without ids, if the table has any such.
 #[derive(Default)]
@@ -26,10 +56,8 @@ pub struct Names {
 
 impl Names {
     pub fn of(metadata: &TableMetadata) -> Result<Self> {
-        let Some(json) = metadata.property(NAME_MAPPING_PROPERTY) else { return Ok(Self::default()) };
-        let mapping: NameMapping =
-            decoding(format!("the name mapping of {}", metadata.location()), || serde_json::from_str(json))?;
-        let mut fields: Vec<_> = mapping.fields().iter().cloned().map(Arc::new).collect();
+        let Some(mapping) = name_mapping(metadata)? else { return Ok(Self::default()) };
+        let mut fields: Vec<_> = mapping.into_iter().map(Arc::new).collect();
         let (mut visited, mut exact) = (0, HashSet::from_iter(differing_in_capitals(&fields)));
         while let Some(field) = fields.get(visited).cloned() {
             fields.extend(field.fields().iter().cloned());
@@ -130,6 +158,21 @@ pub fn data_type(primitive: &PrimitiveType) -> DataType {
         PrimitiveType::String => DataType::Utf8View,
         PrimitiveType::Uuid => DataType::FixedSizeBinary(16),
         PrimitiveType::Fixed(_) | PrimitiveType::Binary => DataType::BinaryView,
+    }
+}
+
+/// Whether values of the one type mean the same in the other. One that does not fit still fails when it is read.
+pub fn can_be_read_as(stored: &Type, wanted: &Type) -> bool {
+    use PrimitiveType::*;
+    let (Type::Primitive(from), Type::Primitive(to)) = (stored, wanted) else {
+        // Iceberg's `unknown`, which can become any type, is parsed as a variant.
+        return matches!(stored, Type::Variant(_)) || std::mem::discriminant(stored) == std::mem::discriminant(wanted);
+    };
+    match (from, to) {
+        (Int | Long, Int | Long) | (Float, Double) | (Date, Timestamp | TimestampNs) => true,
+        (Uuid | Fixed(_) | Binary, Uuid | Fixed(_) | Binary) => true,
+        (Decimal { scale, .. }, Decimal { scale: other, .. }) => scale == other,
+        _ => from == to,
     }
 }
 

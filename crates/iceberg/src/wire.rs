@@ -12,7 +12,7 @@ use iceberg::spec::{FieldSummary, ManifestContentType, ManifestFile};
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
 
-use crate::types::NAME_MAPPING_PROPERTY;
+use crate::types::{KEPT_NAME_MAPPING_PROPERTY, NAME_MAPPING_PROPERTY};
 use crate::{Locator, Metadata, TableMetadata};
 
 /// The members of a metadata file that workers need, or without which it would not parse. The history may be megabytes.
@@ -112,7 +112,9 @@ impl Metadata {
 
 /// Of the properties, only the name mapping is kept. A plan goes into the ledger, and the others may hold secrets.
 fn without_history(table: &TableMetadata) -> Parsed<String> {
-    let mapping = table.property(NAME_MAPPING_PROPERTY).map(|mapping| (NAME_MAPPING_PROPERTY, mapping));
+    let mapping = [NAME_MAPPING_PROPERTY, KEPT_NAME_MAPPING_PROPERTY]
+        .into_iter()
+        .filter_map(|key| Some((key, table.property(key)?)));
     let properties = to_raw_value(&BTreeMap::from_iter(mapping))?;
     let mut members: BTreeMap<String, &RawValue> = serde_json::from_str(table.json().get())?;
     members.retain(|name, _| SENT_MEMBERS.contains(&name.as_str()));

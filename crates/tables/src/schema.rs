@@ -34,8 +34,18 @@ impl Identity {
     }
 
     /// Why `find` would have to guess, if it would. A column that was renamed to the name of a dropped one goes by both
-    /// names, and a file without ids may have both.
+    /// names, and a file without ids may have both. Without a name mapping, any field that lacks an id may be the one.
     pub fn ambiguity(&self, fields: &Fields) -> Option<String> {
+        if self.id.is_some()
+            && self.names.is_none()
+            && let Some(first) = fields.first()
+            && fields.iter().all(|field| field_id(field).is_none())
+        {
+            return Some(format!(
+                "its field {} has no id; set the table property schema.name-mapping.default",
+                first.name()
+            ));
+        }
         let mut fitting = self.fitting(fields).map(|position| fields[position].name());
         Some(format!("its fields {} and {} both stand for one field of the table", fitting.next()?, fitting.next()?))
     }

@@ -107,11 +107,7 @@ impl<'a> Remover<'a> {
     }
 
     pub async fn remove_all(&mut self, table: &Metadata, summary: &mut Summary) -> Result<Vec<ManifestFile>> {
-        match table.iceberg.format_version() {
-            // No delete file can name a file of such a table, so nobody needs to be told which have gone.
-            FormatVersion::V1 => Ok(Vec::new()),
-            _ => self.remove(table, &|_| true, &|_| true, summary).await,
-        }
+        self.remove(table, &|_| true, &|_| true, summary).await
     }
 
     /// Forgets the manifests that it has written, and returns them.

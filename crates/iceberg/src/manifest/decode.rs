@@ -151,6 +151,11 @@ impl Decoder {
         Ok((Self { codec, shape, schema, partition, orphans, lacking, inherited_sequence, inherited_snapshot }, parts))
     }
 
+    /// The table's schema under which the manifest was written, as far as its header tells.
+    pub fn schema_id(&self) -> i32 {
+        self.schema.schema_id()
+    }
+
     pub fn decode(&self, part: &[Block]) -> Parsed<Decoded> {
         self.decode_bounds_of(part, |_| true)
     }

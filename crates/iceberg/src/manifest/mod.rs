@@ -7,7 +7,7 @@ mod rewrite;
 #[cfg(test)]
 mod tests;
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use arrow::array::UInt64Array;
@@ -24,7 +24,7 @@ pub use self::rewrite::{Original, Rewrite};
 use super::avro::Block;
 use super::snapshot::Metadata;
 use super::types;
-use holdfast_tables::error::{Result, corrupt, decoding, internal};
+use holdfast_tables::error::{Result, corrupt, decoding, internal, unsupported};
 use holdfast_tables::file::EntryId;
 use holdfast_tables::off_thread::off_thread_for_a_while;
 use holdfast_tables::prune::Bounds;
@@ -41,6 +41,8 @@ pub struct Manifest {
     pub rows: UInt64Array,
     /// By field id, in the type that the field had when the manifest was written.
     bounds: HashMap<i32, Bounds>,
+    /// The table's schemas under which its entries were written.
+    schema_ids: BTreeSet<i32>,
 }
 
 impl Manifest {
@@ -55,7 +57,7 @@ impl Manifest {
             decoded.push(decoding(&url, || decoder.decode_bounds_of(&part, is_wanted))?);
             tokio::task::yield_now().await;
         }
-        Self::concat(decoded).if_complete(listed, &url)
+        Self::concat(decoded, decoder.schema_id()).if_complete(listed, &url)
     }
 
     /// Avro that is cut off between two blocks still parses, as a manifest with fewer files.
@@ -69,7 +71,7 @@ impl Manifest {
     }
 
     /// From the parts of one file, which all have the same fields.
-    fn concat(parts: Vec<Decoded>) -> Self {
+    fn concat(parts: Vec<Decoded>, schema_id: i32) -> Self {
         let of_field = |(id, first): (&i32, &Bounds)| {
             let all: Vec<_> = parts.iter().map(|(_, bounds)| bounds[id].clone()).collect();
             (*id, Bounds::concat(first.min.data_type(), &all))
@@ -77,7 +79,7 @@ impl Manifest {
         let bounds = parts.iter().take(1).flat_map(|(_, first)| first).map(of_field).collect();
         let mut entries = Vec::with_capacity(parts.iter().map(|(entries, _)| entries.len()).sum());
         entries.extend(parts.into_iter().flat_map(|(entries, _)| entries));
-        Self { rows: entries.iter().map(|entry| entry.rows).collect(), entries, bounds }
+        Self { rows: entries.iter().map(|entry| entry.rows).collect(), entries, bounds, schema_ids: [schema_id].into() }
     }
 
     /// The entries of several manifests of one partition spec, in order, with their bounds for these columns.
@@ -89,7 +91,12 @@ impl Manifest {
         };
         let bounds = columns.iter().filter(is_recorded).map(of_column).collect();
         let entries: Vec<_> = parts.iter().flat_map(|part| &part.entries).cloned().collect();
-        Self { rows: entries.iter().map(|entry| entry.rows).collect(), entries, bounds }
+        Self {
+            rows: entries.iter().map(|entry| entry.rows).collect(),
+            entries,
+            bounds,
+            schema_ids: parts.iter().flat_map(|part| &part.schema_ids).copied().collect(),
+        }
     }
 
     /// What tells a listed manifest from every other, even of a table that is made again under the same names.
@@ -103,6 +110,24 @@ impl Manifest {
         let recorded = self.bounds.get(&column.key).filter(|_| !types::may_be_uuid(data_type));
         let recorded = recorded.and_then(|bounds| bounds.clone().cast(data_type));
         recorded.unwrap_or_else(|| Bounds::unknown(data_type, self.entries.len()))
+    }
+
+    /// Fails if its files have one of the columns in a type that the column cannot be read from. A replaced table may give
+    /// a field id another type, and any engine can then roll it back.
+    pub fn check_types<'c>(&self, table: &Metadata, columns: impl IntoIterator<Item = &'c TableColumn>) -> Result<()> {
+        for field in columns.into_iter().filter_map(|column| table.schema.field_by_id(column.key)) {
+            let mut stored =
+                self.schema_ids.iter().filter_map(|id| table.iceberg.schema_by_id(*id)?.field_by_id(field.id));
+            if let Some(stored) = stored.find(|it| !types::can_be_read_as(&it.field_type, &field.field_type))
+                && !self.entries.is_empty()
+            {
+                let (name, stored, present) = (&field.name, &stored.field_type, &field.field_type);
+                return Err(unsupported(format!(
+                    "the column {name} is {present}, but is {stored} in some of the table's files"
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// Gives each entry its id. Entries without a first row id of their own share out those that the list has given.
@@ -200,7 +225,8 @@ impl Manifests {
             };
             let (parts, _parsed): (Vec<_>, Vec<_>) =
                 try_join_all(parts.into_iter().map(parse)).await?.into_iter().unzip();
-            let (manifest, _) = off_thread_for_a_while(move || Ok(Manifest::concat(parts))).await?;
+            let schema_id = decoder.schema_id();
+            let (manifest, _) = off_thread_for_a_while(move || Ok(Manifest::concat(parts, schema_id))).await?;
             manifest.if_complete(listed, &url).map(Arc::new)
         };
         self.cache.try_get_with(key, load).await.map_err(Arc::unwrap_or_clone)

@@ -8,8 +8,8 @@
 
 use std::collections::HashSet;
 
-use holdfast_iceberg::types::NAME_MAPPING_PROPERTY;
-use holdfast_tables::error::{Result, decoding, internal, unsupported};
+use holdfast_iceberg::types::{KEPT_NAME_MAPPING_PROPERTY, NAME_MAPPING_PROPERTY, mapped_within, name_mapping};
+use holdfast_tables::error::{Result, internal, unsupported};
 use iceberg::spec::{MappedField, NameMapping, NestedFieldRef, Schema};
 
 use super::contents::Contents;
@@ -26,12 +26,12 @@ pub async fn update(contents: Contents<'_>, after: &TableMetadata) -> Result<Opt
     if !has_new_schema && before.property(NAME_MAPPING_PROPERTY) == after.property(NAME_MAPPING_PROPERTY) {
         return Ok(None);
     }
-    let Some(mut new) = mapping_of(after)? else { return Ok(None) };
+    let Some(mut new) = name_mapping(after)? else { return Ok(None) };
     if has_new_schema {
         new = extended(new, after.current_schema().as_struct().fields(), before.current_schema());
     }
     // A mapping that is missing or malformed has given no file any meaning yet.
-    if let Ok(Some(old)) = mapping_of(before)
+    if let Ok(Some(old)) = name_mapping(before)
         && let Some(name) = reassigned_name(before, &old, &new)
         && contents.has_imported_files().await?
     {
@@ -41,15 +41,11 @@ pub async fn update(contents: Contents<'_>, after: &TableMetadata) -> Result<Opt
         )));
     }
     let json = serde_json::to_string(&NameMapping::new(new)).map_err(internal)?;
-    Ok(has_new_schema.then(|| Update::SetProperties { updates: [(NAME_MAPPING_PROPERTY.to_owned(), json)].into() }))
+    let updates = [NAME_MAPPING_PROPERTY, KEPT_NAME_MAPPING_PROPERTY].map(|key| (key.to_owned(), json.clone())).into();
+    Ok(has_new_schema.then_some(Update::SetProperties { updates }))
 }
 
-fn mapping_of(table: &TableMetadata) -> Result<Option<Vec<MappedField>>> {
-    let parse = |json| decoding(format!("the name mapping of {}", table.location()), || serde_json::from_str(json));
-    Ok(table.property(NAME_MAPPING_PROPERTY).map(parse).transpose()?.map(|it: NameMapping| it.fields().to_vec()))
-}
-
-/// A name that has meant a field, and no longer does. SeaweedFS takes dropped fields out of a mapping, so the table's
+/// A name that has meant a field, and no longer does. A mapping may lack what another engine has dropped, so the table's
 /// schemas count too.
 fn reassigned_name(table: &TableMetadata, old: &[MappedField], new: &[MappedField]) -> Option<String> {
     let [old, new] =
@@ -74,14 +70,13 @@ fn declared(within: Option<i32>, fields: &[NestedFieldRef]) -> Vec<Meaning> {
 
 /// Gives each of `fields` its name. One that it did not have `before` is taken from any other field.
 fn extended(mut mapped: Vec<MappedField>, fields: &[NestedFieldRef], before: &Schema) -> Vec<MappedField> {
-    let within = |field: &MappedField| Vec::from_iter(field.fields().iter().map(|it| it.as_ref().clone()));
     for field in fields {
         let name = field.name.to_lowercase();
         let has_name = |it: &MappedField| it.names().iter().any(|it| it.to_lowercase() == name);
         if before.field_by_id(field.id).is_none_or(|it| it.name != field.name) {
             for other in mapped.iter_mut().filter(|it| it.field_id() != Some(field.id) && has_name(it)) {
                 let names = other.names().iter().filter(|it| it.to_lowercase() != name).cloned().collect();
-                *other = MappedField::new(other.field_id(), names, within(other));
+                *other = MappedField::new(other.field_id(), names, mapped_within(other));
             }
         }
         let is_taken = mapped.iter().any(has_name);
@@ -90,7 +85,7 @@ fn extended(mut mapped: Vec<MappedField>, fields: &[NestedFieldRef], before: &Sc
             mapped.len() - 1
         });
         let names = mapped[at].names().iter().chain((!is_taken).then_some(&field.name)).cloned().collect();
-        let nested = extended(within(&mapped[at]), &fields_within(&field.field_type), before);
+        let nested = extended(mapped_within(&mapped[at]), &fields_within(&field.field_type), before);
         mapped[at] = MappedField::new(Some(field.id), names, nested);
     }
     mapped.retain(|field| !field.names().is_empty());

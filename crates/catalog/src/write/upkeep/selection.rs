@@ -53,6 +53,7 @@ pub async fn select(
     let mut manifests = table.manifests(reader, ManifestContentType::Data, is_wanted);
     while let Some((listed, manifest)) = manifests.try_next().await? {
         let spec = table.spec(listed)?;
+        manifest.check_types(table, &table.columns)?;
         for entry in &manifest.entries {
             let is_allowed = allowed.is_none_or(|it| it.contains(&entry.id));
             if is_allowed && (entry.size < threshold_bytes || has_deletes(spec, entry)) {
