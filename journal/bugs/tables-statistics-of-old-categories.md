@@ -15,6 +15,6 @@ With counts taken from footers, `count(v)` gave 102,000.
 Dictionaries of integers and of bytes of a fixed length were right in all.
 
 **Fix.** The statistics of such a column are not used. The writer's version and the embedded Arrow schema identify it, so other text still prunes.
-Nothing identifies it in a file without that schema, or in an Iceberg manifest into which an importer has copied the figures.
+Files without that schema, and imported ones, were [mended later](tables-statistics-of-old-categories-elsewhere.md).
 
 **Test.** `tests/test_messy_files.py::test_the_statistics_that_an_old_pyarrow_gives_categories_lose_no_row`

@@ -233,10 +233,10 @@ def test_a_rest_catalog_that_gets_another_prefix_is_followed(rest):
     assert once(cluster, f"TABLE lake.{schema}.a") == []
 
 
-def test_a_list_of_queries_that_lacks_a_live_one_says_so(moto, new_cluster, etcd):
+def test_a_list_of_queries_that_lacks_a_live_one_says_so(moto, new_cluster, tables, etcd):
     """The record of a large plan is in the store. Without a worker, the query stays live."""
     endpoint, gateway, _, _ = moto
-    cluster = new_cluster(None, store="s3://lake/store", ledger=etcd.new_url(), env=s3_env(endpoint)).start(1, 0)
+    cluster = new_cluster(tables, store="s3://lake/store", ledger=etcd.new_url(), env=s3_env(endpoint)).start(1, 0)
     owner = cluster.client()
     cluster.env["coordinator"] = {"AWS_ENDPOINT_URL": gateway.url}
     peer = cluster.add_coordinator()
