@@ -10,6 +10,7 @@ use crate::client;
 use crate::model::data::Execution;
 use crate::model::ledger::Append;
 use crate::model::network::{Cut, Endpoint, Life, Noise};
+use crate::model::store::Strain;
 use crate::moments::Moment;
 use crate::node::illness::{Bout, Illness};
 use crate::node::{coordinator, worker};
@@ -25,6 +26,8 @@ pub enum Victims {
     Workers(u32),
     /// One without a notice.
     AnyWorker,
+    /// Of those without a notice, the one that came first.
+    OldestWorker,
     /// One that runs or holds something.
     BusyWorker,
     /// One that holds an output of this stage, of any query.
@@ -101,6 +104,9 @@ pub enum Fault {
     },
     StoreDown(Duration),
     StoreSlow(Duration),
+    StoreStrained(Strain, Duration),
+    /// Each probe of the store has this chance to get no answer in time.
+    StoreErratic(f64, Duration),
     /// Of this stage, or of any.
     StoreLosesOutput(Option<u32>),
     /// Likewise, but it gives an error for the output instead of saying that it has none.
@@ -141,6 +147,8 @@ impl Fault {
             | Self::LedgerSlow { lasts, .. }
             | Self::StoreDown(lasts)
             | Self::StoreSlow(lasts)
+            | Self::StoreStrained(_, lasts)
+            | Self::StoreErratic(_, lasts)
             | Self::FlakyTasks(lasts) => Some(lasts),
             Self::Harm { harm, ref replaced_after, .. } => {
                 let notice = if let Harm::Notice { lasts, .. } = harm { lasts } else { Duration::ZERO };
@@ -233,6 +241,8 @@ impl World {
                 }
             }
             Fault::StoreSlow(lasts) => extend(&mut self.store.slow_until, lasts),
+            Fault::StoreStrained(strain, lasts) => self.store.strain = Some((strain, now..now + lasts)),
+            Fault::StoreErratic(chance, lasts) => self.store.erratic = (chance, now + lasts),
             Fault::StoreLosesOutput(stage) => self.lose_stored_output(stage, |_| ()),
             Fault::StoreSpoilsOutput(stage) => self.lose_stored_output(Some(stage), |it| it.spoiled = true),
             Fault::StoreDamagesOutput(stage) => self.lose_stored_output(Some(stage), |it| it.damaged = true),
@@ -287,6 +297,7 @@ impl World {
             Victims::Actor => Vec::new(),
             Victims::Workers(count) => workers(&|_, _| true).into_iter().take(count as usize).collect(),
             Victims::AnyWorker => workers(&|_, it| !it.noticed),
+            Victims::OldestWorker => workers(&|_, it| !it.noticed).into_iter().take(1).collect(),
             Victims::BusyWorker => workers(&|_, it| !it.runs.is_empty() || !it.outputs.is_empty()),
             Victims::Holder(stage) | Victims::Holders(stage) => {
                 workers(&|_, it| it.outputs.iter().any(|(_, id)| id.task.stage.0 == stage))

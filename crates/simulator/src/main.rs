@@ -104,6 +104,9 @@ struct Setup {
     /// Some workers have slow cores or links. See journal/measured-speeds.md.
     #[arg(long)]
     uneven: bool,
+    /// The store is at times throttled or partly down, and disks fill. See journal/bounded-recovery.md.
+    #[arg(long)]
+    strained: bool,
     /// Limits the queries that run at once, and their execution time.
     #[arg(long, value_name = "N")]
     queries_at_once: Option<u32>,
@@ -124,6 +127,7 @@ impl Setup {
             restores,
             row_changes,
             uneven,
+            strained,
             queries_at_once,
         } = self;
         fuzz::Options {
@@ -139,6 +143,7 @@ impl Setup {
             restores,
             row_changes,
             uneven,
+            strained,
             queries_at_once,
             trace,
         }

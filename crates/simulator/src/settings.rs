@@ -30,6 +30,8 @@ pub struct Settings {
     pub takeover_after: Duration,
     /// The cores of each worker.
     pub slots: u32,
+    /// The room that each worker has for the outputs of shuffles.
+    pub disk_bytes: u64,
     /// Workers are dealt out over this many capacity pools.
     pub pools: u32,
     /// And the pools over this many zones.
@@ -88,6 +90,7 @@ impl Default for Settings {
             shares: Shares::default(),
             takeover_after: Duration::from_millis(2500),
             slots: 4,
+            disk_bytes: u64::MAX,
             pools: 5,
             zones: 1,
             links: Links { network: 3_125_000_000 / 8, store_reads: u64::MAX, store_writes: u64::MAX },

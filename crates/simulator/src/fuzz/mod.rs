@@ -7,6 +7,7 @@ mod crowded;
 mod queries;
 mod scattered;
 mod sick;
+mod strained;
 mod uneven;
 
 use std::collections::BTreeMap;
@@ -72,6 +73,8 @@ pub struct Options {
     pub row_changes: bool,
     /// Some of the first workers have slow cores or links.
     pub uneven: bool,
+    /// The store is at times throttled or partly down, and disks may be small.
+    pub strained: bool,
     /// A limit on the queries that run at once, and with it one on their execution time that only some pass.
     pub queries_at_once: Option<u32>,
     pub trace: bool,
@@ -169,7 +172,7 @@ fn play(
     world: &mut World,
     seed: u64,
     random: &mut Random,
-    Options { mix, late_readers, cut_off, uneven, row_changes, .. }: Options,
+    Options { mix, late_readers, cut_off, uneven, strained, row_changes, .. }: Options,
 ) -> Result<(), Violation> {
     world.add_workers(random.within(1..9));
     if uneven {
@@ -198,6 +201,9 @@ fn play(
     // The checks of blame hold only on seeds that have no other kind of fault.
     if world.settings.writes && !world.mischief.is_single_kind {
         commits::plan(world, random);
+    }
+    if strained {
+        strained::plan(world, random, span);
     }
     if cut_off {
         for index in 0..random.within(1..world.coordinators.len() as u32 + 1) {

@@ -97,6 +97,8 @@ pub enum Flaw {
     Forbidden,
     /// The stage's first task runs out of memory unless it spills sooner than usual.
     Hungry,
+    /// The stage's first task runs out of memory beside any attempt of a later stage.
+    Huge,
     /// The stage is volatile, whatever it is declared to be.
     SecretlyVolatile,
 }

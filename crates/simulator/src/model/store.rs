@@ -1,12 +1,14 @@
 //! The object store: how long its requests take, and what they cost. What it holds is in `data::Execution`.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use holdfast_scheduler::Time;
 
+use super::data::Execution;
 use super::pipe::Pipe;
 use crate::Settings;
-use crate::random::Random;
+use crate::random::{Random, mix};
 
 const SCAN_REQUEST_BYTES: u64 = 8 << 20;
 /// Makes the 99th percentile of the delay eight times its median.
@@ -48,6 +50,15 @@ impl Prefix {
     }
 }
 
+/// Trouble with reads of saved outputs, which a probe does not meet.
+#[derive(Clone, Copy, Debug)]
+pub enum Strain {
+    /// It serves so many requests a second, in order. One whose sender has given up takes no turn.
+    Throttled { requests_per_s: f64 },
+    /// A server is down. Requests for this share of the objects that were written before get no answer.
+    PartlyDown { share: f64 },
+}
+
 /// Each request returns when it is done.
 #[derive(Debug)]
 pub struct Store {
@@ -55,6 +66,11 @@ pub struct Store {
     bytes: Pipe,
     pub down_until: Time,
     pub slow_until: Time,
+    pub strain: Option<(Strain, Range<Time>)>,
+    /// When a throttled store has served all that it has been asked for.
+    queue_ends: Time,
+    /// The chance that a probe gets no answer in time, and until when.
+    pub erratic: (f64, Time),
     pub usage: Usage,
 }
 
@@ -65,12 +81,37 @@ impl Store {
             bytes: Pipe::new(settings.store_bytes_per_s),
             down_until: Time::default(),
             slow_until: Time::default(),
+            strain: None,
+            queue_ends: Time::default(),
+            erratic: (0.0, Time::default()),
             usage: Usage::default(),
         }
     }
 
     pub fn is_well_since(&self, since: Time) -> bool {
         self.down_until.max(self.slow_until) < since
+    }
+
+    pub fn is_strained(&self, now: Time) -> bool {
+        self.strain.as_ref().is_some_and(|(_, span)| span.contains(&now))
+    }
+
+    /// Returns when the store gets to these requests for one output, unless that takes longer than `patience`.
+    pub fn turn_of(&mut self, now: Time, output: &Execution, requests: u32, patience: Duration) -> Option<Time> {
+        let Some((strain, span)) = self.strain.clone().filter(|_| self.is_strained(now)) else { return Some(now) };
+        match strain {
+            Strain::Throttled { requests_per_s } => {
+                let served = self.queue_ends.max(now) + Duration::from_secs_f64(f64::from(requests) / requests_per_s);
+                self.queue_ends = Some(served).filter(|&served| served - now <= patience)?;
+                Some(served)
+            }
+            Strain::PartlyDown { share } => {
+                let object = output.bundled.map_or(output.attempt.number.into(), |it| it.bundle);
+                let is_down = (mix(object, 0) as f64) < share * u64::MAX as f64
+                    && output.stored.is_some_and(|stored| stored <= span.start);
+                Some(if is_down { span.end } else { now }).filter(|&served| served - now <= patience)
+            }
+        }
     }
 
     pub fn time_for(&self, now: Time, bytes: u64) -> Duration {

@@ -94,6 +94,8 @@ impl World {
     }
 
     pub(super) fn examine(&mut self, worker: usize, coordinator: usize, examination: &Examination) {
+        let (chance, erratic_until) = self.store.erratic;
+        let is_unlucky = self.now < erratic_until && self.random.chance(chance);
         let answers = |peer: usize| {
             self.workers[peer].host.is_responsive(self.now)
                 && self.network.connects(self.now, Endpoint::Worker(worker), Endpoint::Worker(peer))
@@ -121,7 +123,7 @@ impl World {
                 .collect(),
             round: examination.round,
             disk: self.has(worker, Illness::HungDisk).then(|| "its disk does not answer".into()),
-            store: (!self.reaches_store(worker)).then(|| "the store does not answer".into()),
+            store: (is_unlucky || !self.reaches_store(worker)).then(|| "the store does not answer".into()),
             speed_percent: examination.speed.then_some(speed_percent),
             unreachable: peers.filter(|peer| !answers(peer.number() as usize)).collect(),
         };

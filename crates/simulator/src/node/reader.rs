@@ -41,6 +41,8 @@ struct Window {
     progress: Progress,
     /// Fetches to holders that do not answer, each with when the reader gives up, and when to look again.
     silent: Vec<(Fetch, Time, Time)>,
+    /// Fetches to a strained store, each with when it ends, and whether that is with an answer.
+    queued: Vec<(Fetch, Time, bool)>,
     /// A patch has made it impossible to go on, as the reader finds out in its next turn.
     vanished: Option<Vanished>,
 }
@@ -54,6 +56,7 @@ impl Window {
         let called_off = self.silent.extract_if(.., |(fetch, ..)| tasks(fetch).any(|task| idle.contains(&task)));
         let called_off: Vec<_> = called_off.collect();
         idle.extend(called_off.iter().flat_map(|(fetch, ..)| tasks(fetch)));
+        self.queued.retain(|(fetch, ..)| !idle.contains(&fetch.wants[0].source()));
         idle.iter().for_each(|&task| self.progress.resume(task));
         !idle.is_empty()
     }
@@ -100,7 +103,8 @@ impl Reader {
 
     pub fn next_retry(&self) -> Option<Time> {
         let silent = self.windows.iter().flat_map(|window| &window.silent).map(|(.., look_again)| *look_again);
-        self.windows.iter().filter_map(|window| window.progress.next_wake()).chain(silent).min()
+        let queued = self.windows.iter().flat_map(|window| &window.queued).map(|(_, ends, _)| *ends);
+        self.windows.iter().filter_map(|window| window.progress.next_wake()).chain(silent).chain(queued).min()
     }
 
     pub fn misses(&self) -> Vec<Miss> {
@@ -118,8 +122,8 @@ impl Reader {
         let nth = ((u64::from(self.unopened.next()?) + self.stagger % u64::from(count)) % u64::from(count)) as u32;
         let producers = all.start + nth * WINDOW..all.end.min(all.start + (nth + 1) * WINDOW);
         let read = Read { producers: producers.clone(), partitions: self.read.partitions.clone() };
-        let mut window =
-            Window { producers, progress: Progress::new(self.stage, &read), silent: Vec::new(), vanished: None };
+        let (silent, queued, vanished) = Default::default();
+        let mut window = Window { producers, progress: Progress::new(self.stage, &read), silent, queued, vanished };
         window.follow(locations);
         window.progress.stagger(self.stagger as u32 as usize);
         Some(window)
@@ -148,33 +152,51 @@ impl World {
         while !turn.is_over()
             && let Some(mut window) = open.next().or_else(|| turn.reader.open_window(turn.locations))
         {
-            self.run_fetches(&mut turn, &mut window)?;
+            let queued_elsewhere = turn.reader.windows.iter().chain(open.as_slice()).map(|it| it.queued.len()).sum();
+            self.run_fetches(&mut turn, &mut window, queued_elsewhere)?;
             turn.reader.windows.extend((!window.progress.is_done()).then_some(window));
         }
         turn.reader.windows.extend(open);
         Ok(turn.haul)
     }
 
-    fn run_fetches(&mut self, turn: &mut Turn<'_>, window: &mut Window) -> Result<(), Vanished> {
+    fn run_fetches(&mut self, turn: &mut Turn<'_>, window: &mut Window, queued_elsewhere: usize) -> Result<(), Vanished> {
         window.vanished.map_or(Ok(()), Err)?;
         window.progress.wake(self.now);
         for (fetch, gives_up, _) in window.silent.extract_if(.., |(.., at)| *at <= self.now).collect::<Vec<_>>() {
             self.ask_holder(turn, window, fetch, gives_up);
         }
+        for (mut fetch, _, is_answered) in Vec::from_iter(window.queued.extract_if(.., |(_, at, _)| *at <= self.now)) {
+            let want = fetch.wants.remove(0);
+            match is_answered {
+                true => self.ask_store(turn, &mut window.progress, want, fetch.bundled)?,
+                false => window.progress.store_failed(want.source(), false, self.now)?,
+            }
+        }
         while !turn.is_over() {
             if let Some(fetch) = window.progress.next_holder_fetch() {
                 let gives_up = self.now + fetch.timeout;
                 self.ask_holder(turn, window, fetch, gives_up);
-            } else if let Some(fetch) = window.progress.next_store_fetch() {
-                fetch
-                    .wants
-                    .into_iter()
-                    .try_for_each(|want| self.ask_store(turn, &mut window.progress, want, fetch.bundled))?;
+            } else if window.queued.len() + queued_elsewhere < 64
+                && let Some(mut fetch) = window.progress.next_store_fetch()
+            {
+                match self.store.is_strained(self.now) {
+                    true => window.queued.push(self.queue_at_store(turn.query, fetch)),
+                    false => self.ask_store(turn, &mut window.progress, fetch.wants.remove(0), fetch.bundled)?,
+                }
             } else {
                 break;
             }
         }
         Ok(())
+    }
+
+    /// A sound store's requests are timed together, which is much cheaper to simulate.
+    fn queue_at_store(&mut self, query: QueryIndex, fetch: Fetch) -> (Fetch, Time, bool) {
+        let output = self.queries[query].executions.get(fetch.wants[0].output).expect("locations name what has run");
+        let served = self.store.turn_of(self.now, output, 2, fetch.timeout);
+        let ends = served.map_or(self.now + fetch.timeout, |at| at + self.store.delay(self.now, &mut self.random));
+        (fetch, ends, served.is_some())
     }
 
     fn ask_holder(&mut self, turn: &mut Turn<'_>, window: &mut Window, fetch: Fetch, gives_up: Time) {

@@ -1,5 +1,7 @@
 //! Whole outputs on their way to and from the store.
 
+use std::time::Duration;
+
 use holdfast_protocol::{AttemptId, Bundled, Save};
 
 use super::illness::Illness;
@@ -11,6 +13,17 @@ use crate::model::store::{Gets, Put};
 use crate::moments::Moment;
 use crate::random::mix;
 use crate::world::{QueryIndex, World};
+
+/// As long as a real worker waits for a silent store.
+const RESTORE_PATIENCE: Duration = Duration::from_secs(20);
+
+/// What came of a restore's request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Download {
+    Arrived,
+    NotFound,
+    Refused,
+}
 
 #[derive(Debug)]
 pub struct Transfer {
@@ -100,21 +113,31 @@ impl World {
     }
 
     fn end_download(&mut self, index: usize, query: QueryIndex, save: Save, bytes: u64) {
-        let (reachable, succeeded) = (self.reaches_store(index), self.saved_bytes(index, query, save).is_some());
+        let (reachable, is_there) = (self.reaches_store(index), self.saved_bytes(index, query, save).is_some());
         let state = &mut self.queries[query];
+        let execution = state.executions.get(save.id).expect("only what has run is restored");
+        let (turn, is_spoiled) = (self.store.turn_of(self.now, execution, 1, RESTORE_PATIENCE), execution.spoiled);
         let received = self.workers[index].host.download(self.now, bytes);
         let got =
             self.store.get(self.now, &mut self.random, &mut state.prefix, Gets { requests: 2, bytes, at_once: 1 });
-        let at = if reachable { got.max(received) } else { self.now + self.random.seconds(0.01..40.0) };
-        self.tell_worker(index, at, Event::Downloaded { query, output: save.id, succeeded });
+        let answered = turn.map(|turn| got.max(received) + (turn - self.now));
+        let (at, outcome) = match answered {
+            _ if !reachable => (self.now + self.random.seconds(0.01..40.0), Download::Refused),
+            None => (self.now + RESTORE_PATIENCE, Download::Refused),
+            Some(at) if is_there => (at, Download::Arrived),
+            Some(at) if is_spoiled => (at, Download::Refused),
+            Some(at) => (at, Download::NotFound),
+        };
+        self.tell_worker(index, at, Event::Downloaded { query, output: save.id, outcome });
     }
 
-    pub(super) fn downloaded(&mut self, index: usize, id @ (query, output): RunId, succeeded: bool) {
+    pub(super) fn downloaded(&mut self, index: usize, id @ (query, output): RunId, outcome: Download) {
         if !self.workers[index].downloads.remove(&id) {
             return;
         }
         let name = self.queries[query].id.clone();
-        if succeeded && !self.has(index, Illness::SmallDisk) {
+        let bytes = self.queries[query].executions.get(output).map_or(0, |it| it.bytes);
+        if outcome == Download::Arrived && !self.has(index, Illness::SmallDisk) && self.has_room_on_disk(index, bytes) {
             self.queries[query].executions.get_mut(output).expect("it was stored").copies.push(index);
             self.workers[index].outputs.insert(id);
             self.feed(index, |machine, now| machine.handle_restored(now, &name, output));

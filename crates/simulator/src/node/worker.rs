@@ -14,7 +14,7 @@ use holdfast_scheduler::worker::{self as machine, Action};
 use super::fetch::Fetcher;
 use super::illness::Bout;
 use super::run::{Run, RunId};
-use super::transfer::Transfer;
+use super::transfer::{Download, Transfer};
 use super::{TICK, coordinator};
 use crate::model::cpu::Cpu;
 use crate::model::network::{Endpoint, Host, Life};
@@ -57,7 +57,7 @@ pub enum Event {
     Downloaded {
         query: QueryIndex,
         output: AttemptId,
-        succeeded: bool,
+        outcome: Download,
     },
     /// For this coordinator.
     Examined(usize, Findings),
@@ -212,7 +212,7 @@ impl World {
             Event::Wake { run, alarm } => self.wake(index, run, alarm),
             Event::Carry(transfer) => self.carry(index, transfer),
             Event::Uploaded { query, outputs, succeeded } => self.uploaded(index, query, &outputs, succeeded),
-            Event::Downloaded { query, output, succeeded } => self.downloaded(index, (query, output), succeeded),
+            Event::Downloaded { query, output, outcome } => self.downloaded(index, (query, output), outcome),
             Event::Examined(coordinator, findings) => {
                 let asker = self.coordinators[coordinator].id;
                 self.feed(index, |machine, now| machine.handle_examined(now, asker, findings));
@@ -299,6 +299,13 @@ impl World {
     pub(crate) fn hang_up(&mut self, worker: usize, coordinator: usize, session: u64) {
         self.workers[worker].link(coordinator).session.take_if(|open| *open == session);
         self.send_to_coordinator(worker, coordinator, || coordinator::Event::Disconnected { worker, session });
+    }
+
+    pub(super) fn has_room_on_disk(&self, index: usize, bytes: u64) -> bool {
+        let held = self.workers[index].outputs.iter().filter_map(|&(query, id)| self.queries[query].executions.get(id));
+        let shuffles = held.filter(|it| it.report.as_ref().is_some_and(|report| report.pages.is_none()));
+        self.settings.disk_bytes == u64::MAX
+            || shuffles.map(|it| it.bytes).sum::<u64>() + bytes <= self.settings.disk_bytes
     }
 
     fn apply_locations(&mut self, index: usize, query: QueryIndex, locations: &Arc<ShuffleLocations>) {

@@ -87,7 +87,7 @@ macro_rules! by_name {
 
 by_name!(Class { "dashboard" => Self::Dashboard, "adhoc" => Self::Adhoc });
 by_name!(Repeatability { "exact" => Self::Exact, "equivalent" => Self::Equivalent, "volatile" => Self::Volatile });
-by_name!(Flaw { "divides-by-zero" => Self::DividesByZero, "secretly-volatile" => Self::SecretlyVolatile, "kills-worker" => Self::KillsWorker, "forbidden" => Self::Forbidden, "hungry" => Self::Hungry });
+by_name!(Flaw { "divides-by-zero" => Self::DividesByZero, "secretly-volatile" => Self::SecretlyVolatile, "kills-worker" => Self::KillsWorker, "forbidden" => Self::Forbidden, "hungry" => Self::Hungry, "huge" => Self::Huge });
 by_name!(Pattern { "partitioned" => Self::Partitioned, "broadcast" => Self::Broadcast, "forwarded" => Self::Forwarded });
 by_name!(Illness {
     "refused-by-store" => Self::RefusedByStore,
@@ -130,6 +130,7 @@ impl Value for Victims {
         let (name, number) = text.split_once(':').map_or((text, None), |(name, number)| (name, number.parse().ok()));
         Some(match (name, number) {
             ("worker", None) => Self::BusyWorker,
+            ("oldest", None) => Self::OldestWorker,
             ("workers", None) => Self::AllWorkers,
             ("workers", Some(count)) => Self::Workers(count),
             ("holder", Some(stage)) => Self::Holder(stage),

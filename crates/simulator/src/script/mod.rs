@@ -12,6 +12,8 @@
 //! read                            # the clients begin to wait for pages; or: peek PAGE
 //! until finished 0 share=0.5      # or: running STAGE, busy, rebuilding, claimed N, pages N, ended
 //! vanish holder:0                 # or: kill, notice WHO 30s, freeze WHO 15s, cut WHO WHOM 10s
+//! kill oldest every=4s times=50   # any fault can be repeated
+//! store-throttled 200 1h          # requests a second; or: store-partly-down SHARE 1h, store-erratic CHANCE 1h
 //! ill workers:2 hung-tables 1h    # the first two; see `Illness`
 //! cut-off owner 1h                # from the store and the catalog
 //! queries-at-once 20              # for those that are accepted from now on
@@ -35,6 +37,7 @@ use crate::faults::{Direction, Fault, Harm};
 use crate::figures::Figures;
 use crate::model::network::Links;
 use crate::model::planner::{Pattern, Shape, StageShape, Work};
+use crate::model::store::Strain;
 use crate::random::{Random, Stream};
 use crate::world::{QueryIndex, World};
 use crate::{Sample, Settings, profiles};
@@ -225,6 +228,9 @@ impl Player {
             "ledger-slow" => Fault::LedgerSlow { delay: line.word()?, lasts: line.word()? },
             "cancel" => Fault::CancelAll,
             "store-down" => Fault::StoreDown(line.word()?),
+            "store-throttled" => Fault::StoreStrained(Strain::Throttled { requests_per_s: line.word()? }, line.word()?),
+            "store-partly-down" => Fault::StoreStrained(Strain::PartlyDown { share: line.word()? }, line.word()?),
+            "store-erratic" => Fault::StoreErratic(line.word()?, line.word()?),
             "store-spoils" => Fault::StoreSpoilsOutput(line.word()?),
             "store-damages" => Fault::StoreDamagesOutput(line.word()?),
             "store-loses" => Fault::StoreLosesOutput(Some(line.word()?)),
@@ -235,6 +241,9 @@ impl Player {
         {
             return Err(Error::Nobody);
         }
+        if let Some(period) = line.optional::<Duration>("every")? {
+            (1..line.or("times", 1000)?).for_each(|nth: u32| self.world.plan_fault(period * nth, fault.clone()));
+        }
         self.world.inflict(fault);
         Ok(())
     }
@@ -244,6 +253,8 @@ fn configure(mut settings: Settings, line: &mut Line) -> Result<Settings, Error>
     line.update("durability", &mut settings.durability)?;
     line.update("writes", &mut settings.writes)?;
     line.update("slots", &mut settings.slots)?;
+    line.update("disk", &mut settings.disk_bytes)?;
+    line.update("stall", &mut settings.owner.stall_timeout)?;
     line.update("pools", &mut settings.pools)?;
     line.update("zones", &mut settings.zones)?;
     line.update("span-zones-after", &mut settings.owner.span_zones_after)?;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use holdfast_protocol::{ErrorCode, Failure, QueryError};
+use holdfast_protocol::{ErrorCode, Failure, QueryError, Sink};
 use holdfast_scheduler::Time;
 
 use super::{Doing, Run, RunId, store_unavailable};
@@ -101,20 +101,27 @@ impl World {
 
     fn last_step(&mut self, worker: usize, query: QueryIndex, run: &mut Run) -> Step {
         let error = |code| QueryError::new(code, "its flaw");
+        let (stage, is_held) = (run.launch.id.task.stage, matches!(run.launch.sink, Sink::Shuffle { .. }));
         match run.work.flaw.filter(|_| run.launch.id.task.index == 0) {
             Some(Flaw::DividesByZero) => Step::Fail(Failure::Fatal(error(ErrorCode::DivisionByZero))),
             Some(Flaw::KillsWorker) => Step::Fail(Failure::KilledWorker(error(ErrorCode::QueryCrashesWorkers))),
             Some(Flaw::Hungry) if run.launch.spill_level == 0 => {
                 Step::Fail(Failure::OutOfMemory(error(ErrorCode::OutOfMemory)))
             }
+            Some(Flaw::Huge) if self.workers[worker].runs.keys().any(|(_, it)| it.task.stage > stage) => {
+                Step::Fail(Failure::OutOfMemory(error(ErrorCode::MemoryLimitExceeded)))
+            }
             Some(Flaw::Forbidden) => Step::Fail(refused()),
             _ if self.has(worker, Illness::RefusedWrites) => Step::Fail(refused()),
+            _ if is_held && !self.has_room_on_disk(worker, run.work.output_bytes) => {
+                Step::Fail(Failure::Transient(QueryError::new(ErrorCode::DiskFull, "no room for the output")))
+            }
             _ if run.work.output_bytes > run.launch.allowed_result_bytes => {
                 run.metrics.result_bytes = run.launch.allowed_result_bytes;
                 self.queries[query].has_paused = true;
                 Step::Pause
             }
-            Some(Flaw::Hungry | Flaw::SecretlyVolatile) | None => Step::Finish,
+            Some(Flaw::Hungry | Flaw::Huge | Flaw::SecretlyVolatile) | None => Step::Finish,
         }
     }
 }
