@@ -100,7 +100,12 @@ pub enum ToCoordinator {
         query: QueryId,
         output: AttemptId,
     },
-    /// The worker no longer has its copy of the output, or could not restore it.
+    /// The store has given the worker an error for the output that it was to restore, or no answer.
+    RestoreRefused {
+        query: QueryId,
+        output: AttemptId,
+    },
+    /// The worker no longer has its copy of the output, or found no good copy to restore, or no room for one.
     Dropped {
         query: QueryId,
         output: AttemptId,
@@ -306,7 +311,8 @@ pub struct Launch {
     pub report_partition_bytes: bool,
     /// Whether blocked readers may be waiting for it.
     pub rebuild: bool,
-    /// How often the task has run out of memory. Each time halves what its operators hold before they spill.
+    /// How often the task has run out of memory. Each time halves what its operators hold before they spill,
+    /// and its last try has the worker to itself.
     pub spill_level: u8,
     /// What the stage's finished tasks took, if any has finished.
     pub expected_ms: Option<u32>,
@@ -351,6 +357,8 @@ pub struct ShuffleLocations {
     pub outputs: Vec<(u32, Option<OutputLocation>)>,
     /// The tasks that are to be read in pieces, each with all of its pieces in order. They are `None` in `outputs`.
     pub pieces: Vec<(u32, Vec<OutputLocation>)>,
+    /// How many fetches each reader may have under way to the store: its share of what the stage's readers have together.
+    pub store_window: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -24,6 +24,6 @@ mod session;
 mod time;
 
 pub use counters::{Counters, Event};
-pub use policy::upload_part_bytes;
+pub use policy::{MAX_SPILL_LEVEL, upload_part_bytes};
 pub use sabotage::Sabotage;
 pub use time::{Skew, Time};

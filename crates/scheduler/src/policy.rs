@@ -42,3 +42,10 @@ pub(crate) const RIDERS_PER_SLOT: u32 = 24;
 
 /// One query has an attempt for each core at most, or this many if they mostly wait for the store.
 pub(crate) const WAITING_TASKS_PER_SLOT: u32 = 2;
+
+/// A reader may ask the store for so many outputs one by one, and neither it nor the store will feel that.
+pub(crate) const FEW_OUTPUTS: usize = 32;
+
+/// Each spill level halves the size at which operators spill. Below an eighth, spilling sooner frees next to nothing. A task
+/// that runs out of memory at this level fails its query, so its attempt runs without the query's others on its worker.
+pub const MAX_SPILL_LEVEL: u8 = 3;

@@ -29,6 +29,7 @@ impl Reader {
             bundled: None,
         };
         self.locations.apply(&Arc::new(ShuffleLocations {
+            store_window: 64,
             stage: StageId(0),
             history: Generation(0),
             holders: Vec::new(),

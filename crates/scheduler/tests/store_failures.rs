@@ -23,6 +23,7 @@ impl Reader {
         let location = OutputLocation { attempt, holder: None, saved: true, bundled: None };
         let mut locations = Locations::default();
         locations.apply(&Arc::new(ShuffleLocations {
+            store_window: 64,
             stage: StageId(0),
             history: Generation(0),
             holders: Vec::new(),

@@ -108,6 +108,7 @@ async fn ours(input: &[Routed], partitions: u32, lz4: bool, digest: bool) -> Res
     let source = OutputLocation { attempt: id.attempt, holder: Some(0), saved: false, bundled: None };
     let (holders, history) = (vec![Holder { id: me, url: "".into(), zone: "".into() }], Generation(0));
     known.apply(&Arc::new(ShuffleLocations {
+        store_window: 64,
         pieces: Vec::new(),
         stage,
         history,

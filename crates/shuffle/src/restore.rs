@@ -1,12 +1,14 @@
 //! Brings a saved output back from the store, so that its many readers can have it from a peer again.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use futures::TryStreamExt;
 use futures::stream::BoxStream;
+use futures::{FutureExt, TryStreamExt};
 use holdfast_protocol::{Output, QueryId, Save};
-use object_store::GetOptions;
+use object_store::path::Path;
+use object_store::{GetOptions, ObjectStoreExt};
 use tokio::time::timeout;
 
 use crate::format::Name;
@@ -23,7 +25,11 @@ impl Fetcher {
     /// One request, checked as it comes. [`ShuffleError::is_loss`] tells whether the store has no good copy.
     pub async fn restore(&self, query: &QueryId, save: Save, partitions: u32) -> Result<HeldOutput, ShuffleError> {
         let (name, (path, within)) = (Name::new(query, save.id), saved::place(query, save));
-        let body = patiently(self.store.get_opts(&path, GetOptions::new().with_range(within))).await?.into_stream();
+        let body =
+            match patiently(self.store.get_opts(&path, GetOptions::new().with_range(within.clone())).map(Ok)).await? {
+                Ok(reply) => reply.into_stream(),
+                Err(error) => return Err(self.explain(&path, within, error).await),
+            };
         let mut download = Download { body, buffer: BytesMut::new(), receiving: &self.receiving };
         let index = index::decode(name, 0, &download.take(partitions as usize * ENTRY_BYTES).await?)?;
         let mut blocks = self.outputs.new_blocks(query, save.id);
@@ -48,6 +54,15 @@ impl Fetcher {
         }
         saved::decode_footer::<Output>(name, &download.take_rest().await?)?;
         Ok(HeldOutput::new(name, partitions, put_away(blocks, step).await?))
+    }
+
+    /// Stores report a range beyond an object's end like any other failure, though that is a loss.
+    async fn explain(&self, path: &Path, within: Option<Range<u64>>, error: object_store::Error) -> ShuffleError {
+        let Some(within) = within else { return error.into() };
+        match patiently(self.store.head(path)).await {
+            Ok(object) if object.size < within.end => Corrupt("a bundle is cut short").into(),
+            _ => error.into(),
+        }
     }
 }
 

@@ -241,7 +241,13 @@ impl World {
                 }
             }
             Fault::StoreSlow(lasts) => extend(&mut self.store.slow_until, lasts),
-            Fault::StoreStrained(strain, lasts) => self.store.strain = Some((strain, now..now + lasts)),
+            Fault::StoreStrained(strain, lasts) => {
+                self.store.strain = Some((strain, now..now + lasts));
+                // No query can wait for a server that stays away for so long.
+                if matches!(strain, Strain::PartlyDown { .. }) && lasts >= self.settings.owner.stall_timeout {
+                    self.queries.iter_mut().for_each(|query| query.history.store_lost_output = true);
+                }
+            }
             Fault::StoreErratic(chance, lasts) => self.store.erratic = (chance, now + lasts),
             Fault::StoreLosesOutput(stage) => self.lose_stored_output(stage, |_| ()),
             Fault::StoreSpoilsOutput(stage) => self.lose_stored_output(Some(stage), |it| it.spoiled = true),

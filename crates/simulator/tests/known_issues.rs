@@ -56,20 +56,6 @@ fn no_task_runs_again_while_its_output_would_do() {
     play(include_str!("../known_issues/doomed-by-a-small-budget.txt"));
 }
 
-/// `journal/bugs/faults-readers-swamp-the-store.md`
-#[test]
-#[should_panic(expected = "expect gets <= 5000")]
-fn readers_do_not_each_ask_the_store_for_all_that_a_slow_holder_has() {
-    play(include_str!("../known_issues/holder-of-many-outputs-stays-slow.txt"));
-}
-
-/// `journal/bugs/faults-small-outputs-are-restored-slowly.md`
-#[test]
-#[should_panic(expected = "'until ended limit=6s'")]
-fn many_small_outputs_are_restored_as_soon_as_a_few_large_ones() {
-    play(include_str!("../known_issues/many-small-outputs-to-restore.txt"));
-}
-
 /// A change to the scheduler may spare one seed by luck.
 fn play(text: &str) {
     for seed in 0..5 {

@@ -18,7 +18,9 @@ fn ten_thousand_seeds_keep_every_promise_and_reach_every_rare_path() {
     // Likewise only the mix with sick workers has poison tasks, only the crowded one has scans to share, and only the test
     // of zones has more than one.
     // No result here is large enough to pause, and the test of late readers requires that some are handed back.
+    // No disk fills here, and the test of a strained store requires that some do.
     let elsewhere = [
+        Event::OutputEvicted,
         Event::ParkedAttemptShed,
         Event::AbandonedAttemptStopped,
         Event::Evicted,
@@ -118,6 +120,15 @@ fn the_promises_hold_when_tasks_are_stolen_and_raced_on_workers_of_uneven_speeds
         let summary = fuzz::run_seeds(0..500, Options { mix, uneven: true, ..Options::default() });
         assert_eq!(summary.violations, []);
         assert!(summary.counters.get(Event::TaskStolen) > 0 && summary.counters.get(Event::StragglerFound) > 0);
+    }
+}
+
+#[test]
+fn the_promises_hold_when_the_store_is_strained_and_disks_fill() {
+    for mix in [Mix::Scattered, Mix::Coinciding] {
+        let summary = fuzz::run_seeds(0..1000, Options { mix, strained: true, ..Options::default() });
+        assert_eq!(summary.violations, []);
+        assert!(summary.counters.get(Event::OutputEvicted) > 0 && summary.counters.get(Event::RestoreRefused) > 0);
     }
 }
 

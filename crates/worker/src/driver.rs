@@ -9,7 +9,7 @@ use futures::FutureExt;
 use holdfast_net::Notices;
 use holdfast_net::clock::Clock;
 use holdfast_protocol::{AttemptId, ErrorCode, Failure, NodeId, QueryError, QueryId, Save, WorkerInfo, keys};
-use holdfast_scheduler::worker::{Action, Worker};
+use holdfast_scheduler::worker::{Action, RestoreFailure, Worker};
 use holdfast_shuffle::{HeldOutput, SaveError, ShuffleError};
 use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
 use tokio::sync::mpsc;
@@ -200,7 +200,12 @@ impl Driver {
             }
             Err(error) => {
                 tracing::warn!(%query, %output, %error, "cannot restore an output");
-                self.machine.handle_restore_failed(self.clock.now(), query, output);
+                let failure = match error {
+                    _ if error.is_loss() => RestoreFailure::Lost,
+                    ShuffleError::Store(_) => RestoreFailure::Refused,
+                    _ => RestoreFailure::NoRoom,
+                };
+                self.machine.handle_restore_failed(self.clock.now(), query, output, failure);
             }
         }
     }

@@ -12,6 +12,7 @@ use holdfast_protocol::{
     Read, Save, ShuffleLocations, StageId, TaskMetrics,
 };
 use holdfast_scan::{ReadAhead, Stash};
+use holdfast_scheduler::MAX_SPILL_LEVEL;
 use holdfast_sharing::{Priority, Ticket};
 use holdfast_shuffle::{HeldOutput, Input, Locations, Observer, SaveError, ShuffleError, save_together};
 use tokio::sync::{mpsc, watch};
@@ -77,6 +78,10 @@ impl Query {
     fn shared_bytes_each(&self) -> usize {
         self.shared_pool.reserved() / self.running.len().max(1)
     }
+
+    fn release_builds(&mut self) {
+        dispose(std::mem::replace(&mut self.shared, Arc::new(SharedBuilds::new(self.shared_pool.clone()))));
+    }
 }
 
 struct Running {
@@ -141,6 +146,10 @@ impl Queries {
     pub fn start(&mut self, id: QueryId, launch: Launch) {
         let (runner, zone, reporter) = (self.runner.clone(), self.zone.clone(), self.reporter(&id));
         let (query, attempt) = (self.query(&id), launch.id);
+        // A task's last try must not fail for what other stages have built.
+        if launch.spill_level >= MAX_SPILL_LEVEL && query.running.is_empty() {
+            query.release_builds();
+        }
         let reads: Vec<Wait> = launch.inputs.iter().copied().zip(launch.task.reads.iter().cloned()).collect();
         let fetched = Arc::new(Fetched::default());
         let input = |wait: &Wait| Input {
@@ -334,7 +343,7 @@ impl Queries {
                 query.last_busy = now;
             } else if now - query.last_busy >= IDLE_AFTER && query.shared_pool.footprint() > 0 {
                 query.last_busy = now;
-                dispose(std::mem::replace(&mut query.shared, Arc::new(SharedBuilds::new(query.shared_pool.clone()))));
+                query.release_builds();
             }
         }
     }

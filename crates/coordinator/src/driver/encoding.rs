@@ -66,6 +66,7 @@ mod tests {
     fn readers_get_the_same_message_from_one_copy_of_a_large_directory() {
         let outputs = (0..80_000).map(|task| (task, None)).collect();
         let locations = Arc::new(ShuffleLocations {
+            store_window: 64,
             stage: StageId(300),
             history: Generation(7),
             holders: vec![],

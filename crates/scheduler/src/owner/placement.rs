@@ -22,6 +22,8 @@ const OTHER_HOMES: usize = 2;
 const FULL_LOAD: u32 = 64;
 /// A scan on a cold worker takes longer than one that shares a core, so such a worker counts as nearly full.
 const COLD_LOAD: u32 = FULL_LOAD - 1;
+/// Workers that are at risk are shunned only while one in so many is safe. Fewer would keep the whole fleet waiting.
+const SAFE_PARTS: usize = 2;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Occupancy {
@@ -79,6 +81,12 @@ struct Zone {
     slots: u32,
     attempts: u32,
     safe_workers: usize,
+}
+
+impl Zone {
+    fn shuns_risk(&self) -> bool {
+        self.safe_workers * SAFE_PARTS >= self.ranked[0].len()
+    }
 }
 
 /// The workers that take tasks.
@@ -198,7 +206,7 @@ impl Placement {
         self.sound(id).map(|it| ((it.attempts.iter().sum::<u32>() + more).saturating_sub(1) / it.slots).into())
     }
 
-    /// Whether it takes tasks, and is neither at risk nor slow to answer.
+    /// Whether it takes tasks, and is neither shunned for its risk nor slow to answer.
     pub fn is_sound(&self, id: NodeId) -> bool {
         self.sound(id).is_some()
     }
@@ -209,7 +217,11 @@ impl Placement {
     }
 
     fn sound(&self, id: NodeId) -> Option<&Candidate> {
-        self.candidates.get(&id).filter(|it| !it.at_risk && !it.warming)
+        self.candidates.get(&id).filter(|it| !self.is_shunned(it) && !it.warming)
+    }
+
+    fn is_shunned(&self, candidate: &Candidate) -> bool {
+        candidate.at_risk && self.zones[candidate.zone.0].shuns_risk()
     }
 
     /// The workers whose caches should hold the data with this key, best first. A join or a leave moves few keys.
@@ -219,11 +231,11 @@ impl Placement {
         homes.filter(move |&id| self.is_in(id, zone))
     }
 
-    /// Those of the first `count` homes whose pools are not drying up, if there are any. One may be named twice.
+    /// Those of the first `count` homes that are not shunned for their risk, if there are any. One may be named twice.
     pub fn safe_homes(&self, affinity: u64, zone: Option<ZoneId>, count: usize) -> Vec<NodeId> {
         let mut homes: Vec<_> = self.homes(affinity, zone.filter(|&it| self.slots_in(it) > 0)).take(count).collect();
-        if homes.iter().any(|id| !self.candidates[id].at_risk) {
-            homes.retain(|id| !self.candidates[id].at_risk);
+        if homes.iter().any(|id| !self.is_shunned(&self.candidates[id])) {
+            homes.retain(|id| !self.is_shunned(&self.candidates[id]));
         }
         homes
     }
@@ -242,10 +254,12 @@ impl Placement {
         others
     }
 
-    /// Returns the least busy workers of that zone, or else of each, without those that are at risk.
+    /// Returns the least busy workers of that zone, or else of each, without those that are shunned for their risk.
     pub fn least_busy_few(&self, zone: Option<ZoneId>, lane: Lane) -> impl Iterator<Item = NodeId> {
-        let ranks = self.zone_or_all(zone).iter().flat_map(move |it| it.ranked[lane as usize].iter().take(FEW));
-        ranks.filter(|(at_risk, ..)| !at_risk).map(|&(.., id)| id)
+        self.zone_or_all(zone).iter().flat_map(move |zone| {
+            let ranks = zone.ranked[lane as usize].iter().take(FEW);
+            ranks.filter(|&&(at_risk, ..)| !(at_risk && zone.shuns_risk())).map(|&(.., id)| id)
+        })
     }
 
     fn zone_or_all(&self, zone: Option<ZoneId>) -> &[Zone] {
@@ -260,11 +274,10 @@ impl Placement {
         shuns_risk: bool,
         allowed: impl Fn(NodeId) -> bool,
     ) -> Option<NodeId> {
-        let zones = self.zone_or_all(zone);
-        let shuns_risk = shuns_risk && zones.iter().any(|zone| zone.safe_workers > 0);
-        let will_do = |&&(at_risk, .., id): &&Rank| !(at_risk && shuns_risk) && allowed(id);
         // Those at risk come last, and in a large zone a search from the front would never reach them.
-        let best = zones.iter().map(|zone| &zone.ranked[lane as usize]).filter_map(|ranked| {
+        let best = self.zone_or_all(zone).iter().filter_map(|zone| {
+            let (ranked, shuns_risk) = (&zone.ranked[lane as usize], shuns_risk && zone.shuns_risk());
+            let will_do = |&&(at_risk, .., id): &&Rank| !(at_risk && shuns_risk) && allowed(id);
             let first_at_risk = (true, 0, 0, 0, NodeId::new(Role::Worker, 0));
             let safe = ranked.range(..first_at_risk).take(SEARCH_LIMIT);
             safe.chain(ranked.range(first_at_risk..).take(SEARCH_LIMIT)).find(will_do)

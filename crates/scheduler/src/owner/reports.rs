@@ -76,6 +76,9 @@ impl Scheduler {
             ToCoordinator::Restored { query, output } => {
                 self.with_query(&query, |query, shared| query.handle_restored(shared, worker, output));
             }
+            ToCoordinator::RestoreRefused { query, output } => {
+                self.with_query(&query, |query, shared| query.handle_restore_refused(shared, worker, output));
+            }
             ToCoordinator::Missing { query, misses } => {
                 self.with_query(&query, |query, shared| query.handle_misses(shared, worker, misses));
             }

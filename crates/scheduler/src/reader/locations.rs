@@ -23,6 +23,7 @@ pub struct Locations {
     patches: BTreeMap<u32, Option<Location>>,
     /// The tasks that are to be read in pieces.
     pieces: BTreeMap<u32, Vec<Location>>,
+    store_window: u32,
 }
 
 impl Locations {
@@ -37,9 +38,15 @@ impl Locations {
             self.patches.extend(locations.outputs.iter().map(|&(task, location)| (task, resolve(locations, location))));
             locations.outputs.iter().for_each(|(task, _)| drop(self.pieces.remove(task)));
         }
+        self.store_window = locations.store_window;
         for (task, pieces) in &locations.pieces {
             self.pieces.insert(*task, pieces.iter().filter_map(|&piece| resolve(locations, Some(piece))).collect());
         }
+    }
+
+    /// Returns how many fetches a reader may have under way to the store.
+    pub fn store_window(&self) -> usize {
+        self.store_window as usize
     }
 
     pub(super) fn cut_tasks(&self) -> impl Iterator<Item = u32> {

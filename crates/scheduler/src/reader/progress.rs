@@ -15,6 +15,7 @@ use holdfast_protocol::{AttemptId, Bundled, Holder, Miss, MissReason, NodeId, Re
 use super::locations::{Location, Locations};
 use super::{Source, Want};
 use crate::Time;
+use crate::policy::FEW_OUTPUTS;
 
 const WANTS_PER_REQUEST: usize = 256;
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
@@ -22,9 +23,7 @@ const FIRST_PATIENCE: Duration = Duration::from_secs(2);
 /// Pauses and timeouts double this many times.
 const DOUBLINGS: u32 = 4;
 /// The store takes requests for each output, where a holder takes one for hundreds. All readers turn to it together, and
-/// would swamp it. So they ask it for only this many of the outputs of a holder that may be merely slow,
-const FEW_OUTPUTS: usize = 32;
-/// until the holder has failed so many rounds.
+/// would swamp it. So for more than a few outputs of a holder that may be merely slow, they wait until it has failed so many rounds.
 const ROUNDS_WITHOUT_STORE: u32 = 2;
 /// After so many failures in a row, the store is taken to refuse all the outputs that it failed to give when last asked.
 const CONCLUSIVE_STORE_FAILURES: usize = 8;
@@ -92,6 +91,10 @@ pub struct Progress {
     cuts: BTreeMap<u32, usize>,
     /// The fetches that the store has not answered since it last gave a piece.
     store_failures: usize,
+    /// How often the timeout of every fetch to the store has doubled. A slow store would otherwise cost each output its first rounds.
+    store_doublings: u32,
+    /// How many outputs of one holder count as few: no more than it may ask the store for at once.
+    few_outputs: usize,
 }
 
 impl Progress {
@@ -106,6 +109,8 @@ impl Progress {
             queues: Queues::default(),
             cuts: BTreeMap::new(),
             store_failures: 0,
+            store_doublings: 0,
+            few_outputs: FEW_OUTPUTS,
         }
     }
 
@@ -139,6 +144,7 @@ impl Progress {
     /// Catches up with the shuffle locations. Returns the producers that have moved: they are in no queue, so the caller must
     /// call off their fetches and `resume` them.
     pub fn follow(&mut self, locations: &Locations) -> Result<BTreeSet<Source>, Vanished> {
+        self.few_outputs = FEW_OUTPUTS.min(locations.store_window());
         let mut moved = BTreeSet::new();
         for task in BTreeSet::from_iter(locations.cut_tasks().chain(self.cuts.keys().copied())) {
             moved.extend(self.follow_cut(task, locations)?);
@@ -291,9 +297,10 @@ impl Progress {
     /// The holder's other producers need not find that out for themselves.
     pub fn holder_unreachable(&mut self, holder: NodeId, sources: impl Iterator<Item = Source>, now: Time) {
         self.queues.turns.retain(|turn| turn.id != holder);
-        for (place, source) in sources.chain(self.queues.holders.remove(&holder).unwrap_or_default()).enumerate() {
+        let sources = Vec::from_iter(sources.chain(self.queues.holders.remove(&holder).unwrap_or_default()));
+        for &source in &sources {
             let producer = self.producers.get_mut(&source).expect("only unfinished producers are fetched");
-            if place < FEW_OUTPUTS || producer.rounds >= ROUNDS_WITHOUT_STORE {
+            if sources.len() <= self.few_outputs || producer.rounds >= ROUNDS_WITHOUT_STORE {
                 self.leave_holder(source, MissReason::HolderUnreachable);
             } else {
                 producer.holder_miss = Some(MissReason::HolderUnreachable);
@@ -310,6 +317,7 @@ impl Progress {
         }
         producer.store_miss = Some(if lost { MissReason::StoreLostIt } else { MissReason::StoreFailed });
         self.store_failures += usize::from(!lost);
+        self.store_doublings = self.store_doublings.max(self.store_failures.max(1).ilog2());
         self.end_round(source, now);
         Ok(())
     }
@@ -332,11 +340,12 @@ impl Progress {
         let rounds = sources.iter().map(|source| self.producers[source].rounds).min().unwrap_or(0);
         // Little is lost by giving up early on a holder whose few outputs are all in the store.
         let saved = |source: &Source| self.producers[source].location.as_ref().is_some_and(|location| location.saved);
-        let is_dispensable = holder.is_some() && sources.len() <= FEW_OUTPUTS && sources.iter().all(saved);
+        let is_dispensable = holder.is_some() && sources.len() <= self.few_outputs && sources.iter().all(saved);
         let timeout = if is_dispensable { FIRST_PATIENCE / 4 } else { FIRST_PATIENCE };
         let wants = sources.iter().filter_map(want).collect();
         let bundled = sources.first().and_then(|source| self.producers[source].location.as_ref()?.bundled);
-        Fetch { holder, wants, bundled, timeout: doubled(timeout, rounds), again: rounds > 0 }
+        let doublings = if holder.is_some() { rounds } else { rounds.max(self.store_doublings) };
+        Fetch { holder, wants, bundled, timeout: doubled(timeout, doublings), again: rounds > 0 }
     }
 
     fn want(&self, source: Source, location: &Location) -> Want {

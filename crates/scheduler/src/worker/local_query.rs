@@ -24,6 +24,9 @@ pub(super) struct Job {
     pub expected_ms: Option<u32>,
     pub waits_for_store: bool,
     pub spilling: bool,
+    /// If it runs out of memory, its query fails.
+    pub is_last_try: bool,
+    pub is_volatile: bool,
     pub scan_key: Option<u64>,
     /// It started without a place, beside an attempt that reads the same bytes.
     pub rides: bool,
@@ -71,8 +74,11 @@ pub(super) struct Held {
     pub durability: Durability,
     pub depth: u32,
     pub breadth: u32,
-    /// The owner asked for it to be saved.
+    pub is_volatile: bool,
+    /// It is to be saved now, for its owner or for room.
     pub requested: bool,
+    /// It is dropped once it is saved.
+    pub awaits_eviction: bool,
     /// It was saved before, and the store has lost it.
     pub was_saved: bool,
     pub not_before: Time,

@@ -6,8 +6,10 @@ mod action;
 mod bundling;
 mod doomed;
 mod drain;
+mod eviction;
 mod health;
 mod insurance;
+mod last_try;
 mod links;
 mod local_query;
 mod orders;
@@ -30,6 +32,7 @@ use self::links::Link;
 use self::local_query::LocalQuery;
 pub use self::orphans::ASK_AFTER;
 use self::places::Queue;
+pub use self::restoring::RestoreFailure;
 use self::saving::Saver;
 pub use self::settings::Settings;
 use crate::{Counters, Time};
@@ -52,6 +55,8 @@ pub struct Worker {
     memory_is_short: bool,
     /// When a reader last asked for one of its outputs.
     last_read: Option<Time>,
+    /// When it last dropped an output for room.
+    last_eviction: Time,
     /// The rate lately, and whether that is all that the store will give.
     store_use: (u64, bool),
     saver: Saver,
@@ -79,6 +84,7 @@ impl Worker {
             queue: Queue::default(),
             memory_is_short: false,
             last_read: None,
+            last_eviction: Time::default(),
             store_use: (0, false),
             saver: Saver::new(now),
             drain: None,

@@ -18,7 +18,7 @@ use holdfast_sharing::{OLDEST_PARTS, Priority, User};
 use super::local_query::Job;
 use super::{Action, Worker};
 use crate::Event;
-use crate::policy::{RIDERS_PER_SLOT, WAITING_TASKS_PER_SLOT, window_per_slot};
+use crate::policy::{MAX_SPILL_LEVEL, RIDERS_PER_SLOT, WAITING_TASKS_PER_SLOT, window_per_slot};
 
 /// Each coordinator sends a few windows at most, so this is reached only if there are very many of them.
 const QUEUED_PER_SLOT: usize = 128;
@@ -121,6 +121,9 @@ impl Worker {
 
     fn start(&mut self, lane: Lane, next: &Order) -> &mut Job {
         let ((.., query, id), (_, launch)) = self.queue.lanes[lane as usize].remove_entry(next).expect("it is queued");
+        if launch.spill_level >= MAX_SPILL_LEVEL {
+            self.make_way_for(&query, id);
+        }
         self.actions.push(Action::Start { query: query.clone(), launch });
         let job = self.queries.get_mut(&query).and_then(|local| local.jobs.get_mut(&id));
         let job = job.expect("a queued attempt has a job");
@@ -184,7 +187,9 @@ impl Worker {
                 && active().count() < slots * per_slot as usize
                 && !rebuilds.any(|((.., its_query, _), _)| its_query == query)
         };
-        let able = queue.iter().filter(|((.., query, _), (priority, launch))| may_start(query, *priority, launch));
+        let able = queue.iter().filter(|((.., query, _), (priority, launch))| {
+            may_start(query, *priority, launch) && !self.waits_for_last_try(query, launch)
+        });
         let (next, (Priority { user, .. }, launch)) =
             able.clone().min_by_key(|(_, (it, _))| holders.of(it.user).len())?;
         // A steady flow of smaller queries would otherwise take every place that comes free.

@@ -6,6 +6,17 @@ use super::local_query::Held;
 use super::{Action, Worker};
 use crate::Time;
 
+/// Why an output was not restored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RestoreFailure {
+    /// The store gave an error or no answer, and may well have the output.
+    Refused,
+    /// It has no good copy, or so it seems to this worker. The owner sends the readers there to find out.
+    Lost,
+    /// The disk did not take it.
+    NoRoom,
+}
+
 impl Worker {
     pub(super) fn restore(&mut self, query: QueryId, output: Output, partitions: u32) {
         let Some(local) = self.queries.get_mut(&query) else { return };
@@ -30,7 +41,9 @@ impl Worker {
             durability: Durability::default(),
             depth: 0,
             breadth: 0,
+            is_volatile: false,
             requested: false,
+            awaits_eviction: false,
             was_saved: false,
             not_before: now,
             doomed: false,
@@ -39,11 +52,17 @@ impl Worker {
         self.report(query, |query| ToCoordinator::Restored { query, output: id });
     }
 
-    /// The owner sends the readers to the store, and they find out whether it has lost the output.
-    pub fn handle_restore_failed(&mut self, now: Time, query: &QueryId, output: AttemptId) {
+    pub fn handle_restore_failed(&mut self, now: Time, query: &QueryId, output: AttemptId, failure: RestoreFailure) {
         self.set_time(now);
-        if self.queries.get_mut(query).is_some_and(|local| local.restoring.remove(&output).is_some()) {
-            self.report(query, |query| ToCoordinator::Dropped { query, output });
+        if self.queries.get_mut(query).is_none_or(|local| local.restoring.remove(&output).is_none()) {
+            return;
         }
+        if failure == RestoreFailure::NoRoom {
+            self.evict_spares();
+        }
+        self.report(query, |query| match failure {
+            RestoreFailure::Refused => ToCoordinator::RestoreRefused { query, output },
+            RestoreFailure::Lost | RestoreFailure::NoRoom => ToCoordinator::Dropped { query, output },
+        });
     }
 }

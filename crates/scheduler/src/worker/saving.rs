@@ -126,6 +126,11 @@ impl Saver {
         self.saved_bytes
     }
 
+    /// Whether the last upload to end has failed.
+    pub fn is_failing(&self) -> bool {
+        self.failing
+    }
+
     pub fn uploading(&self) -> impl Iterator<Item = &(QueryId, AttemptId)> {
         self.uploading.keys()
     }
@@ -343,7 +348,10 @@ impl Worker {
         if !self.saver.held_back.is_empty() {
             self.saver.review();
         }
+        let awaits_eviction = |id: &AttemptId| self.held(query, *id).is_some_and(|held| held.awaits_eviction);
+        let to_evict: Vec<_> = outputs.iter().map(|save| save.id).filter(awaits_eviction).collect();
         self.report(query, |query| ToCoordinator::Saved { query, outputs });
+        to_evict.into_iter().for_each(|id| self.evict_output(query, id));
     }
 
     pub fn handle_save_failed(&mut self, now: Time, query: &QueryId, outputs: &[AttemptId]) {

@@ -3,12 +3,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use holdfast_protocol::{AttemptId, Failure, Lane, Launch, NodeId, Output, QueryId, TaskMetrics, ToCoordinator};
+use holdfast_protocol::{
+    AttemptId, ErrorCode, Failure, Lane, Launch, NodeId, Output, QueryId, Repeatability, TaskMetrics, ToCoordinator,
+};
 use holdfast_sharing::Priority;
 
 use super::local_query::{Held, Job};
 use super::{Action, Worker};
 use crate::Time;
+use crate::policy::MAX_SPILL_LEVEL;
 
 /// An attempt's progress is reported with each heartbeat at first, when it says most about the size of its query.
 const PROGRESS_PARTS_OF_AGE: u32 = 4;
@@ -40,6 +43,8 @@ impl Worker {
             expected_ms: launch.expected_ms,
             waits_for_store: launch.waits_for_store,
             spilling: launch.spill_level > 0,
+            is_last_try: launch.spill_level >= MAX_SPILL_LEVEL,
+            is_volatile: launch.repeatability == Repeatability::Volatile,
             scan_key: launch.task.scan_key,
             rides: false,
             arrived: self.now,
@@ -95,7 +100,7 @@ impl Worker {
             return self.actions.push(Action::Discard { query: query.clone(), attempt: output.id });
         };
         output.metrics.queued_us = job.queued_us(now);
-        let (since, Job { durability, depth, breadth, .. }) = (job.started.unwrap_or(now), job);
+        let (since, Job { durability, depth, breadth, is_volatile, .. }) = (job.started.unwrap_or(now), job);
         let findable = output.saved && output.pages.is_none();
         let held = Held {
             output: output.clone(),
@@ -104,7 +109,9 @@ impl Worker {
             durability,
             depth,
             breadth,
+            is_volatile,
             requested: false,
+            awaits_eviction: false,
             was_saved: false,
             not_before: now,
             doomed: false,
@@ -120,7 +127,10 @@ impl Worker {
         if let Failure::OutOfMemory(_) = failure {
             self.shed_parked();
         }
-        if self.take_job(query, attempt).is_some() {
+        if let Some(job) = self.take_job(query, attempt) {
+            if matches!(&failure, Failure::Transient(error) if error.code == ErrorCode::DiskFull) {
+                self.make_room_for(query, job.started.unwrap_or(now));
+            }
             if let Failure::KilledWorker(_) = failure {
                 self.actions.push(Action::RecordCrash { query: query.clone(), attempt });
             }

@@ -105,16 +105,17 @@ impl Fetcher {
         Ok(wire::decode_reply(reply).unwrap_or_else(|_| vec![Answer::Lost]))
     }
 
-    /// Answers the first want, whose output is in a bundle if `bundled` says so.
+    /// Answers the first want, whose output is in a bundle if `bundled` says so. `again` if it has failed before.
     pub(super) async fn ask_store(
         &self,
         request: &Request,
         bundled: Option<Bundled>,
         patience: Duration,
+        again: bool,
     ) -> Result<Answer, NoAnswer> {
         let mut outcome = self.read_saved(request, bundled, patience).await;
         // If a bundle is lost, what cannot be made again is saved once more under its own name.
-        if outcome.is_err() && bundled.is_some() {
+        if outcome.as_ref().is_err_and(|error| again || is_loss(error)) && bundled.is_some() {
             outcome = match self.read_saved(request, None, patience).await {
                 Err(error) if is_loss(&error) => outcome,
                 second => second,

@@ -201,8 +201,10 @@ impl Reader {
         {
             self.launch(fetch, limits);
         }
-        while let Some(limits) =
-            self.store_pace.next(self.flights.iter().filter(|flight| flight.fetch.holder.is_none()).count())
+        let store_window = self.input.locations.borrow().store_window();
+        while let under_way = self.flights.iter().filter(|flight| flight.fetch.holder.is_none()).count()
+            && under_way < store_window
+            && let Some(limits) = self.store_pace.next(under_way)
             && let Some(fetch) = self.progress.next_store_fetch()
         {
             self.launch(fetch, limits);
@@ -220,7 +222,7 @@ impl Reader {
                 // The store and the owner come first. A later round asks the holder, and finds out if it is back.
                 Some(holder) if !again && fetcher.silent.contains(&holder.id, Instant::now()) => Err(NoAnswer),
                 Some(holder) => fetcher.ask_holder(&holder, &request, timeout, is_urgent && !again, on_silence).await,
-                None => Ok(vec![fetcher.ask_store(&request, bundled, timeout).await?]),
+                None => Ok(vec![fetcher.ask_store(&request, bundled, timeout, again).await?]),
             }
         });
         self.flights.push(Flight { fetch, outcome: AbortOnDropHandle::new(outcome) });

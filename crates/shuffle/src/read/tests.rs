@@ -136,6 +136,7 @@ impl Fleet {
         let holders =
             (0..3).map(|holder| Holder { id: node(holder), url: holder.to_string().into(), zone: "".into() }).collect();
         let patch = ShuffleLocations {
+            store_window: 64,
             pieces: Vec::new(),
             stage: StageId(0),
             history: Generation(0),

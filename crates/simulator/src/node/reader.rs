@@ -160,7 +160,12 @@ impl World {
         Ok(turn.haul)
     }
 
-    fn run_fetches(&mut self, turn: &mut Turn<'_>, window: &mut Window, queued_elsewhere: usize) -> Result<(), Vanished> {
+    fn run_fetches(
+        &mut self,
+        turn: &mut Turn<'_>,
+        window: &mut Window,
+        queued_elsewhere: usize,
+    ) -> Result<(), Vanished> {
         window.vanished.map_or(Ok(()), Err)?;
         window.progress.wake(self.now);
         for (fetch, gives_up, _) in window.silent.extract_if(.., |(.., at)| *at <= self.now).collect::<Vec<_>>() {
@@ -177,7 +182,7 @@ impl World {
             if let Some(fetch) = window.progress.next_holder_fetch() {
                 let gives_up = self.now + fetch.timeout;
                 self.ask_holder(turn, window, fetch, gives_up);
-            } else if window.queued.len() + queued_elsewhere < 64
+            } else if window.queued.len() + queued_elsewhere < turn.locations.store_window()
                 && let Some(mut fetch) = window.progress.next_store_fetch()
             {
                 match self.store.is_strained(self.now) {

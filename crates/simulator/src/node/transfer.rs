@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use holdfast_protocol::{AttemptId, Bundled, Save};
+use holdfast_scheduler::worker::RestoreFailure;
 
 use super::illness::Illness;
 use super::run::RunId;
@@ -17,13 +18,7 @@ use crate::world::{QueryIndex, World};
 /// As long as a real worker waits for a silent store.
 const RESTORE_PATIENCE: Duration = Duration::from_secs(20);
 
-/// What came of a restore's request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Download {
-    Arrived,
-    NotFound,
-    Refused,
-}
+pub type Download = Result<(), RestoreFailure>;
 
 #[derive(Debug)]
 pub struct Transfer {
@@ -122,11 +117,11 @@ impl World {
             self.store.get(self.now, &mut self.random, &mut state.prefix, Gets { requests: 2, bytes, at_once: 1 });
         let answered = turn.map(|turn| got.max(received) + (turn - self.now));
         let (at, outcome) = match answered {
-            _ if !reachable => (self.now + self.random.seconds(0.01..40.0), Download::Refused),
-            None => (self.now + RESTORE_PATIENCE, Download::Refused),
-            Some(at) if is_there => (at, Download::Arrived),
-            Some(at) if is_spoiled => (at, Download::Refused),
-            Some(at) => (at, Download::NotFound),
+            _ if !reachable => (self.now + self.random.seconds(0.01..40.0), Err(RestoreFailure::Refused)),
+            None => (self.now + RESTORE_PATIENCE, Err(RestoreFailure::Refused)),
+            Some(at) if is_there => (at, Ok(())),
+            Some(at) if is_spoiled => (at, Err(RestoreFailure::Refused)),
+            Some(at) => (at, Err(RestoreFailure::Lost)),
         };
         self.tell_worker(index, at, Event::Downloaded { query, output: save.id, outcome });
     }
@@ -137,13 +132,13 @@ impl World {
         }
         let name = self.queries[query].id.clone();
         let bytes = self.queries[query].executions.get(output).map_or(0, |it| it.bytes);
-        if outcome == Download::Arrived && !self.has(index, Illness::SmallDisk) && self.has_room_on_disk(index, bytes) {
-            self.queries[query].executions.get_mut(output).expect("it was stored").copies.push(index);
-            self.workers[index].outputs.insert(id);
-            self.feed(index, |machine, now| machine.handle_restored(now, &name, output));
-        } else {
-            self.feed(index, |machine, now| machine.handle_restore_failed(now, &name, output));
+        let has_room = !self.has(index, Illness::SmallDisk) && self.has_room_on_disk(index, bytes);
+        if let Some(failure) = outcome.err().or((!has_room).then_some(RestoreFailure::NoRoom)) {
+            return self.feed(index, |machine, now| machine.handle_restore_failed(now, &name, output, failure));
         }
+        self.queries[query].executions.get_mut(output).expect("it was stored").copies.push(index);
+        self.workers[index].outputs.insert(id);
+        self.feed(index, |machine, now| machine.handle_restored(now, &name, output));
     }
 
     pub(super) fn reaches_store(&self, index: usize) -> bool {

@@ -6,8 +6,7 @@ use holdfast_protocol::{
     AttemptEnd, AttemptId, Durability, ErrorCode, Lane, MarkKind, Miss, MissReason, NodeId, QueryError,
 };
 
-use super::graph::{Remains, Winner};
-use super::stall::patience_with_store;
+use super::graph::{COMPLAINT_LASTS, Remains, Winner};
 use super::{Phase, Query};
 use crate::Event;
 use crate::owner::Shared;
@@ -82,6 +81,7 @@ impl Query {
 
     /// What runs there may never end.
     pub fn handle_set_aside(&mut self, worker: NodeId) {
+        self.restores.move_from(worker);
         for id in self.attempts.select(|_, attempt| attempt.worker == worker) {
             self.attempts.mark_straggler(id);
         }
@@ -166,7 +166,9 @@ impl Query {
                     }
                 }
                 MissReason::StoreLostIt => self.replace_save(shared, id),
-                MissReason::StoreFailed => self.doubt_save(shared, reader, id),
+                MissReason::StoreFailed => {
+                    self.doubt_save(shared, reader, id, shared.now..shared.now + COMPLAINT_LASTS)
+                }
             }
         }
     }
@@ -179,32 +181,15 @@ impl Query {
 
     /// An output that published pages rest on cannot be made again, so while a holder has it, that saves it once more.
     /// It counts as saved meanwhile: if the holder goes too, the readers' next complaint is the end of it.
-    fn replace_save(&mut self, shared: &mut Shared, id: AttemptId) {
+    pub(super) fn replace_save(&mut self, shared: &mut Shared, id: AttemptId) {
         let holder = self.graph.winner(id).and_then(Winner::holder).filter(|_| self.is_irreplaceable(id));
         let Some(holder) = holder else { return self.lose_saved(shared, id) };
         self.orders.save_again(&mut shared.fleet, holder, id);
         self.stall.note_trouble(QueryError::new(ErrorCode::StoreUnavailable, format!("the store does not keep {id}")));
     }
 
-    fn is_irreplaceable(&self, id: AttemptId) -> bool {
+    pub(super) fn is_irreplaceable(&self, id: AttemptId) -> bool {
         self.graph[id.task.stage].is_volatile() && self.publication.has_begun()
-    }
-
-    /// An outage must not cost every saved output. So one is given up only if it has long been refused to a reader whose
-    /// probes have reached the store all the while. Otherwise the query waits, for as long as it may stall.
-    fn doubt_save(&mut self, shared: &mut Shared, reader: NodeId, id: AttemptId) {
-        shared.triage.note_concern(reader, Concern::Own);
-        let stage = &mut self.graph[id.task.stage];
-        let Some(since) = stage.doubt_save(shared.now, id, |since| shared.triage.has_faulted(reader, since)) else {
-            return;
-        };
-        let patience =
-            if self.is_irreplaceable(id) { shared.settings.stall_timeout / 2 } else { patience_with_store(shared) };
-        if shared.triage.has_cleared(reader, since + patience) {
-            self.replace_save(shared, id);
-        } else {
-            self.stall.note_trouble(QueryError::new(ErrorCode::StoreUnavailable, format!("{id} cannot be read back")));
-        }
     }
 
     /// The holder talks to us but not to a reader, so the store has to carry the output between them.

@@ -14,6 +14,7 @@
 //! | `breadths` | Which workers a stage of small tasks keeps to |
 //! | `speeds` | How fast each worker runs each stage |
 //! | `restores` | Who is about to serve a saved output whose holder has gone |
+//! | `refusals` | Which saved outputs the store will not give, and how long to wait for them |
 //! | `doomed` | Which outputs will go with a worker that has a notice, and when to make them again |
 //! | `search` | What the store has that nobody has told of |
 //! | `planning` | When more stages are defined |
@@ -73,6 +74,7 @@ mod placing;
 mod planning;
 mod poison;
 mod recorder;
+mod refusals;
 mod releases;
 mod restores;
 mod riding;
@@ -120,6 +122,7 @@ use self::pages::Publication;
 use self::planning::Planning;
 use self::poison::PoisonBackoff;
 use self::recorder::ProfileRecorder;
+use self::refusals::Refusals;
 use self::restores::Restores;
 use self::search::Search;
 use self::speeds::Speeds;
@@ -165,6 +168,7 @@ pub(super) struct Query {
     /// The last stage whose tasks the convoys have been told of.
     offered: Option<StageId>,
     restores: Restores,
+    refusals: Refusals,
     doomed: Doomed,
     search: Search,
     planning: Planning,
@@ -212,6 +216,7 @@ impl Query {
             graph: Graph::default(),
             attempts: Attempts::new(log.acceptance.context.class.into(), log.stats.attempts),
             restores: Restores::default(),
+            refusals: Refusals::default(),
             doomed: Doomed::default(),
             search: Search::default(),
             homes: Homes::default(),
@@ -343,7 +348,7 @@ impl Query {
             self.repeat_grants(shared);
             self.insure_choices(shared);
             self.replace_doomed(shared);
-            self.restores.give_up_late(shared, &mut self.graph);
+            self.race_late_restores(shared);
         }
     }
 

@@ -9,7 +9,7 @@ use holdfast_protocol::{
 use super::attempts::Running;
 use super::blame::unconfirmed;
 use super::graph::Winner;
-use super::stall::patience_with_store;
+use super::stall::{Repair, patience_with_store};
 use super::{Phase, Query};
 use crate::owner::Shared;
 use crate::owner::triage::Concern;
@@ -132,7 +132,6 @@ impl Query {
 
     fn crown(&mut self, shared: &mut Shared, holder: Option<NodeId>, output: Output) {
         shared.counters.count(Event::AttemptWon);
-        self.stall.note_progress(shared.now);
         let Output { id, piece, metrics, bundled, .. } = output;
         let stage = &mut self.graph[id.task.stage];
         let is_rebuild = stage.task(id.task.index).has_finished();
@@ -152,6 +151,10 @@ impl Query {
             self.checkpoints.note_news();
         }
         let is_complete = piece.is_none() || stage.task(id.task.index).is_available(&shared.fleet);
+        match is_complete && !is_rebuild {
+            true => self.stall.note_progress(shared.now),
+            false => self.note_repair(shared, Repair::Made(id.task, piece)),
+        }
         if is_complete {
             self.note_success(shared, id.task, holder, is_rebuild);
         } else if self.is_counted(id.task) {
@@ -211,9 +214,7 @@ impl Query {
         if let Failure::KilledWorker(error) = &failure {
             self.handle_crash(shared, id, &error.message);
         }
-        if !self.attempts.is_running_on(id, worker) {
-            return;
-        }
+        let Some(&Running { started, .. }) = self.attempts.get(id).filter(|it| it.worker == worker) else { return };
         let returned = failure == Failure::Returned;
         shared.counters.count(if returned { Event::AttemptReturned } else { Event::AttemptFailed });
         if returned && shared.fleet.is_draining(worker) {
@@ -225,6 +226,10 @@ impl Query {
         self.write_off(shared, id, if returned { AttemptEnd::Returned } else { AttemptEnd::Failed });
         if !returned && self.spares.give_up_for(id.task.stage) {
             return self.doubt_worker(shared, worker, id.task, &failure);
+        }
+        let retries = self.graph[id.task.stage].retries(id.task.index);
+        if matches!(failure, Failure::OutOfMemory(_)) && retries.has_raised_spill_level(started) {
+            return;
         }
         let mut verdict = self.graph[id.task.stage].note_failure(shared, id.task.index, worker, &failure).err();
         if let Failure::Unreadable(_) = failure {

@@ -1,10 +1,16 @@
 //! When a query that gets nowhere is given up. Churn uses up no retry budget: a query fails only when the fleet has had
-//! no worker for long, or when it has been tried for long, with trouble and without finishing a task.
+//! no worker for long, or when it has been tried for long, with trouble and without progress.
+//!
+//! Progress is a task that finishes for the first time. But the repair of a large loss may take longer than a query may stall,
+//! so each step of it counts too: once, and after that only if it leaves fewer tasks missing than any before. A query that
+//! loses its repairs as fast as it makes them therefore ends.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use holdfast_protocol::{ErrorCode, QueryError};
+use holdfast_protocol::{ErrorCode, Piece, QueryError, TaskId};
 
+use super::Query;
 use crate::Time;
 use crate::owner::Shared;
 
@@ -31,12 +37,32 @@ pub(super) enum Circumstance {
     Blocked,
 }
 
+/// A step towards having a lost output again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Repair {
+    Made(TaskId, Piece),
+    Restored(TaskId),
+    /// The store is waited for no longer.
+    GaveUp(TaskId),
+}
+
+impl Query {
+    pub(super) fn note_repair(&mut self, shared: &Shared, repair: Repair) {
+        let missing = self.graph.stages().iter().map(|stage| stage.need().missing()).sum();
+        self.stall.note_repair(shared.now, repair, missing);
+    }
+}
+
 #[derive(Debug)]
 pub(super) struct Stall {
+    /// Since a task last finished for the first time.
+    repairs: BTreeSet<Repair>,
+    /// The fewest tasks that a repeated repair has left missing, since the last that was no repeat.
+    fewest_missing: u32,
     last_tick: Time,
     /// The length of the present gap in the fleet. One that has closed counts for nothing.
     without_workers: Duration,
-    /// The latest thing to go wrong since a task last finished.
+    /// The latest thing to go wrong since the last progress.
     trouble: Option<QueryError>,
     /// From the first trouble on, so that a long task is not blamed for a loss near its end.
     tried_for: Duration,
@@ -49,6 +75,8 @@ pub(super) struct Stall {
 impl Stall {
     pub fn new(now: Time) -> Self {
         Self {
+            repairs: BTreeSet::new(),
+            fewest_missing: u32::MAX,
             last_tick: now,
             without_workers: Duration::ZERO,
             trouble: None,
@@ -60,6 +88,14 @@ impl Stall {
 
     pub fn note_progress(&mut self, now: Time) {
         *self = Self::new(now);
+    }
+
+    fn note_repair(&mut self, now: Time, repair: Repair, missing: u32) {
+        let is_first = self.repairs.insert(repair);
+        if is_first || missing < self.fewest_missing {
+            let fewest_missing = if is_first { u32::MAX } else { missing };
+            *self = Self { repairs: std::mem::take(&mut self.repairs), fewest_missing, ..Self::new(now) };
+        }
     }
 
     pub fn trouble(&self) -> Option<&QueryError> {

@@ -44,10 +44,12 @@ impl Query {
     }
 
     /// Whether a volatile task saves its output itself, so that the stage is safe by the time that it is chosen. Small outputs
-    /// are left to go in bundles, and what remains of them takes only a moment once the winners are chosen.
-    pub(super) fn saves_before_report(&self, now: Time, stage: &StageState) -> bool {
+    /// are left to go in bundles, and what remains of them takes only a moment once the winners are chosen. But a choice needs
+    /// every output at once, which under steady losses may never be so unless those that replace lost ones are safe.
+    pub(super) fn saves_before_report(&self, now: Time, stage: &StageState, index: u32) -> bool {
         let is_small = stage.tally().profile().tasks_finished > 0 && stage.tally().mean_bytes() <= SMALL_OUTPUT_BYTES;
-        stage.is_volatile() && self.saves_volatile_outputs(now) && (!is_small || self.graph.has_rolled_back())
+        let has_loss = self.graph.has_rolled_back() || stage.has_loss(index);
+        stage.is_volatile() && self.saves_volatile_outputs(now) && (!is_small || has_loss)
     }
 
     pub(super) fn choose_winners(&mut self, shared: &mut Shared, stage: StageId) {

@@ -57,6 +57,10 @@ pub struct Chart {
     /// When the last examination began in which it could use its disk and the store, and the last ended in which not.
     pub cleared: Option<Time>,
     pub failed_probe: Option<Time>,
+    /// The probes of the store and of the tables that it has failed, and not passed since.
+    unanswered: BTreeSet<Symptom>,
+    /// When it last passed one of those, without having been set aside for it.
+    pub answered_again: Option<Time>,
     /// When a file that it was refused last proved usable to another.
     pub contradicted: Option<Time>,
     /// How often in a row a task has failed here and then succeeded elsewhere, and when last.
@@ -122,6 +126,15 @@ impl Chart {
         self.doubted_peers.extend(cut_from);
     }
 
+    /// Takes what a round has shown of the worker's way to the store or to the tables, which may be neither.
+    pub fn note_answer(&mut self, now: Time, probe: Symptom, has_failed: bool, has_passed: bool) {
+        if has_failed {
+            self.unanswered.insert(probe);
+        } else if has_passed && self.unanswered.remove(&probe) {
+            self.answered_again = Some(now);
+        }
+    }
+
     /// An outage fails many tasks at once, so only a failure counts that came after the last one had been made good.
     pub fn note_lone_failure(&mut self, now: Time, failed: Time, weight: u32) {
         if failed >= self.failures.1 {
@@ -138,6 +151,7 @@ impl Chart {
             self.stays = 0;
         }
         self.later_samples.clear();
+        self.unanswered.clear();
         (self.rested, self.stays, self.failures) = (now + REST.ceiling(self.stays), self.stays + 1, (0, now));
     }
 

@@ -4,6 +4,9 @@
 //! only leads to an experiment. The worker and a panel of others run the same probes at the same moment, and it is set
 //! aside if, round after round, it fails one that another passes. No error's text is ever read.
 //!
+//! A store under strain fails some probes and passes others, by chance. That shows in workers that fail one round and pass
+//! the next, and while there are such, nobody is blamed for the store.
+//!
 //! A worker that is set aside gets no tasks, and those that it has get speculative attempts. It still serves its outputs,
 //! and is asked before a file is blamed.
 
@@ -14,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use holdfast_protocol::{Examination, Findings, NodeId, Sickness, Symptom, ToWorker};
+use holdfast_protocol::{Examination, Findings, NodeId, Reading, Sickness, Symptom, ToWorker};
 
 pub(super) use self::chart::Concern;
 use self::chart::{Chart, Sample};
@@ -34,6 +37,10 @@ const LONGEST_ROUND: Duration = Duration::from_secs(3);
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
 /// A shared fault is shown for this long after it was last found.
 const SHOWN_FOR: Duration = Duration::from_secs(10);
+/// The store is erratic if it has failed so many workers and then answered them,
+const ERRATIC_WITNESSES: usize = 2;
+/// within this time.
+const ERRATIC_MEMORY: Duration = Duration::from_secs(15);
 const DISAGREEMENT_MEMORY: Duration = Duration::from_secs(600);
 /// A slow worker is taken back at this fraction of the others' speed. That is well above the one for which it was set aside,
 /// since a measurement is short, and the next may be luckier.
@@ -72,14 +79,27 @@ pub(super) struct Triage {
     last_on_panel: Option<NodeId>,
     usual_speed_percent: u8,
     shared: BTreeMap<Symptom, (Sickness, Time)>,
+    /// When the store last failed the probes of a whole panel.
+    last_outage: Time,
     /// Those that the queries have yet to be told of.
     newly_set_aside: Vec<NodeId>,
 }
 
 impl Triage {
     pub fn new() -> Self {
-        let (charts, round, rounds, next_round, last_on_panel, shared, newly_set_aside) = Default::default();
-        Self { charts, round, rounds, next_round, last_on_panel, usual_speed_percent: 100, shared, newly_set_aside }
+        let (charts, round, rounds, next_round, last_on_panel, shared, last_outage, newly_set_aside) =
+            Default::default();
+        Self {
+            charts,
+            round,
+            rounds,
+            next_round,
+            last_on_panel,
+            usual_speed_percent: 100,
+            shared,
+            last_outage,
+            newly_set_aside,
+        }
     }
 
     pub fn note_concern(&mut self, worker: NodeId, concern: Concern) {
@@ -130,6 +150,15 @@ impl Triage {
     /// Whether an examination since `time` has found the worker's disk and its way to the store in order.
     pub fn has_cleared(&self, worker: NodeId, time: Time) -> bool {
         self.charts.get(&worker).is_some_and(|chart| chart.cleared >= Some(time))
+    }
+
+    pub fn has_cleared_any(&self, time: Time) -> bool {
+        self.charts.values().any(|chart| chart.cleared >= Some(time))
+    }
+
+    /// Returns when a probe last failed on this worker, or the store failed everybody's.
+    pub fn last_outage_for(&self, worker: NodeId) -> Time {
+        self.charts.get(&worker).and_then(|chart| chart.failed_probe).unwrap_or_default().max(self.last_outage)
     }
 
     /// Whether one has found either of them out of order.
@@ -294,8 +323,26 @@ impl Triage {
         let set_aside: &BTreeSet<_> =
             &round.findings.keys().copied().filter(|&worker| fleet.sickness(worker).is_some()).collect();
         let (findings, panel, usual_speed_percent) = (&round.findings, &round.panel, self.usual_speed_percent);
-        let Verdict { own, shared, cuts, failed_samples, needed } =
+        let Verdict { mut own, mut shared, cuts, failed_samples, needed } =
             Evidence { findings, panel, set_aside, usual_speed_percent }.verdict();
+        if shared.iter().any(|sickness| sickness.symptom == Symptom::Store) {
+            self.last_outage = now;
+        }
+        for (worker, findings) in findings.iter().filter(|(worker, _)| !set_aside.contains(worker)) {
+            let (chart, Findings { store, tables, .. }) = (self.charts.entry(*worker).or_default(), findings);
+            let reads_all = !tables.is_empty() && tables.iter().all(|it| *it == Reading::Done);
+            chart.note_answer(now, Symptom::Store, store.is_some(), store.is_none());
+            chart.note_answer(now, Symptom::Tables, failed_samples.contains_key(worker), reads_all);
+        }
+        if self.is_store_erratic(now) {
+            let is_by_chance = |worker: &NodeId, sickness: &mut Sickness| {
+                matches!(sickness.symptom, Symptom::Store | Symptom::Tables) && !set_aside.contains(worker)
+            };
+            if own.extract_if(.., is_by_chance).count() > 0 {
+                let message = "the store answers only some of the workers' requests in time".to_owned();
+                shared.push(Sickness { symptom: Symptom::Store, message });
+            }
+        }
         failed_samples.keys().for_each(|&worker| self.charts.entry(worker).or_default().contradicted = Some(now));
         self.shared.retain(|symptom, _| !matches!(symptom, Symptom::Disk | Symptom::Store));
         for sickness in shared {
@@ -343,6 +390,11 @@ impl Triage {
                 _ => {}
             }
         }
+    }
+
+    fn is_store_erratic(&self, now: Time) -> bool {
+        let witnesses = self.charts.values().filter_map(|chart| chart.answered_again);
+        witnesses.filter(|&at| now - at < ERRATIC_MEMORY).count() >= ERRATIC_WITNESSES
     }
 
     fn set_aside(&mut self, now: Time, fleet: &mut Fleet, worker: NodeId, sickness: Sickness) {

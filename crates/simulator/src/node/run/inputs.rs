@@ -31,13 +31,14 @@ impl World {
         let view = self.workers[worker].views.remove(&key).unwrap_or_default();
         let most = reader.pieces.div_ceil(STEPS_PER_READ);
         let haul = self.read_some(Turn { worker, query, locations: &view, reader, most, haul: Haul::default() });
+        let store_window = view.store_window() as u64;
         self.workers[worker].views.insert(key, view);
         let Ok(haul) = haul else { return Step::Fail(Failure::Returned) };
         if !haul.silences.is_empty() {
             let id = self.queries[query].id.clone();
             self.feed(worker, |machine, now| machine.handle_missing(now, &id, haul.silences.clone()));
         }
-        let input_arrives = self.carry_haul(worker, query, reader.pieces, &haul);
+        let input_arrives = self.carry_haul(worker, query, reader.pieces, store_window, &haul);
         run.metrics.fetched_bytes += haul.peer_bytes + haul.store_bytes;
         run.metrics.cross_zone_bytes += haul.cross_zone_bytes;
         match haul.pieces {
@@ -62,7 +63,7 @@ impl World {
     }
 
     /// Returns when all of it has arrived.
-    fn carry_haul(&mut self, worker: usize, query: QueryIndex, pieces: u32, haul: &Haul) -> Time {
+    fn carry_haul(&mut self, worker: usize, query: QueryIndex, pieces: u32, store_window: u64, haul: &Haul) -> Time {
         self.measures.shuffled_bytes += haul.peer_bytes;
         self.measures.cross_zone_bytes += haul.cross_zone_bytes;
         // One request takes all that a holder has for the reader.
@@ -78,7 +79,7 @@ impl World {
             return from_peers;
         }
         let fit = (REQUEST_BYTES * haul.store_requests / 2).checked_div(haul.store_bytes).unwrap_or(0);
-        let at_once = fit.clamp(*STORE_REQUESTS.start(), *STORE_REQUESTS.end());
+        let at_once = fit.clamp(*STORE_REQUESTS.start(), *STORE_REQUESTS.end()).min(store_window);
         let gets = Gets { requests: haul.store_requests, bytes: haul.store_bytes, at_once };
         self.store.get(self.now, &mut self.random, &mut self.queries[query].prefix, gets).max(from_peers)
     }

@@ -13,12 +13,18 @@ use std::time::Duration;
 
 use holdfast_protocol::{AttemptId, Hold, NodeId, Piece, StageId, TaskId};
 
+use super::locations::BYTES_PER_STORE_READER;
 use super::{Graph, StageState, Winner};
 use crate::Time;
 use crate::owner::fleet::Fleet;
+use crate::policy::FEW_OUTPUTS;
 
 /// After a failed restore, readers go to the store for this long before another is tried.
 const RESTORE_AGAIN_AFTER: Duration = Duration::from_secs(10);
+/// A few readers may make so many reads of a stage's saved outputs in all, however small those are.
+const FEW_DIRECT_READS: u64 = 512;
+/// A reader that has gone with so many workers may need longer for its direct reads than a worker lasts.
+const MOST_LOST_READS: u32 = 2;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Lack {
@@ -41,6 +47,10 @@ pub struct Need {
     pending_pieces: BTreeMap<u32, Vec<u32>>,
     /// How many tasks have yet to read an average output. Until they are defined, one is assumed for each partition.
     readers_per_output: u32,
+    /// How many tasks have yet to read any.
+    readers: u32,
+    /// Whether one of those keeps going with its workers.
+    loses_readers: bool,
     restores: bool,
     to_restore: Vec<AttemptId>,
 }
@@ -49,7 +59,19 @@ impl Need {
     pub(super) fn new(tasks: usize) -> Self {
         let (wanted, missing, pending, pending_pieces, readers_per_output, restores, to_restore) = Default::default();
         let lacks = vec![Lack::None; tasks];
-        Self { wanted, lacks, missing, pending, pending_pieces, readers_per_output, restores, to_restore }
+        let (readers, loses_readers) = (0, false);
+        Self {
+            wanted,
+            lacks,
+            missing,
+            pending,
+            pending_pieces,
+            readers_per_output,
+            readers,
+            loses_readers,
+            restores,
+            to_restore,
+        }
     }
 
     /// Whether anybody needs any of the stage's outputs.
@@ -83,7 +105,15 @@ impl Need {
         self.readers_per_output
     }
 
-    /// Whether readers are so many that a saved output is restored, rather than have each of them go to the store.
+    pub(super) fn readers(&self) -> u32 {
+        self.readers
+    }
+
+    pub(super) fn loses_readers(&self) -> bool {
+        self.loses_readers
+    }
+
+    /// Whether a saved output is restored, rather than have each of its readers go to the store.
     pub fn restores(&self) -> bool {
         self.restores
     }
@@ -124,11 +154,14 @@ struct Demand {
     ranges: Vec<Range<u32>>,
     /// Each reader of each output counts once.
     reads: u64,
+    readers: u32,
+    loses_readers: bool,
 }
 
 impl Demand {
     fn add(&mut self, range: Range<u32>) {
         self.reads += range.len() as u64;
+        self.readers += u32::from(!range.is_empty());
         // The tasks of a stage mostly read the same producers, which keeps this short.
         if !range.is_empty() && self.ranges.last() != Some(&range) {
             self.ranges.push(range);
@@ -181,7 +214,9 @@ impl Graph {
             let need = &mut stage.need;
             need.wanted = !demand.ranges.is_empty();
             need.readers_per_output = to_come.max((demand.reads / stage.tasks.len() as u64) as u32);
+            (need.readers, need.loses_readers) = (to_come.max(demand.readers), demand.loses_readers);
             need.missing = 0;
+            let mut lacks_first_run = false;
             for (index, wanted) in demand.into_flags(stage.tasks.len()).into_iter().enumerate() {
                 let id = TaskId { stage: stage.definition.id, index: index as u32 };
                 need.lacks[index] = match () {
@@ -190,13 +225,15 @@ impl Graph {
                     () => Lack::Missing,
                 };
                 need.missing += u32::from(need.lacks[index] != Lack::None);
+                lacks_first_run |= need.lacks[index] != Lack::None && !stage.tasks[index].has_finished();
                 if need.lacks[index] == Lack::Missing {
                     for (input, read) in stage.definition.inputs.iter().zip(&stage.definition.tasks[index].reads) {
                         demands[input.index()].add(read.producers.clone());
+                        demands[input.index()].loses_readers |= stage.retries[index].lost_attempts >= MOST_LOST_READS;
                     }
                 }
             }
-            stage.opened |= need.wanted && need.missing == 0;
+            stage.opened |= need.wanted && !lacks_first_run;
         }
         // A task that is being sought wants nothing, which may only hide that a choice is broken. If that were news
         // again afterwards, the store would be listed again, and the same useless lead followed without end.
@@ -275,16 +312,31 @@ impl StageState {
         (0..self.tasks.len() as u32).filter(|&index| self.need.is_missing(index)).map(|index| self.task_id(index))
     }
 
-    /// Lists the saved outputs that need a new holder, if each has at least `for_readers` readers left. A holder with
-    /// a notice still serves, so the next can be ready before it goes.
+    /// Whether even a few readers would ask too much of the store: each has many outputs to read there, and those are so
+    /// small that the requests cost more than the bytes, or the readers do not last long enough to make them.
+    fn has_costly_direct_reads(&self, fleet: &Fleet) -> bool {
+        let left = self.winners().filter(|it| it.is_left_to_store(fleet));
+        let (outputs, bytes) = left.fold((0, 0), |(outputs, bytes), it| (outputs + 1, bytes + it.output.stored_bytes));
+        let reads = outputs * u64::from(self.need.readers_per_output);
+        reads > FEW_DIRECT_READS.max(u64::from(self.need.readers) * FEW_OUTPUTS as u64)
+            && (bytes < reads * BYTES_PER_STORE_READER || self.need.loses_readers)
+    }
+
+    /// Lists the saved outputs that need a new holder, if each has at least `for_readers` readers left or direct reads would
+    /// be costly. A holder with a notice still serves, so the next can be ready before it goes.
     pub fn queue_restores(&mut self, now: Time, fleet: &Fleet, for_readers: u32) {
-        let restores = self.need.readers_per_output >= for_readers;
+        let restores =
+            self.need.readers_per_output >= for_readers || (self.need.wanted && self.has_costly_direct_reads(fleet));
         let changed = std::mem::replace(&mut self.need.restores, restores) != restores;
         self.need.to_restore.clear();
         if !(restores || changed) {
             return;
         }
-        for winner in self.tasks.iter().flat_map(|task| task.winners()).filter(|it| it.is_left_to_store(fleet)) {
+        let mut left =
+            Vec::from_iter(self.tasks.iter().flat_map(|task| task.winners()).filter(|it| it.is_left_to_store(fleet)));
+        // Those that readers wait for are taken first.
+        left.sort_by_key(|winner| !winner.is_read_directly());
+        for winner in left {
             if changed {
                 self.readers.note_change(winner.id().task.index);
             }

@@ -17,7 +17,9 @@ const PATCH_DELAY_PER_READER: Duration = Duration::from_micros(200);
 const FEW_READERS: usize = 64;
 /// While an output is restored, its readers go to the store if it has this much for each that runs. Their requests then
 /// take less of the store than the restore itself does. Otherwise they wait.
-const BYTES_PER_STORE_READER: u64 = 512 << 10;
+pub(super) const BYTES_PER_STORE_READER: u64 = 512 << 10;
+/// The fetches that a stage's readers have under way to the store together. They fill the request rate of one prefix of S3.
+const STORE_WINDOW: u32 = 256;
 
 /// The workers that have a stage's shuffle locations, and what they have yet to be told.
 #[derive(Debug, Default)]
@@ -91,8 +93,8 @@ impl StageState {
             // Readers do better to wait for a rebuild, or go to the store, than to hang on a silent holder.
             let holder = winner.holder().filter(|&holder| !fleet.is_suspect(holder)).and_then(|it| fleet.info(it));
             let is_restored = self.need.restores() && winner.restore_failed.is_none();
-            if holder.is_none() && is_restored && winner.output.stored_bytes < readers_at_once * BYTES_PER_STORE_READER
-            {
+            let is_small = winner.output.stored_bytes < readers_at_once * BYTES_PER_STORE_READER;
+            if holder.is_none() && is_restored && (is_small || self.need.loses_readers()) {
                 return None;
             }
             let holder = holder.map(|info| {
@@ -116,6 +118,7 @@ impl StageState {
             }
             outputs.push((index, whole));
         }
-        Some(Arc::new(ShuffleLocations { stage: self.id(), history, holders, outputs, pieces }))
+        let store_window = (STORE_WINDOW / self.need.readers().min(fleet.placement.slots()).max(1)).max(1);
+        Some(Arc::new(ShuffleLocations { stage: self.id(), history, holders, outputs, pieces, store_window }))
     }
 }

@@ -23,7 +23,7 @@ use std::time::Duration;
 use holdfast_protocol::{AttemptId, Generation, Hold, NodeId, Output, Piece, Save, Stage, StageId, TaskId};
 
 pub use self::lineage::UnderWay;
-pub use self::outputs::Remains;
+pub use self::outputs::{COMPLAINT_LASTS, Remains};
 pub use self::retries::Mishap;
 pub use self::stage::StageState;
 pub use self::task::TaskState;

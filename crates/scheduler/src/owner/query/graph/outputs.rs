@@ -12,7 +12,7 @@ use crate::owner::Shared;
 use crate::owner::fleet::Fleet;
 
 /// A reader repeats its complaints every second.
-const COMPLAINT_LASTS: Duration = Duration::from_secs(3);
+pub const COMPLAINT_LASTS: Duration = Duration::from_secs(3);
 
 /// What is left of an output that has lost a copy.
 pub enum Remains {
@@ -50,13 +50,15 @@ impl StageState {
         output.digest = output.digest.filter(|_| self.definition.repeatability == Repeatability::Exact);
         // Pages are in the store or in the report itself, so they need no holder.
         output.saved |= self.is_result();
+        let had_finished = self.tally.has_finished();
         let replaced = self.tasks[index as usize].win(Winner::new(output, holder), |all| self.tally.count(all, at_ms));
         self.last_crowned = shared.now;
         // A speculative attempt may have been waiting for a slot.
         self.need.dequeue(index, piece);
         if piece.is_none() || self.task(index).is_available(&shared.fleet) {
-            // Until the stage is whole, nothing follows from one more output that is worth a pass over the query.
-            self.stale |= self.need.satisfy(index) && self.need.missing() == 0;
+            // Until the stage is whole or has finished, nothing follows from one more output that is worth a pass over the query.
+            self.stale |=
+                self.need.satisfy(index) && (self.need.missing() == 0 || (!had_finished && self.tally.has_finished()));
         }
         if piece.is_none() || self.task(index).all_pieces().is_some() {
             self.readers.note_change(index);
@@ -67,7 +69,7 @@ impl StageState {
     pub fn note_saved(&mut self, Save { id, bundled }: Save) {
         let Some(winner) = self.winner_mut(id) else { return };
         winner.note_save(bundled);
-        let was_doubted = winner.doubted_since.take().is_some();
+        let was_doubted = winner.doubted.take().is_some();
         // It was found in the store while its holder is silent.
         let was_missing = self.need.is_missing(id.task.index);
         self.stale |= was_missing;
@@ -111,17 +113,10 @@ impl StageState {
     /// A reader cannot reach the live holder of this winner. Returns for how long that has been so, unless it is news.
     pub fn doubt_holder(&mut self, now: Time, id: AttemptId) -> Option<Duration> {
         let winner = self.winner_mut(id)?;
-        let doubted_for = winner.doubted_since.map(|since| now - since);
-        winner.doubted_since.get_or_insert(now);
+        let since = winner.doubted.filter(|&(_, last)| now - last < COMPLAINT_LASTS).map(|(since, _)| since);
+        winner.doubted = Some((since.unwrap_or(now), now));
         self.save_first = true;
-        doubted_for
-    }
-
-    /// A reader cannot get this winner from the store. Returns since when that has been so, which is now if `is_news`.
-    pub fn doubt_save(&mut self, now: Time, id: AttemptId, is_news: impl Fn(Time) -> bool) -> Option<Time> {
-        let winner = self.winner_mut(id)?;
-        let spell = winner.store_failed.filter(|&(since, last)| now - last < COMPLAINT_LASTS && !is_news(since));
-        Some(winner.store_failed.insert((spell.map_or(now, |(since, _)| since), now)).0)
+        since.map(|since| now - since)
     }
 
     pub fn repeat_location(&mut self, id: AttemptId) {
@@ -139,7 +134,7 @@ impl StageState {
     pub fn lose_copy(&mut self, id: AttemptId, worker: NodeId) -> Option<Remains> {
         self.relocate(id, |winner| winner.forget_copy_on(worker))?;
         if self.winner(id).is_some_and(Winner::is_saved) {
-            self.stale |= self.need.restores();
+            self.stale |= self.need.is_wanted();
             return Some(Remains::Saved);
         }
         self.lose_output(id).map(|winner| Remains::Nothing(Box::new(winner)))

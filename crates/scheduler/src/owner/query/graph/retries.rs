@@ -9,6 +9,7 @@ use holdfast_retry::Backoff;
 use crate::Time;
 use crate::owner::Shared;
 use crate::owner::query::stall::patience_with_store;
+use crate::policy::MAX_SPILL_LEVEL;
 
 /// A file counts as unreadable once every worker has found it so, since any number of them may lack a role or a mount. So
 /// many are asked one after the other, and the rest in a canvass.
@@ -23,8 +24,6 @@ const ROUNDS_TO_CONFIRM: u8 = 2;
 const MOST_MISHAPS: usize = 64;
 /// A panic may be the machine's fault once or twice. The third time it is the query's.
 const MAX_CRASHES: u8 = 3;
-/// Each level halves the size at which operators spill. Below an eighth, spilling sooner frees next to nothing.
-const MAX_SPILL_LEVEL: u8 = 3;
 /// A failed task waits about three seconds at most: long enough to spare a service in trouble.
 const FAILED_BACKOFF: Backoff = Backoff::from_millis(50, 3200);
 /// But while probes show no trouble, it looks for a sound worker with short pauses,
@@ -54,6 +53,7 @@ pub struct Mishap {
 pub struct Retries {
     crashes: u8,
     spill_level: u8,
+    spill_level_raised: Time,
     setbacks: u32,
     not_before: Time,
     failed_on: Option<NodeId>,
@@ -65,11 +65,18 @@ pub struct Retries {
     mishaps: Vec<Mishap>,
     /// Since the task was last launched.
     pub(super) lost_attempt: bool,
+    /// In all.
+    pub(super) lost_attempts: u32,
 }
 
 impl Retries {
     pub fn spill_level(&self) -> u8 {
         self.spill_level
+    }
+
+    /// Whether the spill level has risen since an attempt was launched. If that runs out of memory too, it shows nothing new.
+    pub fn has_raised_spill_level(&self, since: Time) -> bool {
+        self.spill_level_raised > since
     }
 
     pub fn not_before(&self) -> Time {
@@ -158,7 +165,9 @@ impl Retries {
         match failure {
             Failure::Returned | Failure::Transient(_) | Failure::KilledWorker(_) => {}
             Failure::Unreadable(error) if !self.is_confirmed(shared, error) => {}
-            Failure::OutOfMemory(_) if self.spill_level < MAX_SPILL_LEVEL => self.spill_level += 1,
+            Failure::OutOfMemory(_) if self.spill_level < MAX_SPILL_LEVEL => {
+                (self.spill_level, self.spill_level_raised) = (self.spill_level + 1, now);
+            }
             Failure::OutOfMemory(error) if self.was_crowded_out => {
                 return Err(QueryError { code: ErrorCode::OutOfMemory, ..error.clone() });
             }

@@ -26,7 +26,7 @@ pub struct StageState {
     pub(super) choice: Option<(Choice, u32)>,
     pub(super) basis: Option<Generation>,
     pub(super) tasks: Vec<TaskState>,
-    retries: Vec<Retries>,
+    pub(super) retries: Vec<Retries>,
     /// It has crashed a worker, so until it has finished no other task starts.
     pub(super) on_trial: Option<u32>,
     pub(super) canvass: Option<Canvass>,
@@ -34,7 +34,8 @@ pub struct StageState {
     pub(super) hold: Hold,
     /// The outputs of earlier attempts may have been deleted.
     pub(super) released_before: Option<Attempt>,
-    /// Its consumers have been let go. From then on they start even while some of it is being rebuilt.
+    /// Each task that is wanted has finished once, so its consumers have been let go. From then on
+    /// they start even while some of it is being rebuilt.
     pub(super) opened: bool,
     /// New outputs go through the store, because the planner asks for that or readers could not reach a live holder.
     pub(super) save_first: bool,
@@ -233,6 +234,7 @@ impl StageState {
     /// An attempt has gone with its worker, or was handed back because the worker is about to go.
     pub fn note_lost_attempt(&mut self, index: u32) {
         self.retries[index as usize].lost_attempt = true;
+        self.retries[index as usize].lost_attempts += 1;
     }
 
     /// Whether a missing task is so for a lost attempt, or for a lost output.

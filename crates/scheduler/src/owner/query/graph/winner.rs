@@ -13,10 +13,8 @@ pub struct Winner {
     former_holders: Vec<NodeId>,
     /// The ledger knows that it is saved.
     pub(super) recorded: bool,
-    /// When a reader first complained that a live holder did not answer.
-    pub(super) doubted_since: Option<Time>,
-    /// A reader's complaints that the store will not give it out: when they began, and when the last came.
-    pub(super) store_failed: Option<(Time, Time)>,
+    /// Readers' complaints that a live holder does not answer: when they began, and when the last came.
+    pub(super) doubted: Option<(Time, Time)>,
     pub(super) restore_failed: Option<Time>,
     /// Its holder is about to go, and cannot save it first.
     pub(super) doomed: bool,
@@ -30,8 +28,7 @@ impl Winner {
             holder,
             former_holders: Vec::new(),
             recorded: false,
-            doubted_since: None,
-            store_failed: None,
+            doubted: None,
             restore_failed: None,
             doomed: false,
         }
@@ -51,6 +48,11 @@ impl Winner {
 
     pub fn is_recorded(&self) -> bool {
         self.recorded
+    }
+
+    /// Whether restores have failed, so that its readers were sent to the store.
+    pub fn is_read_directly(&self) -> bool {
+        self.restore_failed.is_some()
     }
 
     pub fn holder(&self) -> Option<NodeId> {
