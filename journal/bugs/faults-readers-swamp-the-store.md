@@ -1,5 +1,5 @@
 # A shuffle of thousands of saved outputs can swamp a small store, and stand still while part of that store is down
-Kind: hang. State: open.
+Kind: hang. State: fixed.
 
 **Found by** [the largest query](../largest-query.md), on 64 real workers.
 
@@ -8,7 +8,7 @@ Kind: hang. State: open.
 **Cause.** A reader that gets no answer from a holder asks the store for each of that holder's outputs, and all readers do so together. They do the same when a restore has failed.
 The standstill is probably because an output that the store answers with errors is made again only after a long wait, while each lost worker uncovers more such outputs.
 
-**Fix.** In part. Readers now give a holder of many outputs two more rounds, and a failed restore is tried on another worker first. That has not run at this size.
-What remains needs a budget for direct reads that all readers share, and a quicker verdict on outputs that the store cannot give.
+**Fix.** The readers of a stage [share one window](../bounded-recovery.md) of 256 fetches to the store. They ask it for none of a slow holder's many outputs until that has failed three rounds.
+A restore that the store refuses, or serves slowly, no longer sends them there. This has not run at that size.
 
-**Test.** `crates/simulator/tests/known_issues.rs::readers_do_not_each_ask_the_store_for_all_that_a_slow_holder_has`. The simulator has no store that is partly down.
+**Test.** `crates/simulator/scenarios/holder-of-many-outputs-stays-slow.txt`, `crates/simulator/scenarios/store-partly-down-under-restores.txt`, `crates/simulator/scenarios/store-partly-lost-under-restores.txt`

@@ -57,15 +57,15 @@ def test_a_saved_output_that_is_damaged_or_gone_is_rebuilt(damage, stalled_scan,
     assert scan.finish(tpch_oracle) & scan.won == {victim}
 
 
-def add_worker_with_a_tiny_disk(cluster: Cluster) -> Node:
+def add_worker_with_a_tiny_disk(cluster: Cluster, size: str = "256k", **settings) -> Node:
     """The disk is mounted in a namespace of the worker's own, so it goes when the worker does."""
     disk, script, binary = cluster.folder / "tiny-disk", cluster.folder / "on-tiny-disk", cluster.binary
     disk.mkdir()
-    inside = f'mount -t tmpfs -o size=256k tmpfs {shlex.quote(str(disk))} && exec "$0" "$@"'
+    inside = f'mount -t tmpfs -o size={size} tmpfs {shlex.quote(str(disk))} && exec "$0" "$@"'
     script.write_text(f'#!/bin/sh\nexec unshare --mount sh -c {shlex.quote(inside)} {shlex.quote(str(binary))} "$@"\n')
     script.chmod(0o755)
     cluster.binary = script
-    worker = cluster.add_worker(data_dir=disk, **SMALL)
+    worker = cluster.add_worker(data_dir=disk, **SMALL | settings)
     cluster.binary = binary
     cluster.wait_ready()
     return worker
@@ -95,6 +95,23 @@ def test_with_every_disk_full_a_query_fails_retryably_and_alone(new_cluster, tpc
     assert (failure.value.code, failure.value.retryable) == ("DISK_FULL", True)
     small = "SELECT l_returnflag, count(*) FROM lineitem GROUP BY 1"
     tpch_oracle.check(small, client.query(small))
+
+
+def test_shuffles_that_have_been_read_give_up_their_room(new_cluster, tpch, history, tpch_oracle):
+    rows = "SELECT l_orderkey * 8 + l_linenumber AS id, l_partkey AS k, l_comment AS c, 0 AS r FROM lineitem"
+    rows += " WHERE l_orderkey < 60000"
+    # Each shuffles about 2.5 MB. They cannot be repeated, so their owner would keep them all to the end.
+    for n in range(12):
+        window = f"row_number() OVER (PARTITION BY (k * {n + 3} + r + id % {n + 2}) % 20011 ORDER BY id)"
+        rows = f"SELECT id, k, c, {window} AS r FROM ({rows})"
+    sql = f"SELECT r % 10, count(*), sum(id), min(c) FROM ({rows}) GROUP BY 1"
+    cluster = new_cluster(tpch, coordinator=DISTRIBUTE | {"stall_seconds": 60}).start(workers=0)
+    worker = add_worker_with_a_tiny_disk(cluster, "12m", cores=1)
+
+    tpch_oracle.check(sql, cluster.client(history=history).query(sql))
+
+    assert worker.metric("stored_bytes_total") > 24 << 20
+    assert not cluster.coordinators[0].events("rebuild_launched")
 
 
 def test_a_panic_fails_the_task_and_not_the_node(new_cluster, tpch_on_s3, services, s3, proxy, history, tpch_oracle):

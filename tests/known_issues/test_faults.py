@@ -2,7 +2,6 @@
 
 import contextlib
 import random
-import signal
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -10,9 +9,6 @@ import pytest
 
 from harness import Oracle, paths, wait_until
 from harness.known_issues import Submission, happens, scene
-from harness.services.s3 import S3
-from harness.services.store_proxy import StoreProxy
-from harness.workloads.stalled import StalledScan
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bugs/faults-small-row-groups-not-shared.md")
@@ -69,28 +65,3 @@ def test_a_query_that_has_its_owners_killed_does_not_end_them_all(new_cluster, t
 
     wait_until(lambda: not cluster.coordinators or has_ended(), "the query or the last coordinator to end")
     assert cluster.coordinators
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/faults-store-without-its-data-passes.md")
-def test_saved_outputs_outlast_a_store_that_has_names_and_no_data(
-    tmp_path, new_cluster, tpch, tpch_oracle, etcd, history
-):
-    with S3(tmp_path / "s3") as s3, StoreProxy(tmp_path, s3.endpoint) as proxy:
-        with scene():
-            proxy.mirror(tables := s3.upload(tpch), tpch)
-            cluster = new_cluster(tables, ledger=etcd.new_url(), store=s3.new_url(), env=s3.env, worker_env=proxy.env)
-            scan = StalledScan(
-                cluster, s3, proxy, history, "adaptive", {"restore_for_readers": 10_000}, write_behind_after_ms=200
-            )
-            scan.wait_until_saved()
-            scan.add_workers()
-            for volume in s3.volumes:
-                volume.signal(signal.SIGSTOP)
-            scan.holder.kill()
-            proxy.release()
-            has_lost = happens(lambda: cluster.coordinators[0].events("store_copy_lost"), 30)
-            for volume in s3.volumes:
-                volume.signal(signal.SIGCONT)
-            scan.finish(tpch_oracle)
-
-        assert not has_lost

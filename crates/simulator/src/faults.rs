@@ -414,6 +414,11 @@ impl World {
     pub(crate) fn stop(&mut self, node: Endpoint, life: Life) {
         match node {
             Endpoint::Worker(index) => {
+                for &(query, id) in self.workers[index].runs.keys() {
+                    let history = &mut self.queries[query].history;
+                    let since = *history.lost_since.entry(id.task).or_insert(self.now);
+                    history.has_endless_task |= self.now - since >= self.settings.owner.stall_timeout;
+                }
                 self.forget(index, |_| true);
                 self.workers[index].host.life = life;
                 self.workers[index].machine.take().inspect(|machine| self.past_counters.add(machine.counters()));

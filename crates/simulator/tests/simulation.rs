@@ -19,7 +19,9 @@ fn ten_thousand_seeds_keep_every_promise_and_reach_every_rare_path() {
     // of zones has more than one.
     // No result here is large enough to pause, and the test of late readers requires that some are handed back.
     // No disk fills here, and the test of a strained store requires that some do.
+    // No task here comes to its last try beside blocked readers, and `rebuild-beside-blocked-readers.txt` requires that.
     let elsewhere = [
+        Event::BlockedAttemptShed,
         Event::OutputEvicted,
         Event::ParkedAttemptShed,
         Event::AbandonedAttemptStopped,

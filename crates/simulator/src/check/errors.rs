@@ -1,5 +1,5 @@
 //! A query fails only for a reason that is true, and only its own fault makes the error one that cannot be retried.
-//! Losing nodes, however many, is no such reason.
+//! Losing nodes, however many, is no such reason, unless for as long as a query may stall none lasts for one of its tasks.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,6 +21,10 @@ pub struct History {
     /// The store was down, or the fleet had no worker, for as long as a query may stall.
     pub long_outage: bool,
     pub long_without_workers: bool,
+    /// For as long, each attempt of one task went with its worker, and no task finished for the first time.
+    pub has_endless_task: bool,
+    /// When each task first lost an attempt, since any last finished for the first time.
+    pub lost_since: BTreeMap<TaskId, Time>,
     /// For as long, no coordinator reached the catalog.
     pub long_cut_off: bool,
     /// The catalog has failed a coordinator that is not cut off, too, and by then that was as long ago.
@@ -94,7 +98,7 @@ pub fn ending(log: &QueryLog, query: &Query) -> Result<(), Violation> {
         ErrorCode::OutputLost => history.store_lost_output && !log.segments.is_empty(),
         ErrorCode::Internal => history.crashes.values().any(|&crashes| crashes >= 3),
         ErrorCode::OutOfMemory => history.out_of_memory.values().any(|&times| times >= 4),
-        ErrorCode::NoProgress => history.long_outage || history.long_without_workers,
+        ErrorCode::NoProgress => history.long_outage || history.long_without_workers || history.has_endless_task,
         ErrorCode::StoreUnavailable => history.long_outage,
         ErrorCode::CatalogUnavailable => log.acceptance.change.is_some() && lost_its_catalog(query),
         _ => false,

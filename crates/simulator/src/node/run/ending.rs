@@ -51,6 +51,10 @@ impl World {
         let Some(mut run) = self.end_run(worker, id) else { return };
         run.metrics.core_wait_us = core_wait_us;
         let query = &mut self.queries[id.0];
+        query.history.lost_since.remove(&id.1.task);
+        if query.executions.of(id.1.task).iter().all(|it| it.finished.is_none()) {
+            query.history.lost_since.clear();
+        }
         let execution = query.executions.finish(self.now, id.1);
         let (output, query) = (describe(&run, execution, self.now), query.id.clone());
         execution.report = Some(Box::new(Output { partition_bytes: Vec::new(), ..output.clone() }));
