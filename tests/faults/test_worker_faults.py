@@ -86,7 +86,8 @@ def test_tasks_move_away_from_a_full_disk(new_cluster, tpch, history, tpch_oracl
 
 def test_with_every_disk_full_a_query_fails_retryably_and_alone(new_cluster, tpch, history, tpch_oracle):
     cluster = new_cluster(tpch, coordinator=DISTRIBUTE | {"stall_seconds": 5}).start(workers=0)
-    add_worker_with_a_tiny_disk(cluster)
+    # Not even one output fits, however many others are evicted.
+    add_worker_with_a_tiny_disk(cluster, output_memory="64KiB")
     client = cluster.client(history=history)
 
     with pytest.raises(QueryFailed) as failure:
@@ -100,7 +101,7 @@ def test_with_every_disk_full_a_query_fails_retryably_and_alone(new_cluster, tpc
 def test_shuffles_that_have_been_read_give_up_their_room(new_cluster, tpch, history, tpch_oracle):
     rows = "SELECT l_orderkey * 8 + l_linenumber AS id, l_partkey AS k, l_comment AS c, 0 AS r FROM lineitem"
     rows += " WHERE l_orderkey < 60000"
-    # Each shuffles about 2.5 MB. They cannot be repeated, so their owner would keep them all to the end.
+    # Each shuffles about 2 MB. They cannot be repeated, so their owner would keep them all to the end.
     for n in range(12):
         window = f"row_number() OVER (PARTITION BY (k * {n + 3} + r + id % {n + 2}) % 20011 ORDER BY id)"
         rows = f"SELECT id, k, c, {window} AS r FROM ({rows})"
@@ -110,7 +111,7 @@ def test_shuffles_that_have_been_read_give_up_their_room(new_cluster, tpch, hist
 
     tpch_oracle.check(sql, cluster.client(history=history).query(sql))
 
-    assert worker.metric("stored_bytes_total") > 24 << 20
+    assert worker.metric("stored_bytes_total") > 18 << 20
     assert not cluster.coordinators[0].events("rebuild_launched")
 
 

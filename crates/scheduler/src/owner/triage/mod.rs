@@ -323,26 +323,9 @@ impl Triage {
         let set_aside: &BTreeSet<_> =
             &round.findings.keys().copied().filter(|&worker| fleet.sickness(worker).is_some()).collect();
         let (findings, panel, usual_speed_percent) = (&round.findings, &round.panel, self.usual_speed_percent);
-        let Verdict { mut own, mut shared, cuts, failed_samples, needed } =
-            Evidence { findings, panel, set_aside, usual_speed_percent }.verdict();
-        if shared.iter().any(|sickness| sickness.symptom == Symptom::Store) {
-            self.last_outage = now;
-        }
-        for (worker, findings) in findings.iter().filter(|(worker, _)| !set_aside.contains(worker)) {
-            let (chart, Findings { store, tables, .. }) = (self.charts.entry(*worker).or_default(), findings);
-            let reads_all = !tables.is_empty() && tables.iter().all(|it| *it == Reading::Done);
-            chart.note_answer(now, Symptom::Store, store.is_some(), store.is_none());
-            chart.note_answer(now, Symptom::Tables, failed_samples.contains_key(worker), reads_all);
-        }
-        if self.is_store_erratic(now) {
-            let is_by_chance = |worker: &NodeId, sickness: &mut Sickness| {
-                matches!(sickness.symptom, Symptom::Store | Symptom::Tables) && !set_aside.contains(worker)
-            };
-            if own.extract_if(.., is_by_chance).count() > 0 {
-                let message = "the store answers only some of the workers' requests in time".to_owned();
-                shared.push(Sickness { symptom: Symptom::Store, message });
-            }
-        }
+        let mut verdict = Evidence { findings, panel, set_aside, usual_speed_percent }.verdict();
+        self.judge_store(now, round, set_aside, &mut verdict);
+        let Verdict { own, shared, cuts, failed_samples, needed } = verdict;
         failed_samples.keys().for_each(|&worker| self.charts.entry(worker).or_default().contradicted = Some(now));
         self.shared.retain(|symptom, _| !matches!(symptom, Symptom::Disk | Symptom::Store));
         for sickness in shared {
@@ -392,9 +375,26 @@ impl Triage {
         }
     }
 
-    fn is_store_erratic(&self, now: Time) -> bool {
-        let witnesses = self.charts.values().filter_map(|chart| chart.answered_again);
-        witnesses.filter(|&at| now - at < ERRATIC_MEMORY).count() >= ERRATIC_WITNESSES
+    /// Notes an outage. If the store is erratic, takes the blame for it off the workers that take tasks.
+    fn judge_store(&mut self, now: Time, round: &Round, set_aside: &BTreeSet<NodeId>, verdict: &mut Verdict) {
+        if verdict.shared.iter().any(|sickness| sickness.symptom == Symptom::Store) {
+            self.last_outage = now;
+        }
+        for (worker, Findings { store, tables, .. }) in round.findings.iter().filter(|(it, _)| !set_aside.contains(it))
+        {
+            let reads_all = !tables.is_empty() && tables.iter().all(|it| *it == Reading::Done);
+            let chart = self.charts.entry(*worker).or_default();
+            chart.note_answer(now, Symptom::Store, store.is_some(), store.is_none());
+            chart.note_answer(now, Symptom::Tables, verdict.failed_samples.contains_key(worker), reads_all);
+        }
+        let witnesses = self.charts.values().filter(|it| it.answered_again.is_some_and(|at| now - at < ERRATIC_MEMORY));
+        let is_by_chance = |worker: &NodeId, sickness: &mut Sickness| {
+            matches!(sickness.symptom, Symptom::Store | Symptom::Tables) && !set_aside.contains(worker)
+        };
+        if witnesses.count() >= ERRATIC_WITNESSES && verdict.own.extract_if(.., is_by_chance).count() > 0 {
+            let message = "the store answers only some of the workers' requests in time".to_owned();
+            verdict.shared.push(Sickness { symptom: Symptom::Store, message });
+        }
     }
 
     fn set_aside(&mut self, now: Time, fleet: &mut Fleet, worker: NodeId, sickness: Sickness) {
