@@ -17,7 +17,7 @@ import pytest
 import requests
 from pyiceberg.catalog.glue import GlueCatalog
 
-from harness import QueryFailed
+from harness import Client, QueryFailed
 from harness.known_issues import Submission
 from harness.services import emulators
 from harness.services.gateway import Answer, Gateway, Request
@@ -237,7 +237,7 @@ def test_a_list_of_queries_that_lacks_a_live_one_says_so(moto, new_cluster, tabl
     """The record of a large plan is in the store. Without a worker, the query stays live."""
     endpoint, gateway, _, _ = moto
     cluster = new_cluster(tables, store="s3://lake/store", ledger=etcd.new_url(), env=s3_env(endpoint)).start(1, 0)
-    owner = cluster.client()
+    owner = Client(cluster.urls())
     cluster.env["coordinator"] = {"AWS_ENDPOINT_URL": gateway.url}
     peer = cluster.add_coordinator()
     cluster.wait_ready()
