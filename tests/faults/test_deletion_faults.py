@@ -1,16 +1,19 @@
-"""Live files outlast a restored copy's collector, and an expiry beside a coordinator that is cut off."""
+"""Live files outlast restores, a coordinator that is cut off, and a catalog that respells paths."""
 
 import json
+import re
+import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
 
-from harness import Client, wait_until
+from harness import Client, Cluster, wait_until
 from harness.services.gateway import Answer, Gateway
 from harness.system.process import free_port
 from harness.workloads.lake import ALWAYS, Lake, lake_cluster
 from harness.workloads.shared_files import needed_files, on_disk
+from harness.workloads.writes import init_warehouse
 from tests.faults.test_clones import age
 from tests.faults.test_restored_writes import Scene
 
@@ -59,3 +62,37 @@ def test_an_expiry_waits_for_the_submission_of_a_coordinator_that_it_cannot_reac
         released.set()
         front.clear()
         assert (reader.result().rows, lake.ending(expiry)) == ([(2,)], "complete")
+
+
+def test_a_commit_keeps_its_manifest_list_though_the_catalog_respells_it(tmp_path, iceberg_rest):
+    def respell(request):
+        request.body = request.body.replace(b'"manifest-list":"file:///', b'"manifest-list":  "file:/')
+        return request.forward()
+
+    with lake_cluster(tmp_path, iceberg_rest.url) as own:
+        lake = Lake(*own, iceberg_rest.pyiceberg())
+        lake.direct("CREATE TABLE t (n int)")
+        lake.gateway.on("^POST .*add-snapshot", respell)
+        assert lake.run("INSERT INTO t VALUES 1") == "complete"
+        url = lake.table().current_snapshot().manifest_list
+        assert "///" not in url and on_disk(url).exists() and lake.contents() == {"t": [1]}
+
+
+def test_a_warehouse_that_was_copied_while_it_was_written_is_readable_once_the_loss_is_accepted(tmp_path):
+    root, backup = tmp_path / "warehouse", tmp_path / "backup"
+    with Cluster(tmp_path / "cluster", None, coordinator={"catalog": f"w=warehouse:{root}"}) as cluster:
+        client = cluster.start(1, 1).client()
+        client.query("CREATE TABLE w.default.t AS SELECT 1 AS n")
+        for part in ("default/*/data", "default/*/metadata", "_catalog"):
+            [folder] = root.glob(part)
+            shutil.copytree(folder, backup / folder.relative_to(root))
+            client.query("INSERT INTO w.default.t VALUES 2")
+    shutil.rmtree(root)
+    backup.rename(root)
+    said = init_warehouse(f"warehouse:{root}", "--accept-loss=w", f"--ledger={cluster.ledger}").stdout
+    assert "default.t lacks" in said
+    [rollback] = re.findall(r"EXECUTE \S+", said)
+    with Cluster(tmp_path / "cluster", None, coordinator={"catalog": f"w=warehouse:{root}"}) as cluster:
+        client = cluster.start(1, 1).client()
+        client.query(f"ALTER TABLE w.default.t {rollback}")
+        assert client.query("TABLE w.default.t").rows == [(1,)]

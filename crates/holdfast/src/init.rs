@@ -26,6 +26,7 @@ pub async fn run(Settings { warehouse, accept_loss, ledger }: Settings) -> anyho
         // The ledger is asked first, so that nothing is changed if it cannot be reached.
         let is_known = holdfast_ledger::has_seen_warehouse(&ledger, &catalog).await?;
         setup.accept_loss().await?;
+        setup.repair_tables().await?.iter().for_each(|finding| println!("{finding}"));
         if is_known {
             holdfast_ledger::forget_warehouse(&ledger, &catalog).await?;
             println!("the catalog '{catalog}' goes on without the writes that it has lost");

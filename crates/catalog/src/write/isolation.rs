@@ -45,7 +45,9 @@ impl Base {
 /// Whether the table's metadata proves that it has the same rows as at snapshot `read`. Expired history proves nothing.
 fn has_rows_of(table: &TableMetadata, read: Option<i64>) -> bool {
     let Some(read) = read else {
-        return table.current_snapshot().is_none_or(|current| current.count("total-data-files") == Some(0));
+        // Some writers count their totals from zero after a snapshot without any, so only our own show a table to be empty.
+        let is_ours = |it: &Snapshot| it.summary.get("engine-name").is_some_and(|name| name == "holdfast");
+        return table.current_snapshot().is_none_or(|it| is_ours(it) && it.count("total-data-files") == Some(0));
     };
     let ancestors = successors(table.current_snapshot(), |it| table.snapshot_by_id(it.parent_snapshot_id?));
     // The bound is for damaged metadata whose parents form a cycle.

@@ -14,6 +14,7 @@ use iceberg::spec::{FormatVersion, MAIN_BRANCH, ManifestFile, PartitionSpec};
 use itertools::Itertools;
 
 use super::alter::ALTERED;
+use super::gate::FileId;
 use super::lease::{Lease, list_stem};
 use super::merging::{Merger, Merging};
 use super::removal::Remover;
@@ -316,9 +317,11 @@ impl<'a> TableCommitter<'a> {
     /// For when the table is known to have the write, as `table` shows. Removes what the rounds that lost have made.
     pub async fn tidy_up(mut self, table: &TableMetadata) {
         let Some(winner) = table.snapshot_by_id(self.snapshot_id()).map(|it| &it.manifest_list) else { return };
+        // A server may spell the path in its own way.
+        let winner = self.lists.iter().find(|it| FileId::parse(it) == FileId::parse(winner)).unwrap_or(winner).clone();
         let mut manifests = HashSet::<_>::from_iter(self.take_manifests());
-        self.named_by.get(winner).into_iter().flatten().for_each(|named| _ = manifests.remove(named));
-        let lists = self.lists.iter().filter(|list| *list != winner);
+        self.named_by.get(&winner).into_iter().flatten().for_each(|named| _ = manifests.remove(named));
+        let lists = self.lists.iter().filter(|list| **list != winner);
         for file in lists.chain(&manifests).collect_vec() {
             self.storage.remove(file).await;
         }

@@ -16,6 +16,7 @@ mod init;
 mod log;
 mod objects;
 mod record;
+mod repair;
 #[cfg(test)]
 mod tests;
 

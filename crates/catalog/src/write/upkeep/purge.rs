@@ -46,6 +46,8 @@ impl Catalog {
             async { commit.files.clone().map(|_| despite_expiry(|| self.purge_expired(commit, write, expiry)))?.await };
         match purge.await {
             Ok(files) => tracing::info!(target = %intent, files, "the files of expired snapshots were deleted"),
+            // What becomes of a dropped table's files is for its drop to decide.
+            Err(error) if error.code == ErrorCode::TableNotFound => {}
             Err(error) if will_pass(&error) && !commit.is_overdue => return Err(Unsettled::InDoubt(error)),
             // The snapshots are gone, and only this code says of a statement that it failed and yet may have changed something.
             Err(error) => {
