@@ -45,6 +45,8 @@ def shared(tmp_path_factory, iceberg_rest):
 
 @pytest.fixture
 def lake(shared, iceberg_rest) -> Lake:
+    # Each DROP loads every table of the catalog.
+    iceberg_rest.clear()
     return Lake(*shared, iceberg_rest.pyiceberg())
 
 

@@ -22,7 +22,7 @@ use super::vending::{Access, StorageCredential};
 use super::{Identifier, LoadedTable, RestCatalog, is_plain};
 use crate::iceberg::TableMetadata;
 use crate::view::ViewMetadata;
-use crate::write::gate::Gate;
+use crate::write::gate::{Gate, allows_deletion};
 use crate::write::{
     Base, Commit, DELETES_OLD_METADATA, Ended, Intent, Kind, Operation, Relation, Settled, TableWrite, Unsettled,
     Whereabouts, Writable, will_pass,
@@ -224,7 +224,7 @@ impl Writable for RestCatalog {
     async fn stage(&self, schema: &str, name: &str, token: &str, draft: TableMetadata) -> Result<TableMetadata> {
         let mut properties = draft.properties();
         properties.insert("format-version".to_owned(), (draft.format_version() as u8).to_string());
-        properties.entry(DELETES_OLD_METADATA.to_owned()).or_insert(true.to_string());
+        properties.entry(DELETES_OLD_METADATA.to_owned()).or_insert(allows_deletion(&draft).to_string());
         let request = json!({
             "name": private_name(name, token), "schema": draft.current_schema(), "partition-spec": draft.default_partition_spec(),
             "write-order": draft.default_sort_order(), "properties": properties, "stage-create": true,
