@@ -49,6 +49,7 @@ mod settings;
 mod trends;
 mod trino;
 
+pub use history::History;
 pub use limits::is_limit;
 pub use node::{StartError, run};
 pub use service::{parse_reuse, parse_zone};

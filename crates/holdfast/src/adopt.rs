@@ -4,7 +4,8 @@ use std::path::Path;
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
-use holdfast_ledger::{Adoption, Ledger};
+use holdfast_coordinator::History;
+use holdfast_ledger::{Adopted, Adoption, Ledger};
 use holdfast_store::{Address, Volume};
 
 #[derive(clap::Args)]
@@ -36,13 +37,23 @@ pub async fn run(settings: Settings) -> anyhow::Result<ExitCode> {
         }
     }
     let store = holdfast_store::open(&settings.store).context("--store")?;
-    let ledger = Ledger::open(&settings.ledger, store).context("--ledger")?;
+    let ledger = Ledger::open(&settings.ledger, store.clone()).context("--ledger")?;
     let (adoption, outcome) = match settings.is_move {
         true => (Adoption::Move, "keeps its id"),
         false if settings.accept_loss => (Adoption::AcceptLoss, "has the new id"),
         false => (Adoption::Copy, "has the new id"),
     };
-    let id = ledger.adopt(&Address::parse(&settings.store)?, adoption).await?;
+    let Adopted { cluster_id: id, lost_runs } = ledger.adopt(&Address::parse(&settings.store)?, adoption).await?;
+    if !lost_runs.is_empty() {
+        println!(
+            "The store lacks these indexes of ended queries: {}. Every query that it has is indexed again, though its \
+             latest acknowledgements may be lost. Those that were archived after the store's copy began may be forgotten.",
+            lost_runs.join(", ")
+        );
+    }
+    for file in History(store).fit_to_store(ledger.clock().now_us()).await? {
+        println!("The store lacks {file}. The history keeps those of its rows that other files have.");
+    }
     println!("The cluster can start here, and {outcome} {id}.");
     Ok(ExitCode::SUCCESS)
 }

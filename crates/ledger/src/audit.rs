@@ -14,6 +14,7 @@ use crate::{Digest, Ledger, LedgerError, abridge_to, format, keys};
 
 /// While the store takes no writes, the queue has this much for each query that ends.
 const KEPT_SQL_BYTES: usize = 2 << 10;
+const QUEUES: [&str; 2] = [keys::AUDIT, keys::UNAUDITED];
 const MOST_REFUSALS: u64 = 8192;
 
 pub struct KeptRefusal {
@@ -59,21 +60,21 @@ impl Unaudited {
         self.digest.sql.len() > KEPT_SQL_BYTES || self.tables.last().is_some_and(|last| last == AND_MORE)
     }
 
-    pub(crate) fn put(&self) -> Write {
-        Write::Put(self.key(), format::encode(self))
+    /// Before the archive has begun, it is kept from earlier releases, which would give it no row in the history.
+    pub(crate) fn put(&self, has_archive: bool) -> Write {
+        Write::Put(self.key(if has_archive { keys::AUDIT } else { keys::UNAUDITED }), format::encode(self))
     }
 
-    fn key(&self) -> String {
-        keys::audit(&self.digest.id, self.digest.accepted_at_us)
+    fn key(&self, queue: &str) -> String {
+        keys::audit(queue, &self.digest.id, self.digest.accepted_at_us)
     }
 }
 
 impl Ledger {
     /// Up to `limit` of the queue, the first to be accepted first.
     pub async fn unaudited(&self, limit: usize) -> Result<Vec<Unaudited>, LedgerError> {
-        let oldest = Read::Range { prefix: keys::AUDIT.into(), from: keys::AUDIT.into(), limit };
-        let [pairs] = self.kv.read_each([oldest]).await?;
-        pairs.iter().map(|pair| format::decode(&pair.value)).collect()
+        let oldest = QUEUES.map(|queue| Read::Range { prefix: queue.into(), from: queue.into(), limit });
+        self.kv.read_each(oldest).await?.iter().flatten().take(limit).map(|pair| format::decode(&pair.value)).collect()
     }
 
     /// Returns false if there is no room.
@@ -100,8 +101,10 @@ impl Ledger {
     }
 
     pub async fn mark_audited(&self, queries: &[Unaudited]) -> Result<(), LedgerError> {
-        for some in queries.chunks(MAX_WRITES) {
-            self.kv.write(some.iter().map(|query| Write::Delete(query.key())).collect()).await?;
+        for some in queries.chunks(MAX_WRITES / QUEUES.len()) {
+            self.kv
+                .write(some.iter().flat_map(|it| QUEUES.map(|queue| Write::Delete(it.key(queue)))).collect())
+                .await?;
         }
         Ok(())
     }

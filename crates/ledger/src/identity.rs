@@ -5,10 +5,11 @@
 
 use std::time::Duration;
 
+use holdfast_protocol::QueryLog;
 use holdfast_protocol::keys::CLUSTER;
-use holdfast_protocol::{Change, QueryLog};
 use holdfast_store::Address;
 use prost::Message;
+use sha2::{Digest, Sha256};
 
 use crate::kv::{Read, Write};
 use crate::pairing::marker_for;
@@ -17,7 +18,7 @@ use crate::{Found, Ledger, LedgerError, keys};
 /// A running coordinator writes three heartbeats in this time.
 const WATCH_HEARTBEATS_FOR: Duration = Duration::from_millis(1500);
 /// Earlier releases put an object `cluster/stamp-N` in the store at each start, and N under this key of the ledger.
-const EARLIER_STAMP: &str = "cluster/stamp";
+pub(crate) const EARLIER_STAMP: &str = "cluster/stamp";
 
 /// The value of the ledger's `cluster/identity`.
 #[derive(Clone, PartialEq, Message)]
@@ -36,6 +37,9 @@ pub(crate) struct Identity {
     /// The ids of the clusters that this one was copied or restored from.
     #[prost(string, repeated, tag = "5")]
     pub earlier_ids: Vec<String>,
+    /// See [`holdfast_protocol::Timeline`].
+    #[prost(uint32, tag = "6")]
+    pub timeline: u32,
 }
 
 /// What the operator says has happened to a cluster.
@@ -49,10 +53,21 @@ pub enum Adoption {
     AcceptLoss,
 }
 
+pub struct Adopted {
+    pub cluster_id: String,
+    /// The runs of the archive that the ledger named and the store lacked.
+    pub lost_runs: Vec<String>,
+}
+
 impl Ledger {
     /// The id by which clients and workers tell this cluster from others, and from its copies.
     pub fn cluster_id(&self) -> Result<&str, LedgerError> {
         Ok(&self.gate.check()?.identity.cluster_id)
+    }
+
+    /// A text that changes when the store is moved.
+    pub fn store_fingerprint(&self) -> Result<String, LedgerError> {
+        Ok(hex::encode(&Sha256::digest(&self.gate.check()?.identity.store_location)[..8]))
     }
 
     /// Whether the query is a write that belongs to the cluster which this one was copied from. That cluster may commit
@@ -62,10 +77,10 @@ impl Ledger {
         Ok(log.acceptance.change.as_ref().is_some_and(|change| tokens.contains(&change.token)))
     }
 
-    /// Binds a stopped cluster to the present location of its ledger and store. Returns its id.
+    /// Binds a stopped cluster to the present location of its ledger and store.
     ///
     /// It can be interrupted and run again.
-    pub async fn adopt(self, store: &Address, adoption: Adoption) -> Result<String, LedgerError> {
+    pub async fn adopt(&self, store: &Address, adoption: Adoption) -> Result<Adopted, LedgerError> {
         let pairing = self.existing_pairing().await?;
         self.check_is_stopped().await?;
         if adoption != Adoption::AcceptLoss {
@@ -86,6 +101,9 @@ impl Ledger {
             None => self.first_identity(&pairing, store).await?,
         };
         self.gate.open(pairing, identity.clone());
+        // This reads the ledger's clock.
+        self.census(true).await?;
+        let mut lost_runs = Vec::new();
         if adoption == Adoption::Move {
             self.check_store_is_current().await?;
             self.check_store_has_number(self.read_mark(keys::WITNESSED).await?).await?;
@@ -93,8 +111,12 @@ impl Ledger {
         } else {
             let new_id = hex::encode(rand::random::<[u8; 16]>());
             identity.earlier_ids.push(std::mem::replace(&mut identity.cluster_id, new_id));
-            self.fit_archive_to_store(adoption == Adoption::AcceptLoss).await?;
-            identity.foreign_writes.extend(self.live_writes().await?.into_iter().map(|change| change.token));
+            lost_runs = self.fit_archive_to_store().await?;
+            self.drop_acknowledgements_of_forgotten().await?;
+            let unended = self.unended_queries().await?;
+            let writes = unended.iter().filter_map(|log| log.acceptance.change.as_ref());
+            identity.foreign_writes.extend(writes.map(|change| change.token.clone()));
+            identity.timeline = self.begin_timeline(&unended).await?.0;
         }
         self.gate.back_end.write(vec![Write::Put(keys::IDENTITY.into(), identity.encode_to_vec().into())]).await?;
 
@@ -106,7 +128,7 @@ impl Ledger {
             self.accept_ledger().await?;
         }
         self.lift_condemnation().await?;
-        Ok(identity.cluster_id)
+        Ok(Adopted { cluster_id: identity.cluster_id, lost_runs })
     }
 
     /// Returns the cluster's identity if it is bound to this location. A ledger that has none yet is bound now.
@@ -166,16 +188,16 @@ impl Ledger {
         running.map_or(Ok(()), |heartbeat| Err(LedgerError::InUse(heartbeat.url)))
     }
 
-    async fn live_writes(&self) -> Result<Vec<Change>, LedgerError> {
-        let mut writes = Vec::new();
+    async fn unended_queries(&self) -> Result<Vec<QueryLog>, LedgerError> {
+        let mut logs = Vec::new();
         for query in self.live_queries().await? {
-            // The original and the copy agree on all that follows from a write's end.
+            // The original and the copy agree on all that follows from a query's end.
             if let Found::Query(reading) = self.read_outline(&query.id).await?
                 && reading.log.ending.is_none()
             {
-                writes.extend(reading.log.acceptance.change.clone());
+                logs.push(QueryLog::clone(&reading.log));
             }
         }
-        Ok(writes)
+        Ok(logs)
     }
 }

@@ -17,6 +17,7 @@ pub const OVERFLOW: &str = "overflow/";
 pub const OWNER: &str = "owner/";
 pub const HISTORY: &str = "history/";
 pub const AUDIT: &str = "audit/";
+pub const UNAUDITED: &str = "unaudited/";
 pub const REFUSED: &str = "refused/";
 pub const VERDICT: &str = "verdict/";
 pub const ENDED: &str = "ended/";
@@ -105,8 +106,8 @@ pub fn digests(query: &QueryId, user: &str, ended_at_us: i64) -> [String; 2] {
 }
 
 /// An id can be used again once it is forgotten.
-pub fn audit(query: &QueryId, accepted_at_us: i64) -> String {
-    format!("{AUDIT}{accepted_at_us:016x}.{query}")
+pub fn audit(queue: &str, query: &QueryId, accepted_at_us: i64) -> String {
+    format!("{queue}{accepted_at_us:016x}.{query}")
 }
 
 pub fn verdict(query: &QueryId, token: &str) -> String {

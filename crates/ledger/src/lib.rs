@@ -14,7 +14,8 @@
 //! | `ack/<query>` | The acknowledged page. | until archived |
 //! | `history/<age>.<query>` | A digest for listings, newest first. | until archived |
 //! | `user-history/<user>.<age>.<query>` | The same digest, so that listing one user's queries reads no others. | until archived |
-//! | `audit/<time>.<query>` | What the audit log is to say of a query that was retired without its log, or before the archive began. | until that is in the store |
+//! | `audit/<time>.<query>` | What the audit log is to say of a query that was retired without its log, or by an earlier release. | until that is in the store |
+//! | `unaudited/<time>.<query>` | The same, of a query that was retired before the archive began. Earlier releases do not see it. | until that is in the store |
 //! | `refused/<day>.<random>` | The audit log's line for a final refusal, if the store has not taken it in time. | until that is in the store |
 //! | `verdict/<query>.<token>` | How a retired write ended, and which attempts it prepared. | until its files are collected |
 //! | `manifest/<version>` | The runs of the archive, which has the retired queries that have left the ledger. | until `cluster/purged` is higher |
@@ -60,6 +61,7 @@ mod retire;
 mod sequence;
 mod stored;
 mod sweeps;
+mod timeline;
 mod verdicts;
 mod warehouses;
 mod witness;
@@ -73,7 +75,7 @@ pub use clock::{Clock, Steady};
 pub use error::LedgerError;
 pub use format::{decode_ended_log, encode_ended_log};
 pub use heartbeats::Census;
-pub use identity::Adoption;
+pub use identity::{Adopted, Adoption};
 pub use log::{Appended, Found, INLINE_RECORD_BYTES, LiveQuery, Reading, Share};
 use object_store::ObjectStore;
 pub use outline::{abridge, abridge_to};

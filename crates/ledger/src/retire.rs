@@ -212,7 +212,7 @@ impl Ledger {
         then.extend(listings(log));
         // Otherwise the query gets its audit line from its log, when it is archived.
         if !self.has_archive() || matches!(remains, Remains::Tombstone { .. }) {
-            then.push(Unaudited::of(log).put());
+            then.push(Unaudited::of(log).put(self.has_archive()));
         }
         let locks = log.acceptance.change.as_ref().map(|it| Write::DeletePrefix(keys::lock(query, &it.token)));
         let mut deletions = Vec::from_iter(locks);

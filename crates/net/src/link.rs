@@ -30,6 +30,7 @@ const NODE_HEADER: &str = "holdfast-node";
 /// The marker in the store of the node that is dialled.
 const PAIRING_HEADER: &str = "holdfast-pairing";
 const CLUSTER_HEADER: &str = "holdfast-cluster";
+const STORE_HEADER: &str = "holdfast-store";
 const SEQUENCE_HEADER: &str = "holdfast-sequence";
 /// Present if the node that is dialled has access rules.
 const RULES_HEADER: &str = "holdfast-rules";
@@ -67,6 +68,8 @@ pub struct Greeting {
     /// The marker in its store, which the caller should find in its own.
     pub pairing: String,
     pub cluster_id: String,
+    /// Changes when its store is moved.
+    pub store: String,
     /// A sequence number that the caller's store should have reached under that id.
     pub sequence: u64,
     pub has_access_rules: bool,
@@ -84,6 +87,7 @@ impl Link {
         let greeting = Greeting {
             pairing: text(PAIRING_HEADER).into(),
             cluster_id: text(CLUSTER_HEADER).into(),
+            store: text(STORE_HEADER).into(),
             sequence: text(SEQUENCE_HEADER).parse().unwrap_or(0),
             has_access_rules: response.headers().contains_key(RULES_HEADER),
         };
@@ -191,6 +195,7 @@ impl LinkRequest {
             (NODE_HEADER, me.to_string()),
             (PAIRING_HEADER, greeting.pairing),
             (CLUSTER_HEADER, greeting.cluster_id),
+            (STORE_HEADER, greeting.store),
             (SEQUENCE_HEADER, greeting.sequence.to_string()),
         ];
         let rules = greeting.has_access_rules.then_some([(RULES_HEADER, "true")]);

@@ -130,7 +130,28 @@ impl fmt::Display for QueryId {
     }
 }
 
-/// Counts the owners that a query has had.
+/// One line of a cluster's history. A new cluster is on timeline 0, and each restore or copy begins a later one.
+///
+/// A restored cluster forgets what happened after its backup, so a query can run a second time under its id, and a
+/// live one can be planned otherwise. The timeline is part of every [`Epoch`], and so of the name and the checksum of
+/// every output and page. Those of two timelines are therefore never taken for each other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Timeline(pub u32);
+
+impl Timeline {
+    const EPOCHS: u32 = 1 << 16;
+    /// Workers take the very last epoch for that of an ended query.
+    const LAST: u32 = u32::MAX / Self::EPOCHS - 1;
+
+    /// A later timeline, by chance, so that two restores of one backup seldom get the same. The steps shrink as the
+    /// numbers run out, which leaves room for over 1,500 restores in a row.
+    pub fn branch(self, random: u32) -> Option<Self> {
+        let longest_step = Self::LAST.checked_sub(self.0)?.div_ceil(256);
+        Some(Self(self.0 + 1 + random.checked_rem(longest_step)?))
+    }
+}
+
+/// Counts the owners that a query has had, in its low half. The high half is the [`Timeline`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Epoch(pub u32);
 
@@ -139,6 +160,24 @@ impl Epoch {
 
     pub fn next(self) -> Self {
         Self(self.0 + 1)
+    }
+
+    /// How many owners came before this one.
+    pub fn takeovers(self) -> u32 {
+        self.0.wrapping_sub(1) % Timeline::EPOCHS
+    }
+
+    pub fn is_first(self) -> bool {
+        self.takeovers() == 0
+    }
+
+    pub fn timeline(self) -> Timeline {
+        Timeline(self.0 / Timeline::EPOCHS)
+    }
+
+    /// The same count on another timeline.
+    pub fn on(self, timeline: Timeline) -> Self {
+        Self(timeline.0 * Timeline::EPOCHS + self.0 % Timeline::EPOCHS)
     }
 }
 
@@ -215,6 +254,14 @@ mod tests {
     fn a_node_id_survives_printing() {
         let id = NodeId::new(Role::Worker, u64::MAX);
         assert_eq!(id.to_string().parse(), Ok(id));
+    }
+
+    #[test]
+    fn epochs_rise_with_each_timeline_and_keep_their_count() {
+        let longest_steps = std::iter::successors(Some(Timeline(0)), |it| (0..256).filter_map(|n| it.branch(n)).max());
+        let epochs = Vec::from_iter(longest_steps.map(|timeline| Epoch(3).on(timeline)));
+        assert!(epochs.len() > 1500 && epochs.is_sorted_by(|a, b| a.timeline() < b.timeline()));
+        assert!(epochs.iter().all(|epoch| epoch.takeovers() == 2));
     }
 
     #[test]

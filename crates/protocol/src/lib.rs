@@ -27,7 +27,7 @@ pub use division::{Division, Piece};
 pub use error::{ErrorCode, QueryError};
 pub use health::{Examination, Findings, Reading, Sickness, Symptom};
 pub use heartbeat::Heartbeat;
-pub use ids::{Attempt, AttemptId, Epoch, InvalidId, NodeId, QueryId, Role, StageId, TaskId};
+pub use ids::{Attempt, AttemptId, Epoch, InvalidId, NodeId, QueryId, Role, StageId, TaskId, Timeline};
 pub use limits::{Concurrency, Limits};
 pub use lock::Lock;
 pub use log::{

@@ -67,6 +67,8 @@ pub struct QueryContext {
     pub limits: Limits,
     /// Whose work it may reuse: these bytes are part of every key. With `None` it neither uses nor keeps any.
     pub reuse_scope: Option<Bytes>,
+    /// That of its first owner.
+    pub timeline: crate::Timeline,
 }
 
 impl Default for QueryContext {
@@ -83,6 +85,7 @@ impl Default for QueryContext {
             time_zone: "UTC".into(),
             limits: Limits::default(),
             reuse_scope: None,
+            timeline: Default::default(),
         }
     }
 }

@@ -68,6 +68,8 @@ pub enum StartError {
     Threads(io::Error),
     #[error("cannot set up the client for --notice-source: {0}")]
     Cloud(#[from] reqwest::Error),
+    #[error("`holdfast adopt` has changed the cluster since this worker started; start it again")]
+    Adopted,
 }
 
 /// Returns once the worker has had a notice and has drained.
@@ -101,6 +103,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     };
     let (link_sender, link_events) = mpsc::channel(LINK_EVENTS);
     let pairing = Pairing::new(runner.store.store.clone());
+    let adopted = pairing.adopted.clone();
     let discovery = Discovery::new(info.clone(), listener.client(), pairing, &settings.join, link_sender, coordinators);
     let router = notice_routes
         .merge(peers::routes(runner.outputs.clone(), sending.clone()))
@@ -128,10 +131,11 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
         tokio::select! {
             time_left = driver.run(link_events, notices, cloud) => partials.hand_over(time_left).await,
             () = discovery.run() => {}
+            () = adopted.cancelled() => {}
         }
     };
     listener.serve(router, until_drained).await;
-    Ok(())
+    if adopted.is_cancelled() { Err(StartError::Adopted) } else { Ok(()) }
 }
 
 /// A worker that cannot find out works all the same.

@@ -2,7 +2,7 @@
 //!
 //! With any other, its queries would complete with pages that nobody can read.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use holdfast_net::Greeting;
@@ -12,6 +12,7 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
 /// A worker that has been let in before links again after this long, though the store is down.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -24,6 +25,8 @@ pub enum PairingError {
         "this store is behind the coordinator's; if that lasts it is an old copy, or that of a copy of the cluster, so check --store"
     )]
     OldStore,
+    #[error("the coordinator is of a restored cluster")]
+    Adopted,
     #[error("cannot check that --store is the coordinator's: {0}")]
     Store(object_store::Error),
 }
@@ -33,23 +36,29 @@ pub struct Pairing {
     store: Arc<dyn ObjectStore>,
     /// It never changes.
     marker: Arc<OnceCell<String>>,
-    /// The cluster id and the sequence number of the last proof, unless the store has fallen behind since.
+    /// A worker serves one cluster, since all that it knows of a query goes by the query's id.
+    cluster_id: Arc<OnceLock<String>>,
+    /// Cancelled once a cluster with another id has proved to use this store.
+    pub adopted: CancellationToken,
+    /// The coordinator's store and the sequence number of the last proof, unless this store has fallen behind since.
     proved: Arc<Mutex<Option<(String, u64)>>>,
 }
 
 impl Pairing {
     pub fn new(store: Arc<dyn ObjectStore>) -> Self {
-        Self { store, marker: Arc::default(), proved: Arc::default() }
+        let (marker, cluster_id, adopted, proved) = Default::default();
+        Self { store, marker, cluster_id, adopted, proved }
     }
 
     /// The coordinator gives its store's marker, which a copy has too, and a sequence number that it has just put there
     /// under its cluster's id. An idle copy lacks the number, and a copy that is in use writes under another id.
     pub async fn prove(&self, greeting: &Greeting) -> Result<(), PairingError> {
-        let Greeting { pairing, cluster_id, sequence, .. } = greeting;
+        let Greeting { pairing, cluster_id, store, sequence, .. } = greeting;
         if self.marker.get_or_try_init(|| self.read(PAIRING)).await? != pairing {
             return Err(PairingError::OtherStore);
         }
-        let proved = self.proved.lock().as_ref().filter(|(id, _)| id == cluster_id).map(|(_, number)| *number);
+        let is_own = self.cluster_id.get() == Some(cluster_id);
+        let proved = self.proved.lock().as_ref().filter(|(it, _)| is_own && it == store).map(|(_, number)| *number);
         let listing = SequenceNumbers::list(&self.store);
         let numbers = match proved {
             Some(number) if number >= *sequence => return Ok(()),
@@ -61,10 +70,16 @@ impl Pairing {
         };
         let found = numbers.highest_of(cluster_id);
         if found < *sequence {
-            self.proved.lock().take_if(|(id, _)| id == cluster_id);
+            self.proved.lock().take_if(|_| is_own);
             return Err(PairingError::OldStore);
         }
-        *self.proved.lock() = Some((cluster_id.clone(), found));
+        if self.cluster_id.get_or_init(|| cluster_id.clone()) != cluster_id {
+            if found > 0 {
+                self.adopted.cancel();
+            }
+            return Err(PairingError::Adopted);
+        }
+        *self.proved.lock() = Some((store.clone(), found));
         Ok(())
     }
 

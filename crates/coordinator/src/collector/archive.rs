@@ -1,23 +1,26 @@
 //! The duties that move ended queries to the archive, and let them expire there.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
 use holdfast_ledger::{LedgerError, RECORDS, Summary};
 use holdfast_protocol::keys::PAGES;
-use holdfast_protocol::{QueryId, QueryState};
-use holdfast_scheduler::owner::NodeState;
+use holdfast_protocol::{Heartbeat, QueryId, QueryState};
 use object_store::path::Path;
 
-use super::duties::Duty;
+use super::duties::{ARCHIVE, Duty};
 use super::{Collector, sweep_each};
-use crate::audit::write_archived_queries;
+use crate::audit::{transfer_ended_queries, write_archived_queries};
+use crate::failure_detector::REMEMBERED_FOR;
 use crate::service::QueryService;
 
 /// A coordinator of an earlier release that wakes after the archive has begun takes archived ids for new ones. But a
 /// machine that was taken away is silent for ever, and meanwhile the ledger grows and nothing expires.
 const WAIT_FOR_SILENT: Duration = Duration::from_secs(3600);
+const REMEMBER_SILENT_AFTER: Duration = Duration::from_secs(10);
+const BELIEVE_CLOSED_PORT_AFTER: Duration = Duration::from_secs(30);
 
 impl Collector {
     pub(super) async fn archive(self: &Arc<Self>) -> Result<(), LedgerError> {
@@ -25,6 +28,10 @@ impl Collector {
         if !ledger.has_archive() && self.earlier_releases_have_gone().await? {
             ledger.begin_archive().await?;
             tracing::info!("ended queries now go to the store, so earlier releases are refused from here on");
+        }
+        if !ledger.has_archive() {
+            // `Duty::Audit` may fall to an earlier release, which does not see this one's queries.
+            transfer_ended_queries(ledger, &audit.files, &settings.prices).await?;
         }
         let on_batch = |batch: Vec<Summary>| {
             self.sweep_unpublished_pages(&batch);
@@ -34,27 +41,46 @@ impl Collector {
         ledger.archive(self.period(Duty::Audit) / 2, on_batch).await
     }
 
-    /// One that is only silent counts as present for [`WAIT_FOR_SILENT`].
+    /// One that has drained has removed its heartbeat. Any other counts as present until it has been silent for
+    /// [`WAIT_FOR_SILENT`], or is seen to have exited.
     async fn earlier_releases_have_gone(&self) -> Result<bool, LedgerError> {
-        let QueryService { ledger, membership, .. } = &*self.service;
+        let ledger = &self.service.ledger;
+        self.note_unwatched_time().await?;
         let mut have_gone = true;
         for peer in ledger.heartbeats_of_earlier_releases().await? {
-            let is_silent = membership.members().iter().any(|it| it.id == peer.id && it.state == NodeState::Gone);
-            have_gone &= is_silent;
-            if is_silent && !membership.has_exited(peer.id, &peer.url).await {
-                ledger.remember_silent(peer).await?;
+            match self.has_been_silent(&peer, REMEMBER_SILENT_AFTER) {
+                true => ledger.remember_silent(&peer).await?,
+                false => have_gone = false,
             }
         }
-        if !have_gone {
-            return Ok(false);
-        }
-        let given_up_by_us = ledger.clock().us_before(WAIT_FOR_SILENT);
         for peer in ledger.silent_coordinators().await? {
-            if peer.ledger_time_us > given_up_by_us && !membership.has_exited(peer.id, &peer.url).await {
-                return Ok(false);
-            }
+            have_gone = have_gone && (self.has_been_silent(&peer, WAIT_FOR_SILENT) || self.has_exited(&peer).await);
         }
-        Ok(true)
+        Ok(have_gone)
+    }
+
+    /// While no node of this release was looking, a coordinator may have fallen silent and had its heartbeat removed
+    /// by its peers. A heartbeat without an address stands for it.
+    async fn note_unwatched_time(&self) -> Result<(), LedgerError> {
+        let QueryService { ledger, id, .. } = &*self.service;
+        if ledger.sweeps().await?.since(ARCHIVE) < REMEMBERED_FOR || !ledger.was_used_by_earlier_releases().await? {
+            return Ok(());
+        }
+        let (url, count, engine_version, stable, draining, workers, demand) = Default::default();
+        let (id, ledger_time_us) = (*id, ledger.clock().now_us());
+        let unknown = Heartbeat { id, url, count, engine_version, stable, draining, workers, ledger_time_us, demand };
+        ledger.remember_silent(&unknown).await
+    }
+
+    fn has_been_silent(&self, last: &Heartbeat, time: Duration) -> bool {
+        last.ledger_time_us <= self.service.ledger.clock().us_before(time)
+    }
+
+    /// Between machines a firewall refuses connections too, so a closed port counts only on this one.
+    async fn has_exited(&self, last: &Heartbeat) -> bool {
+        is_on_this_machine(&last.url)
+            && self.has_been_silent(last, BELIEVE_CLOSED_PORT_AFTER)
+            && self.service.membership.has_exited(last.id, &last.url).await
     }
 
     /// Until the archive has begun this is left to the earlier releases, which would not see the mark.
@@ -87,4 +113,10 @@ impl Collector {
         let objects: Vec<_> = self.store.list(Some(&Path::from_iter([root, query.as_str()]))).try_collect().await?;
         if objects.is_empty() { Ok(()) } else { self.sweep_folder(root, &query, objects).await }
     }
+}
+
+fn is_on_this_machine(url: &str) -> bool {
+    let url = reqwest::Url::parse(url).ok();
+    let host = url.as_ref().and_then(|url| url.host_str()).unwrap_or_default().trim_matches(['[', ']']);
+    host == "localhost" || host.parse::<IpAddr>().is_ok_and(|address| address.is_loopback())
 }

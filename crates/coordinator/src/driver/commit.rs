@@ -227,7 +227,7 @@ impl Commits {
             query: &log.id,
             intent: &intent,
             owner: log.owner,
-            may_be_restored: log.epoch > Epoch::FIRST && self.inherited.may_contain(&log.id),
+            may_be_restored: !log.epoch.is_first() && self.inherited.may_contain(&log.id),
             files,
             in_doubt,
             lasted,

@@ -14,7 +14,7 @@ use super::row::Row;
 use super::{History, INBOX, PARQUET, Result, internal, parquet_files, unavailable};
 use crate::audit::names_lines;
 
-const HOUR_US: i64 = 3_600_000_000;
+pub(super) const HOUR_US: i64 = 3_600_000_000;
 /// A file that has left the table stays this long for the queries that have pinned it.
 const GRACE_US: i64 = HOUR_US;
 /// A round takes no more objects from the inbox once it has so many, or this much.
@@ -118,11 +118,11 @@ impl History {
         while let Some(position) = manifest.files.iter().rposition(|file| file.created.0 / HOUR_US == hour)
             && is_worth_merging(&manifest.files[position], &new)
         {
+            // One answer is no proof that the file is lost. `clean` drops it if a listing lacks it too.
+            let Some(bytes) = self.read(&manifest.files[position].path()).await? else { break };
             let old = manifest.files.remove(position);
-            if let Some(bytes) = self.read(&old.path()).await? {
-                merged.insert(0, bytes);
-                absorb(&mut new, &old);
-            }
+            merged.insert(0, bytes);
+            absorb(&mut new, &old);
             manifest.removed.push((old.name, now_us));
         }
         let file = spawn_blocking(move || parquet_files::write(merged, &rows));
@@ -136,6 +136,9 @@ impl History {
     /// Once an hour, drops the files that have expired or that the store has lost, and deletes the garbage.
     async fn clean(&self, now_us: i64, cutoff_us: i64) -> Result<()> {
         let mut manifest = self.latest_manifest().await?;
+        if self.lacks_manifest(&manifest).await? {
+            return self.fit_to_store(now_us).await.map(drop);
+        }
         if manifest.version == 0 || (now_us - manifest.cleaned_at_us).abs() < GRACE_US {
             return Ok(());
         }

@@ -16,6 +16,7 @@
 mod fold;
 mod manifest;
 mod parquet_files;
+mod restore;
 mod row;
 #[cfg(test)]
 mod tests;
@@ -38,12 +39,17 @@ const PARQUET: &str = "history/parquet";
 
 type Result<T> = std::result::Result<T, QueryError>;
 
+/// The history of statements in a store.
 pub struct History(pub Arc<dyn ObjectStore>);
 
 impl History {
     /// Pins everybody's statements. `store` is the address at which workers find the store.
     pub async fn pin(&self, store: &str) -> Result<Arc<dyn TableProvider>> {
         let (store, manifest) = (Address::parse(store).map_err(internal)?, self.latest_manifest().await?);
+        if self.lacks_manifest(&manifest).await? {
+            let message = "the history of statements was copied without its manifest, which the next sweep makes again";
+            return Err(QueryError::new(ErrorCode::StoreUnavailable, message));
+        }
         let files = manifest.files.iter().map(|file| ImmutableFile {
             url: store.at(file.path().parts().fold(store.path.clone(), Path::join)).to_string(),
             bytes: file.bytes,

@@ -91,3 +91,26 @@ async fn a_history_expires_also_under_a_ledger_whose_clock_is_behind_that_of_its
         assert_eq!(history.latest_manifest().await.unwrap().files.len(), files);
     }
 }
+
+#[tokio::test]
+async fn a_copy_that_lacks_its_manifests_or_its_latest_file_keeps_each_row_that_any_file_has() {
+    for lacks_manifests in [true, false] {
+        let history = History(Arc::new(InMemory::new()));
+        for minute in [0, 1, 60, 61, 62] {
+            deliver(&history, minute..minute + 1).await;
+            history.maintain(|| MINUTE_US, i64::MIN).await.unwrap();
+        }
+        let latest = history.latest_manifest().await.unwrap().files.pop().unwrap().path();
+        history.delete(vec![latest.clone()]).await.unwrap();
+        if lacks_manifests {
+            let manifests = history.list(MANIFESTS).await.unwrap();
+            history.delete(manifests.into_iter().map(|it| it.location).collect()).await.unwrap();
+            assert!(history.pin("s3://bucket").await.is_err());
+        } else {
+            assert_eq!(history.fit_to_store(MINUTE_US).await.unwrap(), [latest]);
+        }
+        deliver(&history, [61, 63].into_iter()).await;
+        history.maintain(|| MINUTE_US, i64::MIN).await.unwrap();
+        assert_eq!(numbers_in(&history, &history.latest_manifest().await.unwrap()).await, [0, 1, 60, 61, 63]);
+    }
+}

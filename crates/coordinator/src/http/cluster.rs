@@ -103,6 +103,7 @@ pub async fn link(State(service): Service, request: LinkRequest) -> Result<Respo
     let greeting = Greeting {
         pairing: pairing.into(),
         cluster_id: service.ledger.cluster_id().map_err(QueryError::from)?.into(),
+        store: service.ledger.store_fingerprint().map_err(QueryError::from)?,
         sequence: service.ledger.sequence_in_store(),
         has_access_rules: service.settings.access.is_some(),
     };

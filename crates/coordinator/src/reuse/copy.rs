@@ -40,7 +40,7 @@ impl QueryService {
 
     async fn write_copy(&self, result: &KeptResult, to: &QueryId) -> Option<Segment> {
         // Only a query's first owner copies to the store, and only once, so nobody else writes under this name.
-        let attempt = Attempt { epoch: Epoch::FIRST, number: 0 };
+        let attempt = Attempt { epoch: Epoch::FIRST.on(self.ledger.timeline().ok()?), number: 0 };
         let output = AttemptId { task: TaskId { stage: StageId::OF_COPY, index: 0 }, attempt };
         let (store, io) = (self.store.clone(), Handle::current());
         let access = StoreAccess { store, io, sending: Throttle::new(None), turn: None, part_bytes: 0 };

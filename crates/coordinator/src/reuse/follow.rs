@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use holdfast_ledger::{Appended, Found, LedgerError};
 use holdfast_planner::ResultKey;
-use holdfast_protocol::{Acceptance, Entry, Epoch, Profile, QueryContext, QueryId, QueryLog, Record};
+use holdfast_protocol::{Acceptance, Entry, Profile, QueryContext, QueryId, QueryLog, Record};
 use tokio::time::{timeout, timeout_at};
 
 use super::results::{KeptResult, RunKey, Source};
@@ -119,7 +119,7 @@ impl QueryService {
     /// `None` if the query has ended or has been taken over.
     async fn log_of_follower(&self, query: &QueryId) -> Option<Arc<QueryLog>> {
         let Found::Query(reading) = self.logs.read(query).await.ok()? else { return None };
-        let is_waiting = |log: &Arc<QueryLog>| log.ending.is_none() && log.epoch == Epoch::FIRST && !log.has_gap;
+        let is_waiting = |log: &Arc<QueryLog>| log.ending.is_none() && log.epoch.is_first() && !log.has_gap;
         Some(reading.log).filter(|log| log.owner == self.id && is_waiting(log))
     }
 }

@@ -55,6 +55,7 @@ impl QueryService {
             limits,
             // Planning may narrow it.
             reuse_scope: self.settings.reuse_scope(&request.user, &Access::default()).filter(|_| reuse != Some(false)),
+            timeline: self.ledger.timeline()?,
         });
         let planning = |seat: Arc<Seat>| {
             let (service, request) = (self.clone(), request.clone());

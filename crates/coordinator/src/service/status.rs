@@ -95,7 +95,7 @@ impl Status {
             live.unwrap_or(LiveView { state, stats: log.stats, workers: Vec::new(), pace: Pace::default() });
         let QueryStats { tasks, tasks_finished, tasks_rerun, wasted_ms, cpu_ms, scanned_bytes, shuffled_bytes, .. } =
             stats;
-        let takeovers = log.epoch.0 - 1;
+        let takeovers = log.epoch.takeovers();
         let context = &log.acceptance.context;
         Self {
             id: log.id.clone(),

@@ -35,24 +35,26 @@ pub struct Summary {
     pub query: Unaudited,
     /// Whether it has pages or records that are objects of their own.
     pub has_objects: bool,
+    /// As it was when the query was archived. It is read only if the run that has it is lost.
+    pub acknowledged: Option<u64>,
 }
 
 #[derive(Default)]
-struct Batch {
-    results: Vec<u8>,
+pub(super) struct Batch {
+    pub results: Vec<u8>,
     summaries: Vec<Summary>,
-    entries: Vec<Entry>,
+    pub entries: Vec<Entry>,
     bytes: usize,
 }
 
 /// A retired query as the ledger has it.
-struct Retired {
-    id: QueryId,
-    value: Bytes,
-    acknowledged: Option<u64>,
+pub(super) struct Retired {
+    pub id: QueryId,
+    pub value: Bytes,
+    pub acknowledged: Option<u64>,
 }
 
-enum Contents {
+pub(super) enum Contents {
     Log {
         log: Box<QueryLog>,
         has_records: bool,
@@ -64,8 +66,14 @@ enum Contents {
     Damaged,
 }
 
+impl Contents {
+    pub fn is_log(&self) -> bool {
+        matches!(self, Self::Log { .. })
+    }
+}
+
 impl Batch {
-    fn add(&mut self, Retired { id, value, acknowledged }: Retired, contents: Contents, now_us: i64) {
+    pub fn add(&mut self, Retired { id, value, acknowledged }: Retired, contents: Contents, now_us: i64) {
         let entry = Entry { key: keys::ended(&id), ..Entry::default() };
         let (log, has_records) = match contents {
             Contents::Log { log, has_records } => (log, has_records),
@@ -84,7 +92,7 @@ impl Batch {
             ..entry
         });
         let has_objects = has_records || log.segments.iter().any(|(_, it)| it.pages > 0 && it.inline.is_none());
-        self.summaries.push(Summary { query: Unaudited::whole(&log), has_objects });
+        self.summaries.push(Summary { query: Unaudited::whole(&log), has_objects, acknowledged });
         self.bytes += value.len() + log.acceptance.sql.len();
     }
 }
@@ -210,7 +218,7 @@ impl Ledger {
     }
 
     /// An outage of the store is waited out. A large log that it will not give is known by its outline.
-    async fn open_retired(&self, retired: Retired) -> Result<(Retired, Contents), LedgerError> {
+    pub(super) async fn open_retired(&self, retired: Retired) -> Result<(Retired, Contents), LedgerError> {
         let (log, profile) = match format::decode(&retired.value) {
             Ok(Remains::Retired { log, profile }) => (log, profile),
             Ok(Remains::Tombstone { user }) => return Ok((retired, Contents::Tombstone { user })),
@@ -230,14 +238,19 @@ impl Ledger {
         }
     }
 
-    async fn add_run(&self, mut entries: Vec<Entry>) -> Result<(), LedgerError> {
-        entries.sort_unstable_by(|a, b| a.key.cmp(&b.key));
+    pub(super) async fn write_run(&self, mut entries: Vec<Entry>) -> Result<RunInfo, LedgerError> {
+        entries.sort_unstable_by(|a, b| (&a.key, b.precedence()).cmp(&(&b.key, a.precedence())));
+        entries.dedup_by(|a, b| a.key == b.key);
         let name = objects::new_name(self.clock.now_us());
         let mut writer = RunWriter::new(&self.store, RunInfo { name, ..RunInfo::default() });
         for entry in entries {
             writer.push(entry).await?;
         }
-        let run = writer.finish().await?;
+        writer.finish().await
+    }
+
+    async fn add_run(&self, entries: Vec<Entry>) -> Result<(), LedgerError> {
+        let run = self.write_run(entries).await?;
         let add = |manifest: Manifest, first_version| {
             let is_new = manifest.runs.iter().all(|other| other.name != run.name);
             manifest.with_run(RunInfo { first_version, ..run.clone() }).filter(|_| is_new)

@@ -21,6 +21,7 @@ mod garbage;
 mod manifest;
 mod merge;
 mod objects;
+mod restore;
 mod results;
 mod run;
 mod run_writer;

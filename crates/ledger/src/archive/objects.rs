@@ -67,6 +67,9 @@ pub struct Place {
 }
 
 impl Place {
+    /// Reading it fails as for a lost object, since no byte has this checksum.
+    pub const NOWHERE: Self = Self { offset: 0, length: 1, checksum: 0 };
+
     /// Adds `piece` to the end of an object that is being made.
     pub fn append(object: &mut Vec<u8>, piece: &[u8]) -> Self {
         let place = Self { offset: object.len() as u64, length: piece.len() as u64, checksum: xxh3_64(piece) };

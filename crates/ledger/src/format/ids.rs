@@ -1,6 +1,6 @@
 //! The stored forms of ids and of errors.
 
-use holdfast_protocol::{self as live, Epoch, ErrorCode, Generation, NodeId, QueryError, QueryId, StageId};
+use holdfast_protocol::{self as live, Epoch, ErrorCode, Generation, NodeId, QueryError, QueryId, StageId, Timeline};
 use prost::Message;
 
 use super::Field;
@@ -34,7 +34,7 @@ macro_rules! stored_as_printed {
     )*};
 }
 
-stored_as_numbers!(Epoch, Generation, StageId);
+stored_as_numbers!(Epoch, Generation, StageId, Timeline);
 stored_as_printed!(NodeId, QueryId);
 
 message!(TaskId for live::TaskId {

@@ -180,6 +180,7 @@ message!(QueryContext for live::QueryContext {
     time_zone: String = (string, tag = "9"),
     limits: Limits = (message, required, tag = "10"),
     reuse_scope: Option<Bytes> = (bytes = "bytes", optional, tag = "40"),
+    timeline: u32 = (uint32, tag = "41"),
 });
 
 message!(Limits for live::Limits {

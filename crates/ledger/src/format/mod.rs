@@ -20,6 +20,7 @@ mod values;
 
 use bytes::Bytes;
 use prost::Message;
+use prost::encoding::{DecodeContext, decode_key, skip_field};
 
 use self::mapping::Field;
 use crate::LedgerError;
@@ -48,6 +49,20 @@ pub fn encode_ended_log(log: &holdfast_protocol::QueryLog) -> Bytes {
 
 pub fn decode_ended_log(bytes: &[u8]) -> Result<holdfast_protocol::QueryLog, LedgerError> {
     decode(bytes)
+}
+
+/// Cuts apart values that were laid end to end. No field of theirs may have a tag over 15, whose key could begin like a value.
+pub(crate) fn split_values(mut bytes: Bytes) -> Result<Vec<Bytes>, LedgerError> {
+    let mut values = Vec::new();
+    while let Some((_, mut rest)) = bytes.split_first() {
+        while rest.first().is_some_and(|byte| *byte != FORMAT) {
+            let (tag, wire_type) = decode_key(&mut rest)?;
+            skip_field(wire_type, tag, &mut rest, DecodeContext::default())?;
+        }
+        let length = bytes.len() - rest.len();
+        values.push(bytes.split_to(length));
+    }
+    Ok(values)
 }
 
 pub(crate) fn decode<T: Format>(bytes: &[u8]) -> Result<T, LedgerError> {

@@ -82,6 +82,7 @@ fn accepted() -> Record {
         schema: "sales".into(),
         time_zone: "Asia/Kolkata".into(),
         reuse_scope: None,
+        timeline: Default::default(),
     };
     record(Entry::Accepted(Arc::new(Acceptance {
         scan_bytes: 0,
@@ -194,7 +195,10 @@ fn what_is_left_of_an_ended_query_reads_as_it_was_written() {
     check("object", object.clone());
     check("retired", Remains::Retired { log: inline, profile: Some(object) });
     check("tombstone", Remains::Tombstone { user: String::new() });
-    check("summaries", vec![crate::Summary { query: crate::Unaudited::whole(&log), has_objects: true }]);
+    check(
+        "summaries",
+        vec![crate::Summary { query: crate::Unaudited::whole(&log), has_objects: true, acknowledged: None }],
+    );
 }
 
 #[test]

@@ -142,6 +142,7 @@ impl Format for Vec<archive::Summary> {
 message!(Summary for archive::Summary {
     query: Unaudited = (message, required, tag = "1"),
     has_objects: bool = (bool, tag = "2"),
+    acknowledged: Option<u64> = (uint64, optional, tag = "3"),
 });
 
 /// Those of one batch of the archive.

@@ -26,7 +26,7 @@ async fn pair(url: &str, store: &Arc<InMemory>, name: &str) -> Result<String, Le
 }
 
 async fn adopt(url: &str, store: &Arc<InMemory>, name: &str, adoption: Adoption) -> Result<String, LedgerError> {
-    Ledger::open(url, store.clone()).unwrap().adopt(&address(name), adoption).await
+    Ledger::open(url, store.clone()).unwrap().adopt(&address(name), adoption).await.map(|it| it.cluster_id)
 }
 
 #[tokio::test]

@@ -156,12 +156,15 @@ impl Search {
 }
 
 impl Query {
-    pub fn handle_listed(&mut self, shared: &mut Shared, Listing { mut outputs, crashes }: Listing) {
+    pub fn handle_listed(&mut self, shared: &mut Shared, Listing { mut outputs, mut crashes }: Listing) {
         if !matches!(self.search.request, Request::Listing { .. }) {
             return;
         }
         shared.counters.count(Event::StoreSearched);
         self.search.note_answer();
+        // The others were made by another run under this id, from a plan that this log may not have.
+        outputs.retain(|save| save.id.attempt.epoch.timeline() == self.epoch().timeline());
+        crashes.retain(|id| id.attempt.epoch.timeline() == self.epoch().timeline());
         let alone: BTreeSet<_> = outputs.iter().filter(|save| save.bundled.is_none()).map(|save| save.id).collect();
         let mut unlisted = std::mem::take(&mut self.search.expected);
         for &Save { id, bundled } in &outputs {

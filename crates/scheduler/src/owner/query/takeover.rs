@@ -99,7 +99,7 @@ impl Query {
     }
 
     pub(super) fn was_taken_over(&self) -> bool {
-        self.epoch() > Epoch::FIRST
+        !self.epoch().is_first()
     }
 
     /// The claim is in the ledger, and the workers are about to be asked.

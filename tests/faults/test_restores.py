@@ -1,0 +1,178 @@
+"""A restore keeps all that its backup has, and takes nothing from what happened after the backup."""
+
+import contextlib
+import os
+import shutil
+import time
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster, wait_until
+from harness.services.gateway import Answer, Gateway
+from harness.services.s3 import s3_env
+from harness.system.wire import answers
+from harness.workloads.lake import ALWAYS
+from tests.faults.test_archive import wait_until_archived
+from tests.faults.test_mistakes import kill_all, restore
+
+PARTS = ("ledger", "store")
+
+
+def stop_and_back_up(cluster: Cluster, backup: Path) -> None:
+    kill_all(cluster)
+    for part in PARTS:
+        shutil.copytree(cluster.folder / part, backup / part)
+
+
+def restore_and_adopt(cluster: Cluster, backup: Path) -> None:
+    for part in PARTS:
+        restore(backup / part, cluster.folder / part)
+    cluster.adopt()
+
+
+def port_of(url: str) -> int:
+    return int(url.rpartition(":")[2])
+
+
+def test_a_query_that_is_sent_again_takes_no_output_of_its_first_run(new_cluster, tables, write_table, tmp_path):
+    sql, backup = "SELECT run, count(*) FROM parcels WHERE n >= 0 GROUP BY run", tmp_path / "backup"
+    write_table("parcels", "SELECT 1 AS run, range AS n FROM range(400000)", 20_000)
+    settings = {"split_bytes": "64KiB", "single_task_bytes": 0, "durability": "write-through", "reuse": "off"}
+    cluster = new_cluster(tables, coordinator=settings).start(1, 0)
+    stop_and_back_up(cluster, backup)
+    client = cluster.start(1, 1).client()
+    client.submit(sql, id="report")
+
+    def copy_outputs() -> list[Path]:
+        with contextlib.suppress(OSError):
+            shutil.copytree(cluster.folder / "store/outputs", backup / "store/outputs", dirs_exist_ok=True)
+        return [path for path in backup.glob("store/outputs/report/*") if "#" not in path.name]
+
+    wait_until(copy_outputs, "a saved output", interval=0.005)
+    assert client.result("report").rows == [(1, 400000)]
+    copy_outputs()
+    kill_all(cluster)
+    restore_and_adopt(cluster, backup)
+    shutil.rmtree(tables / "parcels")
+    write_table("parcels", "SELECT 2 AS run, range AS n FROM range(400000)", 20_000)
+
+    owner = cluster.add_coordinator()
+    client.submit(sql, id="report")
+    owner.kill()
+    cluster.start(1, 1)
+
+    assert client.result("report").rows == [(2, 400000)]
+    assert client.status("report")["stats"]["takeovers"] == 1
+
+
+def test_a_worker_that_outlives_a_restore_exits_and_the_backups_live_query_carries_on(new_cluster, tables, tmp_path):
+    cluster = new_cluster(tables).start(1, 0)
+    client = cluster.client()
+    client.submit("SELECT 6", id="live")
+    stop_and_back_up(cluster, tmp_path / "backup")
+    [coordinator], [worker] = cluster.start(1, 1).coordinators, cluster.workers
+    assert client.result("live").rows == [(6,)]
+    coordinator.kill()
+    restore_and_adopt(cluster, tmp_path / "backup")
+
+    cluster.add_coordinator(port=port_of(coordinator.url))
+
+    wait_until(lambda: not worker.alive or answers(worker.url, "/v1/linked"), "the worker to meet the coordinator")
+    assert not worker.alive and "start it again" in worker.process.tail()
+    assert cluster.start(0, 1).client().result("live").rows == [(6,)]
+
+
+def test_a_worker_that_outlives_a_move_of_the_store_is_not_let_in_while_its_old_store_is_down(new_cluster, tables, s3):
+    with Gateway(s3.endpoint) as gateway:
+        old = new_cluster(tables, store=s3.new_url(), env=s3.env, worker_env=s3_env(gateway.url)).start(1, 1)
+        [coordinator], [worker] = old.coordinators, old.workers
+        coordinator.kill()
+        new = new_cluster(tables, ledger=old.ledger, store=s3.new_url(), env=s3.env)
+        (bucket, source), (_, target) = (it.store.removeprefix("s3://").split("/", 1) for it in (old, new))
+        for name in s3.objects(old.store):
+            body = s3.client.get_object(Bucket=bucket, Key=f"{source}/{name}")["Body"].read()
+            s3.client.put_object(Bucket=bucket, Key=f"{target}/{name}", Body=body)
+        gateway.on(r"^GET \S*sequences", lambda _: Answer(403), ALWAYS)
+
+        new.adopt(move=True).add_coordinator(port=port_of(coordinator.url))
+
+        wait_until(
+            lambda: "cannot check" in worker.process.tail() or answers(worker.url, "/v1/linked"), "a try to link"
+        )
+        assert not answers(worker.url, "/v1/linked")
+
+
+def test_a_forgotten_id_keeps_no_acknowledgement(new_cluster, tables, tmp_path):
+    sql = "SELECT n FROM UNNEST(sequence(1, 10)) AS t(n)"
+    cluster = new_cluster(tables, coordinator={"sweep_seconds": 1}).start(1, 0)
+    stop_and_back_up(cluster, tmp_path / "backup")
+    client = cluster.start(1, 1).client()
+    client.wait_ended(client.submit(sql, id="export", page_rows=1)["id"])
+    wait_until_archived(cluster)
+    kill_all(cluster)
+    cluster.add_coordinator(sweep_seconds=3600)
+    client.acknowledge("export", 5)
+    kill_all(cluster)
+
+    restore(tmp_path / "backup/store", cluster.folder / "store")
+    cluster.adopt().start(1, 1)
+
+    assert client.request("GET", "/v1/queries/export").status == 404
+    assert client.wait_ended(client.submit(sql, id="export", page_rows=1)["id"])["acknowledged"] is None
+
+
+@pytest.mark.parametrize("lacks", ["runs", "runs results"])
+def test_a_backup_that_has_missed_every_run_and_manifest_keeps_its_ids_and_its_history(lacks, new_cluster, tables):
+    cluster = new_cluster(tables, coordinator={"sweep_seconds": 1}).start(1, 1)
+    client, ids = cluster.client(), [f"early-{n}" for n in range(6)]
+    count = "SELECT count(*) FROM system.runtime.history WHERE query_id LIKE 'early-%'"
+    for some in (ids[:3], ids):
+        for id in some:
+            client.query(f"SELECT '{id}'", id=id)
+        wait_until(lambda some=some: client.query(count).rows == [(len(some),)], "the history", interval=0.5)
+    wait_until_archived(cluster)
+    kill_all(cluster)
+    for folder in ["history/manifests", *(f"archive/{name}" for name in lacks.split())]:
+        shutil.rmtree(cluster.folder / "store" / folder)
+
+    cluster.adopt().start(1, 1)
+
+    repeats = {client.request("PUT", f"/v1/queries/{id}", {"sql": f"SELECT '{id}'"}).status for id in ids}
+    if lacks == "runs":
+        assert repeats == {200} and [client.result(id).rows for id in ids] == [[(id,)] for id in ids]
+    else:
+        assert repeats == {503}
+    assert client.query(count).rows == [(6,)]
+
+
+def test_a_forgotten_write_by_trinos_protocol_is_neither_made_again_nor_called_cancelled(new_cluster, tmp_path):
+    settings = {"catalog": f"w=warehouse:{tmp_path}/warehouse", "sweep_seconds": 1}
+    cluster, backup = new_cluster(None, coordinator=settings).start(1, 1), tmp_path / "backup"
+    client, headers = cluster.client(), {"X-Trino-User": "ada"}
+
+    def follow(answer: dict) -> dict:
+        while link := answer.get("nextUri"):
+            answer = client.request("GET", "/" + link.split("/", 3)[3], headers=headers).json()
+        return answer
+
+    client.query("CREATE TABLE w.default.t (n bigint)")
+    stop_and_back_up(cluster, backup)
+    cluster.start(1, 1)
+    polled, left = (
+        client.request("POST", "/v1/statement", b"INSERT INTO w.default.t VALUES %d" % n, headers=headers).json()
+        for n in (1, 2)
+    )
+    assert "error" not in follow(polled) | follow(left)
+    kill_all(cluster)
+    shutil.copytree(cluster.folder / "store/statements", backup / "store/statements")
+    for path in backup.glob(f"store/statements/{left['id']}/*"):
+        os.utime(path, (time.time() - 7200,) * 2)
+
+    restore_and_adopt(cluster, backup)
+    cluster.start(1, 1)
+
+    assert follow(polled).get("error", {}).get("errorName") == "COMMIT_UNKNOWN"
+    ending = f"SELECT error_code FROM system.runtime.history WHERE query_id = '{left['id']}'"
+    assert wait_until(lambda: client.query(ending).rows, "its row", interval=0.5) == [("COMMIT_UNKNOWN",)]
+    assert client.query("SELECT n FROM w.default.t ORDER BY n").rows == [(1,), (2,)]
