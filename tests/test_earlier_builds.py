@@ -10,7 +10,7 @@ from collections import Counter
 
 import pytest
 
-from harness import Client, QueryFailed, paths, wait_until
+from harness import Client, Cluster, QueryFailed, paths, wait_until
 from harness.earlier_builds import ARCHIVES, FOLDER, exclusive_folder, json_pages, json_rows, start, unpack
 from harness.services.etcd import Etcd
 
@@ -84,6 +84,9 @@ def test_what_an_earlier_build_has_stored_opens_whole(release, ledger, tmp_path)
         stack.callback(shutil.copytree, FOLDER, tmp_path / "dir")  # Keeps the nodes' logs.
         etcd = stack.enter_context(Etcd(tmp_path, members=1)) if ledger == "etcd" else None
         answers = unpack(ARCHIVES / f"{release}-{ledger}.tar.xz", etcd)
+        if etcd and "/upgrade/cluster/identity" in etcd.list_keys():
+            # Its keys were put into another etcd, which is a move.
+            Cluster(FOLDER, None, ledger=f"{etcd.url}/upgrade").adopt(move=True)
 
         with start(paths.BINARY, etcd, coordinators=2, **SETTINGS) as up:
             client = up.client()

@@ -84,6 +84,7 @@ impl Line {
             "state": match refusal.map(|error| error.code) {
                 None => "complete",
                 Some(ErrorCode::Cancelled) => "cancelled",
+                Some(ErrorCode::CommitUnknown) => "failed",
                 Some(_) => "refused",
             },
             "error_code": refusal.map(|error| error.code),

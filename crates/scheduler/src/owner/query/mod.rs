@@ -206,11 +206,11 @@ impl Query {
     }
 
     fn from_log(shared: &Shared, log: &QueryLog, epoch: Epoch) -> Self {
-        let recorder = ProfileRecorder::new(log, shared.now, shared.skew, epoch > Epoch::FIRST);
+        let recorder = ProfileRecorder::new(log, shared.now, shared.skew, !epoch.is_first());
         let mut query = Self {
             acceptance: log.acceptance.clone(),
             phase: if log.is_committing() { Phase::Committing } else { Phase::Running },
-            commit: log.is_committing().then(|| Commit::found(shared.now, epoch > Epoch::FIRST)),
+            commit: log.is_committing().then(|| Commit::found(shared.now, !epoch.is_first())),
             round: Round::default(),
             is_admitted: false,
             graph: Graph::default(),
@@ -242,10 +242,7 @@ impl Query {
             zone: None,
             spread: Spread::default(),
             overlap_after: shared.settings.overlap_after,
-            latency: Latency::new(
-                recorder.accepted(),
-                if epoch == Epoch::FIRST { Wait::Planning } else { Wait::Takeover },
-            ),
+            latency: Latency::new(recorder.accepted(), if epoch.is_first() { Wait::Planning } else { Wait::Takeover }),
             recorder,
         };
         if let Err(error) = query.planning.replay(shared, &log.steps, &mut query.graph) {
