@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import time
 from pathlib import Path
 
 import pytest
@@ -9,6 +10,7 @@ import pytest
 from harness import Client, Cluster, wait_until
 from harness.services.etcd import Etcd
 from harness.system.process import free_port
+from harness.system.wire import Connections
 from tests.faults.test_adopt import cluster_id
 from tests.faults.test_mistakes import back_up, kill_all, refused, restore, sequence_in_store
 
@@ -148,3 +150,21 @@ def test_a_coordinator_that_slept_through_a_restore_writes_nothing_to_the_ledger
         assert sleeper.process.wait(60) != 0
         assert not etcd or not any(sleeper.id in key for key in etcd.list_keys())
         assert cluster.start(1, 1).client().query("SELECT 6").rows == [(6,)]
+
+
+def test_an_etcd_that_is_full_is_still_compacted(new_cluster, tables, tmp_path):
+    with Etcd(tmp_path, members=1) as etcd:
+        [member] = etcd.members
+        for n in range(4):
+            etcd.control("put", f"/spare/{n}", "x")
+        new_cluster(tables, ledger=etcd.url, coordinator={"sweep_seconds": 2}).start(1, 0)
+        alarm = {"action": "ACTIVATE", "alarm": "NOSPACE", "memberID": member.status()["header"]["member_id"]}
+        assert Connections().request("POST", member.url, "/v3/maintenance/alarm", alarm).status == 200
+        # The ledger's clock runs on for 2 s, and so may one more sweep.
+        time.sleep(5)
+        revision = member.status()["header"]["revision"]
+        for n in range(4):
+            assert etcd.control("del", f"/spare/{n}") == "1\n"
+
+        read = ("POST", member.url, "/v3/kv/range", {"key": "AA==", "revision": revision})
+        wait_until(lambda: b"has been compacted" in Connections().request(*read).body, "a compaction", timeout=60)

@@ -114,3 +114,18 @@ async fn a_copy_that_lacks_its_manifests_or_its_latest_file_keeps_each_row_that_
         assert_eq!(numbers_in(&history, &history.latest_manifest().await.unwrap()).await, [0, 1, 60, 61, 63]);
     }
 }
+
+#[tokio::test]
+async fn a_file_that_one_fold_does_not_find_stays_in_the_table() {
+    let history = History(Arc::new(InMemory::new()));
+    deliver(&history, 0..1).await;
+    history.maintain(|| MINUTE_US, 0).await.unwrap();
+    let (path, aside) = (history.latest_manifest().await.unwrap().files[0].path(), Path::from("aside"));
+
+    history.0.rename(&path, &aside).await.unwrap();
+    deliver(&history, 1..2).await;
+    history.maintain(|| MINUTE_US, 0).await.unwrap();
+    history.0.rename(&aside, &path).await.unwrap();
+
+    assert_eq!(numbers_in(&history, &history.latest_manifest().await.unwrap()).await, [0, 1]);
+}
