@@ -9,6 +9,7 @@ import time
 from urllib.parse import urlsplit
 
 import pytest
+import requests
 import trino
 
 from harness import Client, QueryFailed, wait_until
@@ -191,3 +192,23 @@ def test_a_statement_whose_body_is_refused_has_its_line(cluster_with_users, secu
     wait_until(lambda: len(audit_log(root)) == 2, "both lines", 10)
     lines = sorted((line["user"], line["state"], line["error_code"]) for line in audit_log(root))
     assert lines == [("bob", "refused", "BAD_REQUEST"), ("bob", "refused", "BODY_TOO_LARGE")]
+
+
+def test_a_write_that_trinos_client_cancels_as_it_starts_has_one_line(new_cluster, tmp_path):
+    """The test makes the mark of a request that is starting the write, as a store would that applies it late."""
+
+    def lines() -> list[dict]:
+        every = (json.loads(it) for file in store.glob("audit/*/*.jsonl") for it in file.read_text().splitlines())
+        return [line for line in every if line["id"] == document["id"]]
+
+    settings, ann = {"catalog": f"w=warehouse:{tmp_path}/w", "sweep_seconds": 1}, {"X-Trino-User": "ann"}
+    cluster = new_cluster(None, coordinator=settings).start(1, 1)
+    store = cluster.folder / "store"
+    document = requests.post(f"{cluster.urls()[0]}/v1/statement", "CREATE SCHEMA w.s", headers=ann).json()
+    assert requests.delete(document["nextUri"], headers=ann).status_code == 204
+    (store / "statements" / document["id"] / "1").touch()
+    requests.get(document["nextUri"], headers=ann)
+    if cluster.client().request("GET", f"/v1/queries/{document['id']}").status == 200:
+        wait_until(lambda: any("elapsed_ms" in line for line in lines()), "the query's line")
+
+    assert len({line["at"] for line in lines()}) == 1

@@ -260,3 +260,21 @@ def test_tokens_are_added_and_revoked_without_a_restart(cluster, security, beari
     assert status(eve) == 200
     file.write_text(before)
     wait_until(lambda: status(eve) == 401, "the revocation")
+
+
+def test_a_service_can_neither_read_nor_start_a_write_that_its_user_has_sent(cluster, security, provider):
+    def follow(headers: dict[str, str], document: dict) -> dict:
+        while "nextUri" in document:
+            document = requests.get(document["nextUri"], headers=headers, verify=security.ca_file).json()
+        return document
+
+    def post(sql: str) -> dict:
+        return requests.post(f"{cluster.urls()[0]}/v1/statement", sql, headers=rita, verify=security.ca_file).json()
+
+    rita = {"Authorization": f"Bearer {provider.token('rita')}"}
+    service = {"Authorization": f"Bearer {provider.token('superset')}", "X-Trino-User": "rita"}
+    refused = post("CREATE TABLE local.default.never AS SELECT s_nam FROM supplier")
+    assert "s_name" in str(follow(rita, refused)) and "s_nam" not in str(follow(service, refused))
+    waiting = post("CREATE SCHEMA local.ritas")
+    assert "error" in follow(service, waiting)
+    assert "error" not in follow(rita, waiting)

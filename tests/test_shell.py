@@ -241,3 +241,10 @@ def test_no_script_is_detached_and_no_column_gets_anothers_key(cluster):
     assert run(cluster, "sql", "--detach", "-c", "SET TIME ZONE 'Asia/Tokyo'; SELECT 2").startswith("q-")
     row = json.loads(run(cluster, "sql", "--format", "json", "-c", "SELECT 1 a, 2 a, 3 a_2"))
     assert row == {"a": 1, "a_3": 2, "a_2": 3}
+
+
+@pytest.mark.parametrize("select", ["CAST({} AS integer)", "{}"])
+def test_no_value_drives_the_terminal_from_an_error_or_from_csv(cluster, select):
+    sql = "SELECT " + select.format("concat('from', chr(27), '[2J', chr(7), chr(155), 'until')")
+    with Terminal(command(cluster, "sql", "--format", "csv", "-c", sql)) as terminal:
+        assert terminal.expect("from([^']*)until")[1] == rb"\u{1b}[2J\u{7}\u{9b}"

@@ -5,6 +5,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'holdfast_slots{pod="a"}', values: 32x60}
+      - {series: 'holdfast_config_file_ignored{pod="a",file="users"}', values: 0x60}
       - {series: 'holdfast_queries{pod="a",state="running"}', values: 9x60}
       - {series: 'holdfast_admitting{pod="a",class="adhoc"}', values: 0x60}
       - {series: 'holdfast_admitting{pod="b",class="adhoc"}', values: 1x60}
@@ -34,6 +35,7 @@ tests:
       - {series: 'holdfast_admitting{pod="a",class="adhoc"}', values: 0x60}
       - {series: 'holdfast_workers{pod="a",state="active"}', values: 8x60}
       - {series: 'holdfast_wanted_workers{pod="a"}', values: 13x60}
+      - {series: 'holdfast_config_file_ignored{pod="a",file="users"}', values: 1x60}
       - {series: 'holdfast_ledger_append_seconds_count{outcome="written"}', values: 0+900x60}
       - {series: 'holdfast_ledger_append_seconds_count{outcome="unknown"}', values: 0+100x60}
       - {series: 'holdfast_ledger_append_seconds_bucket{le="0.512"}', values: 0+900x60}
@@ -54,5 +56,6 @@ tests:
           - {labels: '{alertname="HoldfastLedgerFails"}', value: 1}
           - {labels: '{alertname="HoldfastLedgerIsSlow"}', value: 1}
           - {labels: '{alertname="HoldfastStoreFails"}', value: 1}
+          - {labels: '{alertname="HoldfastIgnoresAFile"}', value: 1}
           - {labels: '{alertname="HoldfastFleetIsTooSmall"}', value: 1}
           - {labels: '{alertname="HoldfastWorkersGetNoNotice"}', value: 1}

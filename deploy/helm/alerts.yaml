@@ -50,6 +50,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Requests to the object store keep failing.
+      - alert: HoldfastIgnoresAFile
+        expr: max by (namespace, file) (holdfast_config_file_ignored) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: An edit of the users, access or limits file is not in force. For the first two, statements are refused after a minute.
       - alert: HoldfastFleetIsTooSmall
         # The fleet wants to be 60% busy, so this is 90%, or a backlog. It wants no more workers while the store is the limit.
         expr: >

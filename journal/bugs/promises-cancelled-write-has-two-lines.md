@@ -1,5 +1,5 @@
-# A write that a Trino client cancels just as it starts can have two lines in the audit log
-Kind: promise. State: open.
+# A write that a Trino client cancels just as it starts could have two lines in the audit log
+Kind: promise. State: fixed.
 
 **Found by** a tester of the scheduler's fixes.
 
@@ -8,6 +8,6 @@ Kind: promise. State: open.
 **Cause.** The cancel sees no mark of a start, and records a statement that never became a query. Then the mark lands, so the next request shuts the write out
 in the ledger, which makes a query of it.
 
-**Fix.** Not tried. The route could take the two for one if they had one time, but must go on [telling a query from a refusal](security-audit-route-drops-lines.md) under a chosen id.
+**Fix.** The first request to look for marks stores what it saw, by a conditional put, and all others go by that. If the store refuses that put, two lines are still possible.
 
-**Test.** `tests/known_issues/test_security.py::test_a_write_that_trinos_client_cancels_as_it_starts_has_one_line`
+**Test.** `tests/test_audit.py::test_a_write_that_trinos_client_cancels_as_it_starts_has_one_line`

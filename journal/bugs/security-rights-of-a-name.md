@@ -8,7 +8,7 @@ Kind: hole. State: fixed.
 **Cause.** In both, rights that were not established were taken to be the wider ones.
 
 **Fix.** A view's owner is an admin only if every token of that name is. Groups count as unknown if their claim is malformed, if `hasgroups` stands in for it, or if it is absent though `groups_claim` names it.
-Without that setting an absent claim still means no groups, since many providers send none at all.
+Without that setting an absent claim still meant no groups, [until later](security-token-without-groups.md).
 
 **Cost.** An admin who also has an ordinary token needs rules for their views. With `groups_claim`, a provider that omits an empty claim puts such a user under all rules that take from a group.
 

@@ -1,7 +1,6 @@
 """Statements by which one user ends a coordinator, or keeps others' queries from running."""
 
 import contextlib
-import json
 import resource
 import select
 import socket
@@ -11,7 +10,6 @@ from urllib.parse import urlsplit
 import pytest
 import requests
 
-from harness import wait_until
 from harness.known_issues import scene
 
 
@@ -70,28 +68,6 @@ def test_a_sessions_limit_on_scans_holds_for_a_query_on_a_view(cluster_with_user
         assert ending(root) == "failed"
 
     assert ending(bob) == "failed"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/promises-cancelled-write-has-two-lines.md")
-def test_a_write_that_trinos_client_cancels_as_it_starts_has_one_line(new_cluster, tmp_path):
-    """The test makes the mark of a request that is starting the write, as a store would that applies it late."""
-
-    def lines() -> list[dict]:
-        every = (json.loads(it) for file in store.glob("audit/*/*.jsonl") for it in file.read_text().splitlines())
-        return [line for line in every if line["id"] == document["id"]]
-
-    with scene():
-        settings, ann = {"catalog": f"w=warehouse:{tmp_path}/w", "sweep_seconds": 1}, {"X-Trino-User": "ann"}
-        cluster = new_cluster(None, coordinator=settings).start(1, 1)
-        store = cluster.folder / "store"
-        document = requests.post(f"{cluster.urls()[0]}/v1/statement", "CREATE SCHEMA w.s", headers=ann).json()
-        assert requests.delete(document["nextUri"], headers=ann).status_code == 204
-        (store / "statements" / document["id"] / "1").touch()
-        requests.get(document["nextUri"], headers=ann)
-        if cluster.client().request("GET", f"/v1/queries/{document['id']}").status == 200:
-            wait_until(lambda: any("elapsed_ms" in line for line in lines()), "the query's line")
-
-    assert len({line["at"] for line in lines()}) == 1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/security-waiting-requests-hold-logs.md")

@@ -156,7 +156,8 @@ impl Catalogs {
 fn untold(catalog: &str, cause: QueryError) -> QueryError {
     tracing::warn!(catalog, %cause, "cannot look for the other names of a table");
     let message = format!("the rules need a table's names in the catalog {catalog}, which cannot be read");
-    QueryError::new(cause.code, message)
+    // It is not this user who lacks a right, and the catalog may be mended.
+    QueryError::new(if cause.code.retryable() { cause.code } else { ErrorCode::CatalogUnavailable }, message)
 }
 
 /// The table's folder, and the links on the way to it.

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use holdfast_protocol::ErrorCode;
 use holdfast_store::Address;
 use holdfast_tables::error::Result;
 use itertools::Itertools;
@@ -92,9 +93,9 @@ impl ServerLocations {
         let (server, key) = (self.server.clone(), name.clone());
         let ask = async move {
             let definition = match server.load(&name.schema, &name.table).await {
-                Err(error) if error.code.retryable() => return Err(error),
-                // A table that the server will never give us must not stop the reading of all others.
-                loaded => loaded.ok().flatten(),
+                Err(error) if error.code == ErrorCode::TableNotFound => None,
+                // A table that fails to load may lie anywhere.
+                loaded => loaded?,
             };
             let location = definition.and_then(|it| it.location());
             Ok(location.map(|(Location::Folder(folder) | Location::Iceberg(folder))| folder.real()))

@@ -27,10 +27,15 @@ const MAY_LOSE_DIALECTS: &str = "replace.drop-dialect.allowed";
 const TOKEN: &str = "holdfast.token";
 /// The property that has the token of the latest `COMMENT ON`.
 pub const COMMENTED_BY: &str = "holdfast.commented-by";
+/// In the summary of a version that a comment has copied from another: the owner of that one, and the id that it asked for.
+const COMMENTED_OWNER: &str = "holdfast.commented-owner";
+const INTENDED_ID: &str = "holdfast.intended-id";
 
 /// It comes out of a pin like a table. The binder puts its query in its place.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct View {
+    /// `None` unless it is from a catalog.
+    pub uuid: Option<String>,
     pub sql: String,
     /// Where the names in `sql` are looked for. Without them, that is where the view is.
     pub catalog: Option<String>,
@@ -102,7 +107,7 @@ pub(crate) struct ViewMetadata {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub(crate) struct Version {
-    version_id: i32,
+    pub version_id: i32,
     pub schema_id: i32,
     timestamp_ms: i64,
     #[serde(default)]
@@ -117,7 +122,7 @@ impl ViewMetadata {
     /// It has one version. A new view's location is for its catalog to fill in.
     pub fn new(view: &View, schema: Schema, token: &str, replaced: Option<&Self>) -> Self {
         let version = Version {
-            version_id: replaced.and_then(|old| old.versions.iter().map(|it| it.version_id).max()).unwrap_or(0) + 1,
+            version_id: replaced.map_or(1, Self::next_version_id),
             schema_id: schema.schema_id(),
             timestamp_ms: chrono::Utc::now().timestamp_millis(),
             summary: [("engine-name".into(), "holdfast".into()), (TOKEN.into(), token.into())].into(),
@@ -161,16 +166,36 @@ impl ViewMetadata {
         }
         view.schemas =
             vec![Schema::builder().with_schema_id(version.schema_id).with_fields(fields).build().map_err(internal)?];
-        (version.version_id, version.timestamp_ms) = (version.version_id + 1, chrono::Utc::now().timestamp_millis());
+        (version.version_id, version.timestamp_ms) = (self.next_version_id(), chrono::Utc::now().timestamp_millis());
         version.summary.insert(COMMENTED_BY.into(), token.into());
+        version.summary.insert(COMMENTED_OWNER.into(), self.properties.get(OWNER).cloned().unwrap_or_default());
+        version.summary.insert(INTENDED_ID.into(), version.version_id.to_string());
         view.properties.insert(COMMENTED_BY.into(), token.into());
         let version_log = vec![json!({"timestamp-ms": version.timestamp_ms, "version-id": version.version_id})];
         Ok(Self { current_version_id: version.version_id, version_log, versions: vec![version], ..view })
     }
 
+    fn next_version_id(&self) -> i32 {
+        self.versions.iter().map(|it| it.version_id).max().unwrap_or(0) + 1
+    }
+
+    /// A comment that arrives late makes the version current that has taken its id. If several came before it, that is
+    /// the first of them, while the view's owner is that of the last.
+    fn version_in_force(&self) -> i32 {
+        let intended = |it: &Version| it.summary.get(INTENDED_ID)?.parse().ok().filter(|id: &i32| *id != it.version_id);
+        let newest_first = || self.versions.iter().sorted_by_key(|it| it.version_id).rev();
+        match newest_first().next().and_then(intended) == Some(self.current_version_id) {
+            true => {
+                newest_first().find(|it| intended(it).is_none()).map_or(self.current_version_id, |it| it.version_id)
+            }
+            false => self.current_version_id,
+        }
+    }
+
     fn current(&self, name: &str) -> Result<(&Version, &Schema)> {
         let damaged = || corrupt(format!("the view {name}"), "its metadata lacks its current version");
-        let version = self.versions.iter().find(|it| it.version_id == self.current_version_id).ok_or_else(damaged)?;
+        let id = self.version_in_force();
+        let version = self.versions.iter().find(|it| it.version_id == id).ok_or_else(damaged)?;
         Ok((version, self.schemas.iter().find(|it| it.schema_id() == version.schema_id).ok_or_else(damaged)?))
     }
 
@@ -197,13 +222,19 @@ impl ViewMetadata {
             unsupported(format!("the view {name} is written for {dialects}; only Trino's SQL is supported"))
         })?;
         let columns = schema.as_struct().fields().iter();
+        let owner = self.properties.get(OWNER);
+        if version.summary.get(COMMENTED_OWNER).is_some_and(|writer| writer != owner.map_or("", String::as_str)) {
+            let message = format!("the view {name} may have one user's text and another as its owner; create it again");
+            return Err(QueryError::new(ErrorCode::PermissionDenied, message));
+        }
         Ok(View {
+            uuid: Some(self.view_uuid.clone()),
             sql: sql.to_owned(),
             catalog: version.default_catalog.clone(),
             schema: Some(version.default_namespace.join(".")).filter(|schema| !schema.is_empty()),
             column_comments: columns.clone().filter_map(|it| Some((it.name.to_lowercase(), it.doc.clone()?))).collect(),
             columns: columns.map(|it| to_sql(&it.field_type).map(|ty| (it.name.to_lowercase(), ty))).try_collect()?,
-            owner: self.properties.get(OWNER).cloned(),
+            owner: owner.cloned(),
             comment: self.properties.get(COMMENT).cloned(),
         })
     }

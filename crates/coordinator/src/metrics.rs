@@ -127,6 +127,11 @@ impl Metrics {
         ] {
             registry.register(name, help, ConstCounter::new(count));
         }
+        let ignored = Family::<Labels<1>, Gauge>::default();
+        for (flag, age) in holdfast_net::unapplied_changes() {
+            ignored.get_or_create(&[("file", flag.trim_start_matches('-').into())]).set(age.is_some().into());
+        }
+        registry.register("config_file_ignored", "1 while a change to the file cannot be applied", ignored);
         snapshot.register(&mut registry);
         registry
     }

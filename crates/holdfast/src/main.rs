@@ -91,11 +91,12 @@ fn on_this_thread(work: impl Future<Output = anyhow::Result<ExitCode>>) -> anyho
 
 /// The error and its causes, leaving out those that it already quotes.
 fn describe(error: &anyhow::Error) -> String {
-    error
-        .chain()
-        .skip(1)
-        .map(ToString::to_string)
-        .fold(error.to_string(), |text, cause| if text.contains(&cause) { text } else { format!("{text}: {cause}") })
+    let text =
+        error.chain().skip(1).map(ToString::to_string).fold(error.to_string(), |text, cause| {
+            if text.contains(&cause) { text } else { format!("{text}: {cause}") }
+        });
+    // It may quote a value or a name.
+    client::printable(&text)
 }
 
 #[cfg(test)]

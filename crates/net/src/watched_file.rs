@@ -1,8 +1,10 @@
 //! A file of settings that takes effect without a restart.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use writers::Writers;
 
@@ -11,7 +13,16 @@ use crate::SetupError;
 const REREAD_EVERY: Duration = Duration::from_secs(1);
 const WARN_EVERY_READS: u64 = 10;
 
-/// What the file says, from now on. One that has become wrong or has gone leaves things as they were.
+/// By the flag of each file that this process watches: since when it has differed from what is in force.
+static UNAPPLIED_SINCE: Mutex<BTreeMap<&str, Option<Instant>>> = Mutex::new(BTreeMap::new());
+
+/// The flag of each watched file, and for how long that has been wrong, missing, or changed and still open for writing.
+pub fn unapplied_changes() -> Vec<(&'static str, Option<Duration>)> {
+    UNAPPLIED_SINCE.lock().iter().map(|(flag, since)| (*flag, since.map(|since| since.elapsed()))).collect()
+}
+
+/// What the file says, from now on. One that has become wrong or has gone leaves things as they were, and shows in
+/// [`unapplied_changes`].
 ///
 /// Half of a rule may allow more than all of it. So a change counts once its writer has closed the file, and it has
 /// been read twice.
@@ -24,7 +35,9 @@ pub fn watch_file<T: Send + Sync + 'static>(
     let text = read(path).map_err(|reason| SetupError::file(flag, path, reason))?;
     let (current, watched) = watch::channel(parse(&text).map_err(|reason| SetupError::file(flag, path, reason))?);
     let path = PathBuf::from(path);
+    UNAPPLIED_SINCE.lock().insert(flag, None);
     tokio::spawn(async move {
+        let (mut is_wrong, mut since) = (false, None::<Instant>);
         let (mut settled, mut latest, mut waited) = (Ok(text.clone()), Ok(text), 0);
         while !current.is_closed() {
             tokio::time::sleep(REREAD_EVERY).await;
@@ -38,7 +51,9 @@ pub fn watch_file<T: Send + Sync + 'static>(
                 );
             }
             if !is_open && is_new {
-                match now.clone().and_then(|text| parse(&text)) {
+                let parsed = now.clone().and_then(|text| parse(&text));
+                is_wrong = parsed.is_err();
+                match parsed {
                     Ok(value) => {
                         current.send_replace(value);
                         tracing::info!("{flag} was read again");
@@ -47,6 +62,8 @@ pub fn watch_file<T: Send + Sync + 'static>(
                 }
                 settled = now.clone();
             }
+            since = (is_wrong || is_open && now != settled).then(|| since.unwrap_or_else(Instant::now));
+            UNAPPLIED_SINCE.lock().insert(flag, since);
             latest = now;
         }
     });

@@ -103,17 +103,20 @@ impl Access {
     /// As its user may see it.
     pub fn conceal(&self, error: QueryError) -> QueryError {
         use ErrorCode::*;
+        // Any other may be about a file, even a lack of memory, and a file's path may have a partition's values.
         let is_of_expression = matches!(
             error.code,
-            DivisionByZero
-                | NumericOverflow
-                | InvalidValue
-                | ConstraintViolation
-                | MemoryLimitExceeded
-                | QueryTooComplex
+            DivisionByZero | NumericOverflow | InvalidValue | ConstraintViolation | QueryTooComplex
         );
         if self.has_barrier || self.has_hidden_columns && !is_of_expression { error.concealed() } else { error }
     }
+}
+
+#[test]
+fn a_lack_of_memory_names_no_file_to_a_user_with_hidden_columns() {
+    let access = Access { has_hidden_columns: true, ..Access::default() };
+    let shown = |code| access.conceal(QueryError::new(code, "reading diagnosis=flu/0.parquet")).message;
+    assert!(!shown(ErrorCode::MemoryLimitExceeded).contains("flu") && shown(ErrorCode::InvalidValue).contains("flu"));
 }
 
 /// How much of a user's rights a request has shown. Each is more than the one before.

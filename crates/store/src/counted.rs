@@ -13,6 +13,8 @@ use object_store::{
     PutMultipartOptions, PutOptions, PutPayload, PutResult, Result, UploadPart,
 };
 
+use crate::secrets::without_secrets;
+
 /// Totals since the process started. A request that was retried counts once, and so does a listing of many pages.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Requests {
@@ -67,13 +69,14 @@ pub async fn count_list<T>(list: impl Future<Output = Result<T>>) -> Result<T> {
     count_failure(list.await)
 }
 
+/// Every answer of a store passes through here.
 fn count_failure<T>(result: Result<T>) -> Result<T> {
     if let Err(error) = &result
         && !matches!(error, Error::NotFound { .. } | Error::AlreadyExists { .. } | Error::Precondition { .. })
     {
         FAILURES.fetch_add(1, Relaxed);
     }
-    result
+    result.map_err(without_secrets)
 }
 
 #[derive(Debug)]

@@ -14,6 +14,7 @@ mod gcs;
 mod held;
 mod mounted;
 mod s3;
+mod secrets;
 mod sequence;
 mod shared_key;
 mod transport;

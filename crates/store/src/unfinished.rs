@@ -16,6 +16,7 @@ use object_store::{ClientOptions, Error, Result};
 use serde::Deserialize;
 
 use crate::exact_keys::parse_key;
+use crate::secrets::without_secrets;
 use crate::{Address, Properties, RETRY_FOR, Transport, Volume, s3};
 
 /// Those that were found below an address.
@@ -55,7 +56,7 @@ impl UnfinishedUploads {
                 for (_, upload) in &uploads {
                     match bucket.abort_multipart(&parse_key(&upload.key).map_err(failed)?, &upload.upload_id).await {
                         Ok(()) | Err(Error::NotFound { .. }) => {}
-                        Err(error) => return Err(error),
+                        Err(error) => return Err(without_secrets(error)),
                     }
                 }
                 Ok(uploads.len())
@@ -72,7 +73,7 @@ impl UnfinishedUploads {
 }
 
 fn failed(source: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> Error {
-    Error::Generic { store: "unfinished uploads", source: source.into() }
+    without_secrets(Error::Generic { store: "unfinished uploads", source: source.into() })
 }
 
 /// A folder stages each put as `name#n`, and renames it when it is whole.

@@ -38,7 +38,7 @@ pub fn internal(reason: impl Display) -> QueryError {
 
 pub fn from_store(address: impl Display, error: object_store::Error) -> QueryError {
     use object_store::Error::*;
-    let reason = without_secrets(&error.to_string());
+    let reason = error.to_string();
     match error {
         NotFound { .. } => {
             QueryError::new(ErrorCode::SnapshotGone, format!("{address} is in the snapshot but missing"))
@@ -54,15 +54,6 @@ pub fn from_store(address: impl Display, error: object_store::Error) -> QueryErr
         InvalidPath { .. } => corrupt(address, error),
         _ => QueryError::new(ErrorCode::StoreUnavailable, format!("cannot reach {address}: {reason}")),
     }
-}
-
-/// A refusal's body may quote the request's token, and the query of its URL may be one. Only the body's code is kept.
-fn without_secrets(reason: &str) -> String {
-    let body = ["<?xml", "<Error"].iter().filter_map(|start| reason.find(start)).min().unwrap_or(reason.len());
-    let (words, body) = reason.split_at(body);
-    let code = body.split_once("<Code>").and_then(|(_, rest)| rest.split_once("</Code>")).map(|(code, _)| code);
-    let words = words.split_whitespace().map(|word| word.split_once('?').map_or(word, |(url, _)| url));
-    words.chain(code).collect::<Vec<_>>().join(" ")
 }
 
 /// A listing comes before there is a snapshot. A prefix without objects lists as empty, so more than that is missing.
@@ -90,18 +81,5 @@ pub fn decoding<T, E: Display>(file: impl Display, decode: impl FnOnce() -> Resu
             holdfast_interrupt::check();
             Err(corrupt(file, "its contents are malformed"))
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn an_error_of_the_store_quotes_no_credentials() {
-        let source = "GET https://host/a?sv=1&sig=SECRET in 1ms - 400 Bad Request: <?xml version=\"1.0\"?>\n\
-            <Error><Code>ExpiredToken</Code><Token-0>SECRET</Token-0></Error>";
-        let message = from_store("a", object_store::Error::Generic { store: "S3", source: source.into() }).message;
-        assert!(message.ends_with("GET https://host/a in 1ms - 400 Bad Request: ExpiredToken"), "{message}");
     }
 }

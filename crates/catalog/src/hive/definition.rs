@@ -70,19 +70,37 @@ pub struct HiveOptions {
 }
 
 impl Description {
+    /// A table that cannot be read is defined all the same, since the access rules must know where it lies.
     pub fn define(self, partitions: Arc<dyn Partitions>, options: HiveOptions) -> Result<Definition> {
+        Ok(match self.parameters.get("metadata_location").filter(|_| self.has("table_type", "iceberg")).cloned() {
+            Some(metadata_location) => {
+                Definition::Iceberg(IcebergTable { metadata_location, metadata: None, grant: None })
+            }
+            None => Definition::Hive(Box::new(HiveTable { description: self, partitions, options })),
+        })
+    }
+
+    /// Fails unless it can be read rightly as a Hive table.
+    pub fn check(&self) -> Result<()> {
         if self.has("table_type", "iceberg") {
-            let unnamed = || unsupported(format!("the metastore does not say which metadata file {} has", self.name));
-            let metadata_location = self.parameters.get("metadata_location").ok_or_else(unnamed)?.clone();
-            return Ok(Definition::Iceberg(IcebergTable { metadata_location, metadata: None, grant: None }));
+            return Err(unsupported(format!("the metastore does not say which metadata file {} has", self.name)));
         }
         match self.refusal() {
             Some(what) => Err(unsupported(format!("{} is {what}, which is not supported", self.name))),
-            None => {
-                self.folder.check(&self.name)?;
-                Ok(Definition::Hive(Box::new(HiveTable { description: self, partitions, options })))
-            }
+            None => self.folder.check(&self.name),
         }
+    }
+
+    /// The folder that has its files. Spark may keep that in a parameter, or give a pattern below it.
+    pub fn root(&self) -> &str {
+        let Folder { location, serde_parameters, .. } = &self.folder;
+        let location =
+            serde_parameters.get("path").filter(|_| location.ends_with("__PLACEHOLDER__")).unwrap_or(location);
+        let mut root = location.as_str();
+        while self.check().is_err() && is_pattern(root) {
+            root = root.rsplit_once('/').map_or("", |(parent, _)| parent);
+        }
+        root
     }
 
     /// Each of these may look like a folder of Parquet files, and would give wrong rows if it were read as one.
@@ -104,7 +122,7 @@ impl Description {
         } else if spark_format.is_some() && self.folder.location.ends_with("__PLACEHOLDER__") || self.has_dummy_column()
         {
             "a table that Spark has described in a way of its own".to_owned()
-        } else if spark_format.is_some() && !is_partitioned && self.folder.is_pattern() {
+        } else if spark_format.is_some() && !is_partitioned && is_pattern(&self.folder.location) {
             "a table whose location Spark takes for a pattern".to_owned()
         } else if self.spark_schema().contains("\"__COLLATIONS\"") {
             "a table with one of Spark's collations".to_owned()
@@ -147,14 +165,13 @@ impl Description {
     }
 }
 
-impl Folder {
-    fn is_pattern(&self) -> bool {
-        // A host may be an IPv6 address, in brackets.
-        let path =
-            self.location.split_once("://").map_or(&*self.location, |(_, rest)| &rest[rest.find('/').unwrap_or(0)..]);
-        path.contains(['*', '?', '[', '{', '\\'])
-    }
+fn is_pattern(location: &str) -> bool {
+    // A host may be an IPv6 address, in brackets.
+    let path = location.split_once("://").map_or(location, |(_, rest)| &rest[rest.find('/').unwrap_or(0)..]);
+    path.contains(['*', '?', '[', '{', '\\'])
+}
 
+impl Folder {
     /// Each partition has a format of its own.
     pub fn check(&self, name: &str) -> Result<()> {
         if !PARQUET_SERDES.contains(&&*self.serde) || !PARQUET_INPUT_FORMATS.contains(&&*self.input_format) {

@@ -68,6 +68,7 @@ impl Hive {
     }
 
     pub async fn pin(&self, table: HiveTable) -> Result<Arc<HiveSnapshot>> {
+        table.description.check()?;
         HiveSnapshot::load(self.clone(), table).await.map(Arc::new)
     }
 }

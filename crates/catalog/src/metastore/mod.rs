@@ -154,7 +154,7 @@ impl Definition {
         match self {
             Self::Folder(folder) => Some(Location::Folder(folder.clone())),
             Self::Iceberg(table) => table.location().map(Location::Iceberg),
-            Self::Hive(table) => parse_address(&table.description.folder.location).ok().map(Location::Folder),
+            Self::Hive(table) => parse_address(table.description.root()).ok().map(Location::Folder),
         }
     }
 }

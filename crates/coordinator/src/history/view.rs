@@ -19,7 +19,16 @@ pub fn view_for(user: &User, rules: &Rules) -> View {
         false => format!(r#""{name}""#),
     };
     let sql = format!("SELECT {} FROM history WHERE {}", columns.iter().map(value).join(", "), is_shown(user, rules));
-    View { sql, catalog: None, schema: None, columns, owner: None, comment: None, column_comments: Default::default() }
+    View {
+        uuid: None,
+        sql,
+        catalog: None,
+        schema: None,
+        columns,
+        owner: None,
+        comment: None,
+        column_comments: Default::default(),
+    }
 }
 
 /// Says in SQL what `QueryService::may_read` says of one query.

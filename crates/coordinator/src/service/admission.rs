@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use holdfast_net::User;
+use holdfast_net::{User, unapplied_changes};
 use holdfast_planner::Fleet;
 use holdfast_protocol::{Class, ErrorCode, QueryError};
 use holdfast_scheduler::owner::{Refusal, Shape};
@@ -12,11 +12,26 @@ use super::{QueryService, Request};
 pub(super) const SHARE_IS_FULL: &str =
     "your queries fill your share of the ledger (--user-ledger-bytes) until some end and move to the store";
 
+/// How long a users or access file may be wrong before new statements are refused.
+const GRACE_FOR_WRONG_FILES: Duration = Duration::from_secs(60);
+
+/// An edit that cannot be applied may have revoked a token or a right, so the old ones do not hold for good.
+pub(super) fn check_rights_are_current() -> Result<(), QueryError> {
+    let is_overdue =
+        |(flag, age): &(&str, _)| matches!(*flag, "--users" | "--access") && *age > Some(GRACE_FOR_WRONG_FILES);
+    unapplied_changes().into_iter().find(is_overdue).map_or(Ok(()), |(flag, _)| {
+        let message =
+            format!("no statement is taken until the file of {flag} is mended; the coordinator's log says why");
+        Err(QueryError::new(ErrorCode::Overloaded, message))
+    })
+}
+
 impl QueryService {
     /// The fleet to plan the query for, unless it is refused.
     pub(super) async fn admit(&self, request: &Request) -> Result<Fleet, QueryError> {
         // Until then the ledger's clock has not been read.
         self.ledger.pairing()?;
+        check_rights_are_current()?;
         if self.ledger.is_behind() {
             return Err(QueryError::new(ErrorCode::Overloaded, "the ledger is behind; try again shortly"));
         }

@@ -15,6 +15,7 @@ use holdfast_protocol::{
 use super::admission::SHARE_IS_FULL;
 use super::submit::unsettled;
 use super::{QueryService, Request, Submitted};
+use crate::history::Rights;
 
 impl QueryService {
     pub(super) async fn submit_write(self: Arc<Self>, request: Request) -> Result<Submitted, QueryError> {
@@ -53,13 +54,24 @@ impl QueryService {
     }
 
     /// Afterwards the request's id is taken: by a query that has ended with this error, or by one that was there first.
-    pub async fn forestall(&self, request: &Request, error: &QueryError) -> Result<(), QueryError> {
-        let outcome = match error.code {
-            ErrorCode::Cancelled => Outcome::Cancelled,
-            _ => Outcome::Failed(error.clone()),
-        };
-        let log = QueryLog::new(request.query.clone(), &self.unplanned(request)?).expect("it is an acceptance");
-        self.end_unplanned(&log, outcome).await
+    async fn forestall(&self, request: &Request, error: &QueryError) -> Result<(), QueryError> {
+        self.end_unplanned(&self.unplanned_log(request)?, outcome_of(error)).await
+    }
+
+    /// The same for a statement that was sent earlier, with these rights.
+    pub async fn forestall_held(
+        &self,
+        request: &Request,
+        rights: Rights,
+        error: &QueryError,
+    ) -> Result<(), QueryError> {
+        let (mut log, Rights { clearance, credential, groups, .. }) = (self.unplanned_log(request)?, rights);
+        Arc::make_mut(&mut log.acceptance).access = Access { clearance, credential, groups, ..Access::default() };
+        self.end_unplanned(&log, outcome_of(error)).await
+    }
+
+    fn unplanned_log(&self, request: &Request) -> Result<QueryLog, QueryError> {
+        Ok(QueryLog::new(request.query.clone(), &self.unplanned(request)?).expect("it is an acceptance"))
     }
 
     /// Cancels a write that is not accepted yet, if there is one that the user may see.
@@ -113,5 +125,12 @@ impl QueryService {
             change,
         };
         Ok(Record { writer: self.id, entries: vec![Entry::Accepted(acceptance.into())] })
+    }
+}
+
+fn outcome_of(error: &QueryError) -> Outcome {
+    match error.code {
+        ErrorCode::Cancelled => Outcome::Cancelled,
+        _ => Outcome::Failed(error.clone()),
     }
 }

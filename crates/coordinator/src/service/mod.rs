@@ -137,6 +137,11 @@ impl QueryService {
         Rights { clearance, credential, groups, has_barrier }
     }
 
+    /// Whether a statement that is no query yet exists, as far as this user is concerned.
+    pub fn may_read_statement(&self, user: &User, sender: &str, rights: &Rights) -> bool {
+        user.may_see(sender) && self.shows(user, rights.clearance, &rights.groups, rights.credential)
+    }
+
     fn cached(&self, user: &User, query: &QueryId) -> Option<Arc<QueryLog>> {
         self.logs.cached(query).filter(|log| self.may_read(user, log))
     }

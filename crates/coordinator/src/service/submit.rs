@@ -9,6 +9,7 @@ use holdfast_net::Sender;
 use holdfast_protocol::{ErrorCode, QueryError, QueryId};
 use holdfast_sql::statement::session::may_write;
 
+use super::admission::check_rights_are_current;
 use super::forward::Forwarded;
 use super::in_doubt::IdSource;
 use super::{QueryService, Request, Submission, Submitted, expired, is_own_write, out_of_reach};
@@ -64,6 +65,10 @@ impl QueryService {
 
     /// Has a peer accept the query, or else this node.
     pub(super) async fn place(self: &Arc<Self>, request: &Request) -> Result<Submitted, QueryError> {
+        // A peer would take this node's word for who the user is.
+        if check_rights_are_current().is_err() {
+            return self.submit_here(request.clone()).await;
+        }
         match self.forward(request).await {
             Forwarded::Answered(answer) => *answer,
             Forwarded::No => self.submit_here(request.clone()).await,

@@ -14,18 +14,17 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use holdfast_ledger::Clock;
-use holdfast_net::User;
 use holdfast_net::clock::wall_us;
 use holdfast_protocol::{ErrorCode, Origin, QueryError, QueryId, keys};
 use object_store::path::Path;
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::audit::Statement;
 use crate::history::Rights;
 use crate::leftovers::unavailable;
-use crate::service::{Submission, not_found};
+use crate::service::Submission;
 
 type Result<T> = std::result::Result<T, QueryError>;
 
@@ -118,17 +117,13 @@ impl HeldWrites {
     }
 
     /// `None` if it has been withdrawn, or is too old.
-    pub async fn take_up(&self, user: &User, id: &QueryId, clock: &Clock) -> Result<Option<(Held, Mark)>> {
-        let Some(Kept::Waiting(held)) = self.find(user, id).await? else { return Ok(None) };
-        if held.user != user.name {
-            return Err(not_found(id.as_str()));
-        }
-        let mark = Mark(keys::start_of_statement(id, rand::random()).into());
+    pub async fn take_up(&self, id: &QueryId, held: &Held, clock: &Clock) -> Result<Option<Mark>> {
+        let mark = Mark(keys::start_of_statement(id, rand::random_range(1..=u64::MAX)).into());
         self.0.put(&mark.0, "".into()).await.map_err(unavailable)?;
         if let Some(Kept::Waiting(_)) = self.read(id).await?
             && held.ledger_time_us.is_none_or(|sent_us| clock.now_us() - sent_us < STARTS_WITHIN.as_micros() as i64)
         {
-            return Ok(Some((held, mark)));
+            return Ok(Some(mark));
         }
         self.settle(mark).await;
         Ok(None)
@@ -139,19 +134,22 @@ impl HeldWrites {
         let _ = self.0.delete(&mark.0).await;
     }
 
-    pub async fn find(&self, user: &User, id: &QueryId) -> Result<Option<Kept>> {
-        match self.read(id).await? {
-            Some(Kept::Waiting(held) | Kept::Withdrawn { statement: held, .. }) if !user.may_see(&held.user) => {
-                Err(not_found(id.as_str()))
-            }
-            kept => Ok(kept),
+    /// Once a statement is withdrawn and this is false, it is in the ledger already or never will be.
+    ///
+    /// The first answer is stored, in the form of a mark, and holds for all who ask. Otherwise one request could record
+    /// that the statement never started, and another that sees a late mark make a query of it.
+    pub async fn may_yet_start(&self, id: &QueryId) -> Result<bool> {
+        let (is_marked, key) = (self.is_marked(id).await?, keys::start_of_statement(id, 0));
+        match self.0.put_opts(&key.as_str().into(), is_marked.to_string().into(), PutMode::Create.into()).await {
+            Err(object_store::Error::AlreadyExists { .. }) => Ok(self.get(key).await?.unwrap_or(is_marked)),
+            _ => Ok(is_marked),
         }
     }
 
-    /// Once a statement is withdrawn and this is false, it is in the ledger already or never will be.
-    pub async fn may_yet_start(&self, id: &QueryId) -> Result<bool> {
+    pub async fn is_marked(&self, id: &QueryId) -> Result<bool> {
         let folder = Path::from_iter([keys::STATEMENTS, id.as_str()]);
-        let others = [keys::statement(id), keys::withdrawal_of_statement(id)].map(Path::from);
+        let others =
+            [keys::statement(id), keys::withdrawal_of_statement(id), keys::start_of_statement(id, 0)].map(Path::from);
         let is_mark = |object: ObjectMeta| std::future::ready(!others.contains(&object.location));
         self.0.list(Some(&folder)).try_any(is_mark).await.map_err(unavailable)
     }

@@ -4,7 +4,7 @@ use holdfast_net::User;
 use holdfast_protocol::{ErrorCode, QueryError, QueryId, QueryState};
 
 use super::Service;
-use super::statement::{Fate, not_started, withdraw};
+use super::statement::{Fate, find_held, not_started, withdraw};
 
 /// Succeeds only if the query is cancelled, so that nobody takes a write that has taken effect for stopped.
 pub async fn kill_query(service: &Service, user: &User, id: &QueryId) -> Result<(), QueryError> {
@@ -12,7 +12,7 @@ pub async fn kill_query(service: &Service, user: &User, id: &QueryId) -> Result<
         QueryError::new(ErrorCode::TooLateToCancel, format!("it is too late to kill {id}: the write may take effect"))
     };
     let status = match service.cancel(user, id).await {
-        Err(error) if error.code == ErrorCode::NotFound && service.held_writes.find(user, id).await?.is_some() => {
+        Err(error) if error.code == ErrorCode::NotFound && find_held(service, user, id).await?.is_some() => {
             match withdraw(service, user, id, not_started()).await? {
                 Fate::Accepted(_) => service.cancel(user, id).await?,
                 Fate::NeverStarts(_) => return Ok(()),

@@ -307,7 +307,9 @@ async fn cancel(
     Path(Named { id }): Path<Named>,
 ) -> Result<StatusCode, ApiError> {
     match service.cancel(&user, &id).await {
-        Err(error) if error.code == ErrorCode::NotFound && service.held_writes.find(&user, &id).await?.is_some() => {
+        Err(error)
+            if error.code == ErrorCode::NotFound && statement::find_held(&service, &user, &id).await?.is_some() =>
+        {
             cancel_held(State(service), user, Path(id)).await
         }
         status => answer_to_cancel(&status?),

@@ -22,7 +22,7 @@ use crate::access::VisibleTables;
 use crate::audit::Statement;
 use crate::leftovers::unavailable;
 use crate::planning::crashed;
-use crate::service::{QueryService, Request, Status};
+use crate::service::{QueryService, Request, Status, not_found};
 
 pub enum Started {
     Query(Box<Status>),
@@ -103,7 +103,14 @@ async fn submit_held(
     hung_up: &CancellationToken,
 ) -> Result<Fate, QueryError> {
     let user = sender.permitted()?;
-    let Some((held, mark)) = service.held_writes.take_up(user, id, clock(service)?).await? else {
+    let Some(Kept::Waiting(held)) = find_held(service, user, id).await? else {
+        return withdraw(service, user, id, not_started()).await;
+    };
+    // It runs with the rights of this request, and the audit log names the principal that sent it.
+    if held.user != user.name || held.origin.principal != sender.origin.principal {
+        return Err(not_found(id.as_str()));
+    }
+    let Some(mark) = service.held_writes.take_up(id, &held, clock(service)?).await? else {
         return withdraw(service, user, id, not_started()).await;
     };
     let (mut sender, submission) = (sender.clone(), held.submission);
@@ -124,6 +131,18 @@ async fn submit_held(
         Err(refusal) => refusal,
     };
     withdraw(service, user, id, refusal).await
+}
+
+/// Like a query, it does not exist for a request with fewer rights than it was sent with.
+pub async fn find_held(service: &QueryService, user: &User, id: &QueryId) -> Result<Option<Kept>, QueryError> {
+    match service.held_writes.read(id).await? {
+        Some(Kept::Waiting(held) | Kept::Withdrawn { statement: held, .. })
+            if !service.may_read_statement(user, &held.user, &held.rights) =>
+        {
+            Err(not_found(id.as_str()))
+        }
+        kept => Ok(kept),
+    }
 }
 
 /// It has not been read until the ledger is paired.
@@ -165,7 +184,7 @@ pub fn not_started() -> QueryError {
 /// with `error`, unless it has been withdrawn before.
 pub async fn withdraw(service: &Service, user: &User, id: &QueryId, error: QueryError) -> Result<Fate, QueryError> {
     let held = &service.held_writes;
-    let (statement, error, is_withdrawn) = match held.find(user, id).await? {
+    let (statement, error, is_withdrawn) = match find_held(service, user, id).await? {
         Some(Kept::Waiting(statement)) => {
             let is_withdrawn = held.withdraw(id, statement.clone(), error.clone()).await.is_ok();
             (Some(statement), error, is_withdrawn)
@@ -173,11 +192,13 @@ pub async fn withdraw(service: &Service, user: &User, id: &QueryId, error: Query
         Some(Kept::Withdrawn { statement, error }) => (Some(statement), error, true),
         None => (None, error, true),
     };
-    let may_yet_start = !is_withdrawn || held.may_yet_start(id).await?;
-    if let Some(Held { user: name, origin, submission, .. }) = statement.clone().filter(|_| may_yet_start) {
-        let submitter = if name == user.name { user.clone() } else { User { groups: None, ..User::named(name) } };
-        let request = Request { user: submitter, origin, query: id.clone(), submission, may_rename: false };
-        service.forestall(&request, &error).await?;
+    let may_yet_start = match statement {
+        Some(_) => !is_withdrawn || held.may_yet_start(id).await?,
+        None => held.is_marked(id).await?,
+    };
+    if let Some(Held { user: name, origin, rights, submission, .. }) = statement.clone().filter(|_| may_yet_start) {
+        let request = Request { user: User::named(name), origin, query: id.clone(), submission, may_rename: false };
+        service.forestall_held(&request, rights, &error).await?;
     }
     match service.status(user, id).await {
         Ok(status) => Ok(Fate::Accepted(status.into())),

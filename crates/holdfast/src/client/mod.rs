@@ -26,6 +26,7 @@ use self::api::{Api, Submission};
 use self::format::Format;
 use self::session::Session;
 use self::state::{Request, State};
+pub use self::table::printable;
 
 #[derive(clap::Args)]
 struct Credentials {

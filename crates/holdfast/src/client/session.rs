@@ -1,5 +1,6 @@
 //! One query, from submit to last page.
 
+use std::io::IsTerminal;
 use std::io::{self, ErrorKind};
 use std::process::ExitCode;
 
@@ -10,6 +11,7 @@ use tokio::signal::ctrl_c;
 
 use super::api::{Api, Error, Status, Submission};
 use super::format::{Format, Printer};
+use super::printable;
 use super::progress::Progress;
 use super::screen::Screen;
 use super::state::Request;
@@ -160,7 +162,7 @@ impl Session {
             let rows = super::parquet::write(&self.api, id, first).await?;
             return Ok(Printed { rows, is_cut_short: false });
         };
-        let (mut number, mut rows) = (first, 0);
+        let (mut number, mut rows, on_terminal) = (first, 0, std::io::stdout().is_terminal());
         let mut page = self.api.page(id, number).await?;
         loop {
             let room = self.row_limit.map_or(usize::MAX, |limit| limit - rows);
@@ -168,7 +170,8 @@ impl Session {
             page.rows.truncate(room);
             page.last |= is_cut_short;
             rows += page.rows.len();
-            let text = printer.render(&page);
+            // CSV and JSON keep every character in a file or a pipe.
+            let text = printer.render(&page).map(|text| if on_terminal { printable(&text) } else { text });
             if let Some(text) = &text {
                 screen.open_for(text, page.last)?;
                 if screen.is_paged() {
@@ -202,7 +205,7 @@ impl Session {
             Ok(status) if status.state == QueryState::Cancelled => eprintln!("Cancelled {id}."),
             Ok(status) if status.committing => eprintln!("Too late to cancel {id}: the write is committing. {look}."),
             Ok(Status { error: Some(error), .. }) => {
-                eprintln!("{id} had failed with {}: {}", error.code, error.message)
+                eprintln!("{id} had failed with {}: {}", error.code, printable(&error.message))
             }
             Ok(status) if status.writes || submits_write => {
                 eprintln!("Too late to cancel {id}: the write has taken effect.")

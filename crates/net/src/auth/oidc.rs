@@ -84,7 +84,7 @@ impl Provider {
         let are_elsewhere = claims.get("_claim_names").is_some_and(|names| names.get(groups_claim).is_some());
         let are_told = match claims.get(groups_claim) {
             // A user can often ask for a token without the scope that brings them.
-            None => self.groups_claim.is_none() && !claims.contains_key("hasgroups"),
+            None => false,
             Some(claim) => groups.len() == claim.as_array().map_or(1, Vec::len),
         };
         Ok(User {
@@ -240,7 +240,7 @@ mod tests {
 
     #[test]
     fn every_claim_that_limits_a_token_is_checked() {
-        assert_eq!(user(json!({"aud": "us"})).unwrap(), User::named("ann@a"));
+        assert_eq!(user(json!({"aud": "us", "groups": []})).unwrap(), User::named("ann@a"));
         assert!(user(json!({"groups": ["dev", "ops"]})).unwrap().admin);
         let wrong = json!({
             "iss": "https://b", "aud": "user", "exp": 860, "nbf": 940, "email": "", "email_verified": false
@@ -265,7 +265,9 @@ mod tests {
 
     #[test]
     fn a_token_that_does_not_tell_its_groups_may_be_in_any() {
-        for claims in [json!({"groups": null}), json!({"groups": [{"name": "a"}]}), json!({"hasgroups": true})] {
+        for claims in
+            [json!({"groups": null}), json!({"groups": [{"name": "a"}]}), json!({"hasgroups": true}), json!({})]
+        {
             assert_eq!(user(claims.clone()).unwrap().groups, None, "{claims}");
         }
         let provider = json!({"issuer": "https://a", "audience": "us", "groups_claim": "roles"});

@@ -162,7 +162,8 @@ impl Write {
                 let (catalog, schema) = (Some(context.catalog.clone()), Some(context.schema.clone()));
                 let owner = (!runs_as_invoker).then(|| context.user.clone());
                 let columns = named(columns, &[], span)?;
-                let view = View { sql, catalog, schema, columns, owner, comment, column_comments: [].into() };
+                let view =
+                    View { uuid: None, sql, catalog, schema, columns, owner, comment, column_comments: [].into() };
                 Request::CreateView { view, if_exists }
             }
             WriteAction::Rename { kind, if_exists, to } => {

@@ -73,16 +73,19 @@ pub fn create_view(place: &Place, ViewMetadata { schemas, versions, properties, 
 
 pub fn replace_view(place: &Place, view: &ViewMetadata, old: &ViewMetadata) -> Request {
     let removals = Vec::from_iter([OWNER, COMMENT].into_iter().filter(|it| !view.properties.contains_key(*it)));
-    let mut updates = add_view_version(view, old);
+    let mut updates = add_view_version(view, old, LAST_ADDED);
     updates.push(json!({"action": "remove-properties", "removals": removals}));
     updates.push(json!({"action": "set-properties", "updates": view.properties}));
     update(Kind::View, place, &view.view_uuid, updates.into())
 }
 
 /// `view` is `old` with the comment. The request changes nothing else, and so needs a version only for a column's.
+///
+/// That version repeats the SQL, and no requirement asks that the view be unchanged. So it is made current by its id. If
+/// another version has come first, that one has the id, and stays current.
 pub fn comment_on_view(place: &Place, comment: &ViewComment, view: &ViewMetadata, old: &ViewMetadata) -> Request {
     let mut updates = match (&comment.column, &comment.text) {
-        (Some(_), _) => add_view_version(view, old),
+        (Some(_), _) => add_view_version(view, old, view.versions[0].version_id),
         (None, Some(text)) => vec![json!({"action": "set-properties", "updates": {COMMENT: text}})],
         (None, None) => vec![json!({"action": "remove-properties", "removals": [COMMENT]})],
     };
@@ -90,8 +93,8 @@ pub fn comment_on_view(place: &Place, comment: &ViewComment, view: &ViewMetadata
     update(Kind::View, place, &view.view_uuid, updates.into())
 }
 
-/// The updates that make the only version of `view` the current one.
-fn add_view_version(view: &ViewMetadata, old: &ViewMetadata) -> Vec<Value> {
+/// The updates that add the only version of `view`, and make the one with the id `current` current.
+fn add_view_version(view: &ViewMetadata, old: &ViewMetadata, current: i32) -> Vec<Value> {
     let (schema, mut version) = (&view.schemas[0], view.versions[0].clone());
     // Apache's server does not count a schema that it has already as the last one added.
     let known = old.schemas.iter().find(|known| known.as_struct() == schema.as_struct());
@@ -99,7 +102,7 @@ fn add_view_version(view: &ViewMetadata, old: &ViewMetadata) -> Vec<Value> {
     vec![
         json!({"action": "add-schema", "schema": schema, "last-column-id": schema.highest_field_id()}),
         json!({"action": "add-view-version", "view-version": version}),
-        json!({"action": "set-current-view-version", "view-version-id": LAST_ADDED}),
+        json!({"action": "set-current-view-version", "view-version-id": current}),
     ]
 }
 
