@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
+use futures::TryStreamExt;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
 };
@@ -15,6 +16,8 @@ use crate::answers::Question;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// An object may be large, so a request is limited by how long the service says nothing, not by its duration.
 const LONGEST_SILENCE: Duration = Duration::from_secs(7);
+/// While a service joins the parts of an upload, it keeps its answer alive with a space about every ten seconds.
+const LONGEST_PAUSE_IN_ANSWER: Duration = Duration::from_secs(30);
 /// The service is silent while a body is being sent, so a write is also given the time that its body takes at this rate.
 const SLOW_UPLOAD_BYTES_PER_SECOND: u64 = 128_000;
 /// If writes have lately been nearly as slow, they get this many times as long as those took. Otherwise, on a store that
@@ -102,6 +105,22 @@ impl Clients {
             self.upload_bytes_per_s
                 .store(rate.clamp(SLOWEST_UPLOAD_BYTES_PER_SECOND, SLOW_UPLOAD_BYTES_PER_SECOND), Relaxed);
         }
-        answer.map_err(|elapsed| HttpError::new(HttpErrorKind::Timeout, elapsed))?
+        with_whole_body(answer.map_err(timed_out)??).await
     }
+}
+
+/// Reads the answer to a write, whose client has no time-out of its own.
+async fn with_whole_body(answer: HttpResponse) -> Result<HttpResponse, HttpError> {
+    let (head, body) = answer.into_parts();
+    let (mut chunks, mut whole) = (body.bytes_stream(), Vec::new());
+    while let Some(chunk) =
+        tokio::time::timeout(LONGEST_PAUSE_IN_ANSWER, chunks.try_next()).await.map_err(timed_out)??
+    {
+        whole.extend_from_slice(&chunk);
+    }
+    Ok(HttpResponse::from_parts(head, whole.into()))
+}
+
+fn timed_out(elapsed: tokio::time::error::Elapsed) -> HttpError {
+    HttpError::new(HttpErrorKind::Timeout, elapsed)
 }

@@ -1,6 +1,7 @@
 //! One try at carrying out an intent, and how sure its outcome is.
 
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -11,7 +12,6 @@ use holdfast_plan::write::WrittenFile;
 use holdfast_protocol::{ErrorCode, Lock, NodeId, QueryError, QueryId};
 use holdfast_tables::error::Result;
 use tokio::sync::Mutex;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::gate::{InUse, Queries};
 use super::summary::CHANGED_ROWS;
@@ -90,7 +90,20 @@ impl Intent {
 
 /// Commits to one table from one coordinator take turns, since all but one would have to start again.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Turns(Arc<[Mutex<()>; 32]>);
+pub(crate) struct Turns(Arc<parking_lot::Mutex<HashMap<String, Weak<Mutex<()>>>>>);
+
+impl Turns {
+    /// A table's queue, which lasts while some commit is in it.
+    fn of(&self, table: String) -> Arc<Mutex<()>> {
+        let mut queues = self.0.lock();
+        queues.get(&table).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let queue = Arc::default();
+            queues.retain(|_, queue| queue.strong_count() > 0);
+            queues.insert(table, Arc::downgrade(&queue));
+            queue
+        })
+    }
+}
 
 impl Catalog {
     pub async fn commit(&self, commit: &Commit<'_>) -> Result<Settled, Unsettled> {
@@ -105,14 +118,14 @@ impl Catalog {
         if matches!(intent.operation, Operation::Nothing) {
             return Ok(Verdict::Skipped.into());
         }
-        let (metastore, turns) = (self.writable(&intent.catalog)?, &self.turns.0);
+        let metastore = self.writable(&intent.catalog)?;
         let locks = metastore.locks(intent).await?;
         if !locks.is_empty() {
             commit.fence.lock(&intent.token, &locks).await?;
         }
         let append =
             metastore.waiting_appends().filter(|_| commit.fence.allows_groups()).and_then(|it| it.join(commit));
-        let _turn = turns[xxh3_64(intent.to_string().as_bytes()) as usize % turns.len()].lock().await;
+        let _turn = self.turns.of(intent.to_string()).lock_owned().await;
         if let Some(outcome) = append.and_then(|append| append.outcome()) {
             return outcome;
         }

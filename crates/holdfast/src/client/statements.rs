@@ -22,10 +22,15 @@ pub fn split(script: &str) -> Statements<'_> {
             (start, has_code) = (at + 1, false);
         }
         let comment = comment_length(rest);
-        has_code |= comment.is_none() && next != ';' && !next.is_whitespace();
+        has_code |= comment.is_none() && next != ';' && !is_blank(next);
         at += comment.unwrap_or_else(|| token_length(rest));
     }
     Statements { complete, unfinished: has_code.then(|| script[start..].trim()) }
+}
+
+/// As for the engine, which takes a byte order mark for a space.
+fn is_blank(character: char) -> bool {
+    character.is_whitespace() || character == '\u{feff}'
 }
 
 /// A block comment that is never closed counts as code, so that it is reported and not dropped.
@@ -73,6 +78,11 @@ mod tests {
     #[test]
     fn a_carriage_return_ends_a_comment_as_it_does_for_the_engine() {
         assert_eq!(split("select 1; -- one\rselect 2").all(), ["select 1", "-- one\rselect 2"]);
+    }
+
+    #[test]
+    fn a_byte_order_mark_is_no_statement() {
+        assert_eq!(split("\u{feff};select 1;\u{feff}-- nothing yet").all(), ["select 1"]);
     }
 
     #[test]
