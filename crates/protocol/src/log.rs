@@ -289,7 +289,7 @@ impl QueryLog {
             next_position: 0,
             acceptance: acceptance.clone(),
             owner: first.writer,
-            epoch: Epoch::FIRST,
+            epoch: Epoch::FIRST.on(acceptance.context.timeline),
             steps: Vec::new(),
             choices: BTreeMap::new(),
             saved: Vec::new(),
