@@ -89,6 +89,8 @@ pub struct Decoder {
     codec: Codec,
     shape: Shape,
     schema: SchemaRef,
+    /// The table's schema under which the manifest was written, if its header tells.
+    pub schema_id: Option<i32>,
     partition: PartitionTypes,
     /// The positions of the partition's fields whose columns were dropped before the manifest was written.
     orphans: Vec<usize>,
@@ -138,7 +140,8 @@ impl Decoder {
         // the manifest's own entries there.
         let is_in_header =
             |schema: &&SchemaRef| in_header.as_ref().is_some_and(|it| it.as_struct() == schema.as_struct());
-        let schema = table.schemas.iter().find(is_in_header).unwrap_or(&table.read_schema).clone();
+        let known = table.schemas.iter().find(is_in_header);
+        let (schema, schema_id) = (known.unwrap_or(&table.read_schema).clone(), known.map(|it| it.schema_id()));
         let schemas = Vec::from_iter([&schema].into_iter().chain(table.schemas.iter().rev()));
         let (partition, lacking) = want_partition(want_fields(&mut shape)?, table.spec.fields(), &schemas)?;
         let was_dropped = |field: &PartitionField| {
@@ -148,12 +151,20 @@ impl Decoder {
         let orphans = table.spec.fields().iter().positions(was_dropped).collect();
         // A manifest of version 1 inherits too. The list has 0 for one that was committed to a table of that version.
         let (inherited_sequence, inherited_snapshot) = (listed.sequence_number, listed.added_snapshot_id);
-        Ok((Self { codec, shape, schema, partition, orphans, lacking, inherited_sequence, inherited_snapshot }, parts))
-    }
-
-    /// The table's schema under which the manifest was written, as far as its header tells.
-    pub fn schema_id(&self) -> i32 {
-        self.schema.schema_id()
+        Ok((
+            Self {
+                codec,
+                shape,
+                schema,
+                schema_id,
+                partition,
+                orphans,
+                lacking,
+                inherited_sequence,
+                inherited_snapshot,
+            },
+            parts,
+        ))
     }
 
     pub fn decode(&self, part: &[Block]) -> Parsed<Decoded> {

@@ -57,7 +57,7 @@ impl Manifest {
             decoded.push(decoding(&url, || decoder.decode_bounds_of(&part, is_wanted))?);
             tokio::task::yield_now().await;
         }
-        Self::concat(decoded, decoder.schema_id()).if_complete(listed, &url)
+        Self::concat(decoded, decoder.schema_id).if_complete(listed, &url)
     }
 
     /// Avro that is cut off between two blocks still parses, as a manifest with fewer files.
@@ -71,7 +71,7 @@ impl Manifest {
     }
 
     /// From the parts of one file, which all have the same fields.
-    fn concat(parts: Vec<Decoded>, schema_id: i32) -> Self {
+    fn concat(parts: Vec<Decoded>, schema_id: Option<i32>) -> Self {
         let of_field = |(id, first): (&i32, &Bounds)| {
             let all: Vec<_> = parts.iter().map(|(_, bounds)| bounds[id].clone()).collect();
             (*id, Bounds::concat(first.min.data_type(), &all))
@@ -79,7 +79,12 @@ impl Manifest {
         let bounds = parts.iter().take(1).flat_map(|(_, first)| first).map(of_field).collect();
         let mut entries = Vec::with_capacity(parts.iter().map(|(entries, _)| entries.len()).sum());
         entries.extend(parts.into_iter().flat_map(|(entries, _)| entries));
-        Self { rows: entries.iter().map(|entry| entry.rows).collect(), entries, bounds, schema_ids: [schema_id].into() }
+        Self {
+            rows: entries.iter().map(|entry| entry.rows).collect(),
+            entries,
+            bounds,
+            schema_ids: schema_id.into_iter().collect(),
+        }
     }
 
     /// The entries of several manifests of one partition spec, in order, with their bounds for these columns.
@@ -225,7 +230,7 @@ impl Manifests {
             };
             let (parts, _parsed): (Vec<_>, Vec<_>) =
                 try_join_all(parts.into_iter().map(parse)).await?.into_iter().unzip();
-            let schema_id = decoder.schema_id();
+            let schema_id = decoder.schema_id;
             let (manifest, _) = off_thread_for_a_while(move || Ok(Manifest::concat(parts, schema_id))).await?;
             manifest.if_complete(listed, &url).map(Arc::new)
         };

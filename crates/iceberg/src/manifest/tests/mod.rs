@@ -45,7 +45,7 @@ fn by_us(file: &[u8]) -> Parsed<Manifest> {
     let spec = parse::spec(Some(0), &serde_json::from_str::<Vec<_>>(text("partition-spec")?)?)?;
     let table = TableTypes { spec, read_schema: parse::schema(text("schema")?)?, schemas: Vec::new() };
     let (decoder, parts) = Decoder::open(&file, &listed, &table, 2_000)?;
-    Ok(Manifest::concat(parts.iter().map(|part| decoder.decode(part)).collect::<Parsed<_>>()?))
+    Ok(Manifest::concat(parts.iter().map(|part| decoder.decode(part)).collect::<Parsed<_>>()?, None))
 }
 
 fn by_library(file: &[u8]) -> Result<Manifest> {
@@ -61,7 +61,7 @@ fn by_library(file: &[u8]) -> Result<Manifest> {
         Some((field.id, Bounds::from_scalars(&data_type, ranges.collect())))
     };
     let bounds = manifest.metadata().schema.as_struct().fields().iter().filter_map(of_field).collect();
-    Ok(Manifest::concat(vec![(live.iter().map(|entry| convert(entry, is_v1)).collect(), bounds)]))
+    Ok(Manifest::concat(vec![(live.iter().map(|entry| convert(entry, is_v1)).collect(), bounds)], None))
 }
 
 /// The library makes up a sequence number of 0 for version 1, where Java inherits the list's.
