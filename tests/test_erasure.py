@@ -1,5 +1,6 @@
 """Deleted rows never return, and the steps that erase them leave their values in no file."""
 
+import json
 import math
 import re
 import uuid
@@ -128,3 +129,26 @@ def test_an_equality_delete_of_the_partition_zero_spares_minus_zero(lake):
     delete_equal(lake.table(), {"n": [1]}, [0.0])
     for sql in ("SELECT 1", "ALTER TABLE t EXECUTE optimize"):
         assert [(n, math.copysign(1, p)) for n, p in lake.direct(sql, "TABLE t ORDER BY n")] == [(1, -1), (2, 1)]
+
+
+def test_the_tag_and_the_private_name_of_writes_that_ended_unknown_are_removed(tmp_path, iceberg_rest):
+    with lake_cluster(tmp_path, iceberg_rest.url, stall_seconds=3) as own:
+        lake = Lake(*own, iceberg_rest.pyiceberg())
+        lake.other.create_table((lake.schema, "t"), pa.schema({"n": pa.int32()}))
+        for sql in ("ALTER TABLE t ADD COLUMN m int", "CREATE TABLE u (n int)"):
+            lake.lose_answer("^POST .*add-snapshot", lambda: lake.gateway.on("", lambda _: None, ALWAYS))
+            assert lake.run(sql) == "COMMIT_UNKNOWN" and lake.leftovers()
+            lake.gateway.clear()
+            lake.wait_until_tidy()
+
+
+def test_an_expiry_removes_a_tag_that_a_write_left_behind_long_ago(lake):
+    lake.direct("CREATE TABLE t AS SELECT 'zoe@' AS mail", "CREATE OR REPLACE TABLE t AS SELECT 'ann@' AS mail")
+    first = lake.table().history()[0].snapshot_id
+    lake.table().manage_snapshots().create_tag(first, f"holdfast_private_{uuid.uuid4().hex}").commit()
+    metadata = json.loads((file := on_disk(lake.table().metadata_location)).read_text())
+    metadata["snapshots"][0]["timestamp-ms"] -= 2 * 86_400_000
+    file.write_text(json.dumps(metadata))
+    file.with_name(f".{file.name}.crc").unlink()
+    lake.direct(f"ALTER TABLE t {EXPIRE}")
+    assert (lake.leftovers(), holders(on_disk(lake.table().location()), "zoe@")) == ([], [])

@@ -166,11 +166,12 @@ impl Leftovers {
         let by = (log.prepared.is_some() && !is_foreign).then_some(log.owner);
         let (memory, queries) = (&service.commits.memory, &LiveQueries::of(service));
         let is_overdue = now_us - ended_at_us > PURGE_PATIENCE.as_micros() as i64;
+        let is_unknown = !is_foreign && log.error().is_some_and(|it| it.code == ErrorCode::CommitUnknown);
         // A drop that ended unknown may have hidden a relation. Its own is then purged, and any other is put back.
-        let is_unknown_drop = intent.drops() && log.error().is_some_and(|it| it.code == ErrorCode::CommitUnknown);
-        let ended = Ended { is_applied: is_applied || is_unknown_drop, by, note: &log.note, is_foreign, is_overdue };
+        let counts_as_applied = is_applied || (is_unknown && intent.drops());
+        let ended = Ended { is_applied: counts_as_applied, is_unknown, by, note: &log.note, is_foreign, is_overdue };
         let mut next = Next::Collected(Some(again_us));
-        if (is_settled || is_unknown_drop)
+        if (is_settled || is_unknown)
             && let Err(error) = memory.run_repeatable(|| catalog.tidy(&intent, ended, queries)).await
         {
             tracing::warn!(%error, target = %intent, "what a commit left in its catalog was not collected");

@@ -19,6 +19,8 @@ use crate::iceberg::{TableMetadata, metadata_version, read_metadata};
 #[derive(Clone, Copy)]
 pub struct Ended<'a> {
     pub is_applied: bool,
+    /// Whether it ended with `COMMIT_UNKNOWN`, so that a request of it may have arrived, or may yet.
+    pub is_unknown: bool,
     /// The owner that has ended its commit, and so holds no lease on its files any more.
     pub by: Option<NodeId>,
     /// The last note that its commit made.

@@ -19,7 +19,7 @@ use crate::write::gate::{InUse, LiveWrite};
 use crate::write::{Files, Operation};
 
 const LEAST_KEPT: &str = "history.expire.min-snapshots-to-keep";
-/// An older receipt has been left behind for good, and must not stop all expiry.
+/// An older receipt has been left behind for good, and is removed with its snapshot.
 const RECEIPT_LIFE: Duration = Duration::from_hours(24);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -83,7 +83,7 @@ impl Expiry {
         retained.extend(with_descendants(table, receipts.filter(is_recent).collect()));
         let default_least = self.retain_last.or_else(|| table.property(LEAST_KEPT)?.parse().ok()).unwrap_or(1);
         let main = table.current_snapshot_id().map(|id| table.main_at(id));
-        for reference in table.references().map(|(_, it)| it).chain(&main) {
+        for reference in table.references().filter(|(name, _)| !is_private(name)).map(|(_, it)| it).chain(&main) {
             retained.insert(reference.snapshot_id);
             if reference.is_branch() {
                 let least = reference.limit("min-snapshots-to-keep").map_or(default_least, |it| it as usize);
@@ -189,7 +189,7 @@ mod tests {
         let table = table(refs);
         assert_eq!(kept(&table, 0, None, InUse::default()), [7, 8, 9]);
         let expiry = Expiry::new(&table, Duration::ZERO, None).unwrap();
-        assert_eq!(expiry.retained(&table, 10 + RECEIPT_LIFE.as_millis() as i64), [7, 9].into());
+        assert_eq!(expiry.retained(&table, 10 + RECEIPT_LIFE.as_millis() as i64), [9].into());
     }
 
     #[test]

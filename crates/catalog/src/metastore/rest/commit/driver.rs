@@ -23,7 +23,7 @@ use super::super::search::Sought;
 use super::super::{RestCatalog, client};
 use super::tidy::{Patience, Tidier, private_places};
 use super::{MARK, RENAMED_BY, TOKEN, find, requests};
-use crate::iceberg::{TableMetadata, read_metadata};
+use crate::iceberg::{TableMetadata, Update, read_metadata};
 use crate::view::ViewMetadata;
 use crate::write::gate::Gate;
 use crate::write::{Base, Commit, Intent, Kind, Operation, TableCommitter, TableWrite, Verdict, Writable, will_pass};
@@ -244,7 +244,8 @@ impl<'a> Driver<'a> {
         };
         let table = self.table.get_or_insert_with(|| TableCommitter::new(self.storage, self.commit, write));
         let tag = |snapshot_id| requests::tag(&private_mark(&intent.token), snapshot_id);
-        let updates = table.next(base).await?.into_iter().map(|update| json!(update));
+        let updates = table.next(base).await?;
+        let updates = untag_expired(base, &updates).into_iter().chain(updates.iter().map(|update| json!(update)));
         // Another engine can expire a rollback's target, and delete its files, without moving `main`. No requirement asks
         // for a snapshot, but a server refuses to tag one that it lacks. So the tag is put on the target first.
         let on_target = write.base.restored_snapshot().map(tag);
@@ -347,6 +348,15 @@ impl<'a> Driver<'a> {
         let tidied = tidier.run(note.holding.as_ref(), has_strays).await;
         tidied.inspect_err(|error| tracing::warn!(%error, target = %intent, "a write's receipt was not removed"))
     }
+}
+
+/// The updates that remove the tags which writes have left behind on the snapshots that `updates` expire.
+fn untag_expired(table: &TableMetadata, updates: &[Update]) -> Vec<Value> {
+    let is_expired = |id| {
+        updates.iter().any(|it| matches!(it, Update::RemoveSnapshots { snapshot_ids } if snapshot_ids.contains(&id)))
+    };
+    let tags = table.references().filter(|(name, it)| holdfast_commit::is_private(name) && is_expired(it.snapshot_id));
+    tags.map(|(name, _)| json!({"action": "remove-snapshot-ref", "ref-name": name})).collect()
 }
 
 fn history(table: &TableMetadata) -> History {

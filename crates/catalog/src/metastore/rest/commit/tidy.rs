@@ -61,12 +61,12 @@ pub async fn sweep(
     let patience = if is_overdue { Patience::Exhausted } else { Patience::UntilNextSweep };
     let Note { holding, settled, is_untidy, .. } = Note::decode(note)?;
     let settled = settled.unwrap_or(if is_applied { Verdict::Applied } else { Verdict::Skipped }.into());
+    let tidier = Tidier { catalog, storage, gate, patience, intent, settled: &settled, ended_by };
+    if ended.is_unknown && !intent.drops() {
+        return tidier.remove_traces(holding.as_ref()).await;
+    }
     match is_untidy || makes_private_names(intent) {
-        true => {
-            Tidier { catalog, storage, gate, patience, intent, settled: &settled, ended_by }
-                .run(holding.as_ref(), true)
-                .await
-        }
+        true => tidier.run(holding.as_ref(), true).await,
         false => Ok(()),
     }
 }
@@ -133,6 +133,21 @@ impl Tidier<'_> {
             }
         }
         Ok(())
+    }
+
+    /// For a statement whose outcome is unknown. Nobody will look for its receipt again, but a table may have its files.
+    async fn remove_traces(&self, holding: Option<&Place>) -> Result<()> {
+        let home = self.catalog.home_of(self.intent)?;
+        if makes_private_names(self.intent) {
+            for place in private_places(self.catalog, self.intent, &home).await? {
+                // This waits for a clone that may still be giving the table its name.
+                self.is_created().await?;
+                self.remove_copy(&place, &home, true).await?;
+            }
+            return self.unmark(&home.namespace).await;
+        }
+        let Operation::Write(write) = &self.intent.operation else { return Ok(()) };
+        self.find_and_remove_tag(&write.uuid, holding.unwrap_or(&home)).await
     }
 
     /// Trino's `SHOW CREATE SCHEMA` fails at a property that it does not know.
@@ -280,6 +295,11 @@ impl Tidier<'_> {
         {
             return Ok(());
         }
+        self.find_and_remove_tag(uuid, place).await
+    }
+
+    async fn find_and_remove_tag(&self, uuid: &str, place: &Place) -> Result<()> {
+        let tag = private_mark(&self.intent.token);
         let found = match self.catalog.load_if_meant(Kind::Table, place, uuid).await? {
             Some(found) => Some((place.clone(), found)),
             None => self.catalog.search(Sought { uuid, intent: self.intent, is_last_try: false }, place).await?,
