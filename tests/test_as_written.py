@@ -2,6 +2,7 @@
 
 import io
 
+import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -96,3 +97,17 @@ def test_a_file_that_is_written_again_with_the_same_bytes_has_its_new_time(new_c
     assert client.query(sql).rows == [(first,)]
     second = wait_until(lambda: (time := export()) > first and time, "the next second", interval=0.3)
     assert client.query(sql).rows == [(second,)]
+
+
+def test_an_index_that_pandas_stored_as_a_range_is_not_null(read):
+    indexes = {"0.parquet": pd.Index([1, 2, 9], name="id"), "1.parquet": pd.RangeIndex(10, 13, name="id")}
+    files = {name: pd.DataFrame({"v": 1}, index).to_parquet() for name, index in indexes.items()}
+    assert read(files, "SELECT sum(v) FROM t") == [(6,)]
+    for sql in ("SELECT id FROM t", "SELECT count(id) FROM t", "SELECT v FROM t WHERE id = 11"):
+        assert read({}, sql) == "NOT_SUPPORTED"
+
+
+def test_an_infinite_key_of_a_map_is_spelled_in_json_as_a_value_is(lake):
+    _, client = lake
+    id = client.query("SELECT MAP(ARRAY[infinity(), -infinity()], ARRAY[1, 2])").id
+    assert client.json_page(id, 0)["rows"] == [[{"Infinity": 1, "-Infinity": 2}]]

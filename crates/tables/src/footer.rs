@@ -30,6 +30,7 @@ use crate::footer_checks;
 use crate::footer_reader::{EncodedFooter, FooterReader};
 use crate::leaves::{decoded_fields, has_arrow_schema, leaf_types, map_leaf_values, map_leaves, table_type};
 use crate::memory::ReadMemory;
+use crate::pandas::has_range_index;
 use crate::prune::Bounds;
 use crate::resized::{Resized, resized};
 use crate::schema::{MetadataColumn, TableColumn, canonical, field_id};
@@ -411,6 +412,12 @@ impl Footer {
             (None, Some(_)) => ColumnOrigin::Constant(column.default.clone()),
             (None, None) => match self.find(column)? {
                 Some(field) => ColumnOrigin::Stored(field),
+                None if column.parents.is_empty()
+                    && has_range_index(self, column.identity.names.as_deref().unwrap_or_default()) =>
+                {
+                    let reason = "pandas has stored it only as a range; write the file with index=True";
+                    return Err(unreadable(column.field.name(), &self.file, reason));
+                }
                 None => ColumnOrigin::Constant(column.default.clone()),
             },
         })

@@ -18,6 +18,7 @@ pub mod memory;
 pub mod off_thread;
 mod pace;
 pub mod page_index;
+mod pandas;
 pub mod prune;
 pub mod resized;
 pub mod schema;

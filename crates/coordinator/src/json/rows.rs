@@ -167,7 +167,15 @@ fn distinct_names(fields: &Fields) -> Vec<String> {
 fn maps(array: &ArrayRef, key: &Type, value: &Type, spelling: Spelling) -> Result<WriteValue, ArrowError> {
     let array = array.as_map();
     let keys = match key {
-        Type::Real | Type::Double => Encoder { nulls: None, value: strings(spelling.texts(array.keys(), key)?) },
+        Type::Real | Type::Double => {
+            let texts = spelling.texts(array.keys(), key)?;
+            let texts = texts.iter().map(|it| match it {
+                Some("inf") => Some("Infinity"),
+                Some("-inf") => Some("-Infinity"),
+                other => other,
+            });
+            Encoder { nulls: None, value: strings(texts.collect()) }
+        }
         _ => Encoder::new(array.keys(), key, spelling)?,
     };
     let (offsets, values) = (array.offsets().clone(), Encoder::new(array.values(), value, spelling)?);
