@@ -1,12 +1,16 @@
 """A client that follows the manual is not failed, or locked out, by a pause or by its own earlier statements."""
 
+import re
 import threading
+import time
 
 import pytest
 import trino
 
 import holdfast
 from harness.cluster import DISTRIBUTE
+from harness.services.gateway import Answer, Gateway, Request
+from harness.services.s3 import s3_env
 from holdfast import transport
 
 
@@ -41,3 +45,29 @@ def test_failed_writes_leave_room_for_the_next(new_cluster, tmp_path):
         with pytest.raises(trino.exceptions.TrinoUserError):
             cursor.execute("INSERT INTO t VALUES 'one'".ljust(400_000)).fetchall()
     assert cursor.execute("INSERT INTO t VALUES 1".ljust(400_000)).fetchall() == [[1]]
+
+
+@pytest.mark.parametrize("sql", ["SELECT count(*) FROM t", "INSERT INTO local.default.copy SELECT * FROM t"])
+def test_trinos_client_outlasts_a_slow_listing(new_cluster, s3, tables, write_table, tmp_path, sql):
+    def list_slowly(request: Request) -> Answer:
+        """Empty pages, until the client's 30 seconds are over."""
+        if time.monotonic() > slow_until:
+            return first.forward()
+        time.sleep(2)
+        more = f"<IsTruncated>true</IsTruncated><NextContinuationToken>{time.time()}</NextContinuationToken>"
+        return Answer(200, f"<ListBucketResult>{more}</ListBucketResult>".encode())
+
+    write_table("t", "SELECT 1 AS n")
+    with Gateway(s3.endpoint) as bucket:
+        settings = {"catalog": f"local=warehouse:{tmp_path}/warehouse"}
+        cluster = new_cluster(s3.upload(tables), env=s3_env(bucket.url), coordinator=settings).start(1, 1)
+        cluster.client().query("CREATE TABLE local.default.copy AS SELECT * FROM t")
+        listing = r"^GET \S*prefix=[^& ]*%2Ft%2F[& ]"
+        first = [request for request in bucket.seen if re.search(listing, str(request))][-1]
+        slow_until = time.monotonic() + 33
+        bucket.on(listing, list_slowly, times=float("inf"))
+        cursor = trino.dbapi.connect(cluster.urls()[0], user="ann", max_attempts=1).cursor()
+        assert cursor.execute(sql).fetchall() == [[1]]
+        assert time.monotonic() > slow_until
+    queries = cluster.client().request("GET", "/v1/queries").json()["queries"]
+    assert [query["sql"] for query in queries].count(sql) == 1

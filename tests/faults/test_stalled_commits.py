@@ -26,7 +26,10 @@ def test_a_slow_commit_holds_up_no_other_table(tmp_path, iceberg_rest):
             return [it.path for it in list(lake.gateway.seen) if b"add-snapshot" in it.body]
 
         try:
-            wait_until(lambda: len(set(commits())) == len(names), "a commit to each table", timeout=20)
+            for query in queries:
+                lake.client.wait_for(query, lambda status: status["committing"])
+            # After ten seconds a request times out, and gives up its turn.
+            wait_until(lambda: len(set(commits())) == len(names), "a commit to each table", timeout=8)
         finally:
             go_on.set()
         assert {lake.ending(query) for query in queries} == {"complete"}

@@ -1,4 +1,5 @@
-//! A statement that writes waits in the store until its client asks for the first link.
+//! A statement that writes waits in the store until its client asks for the first link. So does a read whose
+//! planning would outlast the client's patience.
 //!
 //! Clients repeat a `POST` whose answer is lost, and each gets a new id. Only one of those ids reaches the client, and
 //! starting under an id can be repeated. Trino does the same, in its coordinator's memory.
@@ -118,8 +119,7 @@ impl HeldWrites {
 
     /// `None` if it has been withdrawn, or is too old.
     pub async fn take_up(&self, id: &QueryId, held: &Held, clock: &Clock) -> Result<Option<Mark>> {
-        let mark = Mark(keys::start_of_statement(id, rand::random_range(1..=u64::MAX)).into());
-        self.0.put(&mark.0, "".into()).await.map_err(unavailable)?;
+        let mark = self.mark(id).await?;
         if let Some(Kept::Waiting(_)) = self.read(id).await?
             && held.ledger_time_us.is_none_or(|sent_us| clock.now_us() - sent_us < STARTS_WITHIN.as_micros() as i64)
         {
@@ -127,6 +127,12 @@ impl HeldWrites {
         }
         self.settle(mark).await;
         Ok(None)
+    }
+
+    pub async fn mark(&self, id: &QueryId) -> Result<Mark> {
+        let mark = Mark(keys::start_of_statement(id, rand::random_range(1..=u64::MAX)).into());
+        self.0.put(&mark.0, "".into()).await.map_err(unavailable)?;
+        Ok(mark)
     }
 
     /// A mark that stays only makes a withdrawal go to the ledger.

@@ -52,6 +52,8 @@ type Service = Arc<QueryService>;
 
 /// Clients give up on a request after 30 seconds.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(20);
+/// One try, such as the planning of a table with very many files, may last longer. The client then gets a link to wait at.
+const ANSWER_WITHIN: Duration = Duration::from_secs(26);
 const BACKOFF: Backoff = Backoff::steady(330);
 /// How long a request waits for its page, and so how often a client hears of progress.
 const WAIT: Duration = Duration::from_secs(1);

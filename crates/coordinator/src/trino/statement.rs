@@ -11,22 +11,23 @@ use holdfast_sql::statement::session::{
 };
 use holdfast_sql::{CATALOG, check_schema};
 use object_store::path::Path;
+use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use super::held::{Held, Kept};
 use super::kill_query::kill_query;
 use super::retry_queue::TurnedAway;
 use super::session::{Session, check_property, encode};
-use super::{Service, transaction, will_pass};
+use super::{ANSWER_WITHIN, Service, transaction, will_pass};
 use crate::access::VisibleTables;
 use crate::audit::Statement;
 use crate::leftovers::unavailable;
 use crate::planning::crashed;
-use crate::service::{QueryService, Request, Status, not_found};
+use crate::service::{QueryService, Request, Status, Submission, not_found};
 
 pub enum Started {
     Query(Box<Status>),
-    /// A write, which waits for [`start_held`].
+    /// A write, or a read that is slow to be accepted. It waits for [`start_held`].
     Held,
     /// Refused at once for trouble that will pass, because too many statements are waiting for that already.
     TurnedAway(QueryError),
@@ -43,6 +44,7 @@ pub enum Started {
 /// The client cannot repeat a submission under the same id, so that is done for it.
 pub async fn start(service: &Service, session: &Session, id: &QueryId, text: String) -> Result<Started, QueryError> {
     let (service, session, id, sent_at_us) = (service.clone(), session.clone(), id.clone(), wall_us());
+    let answer_by = Instant::now() + ANSWER_WITHIN;
     to_the_end(|hung_up| async move {
         // What an `EXECUTE` stands for came in a header.
         let executed = OnceLock::new();
@@ -53,7 +55,7 @@ pub async fn start(service: &Service, session: &Session, id: &QueryId, text: Str
             {
                 executed.get_or_init(|| sql.clone());
             }
-            try_to_start(&service, &session, &id, command, sent_at_us).await
+            try_to_start(&service, &session, &id, command, sent_at_us, answer_by).await
         };
         let outcome = service.retry_queues.insist(session.sender.acts_as(), &hung_up, attempt).await;
         let outcome = outcome.unwrap_or_else(|TurnedAway(error)| Ok(Started::TurnedAway(error)));
@@ -91,9 +93,15 @@ pub enum Fate {
     Unsettled,
 }
 
+/// A start that outlasts [`ANSWER_WITHIN`] goes on, and the client's next request learns what became of it.
 pub async fn start_held(service: &Service, sender: &Sender, id: &QueryId) -> Result<Fate, QueryError> {
     let (service, sender, id) = (service.clone(), sender.clone(), id.clone());
-    to_the_end(|hung_up| async move { submit_held(&service, &sender, &id, &hung_up).await }).await
+    let start = to_the_end(|hung_up| async move { submit_held(&service, &sender, &id, &hung_up).await });
+    let mut start = Box::pin(start);
+    timeout(ANSWER_WITHIN, &mut start).await.unwrap_or_else(|_| {
+        tokio::spawn(start);
+        Ok(Fate::Unsettled)
+    })
 }
 
 async fn submit_held(
@@ -219,6 +227,7 @@ async fn try_to_start(
     id: &QueryId,
     command: Command,
     sent_at_us: i64,
+    answer_by: Instant,
 ) -> Result<Started, QueryError> {
     let user = session.sender.permitted()?;
     let set = |name: &str, value: &str| vec![("x-trino-set-session", format!("{name}={}", encode(value)))];
@@ -230,18 +239,19 @@ async fn try_to_start(
     }
     let (kind, headers) = match command {
         Command::Query(sql) if writes(&sql) => {
-            let (origin, submission) = (session.sender.origin.clone(), session.submission(sql)?);
+            let submission = session.submission(sql)?;
             service.check_write(user, id, &submission).await?;
-            let ledger_time_us = Some(clock(service)?.now_us());
-            let (name, rights) = (user.name.clone(), service.rights_of(&session.sender));
-            let held = Kept::Waiting(Held { user: name, origin, rights, submission, sent_at_us, ledger_time_us });
-            service.held_quota.charge(service, &user.name, id, held.encode().len() as u64).await?;
-            service.held_writes.keep(id, &held).await?;
-            return Ok(Started::Held);
+            return hold(service, &session.sender, id, submission, sent_at_us).await;
         }
         Command::Query(sql) => {
-            let submitted = service.submit_under_own_id(&session.sender, id.clone(), session.submission(sql)?).await?;
-            return Ok(Started::Query(Box::new(submitted.status)));
+            let submission = session.submission(sql)?;
+            let submitting = service.submit_under_own_id(&session.sender, id.clone(), submission.clone());
+            let Ok(submitted) = timeout_at(answer_by, submitting).await else {
+                // Its planning goes on, and may end in an acceptance.
+                service.held_writes.mark(id).await?;
+                return hold(service, &session.sender, id, submission, sent_at_us).await;
+            };
+            return Ok(Started::Query(Box::new(submitted?.status)));
         }
         Command::Prepare { name, sql } => {
             ("PREPARE", vec![("x-trino-added-prepare", format!("{}={}", encode(&name), encode(&sql)))])
@@ -279,6 +289,22 @@ async fn try_to_start(
         return Err(QueryError::new(ErrorCode::QueryTooComplex, message));
     }
     Ok(Started::Update { kind, headers })
+}
+
+/// Leaves a statement in the store, where any coordinator finds it when the client asks for its first link.
+async fn hold(
+    service: &Service,
+    sender: &Sender,
+    id: &QueryId,
+    submission: Submission,
+    sent_at_us: i64,
+) -> Result<Started, QueryError> {
+    let (user, origin, rights) = (&sender.permitted()?.name, sender.origin.clone(), service.rights_of(sender));
+    let ledger_time_us = Some(clock(service)?.now_us());
+    let held = Kept::Waiting(Held { user: user.clone(), origin, rights, submission, sent_at_us, ledger_time_us });
+    service.held_quota.charge(service, user, id, held.encode().len() as u64).await?;
+    service.held_writes.keep(id, &held).await?;
+    Ok(Started::Held)
 }
 
 async fn command(service: &Service, session: &Session, id: &QueryId, text: String) -> Result<Command, QueryError> {

@@ -2,12 +2,15 @@
 
 use std::io::IsTerminal;
 use std::io::{self, ErrorKind};
+use std::pin::pin;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use holdfast_protocol::{ErrorCode, QueryId, QueryState};
 use holdfast_sql::statement::session::may_write;
 use tokio::signal::ctrl_c;
+use tokio::time::timeout;
 
 use super::api::{Api, Error, Status, Submission};
 use super::format::{Format, Printer};
@@ -15,6 +18,9 @@ use super::printable;
 use super::progress::Progress;
 use super::screen::Screen;
 use super::state::Request;
+
+/// How long a signal that has been sent may take to be seen.
+const SIGNAL_DELAY: Duration = Duration::from_millis(200);
 
 pub struct Session {
     pub api: Api,
@@ -111,9 +117,10 @@ impl Session {
     ) -> anyhow::Result<Ending> {
         let progress = Progress::start();
         let mut screen = Screen::Blank { pager: self.pager.as_deref() };
+        let mut interrupted = pin!(ctrl_c());
         let outcome = tokio::select! {
             biased;
-            _ = ctrl_c() => None,
+            _ = &mut interrupted => None,
             outcome = read(&progress, &mut screen) => Some(outcome),
             never = progress.follow(&self.api, id) => match never {},
         };
@@ -131,7 +138,13 @@ impl Session {
                 }
             },
             Some(Err(error)) => match error.downcast_ref::<io::Error>() {
-                Some(error) if error.kind() == ErrorKind::BrokenPipe => Ok(Ending::OutputClosed),
+                // Ctrl-C reaches a whole pipeline, and the reader's end may be noticed first.
+                Some(error) if error.kind() == ErrorKind::BrokenPipe => {
+                    match timeout(SIGNAL_DELAY, interrupted).await {
+                        Ok(_) => self.cancel(id, submits_write).await,
+                        Err(_) => Ok(Ending::OutputClosed),
+                    }
+                }
                 _ => Err(self.advise(id, error)),
             },
         }
