@@ -202,3 +202,20 @@ def test_a_view_has_no_rights_of_an_admin_who_shares_its_owners_name(start, secu
         SELECT (SELECT max(ssn || CAST(id AS varchar)) FROM (SELECT * FROM people)) x
         FROM (VALUES VARCHAR 'my ') t(ssn)""")
     assert root.query("TABLE local.default.v").rows == [("my 1",)]
+
+
+def test_a_table_that_is_denied_by_a_link_within_it_is_not_listed(start, tables):
+    (tables / "sample").mkdir()
+    (tables / "sample/0.parquet").symlink_to(tables / "secret/0.parquet")
+    root, bob = start(DENYING)
+    assert_denied(root, bob, "sample")
+    assert bob.query("SHOW TABLES").rows == [("open",), ("people",)]
+
+
+def test_a_table_that_is_registered_again_in_its_server_keeps_its_rule(start, iceberg_rest):
+    rules = "{ schema = 'registered', table = 'pay', allow = [] }, { allow = ['read'] }"
+    (root, bob), other = start(rules, f"lake={iceberg_rest.url}"), iceberg_rest.pyiceberg()
+    root.query("CREATE SCHEMA lake.registered")
+    root.query("CREATE TABLE lake.registered.pay AS SELECT 1 id")
+    other.register_table("registered.again", other.load_table("registered.pay").metadata_location)
+    assert_denied(root, bob, "lake.registered.pay", "lake.registered.again")

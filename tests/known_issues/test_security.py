@@ -36,23 +36,6 @@ def test_no_result_tells_whether_a_hidden_row_lies_in_a_range(cluster_with_users
     assert beyond_all == beyond_the_visible
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/security-listed-though-denied-by-a-link.md")
-def test_a_table_that_is_denied_by_a_link_within_it_is_not_listed(
-    cluster_with_users, security, tables, write_table, tmp_path
-):
-    with scene():
-        write_table("secret", "SELECT 1 id")
-        (tables / "sample").mkdir()
-        (tables / "sample/0.parquet").symlink_to(tables / "secret/0.parquet")
-        (access := tmp_path / "access.toml").write_text(
-            "rule = [{ table = 'secret', allow = [] }, { allow = ['read'] }]"
-        )
-        bob = cluster_with_users(coordinator={"access": access}).client(token=security.tokens["bob"])
-        assert bob.request("PUT", "/v1/queries/q", {"sql": "TABLE sample"}).status == 403
-
-    assert bob.query("SHOW TABLES").rows == []
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/security-session-limits-beneath-a-view.md")
 def test_a_sessions_limit_on_scans_holds_for_a_query_on_a_view(cluster_with_users, security, write_table, tmp_path):
     def ending(client) -> str:

@@ -96,8 +96,7 @@ impl Catalogs {
             return Ok(Vec::new());
         }
         let name = table.clone();
-        let find =
-            move || Ok(own_places(&name, &location).into_iter().chain(linked_places(&name, &location)?).collect());
+        let find = move || all_places(&name, &location);
         let places: Vec<_> = on_disk(find).await.map_err(|error| untold(&table.catalog, error))?;
         Ok(self.tables_at(&places, matters).await?.into_values().flatten().collect())
     }
@@ -113,7 +112,7 @@ impl Catalogs {
         }
     }
 
-    /// For a listing, which follows no link within its tables and loads none from a server.
+    /// For a listing, which loads no table from a server.
     pub async fn aliases_in(
         &self,
         catalog: &str,
@@ -126,8 +125,9 @@ impl Catalogs {
         let located = own.metastore.locations(schema).await?.into_iter();
         let located =
             located.map(|(table, location)| (TableName::new(catalog, schema, &table), location)).collect_vec();
-        let find = move || Ok(located.iter().flat_map(|(table, location)| own_places(table, location)).collect_vec());
-        self.tables_at(&on_disk(find).await?, matters).await
+        let find = move || located.iter().map(|(table, location)| all_places(table, location)).flatten_ok().collect();
+        let places: Vec<_> = on_disk(find).await.map_err(|error| untold(catalog, error))?;
+        self.tables_at(&places, matters).await
     }
 
     fn any_matters(&self, matters: Matters<'_>) -> bool {
@@ -158,6 +158,10 @@ fn untold(catalog: &str, cause: QueryError) -> QueryError {
     let message = format!("the rules need a table's names in the catalog {catalog}, which cannot be read");
     // It is not this user who lacks a right, and the catalog may be mended.
     QueryError::new(if cause.code.retryable() { cause.code } else { ErrorCode::CatalogUnavailable }, message)
+}
+
+fn all_places(table: &TableName, location: &Location) -> io::Result<Vec<Place>> {
+    Ok(own_places(table, location).into_iter().chain(linked_places(table, location)?).collect())
 }
 
 /// The table's folder, and the links on the way to it.
@@ -266,7 +270,7 @@ fn entries(folder: &Path) -> io::Result<Vec<(String, fs::FileType)>> {
     }
 }
 
-fn path_of(address: &Address) -> Option<PathBuf> {
+pub(crate) fn path_of(address: &Address) -> Option<PathBuf> {
     (address.volume == Volume::Disk).then(|| format!("/{}", address.path).into())
 }
 

@@ -14,6 +14,7 @@ mod exact;
 mod folder;
 mod hive;
 mod iceberg;
+mod lineage;
 mod listings;
 mod metastore;
 mod name;
@@ -36,13 +37,13 @@ pub use holdfast_tables::prune::Bounds;
 pub use holdfast_tables::schema::MetadataColumn;
 pub use holdfast_tables::throttle::with_priority;
 pub use iceberg::{Declaration, DeclaredColumn};
+pub use lineage::{ColumnLineage, Lineage, Shift, lasting_id};
 pub use metastore::WarehouseSetup;
 pub use name::{AsOf, MetadataTable, Selection, TableName};
 pub use snapshot::SnapshotIdentity;
 pub use table::{
-    comment_of, declaration_of, exact_statistic, has_files, identity_of, is_same_snapshot, renamed_columns,
-    reused_names, snapshot_id_of, unfiltered_partition_columns, with_all_statistics, with_metadata_columns,
-    with_subfields, with_summary_rows,
+    comment_of, declaration_of, exact_statistic, has_files, identity_of, is_same_snapshot, snapshot_id_of,
+    unfiltered_partition_columns, with_all_statistics, with_metadata_columns, with_subfields, with_summary_rows,
 };
 pub use view::View;
 pub use write::gate::{InUse, LiveWrite, Queries};

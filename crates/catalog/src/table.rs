@@ -27,7 +27,6 @@ use itertools::Itertools;
 
 use crate::iceberg::{IcebergSnapshot, TableMetadata};
 use crate::snapshot::{Found, Origin, Pruned, Search, Snapshot, SnapshotIdentity};
-use crate::write::names_reused_since;
 use crate::{Declaration, ExactStatistic, View, statistics, summaries};
 
 pub struct Table {
@@ -241,20 +240,9 @@ pub fn declaration_of(pinned: &dyn TableProvider) -> Option<Declaration> {
     Some(Declaration::of(&table.iceberg, &table.schema))
 }
 
-/// Each earlier name of a column of an Iceberg table, with the name that the column has now. Both are in lower case.
-pub fn renamed_columns(pinned: &dyn TableProvider) -> Vec<(String, String)> {
-    let Some(table) = iceberg_metadata_of(pinned) else { return Vec::new() };
-    let earlier = table.schemas().flat_map(|schema| schema.as_struct().fields());
-    let names = earlier.filter_map(|old| Some((&old.name, &table.current_schema().field_by_id(old.id)?.name)));
-    names.filter(|(old, new)| old != new).map(|(old, new)| (old.to_lowercase(), new.to_lowercase())).collect()
-}
-
-/// The names of an Iceberg table's columns and nested fields that an earlier schema gave to another, in lower case.
-pub fn reused_names(pinned: &dyn TableProvider) -> Vec<String> {
-    iceberg_metadata_of(pinned).map_or_else(Vec::new, |table| {
-        let current = table.current_schema().as_struct().fields();
-        table.schemas().flat_map(|earlier| names_reused_since(earlier.as_struct().fields(), current)).collect()
-    })
+/// The positions of the columns from which a pinned table's partitions are made.
+pub(crate) fn partition_columns_of(pinned: &dyn TableProvider) -> Vec<usize> {
+    pinned.downcast_ref::<Table>().map_or_else(Vec::new, |table| table.snapshot.partition_columns())
 }
 
 /// A figure of a table that was pinned, if its metadata gives that for certain.

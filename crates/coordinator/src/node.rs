@@ -119,6 +119,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     parts.spawn(Collector::new(service.clone(), store).run());
     parts.spawn(ledger_watch::follow_archive(service.ledger.clone()));
     parts.spawn(positions::note_all(service.catalogs.clone()));
+    parts.spawn(crate::access::survey(service.clone()));
     parts.spawn(service.audit.clone().run());
     parts.spawn(crate::partials::list_homes(service.driver.clone(), service.partials.clone()));
     parts.spawn(fleet_log::run(service.driver.clone()));

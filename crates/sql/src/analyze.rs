@@ -164,7 +164,7 @@ fn access(request: &Request, pinned: &PinnedTables, context: &Context) -> Access
     let target = request.write.as_ref().and_then(|write| write.target(context).ok());
     Access {
         has_barrier: tables.iter().any(|table| table.is_barrier()),
-        has_hidden_columns: tables.iter().any(|table| !table.denied.is_empty()),
+        has_hidden_columns: tables.iter().any(|table| table.is_restricted()),
         tables: tables.iter().map(|table| table.path.join(".")).sorted().dedup().collect(),
         snapshots: tables.iter().filter_map(|table| snapshot_id_of(table.provider.as_ref())).sorted().dedup().collect(),
         target: target.map(|name| [name.catalog, name.schema, name.table].iter().filter(|it| !it.is_empty()).join(".")),

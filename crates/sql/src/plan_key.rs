@@ -46,6 +46,7 @@ impl PlanKey {
                 provider,
                 denied,
                 hides_text,
+                hides_files,
                 is_hidden,
                 needs_partition_filter,
                 expansion,
@@ -54,7 +55,7 @@ impl PlanKey {
             else {
                 return None;
             };
-            parts = parts.part("rights", (path, denied, hides_text, is_hidden, needs_partition_filter));
+            parts = parts.part("rights", (path, denied, hides_text, hides_files, is_hidden, needs_partition_filter));
             parts = match expansion {
                 Some(expansion) => parts.part("view", &expansion.view),
                 None => {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use datafusion::catalog::TableProvider;
-use holdfast_catalog::{Catalogs, Plan, Request, Selection, TableName, View};
+use holdfast_catalog::{Catalogs, Lineage, Plan, Request, Selection, TableName, View};
 use holdfast_protocol::{ErrorCode, QueryError};
 
 use crate::statement::guards::Guards;
@@ -49,8 +49,6 @@ pub struct RuleExpression {
     pub groups: Option<Vec<String>>,
     /// The columns that another rule hides or masks. A mask that names one gives NULL.
     pub withheld: Vec<String>,
-    /// The names that it may use although they have passed from one column to another, in lower case.
-    pub reused_names: Vec<String>,
 }
 
 /// What a statement changes.
@@ -60,8 +58,6 @@ pub enum WriteTarget<'a> {
     Schema { catalog: &'a str, schema: &'a str },
     /// A table or view that is made, replaced, altered, dropped or renamed, or the name that it gets.
     Table(&'a TableName),
-    /// A rename, once both names have been allowed as `Table`.
-    Rename { from: &'a TableName, to: &'a TableName },
     /// An `INSERT`, with the columns that it names.
     Rows { table: &'a TableName, columns: Option<&'a [String]> },
     /// An `UPDATE`, with the columns that it sets.
@@ -107,6 +103,21 @@ pub trait Tables: Send + Sync {
         None
     }
 
+    /// Whether a rule on a table that has been pinned is meant to hide columns, rows or values, even if it has none such now.
+    fn hides_part_of(&self, _table: &TableName) -> bool {
+        false
+    }
+
+    /// The names that those rules accept as they are now, although they may have passed from one column to another.
+    fn reused_names(&self, _table: &TableName) -> Vec<String> {
+        Vec::new()
+    }
+
+    /// The past of the columns of a pinned table or view on which a rule depends.
+    async fn lineage(&self, _table: &TableName, pinned: &dyn TableProvider) -> Result<Lineage, QueryError> {
+        Ok(Lineage::of(pinned))
+    }
+
     /// Each of `SELECT`, `INSERT`, `UPDATE` and `DELETE` that is allowed on the table, after the name of the user who has it.
     fn privileges(&self, _table: &TableName) -> Vec<(String, &'static str)> {
         Vec::new()
@@ -117,7 +128,7 @@ pub trait Tables: Send + Sync {
         Ok(())
     }
 
-    /// After this, `check_write` goes by all the names that the table has.
+    /// After this, `check_write` goes by all the names that the table has, or has had.
     async fn find_aliases(&self, _table: &TableName) -> Result<(), QueryError> {
         Ok(())
     }

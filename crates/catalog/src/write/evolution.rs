@@ -3,7 +3,6 @@
 //! Other engines read branches, snapshots that are restored, and the files of writers that began earlier by the newest
 //! schema. There a field with a new id is NULL.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use iceberg::spec::{ListType, MapType, NestedField, NestedFieldRef, PrimitiveType, StructType, Type};
@@ -23,17 +22,6 @@ pub fn fields_within(ty: &Type) -> Vec<NestedFieldRef> {
         Type::Map(map) => vec![map.key_field.clone(), map.value_field.clone()],
         _ => Vec::new(),
     }
-}
-
-/// The names, at any depth and in lower case, that mean one field in `old` and another in `new`.
-pub fn names_reused_since(old: &[NestedFieldRef], new: &[NestedFieldRef]) -> Vec<String> {
-    let old: HashMap<_, _> = old.iter().map(|field| (field.name.to_lowercase(), field)).collect();
-    let reused = |new: &NestedFieldRef| match old.get_key_value(&new.name.to_lowercase()) {
-        Some((name, old)) if old.id != new.id => vec![name.clone()],
-        Some((_, old)) => names_reused_since(&fields_within(&old.field_type), &fields_within(&new.field_type)),
-        None => Vec::new(),
-    };
-    new.iter().flat_map(reused).collect()
 }
 
 /// Whether Iceberg lets a field change from one to the other.

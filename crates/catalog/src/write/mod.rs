@@ -49,7 +49,7 @@ pub use self::collect::{Collected, Ended};
 pub use self::commit::{Commit, Fence, Settled, Unsettled, Verdict};
 pub(crate) use self::commit::{Turns, will_pass};
 pub use self::definition::{ColumnDefinition, Property, TableDefinition};
-pub(crate) use self::evolution::names_reused_since;
+pub(crate) use self::evolution::fields_within;
 pub(crate) use self::files::Files;
 use self::gate::Gate;
 pub(crate) use self::group::{Append, Status, WaitingAppends, append_all};

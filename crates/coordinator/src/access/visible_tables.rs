@@ -1,18 +1,19 @@
 //! The catalogs as one user may see them.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use datafusion::catalog::TableProvider;
-use holdfast_catalog::{Alias, Catalogs, Plan, Procedure, Request, Selection, TableName, View};
+use holdfast_catalog::{Alias, Catalogs, Lineage, Location, Plan, Procedure, Request, Selection, TableName, View};
 use holdfast_net::User;
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_sql::statement::guards::Guards;
 use holdfast_sql::{CatalogEntry, Definer, Policy, Tables, WriteTarget, is_own};
 use parking_lot::Mutex;
 
+use super::bindings::{Bindings, Occasion, Past};
 use super::rules::{Right, Rights, Rules, Verdict};
 use crate::history::{self, History};
 use crate::planning::Seat;
@@ -30,6 +31,15 @@ pub struct VisibleTables<'a> {
     guards: Option<Guards<'a>>,
     /// Of the tables that the statement has pinned or writes, with whoever's rights: the others that have the same files.
     aliases: Arc<Mutex<HashMap<TableName, Vec<Alias>>>>,
+    /// Of the same tables. A name has several if it was looked up again, and may have met another table then.
+    sightings: Arc<Mutex<HashMap<TableName, Vec<Sighting>>>>,
+    /// Each column of those that lacks a right because of a former name, with this user's rights.
+    withheld: Mutex<HashSet<(TableName, String, Right)>>,
+}
+
+struct Sighting {
+    past: Past,
+    location: Option<Location>,
 }
 
 impl<'a> VisibleTables<'a> {
@@ -44,6 +54,8 @@ impl<'a> VisibleTables<'a> {
             seat: None,
             guards: None,
             aliases: Arc::default(),
+            sightings: Arc::default(),
+            withheld: Mutex::default(),
         }
     }
 
@@ -76,7 +88,43 @@ impl<'a> VisibleTables<'a> {
     }
 
     fn on_table(&self, right: Right, name: &TableName) -> Option<Verdict<'_>> {
-        self.rights.on_table(right, name, &self.aliases_of(name))
+        self.verdict(&self.rights, right, name)
+    }
+
+    /// By all the names that the table is known to have or to have had, if it gives this right.
+    fn verdict<'r>(&self, rights: &'r Rights, right: Right, name: &TableName) -> Option<Verdict<'r>> {
+        let mut verdict = rights.on_table(right, name, &self.aliases_of(name))?;
+        for sighting in self.sightings.lock().get(name).into_iter().flatten() {
+            verdict = rights.with_former_names(verdict, name, &sighting.past);
+        }
+        verdict.allows(right).then_some(verdict)
+    }
+
+    fn bindings(&self) -> Bindings<'_> {
+        Bindings { service: self.service, rules: &self.rules }
+    }
+
+    fn other_names(&self, name: &TableName) -> Vec<TableName> {
+        self.aliases_of(name).into_iter().map(|alias| alias.name).collect()
+    }
+
+    fn add_sighting(&self, name: &TableName, past: Past, location: Option<Location>) {
+        for loss in self.rights.losses(name, &past) {
+            tracing::warn!(table = %name, user = self.name, loss, "an access rule has followed a change of names");
+        }
+        self.sightings.lock().entry(name.clone()).or_default().push(Sighting { past, location });
+        for right in [Right::Read, Right::Write, Right::Update] {
+            let Some(verdict) = self.on_table(right, name) else { continue };
+            for Sighting { past, .. } in &self.sightings.lock()[name] {
+                let columns = verdict.withheld_by_former_names(right, past).into_iter();
+                self.withheld.lock().extend(columns.map(|(column, _)| (name.clone(), column.clone(), right)));
+            }
+        }
+    }
+
+    fn is_withheld(&self, table: &TableName, column: &str, right: Right) -> bool {
+        let withheld = self.withheld.lock();
+        !withheld.is_empty() && withheld.contains(&(table.clone(), column.to_lowercase(), right))
     }
 
     fn shows_table(&self, name: &TableName, aliases: &[Alias]) -> bool {
@@ -100,6 +148,17 @@ impl<'a> VisibleTables<'a> {
             )));
         }
         Ok(())
+    }
+
+    /// The binding keeps a renamed table's mask in this cluster. Another cluster, or a restored one, may have only the file.
+    fn check_rename(&self, from: &TableName, to: TableName) -> Result<(), QueryError> {
+        let [old, new] = [from, &to].map(|name| self.bindings().with_twins(name.clone()));
+        match self.rules.leave_bare(&old, &new) {
+            true => Err(self.denied(format_args!(
+                "rename {from} until its filters and masks in the access rules are also for {to}"
+            ))),
+            false => Ok(()),
+        }
     }
 
     /// It is the same whether or not there is such a thing.
@@ -175,7 +234,17 @@ impl Tables for VisibleTables<'_> {
             let message = format!("retention_threshold is shorter than the minimum of {least}s: {why}");
             return Err(QueryError::new(ErrorCode::InvalidQuery, message));
         }
-        self.reach(&name.catalog)?.plan_write(name, request).await
+        let catalogs = self.reach(&name.catalog)?;
+        // The next table of this name will be compared with this one.
+        match request {
+            Request::Drop { .. } => _ = self.bindings().look(name, &[], Occasion::Drop).await?,
+            Request::Rename { ref to_schema, ref to_name, .. } => {
+                self.check_rename(name, TableName::new(&name.catalog, to_schema, to_name))?;
+                self.bindings().look(name, &[], Occasion::Rename).await?;
+            }
+            _ => {}
+        }
+        catalogs.plan_write(name, request).await
     }
 
     async fn pin(&self, name: &TableName, selection: &Selection) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {
@@ -186,7 +255,7 @@ impl Tables for VisibleTables<'_> {
         };
         let (readers, mut location) = (self.rules.of(self.reader), None);
         let pinned = catalog.pin_and_locate(&name.schema, &name.table, selection, &mut location).await;
-        if let Some(location) = location.filter(|_| !matches!(pinned, Ok(None))) {
+        if let Some(location) = location.clone().filter(|_| !matches!(pinned, Ok(None))) {
             // The reader's rights decide whether a view is a barrier.
             let matters =
                 |alias: &Alias| [&self.rights, &readers].iter().any(|rights| rights.may_lose(Right::Read, name, alias));
@@ -195,15 +264,54 @@ impl Tables for VisibleTables<'_> {
                 QueryError::new(denied.code, format!("{}, since its files are also another table's", denied.message))
             })?;
         }
+        let (bindings, others) = (self.bindings(), self.other_names(name));
+        let past = match (&pinned, selection) {
+            (Ok(None), _) => return Ok(None),
+            (Ok(Some(table)), Selection::Current) => {
+                bindings.bind(name, &others, table.as_ref(), location.as_ref(), Occasion::Use).await?
+            }
+            (Err(_), Selection::Current) => bindings.last_known(name).await?,
+            (_, Selection::AsOf(_) | Selection::Metadata(_)) => bindings.look(name, &others, Occasion::Use).await?,
+        };
+        self.add_sighting(name, past, location);
+        self.check_read(name, selection).map_err(|denied| {
+            QueryError::new(denied.code, format!("{}, by the rules for a name that it has had", denied.message))
+        })?;
         // An error may name a column, or a file with its partition's values.
-        let verdict = readers.on_table(Right::Read, name, &self.aliases_of(name));
+        let verdict = self.verdict(&readers, Right::Read, name);
         pinned.map_err(|error| if verdict.is_some_and(|it| it.hides_nothing()) { error } else { error.concealed() })
     }
 
     async fn find_aliases(&self, table: &TableName) -> Result<(), QueryError> {
         let matters = |alias: &Alias| self.rights.may_lose(Right::Write, table, alias);
         self.add_aliases(table, self.reach(&table.catalog)?.aliases_by_name(table, &matters).await?);
+        let past = self.bindings().look(table, &self.other_names(table), Occasion::Use).await?;
+        self.add_sighting(table, past, None);
         Ok(())
+    }
+
+    fn hides_part_of(&self, table: &TableName) -> bool {
+        !self.on_table(Right::Read, table).is_some_and(|verdict| verdict.hides_nothing())
+    }
+
+    fn reused_names(&self, table: &TableName) -> Vec<String> {
+        self.on_table(Right::Read, table).and_then(|verdict| verdict.reused_names()).unwrap_or_default()
+    }
+
+    async fn lineage(&self, table: &TableName, pinned: &dyn TableProvider) -> Result<Lineage, QueryError> {
+        // A table about a table, such as `t$files`, is not sighted under that name.
+        let Some((known, location)) = self.sightings.lock().get(table).and_then(|all| match &all[..] {
+            [only] if only.past.columns != Lineage::default() => Some((Some(only.past.columns.clone()), None)),
+            _ => Some((None, all.last()?.location.clone())),
+        }) else {
+            return Ok(Lineage::default());
+        };
+        match known {
+            Some(lineage) => Ok(lineage),
+            None => {
+                Ok(self.bindings().bind(table, &[], pinned, location.as_ref(), Occasion::ReadByRule).await?.columns)
+            }
+        }
     }
 
     fn user_groups(&self) -> Option<Vec<String>> {
@@ -216,6 +324,7 @@ impl Tables for VisibleTables<'_> {
 
     fn shows_column(&self, table: &TableName, column: &str) -> bool {
         self.on_table(Right::Read, table).is_some_and(|rule| rule.shows_column(column))
+            && !self.is_withheld(table, column, Right::Read)
     }
 
     fn privileges(&self, table: &TableName) -> Vec<(String, &'static str)> {
@@ -228,7 +337,7 @@ impl Tables for VisibleTables<'_> {
     fn check_write(&self, target: WriteTarget) -> Result<(), QueryError> {
         let name = match target {
             WriteTarget::Schema { catalog, schema } => &TableName::new(catalog, schema, schema),
-            WriteTarget::Table(name) | WriteTarget::Delete(name) | WriteTarget::Rename { from: name, .. } => name,
+            WriteTarget::Table(name) | WriteTarget::Delete(name) => name,
             WriteTarget::Rows { table, .. } | WriteTarget::Update { table, .. } => table,
         };
         if !self.is_sure(name) {
@@ -239,8 +348,11 @@ impl Tables for VisibleTables<'_> {
         }
         let writable =
             |name| self.on_table(Right::Write, name).ok_or_else(|| self.denied(format_args!("write {name}")));
+        let is_fixed = |rule: &Verdict, column: &str, right| {
+            !rule.lets_write_column(column) || self.is_withheld(name, column, right)
+        };
         let check_columns =
-            |rule: Verdict, columns: &[String]| match columns.iter().find(|it| !rule.lets_write_column(it)) {
+            |rule: Verdict, columns: &[String], right| match columns.iter().find(|it| is_fixed(&rule, it, right)) {
                 Some(column) => Err(self.denied(format_args!("write the column {column} of {name}"))),
                 None => Ok(()),
             };
@@ -250,10 +362,7 @@ impl Tables for VisibleTables<'_> {
             {
                 Err(self.denied(format_args!("write the schema {catalog}.{schema}")))
             }
-            WriteTarget::Rename { from, to } if self.rules.lose_policy(from, to) => Err(self.denied(format_args!(
-                "rename {from} until its filters and masks in the access rules are also for {to}"
-            ))),
-            WriteTarget::Schema { .. } | WriteTarget::Rename { .. } => Ok(()),
+            WriteTarget::Schema { .. } => Ok(()),
             // Under another name the table would be under other rules.
             WriteTarget::Table(name) => {
                 let is_all_theirs =
@@ -266,12 +375,12 @@ impl Tables for VisibleTables<'_> {
                     None if !rule.lets_write_all_columns() => {
                         Err(self.denied(format_args!("write every column of {table}; name those that you insert")))
                     }
-                    _ => check_columns(rule, columns.unwrap_or_default()),
+                    _ => check_columns(rule, columns.unwrap_or_default(), Right::Write),
                 }
             }
             WriteTarget::Update { table, columns } => {
                 let rule = self.on_table(Right::Update, table);
-                check_columns(rule.ok_or_else(|| self.denied(format_args!("update {table}")))?, columns)
+                check_columns(rule.ok_or_else(|| self.denied(format_args!("update {table}")))?, columns, Right::Update)
             }
             WriteTarget::Delete(table) => self
                 .on_table(Right::Delete, table)
@@ -294,7 +403,8 @@ impl Tables for VisibleTables<'_> {
             }
             rights => (owner.to_owned(), rights),
         };
-        Some(Box::new(Self { name, rights, rules: self.rules.clone(), aliases: self.aliases.clone(), ..*self }))
+        let (rules, aliases, sightings) = (self.rules.clone(), self.aliases.clone(), self.sightings.clone());
+        Some(Box::new(Self { name, rights, rules, aliases, sightings, withheld: Mutex::default(), ..*self }))
     }
 
     fn hides_any_of(&self, name: &TableName) -> bool {

@@ -77,6 +77,8 @@ pub struct PinnedTable {
     /// Whether some are or it has a policy, and the query's user may not see all of it either. The text of a view
     /// would tell of what is hidden.
     pub hides_text: bool,
+    /// Whether the paths of its files are kept from its reader. They may have the values of a column that is dropped by now.
+    pub hides_files: bool,
     /// Whether a view names it that may read more of it than the query's user.
     pub is_hidden: bool,
     /// Whether the session forbids a scan of all its partitions.

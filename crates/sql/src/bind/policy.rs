@@ -41,8 +41,8 @@ impl PinnedPolicy {
 
 /// The error for a rule that cannot be applied. Its cause would tell of the rule's text, so that goes to the log.
 pub fn unusable_rule(table: &str, cause: &str) -> QueryError {
-    tracing::warn!(table, cause, "a filter or mask of the access rules cannot be applied");
-    let message = format!("a filter or mask on {table} cannot be applied; the coordinator's log says why");
+    tracing::warn!(table, cause, "an access rule cannot be applied");
+    let message = format!("an access rule on {table} cannot be applied; the coordinator's log says why");
     QueryError::new(ErrorCode::PermissionDenied, message)
 }
 

@@ -115,6 +115,7 @@ impl Binder<'_> {
                 provider,
                 denied: Vec::new(),
                 hides_text: false,
+                hides_files: false,
             },
             span,
         )

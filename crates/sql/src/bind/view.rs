@@ -28,7 +28,7 @@ pub struct Expansion {
 impl PinnedTable {
     /// Whether the rules hide any of its own columns, rows or values.
     pub fn is_restricted(&self) -> bool {
-        !self.denied.is_empty() || self.policy.is_some()
+        !self.denied.is_empty() || self.policy.is_some() || self.hides_files
     }
 
     /// Whether it has a policy, or is a view of something that the query's user may not see. With hidden columns, that

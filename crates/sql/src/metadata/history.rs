@@ -32,6 +32,7 @@ pub async fn expand_history(
         provider,
         denied: Vec::new(),
         hides_text: false,
+        hides_files: false,
         is_hidden: user.hides_any_of(name),
         needs_partition_filter: false,
         expansion: None,

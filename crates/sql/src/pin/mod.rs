@@ -1,13 +1,14 @@
 //! Finds the tables that a query names, and pins their snapshots.
 
 mod policy;
+mod shifts;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use datafusion::catalog::TableProvider;
 use futures::future::{BoxFuture, try_join_all};
-use holdfast_catalog::{MetadataTable, SYSTEM_CATALOG, Selection, TableName, View};
+use holdfast_catalog::{MetadataTable, SYSTEM_CATALOG, Selection, TableName, View, has_files};
 use holdfast_functions::Context;
 use holdfast_protocol::{ErrorCode, QueryError};
 use itertools::Itertools;
@@ -119,7 +120,7 @@ impl Pins<'_> {
             let path = [&name.catalog, &name.schema, &mention.name.last().name].map(String::clone).into();
             let columns = provider.schema().fields().iter().map(|field| field.name().to_lowercase()).collect_vec();
             let policy = match (!is_own(name)).then(|| tables.policy(name, &columns)).flatten() {
-                Some(policy) => Some(self.policy(name, provider.as_ref(), policy, reader.user, context).await?),
+                Some(policy) => Some(self.policy(name, policy, reader.user, context).await?),
                 None => None,
             };
             let denied = columns.into_iter().filter(|it| !is_own(name) && !tables.shows_column(name, it)).collect_vec();
@@ -136,19 +137,22 @@ impl Pins<'_> {
             };
             let is_hidden = reader.hides(name, context);
             let needs_partition_filter = reader.user.guards().is_some_and(|it| it.require_partition_filter(name));
-            pinned.insert(
-                mention,
-                PinnedTable {
-                    path,
-                    needs_partition_filter,
-                    provider,
-                    denied,
-                    is_hidden,
-                    hides_text,
-                    expansion,
-                    policy,
-                },
-            );
+            let hides_files = has_files(provider.as_ref()) && !is_own(name) && tables.hides_part_of(name);
+            let table = PinnedTable {
+                path,
+                needs_partition_filter,
+                provider,
+                denied,
+                is_hidden,
+                hides_text,
+                hides_files,
+                expansion,
+                policy,
+            };
+            if table.policy.is_some() || table.expansion.is_some() && table.is_restricted() {
+                shifts::check(name, &table, tables).await?;
+            }
+            pinned.insert(mention, table);
         }
         Ok(pinned)
     }
@@ -163,7 +167,8 @@ impl Pins<'_> {
         Box::pin(async move {
             let definer = match view.owner.clone() {
                 Some(owner) => Some(Definer { owner: Some(owner), and_user: false }),
-                None => invoker.definer.map(|outer| Definer { and_user: true, ..outer.clone() }),
+                // A rule must mean the same for every reader, and with fewer rows `NOT IN` would show more.
+                None => invoker.definer.map(|outer| Definer { and_user: outer.owner.is_some(), ..outer.clone() }),
             };
             let within = definer.as_ref().and_then(|definer| invoker.user.within(definer));
             let reader =

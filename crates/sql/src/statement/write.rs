@@ -122,8 +122,7 @@ impl Write {
             WriteAction::Rename { to, .. } => {
                 tables.check_write(WriteTarget::Table(&name))?;
                 let to = self.new_name(to, context).map_err(|it| it.render(sql))?;
-                tables.check_write(WriteTarget::Table(&to))?;
-                tables.check_write(WriteTarget::Rename { from: &name, to: &to })
+                tables.check_write(WriteTarget::Table(&to))
             }
             WriteAction::CreateTable(_)
             | WriteAction::CreateView { .. }

@@ -4,6 +4,7 @@
 //! more than an ordinary thread's stack holds: call it on a planning thread.
 
 pub mod ast;
+pub mod column_uses;
 mod error;
 mod lexer;
 mod limits;
@@ -17,6 +18,6 @@ pub use error::SqlError;
 pub use lexer::{first_token, first_tokens};
 pub use parameters::{bind_parameters, count_parameters};
 pub use parser::{is_plain_name, parse, parse_expression};
-pub use walk::{Node, calls, joins_using, names, tables, uses_name};
+pub use walk::{Node, calls, joins_using, names, tables};
 
 type Result<T> = std::result::Result<T, SqlError>;

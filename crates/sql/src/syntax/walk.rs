@@ -80,7 +80,7 @@ fn relation_children(kind: &RelationKind) -> Vec<Node<'_>> {
 }
 
 /// Each node of the query, at any depth.
-fn nodes(query: &Query) -> Vec<Node<'_>> {
+pub(super) fn nodes(query: &Query) -> Vec<Node<'_>> {
     let (mut found, mut waiting) = (Vec::new(), vec![Node::Query(query)]);
     while let Some(node) = waiting.pop() {
         if let Node::Query(query) = node {
@@ -115,17 +115,6 @@ pub fn names(query: &Query) -> Vec<&Name> {
         .into_iter()
         .filter_map(|expr| if let ExprKind::Name(name) = expr { Some(name) } else { None })
         .collect()
-}
-
-/// Whether the query's own text may use a column or a nested field of this name, which is in lower case.
-pub fn uses_name(query: &Query, name: &str) -> bool {
-    let is_it = |ident: &Ident| ident.name.to_lowercase() == name;
-    joins_using(query, name)
-        || exprs(query).into_iter().any(|expr| match expr {
-            ExprKind::Name(path) => path.0.iter().any(is_it),
-            ExprKind::Field(_, field) => is_it(field),
-            _ => false,
-        })
 }
 
 /// Whether the query's own text calls this function anywhere.

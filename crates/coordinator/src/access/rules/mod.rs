@@ -1,5 +1,7 @@
 //! The access file. As in Trino's, the first rule that fits a user and a table decides, and without one nothing is allowed.
 
+mod renames;
+
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::path::Path;
@@ -60,9 +62,12 @@ pub struct Rule {
     /// Expressions in SQL, likewise, by the exact names of their columns.
     #[serde(default)]
     masks: BTreeMap<String, String>,
-    /// The names that the filter and the masks may use although they have passed from one column to another.
+    /// The names of columns that mean what they mean now, although they may have passed from one column to another.
     #[serde(default)]
     reused_names: Vec<String>,
+    /// The former names, as `schema.table`, whose rules do not follow a table that is now under this one.
+    #[serde(default)]
+    renamed_from: Vec<Name>,
     /// Whom the rule is being applied to.
     #[serde(skip)]
     subject: Arc<Subject>,
@@ -89,8 +94,11 @@ impl Rule {
 
     fn expression(&self, sql: &str, withheld: Vec<String>) -> RuleExpression {
         let Subject { user, groups } = &*self.subject;
-        let reused_names = self.reused_names.iter().map(|name| name.to_lowercase()).collect();
-        RuleExpression { sql: sql.to_owned(), user: user.clone(), groups: groups.clone(), withheld, reused_names }
+        RuleExpression { sql: sql.to_owned(), user: user.clone(), groups: groups.clone(), withheld }
+    }
+
+    fn reused_names(&self) -> Vec<String> {
+        self.reused_names.iter().map(|name| name.to_lowercase()).collect()
     }
 
     fn names_group(&self, group: &str) -> bool {
@@ -157,17 +165,6 @@ impl Rules {
     pub fn restrict_group(&self, group: &str) -> bool {
         let reads_all = |rule: &Rule| rule.allow.contains(&Right::Read) && rule.hides_nothing();
         self.rule.iter().any(|rule| rule.names_group(group) && !reads_all(rule))
-    }
-
-    /// Whether a rename may take a filter or a mask off a table. It does not if, under the new name, the first rule for the
-    /// same users or for everybody has the same ones or allows no reading.
-    pub fn lose_policy(&self, from: &TableName, to: &TableName) -> bool {
-        self.rule.iter().filter(|old| old.has_policy() && old.fits_table(from)).any(|old| {
-            let is_for_them =
-                |new: &Rule| [(&old.users, &old.groups), (&None, &None)].contains(&(&new.users, &new.groups));
-            let new = self.rule.iter().find(|new| new.fits_table(to) && is_for_them(new));
-            new.is_none_or(|new| new.allows(Right::Read) && (&new.filter, &new.masks) != (&old.filter, &old.masks))
-        })
     }
 
     /// The groups that this file puts a user in.
@@ -354,7 +351,7 @@ impl Rule {
 }
 
 impl Verdict<'_> {
-    fn allows(&self, right: Right) -> bool {
+    pub fn allows(&self, right: Right) -> bool {
         self.0.iter().all(|rule| rule.allows(right))
     }
 

@@ -1,0 +1,306 @@
+//! What stays the same when names change: a table's identity, and the earlier names of its columns.
+//!
+//! Iceberg's field ids prove a rename. A table that is rewritten has no such proof, so a column is also taken to descend
+//! from any other of its type whose place it has taken:
+//!
+//! ```text
+//! before          after                 descent
+//! (id, ssn)       (id, tax)             tax from ssn, which has gone
+//! (id, ssn, day)  (id, old, day, ssn)   old from ssn, since it stands where that stood
+//! (home, work)    (work, home)          each from the other
+//! (id, ssn)       (id, ssn, note)       none
+//! ```
+//!
+//! Values are never looked at, so a column that is filled with a copy of another is a new one.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::os::unix::fs::MetadataExt;
+use std::time::UNIX_EPOCH;
+
+use arrow::datatypes::FieldRef;
+use datafusion::catalog::TableProvider;
+use holdfast_functions::Type;
+use holdfast_tables::schema::children;
+use iceberg::spec::{NestedFieldRef, Schema};
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use crate::aliases::path_of;
+use crate::table::{iceberg_metadata_of, partition_columns_of};
+use crate::write::fields_within;
+use crate::write::types::to_sql;
+use crate::{Location, View};
+
+/// What identifies a pinned table or view under any name: its UUID, or else its folder.
+pub async fn lasting_id(pinned: &dyn TableProvider, location: Option<&Location>) -> Option<String> {
+    let of_view = pinned.downcast_ref::<View>().and_then(|view| view.uuid.as_deref());
+    let uuid = of_view.or_else(|| Some(iceberg_metadata_of(pinned)?.uuid()));
+    if let Some(uuid) = uuid.filter(|uuid| uuid.contains(|digit| !matches!(digit, '0' | '-'))) {
+        return Some(uuid.to_lowercase());
+    }
+    let (Location::Folder(folder) | Location::Iceberg(folder)) = location?;
+    // A folder keeps its inode when it is moved. Inodes are used again, so its time of birth is needed too.
+    let inode = async {
+        let entry = tokio::fs::symlink_metadata(path_of(folder)?).await.ok()?;
+        Some(format!("{} {}", entry.ino(), entry.created().ok()?.duration_since(UNIX_EPOCH).ok()?.as_nanos()))
+    };
+    Some(inode.await.unwrap_or_else(|| folder.real().to_string()))
+}
+
+/// A table's columns, each with what is known of its past. It is stored, so its form must stay readable.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage {
+    /// Present for an Iceberg table.
+    schema_id: Option<i32>,
+    columns: Vec<ColumnLineage>,
+}
+
+/// Of a column or a nested field. All names are in lower case.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ColumnLineage {
+    pub name: String,
+    /// The family of its type, such as `number`.
+    family: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    id: Option<i32>,
+    /// The other names that its values have had, or may have had.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub former_names: BTreeSet<String>,
+    /// Whether it has taken the position of another.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    has_moved: bool,
+    /// A dropped field of an Iceberg table is remembered, since another may take its name.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    is_dropped: bool,
+    /// Hive's partition columns come last, so a column that is appended does not take their place.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    stays_last: bool,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    fields: Vec<ColumnLineage>,
+}
+
+/// A way in which SQL that was written for a table's earlier columns may now read other values.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shift<'a> {
+    /// This name of a column or nested field was another's.
+    Reused(&'a str),
+    /// This column has the position that another had.
+    Moved(&'a str),
+    /// A field within the column or field of this name has the position that another had.
+    MovedWithin(&'a str),
+}
+
+/// How one list of columns is compared with the next.
+#[derive(Clone, Copy)]
+struct Evidence {
+    /// Both have the field ids of one table.
+    ids: bool,
+    /// Whether to infer descent from positions.
+    positions: bool,
+}
+
+impl Lineage {
+    /// Of a table that is seen for the first time. Only what its earlier schemas prove counts.
+    pub fn of(pinned: &dyn TableProvider) -> Self {
+        Self::default().through_schemas(pinned, false)
+    }
+
+    /// Of the same table, as it has now been pinned.
+    pub fn altered(&self, pinned: &dyn TableProvider) -> Self {
+        self.through_schemas(pinned, true)
+    }
+
+    /// Whether one may be a rebuild of the other: they have as many columns, or share a name.
+    pub fn resembles(&self, other: &Self) -> bool {
+        let names: HashSet<_> = self.columns().map(|column| &column.name).collect();
+        names.len() == other.columns().count() || other.columns().any(|column| names.contains(&column.name))
+    }
+
+    /// Adds what follows if this table is a rebuild of `predecessor`.
+    pub fn succeed(&mut self, predecessor: &Self) {
+        inherit(&predecessor.columns, &mut self.columns, Evidence { ids: false, positions: true });
+    }
+
+    /// Adds what another lineage of the same columns knows.
+    pub fn merged(mut self, other: &Self) -> Self {
+        inherit(&other.columns, &mut self.columns, Evidence { ids: self.schema_id.is_some(), positions: false });
+        self
+    }
+
+    pub fn columns(&self) -> impl Iterator<Item = &ColumnLineage> {
+        present(&self.columns)
+    }
+
+    /// Leaves out those that come from a name which is `accepted` to mean what it means now.
+    pub fn shifts(&self, accepted: &[String]) -> Vec<Shift<'_>> {
+        let moved = self.columns().filter(|it| it.has_moved && !accepted.contains(&it.name));
+        let mut shifts = moved.map(|column| Shift::Moved(&column.name)).collect();
+        add_shifts(&self.columns, accepted, &mut shifts);
+        shifts
+    }
+
+    fn through_schemas(&self, pinned: &dyn TableProvider, positions: bool) -> Self {
+        let step = |old: &Self, mut new: Self| {
+            let ids = old.schema_id.and(new.schema_id).is_some();
+            inherit(&old.columns, &mut new.columns, Evidence { ids, positions });
+            new
+        };
+        let Some(table) = iceberg_metadata_of(pinned) else { return step(self, Self::without_ids(pinned)) };
+        let is_between = |id| self.schema_id < Some(id) && id < table.current_schema_id();
+        let schemas = table.schemas().filter(|it| is_between(it.schema_id())).chain([table.current_schema()]);
+        schemas.fold(self.clone(), |old, schema| step(&old, Self::with_ids(schema)))
+    }
+
+    fn with_ids(schema: &Schema) -> Self {
+        fn column(field: &NestedFieldRef) -> ColumnLineage {
+            let fields = fields_within(&field.field_type).iter().map(column).collect();
+            let plain = ColumnLineage::new(&field.name, to_sql(&field.field_type).ok(), fields);
+            ColumnLineage { id: Some(field.id), ..plain }
+        }
+        Self { schema_id: Some(schema.schema_id()), columns: schema.as_struct().fields().iter().map(column).collect() }
+    }
+
+    fn without_ids(pinned: &dyn TableProvider) -> Self {
+        fn column(field: &FieldRef) -> ColumnLineage {
+            let fields = children(field.data_type()).iter().map(column).collect();
+            ColumnLineage::new(field.name(), Type::from_arrow(field.data_type()), fields)
+        }
+        let mut columns = pinned.schema().fields().iter().map(column).collect_vec();
+        partition_columns_of(pinned).into_iter().for_each(|position| columns[position].stays_last = true);
+        Self { schema_id: None, columns }
+    }
+}
+
+impl ColumnLineage {
+    fn new(name: &str, ty: Option<Type>, fields: Vec<Self>) -> Self {
+        // A rewrite may widen a type, or lose its length or precision.
+        let family = match ty {
+            Some(ty) if ty.is_numeric() => "number".to_owned(),
+            Some(ty) => ty.to_string().chars().take_while(char::is_ascii_alphabetic).collect(),
+            None => String::new(),
+        };
+        Self { name: name.to_lowercase(), family, fields, ..Self::default() }
+    }
+
+    fn descend_from(&mut self, old: &Self) {
+        let names = old.former_names.iter().chain([&old.name]).filter(|name| **name != self.name);
+        self.former_names.extend(names.cloned());
+    }
+}
+
+fn present(columns: &[ColumnLineage]) -> impl Iterator<Item = &ColumnLineage> {
+    columns.iter().filter(|column| !column.is_dropped)
+}
+
+/// Passes the past of `old` on to `new`. In both, dropped columns come last.
+fn inherit(old: &[ColumnLineage], new: &mut Vec<ColumnLineage>, evidence: Evidence) {
+    let key = |it: &ColumnLineage| if evidence.ids { (it.id, String::new()) } else { (None, it.name.clone()) };
+    let (old_count, new_count) = (present(old).count(), present(new).count());
+    let candidates = if evidence.ids { old } else { &old[..old_count] };
+    let positions: HashMap<_, _> = candidates.iter().map(key).zip(0..).collect();
+    let origins = new[..new_count].iter().map(|column| positions.get(&key(column)).copied()).collect_vec();
+
+    for (position, (column, origin)) in new.iter_mut().zip(&origins).enumerate() {
+        column.has_moved |= position < old_count && *origin != Some(position);
+        if let Some(same) = origin.map(|origin| &old[origin]) {
+            column.descend_from(same);
+            column.has_moved |= same.has_moved;
+            inherit(&same.fields, &mut column.fields, evidence);
+        }
+        if evidence.positions {
+            for other in displaced(position, &origins, &old[..old_count], evidence) {
+                if other.family == column.family {
+                    column.descend_from(other);
+                }
+            }
+        }
+    }
+    if evidence.ids {
+        let kept: HashSet<_> = new.iter().map(|column| column.id).collect();
+        let dropped = old.iter().filter(|column| !kept.contains(&column.id));
+        new.extend(dropped.map(|column| ColumnLineage { is_dropped: true, fields: Vec::new(), ..column.clone() }));
+    }
+}
+
+/// The old columns whose place the new one at `position` has taken. `origins` has the old position of each new column.
+fn displaced<'a>(
+    position: usize,
+    origins: &[Option<usize>],
+    old: &'a [ColumnLineage],
+    evidence: Evidence,
+) -> Vec<&'a ColumnLineage> {
+    if let Some(origin) = origins[position] {
+        let is_swapped = !evidence.ids && origin != position && origins.get(origin) == Some(&Some(position));
+        return Vec::from_iter(is_swapped.then(|| &old[position]));
+    }
+    let kept: BTreeSet<usize> = origins.iter().flatten().copied().collect();
+    let gap = origins[..position].iter().flatten().next_back().map_or(0, |before| before + 1);
+    let pushed = kept.range(gap..).next().and_then(|next| old.get(*next)).filter(|next| !next.stays_last);
+    (0..old.len()).filter(|it| !kept.contains(it)).map(|gone| &old[gone]).chain(pushed).collect()
+}
+
+/// Returns whether any of the columns has moved, at any depth.
+fn add_shifts<'a>(columns: &'a [ColumnLineage], accepted: &[String], shifts: &mut Vec<Shift<'a>>) -> bool {
+    let mut of_others = HashSet::new();
+    for column in columns.iter().filter(|it| it.is_dropped || !accepted.contains(&it.name)) {
+        of_others.extend(column.former_names.iter().chain(column.is_dropped.then_some(&column.name)));
+    }
+    let mut any_has_moved = false;
+    for column in present(columns) {
+        let has_moves = add_shifts(&column.fields, accepted, shifts);
+        if !accepted.contains(&column.name) {
+            shifts.extend(of_others.contains(&column.name).then_some(Shift::Reused(&column.name)));
+            shifts.extend(has_moves.then_some(Shift::MovedWithin(&column.name)));
+            any_has_moved |= has_moves || column.has_moved;
+        }
+    }
+    any_has_moved
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A name that begins with `n` is a number's, and one that begins with `p` a partition column's.
+    fn rebuilt(before: &str, after: &str) -> Lineage {
+        let [before, mut after] = [before, after].map(|names| {
+            let column = |name: &str| {
+                let ty = name.starts_with('n').then_some(Type::Double);
+                ColumnLineage { stays_last: name.starts_with('p'), ..ColumnLineage::new(name, ty, Vec::new()) }
+            };
+            Lineage { schema_id: None, columns: names.split(' ').map(column).collect() }
+        });
+        after.succeed(&before);
+        after
+    }
+
+    #[test]
+    fn a_column_descends_from_those_of_its_type_whose_place_it_takes() {
+        for (before, after, expected) in [
+            ("a b", "a b", ""),
+            ("a b", "a b c", ""),
+            ("a b c", "b c", ""),
+            ("a b c", "c a b", ""),
+            ("a b", "a n b", ""),
+            ("a p", "a b p", ""),
+            ("a b c", "a c x", "x<b"),
+            ("a b", "a x b", "x<b"),
+            ("a b c", "a x c b", "x<b"),
+            ("n a b", "a x b", "x<b"),
+            ("a n b", "b n a", "b<a a<b"),
+        ] {
+            let lineage = rebuilt(before, after);
+            let pairs = lineage.columns().flat_map(|it| it.former_names.iter().map(|old| format!("{}<{old}", it.name)));
+            assert_eq!(pairs.collect_vec().join(" "), expected, "{before} -> {after}");
+        }
+    }
+
+    #[test]
+    fn either_name_can_be_accepted() {
+        let lineage = rebuilt("a b", "a x b");
+        assert_eq!(lineage.shifts(&[]), [Shift::Moved("x"), Shift::Reused("b")]);
+        assert_eq!(lineage.shifts(&["b".into()]), [Shift::Moved("x")]);
+        assert_eq!(lineage.shifts(&["x".into()]), []);
+    }
+}

@@ -1,0 +1,233 @@
+//! Ties the rules, which go by names, to the tables and columns that had those names.
+//!
+//! Whenever a statement of anybody's meets a table under a name that a rule restricts, the ledger gets a *binding*: the
+//! table's lasting id, that name, and the lineage of its columns. It is written before the statement goes on. Under any
+//! later name the table is found by its id, and is then also under the rules for its former names.
+//!
+//! A binding has no rule in it. So an edit of the file takes effect at once, and makes no rename forgotten.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use datafusion::catalog::TableProvider;
+use futures::future::try_join;
+use holdfast_catalog::{Lineage, Location, Selection, TableName, lasting_id};
+use holdfast_protocol::{ErrorCode, QueryError};
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use super::rules::Rules;
+use crate::service::QueryService;
+
+/// For so long a table that is made under a dropped one's name is compared with that.
+const DROPPED_IS_KEPT: Duration = Duration::from_secs(7 * 86_400);
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+struct Binding {
+    table: String,
+    /// Of the names in catalogs with one URL, the least.
+    name: [String; 3],
+    /// The names under which the table was built before it took this one from another table.
+    built_as: Vec<[String; 3]>,
+    /// Its other names when it last had this one, and those that it has from the table which it is a rebuild of. A mask
+    /// that has followed a table to this name so also holds for the next rebuild.
+    came_from: Vec<[String; 3]>,
+    /// Absent until a rule depends on the columns.
+    columns: Option<Lineage>,
+    /// The names that an `only_columns` has listed while no column had them.
+    vacant_names: BTreeSet<String>,
+    /// When a `DROP` was planned, by the ledger's clock, unless the table has been seen since.
+    dropped_at_us: Option<i64>,
+}
+
+impl Binding {
+    fn decode(bytes: &[u8]) -> Result<Self, QueryError> {
+        let unreadable = |error| format!("the ledger has a binding of the access rules that cannot be read: {error}");
+        serde_json::from_slice(bytes).map_err(|error| QueryError::new(ErrorCode::Internal, unreadable(error)))
+    }
+}
+
+/// What the rules must know of a table beside its present names.
+#[derive(Debug, Default)]
+pub struct Past {
+    pub former_names: Vec<FormerName>,
+    pub columns: Lineage,
+    pub vacant_names: BTreeSet<String>,
+}
+
+#[derive(Debug)]
+pub struct FormerName {
+    pub name: TableName,
+    /// Whether the table was built under it to replace another, as `staging.orders` is for `marts.orders`, or only that
+    /// other has had it. Then only the rules on columns and rows follow.
+    pub is_rebuilt: bool,
+}
+
+/// Why a table is looked at. For all but the first, it is bound even if no rule restricts its name.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Occasion {
+    Use,
+    /// A filter or a mask reads it, or it lies beneath a restricted view.
+    ReadByRule,
+    Rename,
+    Drop,
+}
+
+#[derive(Clone, Copy)]
+pub struct Bindings<'a> {
+    pub service: &'a QueryService,
+    pub rules: &'a Rules,
+}
+
+impl Bindings<'_> {
+    /// Pins whatever has the name now, and binds it.
+    pub async fn look(self, name: &TableName, aliases: &[TableName], occasion: Occasion) -> Result<Past, QueryError> {
+        let Some(catalog) = self.service.catalogs.get(&name.catalog).filter(|_| self.rules.restrict_tables()) else {
+            return Ok(Past::default());
+        };
+        let mut location = None;
+        match catalog.pin_and_locate(&name.schema, &name.table, &Selection::Current, &mut location).await {
+            Ok(Some(pinned)) => self.bind(name, aliases, pinned.as_ref(), location.as_ref(), occasion).await,
+            Ok(None) => Ok(Past::default()),
+            Err(error) if error.code.retryable() => Err(error),
+            Err(_) => self.last_known(name).await,
+        }
+    }
+
+    /// For a table that cannot be read, and may yet be dropped.
+    pub async fn last_known(self, name: &TableName) -> Result<Past, QueryError> {
+        if !self.rules.restrict_tables() {
+            return Ok(Past::default());
+        }
+        let name = self.least_twin(name);
+        let Some(table) = self.service.ledger.table_bound_to(&key(&name)).await? else { return Ok(Past::default()) };
+        let (mut own, others): (Vec<_>, _) = self.stored(&table).await?.into_iter().partition(|it| it.name == name);
+        Ok(self.past(own.pop().unwrap_or_default(), &others))
+    }
+
+    /// Brings the ledger up to date with a table or a view that has been pinned as it is now.
+    pub async fn bind(
+        self,
+        name: &TableName,
+        aliases: &[TableName],
+        pinned: &dyn TableProvider,
+        location: Option<&Location>,
+        occasion: Occasion,
+    ) -> Result<Past, QueryError> {
+        if !self.rules.restrict_tables() {
+            return Ok(Past::default());
+        }
+        let (ledger, own_name) = (&self.service.ledger, self.least_twin(name));
+        let table = lasting_id(pinned, location).await.unwrap_or_else(|| key(&own_name));
+        let last = async { Ok(ledger.table_bound_to(&key(&own_name)).await?) };
+        let (last, stored) = try_join(last, self.stored(&table)).await?;
+        let (mut own, others): (Vec<_>, Vec<_>) = stored.into_iter().partition(|it| it.name == own_name);
+        let before = own.pop();
+
+        let mut names = others.iter().flat_map(|other| self.with_twins(table_name(&other.name))).collect_vec();
+        names.extend(aliases.iter().cloned().chain(self.with_twins(name.clone())));
+        let is_known = before.is_some() || !others.is_empty() || last.is_some();
+        if !is_known && occasion == Occasion::Use && !names.iter().any(|name| self.rules.restrict(name)) {
+            return Ok(Past::default());
+        }
+
+        let mut binding = before.clone().unwrap_or(Binding { table, name: own_name, ..Binding::default() });
+        let mut predecessor = None;
+        if let Some(last) = last.as_ref().filter(|last| **last != binding.table) {
+            let stored = self.stored(last).await?.into_iter().find(|it| it.name == binding.name);
+            predecessor = stored.and_then(|it| Some((it.columns?, it.came_from))).filter(|_| before.is_none());
+            let temporary = others.iter().map(|it| it.name.clone()).filter(|[.., table]| table.contains(&name.table));
+            binding.built_as = temporary.collect();
+        }
+        let known = before.iter().chain(&others).filter_map(|it| Some(it.columns.as_ref()?.altered(pinned)));
+        let needs_columns =
+            occasion == Occasion::ReadByRule || predecessor.is_some() || !self.rules.on_columns_of(&names).is_empty();
+        // Once a name has a lineage, those of former names are out of date, and could only add false descents.
+        let known = known.take(if binding.columns.is_some() { 1 } else { usize::MAX }).reduce(|a, b| a.merged(&b));
+        binding.columns = known.or_else(|| needs_columns.then(|| Lineage::of(pinned)));
+        if let Some(columns) = &mut binding.columns {
+            if let Some((earlier, came_from)) = predecessor.filter(|(earlier, _)| columns.resembles(earlier)) {
+                columns.succeed(&earlier);
+                binding.came_from = came_from;
+            }
+            let listed = names.iter().flat_map(|name| self.rules.listed_columns(name));
+            let present: BTreeSet<_> = columns.columns().map(|column| column.name.as_str()).collect();
+            binding.vacant_names.extend(listed.filter(|it| !present.contains(it)).map(str::to_owned));
+        }
+        // One of those under the same rules is enough, or each rebuild could add a name.
+        let rules_for = |name: &[String; 3]| self.rules.on_columns_of(&self.with_twins(table_name(name)));
+        let came_from = binding.came_from.drain(..).chain(others.iter().map(|other| other.name.clone()));
+        binding.came_from = came_from.filter(|name| !rules_for(name).is_empty()).unique_by(rules_for).collect();
+        binding.dropped_at_us = (occasion == Occasion::Drop).then(|| ledger.clock().now_us());
+
+        for alive in others.iter().filter(|other| other.dropped_at_us.is_some()) {
+            self.store(&Binding { dropped_at_us: None, ..alive.clone() }, false).await?;
+        }
+        if before.as_ref() != Some(&binding) || last.as_ref() != Some(&binding.table) {
+            self.store(&binding, true).await?;
+        }
+        Ok(self.past(binding, &others))
+    }
+
+    pub async fn is_bound(self, name: &TableName) -> Result<bool, QueryError> {
+        Ok(self.service.ledger.table_bound_to(&key(&self.least_twin(name))).await?.is_some())
+    }
+
+    /// Deletes the bindings of tables that were dropped long ago.
+    pub async fn forget_dropped(self) -> Result<(), QueryError> {
+        let ledger = &self.service.ledger;
+        let cutoff_us = ledger.clock().us_before(DROPPED_IS_KEPT);
+        let is_due = |binding: &Binding| binding.dropped_at_us.is_some_and(|at_us| at_us < cutoff_us);
+        for dropped in ledger.find_bindings(|bytes| Binding::decode(bytes).ok().filter(is_due)).await? {
+            // If the `DROP` failed, this finds the table and takes the mark off.
+            self.look(&table_name(&dropped.name), &[], Occasion::Use).await?;
+            let all = self.stored(&dropped.table).await?;
+            for binding in all.iter().filter(|_| all.iter().any(is_due)).sorted_by_key(|it| is_due(it)) {
+                ledger.unbind(&binding.table, &key(&binding.name)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    fn past(self, own: Binding, others: &[Binding]) -> Past {
+        let inherited = own.came_from.iter().filter(|name| others.iter().all(|other| other.name != **name));
+        let names = others.iter().map(|other| (&other.name, own.built_as.contains(&other.name)));
+        let former = names.chain(inherited.map(|name| (name, true))).flat_map(|(name, is_rebuilt)| {
+            self.with_twins(table_name(name)).into_iter().map(move |name| FormerName { name, is_rebuilt })
+        });
+        Past {
+            former_names: former.collect(),
+            columns: own.columns.unwrap_or_default(),
+            vacant_names: own.vacant_names,
+        }
+    }
+
+    async fn stored(self, table: &str) -> Result<Vec<Binding>, QueryError> {
+        self.service.ledger.bindings_of(table).await?.iter().map(|bytes| Binding::decode(bytes)).collect()
+    }
+
+    async fn store(self, binding: &Binding, has_name: bool) -> Result<(), QueryError> {
+        let json = serde_json::to_vec(binding).expect("a binding is plain data");
+        Ok(self.service.ledger.bind(&binding.table, &key(&binding.name), json.into(), has_name).await?)
+    }
+
+    pub fn with_twins(self, name: TableName) -> Vec<TableName> {
+        self.service.catalogs.twins(&name).into_iter().map(|twin| twin.name).chain([name]).collect()
+    }
+
+    fn least_twin(self, name: &TableName) -> [String; 3] {
+        let TableName { catalog, schema, table } =
+            self.with_twins(name.clone()).into_iter().fold(name.clone(), Ord::min);
+        [catalog, schema, table]
+    }
+}
+
+fn table_name([catalog, schema, table]: &[String; 3]) -> TableName {
+    TableName::new(catalog, schema, table)
+}
+
+/// A schema's name may have dots in it.
+fn key(name: &[String; 3]) -> String {
+    name.join("\0")
+}

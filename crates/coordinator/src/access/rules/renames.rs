@@ -1,0 +1,166 @@
+//! How the rules follow a table or a column to another name. A former name only takes away.
+
+use std::collections::HashSet;
+
+use holdfast_catalog::{ColumnLineage, Shift, TableName};
+use itertools::Itertools;
+
+use super::{Right, Rights, Rule, Rules, Verdict};
+use crate::access::bindings::{FormerName, Past};
+
+/// dbt builds each model under its name with this added, and then renames it.
+const DBT_SUFFIX: &str = "__dbt_tmp";
+
+impl Rule {
+    fn depends_on_columns(&self) -> bool {
+        !Verdict(vec![self]).lets_write_all_columns()
+    }
+
+    /// Whether it withholds anything that a change of names within a catalog could give.
+    fn restricts_tables(&self) -> bool {
+        let allows_all = self.allows(Right::Read) && self.allows(Right::Write);
+        self.depends_on_columns() || !(allows_all || self.schema.fits_all() && self.table.fits_all())
+    }
+
+    /// Whether this rule, which decides on the former name, still holds under the present one.
+    fn follows(&self, former: &FormerName, name: &TableName) -> bool {
+        let is_model = former.name.schema == name.schema && former.name.table == format!("{}{DBT_SUFFIX}", name.table);
+        if self.depends_on_columns() {
+            return !(is_model && self.fits_table(name));
+        }
+        // A rule for a whole schema was not written for one table, and has had its turn if the table is still there.
+        let has_had_turn = self.table.fits_all() && self.fits_table(name);
+        self.restricts_tables() && !(is_model || former.is_rebuilt || has_had_turn)
+    }
+
+    fn accepts(&self, former: &TableName) -> bool {
+        self.renamed_from.iter().any(|pattern| pattern.fits(&format!("{}.{}", former.schema, former.table)))
+    }
+
+    /// The former name for which the column is hidden or, for another right than reading, read-only. `is_reused` says
+    /// whether its present name was known to the rules before the column had it.
+    fn withholds_as<'c>(&self, right: Right, column: &'c ColumnLineage, is_reused: bool) -> Option<&'c String> {
+        if self.reused_names().contains(&column.name) {
+            return None;
+        }
+        // Whoever lists a column's new name means to show it, and need not keep the old one in the list.
+        let is_listed_anew = !is_reused && self.only_columns.iter().flatten().any(|listed| listed.0 == column.name);
+        column.former_names.iter().find(|name| {
+            let is_hidden = match is_listed_anew {
+                true => self.hidden_columns.iter().any(|pattern| pattern.fits(name)),
+                false => !Verdict(vec![self]).shows_column(name),
+            };
+            is_hidden || right != Right::Read && self.read_only_columns.iter().any(|pattern| pattern.fits(name))
+        })
+    }
+}
+
+impl Rules {
+    fn restricting(&self) -> impl Iterator<Item = &Rule> {
+        self.rule.iter().filter(|rule| rule.restricts_tables())
+    }
+
+    /// If not, no change of names gives anybody anything.
+    pub fn restrict_tables(&self) -> bool {
+        self.restricting().next().is_some()
+    }
+
+    pub fn restrict_within(&self, catalog: &str, schema: Option<&str>) -> bool {
+        self.restricting().any(|rule| rule.catalog.fits(catalog) && schema.is_none_or(|it| rule.schema.fits(it)))
+    }
+
+    pub fn restrict(&self, name: &TableName) -> bool {
+        self.restricting().any(|rule| rule.fits_table(name))
+    }
+
+    /// Whether it is restricted by a rule that is not for all tables of its schema.
+    pub fn single_out(&self, name: &TableName) -> bool {
+        self.restricting().any(|rule| rule.fits_table(name) && !rule.table.fits_all())
+    }
+
+    /// The positions of the rules that fit one of the names and depend on the table's columns.
+    pub fn on_columns_of(&self, names: &[TableName]) -> Vec<usize> {
+        let fits = |rule: &Rule| rule.depends_on_columns() && names.iter().any(|name| rule.fits_table(name));
+        self.rule.iter().positions(fits).collect()
+    }
+
+    /// Whether a table with the names `from` has a filter or a mask, while under `to` the file has neither that nor a denial.
+    pub fn leave_bare(&self, from: &[TableName], to: &[TableName]) -> bool {
+        let fits = |rule: &Rule, names: &[TableName]| names.iter().any(|name| rule.fits_table(name));
+        self.rule.iter().any(|rule| rule.has_policy() && fits(rule, from))
+            && !self.rule.iter().any(|rule| (rule.has_policy() || !rule.allows(Right::Read)) && fits(rule, to))
+    }
+
+    /// The exact names in `only_columns`, whomever the rules are for.
+    pub fn listed_columns<'a>(&'a self, name: &'a TableName) -> impl Iterator<Item = &'a str> {
+        let patterns =
+            self.rule.iter().filter(|it| it.fits_table(name)).flat_map(|it| it.only_columns.iter().flatten());
+        patterns.map(|pattern| pattern.0.as_str()).filter(|pattern| !pattern.contains('*'))
+    }
+}
+
+impl Rights {
+    /// Adds the rules for the table's former names to `verdict`, which is on its present ones.
+    pub fn with_former_names<'a>(&'a self, verdict: Verdict<'a>, name: &TableName, past: &Past) -> Verdict<'a> {
+        let following = past.former_names.iter().flat_map(|former| self.following(former, name));
+        Verdict(verdict.0.into_iter().chain(following).collect())
+    }
+
+    /// For the log: what these rights lack on the table because of its past, and how to give it.
+    pub fn losses(&self, name: &TableName, past: &Past) -> Vec<String> {
+        let Some(own) = self.verdict(|rule| rule.fits_table(name)) else { return Vec::new() };
+        let is_new = |rule: &&Rule| !own.0.iter().any(|own| std::ptr::eq(*own, *rule));
+        let former = past.former_names.iter().filter(|former| self.following(former, name).iter().any(is_new));
+        let of_table = |FormerName { name: former @ TableName { schema, table, .. }, .. }: &FormerName| {
+            let remedy = format!("add renamed_from = ['{schema}.{table}'] to the rule for its present name");
+            format!("it is under the rule for its former name {former}; to end that, {remedy}")
+        };
+        let mut losses = former.map(of_table).collect_vec();
+        let verdict = self.with_former_names(own, name, past);
+        losses.extend(verdict.withheld_by_former_names(Right::Write, past).into_iter().map(|(column, former)| {
+            let remedy = format!("if the rule is not meant for it, add '{column}' to reused_names");
+            format!("the column '{column}' may have the values of '{former}', and is under the rule for that; {remedy}")
+        }));
+        losses
+    }
+
+    fn following(&self, former: &FormerName, name: &TableName) -> Vec<&Rule> {
+        let mut rules = Vec::new();
+        for candidates in &self.0 {
+            let deciding = |name| {
+                let fitting = candidates.iter().filter(move |it| it.rule.fits_table(name));
+                fitting.take_while_inclusive(|it| !it.is_certain).map(|it| &it.rule)
+            };
+            if !deciding(name).last().is_some_and(|rule| rule.accepts(&former.name)) {
+                rules.extend(deciding(&former.name).filter(|rule| rule.follows(former, name)));
+            }
+        }
+        rules
+    }
+}
+
+impl Verdict<'_> {
+    /// The columns that cannot be read, or not be written, because of a former name. Each comes with that name.
+    pub fn withheld_by_former_names<'p>(&self, right: Right, past: &'p Past) -> Vec<(&'p String, &'p String)> {
+        let renamed = past.columns.columns().filter(|column| !column.former_names.is_empty()).collect_vec();
+        if renamed.is_empty() {
+            return Vec::new();
+        }
+        let reused = past.columns.shifts(&[]).into_iter().filter_map(|shift| match shift {
+            Shift::Reused(name) => Some(name),
+            Shift::Moved(_) | Shift::MovedWithin(_) => None,
+        });
+        let reused: HashSet<_> = reused.chain(past.vacant_names.iter().map(String::as_str)).collect();
+        let withheld = |column: &'p ColumnLineage| {
+            let is_reused = reused.contains(column.name.as_str());
+            Some((&column.name, self.0.iter().find_map(|rule| rule.withholds_as(right, column, is_reused))?))
+        };
+        renamed.into_iter().filter_map(withheld).collect()
+    }
+
+    /// `None` if it hides nothing. Otherwise the names that each rule which does takes to mean what they mean now.
+    pub fn reused_names(&self) -> Option<Vec<String>> {
+        let of_each = self.0.iter().filter(|rule| !rule.hides_nothing()).map(|rule| rule.reused_names());
+        of_each.reduce(|all, own| all.into_iter().filter(|name| own.contains(name)).collect())
+    }
+}

@@ -1,0 +1,63 @@
+//! Which table the access rules have met under which name. What is noted of each is the coordinator's business.
+//!
+//! Each name of a table has a key of its own, so coordinators that note different names at once lose none.
+
+use bytes::Bytes;
+use sha2::{Digest, Sha256};
+
+use crate::kv::{Read, Write};
+use crate::{Ledger, LedgerError};
+
+const BINDING: &str = "binding/";
+const BOUND_NAME: &str = "bound-name/";
+const PAGE: usize = 64;
+
+fn hashed(text: &str) -> String {
+    hex::encode(&Sha256::digest(text)[..16])
+}
+
+fn prefix_of(table: &str) -> String {
+    format!("{BINDING}{}.", hashed(table))
+}
+
+fn key_of(name: &str) -> String {
+    format!("{BOUND_NAME}{}", hashed(name))
+}
+
+impl Ledger {
+    /// The table that was last bound to the name.
+    pub async fn table_bound_to(&self, name: &str) -> Result<Option<String>, LedgerError> {
+        let [mut found] = self.kv.read_each([Read::Get(key_of(name))]).await?;
+        Ok(found.pop().map(|pair| String::from_utf8_lossy(&pair.value).into_owned()))
+    }
+
+    /// One for each name that the table has been bound to.
+    pub async fn bindings_of(&self, table: &str) -> Result<Vec<Bytes>, LedgerError> {
+        let [found] = self.kv.read_each([Read::all(&prefix_of(table))]).await?;
+        Ok(found.into_iter().map(|pair| pair.value).collect())
+    }
+
+    /// Stores the binding. With `has_name`, the table also becomes the last one that was bound to the name.
+    pub async fn bind(&self, table: &str, name: &str, binding: Bytes, has_name: bool) -> Result<(), LedgerError> {
+        let own = Write::Put(prefix_of(table) + &hashed(name), binding);
+        let of_name = has_name.then(|| Write::Put(key_of(name), table.to_owned().into()));
+        self.kv.write([own].into_iter().chain(of_name).collect()).await
+    }
+
+    pub async fn unbind(&self, table: &str, name: &str) -> Result<(), LedgerError> {
+        let has_name = self.table_bound_to(name).await?.is_some_and(|last| last == table);
+        let own = Write::Delete(prefix_of(table) + &hashed(name));
+        self.kv.write(has_name.then(|| Write::Delete(key_of(name))).into_iter().chain([own]).collect()).await
+    }
+
+    /// What `choose` makes of the bindings of all tables.
+    pub async fn find_bindings<T>(&self, choose: impl Fn(&[u8]) -> Option<T>) -> Result<Vec<T>, LedgerError> {
+        let (mut chosen, mut from) = (Vec::new(), BINDING.to_owned());
+        loop {
+            let [page] = self.kv.read_each([Read::Range { prefix: BINDING.into(), from, limit: PAGE }]).await?;
+            let Some(last) = page.last() else { return Ok(chosen) };
+            from = format!("{}.", last.key);
+            chosen.extend(page.iter().filter_map(|pair| choose(&pair.value)));
+        }
+    }
+}

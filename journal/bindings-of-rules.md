@@ -1,0 +1,38 @@
+# Tying access rules to tables and columns
+**Problem.** Rules go by names, and names change. Three guards each knew of one case: Holdfast's own rename of a masked table, a renamed masked column, and a reused name in an Iceberg table.
+An independent test got round them in seven ways of plain use ([tables](bugs/security-renamed-table-sheds-its-rule.md), [columns](bugs/security-renamed-column-is-not-hidden.md),
+[views and folders](bugs/security-names-shift-without-a-schema.md), [positions](bugs/security-mask-by-position.md)). The other options below were reasoned about, and not built.
+
+## What is remembered
+| option | |
+|---|---|
+| Refuse more renames | Another engine asks nobody, and a user's groups are known only from a token. |
+| UUIDs and field ids in the access file | Each rebuild by dbt changes them. |
+| A property of the table | Folders and Hive tables take none from us, and any writer can remove it. |
+| What each rule was first applied to | Rules have no ids. An edit would make a new one, and accept every rename until then unseen. |
+| **Each table's former names, and each column's** | Chosen. It holds facts and no rules, so the file alone still says who may do what. A former name only takes away, like a second name. |
+
+They are in the ledger, which every statement needs anyway. The store would add its latency to each plan, and a cache would miss what a peer has noted.
+With a rule that restricts any table, pinning a table takes two reads of the ledger, side by side, and a write if anything has changed. A write also pins its target once more. The time was not measured.
+
+The first version let every rename through, since the mask follows. But a second cluster on the same catalog, a restored ledger and a coordinator that is not yet upgraded have only the file.
+So a rename to a name for which that has no filter, mask or denial is still refused. Nothing in this cluster rests on that.
+
+## Rebuilds
+A table that is made anew has no ids in common with its predecessor, so nothing proves which column is which.
+
+| option | |
+|---|---|
+| Go by names | `(id, was_held, held)` passes for `(id, held)`. That was the bug. |
+| Refuse after any change of columns | Every `ADD COLUMN` of a Hive table would stop its masked users. Operators would list every name in `reused_names`, and lose the check. |
+| **Suspect a new column that takes an old one's place, and has its kind of type** | Chosen. A rename keeps both. One that is appended, while all others stay, is like `ADD COLUMN` and `UPDATE`, which ids cannot tell either. |
+
+`CREATE OR REPLACE TABLE` gives ids by name, so places count in Iceberg too. The price is a false alarm for `ADD COLUMN ... FIRST` or `AFTER` just before a restricted column.
+Schemas from before a table was first seen count only by their ids, so that an upgrade raises no such alarms.
+
+dbt renames `orders__dbt_tmp` to `orders`, and operators deny the temporary names. If that denial followed, each run would close each model.
+So a temporary name's `allow` does not follow a table that replaces another. Any other way of publishing by a rename needs `renamed_from`: it cannot be told from a slip.
+
+## What it does not do
+It follows no values, and knows nothing of a table that is made and renamed by another engine between two looks. The bindings of tables that other engines drop stay in the ledger:
+to prove that a table has not just been renamed would take loading every table of its catalog.

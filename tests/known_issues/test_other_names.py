@@ -1,0 +1,41 @@
+"""Where a rule does not reach a table's other names."""
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from harness.known_issues import outcome, scene
+
+
+@pytest.fixture
+def clients(cluster_with_users, security, iceberg_rest, tmp_path):
+    rules = "rule = [{ schema = 'other_names_*', table = 'pay', allow = [] }, { allow = ['read'] }]"
+    (access := tmp_path / "access.toml").write_text(rules)
+    cluster = cluster_with_users(coordinator={"access": access, "catalog": f"lake={iceberg_rest.url}"})
+    return [cluster.client(token=security.tokens[name]) for name in ("root", "bob")]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/security-listed-though-denied-by-a-link.md")
+def test_a_table_that_is_denied_by_its_former_name_is_not_listed(clients):
+    with scene():
+        (root, bob), schema = clients, "lake.other_names_listed"
+        root.query(f"CREATE SCHEMA {schema}")
+        root.query(f"CREATE TABLE {schema}.pay AS SELECT 1 id")
+        root.query(f"ALTER TABLE {schema}.pay RENAME TO wages")
+        assert outcome(bob, f"TABLE {schema}.wages") == "PERMISSION_DENIED"
+
+    assert bob.query(f"SHOW TABLES FROM {schema}").rows == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/security-shared-files-in-one-server.md")
+def test_an_imported_file_stays_under_the_rule_for_its_table(clients, iceberg_rest):
+    with scene():
+        (_, bob), other, rows = clients, iceberg_rest.pyiceberg(), pa.table({"salary": [9]})
+        other.create_namespace(schema := "other_names_imported")
+        tables = [other.create_table(f"{schema}.{name}", rows.schema) for name in ("pay", "open")]
+        pq.write_table(rows, file := iceberg_rest.warehouse / schema / "pay/0.parquet")
+        for table in tables:
+            table.add_files([f"file://{file}"])
+        assert outcome(bob, f"TABLE lake.{schema}.pay") == "PERMISSION_DENIED"
+
+    assert outcome(bob, f"TABLE lake.{schema}.open") != [(9,)]

@@ -1,0 +1,226 @@
+"""No change of names widens what `bob` may see or write, and everyday rebuilds keep working."""
+
+import functools
+import shutil
+from collections.abc import Iterator
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from harness import Cluster, QueryFailed, wait_until
+from harness.cluster.security import Security
+from harness.known_issues import outcome
+
+pytestmark = pytest.mark.xdist_group("renames_and_rules")
+
+DENIED = "PERMISSION_DENIED"
+RULES = """rule = [
+    { schema = "published", allow = ["read"], renamed_from = ["staging.*"] },
+    { users = ["b*"], schema = "marts", allow = ["read"] },
+    { schema = "staging", allow = [] },
+    { table = "model__dbt_*", allow = [] },
+    { users = ["ann"], table = "masked_model", allow = ["read"] },
+    { catalog = "w", table = "masked*", allow = ["read"], masks = { ssn = "'***'" } },
+    { catalog = "holdfast", table = "masked*", allow = ["read"], masks = { ssn = "'***'" } },
+    { table = "denied*", allow = [] },
+    { table = "fixed*", allow = ["read"] },
+    { users = ["ann"], table = "filtered*", allow = ["read"], filter = "held IS NULL", reused_names = ["was_held"] },
+    { table = "filtered*", allow = ["read"], filter = "held IS NULL" },
+    { table = "hidden*", allow = ["read", "update"], hidden_columns = ["ssn"], read_only_columns = ["id"] },
+    { table = "listed*", allow = ["read"], only_columns = ["id", "note", "vacant", "public_*"] },
+    { table = "nested", allow = ["read"], masks = { address = "ROW(address[1], NULL)" } },
+    { table = "by_star", allow = ["read"], filter = "id NOT IN (TABLE w.s.bans)" },
+    { table = "holds", allow = ["read"], filter = "lawyer = current_user" },
+    { table = "cases", allow = ["read"], filter = "id NOT IN (SELECT id FROM w.s.open_holds)" },
+    { allow = ["read", "write"] },
+]"""
+PERSON, MASKED, BARE = "SELECT 1 id, 'secret' ssn", [(1, "***")], [(1, "secret")]
+CASES = "SELECT * FROM (VALUES (1, NULL), (2, 'court')) t(id, held)"
+SHIFTED = "SELECT * FROM (VALUES (1, NULL, NULL), (2, 'court', CAST(NULL AS varchar))) t(id, was_held, held)"
+
+
+@pytest.fixture(scope="module")
+def security(tmp_path_factory) -> Security:
+    return Security(tmp_path_factory.mktemp("security"))
+
+
+@pytest.fixture(scope="module")
+def folders(tmp_path_factory):
+    return tmp_path_factory.mktemp("tables")
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory, security, folders) -> Iterator[Cluster]:
+    folder = tmp_path_factory.mktemp("cluster")
+    (folder / "access.toml").write_text(RULES)
+    catalogs = [f"{name}=warehouse:{folder}/warehouse" for name in ("w", "twin")]
+    with Cluster(folder, folders, **security.cluster_options(access=folder / "access.toml", catalog=catalogs)) as it:
+        root = it.start(2, 1, **security.client_options()).client(**security.client_options())
+        for schema in ("s", "marts", "staging", "published"):
+            root.query(f"CREATE SCHEMA w.{schema}")
+        yield it
+
+
+@pytest.fixture
+def run(cluster, security):
+    """Runs statements as an admin."""
+    root = cluster.client(**security.client_options())
+    return lambda *statements, schema="s": [root.query(sql, catalog="w", schema=schema) for sql in statements]
+
+
+def outcomes_for(name: str):
+    def fixture(cluster, security):
+        client = cluster.client(**security.client_options(name))
+        return lambda sql, schema="s": outcome(client, sql, catalog="w", schema=schema)
+
+    return pytest.fixture(fixture, name=name)
+
+
+_ann, _bob = map(outcomes_for, ("ann", "bob"))
+
+
+def rebuild(run, name: str, select: str) -> None:
+    """As dbt does."""
+    run(f"CREATE TABLE {name}__dbt_tmp AS {select}", f"ALTER TABLE {name} RENAME TO {name}__dbt_backup")
+    run(f"ALTER TABLE {name}__dbt_tmp RENAME TO {name}", f"DROP TABLE {name}__dbt_backup")
+
+
+@pytest.mark.parametrize(
+    ("kind", "names"),
+    [
+        ("TABLE", ["s.masked_1", "marts.masked_1"]),
+        ("TABLE", ["twin.s.masked_2", "twin.marts.masked_2"]),
+        ("TABLE", ["s.masked_3", "staging.bare_3", "published.bare_3"]),
+        ("VIEW", ["s.masked_4", "staging.bare_4", "published.bare_4"]),
+    ],
+)
+def test_a_mask_follows_its_table(run, bob, kind, names):
+    run(f"CREATE {kind} {names[0]} AS {PERSON}")
+    run(*(f"ALTER {kind} {names[n]} RENAME TO {new}" for n, new in enumerate(names[1:])))
+    assert bob(f"TABLE {names[-1]}") == MASKED
+    assert bob(f"DROP {kind} {names[-1]}") == DENIED
+
+
+def test_a_renamed_table_keeps_its_files_closed_and_its_mask_through_a_rebuild(run, bob):
+    run(f"CREATE TABLE masked_5 AS {PERSON}")
+    for catalog in ("w", "twin"):
+        with pytest.raises(QueryFailed, match=DENIED):
+            run(f"ALTER TABLE {catalog}.s.masked_5 RENAME TO bare_5")
+    run("ALTER TABLE masked_5 RENAME TO staging.bare_5", "ALTER TABLE staging.bare_5 RENAME TO published.bare_5")
+    run, bob = (functools.partial(it, schema="published") for it in (run, bob))
+    for sql in ('TABLE "bare_5$files"', 'SELECT "$path" FROM bare_5', "SELECT * FROM bare_5 FOR VERSION AS OF 'main'"):
+        assert bob(sql) == DENIED, sql
+    for _ in range(2):
+        rebuild(run, "bare_5", PERSON)
+        assert bob("TABLE bare_5") == MASKED
+
+
+def test_a_denial_follows_its_table_unless_the_new_rule_accepts_the_old_name(run, bob):
+    for old, new in [("denied", "shown"), ("fixed", "loose"), ("staging.a", "s.a"), ("staging.b", "published.b")]:
+        run(f"CREATE TABLE {old} AS {PERSON}", f"ALTER TABLE {old} RENAME TO {new}")
+    assert [bob(f"TABLE {name}") for name in ("shown", "loose", "a", "published.b")] == [DENIED, BARE, DENIED, BARE]
+    assert bob("INSERT INTO loose VALUES (2, '')") == bob("TRUNCATE TABLE loose") == DENIED
+
+
+def test_a_rebuild_changes_nothing_for_any_reader(run, ann, bob):
+    run(f"CREATE TABLE masked_model AS {PERSON}", f"CREATE TABLE model AS {PERSON}")
+    for select in (PERSON, PERSON, f"{PERSON}, 'new' note"):
+        for name in ("masked_model", "model"):
+            rebuild(run, name, select)
+        assert bob("SELECT id, ssn FROM masked_model") == MASKED
+        assert ann("SELECT id, ssn FROM masked_model") == bob("SELECT id, ssn FROM model") == BARE
+    run("DROP TABLE model", f"CREATE TABLE staging.model AS {PERSON}", "ALTER TABLE staging.model RENAME TO s.model")
+    assert bob("TABLE model") == BARE
+
+
+def test_hidden_and_read_only_columns_stay_so_under_new_names(run, bob):
+    run("CREATE TABLE hidden AS SELECT 1 id, 'secret' ssn, 2 free")
+    run(*(f"ALTER TABLE hidden RENAME COLUMN {old} TO new_{old}" for old in ("id", "ssn", "free")))
+    assert bob("UPDATE hidden SET new_free = 3") == [(1,)]
+    for _ in range(2):
+        assert bob("UPDATE hidden SET new_id = 9") == bob("SELECT new_ssn FROM hidden") == DENIED
+        assert bob("TABLE hidden") == [(1, 3)]
+        assert bob("SELECT count(*) FROM information_schema.columns WHERE table_name = 'hidden'") == [(2,)]
+        rebuild(run, "hidden", "TABLE hidden")
+    run("CREATE OR REPLACE TABLE hidden AS SELECT new_id, new_ssn tax, new_free FROM hidden")
+    assert bob("TABLE hidden") == [(1, 3)]
+
+
+@pytest.mark.parametrize("name", ["note", "vacant", "public_ssn"])
+def test_no_column_is_renamed_into_the_list_of_those_shown(run, bob, name):
+    run(f"CREATE TABLE listed_{name} AS {PERSON}, '' note", f"ALTER TABLE listed_{name} DROP COLUMN note")
+    run(f"ALTER TABLE listed_{name} RENAME COLUMN ssn TO {name}")
+    assert bob(f"TABLE listed_{name}") == [(1,)]
+
+
+def test_a_rule_on_a_view_is_held_against_the_tables_beneath(run, bob):
+    run("CREATE TABLE beneath AS SELECT '' spare, 'secret' ssn, 'court' held")
+    run(*(f"CREATE VIEW {it}_view AS SELECT spare, ssn, held FROM beneath" for it in ("masked", "hidden", "filtered")))
+    run("ALTER TABLE beneath DROP COLUMN spare", "ALTER TABLE beneath ADD COLUMN spare varchar")
+    assert (bob("TABLE masked_view"), bob("TABLE hidden_view")) == ([(None, "***", "court")], [(None, "court")])
+    for change in ("DROP COLUMN spare", "RENAME COLUMN ssn TO spare", "ADD COLUMN ssn varchar"):
+        run(f"ALTER TABLE beneath {change}")
+    assert [bob(f"TABLE {it}_view") for it in ("masked", "hidden", "filtered")] == [DENIED, DENIED, []]
+    run("ALTER TABLE beneath DROP COLUMN held", "ALTER TABLE beneath ADD COLUMN held varchar")
+    assert bob("TABLE filtered_view") == DENIED
+
+
+@pytest.mark.parametrize("way", ["anew", "replaced"])
+def test_a_filter_is_in_doubt_once_a_new_column_stands_in_the_place_of_its_own(cluster, run, ann, bob, way):
+    table = f"filtered_{way}"
+    run(f"CREATE TABLE {table} AS {CASES}", *[f"DROP TABLE {table}"] * (way == "anew"))
+    run(f"CREATE OR REPLACE TABLE {table} AS {SHIFTED}")
+    assert (bob(f"TABLE {table}"), ann(f"SELECT count(*) FROM {table}")) == (DENIED, [(2,)])
+    lines = [line for node in cluster.coordinators for line in node.process.log.read_text().splitlines()]
+    assert any(table in line and "reused_names" in line for line in lines)
+
+
+def test_a_folder_keeps_its_rules_when_it_is_rewritten_or_moved(bob, folders):
+    def read(name: str, **columns: object) -> object:
+        (folders / name).mkdir(exist_ok=True)
+        pq.write_table(pa.table({column: [value] for column, value in columns.items()}), folders / name / "0.parquet")
+        return bob(f"TABLE holdfast.default.{name}")
+
+    assert read("masked", id=1, ssn="secret") == MASKED
+    assert read("masked", id=1, ssn="secret", note="new") == [(1, "***", "new")]
+    (folders / "masked").rename(folders / "moved")
+    assert bob("TABLE holdfast.default.moved") == [(1, "***", "new")]
+    assert read("moved", id=1, tax="secret", note="", ssn="") == DENIED
+    shutil.rmtree(folders / "moved")
+    assert read("unrelated", id=1, ssn="secret") == BARE
+
+
+def test_a_rule_that_goes_by_positions_is_refused_once_they_change(run, bob):
+    run("CREATE TABLE nested AS SELECT CAST(ROW('Oslo', 'secret') AS ROW(city varchar, street varchar)) address")
+    run("CREATE TABLE bans AS SELECT 1 banned", "CREATE TABLE by_star AS SELECT 1 id")
+    assert (bob("TABLE nested"), bob("TABLE by_star")) == ([({"city": "Oslo", "street": None},)], [])
+    run("ALTER TABLE nested ADD COLUMN address.town varchar", "ALTER TABLE nested DROP COLUMN address.city")
+    run("ALTER TABLE bans ADD COLUMN days int", "UPDATE bans SET days = 7", "ALTER TABLE bans DROP COLUMN banned")
+    assert bob("TABLE nested") == bob("TABLE by_star") == DENIED
+
+
+def test_a_filter_reads_all_of_an_invokers_view(run, bob):
+    run("CREATE TABLE holds (id, lawyer) AS VALUES (1, 'bob'), (2, 'ann')", "CREATE TABLE cases (id) AS VALUES 1, 2, 3")
+    run("CREATE VIEW open_holds SECURITY INVOKER AS SELECT id FROM holds")
+    assert (bob("TABLE cases"), bob("TABLE open_holds")) == ([(3,)], [(1,)])
+
+
+def test_paths_stay_closed_once_the_hidden_column_is_dropped(run, bob):
+    run(f"CREATE TABLE hidden_once AS {PERSON}", "ALTER TABLE hidden_once DROP COLUMN ssn")
+    assert (bob("TABLE hidden_once"), bob('SELECT "$path" FROM hidden_once')) == ([(1,)], DENIED)
+
+
+def test_another_engine_renames_a_table_that_no_statement_has_met(cluster_with_users, security, iceberg_rest, tmp_path):
+    other, rows = iceberg_rest.pyiceberg(), pa.table({"id": [1], "ssn": ["secret"], "pay": [9]})
+    other.create_namespace("unmet")
+    other.create_table("unmet.people", rows.schema).append(rows)
+    rule = """schema = "unmet", table = "people", hidden_columns = ["pay"], masks = { ssn = "'***'" }"""
+    (tmp_path / "access.toml").write_text(f"rule = [{{ {rule}, allow = ['read'] }}, {{ allow = ['read'] }}]")
+    cluster = cluster_with_users(
+        coordinator={"access": tmp_path / "access.toml", "catalog": f"lake={iceberg_rest.url}"}
+    )
+    wait_until(lambda: any(cluster.folder.glob("ledger/bound-name/*")), "the binding")
+    with other.rename_table("unmet.people", "unmet.staff").update_schema() as schema:
+        schema.rename_column("pay", "wage")
+    assert cluster.client(token=security.tokens["bob"]).query("TABLE lake.unmet.staff").rows == MASKED
