@@ -48,6 +48,8 @@ table from which somebody has deleted files, where the smaller answer is right. 
 the move pauses. Its `numFiles` is a statistic, which goes stale when files are added or removed by hand. The expected failure asked a reader to tell two
 equal states apart, and was deleted.
 
+It is [an open bug](bugs/tables-hive-table-that-is-being-moved.md) again, and mended where `numFiles` turned out to be reliable.
+
 ## The precision of timestamps
 Trino reads a Hive `timestamp` with three digits by default, and we with six, so keys hashed from its text differed. Taking Trino's default would have changed
 existing programs' answers and dropped digits, so `timestamp-precision` is an option of the URL, and unset it changes nothing.

@@ -57,6 +57,21 @@ def test_a_result_of_many_pages_becomes_one_parquet_file(cluster, tmp_path):
     assert "one query" in run(cluster, "sql", "--format", "parquet", "-c", "SELECT 1; SELECT 2", code=1)
 
 
+def test_a_parquet_file_has_the_types_and_values_of_the_result(new_cluster, tables):
+    cluster = new_cluster(tables).start(1, 1)
+    sql = """SELECT id, at, ARRAY[CAST(ROW(id, at) AS row("An id" uuid, at timestamp(6) with time zone))] nested,
+        MAP(ARRAY[1], ARRAY[at]) m
+        FROM (VALUES (UUID '12151fd2-7586-11e9-8f9e-2a86e4085a59', 'Asia/Tokyo'), (NULL, NULL)) t(id, zone),
+        LATERAL (SELECT at_timezone(TIMESTAMP '2024-01-01 12:00:00.000001 UTC', zone) at)"""
+    (tables / "t").mkdir()
+    with (tables / "t/0.parquet").open("wb") as file:
+        subprocess.run(command(cluster, "sql", "--format", "parquet", "-c", sql), stdout=file, check=True, timeout=120)
+    shown = """SELECT typeof(id), typeof(at), typeof(m), id, to_unixtime(at), nested[1]."An id",
+        to_unixtime(nested[1].at), to_unixtime(m[1]) FROM {} ORDER BY id"""
+    assert cluster.client().query(shown.format("t")).rows == cluster.client().query(shown.format(f"({sql})")).rows
+    assert "ipaddress" in run(cluster, "sql", "--format", "parquet", "-c", "SELECT IPADDRESS '::1' a", code=1)
+
+
 def test_the_catalog_and_the_user_can_be_given(cluster, monkeypatch):
     ask = ["sql", "--format", "csv", "-c", "SELECT current_catalog c, current_user u"]
     assert run(cluster, *ask, "--catalog", "system", "--user", "ann") == "c,u\nsystem,ann\n"

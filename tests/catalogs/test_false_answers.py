@@ -17,7 +17,7 @@ import pytest
 import requests
 from pyiceberg.catalog.glue import GlueCatalog
 
-from harness import Client, QueryFailed
+from harness import Client, QueryFailed, wait_until
 from harness.known_issues import Submission
 from harness.services import emulators
 from harness.services.gateway import Answer, Gateway, Request
@@ -251,3 +251,32 @@ def test_a_list_of_queries_that_lacks_a_live_one_says_so(moto, new_cluster, tabl
     assert listed() == (False, [])
     gateway.clear()
     assert listed() == (True, [id])
+
+
+def test_a_managed_table_that_is_half_way_through_a_move_is_not_read(moto, new_cluster):
+    endpoint, _, s3, glue = moto
+    for n in range(4):
+        s3.put_object(Bucket="lake", Key=f"t/{n}.parquet", Body=parquet(1))
+
+    def write(name: str) -> int:
+        s3.put_object(Bucket="lake", Key=f"t/{name}", Body=b"")
+        return int(s3.head_object(Bucket="lake", Key=f"t/{name}")["LastModified"].timestamp())
+
+    counts = {"numFiles": "4", "transient_lastDdlTime": str(counted_at := write("_SUCCESS"))}
+    table = {"Name": "t", "TableType": "MANAGED_TABLE", "Parameters": counts}
+    glue.create_table(
+        DatabaseName="db", TableInput=table | {"StorageDescriptor": PARQUET | {"Location": "s3://lake/t"}}
+    )
+    settings = {"catalog": f"glue=glue://us-east-1?endpoint={endpoint}"}
+    cluster, sql = (
+        new_cluster(None, env=s3_env(endpoint), coordinator=settings).start(1, 1),
+        "SELECT sum(n) FROM glue.db.t",
+    )
+    assert once(cluster, sql) == [(4,)]
+    for n in range(4):
+        s3.delete_object(Bucket="lake", Key=f"t/{n}.parquet")
+        assert once(cluster, sql) == "SNAPSHOT_GONE"
+    # A job that overwrites the folder does not tell the metastore.
+    s3.put_object(Bucket="lake", Key="t/new.parquet", Body=parquet(7))
+    wait_until(lambda: write("_SUCCESS") > counted_at, "the next second", interval=0.3)
+    assert once(cluster, sql) == [(7,)]

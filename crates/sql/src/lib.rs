@@ -20,7 +20,7 @@ mod tables;
 
 pub use analyze::{Analyzed, Pinned, analyze, analyze_pinned, check_write, pin_statement};
 use holdfast_functions::classify;
-pub use holdfast_functions::{CATALOG, SCHEMA};
+pub use holdfast_functions::{CATALOG, SCHEMA, Type};
 pub use metadata::{check_schema, function_reference};
 pub use optimize::{Capacity, estimate_rows};
 pub use pin::is_own;

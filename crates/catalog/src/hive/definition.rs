@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::TimeUnit;
 use holdfast_tables::error::{Result, unsupported};
+use object_store::ListResult;
 use serde_json::Value;
 
 use super::Partitions;
@@ -101,6 +102,21 @@ impl Description {
             root = root.rsplit_once('/').map_or("", |(parent, _)| parent);
         }
         root
+    }
+
+    /// How many files the metastore has counted in a managed table without partitions, if `listing` of its folder has fewer and
+    /// nothing newer. A bucket is moved file by file, so that is how a rename looks half-way. The counts of partitions prove
+    /// nothing, since Spark leaves them stale.
+    pub fn unmet_count_of_files(&self, listing: &ListResult) -> Option<i64> {
+        let number = |name: &str| self.parameters.get(name)?.parse::<i64>().ok();
+        let (counted, counted_at_s) = (number("numFiles")?, number("transient_lastDdlTime")?);
+        let is_reliable = self.kind == "MANAGED_TABLE"
+            && self.partition_columns.is_empty()
+            && listing.common_prefixes.is_empty()
+            && listing.objects.iter().all(|it| it.last_modified.timestamp() <= counted_at_s);
+        let names = listing.objects.iter().filter_map(|it| it.location.filename());
+        let found = names.filter(|name| !name.starts_with(['.', '_'])).count();
+        (is_reliable && (found as i64) < counted).then_some(counted)
     }
 
     /// Each of these may look like a folder of Parquet files, and would give wrong rows if it were read as one.

@@ -216,6 +216,14 @@ impl HiveSnapshot {
         if children.objects.is_empty() && children.common_prefixes.is_empty() && storage.is_file(&location).await? {
             return Err(unsupported(format!("the location of {name} is the file {location}, and must be a folder")));
         }
+        if let Some(count) =
+            self.table.description.unmet_count_of_files(&children).filter(|_| location.volume != Volume::Disk)
+        {
+            let message = format!(
+                "{name} lacks some of its {count} files, as if it were being moved; if they were deleted, have Hive or Spark ANALYZE it"
+            );
+            return Err(QueryError::new(ErrorCode::SnapshotGone, message));
+        }
         let mut files =
             folder::data_files(storage, &location, children, self.table.options.recursive != Some(false)).await?;
         if let Some(log) = log {

@@ -49,6 +49,7 @@ pub struct Submission {
 pub struct Status {
     pub state: QueryState,
     pub owner: Option<String>,
+    pub columns: Option<Vec<Column>>,
     pub pages: u64,
     pub acknowledged: Option<u64>,
     pub error: Option<ErrorBody>,

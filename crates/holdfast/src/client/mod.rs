@@ -5,6 +5,7 @@ mod complete;
 pub mod format;
 mod names;
 mod parquet;
+mod parquet_types;
 pub mod progress;
 mod screen;
 mod session;

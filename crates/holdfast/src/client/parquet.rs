@@ -4,16 +4,18 @@ use std::io::{Write, stdout};
 use std::sync::Arc;
 
 use anyhow::Context;
-use arrow::array::RecordBatch;
-use arrow::datatypes::{Schema, SchemaRef};
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::datatypes::{Field, Schema, SchemaRef};
 use arrow::ipc::reader::StreamReader;
 use holdfast_protocol::QueryId;
 use parquet::arrow::ArrowWriter;
+use parquet::arrow::arrow_writer::ArrowWriterOptions;
 use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
 
 use super::api::Api;
 use super::format::distinct_names;
+use super::parquet_types::{ColumnTypes, parquet_schema};
 
 /// A row group is held in memory until it is written.
 const ROW_GROUP_BYTES: usize = 128 << 20;
@@ -24,14 +26,17 @@ const ROW_GROUP_BYTES: usize = 128 << 20;
 /// the whole file again.
 pub async fn write(api: &Api, id: &QueryId, first: u64) -> anyhow::Result<usize> {
     let (mut page, mut is_last) = api.arrow_page(id, first).await?;
-    let schema = with_distinct_names(&StreamReader::try_new(&page[..], None)?.schema());
+    let columns = api.status(id).await?.columns.unwrap_or_default();
+    let (types, sent) = (ColumnTypes::of(&columns)?, StreamReader::try_new(&page[..], None)?.schema());
+    let schema = with_distinct_names(&sent, &types.convert(&RecordBatch::new_empty(sent.clone()))?);
     let properties = WriterProperties::builder().set_compression(Compression::ZSTD(Default::default())).build();
-    let mut writer = ArrowWriter::try_new(stdout(), schema.clone(), Some(properties))
-        .context("Parquet has no type for one of the columns; cast it to varchar")?;
+    let stored = parquet_schema(&schema).context("Parquet has no type for one of the columns; cast it to varchar")?;
+    let options = ArrowWriterOptions::new().with_properties(properties).with_parquet_schema(stored);
+    let mut writer = ArrowWriter::try_new_with_options(stdout(), schema.clone(), options)?;
     let (mut number, mut rows) = (first, 0);
     loop {
         for batch in StreamReader::try_new(&page[..], None)? {
-            let batch = RecordBatch::try_new(schema.clone(), batch?.columns().to_vec())?;
+            let batch = RecordBatch::try_new(schema.clone(), types.convert(&batch?)?)?;
             rows += batch.num_rows();
             writer.write(&batch)?;
         }
@@ -49,8 +54,11 @@ pub async fn write(api: &Api, id: &QueryId, first: u64) -> anyhow::Result<usize>
     Ok(rows)
 }
 
-fn with_distinct_names(schema: &Schema) -> SchemaRef {
+/// The fields get the types of `converted`.
+fn with_distinct_names(schema: &Schema, converted: &[ArrayRef]) -> SchemaRef {
     let names = distinct_names(schema.fields().iter().map(|field| field.name()));
-    let fields = schema.fields().iter().zip(names).map(|(field, name)| field.as_ref().clone().with_name(name));
+    let fields = schema.fields().iter().zip(names).zip(converted);
+    let fields =
+        fields.map(|((field, name), values)| Field::new(name, values.data_type().clone(), field.is_nullable()));
     Arc::new(Schema::new(Vec::from_iter(fields)))
 }
