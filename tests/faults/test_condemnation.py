@@ -2,7 +2,6 @@
 
 import contextlib
 import shutil
-import time
 from pathlib import Path
 
 import pytest
@@ -137,8 +136,8 @@ def test_a_coordinator_that_slept_through_a_restore_writes_nothing_to_the_ledger
 
         kill_all(cluster)
         while_stopped(shutil.copytree)
-        cluster.start(1, 1)
-        for _ in range(30):
+        at_start = sequence_in_store(cluster.start(1, 1))
+        while sequence_in_store(cluster) < at_start + 3:
             cluster.client().query("SELECT random()")
         [sleeper], [worker] = cluster.coordinators, cluster.workers
         sleeper.vanish(), worker.kill()
@@ -157,11 +156,9 @@ def test_an_etcd_that_is_full_is_still_compacted(new_cluster, tables, tmp_path):
         [member] = etcd.members
         for n in range(4):
             etcd.control("put", f"/spare/{n}", "x")
-        new_cluster(tables, ledger=etcd.url, coordinator={"sweep_seconds": 2}).start(1, 0)
+        new_cluster(tables, ledger=etcd.url, coordinator={"sweep_seconds": 10}).start(1, 0)
         alarm = {"action": "ACTIVATE", "alarm": "NOSPACE", "memberID": member.status()["header"]["member_id"]}
         assert Connections().request("POST", member.url, "/v3/maintenance/alarm", alarm).status == 200
-        # The ledger's clock runs on for 2 s, and so may one more sweep.
-        time.sleep(5)
         revision = member.status()["header"]["revision"]
         for n in range(4):
             assert etcd.control("del", f"/spare/{n}") == "1\n"
