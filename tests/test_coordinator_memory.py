@@ -92,15 +92,29 @@ def test_orphans_are_claimed_as_room_becomes_free(new_cluster, tables):
     assert [len(client.result(query).rows) for query in queries] == [10] * 24
 
 
-def test_an_orphan_for_which_no_room_becomes_free_fails_and_may_be_sent_again(new_cluster, tables):
+def test_an_orphan_waits_for_a_coordinator_with_room(new_cluster, tables):
+    cluster = new_cluster(tables, coordinator={"live_query_memory": "16MiB"}).start(1, 0)
+    query, *_ = fill(cluster.urls()[0])
+    cluster.coordinators[0].kill()
+    peer = cluster.add_coordinator(live_query_memory="1MiB", stall_seconds=1)
+    wait_until(lambda: "no room for an orphan" in peer.process.log.read_text(), "the peer's refusal")
+    assert not happens(lambda: cluster.client().status(query)["error"], 8)
+
+    cluster.add_coordinator(live_query_memory="64MiB")
+    cluster.add_worker()
+
+    assert len(cluster.client().result(query).rows) == 10
+
+
+def test_an_orphan_for_which_no_room_becomes_free_fails_at_its_time_limit(new_cluster, tables):
     cluster = new_cluster(tables, coordinator={"live_query_memory": "16MiB"}).start(1, 0)
     query, *_ = fill(cluster.urls()[0])
     cluster.coordinators[0].kill()
 
-    cluster.add_coordinator(live_query_memory="1MiB", stall_seconds=1)
+    cluster.add_coordinator(live_query_memory="1MiB", time_limit_seconds=1)
 
     error = cluster.client().wait_ended(query)["error"]
-    assert (error["code"], error["retryable"]) == ("OUT_OF_MEMORY", True)
+    assert error["code"] == "EXCEEDED_TIME_LIMIT" and "--live-query-memory" in error["message"]
 
 
 def test_a_query_for_which_no_peer_has_room_stays_with_its_owner_during_a_notice(new_cluster, tables):

@@ -1,5 +1,5 @@
 # A worker that returns after being declared dead can hold unneeded task outputs for a while, which wastes space
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Found by** the simulator, in seed 1080007538.
 
@@ -9,6 +9,6 @@ That breaks `rebuilds`. The query had been restarted, so the task had to run aga
 **Cause.** Only the first `Welcome` after a burial says `expelled`, and it was lost. `Fleet::greet` takes the next `Hello` for a resumed session, and the owner
 does not ask about a query that it believes is not there. The worker treats what it holds as an orphan's, until the query ends or `orphan_timeout` has passed.
 
-**Fix.** None was tried. `expelled` should be repeated until the worker has answered a session that began with it. What was launched in between must then be made again.
+**Fix.** Each `Welcome` says `expelled` until the worker has sent an inventory. That also shows what it has dropped of the launches in between.
 
-**Test.** `crates/scheduler/tests/known_issues.rs::a_worker_is_told_again_that_it_is_expelled_if_it_may_not_have_heard`
+**Test.** `crates/scheduler/tests/expulsions.rs`

@@ -1,5 +1,5 @@
 # An accepted query fails with `OUT_OF_MEMORY` if its coordinator is lost and no other has the memory to take it over
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Found by** a reviewer of the documents.
 
@@ -7,9 +7,7 @@ Kind: promise. State: open.
 
 **Cause.** A coordinator claims only what fits its `--live-query-memory`. Nothing at acceptance keeps room for the loss of all its peers.
 
-**Fix.** None keeps every promise. To claim it regardless is what `6e38e5b` did, and that [ended one coordinator after another](security-18-texts-of-live-queries.md).
-To leave it waiting means that it may never end, for only an owner holds it to its time limit. Room that is kept at acceptance does not help once the coordinator that kept it is lost too.
+**Fix.** It waits for room until its time limit, to which the coordinator that has no room holds it. To claim it regardless is what `6e38e5b` did, and that [ended one coordinator after another](security-18-texts-of-live-queries.md).
+A statement without rows that is committing is still settled after `--stall-seconds`, which needs no room, since others may wait for its names.
 
-**Workaround.** Start another coordinator within `--stall-seconds`, or submit the query again.
-
-**Test.** `tests/known_issues/test_orphans.py::test_an_accepted_query_waits_for_a_coordinator_with_room`
+**Test.** `tests/test_coordinator_memory.py::test_an_orphan_waits_for_a_coordinator_with_room`

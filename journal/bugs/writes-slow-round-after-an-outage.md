@@ -1,5 +1,5 @@
 # After an outage of the catalog, a write can wait for minutes if only some coordinators reach it again
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Found by** the simulator, with a script made from [a failing seed](promises-offers-pass-over-a-peer.md).
 
@@ -8,9 +8,8 @@ Kind: promise. State: open.
 **Cause.** A write that is stuck [goes round the coordinators](promises-21-cut-off-owner-keeps-commit.md). Each owner's patience doubles with each round, up to 384 s,
 and a peer that has recovered cannot say so.
 
-**Fix.** We tried a patience of 12 s at most. The test then passes, but in an outage that all share a write changes hands 28 times in five minutes,
-where `all-coordinators-cut-off.txt` allows 20, and never slows down. So that was undone. A fix needs a sign that a peer reaches the catalog again.
+**Fix.** After the first round, each owner's patience is a fifteenth of `--stall-seconds`, from 3 to 20 s.
+To double it up to 12 s, or up to 20 s, made a write change hands 28 or 22 times in an outage that all share, where `all-coordinators-cut-off.txt` allows 20.
+A plain 20 s let a cut-off owner use up a short `--stall-seconds` by itself.
 
-**Workaround.** Stop the coordinators that are still cut off.
-
-**Test.** `crates/simulator/tests/known_issues.rs::a_write_soon_comes_to_the_only_coordinator_that_has_the_catalog_back`
+**Test.** `crates/simulator/scenarios/one-coordinator-recovers.txt`

@@ -131,3 +131,21 @@ def test_a_peer_commits_for_an_owner_that_alone_may_not_write_a_warehouse(new_cl
         status = client.wait_ended(client.submit(statement)["id"])
 
         assert (status["state"], status["stats"]["takeovers"]) == ("complete", 1)
+
+
+def test_the_queue_of_an_owner_that_has_lost_the_store_moves_too(new_cluster, tables, s3, services, proxy):
+    settings = {"catalog": f"w=warehouse:{s3.new_url()}", **PATIENT}
+    cluster = new_cluster(tables, **services, worker_env=s3.env, coordinator=settings)
+    client = Client([cluster.add_coordinator().url])
+    cluster.env["coordinator"] = proxy.env
+    owner, worker = cluster.add_coordinator(max_running_adhoc=1), cluster.add_worker()
+    cluster.wait_ready()
+    client.query("CREATE TABLE w.default.t AS SELECT 1 AS a")
+    worker.kill()
+    queries = [Client([owner.url]).submit("INSERT INTO w.default.t VALUES 2")["id"] for _ in range(12)]
+
+    proxy.set(refuse=True)
+    cluster.add_worker()
+
+    assert [client.wait_ended(query)["state"] for query in queries] == ["complete"] * 12
+    assert owner.events("write_prepared") <= 6

@@ -248,6 +248,23 @@ def test_a_gateway_that_lets_no_change_through_holds_up_no_statement(lake):
     assert lake.contents() == {"t": [1, 2]}
 
 
+def test_the_wait_for_an_unanswered_request_adds_up_over_owners(tmp_path, iceberg_rest):
+    with lake_cluster(tmp_path / "cluster", iceberg_rest.url, stall_seconds=10) as own:
+        lake = Lake(*own, iceberg_rest.pyiceberg())
+        lake.direct(table(1))
+        kept, query = lake.keep(RENAME), lake.submit("ALTER TABLE t RENAME TO u")
+        wait_until(lambda: kept, "the request")
+
+        for _ in range(12):
+            lake.cluster.coordinators[0].kill()
+            owner, client = lake.cluster.add_coordinator(), lake.cluster.client()
+            client.wait_for(query, lambda status, owner=owner: status["error"] or status["owner"] == owner.id)
+            if happens(lambda client=client: client.status(query)["error"], 4):
+                break
+
+        assert (client.status(query)["error"] or {}).get("code") == "COMMIT_UNKNOWN"
+
+
 def test_a_create_that_fails_in_doubt_has_shut_its_request_out(lake):
     late = lake.keep(PUBLISH, lambda: lake.direct(table(2)))
     assert lake.run(table(1)) == "ALREADY_EXISTS"

@@ -29,7 +29,7 @@ def test_saved_outputs_outlast_a_store_that_has_names_and_no_data(
             volume.signal(signal.SIGSTOP)
         scan.holder.kill()
         proxy.release()
-        has_lost = happens(lambda: cluster.coordinators[0].events("store_copy_lost"), 30)
+        has_lost = happens(lambda: cluster.coordinators[0].events("store_copy_lost"), 40)
         for volume in s3.volumes:
             volume.signal(signal.SIGCONT)
         scan.finish(tpch_oracle)

@@ -203,7 +203,7 @@ def test_a_committing_write_that_no_successor_has_room_for_ends_as_its_table_say
     catch.wait()
     owner.kill()
 
-    cluster.add_coordinator(live_query_memory="2MiB", stall_seconds=1)
+    cluster.add_coordinator(live_query_memory="2MiB", stall_seconds=1, time_limit_seconds=1)
 
     status = cluster.client().wait_ended("q")
     catch.release()

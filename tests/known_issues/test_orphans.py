@@ -11,18 +11,6 @@ SHORT = "SELECT value FROM range(10)"
 COMMENT = f"/*{' ' * 1_000_000}*/"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/promises-orphan-without-room-is-shed.md")
-def test_an_accepted_query_waits_for_a_coordinator_with_room(new_cluster, tables):
-    with scene():
-        cluster = new_cluster(tables).start(1, 0)
-        query = cluster.client().submit(SHORT + COMMENT)["id"]
-        cluster.coordinators[0].kill()
-        peer = cluster.add_coordinator(live_query_memory="1MiB", stall_seconds=1)
-        wait_until(lambda: "no room for an orphan" in peer.process.log.read_text(), "the peer's refusal")
-
-    assert not happens(lambda: cluster.client().status(query)["error"], 60)
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/promises-unclaimed-query-is-not-counted.md")
 def test_a_running_query_that_nobody_has_claimed_counts_against_the_limit(new_cluster, tables, tmp_path):
     def held_back() -> str | None:

@@ -129,7 +129,8 @@ async fn completion(service: &QueryService, log: &QueryLog) -> Result<Option<Vec
     service.completion_from_catalog(log, BRIEF_LOOK + extra).await
 }
 
-/// An orphan that does not fit is left to the peers, or until it does. After `patience` it fails.
+/// An orphan that does not fit is left to the peers, or until it does. It fails only at its time limit. But a
+/// statement without rows that is committing is settled after `patience`, since others may wait for its names.
 async fn take_over(service: &QueryService, log: Arc<QueryLog>, patience: Duration) -> Result<(), LedgerError> {
     if let Some(ending) = completion(service, &log).await.transpose() {
         return Executor { service, log: Mutex::new(QueryLog::clone(&log)) }.end(ending).await;
@@ -148,11 +149,25 @@ async fn take_over(service: &QueryService, log: Arc<QueryLog>, patience: Duratio
     let first = refused.map_or_else(Instant::now, |refused| refused.first);
     let refused = Refused { user: user.clone(), size, epoch: log.epoch, first, last: Instant::now() };
     service.too_large.0.insert(query.clone(), refused);
-    if first.elapsed() > patience && !is_still_run(service, &log) {
-        let message = "the query's coordinator has gone, and no other has room for it in --live-query-memory";
-        fail(service, &log, QueryError::new(ErrorCode::OutOfMemory, message)).await?;
+    let is_over = match log.acceptance.change.as_ref().filter(|_| log.is_committing()) {
+        Some(change) => first.elapsed() > patience && (!change.has_rows || has_passed_time_limit(service, &log)),
+        None => has_passed_time_limit(service, &log),
+    };
+    if is_over && !is_still_run(service, &log) {
+        // No limit applies to a write that is committing.
+        let code = if log.is_committing() { ErrorCode::OutOfMemory } else { ErrorCode::ExceededTimeLimit };
+        let message = "the query's coordinator has gone, and in the time that it may take no other has had room for it in --live-query-memory";
+        fail(service, &log, QueryError::new(code, message)).await?;
     }
     Ok(())
+}
+
+fn has_passed_time_limit(service: &QueryService, log: &QueryLog) -> bool {
+    let context = &log.acceptance.context;
+    let executed_by_ms = log.stats.admitted_ms.zip(context.limits.execution_ms).map(|(at, ms)| at.saturating_add(ms));
+    let own = context.limits.run_ms.into_iter().chain(executed_by_ms).map(Duration::from_millis);
+    let limit = own.fold(Duration::from_secs(service.settings.time_limit_seconds), Duration::min);
+    context.ledger_time_us < service.ledger.clock().us_before(limit)
 }
 
 /// Whether the query's owner is only leaving, or has only offered it, and so still runs it.

@@ -311,6 +311,7 @@ pub fn shrink(log: &QueryLog) -> QueryLog {
         used: BTreeMap::new(),
         crashed_owners: 0,
         reprieve: None,
+        waited: Default::default(),
         segments,
         ending: log.ending.clone(),
         ..*log

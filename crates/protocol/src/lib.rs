@@ -32,7 +32,7 @@ pub use limits::{Concurrency, Limits};
 pub use lock::Lock;
 pub use log::{
     Acceptance, Access, Change, Choice, Clearance, Ending, Entry, Origin, Outcome, PageAddress, PageLookup, QueryLog,
-    Record, Release, Reprieve, Segment, Usage,
+    Record, Release, Reprieve, Segment, Usage, Waited,
 };
 pub use message::{
     Envelope, Failure, Hold, Holder, Holding, Launch, Load, Miss, MissReason, OutputLocation, Risk, Saving,

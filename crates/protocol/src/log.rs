@@ -46,6 +46,8 @@ pub enum Entry {
     Reprieved(Reprieve),
     /// The task that was reprieved has succeeded.
     Acquitted,
+    /// It replaces any earlier one.
+    Waited(Waited),
     /// Each replaces any earlier one of its stage.
     Used(Vec<Usage>),
     Published(Vec<Segment>),
@@ -193,6 +195,18 @@ pub struct Reprieve {
     pub age_ms: u64,
 }
 
+/// How much of its limited waits a query has used up, so that a new owner does not begin them afresh.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Waited {
+    /// In trouble, and without progress.
+    pub stalled_ms: u64,
+    pub without_workers_ms: u64,
+    /// Since its commit was first tried,
+    pub committing_ms: u64,
+    /// and of that, between tries that gave no verdict.
+    pub put_off_ms: u64,
+}
+
 /// The pages of one task of the result stage. They take the next free page numbers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Segment {
@@ -248,6 +262,7 @@ pub struct QueryLog {
     pub used: BTreeMap<StageId, Usage>,
     pub crashed_owners: u32,
     pub reprieve: Option<Reprieve>,
+    pub waited: Waited,
     /// Each with the number of its first page.
     pub segments: Vec<(u64, Segment)>,
     /// See [`Entry::Prepared`], [`Entry::Noted`] and [`Entry::Withdrawn`].
@@ -298,6 +313,7 @@ impl QueryLog {
             used: BTreeMap::new(),
             crashed_owners: 0,
             reprieve: None,
+            waited: Waited::default(),
             segments: Vec::new(),
             prepared: None,
             note: Bytes::new(),
@@ -344,6 +360,7 @@ impl QueryLog {
             Entry::Used(usages) => self.used.extend(usages.iter().map(|usage| (usage.stage, *usage))),
             Entry::Reprieved(reprieve) => self.reprieve = Some(*reprieve),
             Entry::Acquitted => self.reprieve = None,
+            Entry::Waited(waited) => self.waited = *waited,
             Entry::CrashedOwner => self.crashed_owners += 1,
             Entry::Published(segments) => {
                 for segment in segments {

@@ -14,13 +14,6 @@ fn a_worker_is_set_aside_though_its_hanging_queries_end_soon() {
     }
 }
 
-/// `journal/bugs/writes-slow-round-after-an-outage.md`
-#[test]
-#[should_panic(expected = "NoStarvation")]
-fn a_write_soon_comes_to_the_only_coordinator_that_has_the_catalog_back() {
-    play(include_str!("../known_issues/one-coordinator-recovers.txt"));
-}
-
 /// `journal/bugs/promises-takeover-misses-recent-usage.md`
 #[test]
 #[should_panic(expected = "'expect reported_scan_mib = 2'")]

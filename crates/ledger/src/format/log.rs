@@ -39,7 +39,7 @@ impl Field<Record> for live::Record {
 
 #[derive(Clone, PartialEq, Message)]
 struct Entry {
-    #[prost(oneof = "Kind", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 20, 25, 31, 32, 33")]
+    #[prost(oneof = "Kind", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 20, 25, 31, 32, 33, 40")]
     kind: Option<Kind>,
 }
 
@@ -80,6 +80,8 @@ enum Kind {
     Reprieved(Reprieve),
     #[prost(message, tag = "33")]
     Acquitted(()),
+    #[prost(message, tag = "40")]
+    Waited(Waited),
 }
 
 impl Field<Kind> for live::Entry {
@@ -99,6 +101,7 @@ impl Field<Kind> for live::Entry {
             Self::Used(usages) => Kind::Used(Usages { usages: usages.store() }),
             Self::Reprieved(reprieve) => Kind::Reprieved(reprieve.store()),
             Self::Acquitted => Kind::Acquitted(()),
+            Self::Waited(waited) => Kind::Waited(waited.store()),
             Self::CrashedOwner => Kind::CrashedOwner(()),
             Self::Progress(stats) => Kind::Progress(stats.store()),
             Self::Ended(ending) => Kind::Ended(ending.store()),
@@ -121,6 +124,7 @@ impl Field<Kind> for live::Entry {
             Kind::Used(Usages { usages }) => Self::Used(Field::load(usages)?),
             Kind::Reprieved(reprieve) => Self::Reprieved(Field::load(reprieve)?),
             Kind::Acquitted(()) => Self::Acquitted,
+            Kind::Waited(waited) => Self::Waited(Field::load(waited)?),
             Kind::CrashedOwner(()) => Self::CrashedOwner,
             Kind::Progress(stats) => Self::Progress(Field::load(stats)?),
             Kind::Ended(ending) => Self::Ended(Field::load(ending)?),
@@ -249,6 +253,13 @@ struct Usages {
 message!(Reprieve for live::Reprieve {
     attempt: AttemptId = (message, required, tag = "1"),
     age_ms: u64 = (uint64, tag = "2"),
+});
+
+message!(Waited for live::Waited {
+    stalled_ms: u64 = (uint64, tag = "1"),
+    without_workers_ms: u64 = (uint64, tag = "2"),
+    committing_ms: u64 = (uint64, tag = "3"),
+    put_off_ms: u64 = (uint64, tag = "4"),
 });
 
 message!(Usage for live::Usage {
@@ -386,6 +397,7 @@ impl Field<RetiredLog> for live::QueryLog {
             used: BTreeMap::new(),
             crashed_owners: 0,
             reprieve: None,
+            waited: live::Waited::default(),
             segments: numbered.collect(),
             prepared: Field::load(stored.prepared.map(|prepared| prepared.segments))?,
             withdrawn: stored.withdrawn,

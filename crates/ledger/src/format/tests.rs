@@ -176,6 +176,10 @@ fn records_read_as_they_were_written() {
         }])),
     );
     check("reprieved", record(Entry::Reprieved(Reprieve { attempt: attempt(), age_ms: 7 })));
+    check(
+        "waited",
+        record(Entry::Waited(Waited { stalled_ms: 1, without_workers_ms: 2, committing_ms: 3, put_off_ms: 4 })),
+    );
     check("acquitted", record(Entry::Acquitted));
     check("crashed_owner", record(Entry::CrashedOwner));
     check("complete", ended(Outcome::Complete));

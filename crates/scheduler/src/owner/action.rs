@@ -50,7 +50,7 @@ pub enum AppendOutcome {
 pub struct CommitProgress {
     /// Whether an earlier try may have succeeded, or may yet.
     pub in_doubt: bool,
-    /// How long it has been tried. This starts again from zero if its owner dies.
+    /// How long it has been tried, under all its owners. The last moments of one that dies may be missing.
     pub lasted: std::time::Duration,
     /// Whether it has been tried for as long as a query may stall.
     pub is_overdue: bool,

@@ -202,6 +202,11 @@ impl Admission {
         self.running.contains(query)
     }
 
+    /// Returns the queries that wait for a place.
+    pub fn queue(&self) -> impl Iterator<Item = &QueryId> {
+        self.users.values().flat_map(|user| &user.waiting).map(|(query, _)| query)
+    }
+
     pub fn running(&self) -> usize {
         self.running.len()
     }

@@ -45,6 +45,8 @@ struct Member {
     /// Why it is set aside, if it is.
     sickness: Option<Sickness>,
     gone_since: Option<Time>,
+    /// It has come back from the dead, and has yet to show that it has heard of its expulsion.
+    is_expelled: bool,
     occupancy: Occupancy,
     answered_round: u64,
     /// What has come so far of an inventory, in this session.
@@ -93,6 +95,7 @@ impl Fleet {
         let Received::Next(()) = session.unwrap(hello) else { return None };
         self.disconnect(id);
         let before = self.members.remove(&id).filter(|_| arrival == Arrival::Resumed);
+        let is_expelled = arrival == Arrival::Expelled || before.as_ref().is_some_and(|before| before.is_expelled);
         let member = Member {
             info,
             newest_session: session.id,
@@ -103,12 +106,13 @@ impl Fleet {
             draining: before.as_ref().is_some_and(|before| before.draining),
             sickness: before.as_ref().and_then(|before| before.sickness.clone()),
             gone_since: None,
+            is_expelled,
             occupancy: before.map(|before| before.occupancy).unwrap_or_default(),
             answered_round: 0,
             inventory: BTreeMap::new(),
         };
         self.members.insert(id, member);
-        self.send(id, ToWorker::Welcome { expelled: arrival == Arrival::Expelled });
+        self.send(id, ToWorker::Welcome { expelled: is_expelled });
         self.reindex(id);
         Some(arrival)
     }
@@ -318,8 +322,9 @@ impl Fleet {
         self.members.get_mut(&id).map(|member| std::mem::take(&mut member.inventory)).unwrap_or_default()
     }
 
+    /// The request came after the session's `Welcome`, so the worker has had that too.
     pub fn answered(&mut self, id: NodeId, round: u64) {
-        self.update(id, |member| member.answered_round = member.answered_round.max(round));
+        self.update(id, |it| (it.answered_round, it.is_expelled) = (it.answered_round.max(round), false));
     }
 
     /// Whether every worker has answered this round of requests for inventories, other than those that have been silent for `silence`.

@@ -18,6 +18,10 @@ const MAX_RUNNING_DASHBOARDS: usize = 4096;
 const UNKNOWN_WORK_US: u64 = 100_000;
 /// In one heartbeat. The others follow as these are taken.
 const MOST_OFFERS: usize = 256;
+/// The queue is offered too if one in so many places is held by a query that is offered,
+const STUCK_PARTS: usize = 4;
+/// and for this long afterwards, since peers take those within a second or two.
+const QUEUE_OFFERED_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Refusal {
@@ -64,7 +68,11 @@ impl Scheduler {
     pub fn demand(&self) -> Bytes {
         let (lanes, readers) = (self.shared.pressure.own().clone(), self.relay.readers());
         let running = self.accounts.summary(&self.admissions, &self.shared.pressure.peers);
-        let offers = self.queries.values().filter_map(|it| it.offer_to_peers(&self.shared)).take(MOST_OFFERS).collect();
+        let stuck = self.queries.values().filter_map(|it| it.offer_to_peers(&self.shared));
+        let queued =
+            self.admissions[Class::Adhoc as usize].queue().take_while(|_| self.shared.now < self.offers_queue_until);
+        let queued = queued.filter_map(|id| self.queries[id].offer_from_queue(&self.shared));
+        let offers = stuck.chain(queued).take(MOST_OFFERS).collect();
         codec::encode(&Demand { lanes, running, readers, offers, census: self.shared.census() })
     }
 
@@ -96,6 +104,15 @@ impl Scheduler {
             *backlogs[lane as usize].entry(&query.context().user).or_default() += left_us;
         }
         self.shared.pressure.review(self.shared.now, &self.shared.settings, backlogs);
+    }
+
+    /// Call with each tick.
+    pub(super) fn review_offers(&mut self) {
+        let (admission, places) = (&self.admissions[Class::Adhoc as usize], self.shared.settings.max_running_adhoc);
+        let stuck = || self.queries.values().filter(|it| it.offer_to_peers(&self.shared).is_some()).count();
+        if admission.running() >= places && stuck() * STUCK_PARTS >= places {
+            self.offers_queue_until = self.shared.now + QUEUE_OFFERED_FOR;
+        }
     }
 
     pub(super) fn admit_waiting(&mut self) {

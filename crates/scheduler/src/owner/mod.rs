@@ -115,6 +115,8 @@ pub struct Scheduler {
     /// Numbers the claims and the requests for inventories, so that an answer can be matched to its request.
     round: u64,
     reviewed: Time,
+    /// Until when the queries that wait for a place are offered to the peers.
+    offers_queue_until: Time,
     first_to_tick: usize,
 }
 
@@ -153,6 +155,7 @@ impl Scheduler {
             scaling: Scaling::default(),
             round: 0,
             reviewed: now,
+            offers_queue_until: now,
             first_to_tick: 0,
         }
     }
@@ -299,6 +302,7 @@ impl Scheduler {
         self.check_liveness();
         self.check_health();
         self.accounts.handle_tick(now);
+        self.review_offers();
         if now - self.reviewed >= REVIEW_EVERY {
             self.reviewed = now;
             self.shared.shares = self.shared.fleet.shares(&self.shared.settings);

@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use holdfast_protocol::{Entry, ErrorCode, Outcome, QueryError, Segment};
+use holdfast_protocol::{Entry, ErrorCode, Outcome, QueryError, Segment, Waited};
 use holdfast_retry::Backoff;
 use serde::{Deserialize, Serialize};
 
@@ -25,7 +25,7 @@ const OFFER: Backoff = Backoff::from_millis(5_000, 20_000);
 /// Requests have their timeouts, so a try is taken to hang only after this many times its owner's patience.
 const HUNG_FACTOR: u32 = 20;
 
-/// What a commit has been through, under this owner and those that have handed it over.
+/// What a commit has been through, under this owner and earlier ones.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Tries {
     lasted: Duration,
@@ -59,13 +59,16 @@ pub(super) struct Commit {
     /// How often this owner has offered it to its peers.
     offers: u32,
     has_failed: bool,
+    /// A try has failed since its waits were last considered for the log.
+    has_unrecorded_try: bool,
     /// It has `lasted` so long before `since`.
     tries: Tries,
 }
 
 impl Commit {
     /// For a write that the log shows to be prepared.
-    pub fn found(now: Time, in_doubt: bool) -> Self {
+    pub fn found(now: Time, in_doubt: bool, waited: Waited) -> Self {
+        let [lasted, put_off_for] = [waited.committing_ms, waited.put_off_ms].map(Duration::from_millis);
         let turn = Turn::Pausing { until: now, is_offered: false };
         Self {
             recorded_at: 0,
@@ -75,7 +78,8 @@ impl Commit {
             turn,
             offers: 0,
             has_failed: false,
-            tries: Tries { in_doubt, ..Tries::default() },
+            has_unrecorded_try: false,
+            tries: Tries { lasted, put_off_for, in_doubt },
         }
     }
 
@@ -83,6 +87,12 @@ impl Commit {
         // Only an owner that has promised to wait can vouch for the tries to come.
         let in_doubt = self.tries.in_doubt || !matches!(self.turn, Turn::Pausing { is_offered: true, .. });
         Tries { lasted: self.tries.lasted + (now - self.since), in_doubt, ..self.tries }
+    }
+
+    pub fn waited(&self, now: Time) -> Waited {
+        let Tries { lasted, put_off_for, .. } = self.tries(now);
+        let committing_ms = lasted.saturating_sub(self.owner_paused_for).as_millis() as u64;
+        Waited { committing_ms, put_off_ms: put_off_for.as_millis() as u64, ..Waited::default() }
     }
 
     /// `are_all` says that the last owner can have made no try since.
@@ -107,7 +117,7 @@ impl Query {
     pub(super) fn prepare(&mut self, shared: &mut Shared, segments: Vec<Segment>) {
         shared.counters.count(Event::WritePrepared);
         let recorded_at = self.writer.push(Entry::Prepared(segments));
-        self.commit = Some(Commit { recorded_at, ..Commit::found(shared.now, false) });
+        self.commit = Some(Commit { recorded_at, ..Commit::found(shared.now, false, Waited::default()) });
         self.phase = Phase::Committing;
     }
 
@@ -117,8 +127,17 @@ impl Query {
         {
             return self.conclude(shared, Outcome::Failed(error));
         }
+        // The record goes just before a try. After an offer, which carries the same, it could take the position of a slow claim.
+        let is_due = |it: &Commit| {
+            it.has_unrecorded_try
+                && matches!(it.turn, Turn::Pausing { until, is_offered: false } if until <= shared.now)
+        };
+        let waits_recorded_at = self.commit.as_ref().is_some_and(is_due).then(|| self.record_waits(shared.now));
         let stats = self.stats();
         let Some(commit) = &mut self.commit else { return };
+        if let Some(position) = waits_recorded_at {
+            (commit.has_unrecorded_try, commit.recorded_at) = (false, position.unwrap_or(commit.recorded_at));
+        }
         let unseen_for = shared.now - std::mem::replace(&mut commit.looked_at, shared.now);
         commit.owner_paused_for += unseen_for.saturating_sub(LONGEST_TICK);
         let Turn::Pausing { until, is_offered } = &mut commit.turn else { return };
@@ -173,7 +192,7 @@ impl Query {
                     commit.tries.put_off_for += pause;
                 }
                 let offer = OFFER.ceiling(commit.offers);
-                commit.has_failed = true;
+                (commit.has_failed, commit.has_unrecorded_try) = (true, true);
                 commit.offers += u32::from(is_offered);
                 let until = shared.now + if is_offered { offer } else { pause };
                 commit.turn = Turn::Pausing { until, is_offered };

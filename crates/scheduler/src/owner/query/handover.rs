@@ -2,13 +2,15 @@
 //!
 //! An owner can reach the ledger and the workers, and yet be the only one without a way to the store or to a catalog. No
 //! probe covers all that a commit needs, so the trial is the work itself: the owner *offers* the query in its heartbeat, and
-//! a coordinator that has yet to try claims it. If the fault is everybody's, the query goes round, more slowly each time. The
+//! a coordinator that has yet to try claims it. If the fault is everybody's, the query goes on round, more slowly. The
 //! offer carries what its commit has been through, so that going round costs neither a verdict nor a deadline.
+//!
+//! If such queries take up an owner's places, those in its queue would each wait for a place only to get stuck too. So it offers
+//! them as well. Each moves that way only once.
 
 use std::time::Duration;
 
 use holdfast_protocol::{NodeId, QueryId, QueryLog};
-use holdfast_retry::Backoff;
 use serde::{Deserialize, Serialize};
 
 use super::commit::Tries;
@@ -16,8 +18,12 @@ use super::{Phase, Query};
 use crate::Time;
 use crate::owner::Shared;
 
-/// How long each owner tries. It doubles with each round.
-const PATIENCE: Backoff = Backoff::from_millis(3_000, 384_000);
+/// How long each owner tries in the first round,
+const FIRST_PATIENCE: Duration = Duration::from_secs(3);
+/// and in later ones. It grows no further, so that a peer which has recovered has its turn soon.
+const LATER_PATIENCE: Duration = Duration::from_secs(20);
+/// Several rounds must fit in the time that a query may stall.
+const PATIENCE_PARTS_OF_STALL: u32 = 15;
 /// Those that have yet to try may be unable even to read the log. After this many times its patience, an owner asks all again.
 const UNTAKEN_FACTOR: u32 = 20;
 
@@ -31,10 +37,14 @@ pub struct Round {
 }
 
 impl Round {
+    fn patience(&self, shared: &Shared) -> Duration {
+        let later = (shared.settings.stall_timeout / PATIENCE_PARTS_OF_STALL).clamp(FIRST_PATIENCE, LATER_PATIENCE);
+        if self.number == 0 { FIRST_PATIENCE } else { later }
+    }
+
     /// Whether every peer has tried the query, or has let the time pass for which this owner has been stuck with it.
     pub(super) fn is_over(&self, shared: &Shared, stuck_for: Duration) -> bool {
-        self.tried_by.len() >= shared.pressure.peers.len()
-            || stuck_for >= PATIENCE.ceiling(self.number) * UNTAKEN_FACTOR
+        self.tried_by.len() >= shared.pressure.peers.len() || stuck_for >= self.patience(shared) * UNTAKEN_FACTOR
     }
 }
 
@@ -51,7 +61,7 @@ pub(in crate::owner) struct Offer {
 impl Query {
     /// `None` if there is nobody to hand over to.
     pub(super) fn patience(&self, shared: &Shared) -> Option<Duration> {
-        (!shared.pressure.peers.is_empty()).then(|| PATIENCE.ceiling(self.round.number))
+        (!shared.pressure.peers.is_empty()).then(|| self.round.patience(shared))
     }
 
     pub fn offer_to_peers(&self, shared: &Shared) -> Option<Offer> {
@@ -64,6 +74,17 @@ impl Query {
         round.tried_by.push(shared.me);
         let tries = self.commit.as_ref().map(|commit| (commit.tries(now), self.writer.next_position()));
         Some(Offer { query: self.id().clone(), owner: shared.me, round, tries })
+    }
+
+    /// Offers a query that waits for a place, unless it came by an offer. This owner has not tried it, and is the last to.
+    pub fn offer_from_queue(&self, shared: &Shared) -> Option<Offer> {
+        let round = Round { tried_earlier: vec![shared.me], ..Round::default() };
+        (!self.is_admitted && self.phase == Phase::Running && self.round == Round::default()).then(|| Offer {
+            query: self.id().clone(),
+            owner: shared.me,
+            round,
+            tries: None,
+        })
     }
 
     /// A query can do without a search of the store, unless a choice is about to be given up for want of its answer.

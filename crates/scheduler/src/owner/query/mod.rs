@@ -21,7 +21,7 @@
 //! | `pages` | When pages are published |
 //! | `commit` | How far a write is from being in its table |
 //! | `flow` | How far the result is ahead of its reader |
-//! | `writer`, `checkpoints` | How anything reaches the ledger, and what goes there for a successor |
+//! | `writer`, `checkpoints`, `waits` | How anything reaches the ledger, and what goes there for a successor |
 //! | `orders` | Which workers have something, and how to address them |
 //! | `stall`, `poison` | Whether the query is getting nowhere, or is itself what kills the workers |
 //! | `workload` | How much work it is, and so where it stands among the others |
@@ -89,6 +89,7 @@ mod tracing;
 mod usage;
 mod view;
 mod volatile;
+mod waits;
 mod workload;
 mod writer;
 mod zone;
@@ -98,8 +99,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use holdfast_protocol::{
-    Acceptance, AttemptEnd, Ending, Entry, Epoch, Forecast, Lane, NodeId, Outcome, PlanStep, QueryContext, QueryError,
-    QueryId, QueryLog, Reprieve, StageId, Wait,
+    Acceptance, AttemptEnd, Ending, Entry, Epoch, ErrorCode, Forecast, Lane, NodeId, Outcome, PlanStep, QueryContext,
+    QueryError, QueryId, QueryLog, Reprieve, StageId, Wait,
 };
 use holdfast_sharing::Priority;
 
@@ -130,6 +131,7 @@ use self::stall::{Circumstance, Stall};
 use self::stealing::Stealing;
 use self::takeover::Adoption;
 use self::usage::Usages;
+use self::waits::RecordedWaits;
 use self::workload::Workload;
 pub(super) use self::writer::Standing;
 use self::writer::Writer;
@@ -182,6 +184,7 @@ pub(super) struct Query {
     adoption: Adoption,
     orders: Orders,
     stall: Stall,
+    recorded_waits: RecordedWaits,
     reprieve: Option<Reprieve>,
     poison: PoisonBackoff,
     workload: Workload,
@@ -210,7 +213,7 @@ impl Query {
         let mut query = Self {
             acceptance: log.acceptance.clone(),
             phase: if log.is_committing() { Phase::Committing } else { Phase::Running },
-            commit: log.is_committing().then(|| Commit::found(shared.now, !epoch.is_first())),
+            commit: log.is_committing().then(|| Commit::found(shared.now, !epoch.is_first(), log.waited)),
             round: Round::default(),
             is_admitted: false,
             graph: Graph::default(),
@@ -232,7 +235,8 @@ impl Query {
             usages: Usages::new(log),
             adoption: Adoption::default(),
             orders: Orders::new(log.id.clone(), epoch),
-            stall: Stall::new(shared.now),
+            stall: Stall::inherited(shared, log.waited),
+            recorded_waits: RecordedWaits { waited: log.waited, owned_since: shared.now },
             reprieve: log.reprieve,
             poison: PoisonBackoff::new(&log.crashes),
             workload: Workload::new(&log.acceptance),
@@ -414,6 +418,10 @@ impl Query {
             return;
         }
         if self.phase == Phase::Running {
+            // Thousands may be queued, and would all write at once.
+            if self.is_admitted {
+                self.record_waits(shared.now);
+            }
             self.checkpoint(shared);
         }
         // The planner's answer is a moment away and will need a write too, so the two share one.
@@ -423,6 +431,9 @@ impl Query {
     }
 
     fn check_progress(&mut self, shared: &Shared) {
+        if self.search.holds_up_query(shared.now) {
+            self.stall.note_trouble(QueryError::new(ErrorCode::StoreUnavailable, "its saved outputs cannot be listed"));
+        }
         let circumstance = self.circumstance(shared);
         if let Some(error) = self.stall.handle_tick(shared.now, circumstance, shared.settings.stall_timeout)
             && !self.has_long_runner(shared)
@@ -438,6 +449,7 @@ impl Query {
         match () {
             () if shared.fleet.placement.workers() == 0 => Circumstance::NoWorkers,
             () if self.is_paused(shared) => Circumstance::Waiting,
+            () if self.is_admitted && self.search.holds_up_query(shared.now) => Circumstance::BeingTried,
             () if self.attempts.is_empty() && is_waiting() => Circumstance::Waiting,
             () if !self.attempts.is_empty() && self.attempts.iter().all(|(_, it)| it.awaits_core) => {
                 Circumstance::Waiting
@@ -451,7 +463,14 @@ impl Query {
     /// it has been getting nowhere itself.
     fn has_long_runner(&self, shared: &Shared) -> bool {
         let is_old = |started| shared.now - started >= shared.settings.stall_timeout / 2;
-        let is_long = |it: &Running| is_old(it.started) && !it.blocked_since.or(it.hung_since).is_some_and(is_old);
+        // One that was adopted has run for longer than this owner knows of it.
+        let has_run_long = |it: &Running| {
+            let run = Duration::from_micros(it.metrics.run_us.saturating_sub(it.metrics.blocked_us));
+            run >= shared.settings.stall_timeout / 2 && it.hung_since.is_none()
+        };
+        let is_long = |it: &Running| {
+            (is_old(it.started) || has_run_long(it)) && !it.blocked_since.or(it.hung_since).is_some_and(is_old)
+        };
         self.attempts.iter().any(|(id, attempt)| is_long(attempt) && self.graph.has_all_inputs(id.task.stage))
     }
 

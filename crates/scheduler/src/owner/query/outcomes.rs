@@ -151,9 +151,11 @@ impl Query {
             self.checkpoints.note_news();
         }
         let is_complete = piece.is_none() || stage.task(id.task.index).is_available(&shared.fleet);
-        match is_complete && !is_rebuild {
-            true => self.stall.note_progress(shared.now),
-            false => self.note_repair(shared, Repair::Made(id.task, piece)),
+        // What a successor adopts or makes again, an earlier owner may have counted.
+        if is_complete && !is_rebuild && self.tasks_finished() > self.recorder.base().tasks_finished {
+            self.stall.note_progress(shared.now);
+        } else if id.attempt.epoch == self.epoch() || (holder.is_some() && self.phase == Phase::Running) {
+            self.note_repair(shared, Repair::Made(id.task, piece));
         }
         if is_complete {
             self.note_success(shared, id.task, holder, is_rebuild);

@@ -103,6 +103,11 @@ impl Search {
         self.list_from.is_some() && !self.overdue
     }
 
+    /// Whether the query waits for a listing that is late. Each owner does so anew, so that must count as a stall.
+    pub fn holds_up_query(&self, now: Time) -> bool {
+        self.awaits_listing() && self.unanswered_since.is_some_and(|since| now - since >= RETRY_AFTER)
+    }
+
     /// Whether the task should wait for what the store has of it.
     pub fn awaits(&self, task: TaskId) -> bool {
         let first = AttemptId { task, attempt: Attempt { epoch: Epoch(0), number: 0 } };

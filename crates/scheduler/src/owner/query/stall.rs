@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use holdfast_protocol::{ErrorCode, Piece, QueryError, TaskId};
+use holdfast_protocol::{ErrorCode, Piece, QueryError, TaskId, Waited};
 
 use super::Query;
 use crate::Time;
@@ -16,6 +16,8 @@ use crate::owner::Shared;
 
 /// A longer gap between two ticks is a pause of the coordinator, or its takeover, and no fault of the query.
 pub(super) const LONGEST_TICK: Duration = Duration::from_secs(1);
+/// A new owner has this long to hear from the workers, however long its query has waited before.
+const TAKEOVER_GRACE: Duration = Duration::from_secs(2);
 
 const LONGEST_PATIENCE: Duration = Duration::from_secs(10);
 const PATIENCE_PARTS_OF_LIMIT: u32 = 3;
@@ -84,6 +86,19 @@ impl Stall {
             blocked_for: Duration::ZERO,
             is_news: false,
         }
+    }
+
+    /// Carries on from what the log says. A stall that is under way goes on with the next trouble.
+    pub fn inherited(shared: &Shared, waited: Waited) -> Self {
+        let longest = shared.settings.stall_timeout.saturating_sub(TAKEOVER_GRACE);
+        let [tried_for, without_workers] =
+            [waited.stalled_ms, waited.without_workers_ms].map(|ms| Duration::from_millis(ms).min(longest));
+        Self { tried_for, without_workers, ..Self::new(shared.now) }
+    }
+
+    pub fn waited(&self) -> Waited {
+        let [stalled_ms, without_workers_ms] = [self.tried_for, self.without_workers].map(|it| it.as_millis() as u64);
+        Waited { stalled_ms, without_workers_ms, ..Waited::default() }
     }
 
     pub fn note_progress(&mut self, now: Time) {

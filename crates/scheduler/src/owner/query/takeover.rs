@@ -80,6 +80,7 @@ impl Query {
             query.accept_offer(&log, offer);
         }
         query.writer.push(Entry::Claimed { epoch: query.epoch(), serial });
+        query.record_waits(shared.now);
         if query.phase == Phase::Committing {
             query.phase = Phase::Claiming;
         } else if query.phase == Phase::Running {

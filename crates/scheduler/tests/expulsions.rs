@@ -1,4 +1,4 @@
-//! Open bugs, each with an entry in `journal/bugs/`. These tests expect the right outcome, so they are expected to fail.
+//! A worker that was declared dead learns of that, though messages are lost.
 
 use std::time::Duration;
 
@@ -18,9 +18,7 @@ fn greet(scheduler: &mut Scheduler, now: Time, session: u64) -> bool {
     })
 }
 
-/// `journal/bugs/faults-expulsion-is-told-only-once.md`
 #[test]
-#[should_panic(expected = "it is told only once")]
 fn a_worker_is_told_again_that_it_is_expelled_if_it_may_not_have_heard() {
     let (mut now, settings) = (Time::from_micros(1 << 40), Settings::default());
     let back_at = now + 2 * settings.dead_after;
