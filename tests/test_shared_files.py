@@ -4,6 +4,7 @@ import itertools
 import os
 import random
 import re
+import threading
 import time
 from pathlib import Path
 
@@ -131,6 +132,32 @@ def test_a_drop_spares_what_a_table_of_another_catalog_has(lake):
     import_files(create(lake, "u"), table)
     drop_and_collect(lake, name)
     assert missing(files) == {file for file in files if file.suffix != ".parquet"}
+
+
+def test_a_drop_spares_the_running_write_of_a_table_in_the_same_folder(lake):
+    name, table = create_in_warehouse(lake)
+    with lake.other.register_table((lake.schema, "t"), table.metadata_location).transaction() as write:
+        write.append(ONE)
+        drop_and_collect(lake, name)
+    assert lake.contents() == {"t": [1, 1]}
+
+
+def test_an_importer_is_found_though_it_takes_a_name_that_has_been_checked(tmp_path, iceberg_rest):
+    def publish(request):
+        assert loaded.wait(60)
+        lake.other.rename_table((lake.schema, "u"), (lake.schema, "u_old"))
+        lake.other.rename_table((lake.schema, "u_new"), (lake.schema, "u"))
+        return request.forward()
+
+    with lake_cluster(tmp_path, iceberg_rest.url, assume_unshared="direct") as own:
+        lake, loaded = Lake(*own, iceberg_rest.pyiceberg()), threading.Event()
+        lake.direct("CREATE TABLE t AS SELECT 1 AS n", "CREATE TABLE u (n int)")
+        import_files(create(lake, "u_new"), lake.table())
+        lake.gateway.on(rf"^GET \S+{lake.schema}/tables/u ", lambda request: (request.forward(), loaded.set())[0])
+        lake.gateway.on(rf"^GET \S+{lake.schema}/tables/u_new ", publish)
+        assert lake.run("DROP TABLE t") == "complete"
+        lake.wait_until_tidy()
+        assert load(lake, "u").snapshots() and not missing(needed_files([load(lake, "u"), load(lake, "u_old")]))
 
 
 def test_a_drop_spares_an_imported_file_outside_its_table(lake, tmp_path):

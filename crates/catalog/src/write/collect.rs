@@ -189,7 +189,7 @@ impl Catalog {
             let location = relation.location.clone();
             let load = async { Ok(Subject::Dropped { location, last: self.last_metadata(&files).await? }) };
             let survey = self.gate(queries).survey(intent, Files { storage, grant: None }, load).await?;
-            count += survey.sift(files).await.delete(storage).await?;
+            count += survey.sift_listing(files).await?.delete(storage).await?;
         }
         Ok(count)
     }

@@ -243,18 +243,30 @@ impl Survey<'_> {
         matches!(self.subject, Subject::Dropped { .. }) && self.allows_deletion() && self.claims.is_empty()
     }
 
+    /// Like [`Self::sift`], for all that lies in a dropped table's folder. If another table writes to the same folder, a
+    /// file that no table names may be about to be committed there, so only the dropped table's own files are considered.
+    pub async fn sift_listing(&self, listed: Vec<Address>) -> Result<Garbage> {
+        match self.claims.iter().flat_map(|claim| &claim.folders).any(|it| self.reachable.folders.contains(it)) {
+            true => Ok(self.sift_paths(&self.files_of_dropped().await?.0).await),
+            false => Ok(self.sift(listed).await),
+        }
+    }
+
+    /// The paths that a dropped table's metadata leads to, and whether those are all.
+    async fn files_of_dropped(&self) -> Result<(Vec<String>, bool)> {
+        let Some(table) = self.table().filter(|_| self.allows_deletion()) else { return Ok((Vec::new(), false)) };
+        let beyond = self.reachable.beyond(self.files, lists_of(table)).await?;
+        let named = named_by_metadata(table).map(str::to_owned);
+        Ok((beyond.contents.into_iter().chain(beyond.manifests).chain(named).collect(), beyond.damage.is_none()))
+    }
+
     /// For a dropped table. A catalog's purge deletes every file that the metadata leads to, wherever it lies. So it is
     /// allowed only if all of those are garbage.
     pub async fn disposal(&self, metadata_file: &str) -> Result<Disposal> {
-        let Some(table) = self.table().filter(|_| self.allows_deletion()) else {
-            return Ok(Disposal::Forget(Garbage::default()));
-        };
-        let beyond = self.reachable.beyond(self.files, lists_of(table)).await?;
-        let mut paths = beyond.contents;
-        paths.extend(beyond.manifests);
-        paths.extend(named_by_metadata(table).chain([metadata_file]).map(str::to_owned));
+        let (mut paths, is_whole) = self.files_of_dropped().await?;
+        paths.push(metadata_file.to_owned());
         let garbage = self.sift_paths(&paths).await;
-        Ok(match self.is_abandoned() && beyond.damage.is_none() && garbage.0.len() == paths.len() {
+        Ok(match self.is_abandoned() && is_whole && garbage.0.len() == paths.len() {
             true => Disposal::Purge(Purge(())),
             false => Disposal::Forget(garbage),
         })

@@ -25,6 +25,8 @@ use crate::write::Files;
 const TABLES_AT_ONCE: usize = 8;
 /// Of one catalog. A table that is renamed during one listing may be missing from it, so there are at least two.
 const MOST_LISTINGS: usize = 8;
+/// So many of them may be followed by a load of every table. In a busy catalog, every such pass would meet a drop.
+const MOST_FULL_PASSES: usize = 3;
 /// Of a table that lacks some of its files, as it does if it was loaded just before an expiry.
 const MOST_LOADS: usize = 6;
 const MOST_REMEMBERED: u64 = 250_000;
@@ -78,23 +80,34 @@ impl Neighbours {
         Ok(claims)
     }
 
+    /// No catalog shows all its tables at one moment. A table that is gone, or is seen under a second name, is a sign of
+    /// renames, by which an unchecked table may have taken a name that was checked. Every name is then loaded again.
     async fn claims_in(&self, catalog: &str, metastore: &dyn Metastore, known: &Reachable) -> Result<Vec<Claim>> {
         let (mut claims, mut checked, mut vanished) = (Vec::new(), HashSet::new(), None);
-        for listing in 0..MOST_LISTINGS {
-            if vanished.take().is_none() && listing >= 2 {
-                break;
-            }
-            let mut names = self.tables_of(catalog, metastore).await?;
+        let mut names_by_uuid = HashMap::<String, HashSet<TableName>>::new();
+        for listing in 1..=MOST_LISTINGS {
+            let (mut names, mut has_moved) = (self.tables_of(catalog, metastore).await?, false);
             names.retain(|name| !checked.contains(name));
+            vanished = None;
             let look = |name: TableName| async move { (self.claim_of(metastore, &name, known).await, name) };
             let mut looks = stream::iter(names).map(look).buffer_unordered(TABLES_AT_ONCE).boxed();
             while let Some((claim, name)) = looks.next().await {
                 let Some(claim) = claim.map_err(|error| unchecked(&name.to_string(), error))? else {
-                    vanished = Some(name);
+                    (vanished, has_moved) = (Some(name), true);
                     continue;
                 };
+                if let Some(uuid) = &claim.uuid {
+                    let its_names = names_by_uuid.entry(uuid.clone()).or_default();
+                    has_moved |= its_names.insert(name.clone()) && its_names.len() > 1;
+                }
                 claims.extend((!claim.folders.is_empty() || !claim.files.is_empty()).then_some(claim));
                 checked.insert(name);
+            }
+            if !has_moved && listing > 1 {
+                break;
+            }
+            if has_moved && listing < MOST_FULL_PASSES {
+                checked.clear();
             }
         }
         let error = QueryError::new(ErrorCode::CatalogUnavailable, "its catalog lists it, but does not give it");

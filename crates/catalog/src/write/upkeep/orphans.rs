@@ -198,7 +198,7 @@ fn leases(listed: &[Listed], table: &TableMetadata) -> Vec<String> {
 
 /// Fails if another table writes to one of the folders. Each catalog may show the table itself once.
 fn check_not_shared(intent: &Intent, table: &TableMetadata, folders: &[Address], survey: &Survey) -> Result<()> {
-    let claims = survey.claims().iter();
+    let claims = survey.claims().iter().unique_by(|it| (&it.table, &it.uuid));
     let writers = claims.filter(|it| folders.iter().any(|own| it.folders.contains(&FileId::of(own)))).collect_vec();
     let have_uuid = writers.iter().all(|it| it.uuid.as_ref().is_some_and(|it| it.eq_ignore_ascii_case(table.uuid())));
     match have_uuid && writers.iter().map(|it| &it.table.catalog).all_unique() {
