@@ -228,3 +228,11 @@ def test_truncate_of_version_1_records_which_files_went(place):
     table = place.iceberg("t")
     assert [it.deleted_files_count for it in table.current_snapshot().manifests(table.io)] == [1]
     assert place.run("TABLE t") == table.scan().to_arrow().to_pylist() == []
+
+
+def test_a_view_keeps_the_capitals_of_its_columns(place, cluster):
+    place.run('CREATE VIEW v AS SELECT 1 AS "OrderId", 2 AS TotalSales')
+    place.run("COMMENT ON COLUMN v.orderid IS 'the key'")
+    result = cluster.client().query(f"SELECT * FROM {place.catalog}.{place.schema}.v WHERE orderid = 1")
+    assert [column["name"] for column in cluster.client().status(result.id)["columns"]] == ["OrderId", "TotalSales"]
+    assert [(row[0], row[-1]) for row in place.run("DESCRIBE v")] == [("orderid", "the key"), ("totalsales", "")]

@@ -131,6 +131,8 @@ def test_azure(tmp_path, new_cluster):
             return once(cluster, "SELECT sum(n) FROM t")
 
         try_each_request(gateway, OF_BUCKETS, run, [(7,)])
+        gateway.on("^HEAD ", lambda _: Answer(404), math.inf)
+        assert run() == [(7,)]
 
 
 def test_the_store_and_a_warehouse_in_it(moto, new_cluster):
@@ -140,6 +142,9 @@ def test_the_store_and_a_warehouse_in_it(moto, new_cluster):
     cluster.client().query("CREATE TABLE w.default.t AS SELECT 7 AS n")
     gateway.ignore(["PUT ", "POST "])
     try_each_request(gateway, OF_BUCKETS, lambda: once(cluster, "SELECT n FROM w.default.t"), [(7,)])
+    cluster.client().query("CREATE TABLE w.default.unread AS SELECT 7 AS n")
+    gateway.on(r"^GET .*\.avro ", lambda _: Answer(200, PAGE), math.inf)
+    assert once(cluster, "SELECT n FROM w.default.unread") == "STORE_UNAVAILABLE"
 
 
 @pytest.mark.parametrize(("sql", "right"), [("SELECT sum(n) FROM glue.db.t", 7), ("SHOW TABLES FROM glue.db", "t")])
@@ -280,3 +285,23 @@ def test_a_managed_table_that_is_half_way_through_a_move_is_not_read(moto, new_c
     s3.put_object(Bucket="lake", Key="t/new.parquet", Body=parquet(7))
     wait_until(lambda: write("_SUCCESS") > counted_at, "the next second", interval=0.3)
     assert once(cluster, sql) == [(7,)]
+
+
+def test_the_statistics_of_a_hive_table_are_of_its_present_files(moto, new_cluster):
+    endpoint, gateway, s3, glue = moto
+    table = {
+        "StorageDescriptor": PARQUET | {"Location": "s3://lake/t"},
+        "PartitionKeys": [{"Name": "p", "Type": "int"}],
+    }
+    glue.create_table(DatabaseName="db", TableInput={"Name": "t", **table})
+    for p in "12":
+        partition = {"Values": [p], "StorageDescriptor": PARQUET | {"Location": f"s3://lake/t/p={p}"}}
+        glue.create_partition(DatabaseName="db", TableName="t", PartitionInput=partition)
+    settings = {"catalog": f"glue=glue://us-east-1?endpoint={endpoint}"}
+    cluster = new_cluster(None, env=s3_env(gateway.url), coordinator=settings).start(1, 1)
+    for n in (7, 8):
+        for p in "12":
+            s3.put_object(Bucket="lake", Key=f"t/p={p}/0.parquet", Body=parquet(n))
+        assert once(cluster, "SHOW STATS FOR glue.db.t")[0][-1] == str(n)
+    gateway.on("", lambda _: of_bucket(403, "AccessDenied"), math.inf)
+    assert once(cluster, "SHOW STATS FOR glue.db.t") == "PERMISSION_DENIED"

@@ -27,6 +27,14 @@ pub trait Snapshot: Debug + Send + Sync {
     /// Estimates only. Nothing is marked exact, so the optimizer can never answer a query from them.
     fn statistics(&self) -> &Statistics;
 
+    /// Estimates for a user to see, if they are to be newer or from more files than those for planning.
+    async fn shown_statistics(&self) -> Result<Option<Statistics>> {
+        match self.as_iceberg() {
+            Some(iceberg) => iceberg.all_statistics().await.map(Some),
+            None => Ok(None),
+        }
+    }
+
     /// `None` unless the figure is certain, and known without a read.
     fn exact_statistic(&self, _statistic: ExactStatistic) -> Option<ScalarValue> {
         None

@@ -165,14 +165,11 @@ pub fn with_summary_rows(
     fits.then(|| Arc::new(Table { summarized_by: Some(alike), ..table.extended(added) }) as _)
 }
 
-/// The same table, with the statistics of all its files instead of a sample's. That reads every manifest. `None` unless
-/// `pinned` is an Iceberg table.
+/// The same table, with the statistics that `SHOW STATS` gives. `None` if they are those that it has.
 pub async fn with_all_statistics(pinned: &dyn TableProvider) -> Result<Option<Arc<dyn TableProvider>>> {
-    let Some((table, iceberg)) = pinned.downcast_ref::<Table>().zip(iceberg_snapshot_of(pinned)) else {
-        return Ok(None);
-    };
-    let statistics = Some(Arc::new(iceberg.all_statistics().await?));
-    Ok(Some(Arc::new(Table { statistics, ..table.extended(table.added.clone()) })))
+    let Some(table) = pinned.downcast_ref::<Table>() else { return Ok(None) };
+    let Some(statistics) = table.snapshot.shown_statistics().await? else { return Ok(None) };
+    Ok(Some(Arc::new(Table { statistics: Some(Arc::new(statistics)), ..table.extended(table.added.clone()) })))
 }
 
 /// Whether both are one snapshot of a table of files, whatever columns have been added to either.

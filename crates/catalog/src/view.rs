@@ -40,6 +40,7 @@ pub struct View {
     /// Where the names in `sql` are looked for. Without them, that is where the view is.
     pub catalog: Option<String>,
     pub schema: Option<String>,
+    /// Spelled as the view's query does, which is how a result names them.
     pub columns: Vec<(String, Type)>,
     /// With whose permissions its tables are read. `None` for `SECURITY INVOKER`.
     pub owner: Option<String>,
@@ -70,7 +71,7 @@ impl ViewComment {
 #[async_trait]
 impl TableProvider for View {
     fn schema(&self) -> SchemaRef {
-        let fields = self.columns.iter().map(|(name, ty)| Field::new(name, ty.to_arrow(), true));
+        let fields = self.columns.iter().map(|(name, ty)| Field::new(name.to_lowercase(), ty.to_arrow(), true));
         Arc::new(arrow::datatypes::Schema::new(fields.collect_vec()))
     }
 
@@ -233,7 +234,7 @@ impl ViewMetadata {
             catalog: version.default_catalog.clone(),
             schema: Some(version.default_namespace.join(".")).filter(|schema| !schema.is_empty()),
             column_comments: columns.clone().filter_map(|it| Some((it.name.to_lowercase(), it.doc.clone()?))).collect(),
-            columns: columns.map(|it| to_sql(&it.field_type).map(|ty| (it.name.to_lowercase(), ty))).try_collect()?,
+            columns: columns.map(|it| to_sql(&it.field_type).map(|ty| (it.name.clone(), ty))).try_collect()?,
             owner: owner.cloned(),
             comment: self.properties.get(COMMENT).cloned(),
         })

@@ -57,7 +57,7 @@ pub struct Hive {
     reads: Arc<Semaphore>,
     /// Where the engine writes and deletes, and so where no partition may be.
     store: Option<Address>,
-    /// Of partitioned tables, by their folder, columns and number of partitions. No answer depends on them.
+    /// Of partitioned tables, by their folder, columns and number of partitions. They serve only for planning.
     estimates: Cache<(String, Vec<Field>, usize), Statistics>,
 }
 

@@ -125,14 +125,23 @@ impl HiveSnapshot {
         Ok(Self { statistics, ..snapshot })
     }
 
-    /// From a few files of a few partitions. What cannot be read is left out; a scan that needs it will say so.
+    /// For planning. If the sample cannot be read, a scan that needs its files will say so.
     async fn estimate(&self) -> Statistics {
-        let (count, picks) = (self.partitions.len(), self.partitions.len().min(SAMPLED_PARTITIONS));
-        let sampled = spread(count, picks).collect_vec();
-        let files = self.data_files(&sampled).await.unwrap_or_default();
-        let bytes = files.iter().map(|file| file.pinned.size as f64).sum::<f64>() * count as f64 / picks.max(1) as f64;
+        let (files, sample) = self.sample().await.unwrap_or_default();
+        self.extrapolate(&files, &sample)
+    }
+
+    /// The files of a few partitions, and a few of those with their footers.
+    async fn sample(&self) -> Result<(Vec<Arc<DataFile>>, Vec<(Arc<DataFile>, Arc<Footer>)>)> {
+        let files = self.data_files(&spread(self.partitions.len(), SAMPLED_PARTITIONS).collect_vec()).await?;
         let step = files.len().div_ceil(SAMPLED_FOOTERS).max(1);
-        let sample = self.with_footers(files.into_iter().step_by(step).collect()).await.unwrap_or_default();
+        let sample = self.with_footers(files.iter().step_by(step).cloned().collect()).await?;
+        Ok((files, sample))
+    }
+
+    fn extrapolate(&self, files: &[Arc<DataFile>], sample: &[(Arc<DataFile>, Arc<Footer>)]) -> Statistics {
+        let (count, picks) = (self.partitions.len(), self.partitions.len().min(SAMPLED_PARTITIONS));
+        let bytes = files.iter().map(|file| file.pinned.size as f64).sum::<f64>() * count as f64 / picks.max(1) as f64;
         let footers = sample.iter().map(|(_, footer)| footer.as_ref()).collect_vec();
         let sampled_rows: u64 = footers.iter().flat_map(|footer| &footer.row_groups).map(|group| group.rows).sum();
         let sampled_bytes: u64 = footers.iter().map(|footer| footer.file.size).sum();
@@ -288,6 +297,11 @@ impl Snapshot for HiveSnapshot {
 
     fn statistics(&self) -> &Statistics {
         &self.statistics
+    }
+
+    async fn shown_statistics(&self) -> Result<Option<Statistics>> {
+        let (files, sample) = self.sample().await?;
+        Ok(Some(self.extrapolate(&files, &sample)))
     }
 
     fn refusal(&self, column: usize) -> Option<&str> {

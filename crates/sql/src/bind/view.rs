@@ -80,7 +80,7 @@ impl<'a> Binder<'a> {
 /// `None` if the query's columns are no longer the declared ones.
 fn shown_types(fields: &[Field], declared: &[(String, Type)]) -> Option<Vec<Type>> {
     let shown = |(field, (name, ty)): (&Field, &(String, Type))| {
-        shown_type(&field.ty, ty).filter(|_| field.name.as_ref().is_none_or(|own| own.name == *name))
+        shown_type(&field.ty, ty).filter(|_| field.name.as_ref().is_none_or(|own| own.name == name.to_lowercase()))
     };
     (fields.len() == declared.len()).then(|| fields.iter().zip(declared).map(shown).collect())?
 }

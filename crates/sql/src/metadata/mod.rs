@@ -209,7 +209,9 @@ async fn all_views(catalog: &str, tables: &dyn Tables) -> Result<Vec<(TableName,
     let views =
         pinned.into_iter().filter_map(|(name, provider)| Some((name, provider.downcast_ref::<View>()?.clone())));
     let views = views.filter(|(name, _)| tables.policy(name, &[]).is_none());
-    Ok(views.filter(|(name, view)| view.columns.iter().all(|(column, _)| tables.shows_column(name, column))).collect())
+    Ok(views
+        .filter(|(name, view)| view.columns.iter().all(|(column, _)| tables.shows_column(name, &column.to_lowercase())))
+        .collect())
 }
 
 struct TableColumn {

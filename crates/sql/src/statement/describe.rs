@@ -57,7 +57,10 @@ impl Description {
         let declaration = provider.and_then(declaration_of);
         let row = |(position, column): (usize, &Column)| {
             let comment = declared(declaration.as_ref(), column).and_then(|it| it.comment.as_deref());
-            let [name, ty, comment] = [&column.name, &column.sql_type, comment.unwrap_or_default()].map(quote);
+            // As in Trino, only a result has the capitals of a view's columns.
+            let is_listed = matches!(self, Self::Columns(_)) && view.is_some();
+            let name = if is_listed { column.name.to_lowercase() } else { column.name.clone() };
+            let [name, ty, comment] = [&name, &column.sql_type, comment.unwrap_or_default()].map(quote);
             let source = bound.signature.as_ref().map(|it| it.source_of(position)).unwrap_or_default();
             let (table, is_aliased) = (source.table.iter().map(|part| quote(part)).join(", "), source.is_aliased);
             format!("({position}, {name}, {ty}, {}, {comment}, {table}, {is_aliased})", fixed_size(column))

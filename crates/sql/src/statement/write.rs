@@ -160,7 +160,7 @@ impl Write {
             WriteAction::CreateView { if_exists, comment, runs_as_invoker, sql } => {
                 let (catalog, schema) = (Some(context.catalog.clone()), Some(context.schema.clone()));
                 let owner = (!runs_as_invoker).then(|| context.user.clone());
-                let columns = named(columns, &[], span)?;
+                let columns = named(columns, &[], span, |name| &name.text)?;
                 let view =
                     View { uuid: None, sql, catalog, schema, columns, owner, comment, column_comments: [].into() };
                 Request::CreateView { view, if_exists }
@@ -180,7 +180,7 @@ fn create_table(create: CreateTable, of_query: &[OutputColumn], pinned: &PinnedT
     let columns = match columns {
         NewColumns::OfQuery { aliases, .. } => {
             let column = |(name, ty)| ColumnDefinition { name, ty, is_required: false, comment: None };
-            named(of_query, &aliases, span)?.into_iter().map(column).collect()
+            named(of_query, &aliases, span, |name| &name.name)?.into_iter().map(column).collect()
         }
         NewColumns::Declared(declared) => {
             check_unique(declared.iter().map(|column| &column.name), "column")?;
@@ -189,7 +189,7 @@ fn create_table(create: CreateTable, of_query: &[OutputColumn], pinned: &PinnedT
         NewColumns::Like { before, after, with_properties } => {
             let declared = before.iter().chain(&after).map(|column| &column.name);
             check_unique(of_query.iter().filter_map(|column| column.name.as_ref()).chain(declared), "column")?;
-            let like = definition_like(named(of_query, &[], span)?, pinned);
+            let like = definition_like(named(of_query, &[], span, |name| &name.name)?, pinned);
             inherited.extend(like.properties.into_iter().filter(|_| with_properties));
             [definitions(before)?, like.columns, definitions(after)?].concat()
         }
@@ -224,7 +224,12 @@ fn definition_like(columns: Vec<(String, Type)>, pinned: &PinnedTables) -> Table
     TableDefinition { columns: columns.into_iter().map(column).collect(), comment: None, properties }
 }
 
-fn named(columns: &[OutputColumn], aliases: &[Ident], span: Span) -> Result<Vec<(String, Type)>> {
+fn named(
+    columns: &[OutputColumn],
+    aliases: &[Ident],
+    span: Span,
+    spell: fn(&Ident) -> &String,
+) -> Result<Vec<(String, Type)>> {
     let invalid = |message: String| SqlError::new(ErrorCode::InvalidQuery, span, message);
     if !aliases.is_empty() && aliases.len() != columns.len() {
         return Err(invalid(format!("{} columns are named, but the query has {}", aliases.len(), columns.len())));
@@ -235,7 +240,7 @@ fn named(columns: &[OutputColumn], aliases: &[Ident], span: Span) -> Result<Vec<
     });
     let names: Vec<&Ident> = names.try_collect()?;
     check_unique(names.iter().copied(), "column")?;
-    Ok(names.into_iter().zip(columns).map(|(name, column)| (name.name.clone(), column.ty.clone())).collect())
+    Ok(names.into_iter().zip(columns).map(|(name, column)| (spell(name).clone(), column.ty.clone())).collect())
 }
 
 pub fn check_unique<'a>(names: impl Iterator<Item = &'a Ident>, what: &str) -> Result<()> {
