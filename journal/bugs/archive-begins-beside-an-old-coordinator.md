@@ -8,7 +8,8 @@ Kind: crash. State: fixed.
 **Cause.** One refused connection counted both as "silent" and as "exited". And old peers remove a silent heartbeat after a minute, which leaves no trace.
 
 **Fix.** Silence goes by the heartbeat's own time. A closed port counts only on a loopback address, after 30 s of silence. A ledger that 0.2 has used unwatched for a minute waits the hour in any case.
+The wait for a peer's submissions, and the proof that no peer may accept a read, counted one refusal twice too. They now need 1.4 s of silence as well.
 
 **Cost.** Nearly every upgrade from 0.2 waits an hour for its archive, and no query expires meanwhile.
 
-**Test.** `tests/faults/test_earlier_coordinators.py::test_the_archive_waits_for_one_that_may_be_alive`
+**Test.** `tests/faults/test_earlier_coordinators.py::test_the_archive_waits_for_one_that_may_be_alive`; `a_closed_port_is_no_exit_while_the_heartbeat_moves` in `crates/coordinator/src/membership.rs`

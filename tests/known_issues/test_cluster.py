@@ -36,7 +36,8 @@ def test_a_member_with_an_old_disk_elects_no_leader_that_lacks_a_confirmed_write
             (tmp_path / "old").rename(restored.data_dir)
             start_as_the_chart_does(etcd, restored), start_as_the_chart_does(etcd, lagging)
 
-        assert not happens(lagging.healthy, 60) or etcd.list_keys() == ["/confirmed"]
+        if happens(lagging.healthy, 60):
+            assert "kvs" in wait_until(lambda: etcd.control("get", "/confirmed", "--write-out=json"), "a read")
 
 
 @pytest.mark.xfail(

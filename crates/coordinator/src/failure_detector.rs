@@ -130,7 +130,7 @@ impl FailureDetector {
         let alive: HashSet<NodeId> = self.peers.alive().map(|heartbeat| heartbeat.id).collect();
         self.versions.extend(self.peers.alive().map(|heartbeat| (heartbeat.engine_version, now)));
         self.members.retain(|_, (member, seen)| {
-            member.state = NodeState::Gone;
+            (member.state, member.has_a_pulse) = (NodeState::Gone, false);
             now - *seen < REMEMBERED_FOR
         });
         for (heartbeat, still) in self.peers.all() {
@@ -141,7 +141,8 @@ impl FailureDetector {
                 () => NodeState::Active,
             };
             let Heartbeat { id, stable, engine_version, workers, .. } = *heartbeat;
-            let member = Member { id, url: heartbeat.url.as_str().into(), stable, engine_version, workers, state };
+            let (url, has_a_pulse) = (heartbeat.url.as_str().into(), still < SUSPECT_AFTER);
+            let member = Member { id, url, stable, engine_version, workers, state, has_a_pulse };
             self.members.insert(id, (member, now));
         }
         self.service.membership.replace(self.members.values().map(|(member, _)| member.clone()));

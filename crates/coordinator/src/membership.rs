@@ -73,6 +73,8 @@ pub struct Member {
     /// How many workers it could give tasks to.
     pub workers: u32,
     pub state: NodeState,
+    /// Whether its heartbeat has moved lately. A refused connection makes it `Gone` sooner than that.
+    pub has_a_pulse: bool,
 }
 
 pub struct Membership {
@@ -149,7 +151,7 @@ impl Membership {
         while peer.id != self.me.id
             && post::<()>(&self.client, url.clone(), peer.id, &()).await.is_none()
             // A firewall can refuse a connection too, so the heartbeat must have stopped as well.
-            && (answering(&self.members(), peer.id).is_some() || !self.has_exited(peer.id, &peer.url).await)
+            && (self.has_a_pulse(peer.id) || !self.has_exited(peer.id, &peer.url).await)
         {
             tokio::time::sleep(PROBE_EVERY).await;
         }
@@ -158,12 +160,16 @@ impl Membership {
     /// True unless the peer says that it will not accept the query, or has exited.
     pub async fn may_accept(&self, peer: &Heartbeat, query: &QueryId) -> bool {
         let asking = post(&self.client, peer.url.clone() + &path(calls::MAY_ACCEPT), peer.id, query);
-        let has_a_pulse = answering(&self.members.borrow(), peer.id).is_some();
+        let has_a_pulse = self.has_a_pulse(peer.id);
         match tokio::time::timeout(if has_a_pulse { WAIT_FOR_BUSY_PEER } else { BRIEFLY }, asking).await {
             Ok(Some(answer)) => answer,
             // A firewall can refuse a connection too, so the heartbeat must have stopped as well.
             _ => has_a_pulse || !self.has_exited(peer.id, &peer.url).await,
         }
+    }
+
+    fn has_a_pulse(&self, node: NodeId) -> bool {
+        self.members.borrow().iter().any(|member| member.id == node && member.has_a_pulse)
     }
 
     /// Whether the node's port is closed or belongs to another node. Silence proves nothing.
@@ -233,4 +239,20 @@ pub const ADDRESSEE: &str = "holdfast-addressee";
 fn answering(members: &[Member], node: NodeId) -> Option<Arc<str>> {
     let member = members.iter().find(|member| member.id == node)?;
     matches!(member.state, NodeState::Active | NodeState::Draining).then(|| member.url.clone())
+}
+
+#[tokio::test]
+async fn a_closed_port_is_no_exit_while_the_heartbeat_moves() {
+    let member = |number, state, has_a_pulse| {
+        let (id, url) = (NodeId::new(holdfast_protocol::Role::Coordinator, number), "http://127.0.0.1:1".into());
+        Member { id, url, stable: false, engine_version: ENGINE_VERSION, workers: 0, state, has_a_pulse }
+    };
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    let membership = Membership::new(member(1, NodeState::Active, true), client);
+    let peer = member(2, NodeState::Gone, true);
+    membership.replace([peer.clone()].into_iter());
+    assert!(tokio::time::timeout(BRIEFLY, membership.await_submissions(&peer)).await.is_err());
+
+    membership.replace([member(2, NodeState::Gone, false)].into_iter());
+    membership.await_submissions(&peer).await;
 }

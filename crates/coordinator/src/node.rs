@@ -157,6 +157,7 @@ fn assemble(
         engine_version: ENGINE_VERSION,
         workers: 0,
         state: NodeState::Active,
+        has_a_pulse: true,
     };
     let floor_bytes = settings.planning_memory as usize / 2;
     let planning = || Planning::new(settings.planning_threads.into(), settings.planning_queue, floor_bytes);
@@ -165,7 +166,7 @@ fn assemble(
         id,
         logs: Arc::new(Logs::new(ledger.clone(), settings.log_cache_bytes)),
         quota: Arc::new(LedgerQuota::new(ledger.clone(), settings.user_ledger_bytes)),
-        ledger,
+        ledger: ledger.clone(),
         catalogs,
         rules: crate::limits::watch(settings.limits.as_deref())?,
         access: crate::access::watch(settings.access.as_deref())?,
@@ -182,7 +183,7 @@ fn assemble(
         partials: Arc::new(holdfast_partials::Client::new(listener.client())),
         membership: Arc::new(Membership::new(me, listener.client())),
         pages: Arc::new(PageReader::new(store.clone())),
-        held_writes: HeldWrites(store.clone()),
+        held_writes: HeldWrites(store.clone(), ledger.clone()),
         store: store.clone(),
         commits,
         retry_queues: Default::default(),

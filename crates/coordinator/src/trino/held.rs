@@ -14,9 +14,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use holdfast_ledger::Clock;
+use holdfast_ledger::{Clock, Ledger};
 use holdfast_net::clock::wall_us;
-use holdfast_protocol::{ErrorCode, Origin, QueryError, QueryId, keys};
+use holdfast_protocol::{ErrorCode, Origin, QueryError, QueryId, Timeline, keys};
+use holdfast_sql::statement::session::writes;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 use serde::de::DeserializeOwned;
@@ -45,6 +46,8 @@ pub struct Held {
     pub sent_at_us: i64,
     /// When it was sent, by the ledger's clock. Earlier releases did not say.
     pub ledger_time_us: Option<i64>,
+    #[serde(default)]
+    pub timeline: Timeline,
 }
 
 impl Held {
@@ -88,7 +91,7 @@ impl Withdrawal {
 /// Says that a statement may yet be accepted.
 pub struct Mark(Path);
 
-pub struct HeldWrites(pub Arc<dyn ObjectStore>);
+pub struct HeldWrites(pub Arc<dyn ObjectStore>, pub Ledger);
 
 impl HeldWrites {
     pub async fn keep(&self, id: &QueryId, kept: &Kept) -> Result<()> {
@@ -163,6 +166,13 @@ impl HeldWrites {
     pub async fn read(&self, id: &QueryId) -> Result<Option<Kept>> {
         let withdrawal = self.get::<Withdrawal>(keys::withdrawal_of_statement(id));
         Ok(match tokio::try_join!(self.get(keys::statement(id)), withdrawal)? {
+            (Some(Kept::Waiting(statement) | Kept::Withdrawn { statement, .. }), _)
+                if statement.timeline != self.1.timeline()? && writes(&statement.submission.sql) =>
+            {
+                let message = "the write was sent before this cluster was restored or copied, and may have been made; \
+                               only its table can tell";
+                Some(Kept::Withdrawn { statement, error: QueryError::new(ErrorCode::CommitUnknown, message) })
+            }
             (Some(Kept::Waiting(statement)), Some(Withdrawal { error, .. })) => {
                 Some(Kept::Withdrawn { statement, error })
             }

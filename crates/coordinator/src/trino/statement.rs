@@ -300,8 +300,9 @@ async fn hold(
     sent_at_us: i64,
 ) -> Result<Started, QueryError> {
     let (user, origin, rights) = (&sender.permitted()?.name, sender.origin.clone(), service.rights_of(sender));
-    let ledger_time_us = Some(clock(service)?.now_us());
-    let held = Kept::Waiting(Held { user: user.clone(), origin, rights, submission, sent_at_us, ledger_time_us });
+    let (ledger_time_us, timeline) = (Some(clock(service)?.now_us()), service.ledger.timeline()?);
+    let held =
+        Kept::Waiting(Held { user: user.clone(), origin, rights, submission, sent_at_us, ledger_time_us, timeline });
     service.held_quota.charge(service, user, id, held.encode().len() as u64).await?;
     service.held_writes.keep(id, &held).await?;
     Ok(Started::Held)
