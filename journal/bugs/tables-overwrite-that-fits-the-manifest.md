@@ -1,5 +1,5 @@
-# An Iceberg file that is overwritten under a query is read if it still has the figures that its manifest records
-Kind: promise. State: fixed.
+# An Iceberg file that is overwritten with one of the same size is read as if it were unchanged
+Kind: wrong. State: open.
 
 **Showed.** A position delete file is overwritten, after a query's acceptance, with as many other positions. The query applies the new ones,
 where S6 promises the old answer or `SNAPSHOT_GONE`. Iceberg forbids such an overwrite, and none of its writers makes one.
@@ -8,10 +8,14 @@ where S6 promises the old answer or `SNAPSHOT_GONE`. Iceberg forbids such an ove
 neither is one of another size that keeps the number of rows, in a position delete file or in a file whose manifest lacks the sizes of some columns.
 By its contents such a file is exactly like those that Spark's `rewrite_table_path` leaves.
 
-**Fix.** A worker refuses a file of another size if the store says that it was written after the query's acceptance. The next query reads the new contents.
+**Fix.** In part. A worker refuses a file of another size if the store says that it was written after the query's acceptance. The next query reads the new contents.
 That compares the store's clock with a coordinator's, but only for a file whose size is already wrong. If the coordinator's is ahead, an overwrite within that
 difference of the acceptance is read, as a query sent that much later would read it. If it is behind, a fresh copy gives a retryable error for that long.
 Asking for each file's ETag before acceptance needs no clock, but costs a request for each file, and cannot work for scans that workers plan.
-An overwrite that keeps the size is still not seen: the format has nothing to see it by.
+An overwrite that keeps the size is still not seen: the format has nothing to see it by. Not tried: to compare the time of every file with the acceptance,
+which would let a wrong clock fail queries on sound files.
 
-**Test.** `tests/test_iceberg_manifests.py::test_an_overwrite_that_keeps_the_figures_of_a_manifest_fails_only_earlier_queries`
+**Workaround.** Never overwrite an Iceberg table's files. No Iceberg writer does.
+
+**Test.** `tests/known_issues/test_misleading_files.py::test_an_iceberg_file_that_is_overwritten_at_its_size_gives_the_old_answer_or_an_error`. For what is fixed:
+`tests/test_iceberg_manifests.py::test_an_overwrite_that_keeps_the_figures_of_a_manifest_fails_only_earlier_queries`

@@ -1,5 +1,5 @@
-# Through REST a `RENAME` or `DROP` that is long delayed moves the next table of its name, and a `RENAME` that another engine undoes may be made twice
-Kind: outcome. State: fixed.
+# On a REST catalog, a `RENAME` or `DROP` that arrives late or twice can move the next table of that name
+Kind: outcome. State: open.
 
 **Found by** an outside check of `6e38e5b`.
 
@@ -21,6 +21,10 @@ again. Without the right to create a namespace its destination cannot be taken a
 
 **Cost.** One more commit for a `RENAME`, and the property `holdfast.renamed-by`.
 
-**Fix.** The second request was ours. A rename is now logged first and sent once, and ends with `COMMIT_UNKNOWN` if it never shows. Its late effect after that, a gateway's replay, and a `DROP` that moves another table for a moment remain, as [a limit of the protocol](../../docs/limits.md#limits-of-the-rest-protocol). See [the redesign](../rest-commit.md).
+**Fix.** In part. The second request was ours. A rename is now logged first and sent once, and ends with `COMMIT_UNKNOWN` if it never shows. Its late effect after that, a gateway's replay, and a `DROP` that moves another table for a moment remain, as [a limit of the protocol](../../docs/limits.md#limits-of-the-rest-protocol). See [the redesign](../rest-commit.md).
+Not tried: after `COMMIT_UNKNOWN`, hold both names in the ledger until the effect shows or an admin frees them. That would bind only this cluster.
 
-**Test.** `tests/faults/test_unknown_commits.py::test_a_request_without_a_condition_is_sent_once_and_may_take_effect_after_the_end`
+**Workaround.** Turn off retries of `POST` in gateways. After `COMMIT_UNKNOWN`, do not reuse the name while the request may still arrive.
+
+**Test.** `tests/known_issues/test_rest_protocol.py::test_a_late_rename_leaves_the_next_table_of_its_name_alone`, and the next there. For what is fixed:
+`tests/faults/test_unknown_commits.py::test_a_request_without_a_condition_is_sent_once_and_may_take_effect_after_the_end`

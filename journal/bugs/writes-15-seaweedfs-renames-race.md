@@ -1,5 +1,5 @@
-# SeaweedFS's catalog can lose a table when another engine's request, or a late one, races a statement
-Kind: loss. State: fixed.
+# With `allow-unsafe-ddl=true`, SeaweedFS's catalog can lose tables when a rename or a schema's drop is raced or late
+Kind: loss. State: open.
 
 **Showed.** Of 30 pairs of renames to one name that were sent to it at once, all 60 succeeded. No Holdfast is needed for that.
 
@@ -22,6 +22,10 @@ operator removes the folder. Such a `CREATE SCHEMA` ends with `COMMIT_UNKNOWN` a
 
 **Found by** a tester of writes.
 
-**Fix.** The statements that rename or drop are refused on that server, unless its URL has `allow-unsafe-ddl=true`. With that option the server's races remain. See [the redesign](../rest-commit.md).
+**Fix.** In part. The statements that rename or drop are refused on that server, unless its URL has `allow-unsafe-ddl=true`. With that option the server's races remain. See [the redesign](../rest-commit.md).
 
-**Test.** `tests/catalogs/test_seaweedfs.py::test_by_default_no_statement_runs_that_the_server_can_lose_a_table_by`
+**Workaround.** Set that option only if one cluster is the catalog's only writer, and do not reuse the name of a dropped schema.
+
+**Test.** `tests/known_issues/test_rest_protocol.py::test_seaweedfs_keeps_tables_from_a_late_drop_of_an_earlier_schema`. The race of two renames
+is within the server, where no test can force it. For what is fixed:
+`tests/catalogs/test_seaweedfs.py::test_by_default_no_statement_runs_that_the_server_can_lose_a_table_by`

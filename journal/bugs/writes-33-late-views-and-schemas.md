@@ -1,5 +1,5 @@
-# Through REST a `CREATE OR REPLACE VIEW`, `CREATE SCHEMA` or `DROP SCHEMA` that is long delayed undoes a later statement, and a `DROP SCHEMA` that is raced or repeated may get the wrong state
-Kind: outcome. State: fixed.
+# On a REST catalog, a `CREATE OR REPLACE VIEW`, `CREATE SCHEMA` or `DROP SCHEMA` that arrives late or twice can undo a later statement
+Kind: outcome. State: open.
 
 **Found by** an outside check of `6e38e5b`.
 
@@ -16,6 +16,9 @@ expired, so each replacement would have to erase the view's history, and other e
 after their creation, and keeps other engines from ever dropping them, so it is done only where rows are at stake. `CREATE SCHEMA` no longer takes another engine's schema for its own, and where the catalog keeps refusing one of these
 with a request unaccounted for, it ends with `COMMIT_UNKNOWN`.
 
-**Fix.** Each is logged first and sent once, so nobody is told `complete` while it is on its way. A drop that is answered "not found" ends with `COMMIT_UNKNOWN`. The late effect remains, as [a limit of the protocol](../../docs/limits.md#limits-of-the-rest-protocol). See [the redesign](../rest-commit.md).
+**Fix.** In part. Each is logged first and sent once, so nobody is told `complete` while it is on its way. A drop that is answered "not found" ends with `COMMIT_UNKNOWN`. The late effect remains, as [a limit of the protocol](../../docs/limits.md#limits-of-the-rest-protocol). See [the redesign](../rest-commit.md).
 
-**Test.** `tests/faults/test_unknown_commits.py::test_a_request_without_a_condition_is_sent_once_and_may_take_effect_after_the_end`
+**Workaround.** Turn off retries of `POST` and `DELETE` in gateways. After `COMMIT_UNKNOWN`, check the view or schema again later.
+
+**Test.** `tests/known_issues/test_rest_protocol.py::test_a_late_replacement_of_a_view_undoes_no_newer_one`, and the next there. For what is fixed:
+`tests/faults/test_unknown_commits.py::test_a_request_without_a_condition_is_sent_once_and_may_take_effect_after_the_end`

@@ -1,17 +1,22 @@
-# A write ends with `COMMIT_UNKNOWN`, or with a guess, if its catalog cannot be made to tell what became of it
-Kind: outcome. State: fixed.
+# A write ends with `COMMIT_UNKNOWN` if its catalog cannot tell what became of it
+Kind: outcome. State: open.
 
 **Found by** a review of the documents.
 
 **Showed.** It ends with `COMMIT_UNKNOWN` behind a gateway that turns every change away with a bare 401 or 403, [through REST](writes-gateways-refusal.md) or [before a warehouse](writes-gateway-before-a-warehouse.md);
 if [no coordinator has its warehouse](writes-another-warehouse-of-one-name.md); and if its answer is lost and its table has moved out of sight, or [is registered twice](writes-registered-copy.md).
-An `INSERT` whose answer is lost and whose table is then dropped is `complete`, even if its commit never arrived. No file is deleted that a table may have.
+An `INSERT` whose answer is lost and whose table is then dropped was `complete`, even if its commit never arrived. No file is deleted that a table may have.
 
 **Cause.** A request is unaccounted for, and either no request can shut it out or no table is left to look at.
 
 **First attempt.** Tried: taking such a refusal or absence for a failure, which lost data, as those entries show. What Holdfast sees is the same whether the request landed, will land or is lost.
 So it can only guess, wait for ever, or say so.
 
-**Fix.** The guess is gone: such an `INSERT` ends with `COMMIT_UNKNOWN` too. That is then the true answer, and [a limit of the protocol](../../docs/limits.md#limits-of-the-rest-protocol). See [the redesign](../rest-commit.md).
+**Fix.** In part. The guess is gone: such an `INSERT` ends with `COMMIT_UNKNOWN` too. That is then the true answer, and [a limit of the protocol](../../docs/limits.md#limits-of-the-rest-protocol). See [the redesign](../rest-commit.md).
+It still breaks W2, as the state is `failed` though the change may be made. It is enough that a coordinator is lost as it sends a `RENAME`, and a
+`DROP SCHEMA CASCADE` can stop half done. Not tried: to go on looking afterwards, and show the verdict once there is one.
 
-**Test.** `tests/faults/test_rest_commits.py::test_after_a_lost_answer_and_another_statement`
+**Workaround.** Look at the table before you send the statement again. Each snapshot has its query's id as `holdfast.query-id`.
+
+**Test.** `tests/known_issues/test_rest_protocol.py::test_a_write_that_a_gateway_turns_away_has_a_certain_outcome`, and the next there. For what is fixed:
+`tests/faults/test_rest_commits.py::test_after_a_lost_answer_and_another_statement`

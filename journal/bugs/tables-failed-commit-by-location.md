@@ -1,0 +1,15 @@
+# An Iceberg table that is read by location can show the rows of a commit that failed
+Kind: wrong. State: open.
+
+**Found by** a review of the documents.
+
+**Showed.** PyIceberg writes the metadata file of an append, and its catalog's database refuses the commit. PyIceberg then reads one row, and Holdfast, which is given the folder, reads two (S8).
+
+**Cause.** By location, the metadata file with the highest number is the current one. Only the catalog records whether its commit succeeded.
+
+**Fix.** No reader of the folder can tell: the file has [the same name and contents](tables-10-newest-metadata-passed-over.md) either way. Not tried: to refuse a catalog's table by location
+unless an option allows it.
+
+**Workaround.** Read the table through its catalog.
+
+**Test.** `tests/known_issues/test_misleading_files.py::test_a_table_that_is_read_by_location_has_no_rows_of_a_failed_commit`

@@ -1,0 +1,14 @@
+# A clone of a cluster that was started without `holdfast adopt` can call a write cancelled or failed that the original makes
+Kind: outcome. State: open.
+
+**Found by** a review of the documents.
+
+**Showed.** A machine is cloned with its ledger and its store while an `INSERT` runs. A cancel at the clone answers `cancelled`, and the original then commits the rows (W2).
+
+**Cause.** A copy is known by its location, and this one has the same. Both clusters carry on the write, and each decides in its own ledger.
+
+**Fix.** A clone at the same location [cannot be told from its original](../adopt.md). Not tried: to record each cancel in the catalog, which both share. A cancel would then wait for the catalog.
+
+**Workaround.** Run `holdfast adopt` in a clone before it starts.
+
+**Test.** `tests/known_issues/test_undeclared_copies.py::test_a_write_that_a_clone_has_cancelled_is_not_made_by_the_original`

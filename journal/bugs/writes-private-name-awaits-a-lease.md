@@ -1,0 +1,15 @@
+# A write that is taken over as it commits, and then fails, leaves its files and its table's private name for an hour or two
+Kind: promise. State: open.
+
+**Found by** the harsh check.
+
+**Showed.** Three names with `holdfast_private_` stayed in the REST catalog, where other engines list them. They were of creations that had been taken over and had failed with `ALREADY_EXISTS`.
+W5 allows that since 0.3, and the checker `catalog_is_left_clean` does not.
+
+**Cause.** The first owner's [lease](../leases-on-files.md) has not ended. Its successor cannot tell a dead owner from one that lives on in the original of a clone.
+
+**Fix.** Not tried. A shorter lease would make [a loss](writes-commit-outlasts-its-lease.md) likelier.
+
+**Workaround.** Leave them alone. They go when the lease ends.
+
+**Test.** `tests/known_issues/test_undeclared_copies.py::test_a_create_that_is_taken_over_and_fails_leaves_no_private_name`

@@ -1,0 +1,16 @@
+# A new ledger confirms writes to a warehouse that has gone back to an older backup
+Kind: loss. State: open.
+
+**Found by** a review of the documents.
+
+**Showed.** A warehouse's folder is replaced by a backup that lacks a complete `INSERT`. A cluster whose ledger never saw that `INSERT` reads the table without it, and
+confirms another. If the lost records come back, the warehouse is refused until one of the two histories is given up (W2).
+
+**Cause.** The [heads](../warehouse-heads.md) go back with the folder, and only a ledger that has seen later ones has a copy of them.
+
+**Fix.** Detection is impossible: the folder is exactly what it was when the backup was made. Not tried: to demand a command before a ledger's first write to a warehouse that
+it did not begin.
+
+**Workaround.** Before a new cluster writes to a restored warehouse, check that its tables have their latest rows.
+
+**Test.** `tests/known_issues/test_undeclared_copies.py::test_a_new_ledger_confirms_no_write_that_forks_a_restored_warehouse`

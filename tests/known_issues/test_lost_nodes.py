@@ -1,0 +1,70 @@
+"""What goes wrong with a query, its profile or the audit log while a node is lost or away."""
+
+import io
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+import trino
+
+from harness import wait_until
+from harness.cluster import DISTRIBUTE
+from harness.known_issues import happens, outcome, scene
+from harness.services.gateway import Answer, Gateway
+from harness.services.s3 import BUCKET, S3, s3_env
+from harness.workloads.lake import ALWAYS
+from tests.test_audit import audit_log
+
+ENDLESS = "SELECT max(a.value + b.value) FROM range(10000000) a, range(10000000) b"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/faults-misled-workers-fail-a-query.md")
+def test_workers_whose_endpoint_has_other_versions_wait_for_the_sound_one(new_cluster, s3, tmp_path):
+    url, sql = s3.new_url(), "SELECT sum(n) FROM t"
+    with scene(), S3(tmp_path / "other") as other:
+        for service, rows in (s3, 1000), (other, 5):
+            pq.write_table(pa.table({"n": range(rows)}), file := io.BytesIO())
+            for n in range(8):
+                key = f"{url.split('/', 3)[3]}/t/{n}.parquet"
+                service.client.put_object(Bucket=BUCKET, Key=key, Body=file.getvalue())
+        cluster = new_cluster(url, env=s3.env, coordinator=DISTRIBUTE | {"split_bytes": 1000}).start(1, 1)
+        client, (sound,) = cluster.client(), cluster.workers
+        cluster.env["worker"] = other.env
+        cluster.add_worker(), cluster.add_worker()
+        cluster.wait_ready()
+        sound.freeze()
+        client.submit(sql, id="q")
+        happens(lambda: client.status("q")["error"], 120)
+        sound.thaw()
+        answer = outcome(client, sql, id="q")
+    assert answer == [(8 * sum(range(1000)),)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/security-line-of-a-use-is-lost.md")
+def test_a_use_keeps_its_audit_line_when_its_coordinator_is_killed(new_cluster, tables, s3):
+    with scene(), Gateway(s3.endpoint) as store:
+        cluster = new_cluster(tables, store=s3.new_url(), env=s3_env(store.url), coordinator={"sweep_seconds": 1})
+        (first,) = cluster.start(1, 0).coordinators
+        # The line waits in memory for two seconds, or as long as the store turns it away.
+        store.on(r"^PUT \S*/audit/", lambda _: Answer(503), ALWAYS)
+        trino.dbapi.connect(first.url, user="ann").cursor().execute("USE holdfast.default").fetchall()
+        first.kill()
+        cluster.env = {"coordinator": s3.env, "worker": s3.env}
+        client = cluster.start(1, 1).client()
+        client.query("SELECT 1", id="later")
+        wait_until(lambda: any(line["id"] == "later" for line in audit_log(client)), "a later query's line")
+        statements = [line["sql"] for line in audit_log(client)]
+    assert "USE holdfast.default" in statements
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/promises-killed-worker-works-on.md")
+def test_the_attempt_of_a_killed_worker_ends_with_its_worker(new_cluster, tables):
+    with scene():
+        cluster = new_cluster(tables, coordinator={"takeover_after_ms": 60_000, "dead_after_seconds": 20}).start(1, 1)
+        client, (worker,) = cluster.client(), cluster.workers
+        query = client.submit(ENDLESS)["id"]
+        # A running attempt ends at the present. A slow machine can only widen the gap from there.
+        running, *_ = wait_until(lambda: client.profile(query).where(end="running"), "an attempt")
+        worker.kill()
+        *_, lost = wait_until(lambda: client.profile(query).where(end="lost"), "the attempt to be lost")
+    assert lost.ended_ms - running.ended_ms < 3000

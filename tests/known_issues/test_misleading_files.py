@@ -1,0 +1,94 @@
+"""Files and folders that look sound, and do not hold what their writer meant."""
+
+import struct
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from pyiceberg.catalog.sql import SqlCatalog
+from sqlalchemy import text
+from sqlalchemy.exc import DatabaseError
+
+from harness.known_issues import outcome, scene
+from harness.tables import footers
+from harness.tables.iceberg import NAMESPACE, folder_catalog
+
+UNSEEN_DAMAGE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/tables-damage-that-looks-sound.md"
+)
+
+
+def int64(value: int) -> bytes:
+    return struct.pack("<q", value)
+
+
+def refuse_commits(catalog: SqlCatalog) -> None:
+    """A writer then fails after it has written its metadata file."""
+    with catalog.engine.begin() as database:
+        database.execute(text("CREATE TRIGGER down BEFORE UPDATE ON iceberg_tables BEGIN SELECT RAISE(ABORT, ''); END"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/tables-failed-commit-by-location.md")
+def test_a_table_that_is_read_by_location_has_no_rows_of_a_failed_commit(new_cluster, tmp_path):
+    with scene():
+        catalog, tables = folder_catalog(tmp_path)
+        table = catalog.create_table(f"{NAMESPACE}.t", pa.schema({"n": pa.int64()}))
+        table.append(pa.table({"n": [1]}))
+        refuse_commits(catalog)
+        with pytest.raises(DatabaseError):
+            table.append(pa.table({"n": [2]}))
+        assert table.refresh().scan().to_arrow()["n"].to_pylist() == [1]
+        answer = outcome(new_cluster(tables).start(1, 1).client(), "SELECT n FROM t ORDER BY n")
+    assert answer in ([(1,)], "NOT_SUPPORTED")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/tables-overwrite-that-fits-the-manifest.md")
+def test_an_iceberg_file_that_is_overwritten_at_its_size_gives_the_old_answer_or_an_error(new_cluster, tmp_path):
+    with scene():
+        catalog, tables = folder_catalog(tmp_path)
+        table = catalog.create_table(f"{NAMESPACE}.t", pa.schema({"n": pa.int64()}))
+        file = Path(table.location().removeprefix("file://")) / "0.parquet"
+        pq.write_table(pa.table({"n": [1, 2, 9]}), file, compression="none")
+        table.add_files([f"file://{file}"])
+        cluster, size = new_cluster(tables).start(1, 0), file.stat().st_size
+        cluster.client().submit("SELECT sum(n) FROM t", id="q")
+        pq.write_table(pa.table({"n": [1, 5, 9]}), file, compression="none")
+        assert file.stat().st_size == size
+        cluster.add_worker()
+        answer = outcome(cluster.client(), "SELECT sum(n) FROM t", id="q")
+    assert answer in ([(12,)], "SNAPSHOT_GONE")
+
+
+@UNSEEN_DAMAGE
+def test_a_maximum_that_is_too_low_loses_no_row(new_cluster, tables):
+    with scene():
+        file = footers.File({"n": [1, 2, 9]})
+        _, statistics = file.chunk()[12]
+        # Parquet's `max` and `max_value`.
+        statistics[1][1] = statistics[5][1] = int64(8)
+        (tables / "t").mkdir()
+        (tables / "t/0.parquet").write_bytes(bytes(file))
+        answer = outcome(new_cluster(tables).start(1, 1).client(), "SELECT n FROM t WHERE n = 9")
+    assert answer in ([(9,)], "CORRUPT_FILE")
+
+
+@UNSEEN_DAMAGE
+def test_a_flipped_bit_in_a_file_without_checksums_is_noticed(new_cluster, tables):
+    """The value leaves the bounds that the footer gives."""
+    with scene():
+        file = footers.File({"n": [1, 2, 9]}, compression="none")
+        assert file.body.count(int64(2)) == 1
+        file.body = file.body.replace(int64(2), int64(2 | 64))
+        (tables / "t").mkdir()
+        (tables / "t/0.parquet").write_bytes(bytes(file))
+        answer = outcome(new_cluster(tables).start(1, 1).client(), "SELECT sum(n) FROM t")
+    assert answer == "CORRUPT_FILE"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/tables-partition-loses-its-zeros.md")
+def test_a_partition_of_text_keeps_its_leading_zeros(new_cluster, tables):
+    with scene():
+        pq.write_to_dataset(pa.table({"n": [1], "zip": ["007"]}), tables / "t", partition_cols=["zip"])
+        rows = new_cluster(tables).start(1, 1).client().query("SELECT zip FROM t").rows
+    assert rows == [("007",)]

@@ -1,0 +1,140 @@
+"""Restores and clones that a cluster cannot see, and what its guards against them cost a cluster that has none."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from harness import Client, Cluster, wait_until
+from harness.known_issues import outcome, scene
+from harness.services.gateway import Answer, Gateway
+from harness.system.files import matches
+from harness.workloads.lake import ALWAYS, Lake, lake_cluster
+from tests.faults.test_clones import age
+from tests.faults.test_rest_commits import PUBLISH, kill_owner_at, replace_owner
+from tests.faults.test_restored_writes import KEPT, REST_COMMIT, Backup, held_up
+
+CREATE, INSERT = "CREATE TABLE w.default.t AS SELECT 1 AS n", "INSERT INTO w.default.t VALUES 2"
+READ = "SELECT n FROM w.default.t ORDER BY n"
+
+
+def on_warehouse(folder: Path) -> Cluster:
+    """A cluster whose catalog `w` is the warehouse beside its folder."""
+    return Cluster(folder, None, coordinator={"catalog": f"w=warehouse:{folder.parent}/warehouse"})
+
+
+def restore(backup: Path, folder: Path) -> None:
+    shutil.rmtree(folder)
+    shutil.copytree(backup, folder)
+
+
+def take_over_and_cancel(client: Client) -> str:
+    """The final state of the write `w`. Before its takeover, a cancel would give the catalog only seconds to answer."""
+    wait_until(lambda: client.status("w")["stats"]["takeovers"], "the takeover")
+    client.cancel("w")
+    return client.wait_ended("w")["state"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-restored-warehouse-forks.md")
+def test_a_new_ledger_confirms_no_write_that_forks_a_restored_warehouse(tmp_path):
+    warehouse = tmp_path / "warehouse"
+    with scene():
+        with on_warehouse(tmp_path / "first") as cluster:
+            cluster.start(1, 1).client().query(CREATE)
+        shutil.copytree(warehouse, tmp_path / "backup")
+        with on_warehouse(tmp_path / "first") as cluster:
+            cluster.start(1, 1).client().query(INSERT)
+        restore(tmp_path / "backup", warehouse)
+        with on_warehouse(tmp_path / "second") as cluster:
+            client = cluster.start(1, 1).client()
+            is_confirmed = outcome(client, "INSERT INTO w.default.t VALUES 3") == [(1,)]
+            rows = outcome(client, READ)
+    assert not is_confirmed or rows == [(1,), (2,), (3,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/faults-rewind-without-a-witness.md")
+def test_a_ledger_that_went_back_with_its_store_denies_no_accepted_query(tmp_path):
+    with scene():
+        with on_warehouse(tmp_path / "real") as cluster:
+            cluster.start(1, 0)
+        shutil.copytree(tmp_path / "real", tmp_path / "backup")
+        with on_warehouse(tmp_path / "real") as cluster:
+            cluster.start(1, 0).client().submit("SELECT value FROM range(10)", id="q")
+        restore(tmp_path / "backup", tmp_path / "real")
+        with on_warehouse(tmp_path / "real") as cluster:
+            try:
+                cluster.start(1, 0)
+            except RuntimeError as refusal:
+                assert "back in time" in str(refusal)
+                return
+            status = cluster.client().request("GET", "/v1/queries/q").status
+    assert status == 200
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-commit-outlasts-its-lease.md")
+def test_a_commit_that_arrives_after_its_lease_names_no_file_that_a_clone_has_deleted(iceberg_rest, tmp_path):
+    with scene(), Gateway(iceberg_rest.url) as gateway:
+        made = Backup(tmp_path, gateway.url, "insert")
+        with made.cluster("real") as real, held_up(real, 1, gateway, REST_COMMIT) as late:
+            # A lease runs from the time of its manifest list.
+            age(matches(iceberg_rest.warehouse / made.schema, "**/snap-*.avro"), hours=2)
+            with made.restored(workers=0) as clone:
+                take_over_and_cancel(clone)
+            late.forward()
+            table = iceberg_rest.pyiceberg().load_table((made.schema, "t"))
+            files = [Path(task.file.file_path.removeprefix("file:")) for task in table.scan().plan_files()]
+    assert [file for file in files if not file.exists()] == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-clone-gives-another-outcome.md")
+def test_a_write_that_a_clone_has_cancelled_is_not_made_by_the_original(tmp_path):
+    with scene():
+        made = Backup(tmp_path, f"warehouse:{tmp_path}/warehouse", "insert")
+        with made.cluster("backup") as clone:
+            clone.add_coordinator(sweep_seconds=3600)
+            state = take_over_and_cancel(clone.client())
+        with made.cluster("real") as real:
+            client = real.start(1, 1).client()
+            client.wait_ended("w")
+            rows = made.query(client, "TABLE t")
+    assert state != "cancelled" or rows == [("first",)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-backup-forgets-an-id.md")
+def test_an_insert_that_a_backup_lacks_is_not_made_again_under_its_id(tmp_path):
+    with scene():
+        with on_warehouse(tmp_path / "real") as cluster:
+            cluster.start(1, 1).client().query(CREATE)
+        shutil.copytree(tmp_path / "real", tmp_path / "backup")
+        with on_warehouse(tmp_path / "real") as cluster:
+            cluster.start(1, 1).client().query(INSERT, id="w")
+        with on_warehouse(tmp_path / "backup").adopt() as cluster:
+            client = cluster.start(1, 1).client()
+            assert outcome(client, READ) == [(1,), (2,)]
+            outcome(client, INSERT, id="w")
+            rows = client.query(READ).rows
+    assert rows == [(1,), (2,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-cancel-after-a-restart.md")
+def test_a_cancel_after_a_restart_wins_or_is_too_late_though_the_catalog_is_down(iceberg_rest, tmp_path):
+    with scene(), Gateway(iceberg_rest.url) as gateway:
+        made = Backup(tmp_path, gateway.url, "insert")
+        gateway.on(".", lambda _: Answer(503), ALWAYS)
+        with made.cluster("real") as cluster:
+            status = cluster.start(1, 0).client().cancel("w")
+    assert status["state"] == "cancelled" or (status["state"] == "running" and status["committing"]), status["error"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-private-name-awaits-a-lease.md")
+def test_a_create_that_is_taken_over_and_fails_leaves_no_private_name(iceberg_rest, tmp_path):
+    with scene(), lake_cluster(tmp_path / "cluster", iceberg_rest.url) as own:
+        lake = Lake(*own, iceberg_rest.pyiceberg())
+        lake.direct("CREATE TABLE rival (n int)")
+        query = kill_owner_at(lake, "CREATE TABLE t AS SELECT 1 AS n", PUBLISH, arrives=False)
+        lake.other.rename_table((lake.schema, "rival"), (lake.schema, "t"))
+        replace_owner(lake, lake.gateway.url, iceberg_rest.url)
+        assert lake.ending(query) == "ALREADY_EXISTS"
+        log = lake.cluster.coordinators[0].process.log
+        wait_until(lambda: not lake.leftovers() or KEPT in log.read_text(), "a sweep")
+    assert lake.leftovers() == []
