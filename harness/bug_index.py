@@ -22,12 +22,12 @@ INDEX = """# Bugs
 One entry for each bug that has been found since `6e38e5b`: how it showed, its cause, its fix and its test.
 One that names no finder came up among the first fixes, from the outside checks' notes or a review. \
 An open one has
-a test that is [expected to fail](../../tests/known_issues/README.md). `make docs` writes this page \
+a test that is [expected to fail](../../tests/known_issues/README.md), or says why not. `make docs` writes this page \
 from their first lines.
 """
 KNOWN_HEADING = "\n## Known issues\n"
 KNOWN = """These are the open bugs, the worst kinds first. Each links to its cause, and has a test that is
-[expected to fail](tests/known_issues/README.md). `make docs` writes this list from \
+[expected to fail](tests/known_issues/README.md), or says why not. `make docs` writes this list from \
 [journal/bugs](journal/bugs/README.md), which has the fixed bugs too.
 """
 # Most open bugs are of the last kind, so the known issues divide those by the first word of their entries' names.

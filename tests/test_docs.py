@@ -12,6 +12,14 @@ from harness import bug_index, paths
 FOLDERS = ("docs", "journal", "check", "tests", "deploy")
 DOCUMENTS = [*paths.ROOT.glob("*.md"), *(file for name in FOLDERS for file in (paths.ROOT / name).rglob("*.md"))]
 
+# Open bugs that no quick and steady test can show. Each entry says why.
+OPEN_WITHOUT_A_TEST = {
+    "archive-old-coordinator-wakes.md",
+    "promises-overload-is-refused-late.md",
+    "security-build-without-the-allocation-guard.md",
+    "security-siege-slows-other-users.md",
+}
+
 
 def prose(document: Path) -> str:
     return re.sub(r"(?s)```.*?```", "", document.read_text())
@@ -58,7 +66,9 @@ def test_the_index_of_bugs_and_the_known_issues_are_current():
 def test_the_open_bugs_are_those_with_an_expected_failure():
     files = [*paths.ROOT.glob("tests/known_issues/*.py"), *paths.ROOT.glob("crates/*/tests/known_issues.rs")]
     tests = "".join(path.read_text() for path in files)
-    assert set(re.findall(r"journal/bugs/([\w-]+\.md)", tests)) == {bug.file for bug in bug_index.bugs() if bug.is_open}
+    tested = set(re.findall(r"journal/bugs/([\w-]+\.md)", tests))
+    assert not tested & OPEN_WITHOUT_A_TEST
+    assert tested | OPEN_WITHOUT_A_TEST == {bug.file for bug in bug_index.bugs() if bug.is_open}
 
 
 def test_the_map_names_files_that_exist():

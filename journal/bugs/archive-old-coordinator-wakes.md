@@ -1,5 +1,5 @@
-# A coordinator of an earlier release that woke after the archive had begun ran an `INSERT` again
-Kind: outcome. State: fixed.
+# A coordinator of 0.2 that wakes after an hour of an upgrade can overwrite a query's pages, or run an `INSERT` again
+Kind: outcome. State: open.
 
 **Found by** a tester.
 
@@ -10,7 +10,7 @@ answered 404 or 201 for used ids, for some milliseconds.
 
 **Cause.** The archive began after a minute's silence. An earlier release looks at the verdict twice a second, and not before it acts.
 
-**Fix.** A silent coordinator of an earlier release is remembered in `silent/`, and waited for until its port is closed or an hour has passed. And the archive begins by
+**Fix.** In part. A silent coordinator of an earlier release is remembered in `silent/`, and waited for until its port is closed or an hour has passed. And the archive begins by
 putting the highest number in the store's `cluster/sequence`, which `30fea0d4` reads before each commit.
 
 **Cost.** If an old coordinator's machine vanishes during an upgrade, nothing is archived or expires for an hour. To wait for ever would fill the ledger.
@@ -18,4 +18,7 @@ putting the highest number in the store's `cluster/sequence`, which `30fea0d4` r
 No transaction can fence an earlier release, so the fix has bounds. One that wakes after over an hour, or whose peers had forgotten it before the first new coordinator started, still has its half
 second for reads, and can overwrite their pages. It commits only if it is `6e38e5b`, if the store takes over 3 s to give the number, or if it was paused while writing the number.
 
-**Test.** `tests/faults/test_archive.py::test_the_archive_waits_for_a_paused_coordinator_of_an_earlier_release_and_then_stops_its_commits`
+**Workaround.** During an upgrade, kill every old coordinator that is paused or cut off.
+
+**Test.** None for what is open, which takes a build of 0.2, a pause of an hour and a race within half a second. For what is fixed:
+`tests/faults/test_archive.py::test_the_archive_waits_for_a_paused_coordinator_of_an_earlier_release_and_then_stops_its_commits`

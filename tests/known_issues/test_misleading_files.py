@@ -13,6 +13,7 @@ from sqlalchemy.exc import DatabaseError
 from harness.known_issues import outcome, scene
 from harness.tables import footers
 from harness.tables.iceberg import NAMESPACE, folder_catalog
+from tests.test_manifest_lists import append, change_summary, path_of, rewrite_list
 
 UNSEEN_DAMAGE = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bugs/tables-damage-that-looks-sound.md"
@@ -58,6 +59,22 @@ def test_an_iceberg_file_that_is_overwritten_at_its_size_gives_the_old_answer_or
         cluster.add_worker()
         answer = outcome(cluster.client(), "SELECT sum(n) FROM t", id="q")
     assert answer in ([(12,)], "SNAPSHOT_GONE")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/tables-cut-list-without-signs.md")
+def test_a_cut_manifest_list_without_totals_or_a_parent_loses_no_row(new_cluster, tmp_path):
+    with scene():
+        catalog, tables = folder_catalog(tmp_path)
+        table = catalog.create_table(f"{NAMESPACE}.t", pa.schema({"n": pa.int64()}))
+        append(table, 1, 2)
+        parents = path_of(table.current_snapshot().manifest_list)
+        append(table, 4)
+        parents.unlink()
+        change_summary(table, lambda _: {"operation": "append"})
+        # What a cut leaves if the third manifest begins a new block.
+        rewrite_list(table, slice(2))
+        answer = outcome(new_cluster(tables).start(1, 1).client(), "SELECT sum(n) FROM t")
+    assert answer in ([(7,)], "CORRUPT_FILE")
 
 
 @UNSEEN_DAMAGE
