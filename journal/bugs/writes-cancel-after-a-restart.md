@@ -4,7 +4,7 @@ Kind: outcome. State: open.
 **Found by** a review of the documents.
 
 **Showed.** An `INSERT` waits for a worker. The only coordinator is restarted while the catalog answers 503. A cancel ends the write with `COMMIT_UNKNOWN`, though it has written nothing (W3).
-If a live peer cannot be reached, the cancel gets 503 (A12).
+If a live peer cannot be reached, the cancel gets 503 (A12). In an adopted copy, a cancel of a write that is left to the original gives `COMMIT_UNKNOWN` too.
 
 **Cause.** A restart of every coordinator looks like a restore that was not declared, after which the write may have been committed. Only the catalog can tell.
 
