@@ -13,7 +13,7 @@ An independent test got round them in seven ways of plain use ([tables](bugs/sec
 | **Each table's former names, and each column's** | Chosen. It holds facts and no rules, so the file alone still says who may do what. A former name only takes away, like a second name. |
 
 They are in the ledger, which every statement needs anyway. The store would add its latency to each plan, and a cache would miss what a peer has noted.
-With a rule that restricts any table, pinning a table takes two reads of the ledger, side by side, and a write if anything has changed. A write also pins its target once more. The time was not measured.
+With a rule that restricts any table, pinning a table takes one read of the ledger, and a write if anything has changed. A write also pins its target once more. The time was not measured.
 
 The first version let every rename through, since the mask follows. But a second cluster on the same catalog, a restored ledger and a coordinator that is not yet upgraded have only the file.
 So a rename to a name for which that has no filter, mask or denial is still refused. Nothing in this cluster rests on that.

@@ -186,6 +186,8 @@ def test_a_folder_keeps_its_rules_when_it_is_rewritten_or_moved(bob, folders):
     assert read("masked", id=1, ssn="secret", note="new") == [(1, "***", "new")]
     (folders / "masked").rename(folders / "moved")
     assert bob("TABLE holdfast.default.moved") == [(1, "***", "new")]
+    (folders / "moved/0.parquet").unlink()
+    bob("SELECT count(*) FROM holdfast.default.moved")
     assert read("moved", id=1, tax="secret", note="", ssn="") == DENIED
     shutil.rmtree(folders / "moved")
     assert read("unrelated", id=1, ssn="secret") == BARE
@@ -223,4 +225,10 @@ def test_another_engine_renames_a_table_that_no_statement_has_met(cluster_with_u
     wait_until(lambda: any(cluster.folder.glob("ledger/bound-name/*")), "the binding")
     with other.rename_table("unmet.people", "unmet.staff").update_schema() as schema:
         schema.rename_column("pay", "wage")
-    assert cluster.client(token=security.tokens["bob"]).query("TABLE lake.unmet.staff").rows == MASKED
+    root, bob = (cluster.client(token=security.tokens[name]) for name in ("root", "bob"))
+    assert bob.query("TABLE lake.unmet.staff").rows == MASKED
+
+    root.query(f"CREATE TABLE lake.unmet.people AS {PERSON}")
+    wait_until(lambda: len(list(cluster.folder.glob("ledger/binding/*"))) == 3, "the new table's binding")
+    other.rename_table("unmet.people", "unmet.crew")
+    assert bob.query("TABLE lake.unmet.crew").rows == MASKED

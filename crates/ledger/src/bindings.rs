@@ -5,7 +5,7 @@
 use bytes::Bytes;
 use sha2::{Digest, Sha256};
 
-use crate::kv::{Read, Write};
+use crate::kv::{Pair, Read, Write};
 use crate::{Ledger, LedgerError};
 
 const BINDING: &str = "binding/";
@@ -24,17 +24,31 @@ fn key_of(name: &str) -> String {
     format!("{BOUND_NAME}{}", hashed(name))
 }
 
+fn table_in(found: &[Pair]) -> Option<String> {
+    found.first().map(|pair| String::from_utf8_lossy(&pair.value).into_owned())
+}
+
 impl Ledger {
     /// The table that was last bound to the name.
     pub async fn table_bound_to(&self, name: &str) -> Result<Option<String>, LedgerError> {
-        let [mut found] = self.kv.read_each([Read::Get(key_of(name))]).await?;
-        Ok(found.pop().map(|pair| String::from_utf8_lossy(&pair.value).into_owned()))
+        let [found] = self.kv.read_each([Read::Get(key_of(name))]).await?;
+        Ok(table_in(&found))
     }
 
     /// One for each name that the table has been bound to.
     pub async fn bindings_of(&self, table: &str) -> Result<Vec<Bytes>, LedgerError> {
         let [found] = self.kv.read_each([Read::all(&prefix_of(table))]).await?;
         Ok(found.into_iter().map(|pair| pair.value).collect())
+    }
+
+    /// Both in one call. The name is read first and written last, so a table that has the name also has its binding.
+    pub async fn name_and_bindings(
+        &self,
+        name: &str,
+        table: &str,
+    ) -> Result<(Option<String>, Vec<Bytes>), LedgerError> {
+        let [last, found] = self.kv.read_each([Read::Get(key_of(name)), Read::all(&prefix_of(table))]).await?;
+        Ok((table_in(&last), found.into_iter().map(|pair| pair.value).collect()))
     }
 
     /// Stores the binding. With `has_name`, the table also becomes the last one that was bound to the name.

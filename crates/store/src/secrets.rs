@@ -21,7 +21,8 @@ pub fn without_secrets(mut error: Error) -> Error {
 fn cleaned(reason: &str) -> String {
     let body = ["<?xml", "<Error"].iter().filter_map(|start| reason.find(start)).min().unwrap_or(reason.len());
     let (words, body) = reason.split_at(body);
-    let code = body.split_once("<Code>").and_then(|(_, rest)| rest.split_once("</Code>")).map(|(code, _)| code);
+    // Its tags stay, since they tell the service's own refusal from a gateway's.
+    let code = body.find("<Code>").and_then(|start| body.get(start..body.find("</Code>")? + "</Code>".len()));
     let words = words.split_whitespace().map(|word| word.split_once('?').map_or(word, |(url, _)| url));
     words.chain(code).collect::<Vec<_>>().join(" ")
 }
@@ -32,6 +33,9 @@ async fn an_error_of_the_store_quotes_no_credentials() {
         <Error><Code>ExpiredToken</Code><Token-0>SECRET</Token-0></Error>";
     let refused = async { Err::<(), _>(Error::Generic { store: "S3", source: source.into() }) };
     let error = crate::counted::count_list(refused).await.unwrap_err();
-    assert!(error.to_string().ends_with("GET https://host/a in 1ms - 400 Bad Request: ExpiredToken"), "{error}");
+    assert!(
+        error.to_string().ends_with("GET https://host/a in 1ms - 400 Bad Request: <Code>ExpiredToken</Code>"),
+        "{error}"
+    );
     assert!(!format!("{error:?}").contains("SECRET"));
 }

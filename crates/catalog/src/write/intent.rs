@@ -203,6 +203,17 @@ impl Intent {
         matches!(self.operation, Operation::Drop(_) | Operation::DropSchemaCascade(_))
     }
 
+    /// The name that it gives to a table or a view, by creating or renaming that.
+    pub fn new_name(&self) -> Option<TableName> {
+        let (schema, name) = match &self.operation {
+            Operation::Rename { to_schema, to_name, .. } => (to_schema, to_name),
+            Operation::Write(write) if matches!(write.base, Base::New(_)) => (&self.schema, &self.name),
+            Operation::PutView { .. } => (&self.schema, &self.name),
+            _ => return None,
+        };
+        Some(TableName::new(&self.catalog, &schema.to_lowercase(), &name.to_lowercase()))
+    }
+
     /// The tables and views that a `DROP SCHEMA ... CASCADE` drops with its schema.
     pub fn cascades_to(&self) -> Vec<TableName> {
         let Operation::DropSchemaCascade(members) = &self.operation else { return Vec::new() };

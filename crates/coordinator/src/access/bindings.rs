@@ -10,7 +10,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use datafusion::catalog::TableProvider;
-use futures::future::try_join;
 use holdfast_catalog::{Lineage, Location, Selection, TableName, lasting_id};
 use holdfast_protocol::{ErrorCode, QueryError};
 use itertools::Itertools;
@@ -90,8 +89,8 @@ impl Bindings<'_> {
         match catalog.pin_and_locate(&name.schema, &name.table, &Selection::Current, &mut location).await {
             Ok(Some(pinned)) => self.bind(name, aliases, pinned.as_ref(), location.as_ref(), occasion).await,
             Ok(None) => Ok(Past::default()),
-            Err(error) if error.code.retryable() => Err(error),
-            Err(_) => self.last_known(name).await,
+            Err(error) if is_broken(&error) => self.last_known(name).await,
+            Err(error) => Err(error),
         }
     }
 
@@ -118,10 +117,14 @@ impl Bindings<'_> {
         if !self.rules.restrict_tables() {
             return Ok(Past::default());
         }
+        // A folder has no columns while it is being written anew. Its next ones must be compared with its last.
+        if pinned.schema().fields().is_empty() {
+            return self.last_known(name).await;
+        }
         let (ledger, own_name) = (&self.service.ledger, self.least_twin(name));
         let table = lasting_id(pinned, location).await.unwrap_or_else(|| key(&own_name));
-        let last = async { Ok(ledger.table_bound_to(&key(&own_name)).await?) };
-        let (last, stored) = try_join(last, self.stored(&table)).await?;
+        let (last, stored) = ledger.name_and_bindings(&key(&own_name), &table).await?;
+        let stored: Vec<_> = stored.iter().map(|bytes| Binding::decode(bytes)).try_collect()?;
         let (mut own, others): (Vec<_>, Vec<_>) = stored.into_iter().partition(|it| it.name == own_name);
         let before = own.pop();
 
@@ -221,6 +224,11 @@ impl Bindings<'_> {
             self.with_twins(name.clone()).into_iter().fold(name.clone(), Ord::min);
         [catalog, schema, table]
     }
+}
+
+/// Whether the fault is the table's own, and not one of reaching it.
+fn is_broken(error: &QueryError) -> bool {
+    error.code == ErrorCode::SnapshotGone || !error.code.retryable() && error.code != ErrorCode::PermissionDenied
 }
 
 fn table_name([catalog, schema, table]: &[String; 3]) -> TableName {

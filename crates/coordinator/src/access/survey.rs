@@ -12,12 +12,29 @@ use crate::service::QueryService;
 const EVERY: Duration = Duration::from_secs(300);
 const AFTER_A_FAILURE: Duration = Duration::from_secs(30);
 
-/// Looks at the start, whenever the rules change, and from time to time.
 pub async fn survey(service: Arc<QueryService>) {
+    tokio::join!(bind_all(&service), bind_new_names(&service));
+}
+
+/// Those that this coordinator has just committed. [`bind_all`] finds any that this misses.
+async fn bind_new_names(service: &QueryService) {
+    let mut names = service.commits.new_names.subscribe();
+    loop {
+        let Ok(name) = names.recv().await else { continue };
+        let rules = service.access.borrow().clone();
+        let bindings = Bindings { service, rules: &rules };
+        if bindings.with_twins(name.clone()).iter().any(|name| rules.restrict(name)) {
+            let _ = bindings.look(&name, &[], Occasion::Use).await;
+        }
+    }
+}
+
+/// Looks at the start, whenever the rules change, and from time to time.
+async fn bind_all(service: &QueryService) {
     let mut access = service.access.clone();
     loop {
         let rules = access.borrow_and_update().clone();
-        let (bindings, mut pause) = (Bindings { service: &service, rules: &rules }, EVERY);
+        let (bindings, mut pause) = (Bindings { service, rules: &rules }, EVERY);
         if rules.restrict_tables() {
             let mut outcome = Ok(());
             for (name, catalog) in service.catalogs.iter().filter(|(name, _)| rules.restrict_within(name, None)) {
@@ -25,7 +42,7 @@ pub async fn survey(service: Arc<QueryService>) {
             }
             if let Err(error) = outcome.and(bindings.forget_dropped().await) {
                 tracing::warn!(%error, "not all tables that the access rules restrict could be looked at");
-                pause = AFTER_A_FAILURE;
+                pause = if error.code.retryable() { AFTER_A_FAILURE } else { EVERY };
             }
         }
         // Without an access file the channel is closed.

@@ -7,7 +7,7 @@ use arrow::array::{Int64Array, RecordBatch};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use holdfast_catalog::{Catalog, Catalogs, Commit, Fence, InUse, Intent, Settled, Unsettled, Verdict};
+use holdfast_catalog::{Catalog, Catalogs, Commit, Fence, InUse, Intent, Settled, TableName, Unsettled, Verdict};
 use holdfast_ledger::{Found, Ledger};
 use holdfast_plan::write::{WrittenFile, count_schema};
 use holdfast_protocol::{
@@ -18,7 +18,7 @@ use holdfast_scheduler::owner::{CommitOutcome, CommitProgress};
 use holdfast_shuffle::{PageLimits, PageObject, PageWriter, StoreAccess, Throttle};
 use moka::sync::Cache;
 use object_store::{ObjectStore, ObjectStoreExt};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{Semaphore, SemaphorePermit, broadcast};
 
 use super::{Effects, Event, crash};
 use crate::commit_memory::{Allowance, CommitMemory, too_large};
@@ -41,6 +41,7 @@ const LONGEST_WAIT_FOR_WITNESS: Duration = Duration::from_secs(30);
 const FORGET_AFTER: Duration = Duration::from_secs(600);
 /// A write with so many files begins with the large allowance, to save it writing its manifests twice.
 const MANY_FILES: usize = 10_000;
+const NEW_NAMES_KEPT: usize = 1024;
 
 #[derive(Clone)]
 pub struct Commits {
@@ -53,6 +54,8 @@ pub struct Commits {
     pub memory: Arc<CommitMemory>,
     /// The largest allowance that a try has outgrown, by its write's token.
     outgrown: Cache<String, Allowance>,
+    /// Tells of each name that a commit here has given to a table or a view.
+    pub new_names: broadcast::Sender<TableName>,
 }
 
 pub struct Try<'a> {
@@ -204,6 +207,7 @@ impl Commits {
             inherited: Arc::default(),
             memory: Arc::new(CommitMemory::new(memory_bytes)),
             outgrown: Cache::builder().time_to_idle(FORGET_AFTER).build(),
+            new_names: broadcast::Sender::new(NEW_NAMES_KEPT),
         }
     }
 
@@ -237,6 +241,9 @@ impl Commits {
         };
         let Settled { verdict, is_certain } = self.commit_within_memory(catalog, &commit).await?;
         tracing::info!(query = %log.id, target = %intent, ?verdict, "committed");
+        if let Some(name) = intent.new_name().filter(|_| verdict == Verdict::Applied) {
+            let _ = self.new_names.send(name);
+        }
         let withdrawn = is_certain && verdict != Verdict::Applied;
         let rows = match (verdict, &commit.files) {
             (Verdict::Refused(error), _) => return Ok((Err(error), withdrawn)),
