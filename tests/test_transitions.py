@@ -236,3 +236,13 @@ def test_a_view_keeps_the_capitals_of_its_columns(place, cluster):
     result = cluster.client().query(f"SELECT * FROM {place.catalog}.{place.schema}.v WHERE orderid = 1")
     assert [column["name"] for column in cluster.client().status(result.id)["columns"]] == ["OrderId", "TotalSales"]
     assert [(row[0], row[-1]) for row in place.run("DESCRIBE v")] == [("orderid", "the key"), ("totalsales", "")]
+
+
+@pytest.mark.parametrize("place", ["local"], indirect=True)
+def test_new_nested_columns_are_null_in_old_files(place):
+    place.run("CREATE TABLE t AS SELECT 1 id")
+    for n, kind in enumerate(["row(a row(b int))", "array(row(a int))", "map(row(a int), row(b varchar))"]):
+        place.run(f"ALTER TABLE t ADD COLUMN c{n} {kind}")
+    assert place.run("TABLE t") == [(1, None, None, None)]
+    place.run("UPDATE t SET id = 2")
+    assert place.run("TABLE t") == [(2, None, None, None)]

@@ -21,6 +21,8 @@ pub fn conform(
     use DataType::*;
     Ok(match (array.data_type(), target, identity.children.as_slice()) {
         (Null, ..) => new_null_array(target, array.len()),
+        // Such as those that stand for a column which the file lacks. Their fields have no ids.
+        (Struct(_), Struct(_), _) if array.null_count() == array.len() => new_null_array(target, array.len()),
         (Binary | LargeBinary | BinaryView, Utf8 | Utf8View, _) => to_text(array, target)?,
         (Struct(_), Struct(fields), children) => {
             Arc::new(conform_struct(array.as_struct(), fields, children, conversion)?)
