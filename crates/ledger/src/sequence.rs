@@ -25,6 +25,8 @@ use crate::{Ledger, LedgerError, keys};
 const LONGEST_STEP: u64 = 1024;
 /// A node that has not compared the numbers for this long has been away, and a copy may have taken its cluster's place.
 const AWAY_AFTER: Duration = Duration::from_secs(300);
+/// A cluster that runs on this store answers being overtaken within this time.
+const CONTESTED_FOR: Duration = Duration::from_secs(30);
 /// The object in which earlier releases kept the store's copy.
 const EARLIER_COPY: &str = "cluster/sequence";
 /// What that object holds once earlier releases are shut out. No ledger reaches it.
@@ -41,6 +43,8 @@ pub(crate) struct SequenceWriter {
     trying_since: std::sync::Mutex<Option<Instant>>,
     /// When the last write succeeded.
     succeeded_at: parking_lot::Mutex<Option<Instant>>,
+    /// When this node last raised the number past another cluster's.
+    overtook_at: parking_lot::Mutex<Option<Instant>>,
     /// Whether this node has begun a generation of its store. Until then a store that is ahead may just be the wrong store.
     is_store_proven: AtomicBool,
 }
@@ -65,6 +69,11 @@ impl Ledger {
     /// Like [`Self::sequence_in_store`], but 0 while this node's store may be the wrong one.
     pub(crate) fn sequence_in_proven_store(&self) -> u64 {
         if self.sequence.is_store_proven.load(Relaxed) { self.sequence_in_store() } else { 0 }
+    }
+
+    /// Whether this node has lately overtaken another cluster's number.
+    pub(crate) fn is_store_contested(&self) -> bool {
+        self.sequence.overtook_at.lock().is_some_and(|at| at.elapsed() < CONTESTED_FOR)
     }
 
     /// Raises the number and copies it to the store. Once this succeeds, a ledger that lacks anything which was written
@@ -158,10 +167,11 @@ impl Ledger {
             return Err(LedgerError::Rewound);
         }
         let has_been_away = self.sequence.succeeded_at.lock().is_none_or(|at| at.elapsed() > AWAY_AFTER);
-        if has_been_away || identity.earlier_ids.iter().any(is_ahead) {
+        // One number may be the last write of a coordinator that slept through a restore. An original that runs answers.
+        let original_runs = identity.earlier_ids.iter().any(is_ahead) && self.is_store_contested();
+        if has_been_away || original_runs {
             return Err(LedgerError::BehindStore);
         }
-        // A copy is using this store. It stops when it finds its original ahead.
         Ok(copies.highest() + LONGEST_STEP)
     }
 
@@ -174,6 +184,7 @@ impl Ledger {
         self.sequence.in_store.store(in_store, Relaxed);
         let found = self.read_mark(keys::SEQUENCE).await?;
         let number = self.least_number(found, &copies)? + step;
+        let overtakes = copies.highest() > found;
         if number > found {
             self.gate.back_end.write(vec![Write::Raise(keys::SEQUENCE.into(), number)]).await?;
         }
@@ -184,6 +195,9 @@ impl Ledger {
         self.sequence.in_store.store(number, Relaxed);
         *self.sequence.trying_since() = None;
         *self.sequence.succeeded_at.lock() = Some(Instant::now());
+        if overtakes {
+            *self.sequence.overtook_at.lock() = Some(Instant::now());
+        }
         Ok(number)
     }
 

@@ -125,7 +125,8 @@ impl Witness {
             let outcome = telling.await;
             self.note_telling(outcome)?;
         }
-        if self.telling.is_none() && (self.untold || self.told_at.elapsed() >= LOOK_AT_STORE_EVERY) {
+        let is_due = self.untold || self.told_at.elapsed() >= LOOK_AT_STORE_EVERY || self.ledger.is_store_contested();
+        if self.telling.is_none() && is_due {
             self.tell_store();
         }
         Ok(())

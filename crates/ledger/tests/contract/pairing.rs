@@ -193,7 +193,7 @@ async fn a_store_that_is_ahead_refuses_a_newcomer_but_condemns_the_ledger_only_f
 }
 
 #[tokio::test]
-async fn a_running_cluster_overtakes_the_number_of_its_copy_and_gives_way_to_that_of_its_original() {
+async fn a_running_cluster_overtakes_the_numbers_of_others_and_gives_way_only_to_an_original_that_answers() {
     on_each_back_end(async |url| {
         let store = Arc::new(InMemory::new());
         let original = pair(url, &store, "").await.unwrap();
@@ -202,9 +202,11 @@ async fn a_running_cluster_overtakes_the_number_of_its_copy_and_gives_way_to_tha
         let mut witness = ledger.pair(&address("")).await.unwrap();
         ledger.leave_copies_behind().await.unwrap();
 
-        SequenceNumbers::put(&store, "copy", 1_000_000).await.unwrap();
-        ledger.witness_now(Duration::from_secs(60)).await.unwrap();
-        assert!(SequenceNumbers::list(&store).await.unwrap().highest_of(&id) > 1_000_000);
+        for (other, number) in [(original.as_str(), 100_000), ("copy", 200_000), ("copy", 300_000)] {
+            SequenceNumbers::put(&store, other, number).await.unwrap();
+            ledger.witness_now(Duration::from_secs(60)).await.unwrap();
+            assert!(SequenceNumbers::list(&store).await.unwrap().highest_of(&id) > number);
+        }
 
         let own = Arc::new(store.fork());
         SequenceNumbers::put(&store, &original, 2_000_000).await.unwrap();

@@ -259,11 +259,15 @@ impl Members {
         if self.channels.len() < 3 || self.term_with_peers.lock()[member] == Some(reply.raft_term) {
             return Ok(());
         }
-        let members = self.clone();
+        let (members, term) = (self.clone(), reply.raft_term);
         let check = async move {
-            let list: MemberListResponse = members.ask(member, MEMBER_LIST, ()).await?;
-            let has_peers = list.members.len() > 1;
-            members.term_with_peers.lock()[member] = has_peers.then_some(list.header.raft_term);
+            let (has_peers, term) = match members.ask(member, MEMBER_LIST, ()).await {
+                Ok(MemberListResponse { header, members }) => (members.len() > 1, header.raft_term),
+                // An etcd that does not show this client its members must still serve.
+                Err(status) if matches!(status.code(), Code::PermissionDenied | Code::Unimplemented) => (true, term),
+                Err(status) => return Err(status),
+            };
+            members.term_with_peers.lock()[member] = has_peers.then_some(term);
             if has_peers { Ok(()) } else { Err(Status::unavailable(ALONE)) }
         };
         // It outlasts its caller, so that on a slow link no call has to fit two round trips into its deadline.
