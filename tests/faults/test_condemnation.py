@@ -64,10 +64,8 @@ def test_a_store_that_was_copied_since_the_last_start_is_refused_unless_it_is_re
     cluster.client().query("SELECT 6", id="before")
     wait_until(lambda: list(cluster.folder.glob("ledger/cluster/generation.*")), "the first generation")
     old = new_cluster(tables, ledger=cluster.ledger, store=back_up(cluster, "store", tmp_path / "backup"))
-    while mark(cluster, "sequence") < sequence_in_store(old) + 3 or 0 < mark(cluster, "witnessed") <= sequence_in_store(
-        old
-    ):
-        cluster.client().query("SELECT random()")
+    client, copied = cluster.client(), sequence_in_store(old)
+    wait_until(lambda: client.query("SELECT random()") and mark(cluster, "witnessed") > copied, "a later number")
     kill_all(cluster)
 
     with pytest.raises(RuntimeError, match="the store is an old copy"):

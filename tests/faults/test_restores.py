@@ -1,6 +1,5 @@
 """A restore keeps all that its backup has, and takes nothing from what happened after the backup."""
 
-import contextlib
 import os
 import shutil
 import time
@@ -41,18 +40,13 @@ def test_a_query_that_is_sent_again_takes_no_output_of_its_first_run(new_cluster
     settings = {"split_bytes": "64KiB", "single_task_bytes": 0, "durability": "write-through", "reuse": "off"}
     cluster = new_cluster(tables, coordinator=settings).start(1, 0)
     stop_and_back_up(cluster, backup)
+    # No sweep falls due, so the store keeps the outputs that a copy made during the run would have.
+    for duty in ("outputs", "late-outputs"):
+        (cluster.folder / f"ledger/cluster/swept.{duty}").write_bytes((2**60).to_bytes(8))
     client = cluster.start(1, 1).client()
-    client.submit(sql, id="report")
-
-    def copy_outputs() -> list[Path]:
-        with contextlib.suppress(OSError):
-            shutil.copytree(cluster.folder / "store/outputs", backup / "store/outputs", dirs_exist_ok=True)
-        return [path for path in backup.glob("store/outputs/report/*") if "#" not in path.name]
-
-    wait_until(copy_outputs, "a saved output", interval=0.005)
-    assert client.result("report").rows == [(1, 400000)]
-    copy_outputs()
+    assert client.query(sql, id="report").rows == [(1, 400000)]
     kill_all(cluster)
+    shutil.copytree(cluster.folder / "store/outputs/report", backup / "store/outputs/report")
     restore_and_adopt(cluster, backup)
     shutil.rmtree(tables / "parcels")
     write_table("parcels", "SELECT 2 AS run, range AS n FROM range(400000)", 20_000)

@@ -87,23 +87,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     }
 
     let (service, engine) = assemble(Arc::new(settings), &listener, ledger, catalogs, store.clone())?;
-    let effects = Arc::new(Effects {
-        id: service.id,
-        settings: service.settings.clone(),
-        steps: Planning::new(service.settings.planning_threads.into(), 0, 0)?,
-        step_memory: StepMemory::new(service.settings.planning_memory),
-        ledger: service.ledger.clone(),
-        membership: service.membership.clone(),
-        quota: service.quota.clone(),
-        logs: service.logs.clone(),
-        metrics: service.metrics.clone(),
-        driver: service.driver.clone(),
-        locks: service.locks.clone(),
-        deferred: service.deferred.clone(),
-        being_planned: service.being_planned.clone(),
-        search: StoreSearch::new(store.clone()),
-        commits: service.commits.clone(),
-    });
+    let effects = Arc::new(effects_of(&service)?);
     watch_for_crashes(effects.clone())?;
 
     let mut parts = JoinSet::new();
@@ -138,6 +122,26 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     let _ = timeout(LINGER, service.ledger.remove_heartbeat(service.id)).await;
     tracing::info!("drained");
     Ok(())
+}
+
+fn effects_of(service: &QueryService) -> Result<Effects, StartError> {
+    Ok(Effects {
+        id: service.id,
+        settings: service.settings.clone(),
+        steps: Planning::new(service.settings.planning_threads.into(), 0, 0)?,
+        step_memory: StepMemory::new(service.settings.planning_memory),
+        ledger: service.ledger.clone(),
+        membership: service.membership.clone(),
+        quota: service.quota.clone(),
+        logs: service.logs.clone(),
+        metrics: service.metrics.clone(),
+        driver: service.driver.clone(),
+        locks: service.locks.clone(),
+        deferred: service.deferred.clone(),
+        being_planned: service.being_planned.clone(),
+        search: StoreSearch::new(service.store.clone()),
+        commits: service.commits.clone(),
+    })
 }
 
 fn assemble(

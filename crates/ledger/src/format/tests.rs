@@ -156,6 +156,10 @@ fn records_read_as_they_were_written() {
     Arc::make_mut(&mut divisible).tasks[0].division = division;
     let step = PlanStep { stages: vec![divisible], open: vec![], awaited: vec![], progress: "".into() };
     check("planned-divisible", record(Entry::Planned(step.into())));
+}
+
+#[test]
+fn records_of_progress_and_endings_read_as_they_were_written() {
     check("released", record(Entry::Released(vec![Release { stage: StageId(1), before: attempt().attempt }])));
     check("published", published());
     check("progress", record(Entry::Progress(stats())));
