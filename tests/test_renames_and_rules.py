@@ -154,6 +154,20 @@ def test_no_column_is_renamed_into_the_list_of_those_shown(run, bob, name):
     assert bob(f"TABLE listed_{name}") == [(1,)]
 
 
+def test_a_listed_column_is_shown_again_once_it_has_its_name_back(run, bob):
+    run(f"CREATE TABLE listed AS {PERSON}")
+    run("ALTER TABLE listed RENAME COLUMN id TO number", "ALTER TABLE listed RENAME COLUMN number TO id")
+    assert bob("TABLE listed") == [(1,)]
+
+
+def test_a_table_beneath_a_view_is_bound_before_anybody_reads_the_view(cluster, run, bob):
+    run(f"CREATE TABLE unread AS {CASES}", "CREATE VIEW filtered_unread AS SELECT id, held FROM unread")
+    bindings = cluster.folder / "ledger/binding"
+    wait_until(lambda: any('"unread"' in it.read_text() for it in bindings.glob("[0-9a-f]*")), "the binding")
+    run("DROP TABLE unread", f"CREATE TABLE unread AS {SHIFTED}")
+    assert bob("TABLE filtered_unread") == DENIED
+
+
 def test_a_rule_on_a_view_is_held_against_the_tables_beneath(run, bob):
     run("CREATE TABLE beneath AS SELECT '' spare, 'secret' ssn, 'court' held")
     run(*(f"CREATE VIEW {it}_view AS SELECT spare, ssn, held FROM beneath" for it in ("masked", "hidden", "filtered")))
@@ -222,13 +236,13 @@ def test_another_engine_renames_a_table_that_no_statement_has_met(cluster_with_u
     cluster = cluster_with_users(
         coordinator={"access": tmp_path / "access.toml", "catalog": f"lake={iceberg_rest.url}"}
     )
-    wait_until(lambda: any(cluster.folder.glob("ledger/bound-name/*")), "the binding")
+    wait_until(lambda: any(cluster.folder.glob("ledger/bound-name/[0-9a-f]*")), "the binding")
     with other.rename_table("unmet.people", "unmet.staff").update_schema() as schema:
         schema.rename_column("pay", "wage")
     root, bob = (cluster.client(token=security.tokens[name]) for name in ("root", "bob"))
     assert bob.query("TABLE lake.unmet.staff").rows == MASKED
 
     root.query(f"CREATE TABLE lake.unmet.people AS {PERSON}")
-    wait_until(lambda: len(list(cluster.folder.glob("ledger/binding/*"))) == 3, "the new table's binding")
+    wait_until(lambda: len(list(cluster.folder.glob("ledger/binding/[0-9a-f]*"))) == 3, "the new table's binding")
     other.rename_table("unmet.people", "unmet.crew")
     assert bob.query("TABLE lake.unmet.crew").rows == MASKED

@@ -72,6 +72,16 @@ impl Pinned {
         self.pinned.as_ref().map(|pinned| access(&self.request, pinned, &self.context)).unwrap_or_default()
     }
 
+    /// Fails if a table could not be pinned, and plans nothing.
+    pub fn check(self) -> Result<(), QueryError> {
+        let Self { request, pinned, memory, .. } = self;
+        // Dropping the trees is recursive.
+        memory.run(move || {
+            drop(request);
+            pinned.map(drop)
+        })
+    }
+
     /// `sql` is the text that it was made from. `None` if its plan can be of no use to another statement.
     pub fn plan_key(&self, sql: &str) -> Option<PlanKey> {
         let pinned = self.pinned.as_ref().ok().filter(|_| self.seeks_reuse)?;

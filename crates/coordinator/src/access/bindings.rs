@@ -34,7 +34,7 @@ struct Binding {
     came_from: Vec<[String; 3]>,
     /// Absent until a rule depends on the columns.
     columns: Option<Lineage>,
-    /// The names that an `only_columns` has listed while no column had them.
+    /// The names that an `only_columns` has listed while no column had ever had them.
     vacant_names: BTreeSet<String>,
     /// When a `DROP` was planned, by the ledger's clock, unless the table has been seen since.
     dropped_at_us: Option<i64>,
@@ -118,7 +118,7 @@ impl Bindings<'_> {
             return Ok(Past::default());
         }
         // A folder has no columns while it is being written anew. Its next ones must be compared with its last.
-        if pinned.schema().fields().is_empty() {
+        if matches!(location, Some(Location::Folder(_))) && pinned.schema().fields().is_empty() {
             return self.last_known(name).await;
         }
         let (ledger, own_name) = (&self.service.ledger, self.least_twin(name));
@@ -155,8 +155,9 @@ impl Bindings<'_> {
                 binding.came_from = came_from;
             }
             let listed = names.iter().flat_map(|name| self.rules.listed_columns(name));
-            let present: BTreeSet<_> = columns.columns().map(|column| column.name.as_str()).collect();
-            binding.vacant_names.extend(listed.filter(|it| !present.contains(it)).map(str::to_owned));
+            let taken: BTreeSet<_> =
+                columns.columns().flat_map(|it| it.former_names.iter().chain([&it.name])).collect();
+            binding.vacant_names.extend(listed.map(str::to_owned).filter(|name| !taken.contains(name)));
         }
         // One of those under the same rules is enough, or each rebuild could add a name.
         let rules_for = |name: &[String; 3]| self.rules.on_columns_of(&self.with_twins(table_name(name)));

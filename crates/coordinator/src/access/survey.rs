@@ -4,9 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use holdfast_catalog::{Catalog, TableName};
-use holdfast_protocol::QueryError;
+use holdfast_functions::Locale;
+use holdfast_net::User;
+use holdfast_net::clock::wall_us;
+use holdfast_protocol::keys::statement_id;
+use holdfast_protocol::{Class, QueryContext, QueryError};
 
 use super::bindings::{Bindings, Occasion};
+use super::{Rules, VisibleTables};
+use crate::planning::Seat;
 use crate::service::QueryService;
 
 const EVERY: Duration = Duration::from_secs(300);
@@ -17,20 +23,20 @@ pub async fn survey(service: Arc<QueryService>) {
 }
 
 /// Those that this coordinator has just committed. [`bind_all`] finds any that this misses.
-async fn bind_new_names(service: &QueryService) {
+async fn bind_new_names(service: &Arc<QueryService>) {
     let mut names = service.commits.new_names.subscribe();
     loop {
         let Ok(name) = names.recv().await else { continue };
         let rules = service.access.borrow().clone();
         let bindings = Bindings { service, rules: &rules };
         if bindings.with_twins(name.clone()).iter().any(|name| rules.restrict(name)) {
-            let _ = bindings.look(&name, &[], Occasion::Use).await;
+            let _ = bind_name(service, &rules, &name).await;
         }
     }
 }
 
 /// Looks at the start, whenever the rules change, and from time to time.
-async fn bind_all(service: &QueryService) {
+async fn bind_all(service: &Arc<QueryService>) {
     let mut access = service.access.clone();
     loop {
         let rules = access.borrow_and_update().clone();
@@ -38,7 +44,10 @@ async fn bind_all(service: &QueryService) {
         if rules.restrict_tables() {
             let mut outcome = Ok(());
             for (name, catalog) in service.catalogs.iter().filter(|(name, _)| rules.restrict_within(name, None)) {
-                outcome = outcome.and(bind_catalog(bindings, name, catalog).await);
+                outcome = outcome.and(bind_catalog(service, &rules, name, catalog).await);
+            }
+            for sql in rules.expressions() {
+                outcome = outcome.and(bind_sources(service, format!("VALUES {sql}")).await);
             }
             if let Err(error) = outcome.and(bindings.forget_dropped().await) {
                 tracing::warn!(%error, "not all tables that the access rules restrict could be looked at");
@@ -52,24 +61,60 @@ async fn bind_all(service: &QueryService) {
     }
 }
 
+async fn bind_name(service: &Arc<QueryService>, rules: &Rules, name: &TableName) -> Result<(), QueryError> {
+    let bindings = Bindings { service, rules };
+    if rules.on_columns_of(&bindings.with_twins(name.clone())).is_empty() {
+        return bindings.look(name, &[], Occasion::Use).await.map(drop);
+    }
+    let parts = [&name.catalog, &name.schema, &name.table].map(|part| format!("\"{}\"", part.replace('"', "\"\"")));
+    bind_sources(service, format!("TABLE {}", parts.join("."))).await
+}
+
+/// Binds the tables that a query names, and those beneath its views. If it is wrong, its readers will be told.
+async fn bind_sources(service: &Arc<QueryService>, sql: String) -> Result<(), QueryError> {
+    let user = User { admin: true, ..User::named("the access rules") };
+    let pin = |seat: Arc<Seat>| {
+        let (service, user, sql) = (service.clone(), user.clone(), sql.clone());
+        async move {
+            let tables = VisibleTables::new(&service, &user).planned_at(&seat).read_by_rule();
+            holdfast_sql::pin_statement(&sql, &tables, &QueryContext::default(), Locale::default()).await?.check()
+        }
+    };
+    match service.within_budget(&user, &statement_id(wall_us(), rand::random()), Class::Adhoc, sql.len(), pin).await {
+        Err(error) if error.code.retryable() => Err(error),
+        _ => Ok(()),
+    }
+}
+
 /// One schema or table that fails does not keep the others from being bound.
-async fn bind_catalog(bindings: Bindings<'_>, name: &str, catalog: &Catalog) -> Result<(), QueryError> {
+async fn bind_catalog(
+    service: &Arc<QueryService>,
+    rules: &Rules,
+    name: &str,
+    catalog: &Catalog,
+) -> Result<(), QueryError> {
     let mut outcome = Ok(());
     for schema in catalog.schemas().await?.iter().map(|schema| schema.to_lowercase()) {
-        if bindings.rules.restrict_within(name, Some(&schema)) {
-            outcome = outcome.and(bind_schema(bindings, name, catalog, &schema).await);
+        if rules.restrict_within(name, Some(&schema)) {
+            outcome = outcome.and(bind_schema(service, rules, name, catalog, &schema).await);
         }
     }
     outcome
 }
 
-async fn bind_schema(bindings: Bindings<'_>, name: &str, catalog: &Catalog, schema: &str) -> Result<(), QueryError> {
-    let mut outcome = Ok(());
+async fn bind_schema(
+    service: &Arc<QueryService>,
+    rules: &Rules,
+    name: &str,
+    catalog: &Catalog,
+    schema: &str,
+) -> Result<(), QueryError> {
+    let (bindings, mut outcome) = (Bindings { service, rules }, Ok(()));
     for table in [catalog.table_names(schema).await?, catalog.view_names(schema).await?].concat() {
         let name = TableName::new(name, schema, &table.to_lowercase());
         // To load each table of a whole schema or catalog every time would cost too much.
-        if bindings.rules.single_out(&name) || bindings.rules.restrict(&name) && !bindings.is_bound(&name).await? {
-            outcome = outcome.and(bindings.look(&name, &[], Occasion::Use).await.map(drop));
+        if rules.single_out(&name) || rules.restrict(&name) && !bindings.is_bound(&name).await? {
+            outcome = outcome.and(bind_name(service, rules, &name).await);
         }
     }
     outcome

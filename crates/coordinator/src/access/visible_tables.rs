@@ -29,6 +29,8 @@ pub struct VisibleTables<'a> {
     rights: Rights,
     seat: Option<&'a Seat>,
     guards: Option<Guards<'a>>,
+    /// On which the tables that it pins are bound.
+    occasion: Occasion,
     /// Of the tables that the statement has pinned or writes, with whoever's rights: the others that have the same files.
     aliases: Arc<Mutex<HashMap<TableName, Vec<Alias>>>>,
     /// Of the same tables. A name has several if it was looked up again, and may have met another table then.
@@ -53,6 +55,7 @@ impl<'a> VisibleTables<'a> {
             rules,
             seat: None,
             guards: None,
+            occasion: Occasion::Use,
             aliases: Arc::default(),
             sightings: Arc::default(),
             withheld: Mutex::default(),
@@ -61,6 +64,11 @@ impl<'a> VisibleTables<'a> {
 
     pub fn planned_at(self, seat: &'a Seat) -> Self {
         Self { seat: Some(seat), ..self }
+    }
+
+    /// Binds each table that it pins, whether or not a rule restricts that.
+    pub(super) fn read_by_rule(self) -> Self {
+        Self { occasion: Occasion::ReadByRule, ..self }
     }
 
     pub fn guarded_by(self, guards: Guards<'a>) -> Result<Self, QueryError> {
@@ -268,7 +276,7 @@ impl Tables for VisibleTables<'_> {
         let past = match (&pinned, selection) {
             (Ok(None), _) => return Ok(None),
             (Ok(Some(table)), Selection::Current) => {
-                bindings.bind(name, &others, table.as_ref(), location.as_ref(), Occasion::Use).await?
+                bindings.bind(name, &others, table.as_ref(), location.as_ref(), self.occasion).await?
             }
             (Err(_), Selection::Current) => bindings.last_known(name).await?,
             (_, Selection::AsOf(_) | Selection::Metadata(_)) => bindings.look(name, &others, Occasion::Use).await?,

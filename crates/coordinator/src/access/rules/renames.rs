@@ -91,6 +91,11 @@ impl Rules {
             && !self.rule.iter().any(|rule| (rule.has_policy() || !rule.allows(Right::Read)) && fits(rule, to))
     }
 
+    /// The texts of all filters and masks.
+    pub fn expressions(&self) -> Vec<&String> {
+        self.rule.iter().flat_map(|rule| rule.filter.iter().chain(rule.masks.values())).unique().collect()
+    }
+
     /// The exact names in `only_columns`, whomever the rules are for.
     pub fn listed_columns<'a>(&'a self, name: &'a TableName) -> impl Iterator<Item = &'a str> {
         let patterns =
