@@ -8,12 +8,14 @@ import threading
 import time
 from pathlib import Path
 
+import boto3
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from pyiceberg.table import StaticTable
 
 from harness import wait_until
+from harness.services import emulators
 from harness.services.gateway import Answer
 from harness.workloads.lake import ALWAYS, Lake, lake_cluster
 from harness.workloads.shared_files import files_below, import_files, needed_files, on_disk
@@ -158,6 +160,62 @@ def test_an_importer_is_found_though_it_takes_a_name_that_has_been_checked(tmp_p
         assert lake.run("DROP TABLE t") == "complete"
         lake.wait_until_tidy()
         assert load(lake, "u").snapshots() and not missing(needed_files([load(lake, "u"), load(lake, "u_old")]))
+
+
+def test_a_drop_goes_by_the_dropped_tables_own_properties(lake):
+    name, table = create_in_warehouse(lake, NO_GC)
+    # One that is dropped stands for a table of a catalog that the cluster lacks.
+    moved = lake.other.register_table((lake.schema, "t"), table.metadata_location)
+    moved.transaction().set_properties({"gc.enabled": "true"}).commit_transaction()
+    files = needed_files([moved])
+    lake.other.drop_table((lake.schema, "t"))
+    drop_and_collect(lake, name)
+    assert not missing(files)
+
+
+def test_an_importer_keeps_its_files_while_a_drop_that_is_denied_hides_it(lake):
+    def expire_and_deny(request):
+        lake.direct(f"ALTER TABLE t {EXPIRE}")
+        return deny(request)
+
+    lake.direct("CREATE TABLE t AS SELECT 1 AS n")
+    import_files(create(lake, "u"), lake.table())
+    lake.direct("CREATE OR REPLACE TABLE t AS SELECT 2 AS n")
+    lake.gateway.on(r"^DELETE \S*/tables/", deny, ALWAYS)
+    lake.gateway.on(r"^DELETE \S*/tables/", expire_and_deny)
+    files = needed_files([load(lake, "u")])
+    lake.run("DROP TABLE u")
+    wait_until(lambda: lake.table().snapshots()[0].sequence_number > 1, "the expiry")
+    assert not missing(files)
+
+
+def test_a_drop_spares_the_folder_of_a_hive_table(tmp_path, iceberg_rest):
+    package, folder = "org.apache.hadoop.hive.ql.io.parquet", tmp_path / "spark"
+    folder.mkdir()
+    pq.write_table(ONE, file := folder / "part-0.parquet")
+    descriptor = {
+        "Location": f"file://{folder}-__PLACEHOLDER__",
+        "InputFormat": f"{package}.MapredParquetInputFormat",
+        "Columns": [{"Name": "n", "Type": "int"}],
+        "SerdeInfo": {"SerializationLibrary": f"{package}.serde.ParquetHiveSerDe", "Parameters": {"path": str(folder)}},
+    }
+    with (
+        emulators.moto(tmp_path) as url,
+        lake_cluster(
+            tmp_path / "cluster", iceberg_rest.url, more_catalogs=[f"g=glue://us-east-1?endpoint={url}"]
+        ) as own,
+    ):
+        keys = {"aws_access_key_id": "key", "aws_secret_access_key": "not-a-secret"}
+        lake, glue = Lake(*own, iceberg_rest.pyiceberg()), boto3.client("glue", "us-east-1", endpoint_url=url, **keys)
+        glue.create_database(DatabaseInput={"Name": "db"})
+        spark = {"spark.sql.sources.provider": "parquet"}
+        glue.create_table(
+            DatabaseName="db", TableInput={"Name": "h", "StorageDescriptor": descriptor, "Parameters": spark}
+        )
+        create(lake, "t", location=f"file://{folder}").add_files([f"file://{file}"])
+        assert lake.run("DROP TABLE t") == "complete"
+        lake.wait_until_tidy()
+        assert file.exists()
 
 
 def test_a_drop_spares_an_imported_file_outside_its_table(lake, tmp_path):

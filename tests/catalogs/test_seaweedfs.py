@@ -262,3 +262,9 @@ def test_a_name_that_the_server_does_not_take_is_refused_at_once(lake):
     lake.direct("CREATE TABLE t AS SELECT 1 AS n")
     for sql in ['CREATE TABLE "a b" (n int)', 'CREATE VIEW "a b" AS SELECT 1 AS n', 'ALTER TABLE t RENAME TO "a b"']:
         assert lake.run(sql) == "NOT_SUPPORTED"
+
+
+def test_a_cascade_changes_nothing_if_a_tables_files_must_stay(lake):
+    lake.direct("CREATE TABLE t WITH (extra_properties = MAP(ARRAY['gc.enabled'], ARRAY['false'])) AS SELECT 1 AS n")
+    assert (lake.run(f"DROP SCHEMA {lake.schema} CASCADE"), lake.contents()) == ("SCHEMA_NOT_EMPTY", {"t": [1]})
+    assert (lake.run("DROP TABLE t"), lake.run(f"DROP SCHEMA {lake.schema}")) == ("complete", "SCHEMA_NOT_EMPTY")

@@ -17,6 +17,8 @@ COMMIT, RENAME = "^POST .*add-snapshot", "^POST .*/rename "
 
 @pytest.fixture
 def lake(tmp_path, iceberg_rest):
+    # A table that an earlier test has damaged would stop every deletion of files.
+    iceberg_rest.clear()
     with lake_cluster(tmp_path / "cluster", iceberg_rest.url) as own:
         yield Lake(*own, iceberg_rest.pyiceberg())
 

@@ -6,6 +6,7 @@ use std::time::SystemTime;
 use holdfast_protocol::{AttemptId, ErrorCode, NodeId, keys};
 use holdfast_store::Address;
 use holdfast_tables::error::Result;
+use holdfast_tables::storage::parse_address;
 use itertools::Itertools;
 use object_store::path::Path;
 
@@ -181,13 +182,19 @@ impl Catalog {
         };
         let (storage, mut count) = (&self.readers.storage, 0);
         for relation in dropped {
-            let Some(folder) = self.writable(&intent.catalog)?.abandoned_folder(relation).await? else { continue };
-            let files = self.files_in(&folder).await?;
-            if files.is_empty() {
+            let abandoned = self.writable(&intent.catalog)?.abandoned_folder(intent, relation).await?;
+            let Some((folder, last_file)) = abandoned else { continue };
+            let (files, last_file) = (self.files_in(&folder).await?, parse_address(&last_file)?);
+            // Another catalog may have taken the table over. Its later versions do not speak for the one that was dropped.
+            let version = |file: &Address| metadata_version(file.path.filename()?);
+            let versions = files.iter().filter(|file| version(file).is_some()).cloned();
+            let (own, later): (Vec<_>, Vec<_>) =
+                versions.partition(|it| *it == last_file || version(it) < version(&last_file));
+            if files.is_empty() || (!later.is_empty() && !own.contains(&last_file)) {
                 continue;
             }
             let location = relation.location.clone();
-            let load = async { Ok(Subject::Dropped { location, last: self.last_metadata(&files).await? }) };
+            let load = async { Ok(Subject::Dropped { location, last: self.last_metadata(&own).await? }) };
             let survey = self.gate(queries).survey(intent, Files { storage, grant: None }, load).await?;
             count += survey.sift_listing(files).await?.delete(storage).await?;
         }

@@ -70,6 +70,23 @@ pub trait Fence: Sync {
     }
 }
 
+impl Commit<'_> {
+    /// Whether no earlier try can have asked the catalog for a change.
+    pub(crate) fn is_unsent(&self) -> bool {
+        !self.in_doubt && !self.may_be_restored && self.note.is_empty()
+    }
+
+    /// The outcome of a try that has failed to find out which files may go, and has changed nothing in the catalog.
+    pub(crate) fn retry_or_refuse(&self, error: QueryError) -> Result<Settled, Unsettled> {
+        /// The statement cannot be cancelled, and nothing is in doubt if it gives up.
+        const PATIENCE: Duration = Duration::from_secs(60);
+        match will_pass(&error) && !self.is_overdue && self.lasted < PATIENCE {
+            true => Err(Unsettled::NotSent(error)),
+            false => Ok(Verdict::Refused(error).into()),
+        }
+    }
+}
+
 #[async_trait]
 impl Queries for Commit<'_> {
     async fn in_use(&self, intent: &Intent) -> Result<InUse> {

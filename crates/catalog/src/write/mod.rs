@@ -176,8 +176,8 @@ pub(crate) trait Writable: Send + Sync {
         Ok(())
     }
 
-    /// The folder of a table or view that has been dropped for good, if it is for us to remove it.
-    async fn abandoned_folder(&self, _dropped: &Identity) -> Result<Option<Address>> {
+    /// The folder of a table or view that has been dropped for good, if it is for us to remove it, and its last metadata file.
+    async fn abandoned_folder(&self, _by: &Intent, _dropped: &Identity) -> Result<Option<(Address, String)>> {
         Ok(None)
     }
 }

@@ -3,6 +3,8 @@
 //! A denial is an error here, since a table that we may not see can need a file all the same. The exception is what lies outside
 //! the namespace to which the operator has confined the catalog.
 
+use std::sync::Arc;
+
 use holdfast_commit::Place;
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_tables::error::Result;
@@ -10,7 +12,7 @@ use holdfast_tables::error::Result;
 use super::place::route;
 use super::{LEVEL_SEPARATOR, LoadedTable, RestCatalog};
 use crate::metastore::{Definition, Listed};
-use crate::write::Kind;
+use crate::write::{Intent, Kind};
 
 /// Whether we lack a right, and were not just turned away for our credentials.
 fn is_denial(error: &QueryError) -> bool {
@@ -38,6 +40,12 @@ impl RestCatalog {
             denied if self.is_out_of_scope(namespace, &denied) => Ok(Vec::new()),
             places => Ok(places?.into_iter().map(|place| place.name).collect()),
         }
+    }
+
+    /// Has credentials vended for the intent's table, which is at `place` now.
+    pub(super) async fn grant_at(&self, place: &Place, intent: &Intent) -> Result<Option<Arc<str>>> {
+        let loaded = self.client.get(&route(Kind::Table, place), &[]).await?;
+        Ok(loaded.and_then(|loaded| self.receive(&intent.schema, &intent.name, loaded).0.grant))
     }
 
     pub(super) async fn load_any(&self, namespace: &str, name: &str) -> Result<Listed> {

@@ -298,6 +298,29 @@ impl Log {
         Ok(None)
     }
 
+    /// The metadata file that a relation had when it was dropped, if it was there at one of these positions, all of which are taken.
+    pub async fn last_metadata_file(
+        &self,
+        uuid: &str,
+        positions: std::ops::RangeInclusive<u64>,
+    ) -> Result<Option<String>> {
+        let start = positions.start() / CHECKPOINT_EVERY * CHECKPOINT_EVERY;
+        let checkpoint = self.objects.read(start).await?.and_then(|record| State::from_checkpoint(start, record));
+        let (mut state, mut last) = (checkpoint.unwrap_or_else(State::empty), None);
+        while state.position < *positions.end() {
+            match state.schemas.values().flatten().find(|(_, it)| it.identity.uuid == uuid) {
+                Some((_, pointer)) => last = Some(pointer.metadata.clone()),
+                None if last.is_some() => break,
+                None => {}
+            }
+            match self.objects.read(state.position + 1).await? {
+                Some(record) => state.apply(&record),
+                None => return Err(self.gap(state.position + 1).await?),
+            }
+        }
+        Ok(last)
+    }
+
     async fn read(&self, position: u64) -> Result<Option<Record>> {
         let record = self.objects.read(position).await?;
         if let Some(record) = &record {

@@ -276,10 +276,14 @@ impl Writable for Warehouse {
     }
 
     /// What has been dropped never comes back, so this cannot be out of date.
-    async fn abandoned_folder(&self, dropped: &Identity) -> Result<Option<Address>> {
+    async fn abandoned_folder(&self, by: &Intent, dropped: &Identity) -> Result<Option<(Address, String)>> {
         let (state, folder) = (self.log.state().await?, parse_address(&dropped.location)?);
         let is_in_use = state.schemas.values().flatten().any(|(_, it)| it.identity.location == dropped.location);
         let is_ours = folder.below(&self.root).is_some_and(|way| way.parts().count() == 2);
-        Ok((is_ours && !is_in_use && state.position > 0).then_some(folder))
+        if !is_ours || is_in_use {
+            return Ok(None);
+        }
+        let positions = self.log.before(by, &state).await?..=state.position;
+        Ok(self.log.last_metadata_file(&dropped.uuid, positions).await?.map(|file| (folder, file)))
     }
 }

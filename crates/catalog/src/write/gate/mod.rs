@@ -24,6 +24,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use holdfast_commit::is_private;
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_store::Address;
 use holdfast_tables::error::Result;
@@ -121,6 +122,13 @@ impl Subject {
         }
     }
 
+    /// Whether the claim is of this very table under a private name: where its drop has put it, or a copy that its creation left.
+    fn is_hidden_as(&self, claim: &Claim) -> bool {
+        let has_uuid =
+            self.metadata().zip(claim.uuid.as_ref()).is_some_and(|(own, its)| own.uuid().eq_ignore_ascii_case(its));
+        has_uuid && claim.is_hidden() && (matches!(self, Self::Dropped { .. }) || is_private(&claim.table.table))
+    }
+
     fn location(&self) -> &str {
         match self {
             Self::Live(table) => table.location(),
@@ -167,6 +175,7 @@ impl Gate<'_> {
             }
         }
         survey.claims = self.neighbours.claims(&survey.reachable).await?;
+        survey.claims.retain(|claim| !survey.subject.is_hidden_as(claim));
         survey.claims.iter().for_each(|claim| survey.reachable.add_hashes(&claim.files));
         Ok(survey)
     }

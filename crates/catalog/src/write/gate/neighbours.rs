@@ -52,6 +52,18 @@ pub struct Claim {
     pub(super) files: HashSet<u64>,
 }
 
+impl Claim {
+    pub fn is_hidden(&self) -> bool {
+        is_hidden(&self.table)
+    }
+}
+
+/// Whether a table is being created or dropped. One that is being dropped may still be read, or be put back, so it counts.
+/// It is passed over if it cannot be read, or else dropping a damaged table would not get it out of the way.
+fn is_hidden(name: &TableName) -> bool {
+    is_private(&name.schema) || is_private(&name.table)
+}
+
 impl Neighbours {
     /// It leaves out folders of tables. Those name no files, and only show whatever lies in them.
     pub fn new(mut catalogs: BTreeMap<String, Arc<dyn Metastore>>, storage: Storage) -> Self {
@@ -85,13 +97,19 @@ impl Neighbours {
     async fn claims_in(&self, catalog: &str, metastore: &dyn Metastore, known: &Reachable) -> Result<Vec<Claim>> {
         let (mut claims, mut checked, mut vanished) = (Vec::new(), HashSet::new(), None);
         let mut names_by_uuid = HashMap::<String, HashSet<TableName>>::new();
+        let mut hidden_and_gone = HashSet::new();
         for listing in 1..=MOST_LISTINGS {
             let (mut names, mut has_moved) = (self.tables_of(catalog, metastore).await?, false);
-            names.retain(|name| !checked.contains(name));
+            names.retain(|name| !checked.contains(name) && !hidden_and_gone.contains(name));
             vanished = None;
             let look = |name: TableName| async move { (self.claim_of(metastore, &name, known).await, name) };
             let mut looks = stream::iter(names).map(look).buffer_unordered(TABLES_AT_ONCE).boxed();
             while let Some((claim, name)) = looks.next().await {
+                if is_hidden(&name) && !matches!(claim, Ok(Some(_))) {
+                    // It may have been put back.
+                    has_moved |= hidden_and_gone.insert(name);
+                    continue;
+                }
                 let Some(claim) = claim.map_err(|error| unchecked(&name.to_string(), error))? else {
                     (vanished, has_moved) = (Some(name), true);
                     continue;
@@ -114,18 +132,18 @@ impl Neighbours {
         vanished.map_or(Ok(claims), |name| Err(unchecked(&name.to_string(), error)))
     }
 
-    /// A table with a private name is left out: it has been dropped, or is new and has only files of its own.
     async fn tables_of(&self, catalog: &str, metastore: &dyn Metastore) -> Result<Vec<TableName>> {
         let mut schemas = metastore.all_schemas().await.map_err(|error| unchecked(catalog, error))?;
         let dotted = |name: String| name.replace(char::is_control, ".");
-        schemas.retain(|schema| !is_private(schema) && !self.is_unshared(&dotted(format!("{catalog}.{schema}"))));
+        schemas.retain(|schema| !self.is_unshared(&dotted(format!("{catalog}.{schema}"))));
         let list = |schema: String| async move { (metastore.all_tables(&schema).await, schema) };
         let (mut listings, mut names) = (stream::iter(schemas).map(list).buffered(TABLES_AT_ONCE).boxed(), Vec::new());
         while let Some((tables, schema)) = listings.next().await {
+            let tables = if is_private(&schema) { Ok(tables.unwrap_or_default()) } else { tables };
             let tables = tables.map_err(|error| unchecked(&format!("{catalog}.{schema}"), error))?;
             names.extend(tables.iter().map(|table| TableName::new(catalog, &schema, table)));
         }
-        names.retain(|name| !is_private(&name.table) && !self.is_unshared(&dotted(name.to_string())));
+        names.retain(|name| !self.is_unshared(&dotted(name.to_string())));
         Ok(names)
     }
 
@@ -141,7 +159,7 @@ impl Neighbours {
                     self.follow(&pointer, known, &mut claim).await? || last_version == Some(pointer.metadata_location)
                 }
                 Listed::Table(Definition::Hive(table)) => {
-                    claim.folders = vec![FileId::parse(&table.description.folder.location)];
+                    claim.folders = vec![FileId::parse(table.description.root())];
                     true
                 }
                 Listed::Table(Definition::Folder(_)) | Listed::OutOfScope => true,

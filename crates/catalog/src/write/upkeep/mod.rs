@@ -17,7 +17,6 @@ mod source;
 
 use std::time::Duration;
 
-use holdfast_protocol::QueryError;
 use holdfast_tables::error::{Result, unsupported};
 use serde::{Deserialize, Serialize};
 
@@ -28,12 +27,9 @@ pub use self::source::CompactionSource;
 use super::gate::allows_deletion;
 use super::layout::Rows;
 use super::plan::Planner;
-use super::{Base, Commit, Files, Intent, Operation, Settled, Unsettled, Verdict, will_pass};
+use super::{Base, Commit, Files, Intent, Operation, Settled, Unsettled};
 use crate::Catalog;
 use crate::iceberg::{TableMetadata, Update};
-
-/// For a catalog or a storage that fails. The statement cannot be cancelled, and nothing is in doubt if it gives up.
-const PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug)]
 pub enum Procedure {
@@ -178,14 +174,6 @@ impl Catalog {
             }
             _ => return None,
         })
-    }
-}
-
-/// The outcome of a try that has failed without a request to change the catalog.
-fn retry_or_refuse(commit: &Commit<'_>, error: QueryError) -> Result<Settled, Unsettled> {
-    match will_pass(&error) && !commit.is_overdue && commit.lasted < PATIENCE {
-        true => Err(Unsettled::NotSent(error)),
-        false => Ok(Verdict::Refused(error).into()),
     }
 }
 

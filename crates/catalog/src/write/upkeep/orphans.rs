@@ -21,7 +21,7 @@ use holdfast_tables::error::{Result, unsupported};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::{check_owns_files, retry_or_refuse};
+use super::check_owns_files;
 use crate::Catalog;
 use crate::iceberg::{TableMetadata, read_metadata_for_a_while};
 use crate::metastore::{Definition, refuse_overlap};
@@ -95,7 +95,7 @@ impl Catalog {
                 tracing::info!(target = %commit.intent, files, "orphan files were deleted");
                 Ok(Verdict::Applied.into())
             }
-            Err(error) => retry_or_refuse(commit, error),
+            Err(error) => commit.retry_or_refuse(error),
         }
     }
 
@@ -198,7 +198,7 @@ fn leases(listed: &[Listed], table: &TableMetadata) -> Vec<String> {
 
 /// Fails if another table writes to one of the folders. Each catalog may show the table itself once.
 fn check_not_shared(intent: &Intent, table: &TableMetadata, folders: &[Address], survey: &Survey) -> Result<()> {
-    let claims = survey.claims().iter().unique_by(|it| (&it.table, &it.uuid));
+    let claims = survey.claims().iter().filter(|it| !it.is_hidden()).unique_by(|it| (&it.table, &it.uuid));
     let writers = claims.filter(|it| folders.iter().any(|own| it.folders.contains(&FileId::of(own)))).collect_vec();
     let have_uuid = writers.iter().all(|it| it.uuid.as_ref().is_some_and(|it| it.eq_ignore_ascii_case(table.uuid())));
     match have_uuid && writers.iter().map(|it| &it.table.catalog).all_unique() {

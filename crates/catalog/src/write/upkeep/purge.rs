@@ -11,7 +11,7 @@ use holdfast_tables::error::Result;
 use itertools::Itertools;
 
 use super::expiry::Expiry;
-use super::{HistoryChange, Upkeep, check_owns_files, retry_or_refuse};
+use super::{HistoryChange, Upkeep, check_owns_files};
 use crate::Catalog;
 use crate::iceberg::{TableMetadata, read_metadata_for_a_while};
 use crate::write::gate::{Subject, despite_expiry};
@@ -26,9 +26,10 @@ impl Catalog {
         write: &TableWrite,
         expiry: &Expiry,
     ) -> Result<Settled, Unsettled> {
-        let is_unsent = !commit.in_doubt && !commit.may_be_restored && commit.note.is_empty();
-        if is_unsent && let Err(error) = self.check_can_purge(commit, write).await {
-            return retry_or_refuse(commit, error);
+        if commit.is_unsent()
+            && let Err(error) = self.check_can_purge(commit, write).await
+        {
+            return commit.retry_or_refuse(error);
         }
         let mut intent = commit.intent.clone();
         if let Operation::Write(write) = &mut intent.operation

@@ -7,19 +7,20 @@
 //! A query that has failed must have changed nothing. So any failure after the first step is `COMMIT_UNKNOWN`.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use holdfast_commit::Note;
-use holdfast_protocol::Lock;
+use holdfast_protocol::{ErrorCode, Lock, QueryError};
 use holdfast_tables::error::Result;
 use holdfast_tables::storage::Storage;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::super::RestCatalog;
 use super::tidy;
-use crate::write::gate::Gate;
-use crate::write::{Commit, Ended, Fence, Identity, Intent, Operation, Settled, Unsettled, Verdict};
+use crate::write::gate::{Gate, Subject, allows_deletion};
+use crate::write::{Commit, Ended, Fence, Files, Identity, Intent, Kind, Operation, Settled, Unsettled, Verdict};
 
 type Members = BTreeMap<String, Identity>;
 
@@ -44,6 +45,11 @@ pub async fn run(
     whole: &Commit<'_>,
     members: &Members,
 ) -> Result<Settled, Unsettled> {
+    if whole.is_unsent()
+        && let Err(error) = Box::pin(check_folder_may_go(catalog, storage, gate, whole.intent, members)).await
+    {
+        return whole.retry_or_refuse(error);
+    }
     let first = Note::decode(&whole.note).map_err(Unsettled::InDoubt)?.step;
     for (step, intent) in steps(whole.intent, members).iter().enumerate().skip(first) {
         let note = if step == first { whole.note.clone() } else { Bytes::new() };
@@ -60,6 +66,36 @@ pub async fn run(
         }
     }
     Ok(Verdict::Applied.into())
+}
+
+/// SeaweedFS deletes a schema's folder with it, so the last step fails while a file there is needed. This finds that out before the first.
+async fn check_folder_may_go(
+    catalog: &RestCatalog,
+    storage: &Storage,
+    gate: Gate<'_>,
+    whole: &Intent,
+    members: &Members,
+) -> Result<()> {
+    if catalog.client.seaweed_bucket().await?.is_none() {
+        return Ok(());
+    }
+    let is_member = |uuid: &String| members.values().any(|it| it.uuid.eq_ignore_ascii_case(uuid));
+    for step in steps(whole, members) {
+        let Operation::Drop(Identity { kind: Kind::Table, uuid, .. }) = &step.operation else { continue };
+        let place = catalog.home_of(&step)?;
+        let Some(found) = catalog.load_if_meant(Kind::Table, &place, uuid).await? else { continue };
+        let (grant, table) = (catalog.grant_at(&place, &step).await?, Arc::new(found.parse()?));
+        let keeps_files = !allows_deletion(&table);
+        let subject = Subject::Dropped { location: found.location, last: Some(table) };
+        let survey = gate.survey(&step, Files { storage, grant: grant.as_ref() }, async { Ok(subject) }).await?;
+        if keeps_files || survey.claims().iter().any(|claim| !claim.uuid.as_ref().is_some_and(is_member)) {
+            let why = format!(
+                "this catalog would delete the files of '{step}' with its schema, and another table may have them"
+            );
+            return Err(QueryError::new(ErrorCode::SchemaNotEmpty, why));
+        }
+    }
+    Ok(())
 }
 
 /// Removes what the steps have left in the catalog, once the statement has ended.

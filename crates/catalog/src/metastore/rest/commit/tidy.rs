@@ -12,7 +12,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::super::RestCatalog;
 use super::super::client::Request;
-use super::super::place::{Found, route};
+use super::super::place::Found;
 use super::super::search::Sought;
 use super::{MARK, kind_of, requests};
 use crate::write::gate::{Disposal, Garbage, Gate, Purge, Subject};
@@ -228,8 +228,7 @@ impl Tidier<'_> {
         let Self { catalog, storage, gate, intent, .. } = *self;
         let decide = async {
             // Credentials for its files now come only with its private name.
-            let loaded = catalog.client.get(&route(Kind::Table, place), &[]).await?;
-            let grant = loaded.and_then(|loaded| catalog.receive(&intent.schema, &intent.name, loaded).0.grant);
+            let grant = catalog.grant_at(place, intent).await?;
             let (location, last) = (found.location.clone(), Some(Arc::new(found.parse()?)));
             let (files, subject) = (Files { storage, grant: grant.as_ref() }, Subject::Dropped { location, last });
             let survey = gate.survey(intent, files, async { Ok(subject) }).await?;
