@@ -12,4 +12,4 @@ An `IS NOT DISTINCT FROM` on a cast from text [is not hashed either](../../docs/
 
 **Workaround.** Write the inner join, and add the unmatched rows with one `NOT EXISTS` for each key.
 
-**Test.** `tests/known_issues/test_nested_loops.py::test_an_outer_join_on_either_of_two_keys_fits_the_cpu_limit_of_the_inner_one`
+**Test.** `tests/known_issues/test_nested_loops.py::test_a_join_on_either_of_two_keys_is_hashed_like_the_inner_one`
