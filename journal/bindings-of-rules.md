@@ -31,7 +31,11 @@ A table that is made anew has no ids in common with its predecessor, so nothing 
 Schemas from before a table was first seen count only by their ids, so that an upgrade raises no such alarms.
 
 dbt renames `orders__dbt_tmp` to `orders`, and operators deny the temporary names. If that denial followed, each run would close each model.
-So a temporary name's `allow` does not follow a table that replaces another. Any other way of publishing by a rename needs `renamed_from`: it cannot be told from a slip.
+The first version let it go for any table that replaced another of a like name. An independent test showed that a monthly job then opened an archive from its second run on, and that a user could prepare the name.
+Now it goes only for dbt's suffix, and where a rule names the table. Any other way of publishing by a rename needs `renamed_from`: it cannot be told from a slip.
+
+The same test found that a column which was only retyped or renamed counted as taking its neighbour's place, and that former names were lost when a column was retyped, or left out of one build.
+A column is now pushed only if more columns stand before it than did, and a namesake inherits the former names.
 
 ## What it does not do
 It follows no values, and knows nothing of a table that is made and renamed by another engine between two looks. The bindings of tables that other engines drop stay in the ledger:

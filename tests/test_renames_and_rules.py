@@ -130,8 +130,30 @@ def test_a_rebuild_changes_nothing_for_any_reader(run, ann, bob):
             rebuild(run, name, select)
         assert bob("SELECT id, ssn FROM masked_model") == MASKED
         assert ann("SELECT id, ssn FROM masked_model") == bob("SELECT id, ssn FROM model") == BARE
-    run("DROP TABLE model", f"CREATE TABLE staging.model AS {PERSON}", "ALTER TABLE staging.model RENAME TO s.model")
-    assert bob("TABLE model") == BARE
+    for name, expected in (("masked_model", MASKED), ("model", DENIED)):
+        run(f"DROP TABLE {name}", f"CREATE TABLE staging.{name} AS {PERSON}")
+        run(f"ALTER TABLE staging.{name} RENAME TO s.{name}")
+        assert bob(f"TABLE {name}") == expected
+
+
+def test_a_change_to_the_column_before_a_masked_one_raises_no_doubt(run, bob):
+    run(f"CREATE TABLE masked_6 AS {PERSON}", "CREATE OR REPLACE TABLE masked_6 AS SELECT '1' id, 'secret' ssn")
+    assert bob("TABLE masked_6") == [("1", "***")]
+    rebuild(run, "masked_6", "SELECT id AS number, ssn FROM masked_6")
+    assert bob("TABLE masked_6") == [("1", "***")]
+
+
+def test_a_renamed_column_stays_hidden_with_another_type_or_after_an_absence(run, bob):
+    run("CREATE TABLE hidden_7 AS SELECT 1 id, 7 ssn", "ALTER TABLE hidden_7 RENAME COLUMN ssn TO tax")
+    for columns in ("1 id, '7' tax", "1 id", "1 id, 7 tax"):
+        run(f"CREATE OR REPLACE TABLE hidden_7 AS SELECT {columns}")
+        assert bob("TABLE hidden_7") == [(1,)]
+    for columns in ("1 id", "1 id", "1 id, 7 tax"):
+        rebuild(run, "hidden_7", f"SELECT {columns}")
+        assert bob("TABLE hidden_7") == [(1,)]
+    run(f"CREATE TABLE listed_7 AS {PERSON}")
+    rebuild(run, "listed_7", "SELECT id, ssn vacant FROM listed_7")
+    assert bob("TABLE listed_7") == [(1,)]
 
 
 def test_hidden_and_read_only_columns_stay_so_under_new_names(run, bob):

@@ -39,3 +39,18 @@ def test_an_imported_file_stays_under_the_rule_for_its_table(clients, iceberg_re
         assert outcome(bob, f"TABLE lake.{schema}.pay") == "PERMISSION_DENIED"
 
     assert outcome(bob, f"TABLE lake.{schema}.open") != [(9,)]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/security-unlisted-table-is-published-by-a-rename.md"
+)
+def test_a_table_that_no_rule_allows_stays_closed_when_it_is_moved(cluster_with_users, security, tmp_path):
+    with scene():
+        (access := tmp_path / "access.toml").write_text("rule = [{ table = 'open', allow = ['read'] }]")
+        cluster = cluster_with_users(coordinator={"access": access, "catalog": f"w=warehouse:{tmp_path}/w"})
+        root, bob = (cluster.client(token=security.tokens[name]) for name in ("root", "bob"))
+        root.query("CREATE TABLE w.default.pay AS SELECT 1 id")
+        assert outcome(bob, "TABLE w.default.pay") == "PERMISSION_DENIED"
+        root.query("ALTER TABLE w.default.pay RENAME TO open")
+
+    assert outcome(bob, "TABLE w.default.open") != [(1,)]

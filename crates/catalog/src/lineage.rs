@@ -70,7 +70,8 @@ pub struct ColumnLineage {
     /// Whether it has taken the position of another.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     has_moved: bool,
-    /// A dropped field of an Iceberg table is remembered, since another may take its name.
+    /// A dropped field of an Iceberg table is remembered, since another may take its name. One without an id is
+    /// remembered only for its former names, in case it comes back.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     is_dropped: bool,
     /// Hive's partition columns come last, so a column that is appended does not take their place.
@@ -200,6 +201,12 @@ fn inherit(old: &[ColumnLineage], new: &mut Vec<ColumnLineage>, evidence: Eviden
     let candidates = if evidence.ids { old } else { &old[..old_count] };
     let positions: HashMap<_, _> = candidates.iter().map(key).zip(0..).collect();
     let origins = new[..new_count].iter().map(|column| positions.get(&key(column)).copied()).collect_vec();
+    let kept: HashSet<_> = origins.iter().flatten().collect();
+    let gone = old.iter().zip(0..).filter(|(_, position)| !kept.contains(position));
+    let gone: HashMap<_, _> = gone.map(|(it, position)| (&it.name, position)).into_group_map();
+    // A column whose type is changed gets a new id, and takes nobody's place but its own.
+    let namesake = |column: &ColumnLineage| gone.get(&column.name).map(|all| all[0]).filter(|it| *it < old_count);
+    let places = new.iter().zip(&origins).map(|(column, origin)| origin.or_else(|| namesake(column))).collect_vec();
 
     for (position, (column, origin)) in new.iter_mut().zip(&origins).enumerate() {
         column.has_moved |= position < old_count && *origin != Some(position);
@@ -208,18 +215,22 @@ fn inherit(old: &[ColumnLineage], new: &mut Vec<ColumnLineage>, evidence: Eviden
             column.has_moved |= same.has_moved;
             inherit(&same.fields, &mut column.fields, evidence);
         }
+        gone.get(&column.name).into_iter().flatten().for_each(|namesake| column.descend_from(&old[*namesake]));
         if evidence.positions {
-            for other in displaced(position, &origins, &old[..old_count], evidence) {
+            for other in displaced(position, &places, &old[..old_count], evidence) {
                 if other.family == column.family {
                     column.descend_from(other);
                 }
             }
         }
     }
-    if evidence.ids {
-        let kept: HashSet<_> = new.iter().map(|column| column.id).collect();
-        let dropped = old.iter().filter(|column| !kept.contains(&column.id));
-        new.extend(dropped.map(|column| ColumnLineage { is_dropped: true, fields: Vec::new(), ..column.clone() }));
+    let mut known: HashSet<_> = new.iter().map(|it| (it.id, it.name.clone())).collect();
+    known.extend(present(new).map(|it| (None, it.name.clone())));
+    for column in gone.values().flatten().sorted().map(|position| &old[*position]) {
+        let id = column.id.filter(|_| evidence.ids);
+        if (id.is_some() || !column.former_names.is_empty()) && known.insert((id, column.name.clone())) {
+            new.push(ColumnLineage { id, is_dropped: true, fields: Vec::new(), ..column.clone() });
+        }
     }
 }
 
@@ -236,14 +247,23 @@ fn displaced<'a>(
     }
     let kept: BTreeSet<usize> = origins.iter().flatten().copied().collect();
     let gap = origins[..position].iter().flatten().next_back().map_or(0, |before| before + 1);
-    let pushed = kept.range(gap..).next().and_then(|next| old.get(*next)).filter(|next| !next.stays_last);
+    // Only if more columns stand in the gap than did before has the next one been pushed from its place.
+    let is_new = |origin: &&Option<usize>| origin.is_none();
+    let added = origins[..position]
+        .iter()
+        .rev()
+        .take_while(is_new)
+        .chain(origins[position..].iter().take_while(is_new))
+        .count();
+    let pushed = kept.range(gap..gap + added).next().and_then(|next| old.get(*next)).filter(|next| !next.stays_last);
     (0..old.len()).filter(|it| !kept.contains(it)).map(|gone| &old[gone]).chain(pushed).collect()
 }
 
 /// Returns whether any of the columns has moved, at any depth.
 fn add_shifts<'a>(columns: &'a [ColumnLineage], accepted: &[String], shifts: &mut Vec<Shift<'a>>) -> bool {
     let mut of_others = HashSet::new();
-    for column in columns.iter().filter(|it| it.is_dropped || !accepted.contains(&it.name)) {
+    for column in columns.iter().filter(|it| if it.is_dropped { it.id.is_some() } else { !accepted.contains(&it.name) })
+    {
         of_others.extend(column.former_names.iter().chain(column.is_dropped.then_some(&column.name)));
     }
     let mut any_has_moved = false;
@@ -285,6 +305,7 @@ mod tests {
             ("a b", "a n b", ""),
             ("a p", "a b p", ""),
             ("a b c", "a c x", "x<b"),
+            ("a b", "x b", "x<a"),
             ("a b", "a x b", "x<b"),
             ("a b c", "a x c b", "x<b"),
             ("n a b", "a x b", "x<b"),

@@ -27,8 +27,6 @@ struct Binding {
     table: String,
     /// Of the names in catalogs with one URL, the least.
     name: [String; 3],
-    /// The names under which the table was built before it took this one from another table.
-    built_as: Vec<[String; 3]>,
     /// Its other names when it last had this one, and those that it has from the table which it is a rebuild of. A mask
     /// that has followed a table to this name so also holds for the next rebuild.
     came_from: Vec<[String; 3]>,
@@ -58,9 +56,8 @@ pub struct Past {
 #[derive(Debug)]
 pub struct FormerName {
     pub name: TableName,
-    /// Whether the table was built under it to replace another, as `staging.orders` is for `marts.orders`, or only that
-    /// other has had it. Then only the rules on columns and rows follow.
-    pub is_rebuilt: bool,
+    /// Whether only a table that this one is a rebuild of has had it. Then only the rules on columns and rows follow.
+    pub is_inherited: bool,
 }
 
 /// Why a table is looked at. For all but the first, it is bound even if no rule restricts its name.
@@ -139,9 +136,7 @@ impl Bindings<'_> {
         let mut predecessor = None;
         if let Some(last) = last.as_ref().filter(|last| **last != binding.table) {
             let stored = self.stored(last).await?.into_iter().find(|it| it.name == binding.name);
-            predecessor = stored.and_then(|it| Some((it.columns?, it.came_from))).filter(|_| before.is_none());
-            let temporary = others.iter().map(|it| it.name.clone()).filter(|[.., table]| table.contains(&name.table));
-            binding.built_as = temporary.collect();
+            predecessor = stored.filter(|it| it.columns.is_some() && before.is_none());
         }
         let known = before.iter().chain(&others).filter_map(|it| Some(it.columns.as_ref()?.altered(pinned)));
         let needs_columns =
@@ -150,9 +145,11 @@ impl Bindings<'_> {
         let known = known.take(if binding.columns.is_some() { 1 } else { usize::MAX }).reduce(|a, b| a.merged(&b));
         binding.columns = known.or_else(|| needs_columns.then(|| Lineage::of(pinned)));
         if let Some(columns) = &mut binding.columns {
-            if let Some((earlier, came_from)) = predecessor.filter(|(earlier, _)| columns.resembles(earlier)) {
+            if let Some(Binding { columns: Some(earlier), came_from, vacant_names, .. }) = predecessor
+                && columns.resembles(&earlier)
+            {
                 columns.succeed(&earlier);
-                binding.came_from = came_from;
+                (binding.came_from, binding.vacant_names) = (came_from, vacant_names);
             }
             let listed = names.iter().flat_map(|name| self.rules.listed_columns(name));
             let taken: BTreeSet<_> =
@@ -196,9 +193,9 @@ impl Bindings<'_> {
 
     fn past(self, own: Binding, others: &[Binding]) -> Past {
         let inherited = own.came_from.iter().filter(|name| others.iter().all(|other| other.name != **name));
-        let names = others.iter().map(|other| (&other.name, own.built_as.contains(&other.name)));
-        let former = names.chain(inherited.map(|name| (name, true))).flat_map(|(name, is_rebuilt)| {
-            self.with_twins(table_name(name)).into_iter().map(move |name| FormerName { name, is_rebuilt })
+        let names = others.iter().map(|other| (&other.name, false));
+        let former = names.chain(inherited.map(|name| (name, true))).flat_map(|(name, is_inherited)| {
+            self.with_twins(table_name(name)).into_iter().map(move |name| FormerName { name, is_inherited })
         });
         Past {
             former_names: former.collect(),

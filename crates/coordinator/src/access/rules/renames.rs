@@ -22,15 +22,17 @@ impl Rule {
         self.depends_on_columns() || !(allows_all || self.schema.fits_all() && self.table.fits_all())
     }
 
-    /// Whether this rule, which decides on the former name, still holds under the present one.
-    fn follows(&self, former: &FormerName, name: &TableName) -> bool {
+    /// Whether this rule, which decides on the former name, still holds under the present one, on which `own` decides.
+    fn follows(&self, former: &FormerName, name: &TableName, own: Option<&Rule>) -> bool {
         let is_model = former.name.schema == name.schema && former.name.table == format!("{}{DBT_SUFFIX}", name.table);
         if self.depends_on_columns() {
             return !(is_model && self.fits_table(name));
         }
-        // A rule for a whole schema was not written for one table, and has had its turn if the table is still there.
-        let has_had_turn = self.table.fits_all() && self.fits_table(name);
-        self.restricts_tables() && !(is_model || former.is_rebuilt || has_had_turn)
+        // A rule for a whole schema was not written for one table. It has had its turn if the table is still there, and
+        // yields to a rule that names the table, as when `staging.customers` becomes `crm.customers`.
+        let is_named = former.name.table == name.table && own.is_some_and(|own| !own.table.fits_all());
+        let yields = self.table.fits_all() && (self.fits_table(name) || is_named);
+        self.restricts_tables() && !(is_model || former.is_inherited || yields)
     }
 
     fn accepts(&self, former: &TableName) -> bool {
@@ -136,8 +138,9 @@ impl Rights {
                 let fitting = candidates.iter().filter(move |it| it.rule.fits_table(name));
                 fitting.take_while_inclusive(|it| !it.is_certain).map(|it| &it.rule)
             };
-            if !deciding(name).last().is_some_and(|rule| rule.accepts(&former.name)) {
-                rules.extend(deciding(&former.name).filter(|rule| rule.follows(former, name)));
+            let own = deciding(name).last();
+            if !own.is_some_and(|rule| rule.accepts(&former.name)) {
+                rules.extend(deciding(&former.name).filter(|rule| rule.follows(former, name, own)));
             }
         }
         rules
