@@ -5,9 +5,10 @@ import json
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from pyiceberg.typedef import Record
 
 from harness import Cluster, QueryFailed
-from harness.tables.iceberg import delete_equal, rest_catalog
+from harness.tables.iceberg import commit_files, delete_equal, rest_catalog
 from harness.workloads.writes import Place
 
 pytestmark = pytest.mark.xdist_group("transitions")
@@ -220,6 +221,20 @@ def test_no_partition_replaces_the_stored_bytes_of_text(place, add_file):
     for sql in rewrites:
         place.run(sql)
         assert stored() == names
+
+
+@through_rest
+def test_a_rewrite_takes_text_from_the_file_if_its_partition_has_lost_bytes(place, load):
+    place.run("CREATE TABLE t (name varchar) WITH (partitioning = ARRAY['name'])")
+    schema = pa.schema([pa.field("name", pa.string(), metadata={"PARQUET:field_id": "1"})])
+    pq.write_table(pa.table([pa.array([b"caf\xe9"]).view(pa.string())], schema), file := pa.BufferOutputStream())
+    commit_files(load(), [file.getvalue().to_pybytes()], partition=Record("caf\ufffd"))
+    place.run("ALTER TABLE t SET PROPERTIES partitioning = DEFAULT")
+    place.run("ALTER TABLE t EXECUTE optimize")
+    ((name, path),) = place.run('SELECT name, "$path" FROM t')
+    assert place.iceberg("t").current_snapshot().summary["deleted-data-files"] == "1"
+    stored = pq.read_table(path.removeprefix("file://"))["name"].cast(pa.binary())
+    assert (name, stored.to_pylist()) == ("caf\ufffd", [b"caf\xe9"])
 
 
 def test_truncate_of_version_1_records_which_files_went(place):
