@@ -9,6 +9,7 @@ import pytest
 
 from harness import QueryFailed, wait_until
 from harness.cluster import DISTRIBUTE
+from harness.known_issues import happens
 from harness.services.s3 import BUCKET, S3
 from harness.tables.iceberg import NAMESPACE, data_files, delete_positions, rest_catalog
 
@@ -91,7 +92,7 @@ def test_workers_whose_endpoint_has_other_versions_fail_no_query(folder, new_clu
     url, put = folder
     with S3(tmp_path / "other") as other:
         pq.write_table(numbers(5, 10), stale := io.BytesIO())
-        for name in (f"city=Oslo/{n}.parquet" for n in range(8)):
+        for name in (f"city={city}/{n}.parquet" for city in ("Oslo", "Rome") for n in range(8)):
             put(name, numbers(0, 1000))
             other.client.put_object(Bucket=BUCKET, Key=f"{url.split('/', 3)[3]}/t/{name}", Body=stale.getvalue())
         cluster = new_cluster(url, env=s3.env, coordinator=DISTRIBUTE | {"split_bytes": 1000}).start(workers=1)
@@ -101,6 +102,18 @@ def test_workers_whose_endpoint_has_other_versions_fail_no_query(folder, new_clu
         client = cluster.client()
         assert client.query(f"{TOTAL} WHERE city = 'Oslo'", id="q").rows == [(8000, 8 * sum(range(1000)))]
         assert {attempt.worker for attempt in client.profile("q").where(end="failed")} & misled
+
+        # Having been wrong once, they are not believed while the sound one is being replaced.
+        sound = next(it for it in cluster.workers if it.id not in misled)
+        known = {attempt.worker for attempt in client.profile("q").where(end="failed")}
+        for worker in [sound, *map(cluster.node, misled - known)]:
+            worker.notice(30)
+        wait_until(lambda: {it.id for it in cluster.workers} == known, "the others to leave")
+        query = client.submit(f"{TOTAL} WHERE city = 'Rome'")["id"]
+        assert not happens(lambda: client.status(query)["error"], 5)
+        cluster.env["worker"] = s3.env
+        cluster.add_worker()
+        assert client.result(query).rows == [(8000, 8 * sum(range(1000)))]
 
 
 def test_a_store_that_is_down_is_reported_as_such(folder, new_cluster, proxy):

@@ -7,7 +7,7 @@ Kind: promise. State: fixed.
 
 **Cause.** A volatile stage is kept until its query ends, and any other until its readers are saved. No worker ever dropped an output for room.
 
-**Fix.** A worker whose disk is full evicts its spare outputs, and if it has none, the needed ones of that query. It saves them first, unless they are spare and the query or the store allows no saves.
+**Fix.** A worker whose disk is full evicts its spare outputs, and if it has none, the needed ones of that query, or else of the largest. It saves them first, unless they are spare and the query or the store allows no saves.
 
 **Cost.** The attempts that find the disk full run again. Tasks are still placed without regard to its room.
 

@@ -14,6 +14,7 @@ The first form, `15be8f25`, took one worker's word, and the median fell to 2 s. 
 With the present form, 205 such queries in an hour took a median of 15 s, and up to 75 s.
 
 **Cost.** A second tester had only misled workers left for 3 to 20 s, while the sound one was replaced or frozen. All seven queries got the retryable error, where they had waited and completed.
-We keep that: it takes a wrong endpoint that has the same keys, whereas the wait cost every query on an overwritten file 30 s.
+The wait is now made if all the workers that refuse the file have lately been wrong about one. Otherwise it is not: that takes a wrong endpoint which has the same keys
+and has yet to fail a task, whereas the wait cost every query on an overwritten file 30 s.
 
 **Test.** `tests/test_snapshots.py::test_one_round_of_the_workers_shows_that_an_object_was_overwritten`, `::test_workers_whose_endpoint_has_other_versions_fail_no_query`

@@ -8,8 +8,8 @@ Kind: promise. State: fixed.
 **Cause.** A write that is stuck [goes round the coordinators](promises-21-cut-off-owner-keeps-commit.md). Each owner's patience doubles with each round, up to 384 s,
 and a peer that has recovered cannot say so.
 
-**Fix.** After the first round, each owner's patience is a fifteenth of `--stall-seconds`, from 3 to 20 s.
-To double it up to 12 s, or up to 20 s, made a write change hands 28 or 22 times in an outage that all share, where `all-coordinators-cut-off.txt` allows 20.
-A plain 20 s let a cut-off owner use up a short `--stall-seconds` by itself.
+**Fix.** The patience doubles up to 30 s. That bounds the wait and does not remove it: each coordinator that is still cut off can cost a write about 40 s.
+A limit of 12 s or 20 s made a write change hands 28 or 22 times in an outage that all share, where `all-coordinators-cut-off.txt` allows 20.
+To go straight to 20 s after the first round let a cut-off owner use up a short `--stall-seconds` by itself.
 
 **Test.** `crates/simulator/scenarios/one-coordinator-recovers.txt`

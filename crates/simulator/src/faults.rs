@@ -243,9 +243,11 @@ impl World {
             Fault::StoreSlow(lasts) => extend(&mut self.store.slow_until, lasts),
             Fault::StoreStrained(strain, lasts) => {
                 self.store.strain = Some((strain, now..now + lasts));
-                // No query can wait for a server that stays away for so long.
-                if matches!(strain, Strain::PartlyDown { .. }) && lasts >= self.settings.owner.stall_timeout {
-                    self.queries.iter_mut().for_each(|query| query.history.store_lost_output = true);
+                // No query waits for a server that stays away for so long.
+                if matches!(strain, Strain::PartlyDown { .. }) && 2 * lasts >= self.settings.owner.stall_timeout {
+                    for query in &mut self.queries {
+                        (query.history.store_lost_output, query.history.long_partial_outage) = (true, true);
+                    }
                 }
             }
             Fault::StoreErratic(chance, lasts) => self.store.erratic = (chance, now + lasts),

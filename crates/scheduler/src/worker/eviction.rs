@@ -1,22 +1,27 @@
 //! Makes room on a full disk, by evicting the outputs that the store has or can take.
 //!
-//! Spare outputs go first, of any query. Only if there are none do the needed outputs go, of the query that wants the room.
-//! Their owner then has them restored elsewhere, or sends their readers to the store.
+//! Spare outputs go first, of any query. Only if there are none do needed outputs go: those of the query that wants the room,
+//! or else of the one that holds most. Their owner then has them restored elsewhere, or sends their readers to the store.
 
 use holdfast_protocol::{AttemptId, QueryId};
 
 use super::Worker;
+use super::local_query::{Held, LocalQuery};
 use crate::{Event, Time};
 
 impl Worker {
     /// The disk was full for an attempt of this query that had begun at `started`.
     pub(super) fn make_room_for(&mut self, query: &QueryId, started: Time) {
         // Attempts that ran side by side fail together, and the room that was made for the first may do for all.
-        if !self.evict_spares() && started > self.last_eviction {
-            let shuffles = self.queries[query].outputs.iter().filter(|(_, held)| held.output.pages.is_none());
-            for id in Vec::from_iter(shuffles.map(|(&id, _)| id)) {
-                self.evict_output(query, id);
-            }
+        if self.evict_spares() || started <= self.last_eviction {
+            return;
+        }
+        let bytes = |local: &LocalQuery| local.outputs.values().map(Held::upload_bytes).sum::<u64>();
+        let holders = self.queries.iter().filter(|(_, local)| bytes(local) > 0);
+        let Some((victim, local)) = holders.max_by_key(|(of, local)| (*of == query, bytes(local))) else { return };
+        let shuffles = local.outputs.iter().filter(|(_, held)| held.output.pages.is_none());
+        for (victim, id) in Vec::from_iter(shuffles.map(|(&id, _)| (victim.clone(), id))) {
+            self.evict_output(&victim, id);
         }
     }
 

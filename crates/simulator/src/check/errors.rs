@@ -32,6 +32,8 @@ pub struct History {
     /// Its last try was such a failure.
     pub catalog_failed_last_try: bool,
     pub store_lost_output: bool,
+    /// A part of the store was down for longer than a query waits for it.
+    pub long_partial_outage: bool,
     pub workers_killed: u32,
     crashes: BTreeMap<TaskId, u32>,
     out_of_memory: BTreeMap<TaskId, u32>,

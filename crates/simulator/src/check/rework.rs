@@ -28,6 +28,7 @@ pub fn finish(world: &World, query: QueryIndex, id: AttemptId) -> Result<(), Vio
     let (Some(again), Some(takeover)) = (state.executions.get(id), takeover) else { return Ok(()) };
     let could_find = world.store.is_well_since(takeover.claimed)
         && !has_cut_off_owner(world, query)
+        && !state.history.long_partial_outage
         && !state.searches.iter().any(|search| search.contains(&again.launched));
     if !could_find || !is_by_owner(world, query, id) {
         return Ok(());

@@ -12,6 +12,8 @@ pub(super) fn plan(world: &mut World, random: &mut Random, span: Duration) {
     let stages = world.queries.iter().flat_map(|query| &query.shape.stages);
     let largest_bytes = stages.map(|stage| stage.work.output_bytes).max().unwrap_or(0);
     world.settings.disk_bytes = largest_bytes.saturating_mul(random.one_of([3, 10, u64::MAX]));
+    // A worker whose disk keeps filling may rightly be set aside.
+    world.mischief.is_single_kind = false;
     for _ in 0..random.within(1..4) {
         let throttled = Strain::Throttled { requests_per_s: random.magnitude(1.0..100.0) };
         let partly_down = Strain::PartlyDown { share: random.one_of([0.1, 0.5, 1.0]) };

@@ -17,11 +17,14 @@ impl Query {
         // A cluster may keep changing for ever, so that is reason enough only for a while.
         let is_changing = shared.expects_replacements() || self.adoption.may_lack_inventories(shared);
         let is_denial = error.code == ErrorCode::PermissionDenied;
+        // A replacement would see another version too, unless all these workers have the wrong endpoint.
+        let may_be_misled = self.graph[stage].retries(index).has_only_contradicted_witnesses(shared);
         let is_in_doubt = !shared.is_discovered()
             || shared.peers_reach_others()
             || (is_denial && self.graph[stage].retries(index).lacks_credible_witnesses(shared))
-            // A replacement would see another version too, unless all these workers have the wrong endpoint.
-            || (is_changing && !error.is_superseded() && waited < shared.patience_with_replacements());
+            || (is_changing
+                && (!error.is_superseded() || may_be_misled)
+                && waited < shared.patience_with_replacements());
         if !is_in_doubt {
             return Some(error);
         } else if waited >= shared.settings.stall_timeout {

@@ -11,6 +11,7 @@
 use std::time::Duration;
 
 use holdfast_protocol::{NodeId, QueryId, QueryLog};
+use holdfast_retry::Backoff;
 use serde::{Deserialize, Serialize};
 
 use super::commit::Tries;
@@ -18,12 +19,8 @@ use super::{Phase, Query};
 use crate::Time;
 use crate::owner::Shared;
 
-/// How long each owner tries in the first round,
-const FIRST_PATIENCE: Duration = Duration::from_secs(3);
-/// and in later ones. It grows no further, so that a peer which has recovered has its turn soon.
-const LATER_PATIENCE: Duration = Duration::from_secs(20);
-/// Several rounds must fit in the time that a query may stall.
-const PATIENCE_PARTS_OF_STALL: u32 = 15;
+/// How long each owner tries. It doubles with each round, but stays short enough for a peer that has recovered to have its turn soon.
+const PATIENCE: Backoff = Backoff::from_millis(3_000, 30_000);
 /// Those that have yet to try may be unable even to read the log. After this many times its patience, an owner asks all again.
 const UNTAKEN_FACTOR: u32 = 20;
 
@@ -37,14 +34,10 @@ pub struct Round {
 }
 
 impl Round {
-    fn patience(&self, shared: &Shared) -> Duration {
-        let later = (shared.settings.stall_timeout / PATIENCE_PARTS_OF_STALL).clamp(FIRST_PATIENCE, LATER_PATIENCE);
-        if self.number == 0 { FIRST_PATIENCE } else { later }
-    }
-
     /// Whether every peer has tried the query, or has let the time pass for which this owner has been stuck with it.
     pub(super) fn is_over(&self, shared: &Shared, stuck_for: Duration) -> bool {
-        self.tried_by.len() >= shared.pressure.peers.len() || stuck_for >= self.patience(shared) * UNTAKEN_FACTOR
+        self.tried_by.len() >= shared.pressure.peers.len()
+            || stuck_for >= PATIENCE.ceiling(self.number) * UNTAKEN_FACTOR
     }
 }
 
@@ -61,7 +54,7 @@ pub(in crate::owner) struct Offer {
 impl Query {
     /// `None` if there is nobody to hand over to.
     pub(super) fn patience(&self, shared: &Shared) -> Option<Duration> {
-        (!shared.pressure.peers.is_empty()).then(|| self.round.patience(shared))
+        (!shared.pressure.peers.is_empty()).then(|| PATIENCE.ceiling(self.round.number))
     }
 
     pub fn offer_to_peers(&self, shared: &Shared) -> Option<Offer> {

@@ -124,14 +124,19 @@ impl Retries {
             && self.witnesses().any(|it| shared.fleet.is_active(it))
     }
 
+    /// Whether those that speak against the file have all lately been wrong about one.
+    pub(in crate::owner::query) fn has_only_contradicted_witnesses(&self, shared: &Shared) -> bool {
+        self.witnesses().all(|it| shared.triage.was_contradicted(shared.now, it))
+    }
+
     /// Whether a worker is too sick to answer, while those that speak against the file have all lately been wrong about one.
     pub(in crate::owner::query) fn lacks_credible_witnesses(&self, shared: &Shared) -> bool {
-        let Shared { fleet, triage, now, .. } = shared;
+        let fleet = &shared.fleet;
         let is_too_sick = |worker| {
             let is_unheard = fleet.sickness(worker).is_some() && self.witnesses().all(|it| it != worker);
             fleet.is_staying(worker) && (is_unheard || self.cannot_witness(shared, worker))
         };
-        self.witnesses().all(|it| triage.was_contradicted(*now, it)) && fleet.members().any(is_too_sick)
+        self.has_only_contradicted_witnesses(shared) && fleet.members().any(is_too_sick)
     }
 
     pub(super) fn take_mishaps(&mut self) -> Vec<Mishap> {
