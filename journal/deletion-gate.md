@@ -43,4 +43,6 @@ A path of the table itself that seems to lie outside its folders may be a second
 
 ## What is not covered
 - An expiry waits 30 s for a coordinator's submissions, and then goes on. A query that takes longer to be accepted can still fail with `SNAPSHOT_GONE`. To fail the expiry instead would let any hanging catalog stop it.
+- A table that a `DROP` has hidden is passed over if it cannot be read, and by the `DROP` of its twin. If it is then put back, it may lack files.
+- A file that is kept for an importer after its own table was dropped is never deleted, since it lies outside the importer's folders.
 - No protocol keeps an import apart from a deletion that has already been decided.

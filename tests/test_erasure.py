@@ -60,6 +60,17 @@ def test_erased_values_are_in_no_bound_and_no_partition(lake, catalog, partition
     assert (holders(folder, "zoe@"), lake.direct(f"TABLE {table}")) == ([], [(1, "ann@x.test")])
 
 
+def test_optimize_drops_the_entries_of_a_compaction_that_may_have_kept_their_bounds(lake):
+    lake.direct("CREATE TABLE t (n) AS VALUES 1, 2", "DELETE FROM t WHERE n = 2", "ALTER TABLE t EXECUTE optimize")
+    # The summary of an earlier release.
+    file = on_disk(lake.table().metadata_location)
+    file.write_text(file.read_text().replace("holdfast.erased-bounds", "other"))
+    file.with_name(f".{file.name}.crc").unlink()
+    lake.direct("ALTER TABLE t EXECUTE optimize")
+    table = lake.table()
+    assert not any(it.deleted_files_count for it in table.current_snapshot().manifests(table.io))
+
+
 def test_a_namesake_of_a_live_file_is_erased_and_each_spelling_of_a_live_file_stays(lake):
     table = lake.other.create_table((lake.schema, "t"), pa.schema({"n": pa.int64()}))
     data = on_disk(table.location()) / "data"

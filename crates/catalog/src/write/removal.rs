@@ -15,6 +15,8 @@ use crate::iceberg::{Snapshot, TableMetadata};
 use crate::off_thread::off_thread_for_a_while;
 
 const REWRITES_AT_ONCE: usize = 4;
+/// In the summary of a compaction that has left no bounds of deleted files in the manifests.
+const ERASED: &str = "holdfast.erased-bounds";
 
 /// Lasts for all the rounds of one try, and looks at each manifest only once. So every round must remove the same files.
 pub struct Remover<'a> {
@@ -39,9 +41,7 @@ pub fn key(listed: &ManifestFile, version: FormatVersion) -> Key {
 /// it has changed the partitioning, or applied equality deletes, which can empty a partition.
 pub fn may_show_deleted_rows(table: &TableMetadata, listed: &ManifestFile) -> bool {
     let is_harmless = |it: &Arc<Snapshot>| {
-        let says = |name: &str, value: &str| it.summary.get(name).is_some_and(|it| it == value);
-        says("engine-name", "holdfast")
-            && says("operation", "replace")
+        it.count(ERASED).is_some()
             && listed.partition_spec_id == table.default_partition_spec_id()
             && it.count("removed-equality-delete-files").is_none()
     };
@@ -78,6 +78,7 @@ impl<'a> Remover<'a> {
         let (storage, reader) = (self.storage, Manifests::with_capacity(self.storage.storage.clone(), 0));
         let how = Rewrite { version: table.iceberg.format_version(), snapshot_id: self.snapshot_id };
         let erases = self.erases;
+        summary.add(erases.then_some((ERASED, 1)));
         let is_stale = |it: &ManifestFile| erases && may_show_deleted_rows(&table.iceberg, it);
         for content in [ManifestContentType::Data, ManifestContentType::Deletes] {
             let read = table.manifests(&reader, content, |it| {

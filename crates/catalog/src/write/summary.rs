@@ -66,7 +66,7 @@ impl Summary {
         self.add(other.0);
     }
 
-    fn add(&mut self, counts: impl IntoIterator<Item = (&'static str, u64)>) {
+    pub fn add(&mut self, counts: impl IntoIterator<Item = (&'static str, u64)>) {
         for (name, count) in counts {
             let sum = self.0.entry(name).or_default();
             *sum = sum.saturating_add(count);
