@@ -268,3 +268,11 @@ def test_another_engine_renames_a_table_that_no_statement_has_met(cluster_with_u
     wait_until(lambda: len(list(cluster.folder.glob("ledger/binding/[0-9a-f]*"))) == 3, "the new table's binding")
     other.rename_table("unmet.people", "unmet.crew")
     assert bob.query("TABLE lake.unmet.crew").rows == MASKED
+
+
+def test_a_broken_table_can_be_dropped(cluster, run, bob):
+    run(f"CREATE TABLE broken AS {PERSON}")
+    [manifest_list] = cluster.folder.glob("warehouse/s/broken-*/metadata/snap-*")
+    manifest_list.unlink()
+    run("DROP TABLE broken")
+    assert bob("TABLE broken") == "TABLE_NOT_FOUND"
