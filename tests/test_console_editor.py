@@ -90,6 +90,7 @@ def test_half_a_selected_delete_does_not_run_unasked(page, cluster):
     expect(button(page, "Run")).to_have_text("Run selection")
 
     editor.evaluate("it => it.setSelectionRange(0, it.value.indexOf(';'))")
+    expect(button(page, "Send it anyway")).to_be_hidden(timeout=30_000)
     button(page, "Run selection").click()
     expect(page.locator(".badge")).to_have_text("complete")
     assert rows(cluster) == [2, 3]

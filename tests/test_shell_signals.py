@@ -2,30 +2,35 @@
 
 import signal
 import subprocess
+from pathlib import Path
 
-from harness import paths, wait_until
+from harness import Cluster, paths, wait_until
 from harness.cluster import DISTRIBUTE
 from harness.system.terminal import Terminal
+
+
+def submitted(cluster: Cluster) -> list[str]:
+    return sorted(query["sql"] for query in cluster.client().request("GET", "/v1/queries").json()["queries"])
+
+
+def shell_of(cluster: Cluster, folder: Path) -> Terminal:
+    return Terminal([str(paths.BINARY), "sql", "--url", cluster.urls()[0], "--history", str(folder / "history")])
 
 
 def test_statements_that_are_typed_ahead_all_run(new_cluster, tpch, tmp_path):
     cluster = new_cluster(tpch).start(1, 0)
 
-    def submitted() -> list[str]:
-        return sorted(query["sql"] for query in cluster.client().request("GET", "/v1/queries").json()["queries"])
-
     # Together they are longer than one read of the terminal.
     first, *ahead = [f"SELECT {number} + max(random(n_nationkey + 1)) FROM nation" for number in range(10, 40)]
-    words = [str(paths.BINARY), "sql", "--url", cluster.urls()[0], "--history", str(tmp_path / "history")]
-    with Terminal(words) as shell:
+    with shell_of(cluster, tmp_path) as shell:
         shell.expect("holdfast> ")
         shell.type(f"{first};\n")
-        wait_until(submitted, "the first statement")
+        wait_until(lambda: submitted(cluster), "the first statement")
         shell.type("".join(f"{sql};\n" for sql in ahead))
         cluster.add_worker()
         shell.type("VALUES 'the ' || 'end';\n")
         shell.expect("the end")
-    assert submitted() == [first, *ahead, "VALUES 'the ' || 'end'"]
+    assert submitted(cluster) == [first, *ahead, "VALUES 'the ' || 'end'"]
 
 
 def test_ctrl_c_cancels_though_the_pipe_breaks_too(new_cluster, tpch):
@@ -39,3 +44,17 @@ def test_ctrl_c_cancels_though_the_pipe_breaks_too(new_cluster, tpch):
         shell.stdout.close()
     [query] = cluster.client().request("GET", "/v1/queries").json()["queries"]
     assert (query["state"], shell.returncode) == ("cancelled", 130)
+
+
+def test_ctrl_c_takes_back_what_was_typed_ahead(new_cluster, tpch, tmp_path):
+    cluster = new_cluster(tpch).start(1, 0)
+    with shell_of(cluster, tmp_path) as shell:
+        shell.expect("holdfast> ")
+        shell.type("TABLE nation;\nTABLE region;\n")
+        wait_until(lambda: submitted(cluster), "the first statement")
+        shell.type("\x03")
+        shell.expect("Cancelled")
+        cluster.add_worker()
+        shell.type("VALUES 'the ' || 'end';\n")
+        shell.expect("the end")
+    assert submitted(cluster) == ["TABLE nation", "VALUES 'the ' || 'end'"]

@@ -7,6 +7,6 @@ Kind: loss. State: fixed.
 
 **Cause.** Without its feature `buffer-redux`, rustyline throws away what it has read beyond the first line.
 
-**Fix.** That feature is on.
+**Fix.** That feature is on. At first that let a pasted `DROP` run after Ctrl-C had cancelled the copy before it, as an independent test of the fix found. So an interrupt now drops the lines that wait.
 
-**Test.** `tests/test_shell_signals.py::test_statements_that_are_typed_ahead_all_run`.
+**Test.** `tests/test_shell_signals.py::test_statements_that_are_typed_ahead_all_run` and `test_ctrl_c_takes_back_what_was_typed_ahead`.

@@ -7,6 +7,6 @@ Kind: outcome. State: fixed.
 
 **Cause.** The `POST` of a read, and the first link of a write, were answered only once planning was over.
 
-**Fix.** Both answer within 26 s, with a link to wait at, and the planning goes on. Such a read is then kept in the store as a write is, so that any coordinator can answer the link.
+**Fix.** Both answer within 26 s, with a link to wait at, and the planning goes on. Such a read is then kept in the store as a write is, so that any coordinator can answer the link. It also keeps its id. At first a read that had been quick before got another, and so ran twice, as an independent test of the fix found.
 
 **Test.** `tests/clients/test_patience.py::test_trinos_client_outlasts_a_slow_listing`.

@@ -7,6 +7,6 @@ Kind: loss. State: fixed.
 
 **Cause.** The button ran the selection, and only the hint for Ctrl+Enter said so.
 
-**Fix.** The button reads "Run selection" while there is one. A selection that may write, and that more text follows without a semicolon, must be confirmed.
+**Fix.** The button reads "Run selection" while there is one. A selection that may write, and that more text follows without a semicolon, must be confirmed. The question goes when the text or the selection changes. At first it stayed, and sent the earlier text, as an independent test of the fix found.
 
 **Test.** `tests/test_console_editor.py::test_half_a_selected_delete_does_not_run_unasked`.

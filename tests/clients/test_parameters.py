@@ -52,3 +52,16 @@ def test_fifty_thousand_integers_are_bound(url):
     rows = ", ".join([f"({', '.join('?' * 10)})"] * 5000)
     cursor = holdfast.connect(url).cursor()
     assert cursor.execute(f"SELECT count(*) FROM (VALUES {rows})", range(50_000)).fetchall() == [(5000,)]
+
+
+@pytest.mark.parametrize("key", ["coalesce(n, ?)", "n - ?", "? + n", "ARRAY[n, ?]", "n IN (?)"])
+def test_a_key_with_a_parameter_matches_its_twin_in_the_select_list(url, key):
+    sql = f"SELECT count(*), {key} FROM (VALUES 5, 6) t(n) GROUP BY ROLLUP ({key}) ORDER BY 1, {key}"
+    cursor = holdfast.connect(url).cursor()
+    assert cursor.execute(sql, [5] * 3).fetchall() == cursor.execute(sql.replace("?", "5")).fetchall()
+
+
+@pytest.mark.parametrize("keys", ["?", "(?)", "-?", "ROLLUP (?)", "DISTINCT ?", "GROUPING SETS ((?))", "(), ?"])
+def test_a_parameter_is_no_position(url, keys):
+    sql = f"SELECT DISTINCT count(*) FROM (VALUES 5, 6) GROUP BY {keys}"
+    assert holdfast.connect(url).cursor().execute(sql, [7]).fetchall() == [(2,)]

@@ -48,7 +48,7 @@ def test_failed_writes_leave_room_for_the_next(new_cluster, tmp_path):
 
 
 @pytest.mark.parametrize("sql", ["SELECT count(*) FROM t", "INSERT INTO local.default.copy SELECT * FROM t"])
-def test_trinos_client_outlasts_a_slow_listing(new_cluster, s3, tables, write_table, tmp_path, sql):
+def test_trinos_client_outlasts_a_slow_listing(new_cluster, etcd, s3, tables, write_table, tmp_path, sql):
     def list_slowly(request: Request) -> Answer:
         """Empty pages, until the client's 30 seconds are over."""
         if time.monotonic() > slow_until:
@@ -59,15 +59,17 @@ def test_trinos_client_outlasts_a_slow_listing(new_cluster, s3, tables, write_ta
 
     write_table("t", "SELECT 1 AS n")
     with Gateway(s3.endpoint) as bucket:
-        settings = {"catalog": f"local=warehouse:{tmp_path}/warehouse"}
-        cluster = new_cluster(s3.upload(tables), env=s3_env(bucket.url), coordinator=settings).start(1, 1)
-        cluster.client().query("CREATE TABLE local.default.copy AS SELECT * FROM t")
+        settings = {"catalog": f"local=warehouse:{tmp_path}/warehouse", "reuse": "off"}
+        cluster = new_cluster(s3.upload(tables), ledger=etcd.new_url(), env=s3_env(bucket.url), coordinator=settings)
+        cluster.start(1, 1).client().query("CREATE TABLE local.default.copy AS SELECT * FROM t")
+        cursor = trino.dbapi.connect(cluster.urls()[0], user="ann", max_attempts=1).cursor()
+        # A read that has been quick before runs under an id of the coordinator's choice.
+        cursor.execute(sql).fetchall()
         listing = r"^GET \S*prefix=[^& ]*%2Ft%2F[& ]"
         first = [request for request in bucket.seen if re.search(listing, str(request))][-1]
         slow_until = time.monotonic() + 33
         bucket.on(listing, list_slowly, times=float("inf"))
-        cursor = trino.dbapi.connect(cluster.urls()[0], user="ann", max_attempts=1).cursor()
         assert cursor.execute(sql).fetchall() == [[1]]
         assert time.monotonic() > slow_until
     queries = cluster.client().request("GET", "/v1/queries").json()["queries"]
-    assert [query["sql"] for query in queries].count(sql) == 1
+    assert [query["sql"] for query in queries].count(sql) == 2

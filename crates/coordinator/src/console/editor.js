@@ -42,14 +42,19 @@ export async function showEditor(main, viewSignal) {
   input.value = sessionStorage.getItem("draft") ?? "";
   const hint = html("span", { class: "dim" }, "Ctrl+Enter runs the selection, or all of it");
   const runButton = html("button", { onclick: run }, "Run");
-  const label = () => fill(runButton, selection(input) ? "Run selection" : "Run");
-  for (const type of ["selectionchange", "input"]) document.addEventListener(type, label, { signal: viewSignal });
+  const chosen = () => selection(input) || input.value || input.placeholder;
+  let askedAbout;
+  const onChoice = () => {
+    fill(runButton, selection(input) ? "Run selection" : "Run");
+    if (askedAbout !== chosen()) fill(question);
+  };
+  for (const type of ["selectionchange", "input"]) document.addEventListener(type, onChoice, { signal: viewSignal });
   fill(main, card("Editor", hint, input, html("div", { class: "toolbar actions" }, runButton, state)), question, results);
   input.focus();
   let current = new AbortController();
 
   function run() {
-    const sql = selection(input) || input.value || input.placeholder;
+    const sql = (askedAbout = chosen());
     const send = () => follow(statementFor(sql), { submit: true });
     const reasons = [reasonToConfirmSelection(input), reasonToConfirm(sql)].filter(Boolean);
     if (reasons.length === 0) return send();

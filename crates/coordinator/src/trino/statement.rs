@@ -247,7 +247,8 @@ async fn try_to_start(
             let submission = session.submission(sql)?;
             let submitting = service.submit_under_own_id(&session.sender, id.clone(), submission.clone());
             let Ok(submitted) = timeout_at(answer_by, submitting).await else {
-                // Its planning goes on, and may end in an acceptance.
+                // Its planning goes on, and may end in an acceptance. The client learns this id, so it must keep it.
+                service.in_doubt.note(id);
                 service.held_writes.mark(id).await?;
                 return hold(service, &session.sender, id, submission, sent_at_us).await;
             };

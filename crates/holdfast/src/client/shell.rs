@@ -4,10 +4,13 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use clap::ValueEnum;
+use futures::FutureExt;
+use rustyline::config::Configurer;
 use rustyline::error::ReadlineError;
 use rustyline::history::FileHistory;
 use rustyline::validate::{ValidationContext, ValidationResult, Validator};
 use rustyline::{CompletionType, Config, Editor};
+use tokio::signal::unix::{SignalKind, signal};
 
 use super::format::Format;
 use super::names::Names;
@@ -27,8 +30,7 @@ A statement may take several lines, and ends with a semicolon. Tab completes a n
   \\quit                                   or Ctrl-D";
 
 pub async fn run(mut session: Session, settings: &SqlSettings) -> anyhow::Result<ExitCode> {
-    let config = Config::builder().max_history_size(5000)?.auto_add_history(true);
-    let mut editor = Editor::<Typing, FileHistory>::with_config(config.completion_type(CompletionType::List).build())?;
+    let mut editor = new_editor(FileHistory::new())?;
     let history = settings.history.clone().or_else(|| Some(std::env::home_dir()?.join(".holdfast_history")));
     // The shell works without its history, and the first time there is none.
     let _ = history.as_ref().map(|path| editor.load_history(path));
@@ -46,6 +48,7 @@ pub async fn run(mut session: Session, settings: &SqlSettings) -> anyhow::Result
             Err(error) => return Err(error.into()),
         };
         let _ = history.as_ref().map(|path| editor.append_history(path));
+        let mut interrupts = signal(SignalKind::interrupt())?;
         let outcome = match shell_command(&input).as_deref() {
             Some(["q" | "quit" | "exit"]) => return Ok(ExitCode::SUCCESS),
             Some(words) => run_shell_command(&mut session, words).await,
@@ -54,7 +57,18 @@ pub async fn run(mut session: Session, settings: &SqlSettings) -> anyhow::Result
         if let Err(error) = outcome {
             eprintln!("error: {}", crate::describe(&error));
         }
+        // Ctrl-C also takes back the lines that were typed ahead. The terminal drops those that it still has.
+        if interrupts.recv().now_or_never().is_some() {
+            editor = new_editor(std::mem::take(editor.history_mut()))?;
+        }
     }
+}
+
+fn new_editor<'a>(history: FileHistory) -> rustyline::Result<Editor<Typing<'a>, FileHistory>> {
+    let config = Config::builder().auto_add_history(true).completion_type(CompletionType::List);
+    let mut editor = Editor::with_history(config.build(), history)?;
+    editor.set_max_history_size(5000)?;
+    Ok(editor)
 }
 
 fn unless_zero(limit: usize) -> Option<usize> {

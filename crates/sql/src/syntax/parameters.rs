@@ -10,26 +10,33 @@ use super::ast::{Expr, ExprKind, Ident, Literal, Span};
 use super::lexer::tokenize;
 use super::{Result, SqlError};
 
-/// After one of these, a bare number may be read as the position of a column.
-const BEFORE_A_KEY: [&str; 6] = ["by", "all", "distinct", ",", "(", "-"];
+/// After `BY`, a number that only these precede may still be read as the position of a column.
+const BEFORE_A_POSITION: [&str; 8] = ["all", "distinct", "rollup", "cube", "grouping", "sets", "(", "-"];
+/// One that any of these follows is an operand.
+const AFTER_AN_OPERAND: [&str; 16] =
+    ["+", "-", "*", "/", "%", "::", "=", "<>", "!=", "<", "<=", ">", ">=", "between", "in", "is"];
 
-/// Each `?`, and whether it may be a key of `ORDER BY` or the like.
+/// Each `?`, and whether it may be a whole key of `ORDER BY` or the like. One within a larger key must be bound as it
+/// is in the select list, or the two expressions would differ.
 fn marks(sql: &str) -> Result<Vec<(Span, bool)>> {
-    let spans = std::iter::once(Span::default()).chain(tokenize(sql)?.into_iter().map(|token| token.span));
+    let spans = tokenize(sql)?.into_iter().map(|token| token.span).chain([Span::default()]);
     let is_any = |span: Span, words: &[&str]| words.iter().any(|word| word.eq_ignore_ascii_case(span.text(sql)));
-    // Keys stand only after `BY` or `DISTINCT ON`, up to the bracket that closes their query, and in no list of `IN`.
+    // Whether a comma parts keys, here and outside each open bracket.
     let (mut among_keys, mut outside) = (false, Vec::new());
+    let mut begins_key = false;
     let mut marks = Vec::new();
-    for (before, span) in spans.tuple_windows() {
+    for (span, next) in spans.tuple_windows() {
         match span.text(sql) {
-            "?" => marks.push((span, among_keys && is_any(before, &BEFORE_A_KEY))),
-            "(" => {
-                outside.push(among_keys);
-                among_keys &= !is_any(before, &["in"]);
-            }
-            ")" => among_keys = outside.pop().unwrap_or(among_keys),
-            _ => among_keys |= is_any(span, &["by", "on"]),
+            "?" => marks.push((span, begins_key && !is_any(next, &AFTER_AN_OPERAND))),
+            "(" => outside.push(std::mem::replace(&mut among_keys, begins_key)),
+            "[" => outside.push(std::mem::take(&mut among_keys)),
+            ")" | "]" => among_keys = outside.pop().unwrap_or(among_keys),
+            _ => {}
         }
+        let begins_keys = is_any(span, &["by", "on"]);
+        among_keys |= begins_keys;
+        begins_key =
+            begins_keys || (among_keys && span.text(sql) == ",") || (begins_key && is_any(span, &BEFORE_A_POSITION));
     }
     Ok(marks)
 }
