@@ -170,3 +170,15 @@ def test_a_forgotten_write_by_trinos_protocol_is_neither_made_again_nor_called_c
     ending = f"SELECT error_code FROM system.runtime.history WHERE query_id = '{left['id']}'"
     assert wait_until(lambda: client.query(ending).rows, "its row", interval=0.5) == [("COMMIT_UNKNOWN",)]
     assert client.query("SELECT n FROM w.default.t ORDER BY n").rows == [(1,), (2,)]
+
+
+def test_adopting_again_finds_what_reached_the_store_after_the_first_time(new_cluster, tables, tmp_path):
+    cluster = new_cluster(tables, coordinator={"sweep_seconds": 1}).start(1, 1)
+    cluster.client().query("SELECT 6", id="early")
+    wait_until_archived(cluster)
+    kill_all(cluster)
+    (cluster.folder / "store/archive").rename(tmp_path / "late")
+    cluster.adopt()
+    (tmp_path / "late").rename(cluster.folder / "store/archive")
+
+    assert cluster.adopt().start(1, 0).client().result("early").rows == [(6,)]
