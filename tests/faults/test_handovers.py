@@ -147,5 +147,10 @@ def test_the_queue_of_an_owner_that_has_lost_the_store_moves_too(new_cluster, ta
     proxy.set(refuse=True)
     cluster.add_worker()
 
-    assert [client.wait_ended(query)["state"] for query in queries] == ["complete"] * 12
+    def complete() -> int:
+        return sum(client.status(query)["state"] == "complete" for query in queries)
+
+    wait_until(complete, "the peer to finish one write", 120)
+    # An owner tries each for 3 s at least, so in turn they take over 30 s on any machine.
+    wait_until(lambda: complete() == len(queries), "the others to follow", 15)
     assert owner.events("write_prepared") <= 6

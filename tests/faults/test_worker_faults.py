@@ -98,6 +98,13 @@ def test_with_every_disk_full_a_query_fails_retryably_and_alone(new_cluster, tpc
     tpch_oracle.check(small, client.query(small))
 
 
+def test_a_shuffle_that_is_larger_than_the_only_disk_completes(new_cluster, tpch, history, tpch_oracle):
+    cluster = new_cluster(tpch, coordinator=DISTRIBUTE).start(workers=0)
+    add_worker_with_a_tiny_disk(cluster)
+
+    tpch_oracle.check(WIDE_SHUFFLE, cluster.client(history=history).query(WIDE_SHUFFLE))
+
+
 def test_shuffles_that_have_been_read_give_up_their_room(new_cluster, tpch, history, tpch_oracle):
     rows = "SELECT l_orderkey * 8 + l_linenumber AS id, l_partkey AS k, l_comment AS c, 0 AS r FROM lineitem"
     rows += " WHERE l_orderkey < 60000"

@@ -419,7 +419,8 @@ impl World {
                 for &(query, id) in self.workers[index].runs.keys() {
                     let history = &mut self.queries[query].history;
                     let since = *history.lost_since.entry(id.task).or_insert(self.now);
-                    history.has_endless_task |= self.now - since >= self.settings.owner.stall_timeout;
+                    history.has_endless_task |=
+                        self.settings.endless_tasks && self.now - since >= self.settings.owner.stall_timeout;
                 }
                 self.forget(index, |_| true);
                 self.workers[index].host.life = life;

@@ -32,6 +32,8 @@ pub struct Settings {
     pub slots: u32,
     /// The room that each worker has for the outputs of shuffles.
     pub disk_bytes: u64,
+    /// Whether a query may fail because, for as long as it may stall, no worker lasts for one of its tasks.
+    pub endless_tasks: bool,
     /// Workers are dealt out over this many capacity pools.
     pub pools: u32,
     /// And the pools over this many zones.
@@ -91,6 +93,7 @@ impl Default for Settings {
             takeover_after: Duration::from_millis(2500),
             slots: 4,
             disk_bytes: u64::MAX,
+            endless_tasks: false,
             pools: 5,
             zones: 1,
             links: Links { network: 3_125_000_000 / 8, store_reads: u64::MAX, store_writes: u64::MAX },

@@ -255,6 +255,7 @@ fn configure(mut settings: Settings, line: &mut Line) -> Result<Settings, Error>
     line.update("slots", &mut settings.slots)?;
     line.update("disk", &mut settings.disk_bytes)?;
     line.update("stall", &mut settings.owner.stall_timeout)?;
+    line.update("endless-tasks", &mut settings.endless_tasks)?;
     line.update("pools", &mut settings.pools)?;
     line.update("zones", &mut settings.zones)?;
     line.update("span-zones-after", &mut settings.owner.span_zones_after)?;

@@ -54,6 +54,7 @@ impl World {
         query.history.lost_since.remove(&id.1.task);
         if query.executions.of(id.1.task).iter().all(|it| it.finished.is_none()) {
             query.history.lost_since.clear();
+            query.history.has_endless_task = false;
         }
         let execution = query.executions.finish(self.now, id.1);
         let (output, query) = (describe(&run, execution, self.now), query.id.clone());
