@@ -54,6 +54,7 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [A terabyte on real machines](terabyte.md)
 - [A loss late in a query](late-losses.md)
 - [The worst class under churn, on a cold and busy fleet](the-number.md)
+- [Recovery that does not feed itself](bounded-recovery.md)
 
 ## Writing
 - [A write happens once: prepare in the ledger, then commit by token](exactly-once-writes.md)
@@ -66,6 +67,8 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [Altering tables](altering-tables.md)
 - [Many commits to one table](many-commits.md)
 - [Compaction, expiry, orphan files and rollback](upkeep.md)
+- [One gate for every deletion of a table's file](deletion-gate.md)
+- [One check of a table's transition](transitions.md)
 
 ## Scale
 - [Coordinators push tasks; workers do not pull](sharing-workers.md)
@@ -175,6 +178,7 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [Testing upgrades on archives of what earlier builds stored](earlier-builds.md)
 - [Keeping a busy machine out of the tests' verdicts](tests-and-luck.md)
 - [Checking changes of rows, reuse, masks and the archive under faults](checking-changes-of-rows.md)
+- [Proof of absence](proof-of-absence.md)
 
 ## Users and operators
 - [Trino's protocol over durable pages](trino-protocol.md)
@@ -194,6 +198,9 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [Login by browser](login-by-browser.md)
 - [Row filters and column masks](filters-and-masks.md)
 - [A running cluster of 0.2 was upgraded under load](upgrade-to-0.3.md)
+- [What proves that a ledger has gone back in time](proof-of-a-rewind.md)
+- [Keeping two lives of one id apart](timelines.md)
+- [Tying access rules to tables and columns](bindings-of-rules.md)
 
 ## Words
 Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossary) has today's.

@@ -16,7 +16,6 @@ DOCUMENTS = [*paths.ROOT.glob("*.md"), *(file for name in FOLDERS for file in (p
 OPEN_WITHOUT_A_TEST = {
     "archive-old-coordinator-wakes.md",
     "promises-overload-is-refused-late.md",
-    "security-build-without-the-allocation-guard.md",
     "security-siege-slows-other-users.md",
 }
 

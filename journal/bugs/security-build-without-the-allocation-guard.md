@@ -11,4 +11,4 @@ Kind: crash. State: open.
 
 **Workaround.** Set `RUSTC_BOOTSTRAP=holdfast_interrupt` for `cargo install`, or use the wheel or the image.
 
-**Test.** None: it takes a second build of the whole engine.
+**Test.** `tests/known_issues/test_build.py`, which runs the build script alone.

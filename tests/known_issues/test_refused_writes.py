@@ -206,3 +206,14 @@ def test_a_failed_create_does_not_keep_its_schema_from_being_dropped(lake):
         lake.keep('tables/rename.*"name":"t"', overtake)
         assert lake.run("CREATE TABLE t AS SELECT 1 AS n") == "ALREADY_EXISTS" and not owner.alive
     assert lake.run(f"DROP SCHEMA {lake.schema} CASCADE") == "complete"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-seaweedfs-cascade-and-a-reader.md")
+def test_a_schema_on_seaweedfs_is_dropped_while_a_query_reads_it(new_cluster, s3):
+    with scene():
+        _, url, env = rest_catalog(s3)
+        client = new_cluster(None, env=s3.env | env, coordinator={"catalog": f"lake={url}"}).start(1, 1).client()
+        client.query("CREATE SCHEMA lake.s")
+        client.query("CREATE TABLE lake.s.t AS SELECT * FROM UNNEST(sequence(1, 9000)) u(n)")
+        client.submit("SELECT sum((x.n + y.n + z.n) % 7) FROM lake.s.t x, lake.s.t y, lake.s.t z")
+    assert outcome(client, "DROP SCHEMA lake.s CASCADE") == [(0,)]
