@@ -34,3 +34,21 @@ With those, the scheduler of `8a86cb85` rebuilds intact outputs in `few-readers-
 
 ## What is left
 A restore is one request for each output, also within a bundle. So a store must serve as many requests in a worker's life as the stage has outputs.
+
+## The largest query on one machine
+TPC-H at scale 1, on 16 workers with disks of 192 MB, no caches and links of 1.4 or 2 MiB/s, and a store that serves 50 requests a second for outputs.
+Churn is `large-fleet-storm`, the loss of the owner, and 45 s without two of the store's three volumes. The machine was overloaded, and the runs of `largest:48` shared seven cores, so the times are rough.
+
+| query | build | churn | outcome | saved outputs given up | rebuilds |
+|---|---|---|---|---|---|
+| `largest:27` | `d9ff3d8a` | None | 115 s | 0 | 0 |
+| | `d9ff3d8a` | Seed 101 | 307 s, before the volumes went | 0 | 422 |
+| | `8a86cb85` | Seed 101 | Stopped after 750 s | 3,209 | 4,623 |
+| `largest:48` | `8a86cb85` | None | 331 s | 0 | 0 |
+| | `d9ff3d8a` | None | No result: the store's proxy failed at about 350 s, with 86% of the tasks done | | |
+| | `d9ff3d8a` | Seed 201 | 1,209 s | 0 | 334 |
+| | `d9ff3d8a` | Seed 202 | 1,250 s | 0 | 218 |
+| | `d9ff3d8a` | Seed 203 | **[Stopped after 1,500 s](bugs/faults-last-readers-outlast-their-workers.md)** | 0 | 296 |
+| | `8a86cb85` | Seed 201 | Stopped after 1,050 s | 3,478 | 4,621 |
+
+The answers of `d9ff3d8a` were right. It got through the scans more slowly than `8a86cb85` in all three pairs, also without churn. We do not know why.
