@@ -276,3 +276,17 @@ def test_a_broken_table_can_be_dropped(cluster, run, bob):
     manifest_list.unlink()
     run("DROP TABLE broken")
     assert bob("TABLE broken") == "TABLE_NOT_FOUND"
+
+
+@pytest.mark.parametrize("limit", ["""masks = { ssn = "'***'" }""", 'hidden_columns = ["ssn"]'], ids=["mask", "hide"])
+def test_an_appended_file_may_lack_a_column(cluster_with_users, security, tables, tmp_path, limit):
+    (access := tmp_path / "access.toml").write_text(f'rule = [{{ table = "people", allow = ["read"], {limit} }}]')
+    (folder := tables / "people").mkdir()
+    pq.write_table(pa.table({"id": [1], "name": ["Ann"], "ssn": ["secret"]}), folder / "part-7c.parquet")
+    bob = cluster_with_users(coordinator={"access": access}).client(token=security.tokens["bob"])
+    sql, file = "SELECT name FROM people ORDER BY id", folder / "part-0a.parquet"
+    assert outcome(bob, sql) == [("Ann",)]
+    pq.write_table(pa.table({"id": [2], "ssn": ["secret"]}), file)
+    with_it = outcome(bob, sql)
+    file.unlink()
+    assert (with_it, outcome(bob, sql)) == ([("Ann",), (None,)], [("Ann",)])

@@ -7,6 +7,6 @@ Kind: promise. State: fixed.
 
 **Cause.** Each integer after `(` or `,` was bound as `(+n)`, so that it could be no position in an `ORDER BY`.
 
-**Fix.** That is done only for a mark that may be a whole key. A first fix did it for all marks after `BY`. An independent test found that `substr(s, ?, ?)` as a key then no longer matched its twin in the select list.
+**Fix.** That is done only in a statement that has such a mark after a `BY` or a `DISTINCT ON`, which no loader's has. Two earlier fixes decided it for each mark. Independent tests found that keys such as `substr(s, ?, ?)` and `(?) + n` then no longer matched their twins in the select list.
 
 **Test.** `tests/clients/test_parameters.py::test_fifty_thousand_integers_are_bound`.

@@ -54,7 +54,7 @@ def test_fifty_thousand_integers_are_bound(url):
     assert cursor.execute(f"SELECT count(*) FROM (VALUES {rows})", range(50_000)).fetchall() == [(5000,)]
 
 
-@pytest.mark.parametrize("key", ["coalesce(n, ?)", "n - ?", "? + n", "ARRAY[n, ?]", "n IN (?)"])
+@pytest.mark.parametrize("key", ["coalesce(n, ?)", "n - ?", "? + n", "ARRAY[n, ?]", "n IN (?)", "(?) + n"])
 def test_a_key_with_a_parameter_matches_its_twin_in_the_select_list(url, key):
     sql = f"SELECT count(*), {key} FROM (VALUES 5, 6) t(n) GROUP BY ROLLUP ({key}) ORDER BY 1, {key}"
     cursor = holdfast.connect(url).cursor()

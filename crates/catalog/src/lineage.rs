@@ -26,7 +26,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::aliases::path_of;
-use crate::table::{iceberg_metadata_of, partition_columns_of};
+use crate::table::{iceberg_metadata_of, oldest_file_of, partition_columns_of};
 use crate::write::fields_within;
 use crate::write::types::to_sql;
 use crate::{Location, View};
@@ -52,6 +52,9 @@ pub async fn lasting_id(pinned: &dyn TableProvider, location: Option<&Location>)
 pub struct Lineage {
     /// Present for an Iceberg table.
     schema_id: Option<i32>,
+    /// Present for a folder. While it stays the same, the folder has not been rewritten.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    oldest_file: Option<u64>,
     columns: Vec<ColumnLineage>,
 }
 
@@ -99,6 +102,9 @@ struct Evidence {
     ids: bool,
     /// Whether to infer descent from positions.
     positions: bool,
+    /// Whether two columns that have changed places may have changed names. In a folder that has only gained or lost
+    /// files they have not: its columns are in the order of whichever file sorts first.
+    swaps: bool,
 }
 
 impl Lineage {
@@ -120,12 +126,16 @@ impl Lineage {
 
     /// Adds what follows if this table is a rebuild of `predecessor`.
     pub fn succeed(&mut self, predecessor: &Self) {
-        inherit(&predecessor.columns, &mut self.columns, Evidence { ids: false, positions: true });
+        inherit(&predecessor.columns, &mut self.columns, Evidence { ids: false, positions: true, swaps: true });
     }
 
     /// Adds what another lineage of the same columns knows.
     pub fn merged(mut self, other: &Self) -> Self {
-        inherit(&other.columns, &mut self.columns, Evidence { ids: self.schema_id.is_some(), positions: false });
+        inherit(
+            &other.columns,
+            &mut self.columns,
+            Evidence { ids: self.schema_id.is_some(), positions: false, swaps: false },
+        );
         self
     }
 
@@ -144,7 +154,8 @@ impl Lineage {
     fn through_schemas(&self, pinned: &dyn TableProvider, positions: bool) -> Self {
         let step = |old: &Self, mut new: Self| {
             let ids = old.schema_id.and(new.schema_id).is_some();
-            inherit(&old.columns, &mut new.columns, Evidence { ids, positions });
+            let swaps = !ids && (new.oldest_file.is_none() || new.oldest_file != old.oldest_file);
+            inherit(&old.columns, &mut new.columns, Evidence { ids, positions, swaps });
             new
         };
         let Some(table) = iceberg_metadata_of(pinned) else { return step(self, Self::without_ids(pinned)) };
@@ -159,7 +170,11 @@ impl Lineage {
             let plain = ColumnLineage::new(&field.name, to_sql(&field.field_type).ok(), fields);
             ColumnLineage { id: Some(field.id), ..plain }
         }
-        Self { schema_id: Some(schema.schema_id()), columns: schema.as_struct().fields().iter().map(column).collect() }
+        Self {
+            schema_id: Some(schema.schema_id()),
+            oldest_file: None,
+            columns: schema.as_struct().fields().iter().map(column).collect(),
+        }
     }
 
     fn without_ids(pinned: &dyn TableProvider) -> Self {
@@ -169,7 +184,7 @@ impl Lineage {
         }
         let mut columns = pinned.schema().fields().iter().map(column).collect_vec();
         partition_columns_of(pinned).into_iter().for_each(|position| columns[position].stays_last = true);
-        Self { schema_id: None, columns }
+        Self { schema_id: None, oldest_file: oldest_file_of(pinned), columns }
     }
 }
 
@@ -242,7 +257,7 @@ fn displaced<'a>(
     evidence: Evidence,
 ) -> Vec<&'a ColumnLineage> {
     if let Some(origin) = origins[position] {
-        let is_swapped = !evidence.ids && origin != position && origins.get(origin) == Some(&Some(position));
+        let is_swapped = evidence.swaps && origin != position && origins.get(origin) == Some(&Some(position));
         return Vec::from_iter(is_swapped.then(|| &old[position]));
     }
     let kept: BTreeSet<usize> = origins.iter().flatten().copied().collect();
@@ -289,7 +304,7 @@ mod tests {
                 let ty = name.starts_with('n').then_some(Type::Double);
                 ColumnLineage { stays_last: name.starts_with('p'), ..ColumnLineage::new(name, ty, Vec::new()) }
             };
-            Lineage { schema_id: None, columns: names.split(' ').map(column).collect() }
+            Lineage { columns: names.split(' ').map(column).collect(), ..Lineage::default() }
         });
         after.succeed(&before);
         after

@@ -51,6 +51,11 @@ pub trait Snapshot: Debug + Send + Sync {
     /// The positions of the columns from which its partitions are made.
     fn partition_columns(&self) -> Vec<usize>;
 
+    /// A hash that names the version of its oldest file, if it is a folder.
+    fn oldest_file(&self) -> Option<u64> {
+        None
+    }
+
     /// The rows of `"t$partitions"`, if it is a partitioned Hive table.
     fn hive_partitions(&self) -> Result<Option<RecordBatch>> {
         Ok(None)

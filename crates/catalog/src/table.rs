@@ -242,6 +242,10 @@ pub(crate) fn partition_columns_of(pinned: &dyn TableProvider) -> Vec<usize> {
     pinned.downcast_ref::<Table>().map_or_else(Vec::new, |table| table.snapshot.partition_columns())
 }
 
+pub(crate) fn oldest_file_of(pinned: &dyn TableProvider) -> Option<u64> {
+    pinned.downcast_ref::<Table>()?.snapshot.oldest_file()
+}
+
 /// A figure of a table that was pinned, if its metadata gives that for certain.
 pub fn exact_statistic(pinned: &dyn TableProvider, statistic: ExactStatistic) -> Option<ScalarValue> {
     pinned.downcast_ref::<Table>()?.snapshot.exact_statistic(statistic)

@@ -94,6 +94,10 @@ impl Snapshot for LargeFolder {
         self.sample.columns()
     }
 
+    fn oldest_file(&self) -> Option<u64> {
+        self.sample.oldest_file()
+    }
+
     fn partition_columns(&self) -> Vec<usize> {
         self.sample.partition_columns()
     }

@@ -10,12 +10,13 @@ use holdfast_plan::split::{Extent, Split};
 use holdfast_tables::clustering::Clustering;
 use holdfast_tables::convert::Conversion;
 use holdfast_tables::error::{Result, corrupt, unsupported};
-use holdfast_tables::file::{Constant, DataFile, Format, PinnedFile};
+use holdfast_tables::file::{Constant, DataFile, Format, PinnedFile, Version};
 use holdfast_tables::footer::Footer;
 use holdfast_tables::prune::{Bounds, Pruner};
 use holdfast_tables::schema::{TableColumn, field_id, null, widen};
 use holdfast_tables::schema_check::spark_schema;
 use itertools::Itertools;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::spelling::Spellings;
 use super::{hive, spark};
@@ -120,6 +121,14 @@ impl Snapshot for FolderSnapshot {
 
     fn columns(&self) -> &[TableColumn] {
         &self.columns
+    }
+
+    fn oldest_file(&self) -> Option<u64> {
+        let versions = self.files.iter().filter_map(|it| match &it.data.pinned.version {
+            Version::ETag(e_tag, written_ms) => Some((written_ms, e_tag)),
+            Version::Commit(..) => None,
+        });
+        versions.min().map(|(_, e_tag)| xxh3_64(e_tag.as_bytes()))
     }
 
     fn partition_columns(&self) -> Vec<usize> {

@@ -10,35 +10,23 @@ use super::ast::{Expr, ExprKind, Ident, Literal, Span};
 use super::lexer::tokenize;
 use super::{Result, SqlError};
 
-/// After `BY`, a number that only these precede may still be read as the position of a column.
-const BEFORE_A_POSITION: [&str; 8] = ["all", "distinct", "rollup", "cube", "grouping", "sets", "(", "-"];
-/// One that any of these follows is an operand.
-const AFTER_AN_OPERAND: [&str; 16] =
-    ["+", "-", "*", "/", "%", "::", "=", "<>", "!=", "<", "<=", ">", ">=", "between", "in", "is"];
+/// After one of these, a bare number may be read as the position of a column.
+const BEFORE_A_KEY: [&str; 6] = ["by", "all", "distinct", ",", "(", "-"];
 
-/// Each `?`, and whether it may be a whole key of `ORDER BY` or the like. One within a larger key must be bound as it
-/// is in the select list, or the two expressions would differ.
+/// Each `?`, and whether it may be a key of `ORDER BY` or the like.
+///
+/// A key must be bound as its twin in the select list is. So either all marks that follow such a token count, or none
+/// does, because none of them comes after a `BY` or a `DISTINCT ON`.
 fn marks(sql: &str) -> Result<Vec<(Span, bool)>> {
-    let spans = tokenize(sql)?.into_iter().map(|token| token.span).chain([Span::default()]);
-    let is_any = |span: Span, words: &[&str]| words.iter().any(|word| word.eq_ignore_ascii_case(span.text(sql)));
-    // Whether a comma parts keys, here and outside each open bracket.
-    let (mut among_keys, mut outside) = (false, Vec::new());
-    let mut begins_key = false;
-    let mut marks = Vec::new();
-    for (span, next) in spans.tuple_windows() {
-        match span.text(sql) {
-            "?" => marks.push((span, begins_key && !is_any(next, &AFTER_AN_OPERAND))),
-            "(" => outside.push(std::mem::replace(&mut among_keys, begins_key)),
-            "[" => outside.push(std::mem::take(&mut among_keys)),
-            ")" | "]" => among_keys = outside.pop().unwrap_or(among_keys),
-            _ => {}
-        }
-        let begins_keys = is_any(span, &["by", "on"]);
-        among_keys |= begins_keys;
-        begins_key =
-            begins_keys || (among_keys && span.text(sql) == ",") || (begins_key && is_any(span, &BEFORE_A_POSITION));
-    }
-    Ok(marks)
+    let spans = std::iter::once(Span::default()).chain(tokenize(sql)?.into_iter().map(|token| token.span));
+    let pairs: Vec<(Span, Span)> = spans.tuple_windows().collect();
+    let is = |span: Span, word: &str| word.eq_ignore_ascii_case(span.text(sql));
+    let opens_key = |before: Span| BEFORE_A_KEY.iter().any(|word| is(before, word));
+    let begins_keys = |&(before, span): &(Span, Span)| is(span, "by") || (is(before, "distinct") && is(span, "on"));
+    let has_keys =
+        pairs.iter().skip_while(|pair| !begins_keys(pair)).any(|&(before, span)| is(span, "?") && opens_key(before));
+    let marks = pairs.into_iter().filter(|&(_, span)| is(span, "?"));
+    Ok(marks.map(|(before, mark)| (mark, has_keys && opens_key(before))).collect())
 }
 
 pub fn count_parameters(sql: &str) -> Result<usize> {
