@@ -52,3 +52,4 @@ Churn is `large-fleet-storm`, the loss of the owner, and 45 s without two of the
 | | `8a86cb85` | Seed 201 | Stopped after 1,050 s | 3,478 | 4,621 |
 
 The answers of `d9ff3d8a` were right. It got through the scans more slowly than `8a86cb85` in all three pairs, also without churn. We do not know why.
+Over such slow links the reads of tables time out on both builds, and two short pairs that were cut off went one each way.
