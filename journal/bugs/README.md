@@ -2,13 +2,29 @@
 
 One entry for each bug that has been found since `6e38e5b`: how it showed, its cause, its fix and its test.
 One that names no finder came up among the first fixes, from the outside checks' notes or a review. An open one has
-a test that is [expected to fail](../../tests/known_issues/README.md). `make docs` writes this page from their first lines.
+a test that is [expected to fail](../../tests/known_issues/README.md), or says why not. `make docs` writes this page from their first lines.
 
 ## Lost or damaged data
+- **Open:** [A member of etcd that is started on an old copy of its disk can vote, and confirmed queries can then be lost](cluster-old-disk-votes.md)
+- **Open:** [A ledger that goes back in time together with its store, or by about a second, is not refused and forgets accepted queries](faults-rewind-without-a-witness.md)
+- **Open:** [With `allow-unsafe-ddl=true`, SeaweedFS's catalog can lose tables when a rename or a schema's drop is raced or late](writes-15-seaweedfs-renames-race.md)
+- **Open:** [A clone of a cluster that was started without `holdfast adopt` can delete files that the original commits](writes-commit-outlasts-its-lease.md)
+- **Open:** [A metadata file is deleted after 100 later commits, though a table was registered from it or a running backup still needs it](writes-metadata-files-go-by-count.md)
+- **Open:** [A new ledger confirms writes to a warehouse that has gone back to an older backup](writes-restored-warehouse-forks.md)
 - **Open:** [Trino 476's `expire_snapshots` can delete live files once a tag is dropped, whether Holdfast or Trino ran the expiry before it](writes-trino-expires-a-former-tag.md)
+- [While a coordinator of 0.2 was left, the new fleet's statements got no row in the history](archive-upgrade-loses-history.md)
 - [The Python client could fail over to a copy of its cluster that was made since it last asked, and write there](clients-python-fails-over-to-a-copy.md)
 - [The Python client failed over to an earlier copy of its cluster, and wrote there](clients-python-fails-over-to-an-earlier-copy.md)
 - [The Python client failed over to another cluster, read its rows and wrote to its tables](clients-python-fails-over-to-another-cluster.md)
+- [The shell dropped statements that were typed or pasted while a query ran](clients-shell-drops-lines-typed-ahead.md)
+- [`holdfast adopt --move` and coordinators accepted a store that was older than the ledger](cluster-older-store-is-accepted.md)
+- [One false 404 erased the current hour's history](cluster-one-404-erases-history.md)
+- [A running cluster's backup lost the whole history, and the ids of queries of any age](cluster-slow-backup-loses-old-queries.md)
+- [A backup whose snapshot came from a lagging member of etcd could never be restored](cluster-snapshot-of-a-lagging-member.md)
+- [Coordinators that started together condemned a sound ledger, and the cluster never started again](cluster-starts-condemn-a-sound-ledger.md)
+- [A coordinator that slept through a restore condemned the restored ledger, or let its results expire](cluster-woken-coordinator-writes.md)
+- [A worker that outlived a move of the store linked with the old store, and its results could not be read](cluster-worker-keeps-the-old-store.md)
+- [With the first line of a `DELETE` selected, the console's Run deleted every row](console-run-takes-half-a-delete.md)
 - [`up`, a worker and the embedded ledger deleted files that they had not made](faults-17-nodes-delete-strangers-files.md)
 - [The collector deleted a stranger's `statements/acme/20240131` from the store's bucket](faults-collector-deletes-statements.md)
 - [A copy of a running cluster handed its first statements to the original](faults-copy-forwards-to-its-original.md)
@@ -24,14 +40,15 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [An outage of the store cut the texts of audit lines for good](promises-outage-cuts-audit-lines.md)
 - [A burst of `USE` made the audit log drop final refusals](security-06-audit-drops-refusals.md)
 - [While the store took no writes, a final refusal was lost from the audit log with its coordinator](security-refusal-lost-with-its-coordinator.md)
+- [A `?` without a value ran as NULL, so `UPDATE t SET price = ?` erased the column](sql-unbound-parameter-is-null.md)
 - [The manifest list of an append without totals lost rows in silence when it was cut between two blocks](tables-cut-list-of-an-append.md)
 - [A manifest list that was cut between two blocks lost rows silently if its snapshot had neither totals nor a parent](tables-cut-list-without-totals.md)
+- [An equality delete of the partition 0.0 also deleted from the partition -0.0](tables-delete-crosses-to-minus-zero.md)
 - [`CREATE OR REPLACE` with another partitioning left a table that Trino misread and Spark could not open](writes-01-replace-with-other-partitioning.md)
 - [Behind a redirect an `INSERT` was `complete`, and wrote nothing](writes-02-redirect-counts-as-commit.md)
 - [`DROP TABLE "a+b"` dropped and purged `"a b"`](writes-03-plus-in-a-name.md)
 - [Through REST a write was made twice, or was not what its state said, and live files were deleted](writes-04-verdicts-by-guess.md)
 - [One missing record of a warehouse's log gave old rows, and lost a complete `INSERT`](writes-10-warehouse-log-gap.md)
-- [SeaweedFS's catalog can lose a table when another engine's request, or a late one, races a statement](writes-15-seaweedfs-renames-race.md)
 - [After one `INSERT`, Trino and Spark could not read a table with two partition fields of one decimal type](writes-16-two-decimal-partition-fields.md)
 - [An `INSERT` into a table of version 1 erased the retention of `main`, and its tags could not be read](writes-17-insert-erases-retention.md)
 - [A manifest list that was cut short lost rows in silence, and an `INSERT` made that permanent](writes-21-insert-buries-a-damaged-list.md)
@@ -42,14 +59,28 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A write to a warehouse was acknowledged without its head, if the storage failed for a moment](writes-acknowledged-without-a-head.md)
 - [A coordinator with another REST catalog under the same name took over a commit, and made up its verdict](writes-another-rest-catalog-of-one-name.md)
 - [A coordinator with another warehouse under the same name failed a committed `INSERT`, and its files were deleted](writes-another-warehouse-of-one-name.md)
+- [A warehouse that was backed up while a table was written restored to a table that could not be read](writes-backup-of-a-busy-warehouse.md)
 - [A clone that was never declared to `holdfast adopt`, and alone was refused a commit that both share, could delete that commit's files](writes-clone-of-a-prepared-write.md)
+- [A commit deleted its own manifest list if the catalog spelt its path otherwise](writes-commit-deletes-its-respelt-list.md)
 - [Through REST, a coordinator that lacked a table's mount committed to its own disk, and left the table unreadable](writes-coordinator-without-the-mount.md)
 - [A copy of a ledger that runs beside its original could still delete the files of a write that both were committing](writes-copy-of-a-committing-write.md)
+- [A restored copy deleted a live file of a complete `INSERT`, because another engine's totals were too low](writes-copy-trusts-low-totals.md)
+- [Rows that were deleted from a table partitioned by a `uuid` returned in Spark](writes-deletes-in-uuid-partitions.md)
+- [`DROP TABLE` destroyed another table that shared its files, even with `gc.enabled = false`](writes-drop-purges-shared-files.md)
+- [A warehouse's `DROP` deleted the uncommitted files of a table that had been registered from it](writes-drop-takes-a-twins-running-write.md)
+- [Through REST, an expiry deleted the files of a tag that was made during its commit](writes-expiry-takes-a-new-tag.md)
+- [A live file with a backslash in its path was deleted, and a deleted file stayed while a namesake was live](writes-files-known-by-their-last-name.md)
 - [In an upgrade, a coordinator without a warehouse's mount confirmed writes to its own disk, though a sound one was running](writes-first-look-without-the-mount.md)
+- [A `DROP` deleted the files of a Spark table whose location is a placeholder](writes-gate-misses-a-spark-tables-folder.md)
 - [A write to a warehouse that a gateway had refused failed, landed later, and left its table unreadable](writes-gateway-before-a-warehouse.md)
 - [An `INSERT` that a gateway had refused failed, landed later, and left its table unreadable](writes-gateways-refusal.md)
+- [A table that a `DROP` had hidden lost the files that it had imported](writes-hidden-importer-is-overlooked.md)
+- [Deleted rows returned if a commit that merged manifests lost a round to an upgrade from version 1](writes-merged-manifest-outlives-an-upgrade.md)
 - [Names that collide in a write moved values, or put one in two columns](writes-names-that-collide.md)
 - [If a ledger's first coordinator lacks a warehouse's mount, it begins a new warehouse on its own disk](writes-new-ledger-without-the-mount.md)
+- [`remove_orphan_files` deleted the files of a table that its catalog denied or failed to load](writes-orphans-of-an-unloadable-table.md)
+- [Text that is not UTF-8 lost its bytes once its column was a partition](writes-partition-replaces-bytes-of-text.md)
+- [A warehouse's purge took `gc.enabled` from another catalog's version of the table](writes-purge-reads-anothers-gc-property.md)
 - [Through REST, a second registration of a table was taken for it, so a committed `INSERT` failed and its files were deleted](writes-registered-copy.md)
 - [A warehouse whose disk was unmounted for a moment lost writes, made some twice, and left tables unreadable](writes-remounted-warehouse.md)
 - [`CREATE OR REPLACE` with the same columns made arrays, maps and rows NULL for other writers, branches and rollbacks](writes-replace-renumbers-nested-columns.md)
@@ -60,6 +91,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [With SeaweedFS's catalog a coordinator that died during a `CREATE` could leave a table without its files](writes-seaweedfs-rename-cut-in-half.md)
 - [With SeaweedFS's catalog two statements at once could lose a table or its files](writes-seaweedfs-statements-race.md)
 - [Through REST an `INSERT` was `complete` without its rows, if its table kept swapping names with another](writes-swap-hides-a-table.md)
+- [A swap of names hid an importing table from a `DROP`, which deleted its files](writes-swap-of-names-hides-an-importer.md)
 - [Through REST an `INSERT` whose request is lost is `complete` without its rows, if its table swaps names with another before every look](writes-table-dodges-every-look.md)
 - [Two histories of a warehouse's log were joined in silence if a checkpoint lay beyond the seam](writes-two-histories-across-a-checkpoint.md)
 - [If a warehouse's lost records were put back among later ones, a ledger that had seen neither missed a write](writes-two-histories-and-a-new-ledger.md)
@@ -70,29 +102,42 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [Through REST a commit whose state was unknown counted as refused if its status was 400, and left its table unreadable](writes-unknown-state-as-a-refusal.md)
 - [Through REST a table whose metadata the server could not read was taken for absent, and a new one was deleted](writes-unreadable-is-taken-for-absent.md)
 - [A write to a warehouse on a disk could be reported complete before its record would survive a power cut](writes-unsynced-record.md)
+- [Expiry and the removal of orphans deleted files that another table had](writes-upkeep-deletes-shared-files.md)
+- [After a `DELETE` replaced one of Spark's deletion vectors, the expiry of Iceberg's Java library deleted the others](writes-vector-in-a-shared-puffin-file.md)
 - [A worker that lacked a table's mount wrote to its own disk, and the `INSERT` was `complete`](writes-worker-without-the-mount.md)
 
 ## A write that is not what its client was told
+- **Open:** [A coordinator of 0.2 that wakes after an hour of an upgrade can overwrite a query's pages, or run an `INSERT` again](archive-old-coordinator-wakes.md)
+- **Open:** [On a REST catalog, a `RENAME` or `DROP` that arrives late or twice can move the next table of that name](writes-07-late-rename.md)
+- **Open:** [On a REST catalog, a `CREATE OR REPLACE VIEW`, `CREATE SCHEMA` or `DROP SCHEMA` that arrives late or twice can undo a later statement](writes-33-late-views-and-schemas.md)
+- **Open:** [After a restore, an `INSERT` that the backup lacks runs twice if it is sent again under its id](writes-backup-forgets-an-id.md)
+- **Open:** [After a restart of every coordinator, cancelling a write gives `COMMIT_UNKNOWN` or 503 while its catalog is down](writes-cancel-after-a-restart.md)
+- **Open:** [A clone of a cluster that was started without `holdfast adopt` can call a write cancelled or failed that the original makes](writes-clone-gives-another-outcome.md)
+- **Open:** [On a REST catalog, a `RENAME` or `DROP SCHEMA` that races another engine can be `complete` though it did not make its change](writes-complete-for-anothers-change.md)
+- **Open:** [Through REST, a late request of a `CREATE TABLE` brings a dropped schema back, and a `CREATE SCHEMA IF NOT EXISTS` is then undone](writes-late-create-revives-a-schema.md)
+- **Open:** [A write ends with `COMMIT_UNKNOWN` if its catalog cannot tell what became of it](writes-outcome-cannot-be-told.md)
+- **Open:** [On a REST catalog, a `RENAME` that a gateway repeats can be made twice, or reported as failed, if another engine then changes the name](writes-refusal-of-a-second-copy.md)
 - **Open:** [On a REST catalog, an `INSERT` that was refused can still take effect if a gateway resends its commit later](writes-refused-commit-is-replayed.md)
 - **Open:** [On a REST catalog, restoring etcd and the store from a backup without `holdfast adopt` can run a statement a second time](writes-undone-before-a-restore.md)
-- [A coordinator of an earlier release that woke after the archive had begun ran an `INSERT` again](archive-old-coordinator-wakes.md)
+- [Trino's clients timed out while a statement was planned, and its write was made afterwards](clients-slow-planning-outlasts-trinos-clients.md)
+- [A repeated write whose body stalled got a final 400, and then took effect](clients-stalled-repeat-gets-400.md)
+- [After a restore, a write by Trino's protocol that had been made was audited as cancelled, or made again](cluster-restore-calls-a-write-cancelled.md)
+- [The console dropped a cancel in silence when its view was left](console-cancel-is-dropped.md)
+- [A double click on the console's Run, a held key or a reload made a write twice](console-run-repeats-a-write.md)
 - [A folder ledger that was restored from a backup by hard links was not refused, and a write was made twice](faults-backup-by-hard-links.md)
 - [The shell and Python said to run a write again that went on to commit, and gave no id](promises-07-clients-invite-a-second-write.md)
-- [Through REST a `RENAME` or `DROP` that is long delayed moves the next table of its name, and a `RENAME` that another engine undoes may be made twice](writes-07-late-rename.md)
 - [A write failed with `COMMIT_UNKNOWN`, though its catalog had the receipt](writes-12-commit-unknown.md)
 - [`DROP TABLE IF EXISTS orders` was `complete`, and left another engine's `Orders`](writes-19-names-that-differ-in-case.md)
 - [A Trino client was told FAILED, and its `INSERT` then took effect](writes-22-trino-client-told-failed.md)
 - [Through REST `DROP SCHEMA` was `complete`, and the schema lived on](writes-24-drop-schema-is-not-made.md)
 - [Ctrl-C said that a write was stopped before it was accepted, and it took effect](writes-30-cancel-says-stopped.md)
 - [Trino's cancel answered 204, and the `DROP` took effect](writes-31-trino-cancel-answers-204.md)
-- [Through REST a `CREATE OR REPLACE VIEW`, `CREATE SCHEMA` or `DROP SCHEMA` that is long delayed undoes a later statement, and a `DROP SCHEMA` that is raced or repeated may get the wrong state](writes-33-late-views-and-schemas.md)
 - [Python's `attach` called its error `retryable`, though the query was a write that could commit](writes-attach-invites-a-second-run.md)
 - [After a ledger and its store were restored together, a write that was committed since could be cancelled, though its rows stayed](writes-cancelled-in-a-restored-ledger.md)
 - [Ctrl-C with `--detach` left a write to take effect unnamed, and between two statements it was ignored](writes-ctrl-c-is-lost.md)
 - [Through REST a 403 for a view was taken for its absence, so `DROP VIEW IF EXISTS` was complete and dropped nothing](writes-denied-view-counts-as-gone.md)
 - [A write through Trino's protocol took effect after it was cancelled or had failed, if the store applied one PUT late](writes-late-put-undoes-a-withdrawal.md)
 - [Through REST `DROP TABLE IF EXISTS "a%20b"` was `complete`, and left another engine's table of that name](writes-odd-name-passes-for-absent.md)
-- [A write ends with `COMMIT_UNKNOWN`, or with a guess, if its catalog cannot be made to tell what became of it](writes-outcome-cannot-be-told.md)
 - [Through REST an `INSERT` is made twice if another engine erases every trace of it before Holdfast has looked again](writes-receipt-is-erased.md)
 - [The shell and Python reported a write as refused, and a frozen coordinator then made it](writes-refused-while-on-its-way.md)
 - [A `RENAME` that was made said `TABLE_NOT_FOUND`, and moved the next table of its new name](writes-rename-moves-a-successor.md)
@@ -106,17 +151,34 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [Through REST no query found a view whose namespace or name had a capital](writes-views-and-capitals.md)
 
 ## Wrong answers
+- **Open:** [A cast to a bare `numeric` rounds to an integer, unlike PostgreSQL's](sql-bare-numeric-drops-the-fraction.md)
+- **Open:** [JSON functions turn the escape of half an emoji into `?`, so different values become equal](sql-json-replaces-a-lone-surrogate.md)
+- **Open:** [In a regular expression, `\b` finds a boundary inside `m²` and `1½`, where Trino has none](sql-word-boundary-differs.md)
+- **Open:** [An Iceberg manifest list that is cut exactly between two blocks can lose rows without an error, if its snapshot lacks right totals](tables-cut-list-without-signs.md)
+- **Open:** [A Parquet file with wrong statistics, or with a damaged value and no checksums, gives a wrong answer and no error](tables-damage-that-looks-sound.md)
+- **Open:** [An Iceberg table that is read by location can show the rows of a commit that failed](tables-failed-commit-by-location.md)
+- **Open:** [A partitioned or external Hive table in a bucket gives a part of its rows while another engine moves its folder](tables-hive-table-that-is-being-moved.md)
+- **Open:** [An Iceberg file that is overwritten with one of the same size is read as if it were unchanged](tables-overwrite-that-fits-the-manifest.md)
+- **Open:** [In a plain folder, the partition `zip=007` is read as the number 7](tables-partition-loses-its-zeros.md)
+- **Open:** [Texts that differ only in bytes that are not UTF-8 are equal, and a copy stores U+FFFD for those](tables-texts-that-differ-in-invalid-bytes.md)
 - [`holdfast attach` after a Trino client had died skipped rows that nobody had seen](clients-attach-skips-rows-of-a-trino-reader.md)
 - [The language of a Trino client was ignored: names of months and separators in numbers were always American](clients-language-is-ignored.md)
+- [`--format parquet` wrote a `uuid` as bytes, and some timestamps with a zone as a struct](clients-parquet-export-changes-types.md)
 - [After a fork, the Python client gave one process the rows of another's query](clients-python-after-a-fork.md)
 - [`--detach` ran a script's statements side by side, and `--format json` gave a column another's value](clients-shell-scripts-and-keys.md)
 - [`to_pandas` dropped a row's field, gave numbers for timestamps, and failed for arrays of text](clients-to-pandas-changes-nested-values.md)
 - [`to_pandas` cast a column to the type of another of the same name](clients-to-pandas-twin-names.md)
+- [A view's columns lost their capitals](clients-view-loses-capitals.md)
 - [The shell, JSON and Python lost the zones of values and of parameters](clients-zones-are-lost.md)
+- [After a restore, a query that was sent again took up the outputs and acknowledgements of its first run](cluster-two-lives-of-one-id.md)
+- [The console dropped the sign of `-0.0`, and reordered fields and keys](console-changes-values.md)
+- [The console showed the first rows of a failed query, and a partial list of queries, as if they were whole](console-failed-result-looks-whole.md)
+- [The console's Next skipped the rest of a large page](console-next-skips-rows.md)
 - [A range join that was refused memory lost rows](exec-01-band-join-executes-its-input-twice.md)
 - [`random()` in a window function's argument had two values for one row](exec-13-window-draws-a-rows-random-twice.md)
 - [`ORDER BY ... LIMIT` and a second window trusted a false order of a window's results](exec-window-claims-an-order.md)
 - [A node on a copy of the ledger or the store was let in, and pages changed or were lost](faults-18-copy-passes-the-pairing.md)
+- [The list of queries left out a live one whose log could not be read, and said that it was whole](faults-listing-drops-a-live-query.md)
 - [`try` turned our limit on a regular expression into NULL](known-03-try-hides-regex-limit.md)
 - [A folder of Databricks gave replaced and uncommitted rows, and ids beyond 2⁵³ merged if another file had doubles](known-08-databricks-and-large-integers.md)
 - [A `uuid` column was `varbinary`, so that `TRY_CAST` to text was NULL](known-12-uuid-reads-as-bytes.md)
@@ -175,9 +237,13 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [Partitioned Delta Lake and Hudi tables in a metastore were read as plain Parquet, and a location that was a file had no rows](tables-14-crawled-tables.md)
 - [Rows vanished from filters and joins where a file's minimum was above its maximum](tables-15-impossible-bounds.md)
 - [Nested Iceberg fields were NULL if a file's embedded Arrow schema lacked their ids](tables-16-field-ids.md)
+- [A REST catalog that throttled with a 400, or had got a new prefix, read as empty](tables-any-400-is-an-absence.md)
+- [NULLs in Parquet's encoding `BIT_PACKED` landed on other rows](tables-bit-packed-levels.md)
+- [A cut manifest list without totals was read, carried on by an `INSERT`, and its lost files expired](tables-cut-list-of-an-overwrite.md)
 - [An Iceberg table's `data/` folder, named as a table of its own, gave deleted rows](tables-data-folder-as-a-table.md)
 - [Rows that DuckDB had deleted came back if the table's partitioning had changed since they were written](tables-duckdbs-deletes-after-a-new-spec.md)
 - [A DuckLake table's folder gave deleted rows, and rows of NULLs](tables-ducklake-read-as-parquet.md)
+- [An error with the status 200 ended a bucket's listing, and rows went missing](tables-error-with-200-ends-a-listing.md)
 - [Timestamps beyond 2⁶¹ milliseconds all read as one time](tables-far-off-milliseconds.md)
 - [A partition's folder cut the time in its file, and two texts became one timestamp](tables-folder-names-change-times.md)
 - [A table's folder that was swapped by a rename gave a mix of both versions, or a part of one](tables-folder-swapped-while-listed.md)
@@ -190,21 +256,37 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A condition on a decimal lost the rows of a migrated file with another scale](tables-imported-bounds-in-another-scale.md)
 - [A condition on a time lost the rows of files in milliseconds that Spark's `add_files` had imported](tables-imported-bounds-in-another-unit.md)
 - [A condition on a time lost the rows of an imported file whose nanoseconds all lie within 107 days of 1970](tables-imported-nanoseconds-of-1970.md)
+- [A REST catalog's refusal of a later page ended its listing](tables-later-page-of-a-rest-listing.md)
 - [After Trino's `migrate` or `add_files`, a column whose name in the files has a capital was NULL](tables-migrated-names-with-capitals.md)
+- [A partition that was set aside as `_day=..` or staged as `_tmp_day=..` was read too](tables-partition-that-is-set-aside.md)
 - [The partition folders `zip=00501` and `zip=501` were one value, and `k=1e-7` was text](tables-partition-values.md)
+- [An index that pandas stored as a range was NULL beside other files' values](tables-range-index-of-pandas.md)
+- [A coordinator with a stale key listed no columns](tables-refused-credentials-empty-a-listing.md)
 - [Three kinds of Spark's tables in a Hive Metastore were misread](tables-spark-describes-it-otherwise.md)
 - [Spark's intervals in a folder of Parquet files were read as integers](tables-spark-intervals.md)
+- [`"$file_modified_time"` stayed old after a file was written again with the same bytes](tables-stale-file-modified-time.md)
+- [The wrong statistics of an old pyarrow still lost rows in a file without an Arrow schema, and in an imported one](tables-statistics-of-old-categories-elsewhere.md)
 - [Conditions lost rows in categories of text that pyarrow wrote before version 11](tables-statistics-of-old-categories.md)
+- [A row whose fields lacked ids, in a file whose columns had them, read as NULLs](tables-subfields-without-ids.md)
 - [A listing that was cut short without a token was taken for complete](tables-truncated-listing.md)
+- [After `integer` was widened to `bigint`, conditions missed the least integers in a `truncate` partition](tables-widened-truncate-partition.md)
 - [Spark's `min` and `max` gave strings that were in no row](writes-20-cut-bounds.md)
 - [A `complete` `INSERT` gave NULL for its count](writes-26-count-of-rows-is-null.md)
 - [One `INSERT` by a coordinator whose clock was a day fast spoiled the table for a day](writes-28-fast-clock.md)
 - [A flipped bit in a data file that Holdfast had written gave a wrong answer](writes-own-files-have-no-checksums.md)
+- [After `CREATE OR REPLACE`, a new column was NULL in every file that was imported later](writes-replace-leaves-the-name-mapping.md)
 - [After a warehouse was restored, a running `INSERT` was committed once for each lost record, and once more](writes-rewound-warehouse-repeats-a-write.md)
+- [A rollback to before a `CREATE OR REPLACE` gave values that the table never had](writes-rollback-across-a-change-of-type.md)
+- [On SeaweedFS a dropped column's values came back in a new column, and a renamed one was NULL](writes-seaweedfs-forgets-mapped-names.md)
 - [With SeaweedFS's catalog a view that was being created or renamed was read as an empty table](writes-seaweedfs-view-read-as-a-table.md)
+- [Spark's changelog showed no deletes for a `TRUNCATE` in format version 1](writes-truncate-of-version-1.md)
 
 ## Security
+- **Open:** [Each write without rows keeps a key in etcd for a day, outside its user's share, so one user can fill etcd](growth-verdicts-fill-etcd.md)
 - **Open:** [A query's duration and paging can reveal the range of values in rows that a view or a row filter hides](security-pruning-shows-in-metrics.md)
+- **Open:** [A rule does not reach another table of the same catalog server that has some of the same files](security-shared-files-in-one-server.md)
+- **Open:** [A table that no rule names becomes readable when it is renamed into an allowed schema](security-unlisted-table-is-published-by-a-rename.md)
+- [The next user of a console's tab saw the last one's statement](console-draft-outlives-sign-out.md)
 - [A web page could be the admin of a cluster without users](known-10-dns-rebinding.md)
 - [One REST catalog's credential went to every other](known-secrets-go-to-every-catalog.md)
 - [The reader of a view could print the rows that it leaves out](security-01-view-leaks-rows.md)
@@ -219,40 +301,60 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A page of Arrow had the booleans of rows beyond a view's `LIMIT`](security-bits-beyond-a-limit.md)
 - [`CONSTRAINT_VIOLATION` named a hidden column](security-constraint-names-hidden-column.md)
 - [A denied table could be read by its folder once it was dropped](security-dropped-table-is-open.md)
+- [A value that an error quoted reached the terminal with its escape sequences](security-error-drives-the-terminal.md)
 - [Under a second name, errors and listings told of a denied table](security-errors-under-a-second-name.md)
+- [A denied table could be read under its second name if its server did not give it](security-failed-load-lifts-a-rule.md)
 - [A row filter showed hidden rows once another column took the name of one that it read](security-filter-goes-by-a-reused-name.md)
 - [A row filter shows every row once the table of its subquery loses a column](security-filter-opens-when-its-list-loses-a-column.md)
+- [A row filter read an invoker's view under the restricted user's own filters](security-filter-reads-a-view-as-its-reader.md)
 - [An idle fleet's metrics told any user what was pruned beneath a view](security-fleet-figures.md)
+- [The first bindings of rules lost some former names, and closed some sound tables](security-gaps-in-the-first-bindings.md)
 - [A reader's condition took a view's computed key of grouping sets down to the hidden rows](security-grouping-sets-cross-the-barrier.md)
 - [A file of rules was applied half written if its writer stalled](security-half-written-rules.md)
 - [The error of a broken view named tables and columns that its reader is denied](security-hints-within-views.md)
 - [The reader's own error gave the greatest key among a view's hidden rows](security-key-ranges-leave-the-barrier.md)
+- [A late comment on a view's column undid a replacement, and ran the old text as the new owner](security-late-comment-restores-a-view.md)
 - [A link into a denied table was not seen if it led on from there](security-link-into-a-table-of-links.md)
+- [Dropping a field lifted a mask that picks fields by position](security-mask-by-position.md)
 - [A user shed a view's mask by reading through a service](security-mask-shed-through-a-service.md)
+- [An error for lack of memory named a hidden partition](security-memory-error-names-a-partition.md)
 - [Errors and a plan named hidden columns, their values and denied tables](security-names-of-hidden-things.md)
+- [Filters and masks went by the wrong column beneath a view, in a folder, and in a table that was made anew](security-names-shift-without-a-schema.md)
 - [A `NATURAL JOIN` named a hidden column in its error](security-natural-join-names-a-hidden-column.md)
 - [During an upgrade, an old coordinator showed a barrier's errors](security-old-coordinator-shows-errors.md)
+- [`"$path"` showed the values of a hidden partition column once that was dropped](security-path-shows-a-dropped-column.md)
 - [A statement whose body was too large or malformed had no line in the audit log](security-refused-body-without-audit-line.md)
+- [Renaming a hidden or read-only column made it readable or writable](security-renamed-column-is-not-hidden.md)
+- [Renaming a table lifted its mask, its filter or its denial](security-renamed-table-sheds-its-rule.md)
 - [A view ran as an admin who shared its owner's name, and a token could leave its groups untold](security-rights-of-a-name.md)
 - [Users, rules and limits that `tar` unpacked with their folder never took effect](security-rules-unpacked-by-tar.md)
 - [A symbolic link or a second catalog gave a denied table another name](security-second-names.md)
+- [Session tokens were in errors and logs](security-session-tokens-in-errors.md)
 - [A token with fewer groups read the results that took more](security-token-with-fewer-groups.md)
+- [A token without the claim of groups escaped the rules against its user's groups](security-token-without-groups.md)
 - [Whether a view failed told a hidden row's values, by `try` of arithmetic on nanoseconds](security-try-of-nanosecond-arithmetic.md)
 - [A rule on a server's table does not hold where a folder or another URL reaches its files](security-two-metastores-one-table.md)
 - [Without a cluster secret, anybody got the credentials that a catalog vends](security-vended-credentials-for-strangers.md)
 - [Whether a view failed still told a hidden row's values, by functions that were believed not to fail](security-view-fails-by-an-unlisted-function.md)
 - [Whether a view's own expression failed told the values of a hidden row](security-view-fails-on-hidden-row.md)
+- [A service could read and start a waiting write that its user had sent as an admin](security-waiting-write-goes-by-a-name.md)
 - [An idle node took a token whose key had been withdrawn](security-withdrawn-oidc-key.md)
 - [A rule on a second name stopped reads but no writes](security-write-ignores-second-names.md)
+- [An edit of the users or access file with a mistake in it left revoked tokens and rights valid](security-wrong-file-keeps-revoked-rights.md)
 - [`current_groups()` was always empty, and `current_schema` within a view was the view's](sql-current-groups-is-empty.md)
 
 ## A node ends
+- **Open:** [In a binary from a plain `cargo install`, one huge allocation can end a node](security-build-without-the-allocation-guard.md)
 - **Open:** [A query that gets its coordinator killed by the kernel for memory does the same to each coordinator that takes it over](security-query-has-its-owners-killed.md)
 - **Open:** [One user can run a coordinator out of memory by requesting pages of over a thousand queries at once, each with megabytes of SQL](security-waiting-requests-hold-logs.md)
+- [In an upgrade, the archive began while a coordinator of 0.2 was alive](archive-begins-beside-an-old-coordinator.md)
+- [A copy that was given its original's store condemned the original](cluster-copy-condemns-its-original.md)
+- [One member of etcd that was restarted with `--force-new-cluster` stopped every coordinator](cluster-of-one-is-believed.md)
 - [One query can take a worker a fifth past `--memory`](exec-06-worker-passes-its-memory.md)
 - [Three range joins and a `GROUP BY` ended the worker, and their `EXPLAIN` the coordinator](exec-09-guessed-size-makes-millions-of-partitions.md)
 - [Each task that had waited 60 s for a shared build made its own copy, beyond the memory limit](exec-waiters-copy-a-blocked-build.md)
 - [Results that nobody read took a worker far beyond its memory](faults-08-paused-results-outgrow-a-worker.md)
+- [Each small commit grew a coordinator by 16 KiB for each column of text](growth-bounds-keep-their-blocks.md)
 - [Several scans of many files at once end a coordinator](known-09-wide-scans-add-up.md)
 - [One statement of long chains in brackets ends a coordinator](security-08-chains-overflow-the-stack.md)
 - [A condition on `information_schema` can end a coordinator, or keep its planning threads for ever](security-09-conditions-on-listings.md)
@@ -279,9 +381,16 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [The memory that commits share was counted in pages, whatever their size](writes-commits-are-counted-in-pages.md)
 
 ## A query or a node is stuck
-- **Open:** [A shuffle of thousands of saved outputs can swamp a small store, and stand still while part of that store is down](faults-readers-swamp-the-store.md)
+- **Open:** [Under heavy churn, on a store with a low rate, a query's last readers can stand still for minutes](faults-last-readers-outlast-their-workers.md)
+- **Open:** [Under heavy overload a coordinator accepts more queries than it can finish before their clients give up](promises-overload-is-refused-late.md)
 - **Open:** [A statement built to do harm can hold a worker's memory, or a planning thread, long after it was cancelled](security-loops-of-libraries.md)
+- **Open:** [While one user attacks a cluster, another's statements and reads of the audit log can take over half a minute](security-siege-slows-other-users.md)
 - **Open:** [About 8,000 idle, unauthenticated connections to a node keep everybody else from connecting](security-strangers-fill-the-backlog.md)
+- **Open:** [`(a, b) IN` a long list tries every pair for every row, and can run to the time limit](sql-in-list-of-pairs-is-not-hashed.md)
+- **Open:** [An outer join or `EXISTS` on either of two keys tries every pair of rows, and can run to the time limit](sql-outer-join-on-either-key.md)
+- [Failed writes by Trino's protocol locked their user out for an hour](clients-failed-writes-lock-their-user-out.md)
+- [A Python cursor that was used again waited behind its own unread results](clients-reused-cursor-waits-behind-itself.md)
+- [An etcd at its quota was never compacted, so the documented cure failed](cluster-full-etcd-is-not-compacted.md)
 - [Forty `LEFT JOIN`s on one id were never planned](exec-04-many-left-joins-plan-for-ever.md)
 - [Thirty-two window totals over a million rows were never planned](exec-05-many-windows-plan-for-ever.md)
 - [A range join whose held side did not fit tried every pair of rows](exec-band-join-becomes-a-nested-loop.md)
@@ -298,10 +407,18 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [With `queries_at_once = 2` and one query running, nothing else started](faults-12-queries-at-once-leaves-room.md)
 - [Submissions for a catalog that is down keep the same user's others waiting](faults-15-one-catalog-blocks-planning.md)
 - [A query whose large record the store refuses to give never ends, and cannot be cancelled](faults-16-unreadable-record.md)
+- [A stage of few tasks never finished reading a scan that had outlived its workers](faults-few-readers-ask-for-every-output.md)
 - [Going back to an earlier release stalled a paused result](faults-going-back-stalls-a-result.md)
 - [A worker whose inventory was over 256 MiB could not link to the owner of its outputs](faults-inventory-too-large-for-link.md)
+- [Under steady losses a finished stage was never read, and its query rebuilt for ever](faults-readers-are-never-let-go.md)
+- [A shuffle of thousands of saved outputs can swamp a small store, and stand still while part of that store is down](faults-readers-swamp-the-store.md)
 - [The test of the winner rule now and then waited in vain for a zombie's pages](faults-sabotaged-zombie-says-nothing.md)
+- [A query gave up thousands of intact saved outputs, made them again, and never ended](faults-saved-outputs-are-rebuilt-for-ever.md)
 - [A result never ended for a reader that asked seldom, on a worker that was short of memory](faults-seldom-reader.md)
+- [One answer of S3 that stopped after its headers held up a table's writes for ever](faults-stalled-answer-to-a-write.md)
+- [A statement that should have ended after 30 s ran for 411, because each of its owners began to wait afresh](faults-waits-begin-afresh-with-each-owner.md)
+- [Commits to one table held up those to one table in 32](growth-crowded-table-holds-up-others.md)
+- [Each statement listed every record that its warehouse had ever had](growth-each-statement-lists-the-log.md)
 - [After a cascade had ended, a query rebuilt one task every 32 s on an idle fleet](known-01-backoff-outlasts-a-cascade.md)
 - [Cancelled searches with look-around kept a worker's memory, or a coordinator's core](known-02-unstoppable-searches.md)
 - [One user, within the share, can fill the ledger with tombstones](known-14-tombstones-fill-the-ledger.md)
@@ -335,42 +452,77 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A write with a request that is unaccounted for waits without end while its catalog takes no change](writes-wait-without-end.md)
 
 ## Other promises
+- **Open:** [A coordinator with a notice can exit in the middle of a large page, which fails Trino's Python client on a slow link](clients-drain-cuts-a-page.md)
+- **Open:** [A `PREPARE` with over about 10,000 parameters breaks the connection of Trino's clients](clients-long-prepared-statement.md)
+- **Open:** [`EXPLAIN (TYPE VALIDATE)` refuses some statements that run, and passes some that are refused](clients-validate-disagrees-with-running.md)
+- **Open:** [A query of `system.runtime.history` that is live while the store is moved fails](cluster-move-fails-a-query-of-the-history.md)
+- **Open:** [A `FULL JOIN` whose keys are mostly NULL runs out of memory](exec-full-join-of-null-keys.md)
+- **Open:** [A file of many long texts that compress well gives `MEMORY_LIMIT_EXCEEDED`, even for `LIMIT 1`](exec-long-texts-cannot-be-read-back.md)
 - **Open:** [More than eight `count(DISTINCT)` in one grouping can run out of memory if the planner underestimates their values](exec-many-underestimated-distinct-counts.md)
 - **Open:** [A query on a missing, damaged or forbidden file can take minutes to fail while coordinators keep being lost](faults-bad-file-fails-late-under-takeovers.md)
 - **Open:** [A task that crashes can be tried more than three times if its query's coordinator is lost meanwhile](faults-crash-that-nobody-hears-of.md)
 - **Open:** [A query fails with `PERMISSION_DENIED`, instead of waiting, if the only workers with access to its table are briefly unhealthy](faults-denial-while-the-only-writer-is-sick.md)
-- **Open:** [A worker that returns after being declared dead can hold unneeded task outputs for a while, which wastes space](faults-expulsion-is-told-only-once.md)
-- **Open:** [Queries that are queued at a coordinator which has lost the store can wait for minutes, though another coordinator could run them](faults-queue-stays-with-a-cut-off-owner.md)
+- **Open:** [Workers whose endpoint has other versions of a table's files fail a query with `SNAPSHOT_GONE` while the sound worker is away](faults-misled-workers-fail-a-query.md)
 - **Open:** [A task can be run again though its output still exists, mostly under heavy drains, which costs time](faults-rare-needless-reruns.md)
 - **Open:** [A worker whose reads of tables hang keeps getting tasks if the queries time out or are cancelled within 2 s](faults-short-hangs-go-unexamined.md)
-- **Open:** [A stage that reads thousands of small saved outputs crawls while workers are lost every few seconds](faults-small-outputs-are-restored-slowly.md)
 - **Open:** [Concurrent queries do not share their scans of row groups of only a few thousand rows, which costs time](faults-small-row-groups-not-shared.md)
-- **Open:** [Saved outputs are made again if the store answers for its names and gives no data for 10 s](faults-store-without-its-data-passes.md)
-- **Open:** [A write that a Trino client cancels just as it starts can have two lines in the audit log](promises-cancelled-write-has-two-lines.md)
-- **Open:** [An accepted query fails with `OUT_OF_MEMORY` if its coordinator is lost and no other has the memory to take it over](promises-orphan-without-room-is-shed.md)
+- **Open:** [Each coordinator that takes over the collection of garbage visits every write of the last day again](growth-new-collector-visits-every-write.md)
+- **Open:** [A read that got 503 while its catalog was down can get 429 when it is sent again](promises-429-after-503.md)
+- **Open:** [A flood of submissions is refused with 503 in place of 429](promises-flood-gets-503.md)
+- **Open:** [A query's profile and timeline show a killed worker's tasks as running for ten more seconds](promises-killed-worker-works-on.md)
+- **Open:** [A quick read by Trino's protocol becomes two queries, with two bills, if etcd answers late](promises-quick-read-accepted-twice.md)
 - **Open:** [A query's scanned bytes and CPU time can be undercounted if it loses its coordinator and its workers at once](promises-takeover-misses-recent-usage.md)
 - **Open:** [A user can exceed `queries_at_once` if a running query has had no coordinator for 10 s](promises-unclaimed-query-is-not-counted.md)
-- **Open:** [`SHOW TABLES` can list a table that the user may not read, if the rule denies it by another name or through a symbolic link](security-listed-though-denied-by-a-link.md)
+- **Open:** [A rebuild that adds, restores or takes back a column just before a filtered one of its type locks filtered readers out](security-false-alarms-of-rebuilds.md)
+- **Open:** [The audit lines of retryable refusals, and of statements such as `USE`, can be lost with their coordinator](security-line-of-a-use-is-lost.md)
+- **Open:** [`SHOW TABLES` can list a table that the user may not read, if the rule denies it by a former name or in another catalog](security-listed-though-denied-by-a-link.md)
 - **Open:** [Session properties that limit scanned bytes and CPU time are ignored for a query on another user's view](security-session-limits-beneath-a-view.md)
 - **Open:** [A window partitioned by a float or a map can raise an error, such as a division by zero, for a partition that an outer `WHERE` excludes](sql-condition-on-a-partition-of-floats.md)
 - **Open:** [A correlated subquery's select list can raise an error for a row that matches no outer row](sql-correlation-does-not-guard-every-item.md)
 - **Open:** [A correlated subquery's `WHERE` can raise an error for a row that matches no outer row](sql-correlation-does-not-guard.md)
+- **Open:** [A division by a constant, or a cast of an infinite date, can fail for a row that a join drops](sql-division-fails-for-a-dropped-row.md)
+- **Open:** [`x IN ((SELECT ...), NULL) OR x > ...` is refused if `x` needs a cast](sql-in-list-with-subquery-and-null.md)
+- **Open:** [Far-apart `integer`s that DuckDB wrote with `PARQUET_VERSION v2` give `CORRUPT_FILE`](tables-duckdbs-wide-deltas.md)
+- **Open:** [A Parquet footer with Dremio's own field gives `CORRUPT_FILE`](tables-footer-with-a-forks-field.md)
 - **Open:** [A valid Iceberg table fails with `CORRUPT_FILE` if Spark left its file totals too high, PyIceberg appended, and Spark's snapshots expired](tables-high-totals-after-expiry.md)
+- **Open:** [One `Int128` column of Polars' makes its whole table `CORRUPT_FILE`](tables-int128-makes-a-table-corrupt.md)
 - **Open:** [A grouping or join by the key that orders many small files runs in very few tasks, which costs time](tables-key-ranges-of-small-files.md)
+- **Open:** [An Iceberg table that lists an unknown transform gives `CORRUPT_FILE`](tables-unknown-transform-is-corrupt.md)
+- **Open:** [An erased row's partition value stays in a manifest if `optimize` changes the partitioning or applies equality deletes](writes-compaction-keeps-an-erased-partition.md)
+- **Open:** [In SeaweedFS's catalog, several `CREATE TABLE`s at once can fail with `SCHEMA_NOT_FOUND`](writes-creates-at-once-miss-their-schema.md)
+- **Open:** [A `timestamptz` default from before 1970, with a fraction of a second, fails every write to its table](writes-default-before-1970.md)
 - **Open:** [`expire_snapshots` waits up to a minute for slow submissions, even of statements on other tables](writes-expiry-awaits-every-submission.md)
+- **Open:** [Through REST, `expire_snapshots` removes a tag or branch that another engine makes during its commit](writes-expiry-removes-a-new-tag.md)
 - **Open:** [A write's unused files are not deleted if their table cannot be read, or was dropped from a REST catalog and left metadata files behind](writes-garbage-beside-stray-metadata.md)
+- **Open:** [Through REST, a `CREATE TABLE` that was taken over and failed keeps its schema from being dropped for an hour or two](writes-hidden-table-blocks-a-drop.md)
+- **Open:** [Writes do not renew vended credentials that the store refuses](writes-keep-refused-credentials.md)
+- **Open:** [A NULL array from `IF` or `CASE` can be refused for a column whose elements are required](writes-null-array-with-null-elements.md)
+- **Open:** [A write fails if one of its files stays open for longer than its vended credentials last](writes-open-file-outlives-its-credentials.md)
 - **Open:** [`optimize` fails with `COMMIT_CONFLICT` if a `MERGE`, `UPDATE` or `DELETE` changes one of its files meanwhile](writes-optimize-beside-merge.md)
+- **Open:** [Writers of different partitions conflict if the partition is a `time`, a `double`, or a bucket of a `uuid` or a decimal](writes-other-partitions-conflict.md)
 - **Open:** [On a REST catalog, an interrupted `RENAME` ends with `COMMIT_UNKNOWN` if another engine renames or drops the table meanwhile](writes-overtaken-rename-is-unknown.md)
-- **Open:** [After an outage of the catalog, a write can wait for minutes if only some coordinators reach it again](writes-slow-round-after-an-outage.md)
+- **Open:** [A write that is taken over as it commits, and then fails, leaves its files and its table's private name for an hour or two](writes-private-name-awaits-a-lease.md)
+- **Open:** [In SeaweedFS's catalog, `DROP SCHEMA ... CASCADE` fails while a query reads one of its tables, or some other table cannot be checked](writes-seaweedfs-cascade-and-a-reader.md)
+- **Open:** [In SeaweedFS's catalog, changing rows of a version 3 table gives `PERMISSION_DENIED`](writes-seaweedfs-refuses-deletion-vectors.md)
+- **Open:** [Through REST, a write to a version 1 table without a UUID is tried in vain, and fails as retryable](writes-table-without-a-uuid.md)
 - **Open:** [Trino cannot read a view that Holdfast created with a `char(n)`, a time with over six digits, or syntax that Trino lacks](writes-views-that-trino-cannot-read.md)
 - [After a restore, queries whose archived results were missing told the operator to run `holdfast adopt` again](archive-adopt-is-advised-in-vain.md)
+- [A script stopped at a byte order mark that only comments or a semicolon followed](clients-byte-order-mark-is-a-statement.md)
+- [Ctrl-C on a blocked pipeline left its query running](clients-ctrl-c-in-a-pipeline.md)
 - [`holdfast demo` left its cluster running after SIGTERM](clients-demo-outlives-sigterm.md)
+- [In JSON an infinite key of a map was `"inf"`](clients-infinite-key-of-a-map.md)
+- [`to_sql(method="multi")` and dbt's seeds were refused at 50,000 integers](clients-integer-parameters-pass-the-limit.md)
+- [A JDBC connection with 85 open prepared statements got HTTP 431 for every query](clients-many-open-statements.md)
+- [A new Python connection gave up on a paused coordinator, despite `retry_seconds`](clients-new-connection-gives-up-early.md)
+- [A login by browser that failed showed raw JSON, with no way back](console-failed-login-shows-json.md)
+- [The chart dropped `reuse: off`](deploy-chart-drops-reuse-off.md)
 - [An expression failed on a part of a group that a join was about to drop](exec-02-filter-leaves-half-a-group.md)
 - [One lost worker failed a plain join with `NOT_REPEATABLE`](exec-03-filtered-scan-is-not-repeatable.md)
 - [Some windows, and `ASOF` joins, fail for memory where their neighbours spill](exec-07-operators-that-do-not-spill.md)
 - [A grouping above a window failed for memory under a small `--spill-bytes`, on an idle worker](exec-10-grouping-of-sorted-rows.md)
 - [A `CUBE` of many columns failed for memory instead of spilling](exec-11-cube-holds-all-its-sets.md)
 - [`HAVING sum(n) <> 0` did not guard a division by `sum(n)`](exec-12-select-list-is-computed-before-its-filter.md)
+- [A spill file that could not be created gave `INTERNAL`](exec-no-spill-file-is-internal.md)
 - [Two `count(DISTINCT) OVER ()` in one query failed for memory](exec-two-distinct-windows-do-not-spill.md)
 - [Two `count(DISTINCT)` in one grouping failed for memory if the planner expected few values](exec-underestimated-distinct-counts.md)
 - [A window that has spilled runs out of memory for the pages that it reads back](exec-window-pages-run-out-of-memory.md)
@@ -384,17 +536,23 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A crash was not counted if its query had no owner at that moment](faults-crash-without-owner.md)
 - [A query that others had crowded out of memory could fail with the final `MEMORY_LIMIT_EXCEEDED`](faults-crowded-out-is-final.md)
 - [Very rarely, a query gets nothing for minutes from an owner that has lost the store](faults-cut-off-owner-keeps-a-waiting-query.md)
+- [A store that was slow for everybody had sound workers set aside](faults-erratic-store-sets-workers-aside.md)
+- [A worker that returns after being declared dead can hold unneeded task outputs for a while, which wastes space](faults-expulsion-is-told-only-once.md)
 - [In a fleet of more than 32, a query could fail for good if most workers could not read its tables](faults-few-sound-in-large-fleet.md)
 - [An owner that reached only sick workers failed queries for good](faults-file-blamed-by-part-of-the-fleet.md)
 - [A file was blamed for good without asking the workers that were set aside](faults-file-blamed-past-a-resting-worker.md)
+- [A query of many shuffles failed with `DISK_FULL` on a calm fleet, though any two of them fitted](faults-finished-shuffles-fill-the-disks.md)
 - [A worker whose disk was full kept a bad file from being blamed](faults-full-disk-blocks-a-verdict.md)
 - [A `.DS_Store` in the ledger's folder stopped the audit log for good](faults-hidden-file-stops-the-audit-log.md)
 - [An idle worker's heartbeat could come so late that it counted as a laggard](faults-idle-worker-beats-late.md)
 - [A query whose file was overwritten failed with a sick worker's `PERMISSION_DENIED`](faults-last-witness-names-the-error.md)
+- [The loss of one worker failed a query for good with `MEMORY_LIMIT_EXCEEDED`, though each of its tasks fitted](faults-loss-fails-a-query-for-memory.md)
 - [Without an IMDSv2 token, a worker heard no notice from AWS](faults-no-notice-without-a-token.md)
+- [When a pool dried up, one worker of another pool got every rebuild while the fleet waited](faults-one-safe-worker-gets-every-rebuild.md)
 - [One request that timed out cost a saved output, if its reader had many others to fetch](faults-one-timeout-costs-a-saved-output.md)
 - [A query on an overwritten object took a minute to fail while nodes kept being lost](faults-overwritten-object-fails-late.md)
 - [A query that its owner still runs fails because a peer has no room for it](faults-query-of-a-leaving-owner-fails-for-lack-of-room.md)
+- [Queries that are queued at a coordinator which has lost the store can wait for minutes, though another coordinator could run them](faults-queue-stays-with-a-cut-off-owner.md)
 - [A worker that was refused the tables while it was alone was not set aside when others came](faults-refused-while-alone.md)
 - [A coordinator whose clock was ahead failed writes to a folder ledger, and a killed one left a file there for ten minutes](faults-scratch-files-age-by-the-wall-clock.md)
 - [On Azure, an eviction that followed the notice of a reboot was not heard](faults-second-notice-is-not-heard.md)
@@ -402,7 +560,9 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A worker that could not read the tables was set aside late, and several such were not at all](faults-sick-tables-not-set-aside.md)
 - [A write took up to a minute to find the one worker that had its warehouse's mount](faults-slow-search-for-a-sound-worker.md)
 - [A slow worker that had been set aside was given tasks again while it was still slow](faults-slow-worker-taken-back.md)
+- [A stage that reads thousands of small saved outputs crawls while workers are lost every few seconds](faults-small-outputs-are-restored-slowly.md)
 - [A query failed for a file that only a spare output needed](faults-spare-output-without-its-file.md)
+- [Saved outputs are made again if the store answers for its names and gives no data for 10 s](faults-store-without-its-data-passes.md)
 - [A ledger and a store in folders passed for a pair when they were swapped](faults-swapped-ledger-and-store.md)
 - [Two coordinators that started at once on two copies of the store were both let in](faults-two-starts-on-two-copies.md)
 - [Two coordinators that started at once, on two copies of a store with one URL, could both pass](faults-two-starts-with-one-url.md)
@@ -428,6 +588,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [Audit lines, expiry and the removal of files waited behind the deletion of every expired page](promises-28-audit-waits-behind-the-sweep.md)
 - [With `AWS_SKIP_SIGNATURE`, the collector asked the cloud's metadata service for credentials](promises-29-unsigned-store-asks-for-credentials.md)
 - [A statement failed for good if a catalog's bucket refused only the coordinator that it reached](promises-bucket-refuses-one-coordinator.md)
+- [A write that a Trino client cancels just as it starts could have two lines in the audit log](promises-cancelled-write-has-two-lines.md)
 - [A page that was collected while it was read got `OUTPUT_LOST`, and not its query's own error](promises-collected-page-is-called-lost.md)
 - [A new coordinator that reached neither its peers nor the catalog answered a cancel with `COMMIT_UNKNOWN`](promises-cut-off-newcomer-cancels.md)
 - [Statements for a catalog that hung filled the queue for planning, and others' `SELECT 1` got 429](promises-down-catalog-fills-the-queue.md)
@@ -437,6 +598,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [While one orphan had no room, what its lost owner had run stopped all of the account's queries](promises-lost-owners-count-blocks-orphans.md)
 - [A complete write whose record the store had lost answered 410 at once](promises-lost-record-of-a-write-is-410.md)
 - [An offered write went to the same cut-off coordinators twice before it came back to the sound one](promises-offers-pass-over-a-peer.md)
+- [An accepted query fails with `OUT_OF_MEMORY` if its coordinator is lost and no other has the memory to take it over](promises-orphan-without-room-is-shed.md)
 - [With pages of one row and long names, a result wrote gigabytes past its limits](promises-pages-of-one-batch.md)
 - [After a takeover, a query's `tasks_finished` stood still while tasks were finishing](promises-progress-stands-after-a-takeover.md)
 - [A write failed for good if the store refused its owner alone, or only once](promises-refused-owner-fails-rest-write.md)
@@ -450,6 +612,8 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A user with no rights filled the store with writes that never started](security-17-held-writes-fill-store.md)
 - [A type of over 16 levels gives `INTERNAL`, or a view that cannot be read](security-24-deep-types.md)
 - [An admin could not explain a user's view over a view with columns hidden from that user](security-admin-cannot-explain.md)
+- [A file that was added to a masked folder could lock its readers out](security-appended-file-is-a-swap.md)
+- [`SHOW TABLES` listed a folder that is denied by a link within it](security-listed-despite-a-link-within.md)
 - [With rules, one folder that could not be read stopped the tables of all catalogs](security-one-folder-stops-all-catalogs.md)
 - [Planning panicked on a lambda that gives a boolean key of an outer join](sql-10-lambda-on-join-key.md)
 - [A condition failed for a row that `EXISTS`, or a condition to its left, drops](sql-21-condition-fails-for-dropped-row.md)
@@ -478,8 +642,8 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A valid file with an array of maps in Parquet's old two-level layout failed with `CORRUPT_FILE`](tables-legacy-array-of-maps.md)
 - [No Iceberg table into which DuckDB 1.4 had inserted could be read](tables-manifest-header-of-duckdb.md)
 - [An equality delete on a field of a struct was refused](tables-nested-equality-keys.md)
-- [An Iceberg file that is overwritten under a query is read if it still has the figures that its manifest records](tables-overwrite-that-fits-the-manifest.md)
 - [A slow catalog was taken for one that is down](tables-slow-catalog-taken-for-down.md)
+- [`SHOW STATS` of a partitioned Hive table was up to five minutes old](tables-stale-statistics-of-hive.md)
 - [One byte that is not UTF-8 made a column of text unreadable](tables-text-that-is-not-utf8.md)
 - [A table whose current manifest list was lost could not be read as of an earlier snapshot](tables-time-travel-needs-the-current-list.md)
 - [A table from which Spark had deleted a file that was listed twice failed with `CORRUPT_FILE` for good](tables-totals-that-are-too-high.md)
@@ -490,12 +654,22 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A file whose size in its manifest was wrong gave `SNAPSHOT_GONE` for ever](tables-wrong-size-in-a-manifest.md)
 - [Ten valid statements that write failed](writes-18-valid-writes-fail.md)
 - [With vended credentials a `CREATE TABLE AS` that lost its name stalled, and then got `COMMIT_CONFLICT`](writes-32-vended-create-loses-its-name.md)
+- [On SeaweedFS, `DROP SCHEMA ... CASCADE` dropped the tables and then ended with `COMMIT_UNKNOWN`](writes-cascade-trips-over-a-kept-table.md)
+- [Dropping the key of live equality deletes left a table that Trino and Spark could not read](writes-dropped-key-of-equality-deletes.md)
+- [Dropping the last field that old files have of a row left a column that Trino and Spark could not read](writes-dropped-last-stored-field.md)
 - [Another engine's append of no rows made a replacement fail with `COMMIT_CONFLICT`](writes-empty-append-fails-a-replacement.md)
+- [Erased values stayed in the bounds and partitions of live manifests](writes-erased-values-stay-in-manifests.md)
+- [`expire_snapshots` said `complete` though the storage had refused its deletes, or stood still for minutes](writes-expiry-hides-refused-deletes.md)
+- [An expiry did not wait for the submissions of a coordinator that was cut off or draining](writes-expiry-passes-over-a-cut-off-peer.md)
 - [Through REST, one worker that lacked the mount failed a third of all `CREATE TABLE AS`](writes-new-table-without-the-mount.md)
 - [Through REST a `RENAME` in doubt ended with `COMMIT_UNKNOWN` if the cluster's own next statement moved or dropped its table](writes-own-statement-overtakes-a-rename.md)
 - [A write can fail early with `CATALOG_UNAVAILABLE` if its coordinator was paused during the commit](writes-owners-pause-counts-against-the-catalog.md)
+- [`CREATE OR REPLACE` ignored `format_version`](writes-replace-ignores-format-version.md)
 - [After `CREATE OR REPLACE TABLE`, Spark could not set a table's properties](writes-replace-leaves-a-metrics-mode.md)
 - [Through REST an `INSERT` whose table had gone took minutes to end while other tables kept moving](writes-search-in-a-busy-catalog.md)
 - [On SeaweedFS `CREATE TABLE "a b"` ran for `--stall-seconds`, and held up other statements](writes-seaweedfs-odd-name.md)
 - [With SeaweedFS's catalog a `CREATE VIEW` that lost its connection failed with `ALREADY_EXISTS`, for its own private name](writes-seaweedfs-view-meets-its-own-half.md)
+- [An expiry deleted the files of a live query whose snapshot had already left the table](writes-second-expiry-takes-a-readers-files.md)
 - [`expire_snapshots` kept the latest snapshots if its coordinator's clock was behind, and said nothing](writes-slow-clock-expires-nothing.md)
+- [After an outage of the catalog, a write can wait for minutes if only some coordinators reach it again](writes-slow-round-after-an-outage.md)
+- [After an outage of a REST catalog, a write's private tag or name stayed for good, and its rows could not be erased](writes-unknown-commit-keeps-its-tag.md)
