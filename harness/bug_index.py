@@ -3,6 +3,7 @@
 import re
 from dataclasses import dataclass
 from pathlib import Path
+from posixpath import normpath
 
 from . import paths
 
@@ -55,6 +56,11 @@ class Bug:
         return AREAS.get(self.file.split("-")[0], OTHER_AREA) if self.kind == "promise" else KINDS[self.kind]
 
 
+def linked_from_root(text: str) -> str:
+    """An entry's text, with its relative links as the README needs them."""
+    return re.sub(r"\]\((?!\w+:)([^)]+)\)", lambda link: f"]({normpath(f'journal/bugs/{link[1]}')})", text)
+
+
 def bugs() -> list[Bug]:
     found = []
     for path in sorted(set(FOLDER.glob("*.md")) - {FOLDER / "README.md"}):
@@ -63,7 +69,7 @@ def bugs() -> list[Bug]:
         if not head:
             raise ValueError(f"{path.name} does not begin with a title, a kind and a state")
         workaround = " ".join("".join(re.findall(r"(?m)^\*\*Workaround\.\*\*((?:.+\n)+)", text)).split())
-        found.append(Bug(path.name, head[1], head[2], head[3] == "open", workaround))
+        found.append(Bug(path.name, head[1], head[2], head[3] == "open", linked_from_root(workaround)))
     return found
 
 
