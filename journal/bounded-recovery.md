@@ -53,3 +53,7 @@ Churn is `large-fleet-storm`, the loss of the owner, and 45 s without two of the
 
 The answers of `d9ff3d8a` were right. It got through the scans more slowly than `8a86cb85` in all three pairs, also without churn. We do not know why.
 Over such slow links the reads of tables time out on both builds, and two short pairs that were cut off went one each way.
+
+## A fault test whose scene changed
+`test_store_backlog.py` held an output back only after it had killed the holder. Its 38 outputs are now restored within milliseconds of the kill, so the hold often came too late,
+and the test waited in vain for a read. It now sets the hold first. A second case has few enough outputs to be read directly, as all were before, and each case asserts which way they went.

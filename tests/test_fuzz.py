@@ -110,7 +110,8 @@ def test_mangled_http(cluster):
         node = rng.choice(cluster.nodes)
         answer = exchange(node.url, sent)
         is_sent_on = node.role == "worker" and answer.startswith(b"HTTP/1.1 503") and b"ask a coordinator" in answer
-        assert is_sent_on or not answer.startswith(b"HTTP/1.1 5"), sent
+        is_unread = answer.startswith(b"HTTP/1.1 503") and b"the body was cut short" in answer
+        assert is_sent_on or is_unread or not answer.startswith(b"HTTP/1.1 5"), sent
 
 
 def test_mangled_bodies(cluster):

@@ -7,6 +7,6 @@ Kind: outcome. State: fixed.
 
 **Cause.** A body that was late or cut short counted as a bad request.
 
-**Fix.** It gets a retryable 503, as does every other request that was not read.
+**Fix.** It gets a retryable 503, as does every other request that was not read. `test_mangled_http` accepts that one 503, and still no other.
 
 **Test.** `crates/net/tests/port.rs::a_body_that_does_not_arrive_gets_no_final_refusal`.
