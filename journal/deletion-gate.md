@@ -46,3 +46,8 @@ A path of the table itself that seems to lie outside its folders may be a second
 - A table that a `DROP` has hidden is passed over if it cannot be read, and by the `DROP` of its twin. If it is then put back, it may lack files.
 - A file that is kept for an importer after its own table was dropped is never deleted, since it lies outside the importer's folders.
 - No protocol keeps an import apart from a deletion that has already been decided.
+
+## A test that failed now and then
+The tests of REST commits now empty their catalog, so that each `DROP` has few tables to load. Their shared collector then searches the whole catalog for the tables that have gone.
+The test of two tables that swap names failed once with `COMMIT_UNKNOWN`, in the very moment of such a search, which probably sprang its counted traps. It and three others that act on a table's load
+now have a cluster of their own. Their faults and assertions are the same.

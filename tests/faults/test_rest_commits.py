@@ -52,7 +52,7 @@ def lake(shared, iceberg_rest) -> Lake:
 
 @pytest.fixture
 def mortal(tmp_path, iceberg_rest):
-    """On a cluster of its own."""
+    """On a cluster of its own, whose collector searches the catalog for no earlier test's tables."""
     with lake_cluster(tmp_path / "cluster", iceberg_rest.url) as own:
         yield Lake(*own, iceberg_rest.pyiceberg())
 
@@ -222,7 +222,9 @@ def unreadable(request: Request, status: int = 404, kind: str = "FileIOUnknownHo
     return Answer.of_catalog(status, kind) if answer.status == 200 else answer
 
 
-def test_a_new_table_that_the_catalog_cannot_read_is_not_taken_for_published(lake):
+def test_a_new_table_that_the_catalog_cannot_read_is_not_taken_for_published(mortal):
+    lake = mortal
+
     def then_a_blip(request: Request) -> Answer:
         lake.gateway.on(f"^GET .*{lake.schema}/tables/", unreadable, 2)
         return request.forward()
@@ -658,8 +660,9 @@ def test_a_new_table_that_is_cancelled_before_its_first_file_leaves_no_folder(ne
     wait_until(lambda: not matches(folder, "*"), "the table's folder to go")
 
 
-def test_no_commit_names_a_file_that_is_gone(lake):
+def test_no_commit_names_a_file_that_is_gone(mortal):
     """As after its warehouse was restored, or a copy of its ledger has given it up."""
+    lake = mortal
 
     def remove_files(request: Request) -> Answer:
         for file in set(folder.rglob("*.parquet")) - earlier:
@@ -853,8 +856,9 @@ def test_the_owner_may_die_after_any_request_and_others_go_on_meanwhile(kind, mo
         play(nth)
 
 
-def test_a_search_for_a_table_ends_though_others_keep_moving(lake):
+def test_a_search_for_a_table_ends_though_others_keep_moving(mortal):
     """Whenever a bystander is loaded, a table that has been listed and not loaded yet is renamed."""
+    lake = mortal
 
     def move(request: Request) -> Answer:
         lake.other.rename_table((lake.schema, f"z{len(moves)}"), (lake.schema, f"z{len(moves) + 1}"))
@@ -883,8 +887,9 @@ def test_a_search_for_a_table_ends_though_others_keep_moving(lake):
 
 
 @pytest.mark.parametrize("is_seen_twice", [False, True])
-def test_a_search_is_not_misled_by_two_tables_that_swap_their_names(is_seen_twice, lake):
+def test_a_search_is_not_misled_by_two_tables_that_swap_their_names(is_seen_twice, mortal):
     """In three passes they swap between the two loads, so that one of them is seen under both names."""
+    lake = mortal
 
     def swap() -> None:
         for old, new in [("t", "tmp"), ("u", "t"), ("tmp", "u")]:
