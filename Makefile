@@ -5,10 +5,13 @@ TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 2) / 3 )))
 PYTEST := $(VENV)/pytest --numprocesses $(TEST_JOBS) --dist loadgroup --durations 10
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo)
 CARGO_DENY := .cache/cargo-deny-0.22.3/bin/cargo-deny
-SABOTAGE := --release --workspace --features holdfast/sabotage,holdfast-simulator/sabotage
+# The build for tests. Our own crates have assertions and overflow checks, and their safety rules can be switched off,
+# to show that the tests notice. Its binary must never stay in target/.
+SABOTAGE := --release --workspace --features holdfast/sabotage,holdfast-simulator/sabotage \
+	--config profile.release.debug-assertions=true --config profile.release.overflow-checks=true
 SWEEPS := ten_thousand_seeds the_promises_hold_when manifest::tests::damage joins_of_every_type windows::frames_of
 
-.PHONY: build dist check quick demo docs engine-version wheel install prepare lint test programs sabotage test-rust test-python test-check
+.PHONY: build dist check quick demo docs engine-version wheel install prepare lint test programs sabotage test-rust test-python test-assertions test-reuse test-check
 
 build:
 	$(CARGO) build --release
@@ -43,7 +46,7 @@ wheel: dist
 # What only builds or downloads runs side by side. The tests then take turns, so that none starves another of CPU.
 test:
 	$(MAKE) --jobs --output-sync=target prepare lint programs
-	$(MAKE) test-rust test-python test-check
+	$(MAKE) test-rust test-python test-assertions test-reuse test-check
 
 # After a change to what nodes must agree on. A test says when.
 engine-version:
@@ -70,24 +73,32 @@ lint: install $(CARGO_DENY)
 	cargo install --quiet --locked --debug --root .cache/cargo-deny-$* cargo-deny@$*
 
 programs: sabotage
-	$(CARGO) build --release --workspace --bins --tests
+	$(CARGO) build --release --workspace --bins
 
-# A build whose safety rules can be switched off, to show that the tests notice. It must never stay in target/.
 sabotage:
-	$(CARGO) build $(SABOTAGE) --bin holdfast --test simulation
+	$(CARGO) build $(SABOTAGE) --bin holdfast --tests
 	mkdir -p .cache/bin
 	cp --remove-destination target/release/holdfast .cache/bin/holdfast-sabotage
 	rm target/release/holdfast
 
 # The contract tests of the ledger and the store run against etcd and S3 too when they find them.
 test-rust: install
-	CARGO=$(CARGO) scripts/services scripts/rust-tests --release
+	trap 'rm -f target/release/holdfast' EXIT; \
+		CARGO=$(CARGO) scripts/services scripts/rust-tests $(filter-out --workspace,$(SABOTAGE))
 	$(CARGO) test --release --workspace --doc --quiet
-	$(CARGO) test $(SABOTAGE) --test simulation switched_off
 
 test-python: install sabotage
 	$(CARGO) build --release
 	$(PYTEST)
+
+# The tests of SQL and of files once more, with assertions and overflow checks.
+test-assertions: install sabotage
+	HARNESS_BINARY=.cache/bin/holdfast-sabotage $(PYTEST) $(shell grep '^tests/' tests/with_assertions.txt)
+
+# The fault tests once more, with the reuse of results that is the product's default.
+test-reuse: install sabotage
+	$(CARGO) build --release
+	$(PYTEST) --with-reuse tests/faults
 
 # The short form of the independent check. It makes network namespaces and loop devices.
 test-check: install

@@ -47,6 +47,7 @@ PATIENT_DETECTORS_IN = {
     "test_write_behind.py",
 }
 # The tests of these files and folders repeat queries in order to have their work done again, so their nodes reuse none.
+# `--with-reuse` runs them on the default.
 NO_REUSE_IN = {
     "faults",
     "known_issues",
@@ -71,6 +72,10 @@ NO_REUSE_IN = {
 }
 
 
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--with-reuse", action="store_true", help="leave reuse on in every test")
+
+
 def pytest_configure() -> None:
     # No test depends on the caller's cloud settings. A node that is given no service has made-up keys, without which it
     # would ask the cloud's metadata service, and an endpoint at which nobody listens.
@@ -90,7 +95,7 @@ def pytest_runtest_protocol(item: pytest.Item) -> Iterator[None]:
     with pytest.MonkeyPatch.context() as patch:
         for name, value in PATIENT_DETECTORS.items() if is_patient else ():
             patch.setenv(name, value)
-        if {item.path.name, item.path.parent.name} & NO_REUSE_IN:
+        if {item.path.name, item.path.parent.name} & NO_REUSE_IN and not item.config.getoption("with_reuse"):
             patch.setenv("HOLDFAST_REUSE", "off")
         return (yield)
 
