@@ -157,6 +157,8 @@ pub struct RowGroup {
     /// Its number in the file.
     pub first_row: u64,
     pub rows: u64,
+    /// Of its pages, by the footer's word.
+    pub uncompressed_bytes: u64,
 }
 
 /// Where a file's values for a column of its table come from.

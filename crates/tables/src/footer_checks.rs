@@ -97,7 +97,9 @@ pub fn row_groups(metadata: &ParquetMetaData, data_bytes: u64) -> Result<Vec<Row
             return Err(malformed(format!("the footer misplaces row group {index}")));
         }
         let offset = group.columns().iter().map(|chunk| byte_range(chunk).start).min().unwrap_or(0);
-        row_groups.push(RowGroup { index, offset, first_row, rows });
+        let sizes = group.columns().iter().map(|chunk| chunk.uncompressed_size().try_into().unwrap_or(0));
+        let uncompressed_bytes = sizes.fold(0, u64::saturating_add);
+        row_groups.push(RowGroup { index, offset, first_row, rows, uncompressed_bytes });
         first_row += rows;
     }
     // Early writers in Rust left the total at 0.
