@@ -11,6 +11,7 @@ import subprocess
 import tomllib
 import urllib.request
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import kubernetes_validate
@@ -235,3 +236,17 @@ def test_a_member_of_etcd_that_has_lost_its_disk_returns_only_as_a_new_one(pods,
     restart(lost)
     other.process.kill()
     assert_answers(pods, security, "after")
+
+
+def test_a_member_of_etcd_that_is_older_than_the_store_waits_unless_that_is_accepted(pods, values, tmp_path):
+    pods.close()
+    (tmp_path / f"store/cluster/sequences/{2**40}.later.0").touch()
+    member = pods.behind("sql-etcd")[0]
+    with ThreadPoolExecutor() as pool:
+        starting = pool.submit(pods.start, member)
+        wait_until(lambda: starting.done() or "The member waits" in member.init_log.read_text(), "the check")
+        assert not starting.done()
+        member.process.kill()
+
+    pods.resources = render(**values, etcd={"acceptOldDisks": True})
+    pods.start(member)

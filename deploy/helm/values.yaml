@@ -106,6 +106,9 @@ etcd:
   bootstrap: false
   # The number of one that you have removed from the cluster and added again.
   replace: null
+  # A member whose disk is older than the store waits for one that is not. If none is left, this lets them start, for
+  # `holdfast adopt --accept-loss`. Left on, it can lose confirmed writes. See journal/old-disks.md.
+  acceptOldDisks: false
 
 service:
   type: ClusterIP

@@ -22,6 +22,7 @@ class Pod:
         self.name, self.address, self.folder = name, address, folder
         self.labels, self.spec = template["metadata"]["labels"], template["spec"]
         self.process: Process | None = None
+        self.init_log = folder.with_suffix(".init.log")
 
     def passes(self, probe: str) -> bool:
         [container] = self.spec["containers"]
@@ -41,6 +42,9 @@ class Pods:
 
     def __init__(self, folder: Path, resources: list[dict], secrets: dict[str, dict[str, str]]):
         self.resources, self._secrets = resources, secrets
+        self._programs = folder / "bin"
+        self._programs.mkdir()
+        (self._programs / "holdfast").symlink_to(paths.BINARY)
         network = f"127.{random.randrange(1, 255)}.{random.randrange(256)}"
         self.all: list[Pod] = []
         for controller in self._of_kind("StatefulSet", "Deployment"):
@@ -53,10 +57,12 @@ class Pods:
         return [pod for pod in self.all if selector.items() <= pod.labels.items()]
 
     def start(self, pod: Pod) -> None:
-        """Raises CalledProcessError if an init container fails."""
+        """Waits for its init containers, and raises CalledProcessError if one fails."""
         for container in pod.spec.get("initContainers", []):
             command, env = self._prepare(pod, container)
-            subprocess.run(command, env=env, check=True, capture_output=True)
+            pod.process = Process(command, pod.init_log, env=env | {"PATH": str(self._programs)})
+            if status := pod.process.wait():
+                raise subprocess.CalledProcessError(status, command, pod.process.tail())
         [container] = pod.spec["containers"]
         command, env = self._prepare(pod, container)
         pod.process = Process(command, pod.folder.with_suffix(".log"), env=env)

@@ -1,6 +1,7 @@
 //! The `holdfast` command: nodes, a local cluster of them, and the client.
 
 mod adopt;
+mod check_disk;
 mod client;
 mod demo;
 mod init;
@@ -38,6 +39,8 @@ enum Command {
     Notice(client::NoticeSettings),
     /// Let a cluster start whose ledger or store was moved, restored or copied
     Adopt(adopt::Settings),
+    /// Wait until a member of etcd can start without harm, though its disk may be an old copy
+    CheckDisk(check_disk::Settings),
     /// Run a query on sample data while nodes are taken away, and check its answer
     Demo(demo::Settings),
     /// Write a few tables of freight, to have something to query
@@ -72,6 +75,7 @@ fn run() -> anyhow::Result<ExitCode> {
         Command::Attach(settings) => on_this_thread(client::attach(settings)),
         Command::Notice(settings) => on_this_thread(client::notice(settings)),
         Command::Adopt(settings) => on_this_thread(adopt::run(settings)),
+        Command::CheckDisk(settings) => on_this_thread(check_disk::run(settings)),
         Command::Demo(settings) => on_this_thread(demo::run(settings)),
         Command::Sample(settings) => sample::run(&settings),
         Command::Functions => {

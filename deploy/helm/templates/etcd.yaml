@@ -11,6 +11,7 @@ kind: ConfigMap
 metadata:
   name: {{ $name }}
 data:
+  MAY_START_OLD: "{{ if .Values.etcd.acceptOldDisks }}{{ include "holdfast.etcdPods" . }}{{ end }}"
   {{- if .Values.etcd.bootstrap }}
   ETCD_INITIAL_CLUSTER_STATE: new
   MAY_START_EMPTY: {{ include "holdfast.etcdPods" . }}
@@ -33,6 +34,9 @@ spec:
     metadata:
       labels: {{- $labels | nindent 8 }}
     spec:
+      # With these, `check-disk` reaches the store as a node does.
+      serviceAccountName: {{ include "holdfast.serviceAccount" . }}
+      volumes: {{ toJson .Values.extraVolumes }}
       nodeSelector: {{ toJson .Values.stable.nodeSelector }}
       tolerations: {{ toJson .Values.stable.tolerations }}
       {{- include "holdfast.spread" (dict "labels" $labels "strict" true) | nindent 6 }}
@@ -45,17 +49,25 @@ spec:
             - sh
             - -c
             - |
-              test -d /var/lib/etcd/data/member && exit
-              case " $MAY_START_EMPTY " in *" $POD_NAME "*) exit 0 ;; esac
-              echo "the disk is empty: set etcd.bootstrap for a new ledger, or replace this member (docs/operations.md)"
-              exit 1
+              test -d /var/lib/etcd/data/member && unchecked=$MAY_START_OLD || unchecked=$MAY_START_EMPTY
+              case " $unchecked " in *" $POD_NAME "*) exit 0 ;; esac
+              exec holdfast check-disk --etcd-data-dir=/var/lib/etcd/data "$@"
+            - check-disk
+          args:
+            - --member=$(POD_NAME).{{ $name }}:2379
+            - --ledger={{ include "holdfast.ledger" . }}
+            - {{ print "--store=" (required "set store" .Values.store) | quote }}
           env: &env
             - name: POD_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
-          envFrom: &envFrom
+          envFrom:
             - configMapRef: {name: {{ $name }}}
-          volumeMounts: &volumeMounts
+            - secretRef: {name: {{ .Values.secrets.environment }}}
+          volumeMounts:
             - {name: data, mountPath: /var/lib/etcd}
+            {{- range .Values.extraVolumeMounts }}
+            - {{ toJson . }}
+            {{- end }}
           {{ include "holdfast.containerSecurity" . }}
       containers:
         - name: etcd
@@ -74,8 +86,10 @@ spec:
             - --initial-advertise-peer-urls=http://$(POD_NAME).{{ $name }}:2380
             - --initial-cluster={{ join "," $peers }}
           env: *env
-          envFrom: *envFrom
-          volumeMounts: *volumeMounts
+          envFrom:
+            - configMapRef: {name: {{ $name }}}
+          volumeMounts:
+            - {name: data, mountPath: /var/lib/etcd}
           {{ include "holdfast.containerSecurity" . }}
           ports:
             - {name: client, containerPort: 2379}

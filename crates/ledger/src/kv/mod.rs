@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+pub use etcd::{DiskCheck, DiskVerdict};
 
 use crate::LedgerError;
 
@@ -170,14 +171,8 @@ pub fn numbered(prefix: &str, number: u32) -> String {
 }
 
 pub fn open(url: &str) -> Result<Arc<dyn Kv>, LedgerError> {
-    let bad_url = || LedgerError::BadUrl(url.into());
     match url.split_once("://") {
-        Some(("etcd", location)) => Ok(Arc::new(etcd::Etcd::open(location, None).ok_or_else(bad_url)?)),
-        Some(("etcds", rest)) => {
-            let (location, files) = rest.split_once('?').unwrap_or((rest, ""));
-            Ok(Arc::new(etcd::Etcd::open(location, Some(etcd::tls(files)?)).ok_or_else(bad_url)?))
-        }
         Some(("file", path)) if path.starts_with('/') => Ok(Arc::new(folder::Folder::open(path.into())?)),
-        _ => Err(bad_url()),
+        _ => Ok(Arc::new(etcd::Etcd::from_url(url)?)),
     }
 }

@@ -37,6 +37,7 @@ const SEEK_LEADER_EVERY: Duration = Duration::from_secs(5);
 const ALONE: &str = "a member of etcd is a cluster of one, but --ledger lists several; replace that member";
 
 pub struct Members {
+    pub addresses: Vec<String>,
     channels: Vec<Channel>,
     /// The leader, or else the last to answer.
     preferred: AtomicUsize,
@@ -82,6 +83,7 @@ impl Members {
             answered_at: Mutex::new(vec![None; channels.len()]),
             term_with_peers: Mutex::new(vec![None; channels.len()]),
             revisions: Revisions::new(channels.len()),
+            addresses: addresses.split(',').map(str::to_owned).collect(),
             channels,
             preferred: AtomicUsize::new(0),
             leader_sought_at: Mutex::default(),
@@ -282,11 +284,24 @@ impl Members {
         M: prost::Message + 'static,
         R: prost::Message + Default + 'static,
     {
-        let mut client = tonic::client::Grpc::new(self.channels[member].clone()).max_decoding_message_size(usize::MAX);
-        client.ready().await.map_err(|error| Status::unavailable(error.to_string()))?;
         let mut request = tonic::Request::new(message);
         // Asks a member without a leader to refuse at once.
         request.metadata_mut().insert("hasleader", MetadataValue::from_static("true"));
+        self.send(member, method, request).await
+    }
+
+    /// Asks this one member, and does not judge its reply.
+    pub async fn ask_even_without_leader(&self, member: usize, request: TxnRequest) -> Result<TxnResponse, Status> {
+        self.send(member, TXN, tonic::Request::new(request)).await
+    }
+
+    async fn send<M, R>(&self, member: usize, method: &'static str, request: tonic::Request<M>) -> Result<R, Status>
+    where
+        M: prost::Message + 'static,
+        R: prost::Message + Default + 'static,
+    {
+        let mut client = tonic::client::Grpc::new(self.channels[member].clone()).max_decoding_message_size(usize::MAX);
+        client.ready().await.map_err(|error| Status::unavailable(error.to_string()))?;
         let codec = tonic_prost::ProstCodec::<M, R>::default();
         Ok(client.unary(request, PathAndQuery::from_static(method), codec).await?.into_inner())
     }

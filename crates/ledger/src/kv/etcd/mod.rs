@@ -1,6 +1,8 @@
 //! etcd v3. Every call is one transaction, or part of one; leases, watches and old revisions are not used.
 
 mod batch;
+mod data_dir;
+mod disk_check;
 mod members;
 mod queue;
 mod revisions;
@@ -12,10 +14,10 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use batch::Guard;
 use bytes::Bytes;
+pub use disk_check::{DiskCheck, DiskVerdict};
 use holdfast_retry::Priority;
 use members::Members;
 use queue::{Kind, Queue};
-pub use tls::tls;
 use tonic::transport::ClientTlsConfig;
 use wire::{CompactionRequest, Compare, DeleteRequest, Op, PutRequest, RangeRequest, RequestOp, TxnRequest};
 
@@ -32,6 +34,18 @@ pub struct Etcd {
 }
 
 impl Etcd {
+    pub fn from_url(url: &str) -> Result<Self, LedgerError> {
+        let etcd = match url.split_once("://") {
+            Some(("etcd", location)) => Self::open(location, None),
+            Some(("etcds", rest)) => {
+                let (location, files) = rest.split_once('?').unwrap_or((rest, ""));
+                Self::open(location, Some(tls::tls(files)?))
+            }
+            _ => None,
+        };
+        etcd.ok_or_else(|| LedgerError::BadUrl(url.into()))
+    }
+
     /// Takes `host:port,host:port[/prefix]`.
     pub fn open(location: &str, tls: Option<ClientTlsConfig>) -> Option<Self> {
         if location.contains('?') {

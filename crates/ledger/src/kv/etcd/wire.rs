@@ -141,7 +141,7 @@ impl From<Op> for RequestOp {
     }
 }
 
-/// Linearizable, because the field `serializable` is left out.
+/// Linearizable, unless it is `serializable`.
 #[derive(Clone, PartialEq, Message)]
 pub struct RangeRequest {
     #[prost(bytes = "bytes", tag = "1")]
@@ -150,6 +150,8 @@ pub struct RangeRequest {
     pub range_end: Bytes,
     #[prost(int64, tag = "3")]
     pub limit: i64,
+    #[prost(bool, tag = "7")]
+    pub serializable: bool,
     #[prost(bool, tag = "8")]
     pub keys_only: bool,
     #[prost(bool, tag = "9")]

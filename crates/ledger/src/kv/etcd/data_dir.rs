@@ -1,0 +1,108 @@
+//! Reads a mark from the files of a member of etcd that is not running.
+//!
+//! The write-ahead log has every write that the member has confirmed, and the database may lag behind it. So the
+//! database is searched only if the log no longer has the mark.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::Path;
+
+use bytes::{Buf, Bytes};
+use prost::Message;
+
+use super::wire::{KeyValue, Op, TxnRequest};
+
+const CHUNK_BYTES: u64 = 4 << 20;
+/// What follows the key in the database's record of a mark: three numbers and the value, each with its tag.
+const MOST_BYTES_AFTER_KEY: usize = 43;
+/// The kind of a [`WalRecord`] that holds a [`RaftEntry`].
+const ENTRY: i64 = 2;
+
+/// etcd's `walpb.Record`.
+#[derive(Message)]
+struct WalRecord {
+    #[prost(int64, tag = "1")]
+    kind: i64,
+    #[prost(bytes = "bytes", tag = "3")]
+    data: Bytes,
+}
+
+/// etcd's `raftpb.Entry`.
+#[derive(Message)]
+struct RaftEntry {
+    #[prost(message, optional, tag = "4")]
+    request: Option<RaftRequest>,
+}
+
+/// etcd's `InternalRaftRequest`.
+#[derive(Message)]
+struct RaftRequest {
+    #[prost(message, optional, tag = "6")]
+    transaction: Option<TxnRequest>,
+}
+
+/// The highest value that the member's disk has of the mark with this key, or 0.
+pub fn highest_mark(data_dir: &Path, key: &[u8]) -> io::Result<u64> {
+    let files = std::fs::read_dir(data_dir.join("member/wal"))?.map(|file| Ok(file?.path()));
+    let mut segments = files.collect::<io::Result<Vec<_>>>()?;
+    segments.retain(|path| path.extension().is_some_and(|it| it == "wal"));
+    segments.sort();
+    for segment in segments.iter().rev() {
+        let transactions = records(std::fs::read(segment)?.into()).filter_map(transaction_in);
+        if let Some(mark) = transactions.filter_map(|it| highest_put(&it, key)).max() {
+            return Ok(mark);
+        }
+    }
+    search_database(File::open(data_dir.join("member/snap/db"))?, key)
+}
+
+/// Each record follows a word with its length in the low seven bytes, and that of its padding in the highest.
+fn records(mut segment: Bytes) -> impl Iterator<Item = WalRecord> {
+    std::iter::from_fn(move || {
+        let word = segment.try_get_u64_le().ok().filter(|word| *word != 0)?;
+        let (length, padding) = ((word << 8 >> 8) as usize, (word >> 56 & 7) as usize);
+        let frame = (length + padding <= segment.len()).then(|| segment.split_to(length + padding))?;
+        WalRecord::decode(frame.slice(..length)).ok()
+    })
+}
+
+fn transaction_in(record: WalRecord) -> Option<TxnRequest> {
+    RaftEntry::decode(record.data).ok().filter(|_| record.kind == ENTRY)?.request?.transaction
+}
+
+fn highest_put(transaction: &TxnRequest, key: &[u8]) -> Option<u64> {
+    let marks = transaction.operations().filter_map(|operation| match operation {
+        Op::Put(put) if put.key == key => mark_in(&put.value),
+        Op::Txn(inner) => highest_put(inner, key),
+        _ => None,
+    });
+    marks.max()
+}
+
+fn mark_in(value: &[u8]) -> Option<u64> {
+    value.try_into().ok().map(u64::from_be_bytes)
+}
+
+/// The pages need not be followed, since a free one has only older values and a mark never falls.
+fn search_database(mut database: impl Read, key: &[u8]) -> io::Result<u64> {
+    let (mut highest, mut window) = (0, Vec::new());
+    while database.by_ref().take(CHUNK_BYTES).read_to_end(&mut window)? > 0 {
+        for start in memchr::memmem::find_iter(&window, key) {
+            let fields = &window[start + key.len()..];
+            let mark = |length| mark_in(&KeyValue::decode(fields.get(..length)?).ok()?.value);
+            highest = highest.max((1..=MOST_BYTES_AFTER_KEY).find_map(mark).unwrap_or(0));
+        }
+        window.drain(..window.len().saturating_sub(key.len() + MOST_BYTES_AFTER_KEY));
+    }
+    Ok(highest)
+}
+
+#[test]
+fn a_mark_is_found_in_the_database_wherever_a_chunk_ends() {
+    let record = |key: &str, mark| KeyValue { key: key.into(), value: super::mark_value(mark) }.encode_to_vec();
+    for before_end in 0..20 {
+        let padding = vec![0; CHUNK_BYTES as usize - before_end];
+        let database = [padding, record("/mark", 7), record("/mark", 6), record("/marks", 9)].concat();
+        assert_eq!(search_database(&database[..], b"/mark").unwrap(), 7);
+    }
+}

@@ -1,0 +1,115 @@
+"""`holdfast check-disk` keeps an old disk from electing a leader of etcd, and lets any majority of sound disks start."""
+
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster, paths, wait_until
+from harness.cluster import flags
+from harness.services.etcd import Etcd, Member
+from harness.system.process import Process
+
+NOBODY_HAS_IT = "no member that has it is running"
+ANOTHER_IS_FIRST = "another member that lacks it must catch up first"
+
+
+class Outage:
+    """`current` and `restored` have confirmed a query that `lagging` and `old_disk` lack. No node is running."""
+
+    def __init__(self, etcd: Etcd, cluster: Cluster, old_disk: Path):
+        self.etcd, self.cluster, self.old_disk, self.checks = etcd, cluster, old_disk, []
+        client = cluster.start(1, 0).client()
+        self.current = etcd.leader()
+        self.restored, self.lagging = (member for member in etcd.members if member is not self.current)
+        self.lagging.kill()
+        self.restored.freeze()
+        shutil.copytree(self.restored.data_dir, old_disk)
+        self.restored.thaw()
+        client.submit("SELECT value FROM range(1)", id="confirmed")
+        # A start raises the sequence number, and a worker links only once the store has it.
+        cluster.start(1, 1)
+        for node in cluster.nodes:
+            node.kill()
+        self.current.kill(), self.restored.kill()
+
+    def put_back_old_disk(self) -> None:
+        shutil.rmtree(self.restored.data_dir)
+        self.old_disk.rename(self.restored.data_dir)
+
+    def check(self, member: Member, **options) -> Process:
+        options = {"etcd_data_dir": member.data_dir, "member": member.endpoint, "store": self.cluster.store} | options
+        command = [paths.BINARY, "check-disk", *flags({"ledger": self.cluster.ledger} | options)]
+        log = self.cluster.folder / f"logs/check-{len(self.checks)}.log"
+        self.checks.append(Process(command, log, env=self.cluster.env["coordinator"]))
+        return self.checks[-1]
+
+    def start(self, member: Member, check: Process | None = None) -> None:
+        check = check or self.check(member)
+        assert check.wait() == 0, check.tail()
+        self.etcd.restart(member)
+
+    def assert_nothing_is_lost(self) -> None:
+        assert self.cluster.start(1, 1).client().result("confirmed").rows == [(0,)]
+
+
+@pytest.fixture
+def outage(new_cluster, tables, s3, tmp_path) -> Iterator[Outage]:
+    with Etcd(tmp_path) as etcd:
+        cluster = new_cluster(tables, ledger=etcd.new_url(), store=s3.new_url(), env=s3.env)
+        yield (outage := Outage(etcd, cluster, tmp_path / "old"))
+        for check in outage.checks:
+            check.kill()
+        shutil.rmtree(outage.old_disk, ignore_errors=True)
+
+
+def assert_waits(check: Process, reason: str) -> None:
+    check.wait_for(lambda: reason in check.tail(), reason)
+
+
+def test_an_old_disk_elects_no_leader_that_lacks_a_confirmed_query(outage):
+    outage.put_back_old_disk()
+    checks = {member: outage.check(member) for member in (outage.restored, outage.lagging)}
+    for check in checks.values():
+        assert_waits(check, NOBODY_HAS_IT)
+
+    outage.start(outage.current)
+    first = wait_until(lambda: next((member for member in checks if not checks[member].alive), None), "a start")
+    [second] = checks.keys() - {first}
+    assert_waits(checks[second], ANOTHER_IS_FIRST)
+    outage.start(first, checks[first])
+    outage.start(second, checks[second])
+    outage.assert_nothing_is_lost()
+
+
+def test_an_old_disk_waits_beside_a_running_member_that_lags(outage):
+    outage.put_back_old_disk()
+    outage.etcd.restart(outage.lagging)
+    outage.lagging.process.wait_for(lambda: "election" in outage.lagging.process.tail(), "it sought votes")
+    assert_waits(outage.check(outage.restored), NOBODY_HAS_IT)
+
+
+def test_two_sound_disks_start_after_a_power_cut_though_one_lags(outage):
+    outage.start(outage.restored)
+    outage.start(outage.lagging)
+    outage.assert_nothing_is_lost()
+
+    check = outage.check(outage.current, store="s3://no-such-bucket/store")
+    assert check.wait() == 0
+    assert "most members serve without this one" in check.tail()
+
+
+def test_a_sound_disk_starts_though_its_log_no_longer_has_the_number(outage):
+    # Its database has the number for certain only after an orderly exit.
+    for member in outage.current, outage.restored:
+        outage.etcd.restart(member)
+    outage.current.process.wait_for(outage.current.healthy, "it had a leader")
+    outage.current.process.stop()
+    outage.restored.kill()
+    for segment in outage.current.data_dir.glob("member/wal/*"):
+        segment.unlink()
+
+    check = outage.check(outage.current)
+    assert check.wait() == 0
+    assert "its disk has the store's sequence number" in check.tail()
