@@ -1,0 +1,32 @@
+# Keeping an old disk of etcd from voting
+
+## The problem
+Raft takes each member's disk to have all that the member ever confirmed. One that starts on an old copy can form a quorum with a member that was merely away, and
+[the two elect a leader that lacks confirmed queries](bugs/cluster-old-disk-votes.md). Those two disks are exactly those of a sound cluster at an earlier time, so only something outside etcd can tell.
+
+## What was chosen
+The store has the ledger's latest sequence number. `holdfast check-disk` runs before etcd, and compares that with the number in the member's write-ahead log.
+It need not tell an old disk from one that lags: it keeps the running members that lack the number a minority, and Raft then elects none of them.
+The rule is at the top of `crates/ledger/src/kv/etcd/disk_check.rs`.
+
+## What was rejected
+| a member starts only if | why not |
+|---|---|
+| The others have a quorum without it | No member would start after a power cut. It stays as the first rule, since it needs no store. |
+| Its folder has the inode that it had | A volume's snapshot keeps inodes, and some file systems change them at each mount. |
+| All members have compared their logs | It is exact, and needs no store. But with one machine dead, the restart of a second would keep etcd down. |
+| Its database has the number | The database lags behind the log after a kill, so a sound majority could look old. |
+| It has the number, or sees a peer run | Two that lack it would start together beside that peer, and outvote it. The peer may also be the one that lags. |
+| It has the number, or a peer says that it has it | A member that has restarted answers no client until it has a quorum. Hence the notes in the store. |
+
+## What it rests on
+- The number follows a query by about a second. A copy of a disk from the last second before the quorum was lost passes for current. It does harm only if another member fell behind in that second too.
+- While the store takes no writes, its number stands still, and disks from that time all pass.
+- A member that lacks the number starts once one that has it runs. If that one fails before the two have met, and a third that lags is running unseen, the latter two can still elect a leader.
+- A copy of a running machine, with its memory, is never checked.
+
+In each case coordinators still [refuse a ledger that is behind](proof-of-a-rewind.md).
+
+## The cost
+A member that finds no quorum needs to read the store before it starts, and one that lags needs to write to it. So etcd's pods get the store's credentials, in their init container.
+A start takes 2 s longer while a peer does not answer.
