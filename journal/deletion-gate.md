@@ -10,8 +10,7 @@ Four deleters each had rules of their own, and each lacked some that another had
 | `DROP` through REST | no | no | only on SeaweedFS |
 
 Now a deleter only proposes candidates to `catalog/write/gate/`. The type `Garbage` alone can delete, a request to purge takes the type `Purge`, and Clippy forbids the crate any other call that deletes.
-The rules are in [the manual](../docs/upkeep.md#which-files-are-deleted). Two constructors skip the survey, and are the places to review: `unpublished`, for probes and for the files of attempts and commits that lost,
-and `outdated_metadata`, which heeds `gc.enabled` but asks no other table.
+The rules are in [the manual](../docs/upkeep.md#which-files-are-deleted). One constructor skips the survey, and is the place to review: `unpublished`, for probes and for the files of attempts and commits that lost.
 
 ## Who else has a file
 Nothing in a table says who has imported its files or registered its metadata. Only the chosen option was built.
@@ -27,6 +26,7 @@ An expiry checks twice, so that it can still fail without a change. A `DROP` thr
 ## A table that cannot be checked
 Passing over a denied table deleted its files. No rule can tell garbage from the files of a table that we may not see, since that table's `write.data.path` may be any folder. So one unreadable table
 stops all deletion but that of unpublished files, the error names it, and the operator can vouch for it with `--assume-unshared`. That is a real price in a catalog with mixed rights. It is paid in space and in an error, where the old rule was paid in rows.
+The one exception is a table that [was last changed before the files were made](bugs/writes-unreadable-table-stops-deletion.md).
 
 A manifest that is *missing* is no such obstacle, once the same version of its table has lacked it twice. Stale twins have many.
 
@@ -42,10 +42,10 @@ A path of the table itself that seems to lie outside its folders may be a second
 | **Drop the bounds at once, and let `optimize` drop earlier entries** | Chosen. An entry must have its partition, so a compaction that empties or leaves a partition needs a second run. |
 
 ## What is not covered
-- An expiry waits 30 s for a coordinator's submissions, and then goes on. A query that takes longer to be accepted can still fail with `SNAPSHOT_GONE`. To fail the expiry instead would let any hanging catalog stop it.
+- [A query of a coordinator that is frozen as it accepts it](submissions-and-deletions.md) can still fail with `SNAPSHOT_GONE`.
 - A table that a `DROP` has hidden is passed over if it cannot be read, and by the `DROP` of its twin. If it is then put back, it may lack files.
 - A file that is kept for an importer after its own table was dropped is never deleted, since it lies outside the importer's folders.
-- No protocol keeps an import apart from a deletion that has already been decided.
+- No protocol keeps [an import](bugs/writes-import-races-a-deletion.md) apart from a deletion that has already been decided.
 
 ## A test that failed now and then
 The tests of REST commits now empty their catalog, so that each `DROP` has few tables to load. Their shared collector then searches the whole catalog for the tables that have gone.

@@ -163,3 +163,37 @@ def test_an_expiry_removes_a_tag_that_a_write_left_behind_long_ago(lake):
     file.with_name(f".{file.name}.crc").unlink()
     lake.direct(f"ALTER TABLE t {EXPIRE}")
     assert (lake.leftovers(), holders(on_disk(lake.table().location()), "zoe@")) == ([], [])
+
+
+def test_one_compaction_erases_a_partition_that_equality_deletes_have_emptied(lake):
+    lake.direct("CREATE TABLE t (n, mail) WITH (partitioning = ARRAY['mail']) AS VALUES (1, 'ann@'), (2, 'zoe@')")
+    delete_equal(lake.table(), {"n": [2]}, ["zoe@"])
+    assert lake.direct("ALTER TABLE t EXECUTE optimize", f"ALTER TABLE t {EXPIRE}", "TABLE t") == [(1, "ann@")]
+    assert not holders(on_disk(lake.table().location()), "zoe@")
+
+
+@pytest.mark.parametrize("catalog", ["direct", "local"])
+def test_one_compaction_erases_the_partitions_of_an_earlier_partitioning(lake, catalog):
+    table = "t" if catalog == "direct" else f"local.default.{lake.schema}"
+    [(path,)] = lake.direct(
+        f"CREATE TABLE {table} (n, mail) WITH (partitioning = ARRAY['mail']) AS VALUES (1, 'zoe@')",
+        f"ALTER TABLE {table} SET PROPERTIES partitioning = ARRAY[], "
+        "extra_properties = MAP(ARRAY['write.metadata.metrics.default'], ARRAY['none'])",
+        f"ALTER TABLE {table} EXECUTE optimize",
+        f"ALTER TABLE {table} {EXPIRE}",
+        f'SELECT "$path" FROM {table}',
+    )
+    assert holders(on_disk(path).parents[2], "zoe@") == [on_disk(path).name]
+
+
+def test_an_expiry_without_a_threshold_heeds_the_tables_longer_retention(lake):
+    name, day_ms = f"local.default.{lake.schema}", 86_400_000
+    retention = f"MAP(ARRAY['history.expire.max-snapshot-age-ms'], ARRAY['{90 * day_ms}'])"
+    lake.direct(f"CREATE TABLE {name} WITH (extra_properties = {retention}) AS SELECT 1 AS n")
+    log = lake.direct(
+        f"INSERT INTO {name} VALUES 2", f'SELECT file FROM local.default."{lake.schema}$metadata_log_entries"'
+    )
+    file, count = on_disk(max(log)[0]), f'SELECT count(*) FROM local.default."{lake.schema}$snapshots"'
+    file.write_text(re.sub(r'(?<=-ms":)\d+', lambda time: str(int(time[0]) - 30 * day_ms), file.read_text()))
+    assert lake.direct(f"ALTER TABLE {name} EXECUTE expire_snapshots", count) == [(2,)]
+    assert lake.direct(f"ALTER TABLE {name} EXECUTE expire_snapshots(retention_threshold => '7d')", count) == [(1,)]

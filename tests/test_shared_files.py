@@ -287,7 +287,7 @@ def test_a_live_query_keeps_its_files_through_a_second_expiry_and_a_drop(lake):
     assert not list(folder.rglob("*.metadata.json"))
 
 
-def test_an_expiry_that_has_lost_a_new_tag_says_so_and_keeps_its_files(lake):
+def test_an_expiry_that_cannot_give_a_new_tag_back_says_so_and_keeps_its_files(lake):
     lake.direct("CREATE TABLE t AS SELECT 1 AS n", "CREATE OR REPLACE TABLE t AS SELECT 2 AS n")
     files = needed_files([lake.table()])
 
@@ -296,6 +296,7 @@ def test_an_expiry_that_has_lost_a_new_tag_says_so_and_keeps_its_files(lake):
         return request.forward()
 
     lake.gateway.on("^POST .*remove-snapshots", tag)
+    lake.gateway.on('^POST .*"ref-name":"audit"', deny, ALWAYS)
     error = lake.client.wait_ended(lake.submit(f"ALTER TABLE t {EXPIRE}"))["error"]
     assert not missing(files)
     assert error["code"] == "COMMIT_UNKNOWN" and "'audit'" in error["message"]
@@ -369,3 +370,83 @@ def test_random_deleters_over_tables_that_share_files_while_lookups_fail(lake, s
         after = needed()
         assert not missing(after), (step, sql)
         assert missing(own) == own - after if ending == "complete" else not missing(before), (step, sql, ending)
+
+
+def test_lost_files_go_though_their_table_cannot_be_read(lake, iceberg_rest):
+    def damage(request) -> Answer:
+        (file,) = folder.rglob("*.parquet")
+        file.with_name(lost).touch()
+        answer = request.forward()
+        [manifest.write_bytes(b"damaged") for manifest in folder.rglob("manifest-*.avro")]
+        return answer
+
+    folder, lost = iceberg_rest.warehouse / lake.schema, "s9-t9-e9-a9_0.parquet"
+    lake.direct("CREATE TABLE t (n int)")
+    lake.gateway.on("^POST .*add-snapshot", damage)
+    query = lake.submit("INSERT INTO t VALUES 1")
+    assert lake.ending(query) == "complete"
+    wait_until(lambda: not list(folder.rglob(lost)), "the lost file to go")
+    assert len(list(folder.rglob("*.parquet"))) == 1
+    lake.other.drop_table((lake.schema, "t"))
+
+
+def test_an_import_during_a_slow_check_of_the_other_tables_is_seen(tmp_path, iceberg_rest):
+    def import_and_dawdle(request):
+        assert loaded.wait(60)
+        import_files(load(lake, "u"), source)
+        time.sleep(3)
+        return request.forward()
+
+    iceberg_rest.clear()
+    with lake_cluster(tmp_path, iceberg_rest.url, assume_unshared="direct") as own:
+        lake, loaded = Lake(*own, iceberg_rest.pyiceberg()), threading.Event()
+        lake.direct("CREATE TABLE t AS SELECT 1 AS n")
+        source, _, _ = lake.table(), create(lake, "u"), create(lake, "slow")
+        lake.gateway.on(r"^GET \S+/tables/u ", lambda request: (request.forward(), loaded.set())[0])
+        lake.gateway.on(r"^GET \S+/tables/slow ", import_and_dawdle)
+        assert lake.run("DROP TABLE t") == "complete"
+        lake.wait_until_tidy()
+        assert load(lake, "u").snapshots() and not missing(needed_files([load(lake, "u")]))
+
+
+@pytest.mark.parametrize("damaged", ["list", "metadata"])
+def test_a_table_that_broke_long_ago_stops_deletion_only_where_it_may_have_files(tmp_path, iceberg_rest, damaged):
+    iceberg_rest.clear()
+    with lake_cluster(tmp_path, iceberg_rest.url, more_catalogs=[f"local=warehouse:{tmp_path}/local"]) as own:
+        lake, then = Lake(*own, iceberg_rest.pyiceberg()), int(time.time()) - 3 * 86_400
+        _, broken = create_in_warehouse(lake)
+        file = on_disk(broken.metadata_location)
+        file.write_text(re.sub(r'-ms":\d+', f'-ms":{1000 * then}', file.read_text()))
+        (file if damaged == "metadata" else on_disk(broken.current_snapshot().manifest_list)).write_text("damaged")
+        os.utime(file, (then, then))
+        lake.direct("CREATE TABLE t AS SELECT 1 AS n")
+        first = needed_files([lake.table()])
+        lake.direct("CREATE OR REPLACE TABLE t AS SELECT 2 AS n")
+        assert lake.run(f"ALTER TABLE t {EXPIRE}") == "complete" and missing(first)
+        orphan = plant_orphan(lake.table())
+        assert (lake.run(f"ALTER TABLE t {ORPHANS}"), orphan.exists()) == ("CORRUPT_FILE", True)
+
+
+@pytest.mark.parametrize("catalog", ["direct", "local"])
+def test_no_commit_deletes_a_metadata_file(lake, catalog):
+    lake.direct("CREATE TABLE t WITH (max_previous_versions = 1) AS SELECT 1 AS n")
+    name, table = (
+        ("t", lake.table()) if catalog == "direct" else create_in_warehouse(lake, "WITH (max_previous_versions = 1)")
+    )
+    lake.direct(*[f"INSERT INTO {name} VALUES 2"] * 3)
+    assert on_disk(table.metadata_location).exists()
+
+
+@pytest.mark.parametrize("catalog", ["direct", "local"])
+def test_outdated_metadata_is_collected_unless_a_table_is_registered_from_it(tmp_path, iceberg_rest, catalog):
+    iceberg_rest.clear()
+    more, options = [f"local=warehouse:{tmp_path}/local"], "WITH (max_previous_versions = 1)"
+    with lake_cluster(tmp_path, iceberg_rest.url, more_catalogs=more, least_orphan_age_seconds=1) as own:
+        lake = Lake(*own, iceberg_rest.pyiceberg())
+        lake.direct(f"CREATE TABLE t {options} AS SELECT 1 AS n")
+        name, table = ("t", lake.table()) if catalog == "direct" else create_in_warehouse(lake, options)
+        lake.other.register_table((lake.schema, "twin"), table.metadata_location)
+        lake.direct(*[f"INSERT INTO {name} VALUES 2"] * 6)
+        file, kept = on_disk(table.metadata_location), 3 + len(table.metadata.metadata_log)
+        wait_until(lambda: len(list(file.parent.glob("*.metadata.json"))) <= kept, "the outdated files to go")
+        assert file.exists() and lake.direct("TABLE twin") == [(1,)]

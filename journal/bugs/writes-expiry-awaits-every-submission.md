@@ -1,5 +1,5 @@
 # `expire_snapshots` waits up to a minute for slow submissions, even of statements on other tables
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Found by** the harsh form of the recorded check.
 
@@ -8,7 +8,6 @@ Kind: promise. State: open.
 **Cause.** A query pins its snapshots before the ledger has it. So an expiry twice waits for all submissions under way on every coordinator, for up to 30 s each time (`coordinator/src/in_use.rs`).
 `remove_orphan_files` waits once.
 
-**Fix.** Not made. A submission would have to note each table before it asks for it, so that only those which may have this one are awaited. But one table can have several names,
-in several catalogs, and which table a name means is known only from the answer that is late.
+**Fix.** After a second, the expiry [tells the submissions which snapshots may go](../submissions-and-deletions.md), and goes on. A coordinator that does not answer costs it 21 s.
 
-**Test.** `tests/known_issues/test_upkeep.py::test_an_expiry_does_not_wait_for_a_submission_to_another_catalog`
+**Test.** `tests/faults/test_slow_submissions.py::test_an_expiry_does_not_wait_for_a_submission_on_another_table`

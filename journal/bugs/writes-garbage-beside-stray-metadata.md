@@ -1,14 +1,14 @@
-# A write's unused files are not deleted if their table cannot be read, or was dropped from a REST catalog and left metadata files behind
+# A write's unused files are not deleted if their table was dropped from a REST catalog and left metadata files behind
 Kind: promise. State: open.
 
-**Showed.** Under lost and repeated requests and takeovers, 37 folders of `CREATE TABLE AS` kept their garbage, against promise 5. No row is at stake. They also stay while their catalog is down, and for good if their table cannot be read: only the table can say that it does not name them.
+**Showed.** Under lost and repeated requests and takeovers, 37 folders of `CREATE TABLE AS` kept their garbage, against promise 5. No row is at stake. They also stay while their catalog is down, and for good if their table cannot be read and does not show who committed the write.
 
 **Cause.** A purge removes only what its table names, and not what a failed request or a dead coordinator has left. Such a folder looks like that of a table which another
 catalog has, whose files [a copied ledger must not delete](writes-restored-ledger-deletes-files.md).
 
-**Fix.** In part: without a manifest the folder counts as nobody's. Keeping only what the strays name is not safe: a table in another catalog may have
+**Fix.** In part. If a write's manifest list is named for the owner that ended its log, the log says which files lost, and no manifest need be readable. Without a manifest the folder counts as nobody's. Keeping only what the strays name is not safe: a table in another catalog may have
 rewritten its manifests to another folder, and still name the files.
 
 **Found by** the recorded check.
 
-**Test.** `tests/known_issues/test_writes.py::test_a_purged_tables_lost_files_go_though_strays_are_beside_them`, and the next there
+**Test.** `tests/known_issues/test_writes.py::test_a_purged_tables_lost_files_go_though_strays_are_beside_them`. For what is fixed: `tests/test_shared_files.py::test_lost_files_go_though_their_table_cannot_be_read`

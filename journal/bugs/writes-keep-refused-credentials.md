@@ -1,5 +1,5 @@
 # Writes do not renew vended credentials that the store refuses
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Found by** an independent test of catalogs and storage.
 
@@ -7,8 +7,6 @@ Kind: promise. State: open.
 
 **Cause.** Only reads report a refusal to the cache of credentials.
 
-**Fix.** Not tried yet.
+**Fix.** Every request with vended credentials is sent again with new ones after a refusal: uploads, listings and deletions as well as reads (`tables/src/renewing.rs`).
 
-**Workaround.** Replace the coordinators and workers.
-
-**Test.** `tests/known_issues/test_refused_writes.py::test_a_write_renews_credentials_that_the_store_refuses`.
+**Test.** `tests/test_write_credentials.py::test_a_write_renews_credentials_that_the_store_refuses`

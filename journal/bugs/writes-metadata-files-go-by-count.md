@@ -1,5 +1,5 @@
 # A metadata file is deleted after 100 later commits, though a table was registered from it or a running backup still needs it
-Kind: loss. State: open.
+Kind: loss. State: fixed.
 
 **Found by** an independent test of backups, and a review of the deletion gate.
 
@@ -7,8 +7,6 @@ Kind: loss. State: open.
 
 **Cause.** Each commit deletes the metadata files that leave the table's log, and asks nobody. Through REST the server does that.
 
-**Fix.** In part: a warehouse heeds `gc.enabled = false`, and `holdfast init --accept-loss` [repairs a table that has any version left](writes-backup-of-a-busy-warehouse.md). To ask every other table, or to keep files for a least time, the deletion must move from the commit to the collector. That was not tried.
+**Fix.** No commit deletes a metadata file, and a new REST table no longer asks its server to. [The collector does](../outdated-metadata.md), after a day and through the gate. A REST table that has `delete_after_commit_enabled = true`, as those of 0.3 do, still loses them to its server.
 
-**Workaround.** Set `delete_after_commit_enabled = false` on a table while it is backed up, or while another table is registered from it.
-
-**Test.** `tests/known_issues/test_files.py::test_a_metadata_file_that_another_table_is_registered_from_stays`
+**Test.** `tests/test_shared_files.py::test_no_commit_deletes_a_metadata_file`, and the next there

@@ -1,5 +1,5 @@
 # A NULL array from `IF` or `CASE` can be refused for a column whose elements are required
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Found by** an independent test of writes.
 
@@ -7,6 +7,6 @@ Kind: promise. State: open.
 
 **Cause.** `as_stored` also casts the elements that lie beneath NULL lists.
 
-**Fix.** Not tried yet.
+**Fix.** A column that does not fit is cast again without the values that belong to no row.
 
-**Test.** `tests/known_issues/test_refused_writes.py::test_a_null_array_fits_a_column_of_required_elements`.
+**Test.** `tests/test_valid_writes.py::test_a_null_array_fits_a_column_of_required_elements`

@@ -1,5 +1,5 @@
 # A write fails if one of its files stays open for longer than its vended credentials last
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Found by** an independent test of catalogs and storage.
 
@@ -7,8 +7,6 @@ Kind: promise. State: open.
 
 **Cause.** A file keeps the client, and so the credentials, that it began with.
 
-**Fix.** Not tried yet. The client needs a provider that gives the current ones.
+**Fix.** An upload asks for the current credentials before each request. If a part is refused all the same, they are renewed and the task is repeated.
 
-**Workaround.** Have the catalog vend credentials that last twice as long as a task.
-
-**Test.** `tests/known_issues/test_refused_writes.py::test_a_file_outlives_the_credentials_that_it_began_with`.
+**Test.** `tests/test_write_credentials.py::test_a_file_outlives_the_credentials_that_it_began_with`

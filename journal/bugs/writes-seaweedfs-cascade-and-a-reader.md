@@ -1,5 +1,5 @@
-# In SeaweedFS's catalog, `DROP SCHEMA ... CASCADE` fails while a query reads one of its tables, or some other table cannot be checked
-Kind: promise. State: open.
+# In SeaweedFS's catalog, `DROP SCHEMA ... CASCADE` failed while a query read one of its tables
+Kind: promise. State: fixed.
 
 **Found by** an independent test of [the deletion gate](../deletion-gate.md).
 
@@ -7,8 +7,6 @@ Kind: promise. State: open.
 
 **Cause.** That server deletes a table's files with its name. So a table whose files the gate keeps stays in its schema, under a private name.
 
-**Fix.** In part. The statement used to drop the tables and end with `COMMIT_UNKNOWN`. It now fails before any change, and names the cause.
+**Fix.** The statement waits ten seconds for readers, and then goes on, so that they may fail with `SNAPSHOT_GONE`. A table that cannot be checked still fails it before any change, and is named: [that is the gate's rule](writes-unreadable-table-stops-deletion.md).
 
-**Workaround.** Run it again later, or name that table in `--assume-unshared`.
-
-**Test.** `tests/known_issues/test_refused_writes.py::test_a_schema_on_seaweedfs_is_dropped_while_a_query_reads_it`.
+**Test.** `tests/test_valid_writes.py::test_a_schema_on_seaweedfs_is_dropped_while_a_query_reads_it`

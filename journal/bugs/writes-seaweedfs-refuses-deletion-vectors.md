@@ -1,5 +1,5 @@
 # In SeaweedFS's catalog, changing rows of a version 3 table gives `PERMISSION_DENIED`
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Found by** an independent test of writes.
 
@@ -7,8 +7,6 @@ Kind: promise. State: open.
 
 **Cause.** Its table bucket answers the upload of a Puffin file with 403.
 
-**Fix.** Not tried yet.
+**Fix.** The bucket goes by the file's name, and readers go by the format in the manifest. So there a Puffin file is named `*.parquet`.
 
-**Workaround.** Use `format_version = 2` there.
-
-**Test.** `tests/known_issues/test_refused_writes.py::test_a_delete_in_version_3_on_seaweedfs_works_or_is_refused_by_name`.
+**Test.** `tests/test_valid_writes.py::test_rows_of_a_version_3_table_are_changed_on_seaweedfs`

@@ -1,5 +1,5 @@
 # Trino 476's `expire_snapshots` can delete live files once a tag is dropped, whether Holdfast or Trino ran the expiry before it
-Kind: loss. State: open.
+Kind: loss. State: fixed.
 
 **Found by** a review of expiry, and reproduced through REST.
 
@@ -13,8 +13,8 @@ Kind: loss. State: open.
 
 **Cause.** The defect is in Iceberg's Java library as Trino 476 has it, and needs no statement of Holdfast's. It takes a snapshot that is no ancestor of the current one for rolled back, and deletes the files that this added.
 
-**Fix.** None here is safe. Keeping all of a tag's descendants would let one old tag stop all expiry, and with it the erasure of deleted rows. Moving the tag to an empty copy of its snapshot would change the id that it names.
+**Fix.** That library reasons so only if `main` is the table's one reference, and otherwise goes by what is reachable. So an expiry through REST that leaves a gap in the history, for any reason, puts the tag `holdfast_history_gap` on the oldest snapshot. A later one moves or removes it. Other engines then keep that one snapshot until Holdfast expires it. The second row of the table is Trino's alone, and remains.
 
-**Workaround.** After you drop a tag, let Holdfast expire its snapshot.
+Not chosen: keeping all of a tag's descendants would let one old tag stop all erasure. A `source-snapshot-id` in an ancestor's summary also protects a snapshot, but only one, and only until that ancestor expires.
 
-**Test.** `tests/known_issues/test_writes.py::test_trinos_expiry_of_a_snapshot_that_had_a_tag_keeps_the_live_files`
+**Test.** `tests/test_expiry_and_tags.py::test_trinos_expiry_after_a_tag_was_dropped_keeps_the_live_files`, and the next there

@@ -1,62 +1,27 @@
-"""What upkeep and commits still remove too soon, or too late."""
+"""What no client can keep apart from a deletion of files."""
 
 import pytest
 
 from harness.known_issues import scene
-from harness.tables.iceberg import delete_equal
 from harness.workloads.lake import Lake, lake_cluster
-from harness.workloads.shared_files import on_disk
-from tests.test_erasure import EXPIRE, holders
-from tests.test_shared_files import create_in_warehouse
-
-pytestmark = pytest.mark.xdist_group("known_files")
+from harness.workloads.shared_files import import_files, needed_files
+from tests.test_shared_files import create, load, missing
 
 
-@pytest.fixture(scope="module")
-def own(tmp_path_factory, iceberg_rest):
-    folder = tmp_path_factory.mktemp("known-files")
-    with lake_cluster(folder / "cluster", iceberg_rest.url, more_catalogs=[f"local=warehouse:{folder}/local"]) as own:
-        yield own
-
-
-@pytest.fixture
-def lake(own, iceberg_rest) -> Lake:
-    iceberg_rest.clear()
-    return Lake(*own, iceberg_rest.pyiceberg())
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-expiry-removes-a-new-tag.md")
-def test_a_tag_that_is_made_while_an_expiry_commits_stays(lake):
-    def tag(request):
-        lake.table().manage_snapshots().create_tag(lake.table().history()[0].snapshot_id, "audit").commit()
-        tagged.append(request)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-import-races-a-deletion.md")
+def test_files_that_are_imported_while_their_purge_is_on_its_way_stay(tmp_path, iceberg_rest):
+    def import_first(request):
+        import_files(create(lake, "u"), source)
+        imported.update(needed_files([load(lake, "u")]))
         return request.forward()
 
-    with scene():
-        tagged = []
-        lake.direct("CREATE TABLE t AS SELECT 1 AS n", "INSERT INTO t VALUES 2")
-        lake.gateway.on("^POST .*remove-snapshots", tag)
-        lake.run(f"ALTER TABLE t {EXPIRE}")
-        assert tagged
-    assert "audit" in lake.table().refs()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-metadata-files-go-by-count.md")
-def test_a_metadata_file_that_another_table_is_registered_from_stays(lake):
-    with scene():
-        name, table = create_in_warehouse(lake, "WITH (max_previous_versions = 1)")
-        lake.other.register_table((lake.schema, "t"), table.metadata_location)
-        assert lake.contents() == {"t": [1]}
-        lake.direct(*[f"INSERT INTO {name} VALUES 2"] * 2)
-    assert on_disk(table.metadata_location).exists()
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/writes-compaction-keeps-an-erased-partition.md"
-)
-def test_one_compaction_erases_a_partition_that_equality_deletes_have_emptied(lake):
-    with scene():
-        lake.direct("CREATE TABLE t (n, mail) WITH (partitioning = ARRAY['mail']) AS VALUES (1, 'ann@'), (2, 'zoe@')")
-        delete_equal(lake.table(), {"n": [2]}, ["zoe@"])
-        assert lake.direct("ALTER TABLE t EXECUTE optimize", f"ALTER TABLE t {EXPIRE}", "TABLE t") == [(1, "ann@")]
-    assert not holders(on_disk(lake.table().location()), "zoe@")
+    iceberg_rest.clear()
+    with scene(), lake_cluster(tmp_path, iceberg_rest.url) as own:
+        lake, imported = Lake(*own, iceberg_rest.pyiceberg()), set()
+        lake.direct("CREATE TABLE t AS SELECT 1 AS n")
+        source = lake.table()
+        lake.gateway.on("^DELETE .*purgeRequested", import_first)
+        assert lake.run("DROP TABLE t") == "complete"
+        lake.wait_until_tidy()
+        assert imported
+    assert not missing(imported)

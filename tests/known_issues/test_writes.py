@@ -1,7 +1,5 @@
 """What Iceberg's REST protocol, or one of its servers, leaves no way to prevent."""
 
-from pathlib import Path
-
 import pytest
 
 from harness import wait_until
@@ -77,52 +75,12 @@ def test_a_purged_tables_lost_files_go_though_strays_are_beside_them(lake, icebe
     assert not list(folder.rglob("*.parquet"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-garbage-beside-stray-metadata.md")
-def test_lost_files_go_though_their_table_cannot_be_read(lake, iceberg_rest):
-    def damage(request: Request) -> Answer:
-        (file,) = folder.rglob("*.parquet")
-        file.with_name(lost).touch()
-        answer = request.forward()
-        [manifest.write_bytes(b"damaged") for manifest in folder.rglob("manifest-*.avro")]
-        return answer
-
-    with scene():
-        folder, ledger, lost = (
-            iceberg_rest.warehouse / lake.schema,
-            lake.cluster.folder / "ledger",
-            "s9-t9-e9-a9_0.parquet",
-        )
-        lake.direct("CREATE TABLE t (n int)")
-        lake.gateway.on(COMMIT, damage)
-        query = lake.submit("INSERT INTO t VALUES 1")
-        assert lake.ending(query) == "complete"
-        wait_until(lambda: not (ledger / "live" / query).exists(), "the write to be retired")
-        wait_until(lambda: not list(ledger.glob(f"verdict/{query}.*")), "the write to be collected")
-    assert not list(folder.rglob(lost))
-
-
 @pytest.fixture(scope="module")
 def trino_on_lake(tmp_path_factory, iceberg_rest):
     rest = {"iceberg.catalog.type": "rest", "iceberg.rest-catalog.uri": iceberg_rest.url, "fs.hadoop.enabled": True}
     catalog = {"connector.name": "iceberg", "iceberg.expire-snapshots.min-retention": "0s", **rest}
     with small_trino(tmp_path_factory.mktemp("trino"), {"lake": catalog}) as url:
         yield url
-
-
-@pytest.mark.xdist_group("trino_on_lake")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-trino-expires-a-former-tag.md")
-def test_trinos_expiry_of_a_snapshot_that_had_a_tag_keeps_the_live_files(lake, trino_on_lake):
-    expire = "ALTER TABLE t EXECUTE expire_snapshots(retention_threshold => '0s')"
-    with scene():
-        lake.direct("CREATE TABLE t AS SELECT 0 AS n", "INSERT INTO t VALUES 1")
-        lake.table().manage_snapshots().create_tag(lake.table().current_snapshot().snapshot_id, "kept").commit()
-        for sql in ("INSERT INTO t VALUES 2", "ALTER TABLE t EXECUTE optimize_manifests", expire):
-            lake.direct(sql), lake.wait_until_tidy()
-        lake.table().manage_snapshots().remove_tag("kept").commit()
-        assert lake.contents() == {"t": [0, 1, 2]}
-        assert Endpoint(trino_on_lake, "lake", lake.schema).ask(expire).error is None
-        files = [task.file.file_path for task in lake.table().scan().plan_files()]
-    assert all(Path(file.removeprefix("file:")).exists() for file in files)
 
 
 @pytest.mark.xdist_group("trino_on_lake")

@@ -47,7 +47,7 @@ pub use table::{
 };
 pub use view::View;
 pub use write::gate::{InUse, LiveWrite, Queries};
-pub use write::upkeep::{CompactionSource, Procedure};
+pub use write::upkeep::{CompactionSource, Deletion, Procedure};
 pub use write::{
     Alteration, Collected, ColumnChange, ColumnDefinition, ColumnPosition, Commit, Ended, Fence, IfExists, Intent,
     Kind, Layout, Plan, Positions, Property, Request, RowSource, Settled, StoredColumn, TableDefinition, TableRead,

@@ -7,12 +7,15 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::task::Poll;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use holdfast_catalog::Deletion;
 use holdfast_interrupt::{Budget, Interrupted, Scope};
 use holdfast_protocol::{ErrorCode, QueryError, QueryId};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
+
+use crate::in_use::Unreached;
 
 /// Of waiting for a thread, and of computing without a break. Waiting for a catalog does not count, and nor do the short
 /// steps between its answers.
@@ -22,10 +25,14 @@ const MAX_WAITED_SECONDS: u32 = 20;
 /// Ample for an ordinary query, which is never refused for what others hold.
 pub const FLOOR_BYTES: usize = 16 << 20;
 
+/// How long a deletion waits for the submissions that are being planned, before it overtakes them.
+const HEAD_START: Duration = Duration::from_secs(1);
+
 #[derive(Clone)]
 pub struct BeingPlanned {
     jobs: Arc<Mutex<HashMap<QueryId, Vec<Arc<Job>>>>>,
     memory: Arc<Memory>,
+    pub unreached: Unreached,
 }
 
 /// Of all submissions.
@@ -74,6 +81,8 @@ struct Job {
     /// How often a step has begun or ended, so it is odd during one.
     steps: AtomicU64,
     waits_for_thread: AtomicBool,
+    /// The deletions that have not waited for it. `None` once it is being accepted, when they must.
+    overtaken_by: Mutex<Option<Vec<Arc<Deletion>>>>,
 }
 
 /// The job is listed until this is dropped.
@@ -85,7 +94,7 @@ pub struct Listed {
 impl BeingPlanned {
     pub fn new(limit_bytes: usize) -> Self {
         let memory = Memory { limit_bytes, submissions: AtomicU64::new(0), held_bytes: Mutex::default() };
-        Self { jobs: Arc::default(), memory: Arc::new(memory) }
+        Self { jobs: Arc::default(), memory: Arc::new(memory), unreached: Unreached::default() }
     }
 
     fn part_of_memory(&self) -> Arc<Budget> {
@@ -99,16 +108,23 @@ impl BeingPlanned {
         let scope = Scope::shared(if submitter.is_some() { self.part_of_memory() } else { alone() });
         let (submitter, stopped) = (submitter.map(Into::into), CancellationToken::new());
         let (steps, waits_for_thread) = Default::default();
-        let job = Arc::new(Job { query: query.clone(), submitter, scope, stopped, steps, waits_for_thread });
+        let overtaken_by = Mutex::new(Some(Vec::new()));
+        let job =
+            Arc::new(Job { query: query.clone(), submitter, scope, stopped, steps, waits_for_thread, overtaken_by });
         self.jobs.lock().entry(query.clone()).or_default().push(job.clone());
         Listed { all: self.clone(), job }
     }
 
-    /// Returns once each submission that is under way now has been accepted or refused.
-    pub async fn await_submissions(&self) {
+    /// Returns once each submission that is under way now has been accepted or refused, or is sure to learn of the deletion
+    /// before it is accepted. A peer of an earlier release names none, and so waits for all.
+    pub async fn await_submissions(&self, mut deletion: Option<Arc<Deletion>>) {
         let weakly = |job: &Arc<Job>| job.submitter.is_some().then(|| Arc::downgrade(job));
-        let jobs = Vec::from_iter(self.jobs.lock().values().flatten().filter_map(weakly));
+        let (mut jobs, began) =
+            (Vec::from_iter(self.jobs.lock().values().flatten().filter_map(weakly)), Instant::now());
         while jobs.iter().any(|job| job.strong_count() > 0) {
+            if let Some(deletion) = deletion.take_if(|_| began.elapsed() > HEAD_START) {
+                jobs.retain(|job| job.upgrade().is_some_and(|job| !job.overtake(&deletion)));
+            }
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
     }
@@ -141,6 +157,11 @@ impl BeingPlanned {
 }
 
 impl Job {
+    /// False if it is too late for that.
+    fn overtake(&self, deletion: &Arc<Deletion>) -> bool {
+        self.overtaken_by.lock().as_mut().map(|all| all.push(deletion.clone())).is_some()
+    }
+
     fn stop(&self) {
         self.scope.cancel();
         self.stopped.cancel();
@@ -164,6 +185,14 @@ impl Job {
 }
 
 impl Listed {
+    /// Whether the submission's plan stands, given the deletions that have overtaken it. If so, later ones wait for it.
+    pub fn confirm(&self, stands: impl FnOnce(&[Arc<Deletion>]) -> bool) -> bool {
+        let mut overtaken_by = self.job.overtaken_by.lock();
+        let stands = stands(overtaken_by.as_deref().unwrap_or_default());
+        *overtaken_by = (!stands).then(Vec::new);
+        stands
+    }
+
     /// Fails once the job has been stopped.
     pub fn check(&self) -> Result<(), QueryError> {
         if self.job.stopped.is_cancelled() { Err(cancelled()) } else { Ok(()) }

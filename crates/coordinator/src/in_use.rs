@@ -1,26 +1,48 @@
 //! Finds what the cluster's live queries need of a table, so that whatever deletes its files can spare it.
 //!
-//! A query pins its snapshots some time before the ledger has it. So every coordinator first finishes the submissions that it
-//! has under way, and only then is the ledger read. Queries pay nothing for this but the ids in their acceptance.
+//! A query pins its snapshots some time before the ledger has it. So every coordinator is told of the deletion first, and only
+//! then is the ledger read. A submission is either there by then, or [is planned again](crate::service) if the deletion affects it.
+//! See journal/submissions-and-deletions.md.
 
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use holdfast_catalog::{InUse, Intent, LiveWrite, Queries};
+use holdfast_catalog::{Deletion, InUse, Intent, LiveWrite, Queries};
 use holdfast_ledger::{Found, Ledger};
-use holdfast_protocol::{ErrorCode, QueryError};
+use holdfast_protocol::{ErrorCode, NodeId, QueryError};
+use moka::sync::Cache;
 
 use crate::being_planned::BeingPlanned;
 use crate::driver::Commits;
 use crate::logs::Logs;
-use crate::membership::Membership;
+use crate::membership::{Member, Membership};
 use crate::service::QueryService;
 
 const READS_AT_ONCE: usize = 32;
-/// A submission that takes longer, as when it waits for a catalog that is down, may fail with `SNAPSHOT_GONE`.
-const LONGEST_WAIT_FOR_SUBMISSIONS: Duration = Duration::from_secs(30);
+/// How long a deletion waits for a coordinator that does not answer.
+pub const WAIT_BEFORE_DELETING: Duration = Duration::from_secs(18);
+/// The same for the choice of snapshots to expire, which costs no reader its files.
+const WAIT_BEFORE_CHOOSING: Duration = Duration::from_secs(3);
+const UNREACHED_KEPT: u64 = 1000;
+
+/// When a deletion last went ahead without the answer of each coordinator.
+#[derive(Clone)]
+pub struct Unreached(Cache<NodeId, Instant>);
+
+impl Default for Unreached {
+    fn default() -> Self {
+        Self(Cache::new(UNREACHED_KEPT))
+    }
+}
+
+impl Unreached {
+    pub fn includes(&self, node: NodeId, within: Duration) -> bool {
+        self.0.get(&node).is_some_and(|at| at.elapsed() <= within)
+    }
+}
 
 pub struct LiveQueries<'a> {
     pub ledger: &'a Ledger,
@@ -47,7 +69,7 @@ impl<'a> LiveQueries<'a> {
     pub async fn in_use(&self, own: &Intent) -> Result<InUse, QueryError> {
         // A query that is accepted after its table was dropped has no claim to its rows.
         if !own.drops() {
-            self.await_submissions().await;
+            self.await_submissions(own).await;
         }
         self.of_accepted(own).await
     }
@@ -76,10 +98,17 @@ impl<'a> LiveQueries<'a> {
         Ok(in_use)
     }
 
-    async fn await_submissions(&self) {
-        let peers = self.membership.members();
-        let of_peers = join_all(peers.iter().map(|peer| self.membership.await_submissions(peer)));
-        let all = async { tokio::join!(of_peers, self.being_planned.await_submissions()) };
-        let _ = tokio::time::timeout(LONGEST_WAIT_FOR_SUBMISSIONS, all).await;
+    async fn await_submissions(&self, own: &Intent) {
+        let wait = if own.is_choosing_snapshots() { WAIT_BEFORE_CHOOSING } else { WAIT_BEFORE_DELETING };
+        let (peers, deletion) = (self.membership.members(), Arc::new(Deletion::by(own)));
+        let of_peers = join_all(peers.iter().map(|peer| self.await_peer(peer, &deletion, wait)));
+        let here = tokio::time::timeout(wait, self.being_planned.await_submissions(Some(deletion.clone())));
+        let _ = tokio::join!(of_peers, here);
+    }
+
+    async fn await_peer(&self, peer: &Member, deletion: &Deletion, wait: Duration) {
+        if tokio::time::timeout(wait, self.membership.await_submissions(peer, deletion)).await.is_err() {
+            self.being_planned.unreached.0.insert(peer.id, Instant::now());
+        }
     }
 }

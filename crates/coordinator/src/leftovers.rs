@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 
 use crate::collector::sweep_each;
 use crate::in_use::LiveQueries;
+use crate::outdated_metadata::OutdatedMetadata;
 use crate::schema_room::SchemaRoom;
 use crate::service::QueryService;
 
@@ -42,11 +43,17 @@ pub struct Leftovers {
     due_us: Mutex<HashMap<Path, i64>>,
     /// Not that of the commits, which must not wait for a sweep.
     schema_room: SchemaRoom,
+    outdated: OutdatedMetadata,
 }
 
 impl Leftovers {
     pub fn new(store: Arc<dyn ObjectStore>) -> Self {
-        Self { store, due_us: Mutex::default(), schema_room: SchemaRoom::default() }
+        Self {
+            store,
+            due_us: Mutex::default(),
+            schema_room: SchemaRoom::default(),
+            outdated: OutdatedMetadata::default(),
+        }
     }
 
     pub async fn expect(&self, catalogs: &Catalogs, query: &QueryId, change: &Change) -> Result<(), QueryError> {
@@ -89,7 +96,9 @@ impl Leftovers {
         let needless = Vec::from_iter(verdicts.difference(&noted).cloned());
         let removed =
             sweep_each(needless, |(query, token)| async move { service.ledger.remove_verdict(&query, &token).await });
-        visited.await.and(removed.await.map_err(Into::into))
+        let outcome = visited.await.and(removed.await.map_err(Into::into));
+        Box::pin(self.outdated.sweep(service)).await;
+        outcome
     }
 
     async fn visit(
@@ -182,6 +191,9 @@ impl Leftovers {
             if error.code.retryable() && !is_applied {
                 next = Next::Deferred(again_us);
             }
+        }
+        if is_applied && !is_foreign {
+            self.outdated.note(service, &intent);
         }
         if !intent.drops() {
             let is_garbage = |attempt| is_foreign || log.has_given_up_files_of(attempt);

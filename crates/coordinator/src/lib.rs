@@ -38,6 +38,7 @@ mod membership;
 mod metrics;
 mod node;
 mod orphan;
+mod outdated_metadata;
 mod partials;
 mod planning;
 mod positions;

@@ -39,6 +39,8 @@ pub mod calls {
     pub const CAN_PLAN: &str = "can-plan";
     pub const CAN_WRITE: &str = "can-write";
     pub const AWAIT_SUBMISSIONS: &str = "await-submissions";
+    pub const AWAIT_SUBMISSIONS_BEFORE: &str = "await-submissions-before";
+    pub const GAVE_UP_ON: &str = "gave-up-on";
     pub const RESULT: &str = "result";
     pub const KEEP_RESULTS: &str = "keep-results";
 }
@@ -144,12 +146,16 @@ impl Membership {
         }
     }
 
-    /// Returns once a peer has finished the submissions that it has under way, or has exited. It is asked whatever its
+    /// Returns once a peer has finished its submissions or told them of the deletion, or has exited. It is asked whatever its
     /// state and version, since one that is draining, or cut off for a while, can still accept a query that it has planned.
-    pub async fn await_submissions(&self, peer: &Member) {
-        let url = format!("{}{}", peer.url, path_in(peer.engine_version, calls::AWAIT_SUBMISSIONS));
+    pub async fn await_submissions(&self, peer: &Member, deletion: &impl Serialize) {
+        let url = |call| format!("{}{}", peer.url, path_in(peer.engine_version, call));
+        let ask = async || match peer.engine_version == ENGINE_VERSION {
+            true => post::<()>(&self.client, url(calls::AWAIT_SUBMISSIONS_BEFORE), peer.id, deletion).await,
+            false => post::<()>(&self.client, url(calls::AWAIT_SUBMISSIONS), peer.id, &()).await,
+        };
         while peer.id != self.me.id
-            && post::<()>(&self.client, url.clone(), peer.id, &()).await.is_none()
+            && ask().await.is_none()
             // A firewall can refuse a connection too, so the heartbeat must have stopped as well.
             && (self.has_a_pulse(peer.id) || !self.has_exited(peer.id, &peer.url).await)
         {
@@ -251,8 +257,8 @@ async fn a_closed_port_is_no_exit_while_the_heartbeat_moves() {
     let membership = Membership::new(member(1, NodeState::Active, true), client);
     let peer = member(2, NodeState::Gone, true);
     membership.replace([peer.clone()].into_iter());
-    assert!(tokio::time::timeout(BRIEFLY, membership.await_submissions(&peer)).await.is_err());
+    assert!(tokio::time::timeout(BRIEFLY, membership.await_submissions(&peer, &())).await.is_err());
 
     membership.replace([member(2, NodeState::Gone, false)].into_iter());
-    membership.await_submissions(&peer).await;
+    membership.await_submissions(&peer, &()).await;
 }

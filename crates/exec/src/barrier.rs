@@ -6,8 +6,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use datafusion::arrow::array::{Array, ArrayData, MutableArrayData, RecordBatch, RecordBatchOptions, make_array};
-use datafusion::arrow::datatypes::DataType;
+use datafusion::arrow::array::{Array, RecordBatch, RecordBatchOptions, make_array};
 use datafusion::common::Result;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
@@ -15,6 +14,7 @@ use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 use futures::StreamExt;
 use holdfast_plan::template::{Exec, Expr};
+use holdfast_tables::only_values::only_values;
 
 use super::batches::plain_properties;
 
@@ -66,43 +66,4 @@ impl ExecutionPlan for BarrierExec {
         });
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
     }
-}
-
-/// Long strings stay in buffers that they share with others. Nothing reads those but by a row's view.
-fn only_values(data: &ArrayData) -> Result<ArrayData> {
-    // A slice of bits shares its last byte with the rows that follow.
-    if data.nulls().is_none() && data.child_data().is_empty() && *data.data_type() != DataType::Boolean {
-        return Ok(data.clone());
-    }
-    let mut copy = MutableArrayData::new(vec![data], true, data.len());
-    let runs = data.nulls().map_or(vec![(0, data.len())], |nulls| nulls.valid_slices().collect());
-    for (start, end) in runs {
-        copy.try_extend_nulls(start - copy.len())?;
-        copy.try_extend(0, start, end)?;
-    }
-    copy.try_extend_nulls(data.len() - copy.len())?;
-    let copy = copy.freeze();
-    if copy.child_data().is_empty() {
-        return Ok(copy);
-    }
-    let children = copy.child_data().iter().map(only_values).collect::<Result<_>>()?;
-    Ok(copy.into_builder().child_data(children).build()?)
-}
-
-#[test]
-fn nothing_stays_beneath_a_null_or_beyond_an_end() {
-    use datafusion::arrow::array::{AsArray, BooleanArray, ListArray};
-    use datafusion::arrow::compute::nullif;
-    use datafusion::arrow::datatypes::Int64Type;
-
-    let lists = ListArray::from_iter_primitive::<Int64Type, _, _>([7, 1, 7, 2, 7].map(|it| Some([Some(it)])));
-    let is_masked = BooleanArray::from(vec![false, true, false]);
-    let only_values = |array: &dyn Array| {
-        let masked = nullif(&array.slice(1, 3), &is_masked).unwrap();
-        let copy = make_array(only_values(&masked.to_data()).unwrap());
-        assert_eq!(&copy, &masked);
-        copy
-    };
-    assert_eq!(only_values(&lists).as_list::<i32>().values().as_primitive::<Int64Type>().values(), &[1, 2]);
-    assert_eq!(only_values(lists.values()).as_primitive::<Int64Type>().values(), &[1, 0, 2]);
 }

@@ -109,12 +109,16 @@ fn parameter(call: &Invocation) -> Result<i64> {
 }
 
 fn bucket(call: &Invocation) -> Result<ArrayRef> {
-    let (values, count) = (call.array(0)?, parameter(call)?);
+    Ok(Arc::new(buckets(&call.array(0)?, parameter(call)?)?))
+}
+
+/// The values have the very type of their column.
+pub fn buckets(values: &ArrayRef, count: i64) -> Result<Int32Array> {
     let of = |mut bytes: &[u8]| {
         let hash = murmur3::murmur3_32(&mut bytes, 0).expect("a slice can be read");
         (i64::from(hash & i32::MAX as u32) % count) as i32
     };
-    let buckets: Int32Array = match values.data_type() {
+    Ok(match values.data_type() {
         DataType::Utf8View => values.as_string_view().iter().map(|text| Some(of(text?.as_bytes()))).collect(),
         DataType::BinaryView => values.as_binary_view().iter().map(|bytes| bytes.map(of)).collect(),
         DataType::FixedSizeBinary(_) => values.as_fixed_size_binary().iter().map(|bytes| bytes.map(of)).collect(),
@@ -122,9 +126,8 @@ fn bucket(call: &Invocation) -> Result<ArrayRef> {
             let spare_bits = if unscaled < 0 { unscaled.leading_ones() } else { unscaled.leading_zeros() } - 1;
             of(&unscaled.to_be_bytes()[spare_bits as usize / 8..])
         }),
-        _ => as_longs(&values)?.unary(|number| of(&number.to_le_bytes())),
-    };
-    Ok(Arc::new(buckets))
+        _ => as_longs(values)?.unary(|number| of(&number.to_le_bytes())),
+    })
 }
 
 /// The lowest numbers wrap around, as they do in Iceberg's own library, by which readers will prune.

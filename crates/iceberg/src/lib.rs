@@ -16,6 +16,7 @@ mod metadata;
 pub mod parse;
 mod partitions;
 mod scan;
+mod schema_json;
 mod snapshot;
 mod summaries;
 mod targets;
@@ -33,6 +34,7 @@ pub use manifest::{
 pub use manifest_list::{ManifestList, Unverified};
 pub use metadata::{FIRST_PARTITION_FIELD_ID, Reference, Snapshot, TableMetadata};
 pub use scan::Scan;
+pub use schema_json::{schema_json, serialize_schema};
 pub use snapshot::Metadata;
 pub use targets::Target;
 pub use update::{LAST_ADDED, Update};

@@ -115,6 +115,10 @@ impl Snapshot {
 }
 
 impl Reference {
+    pub fn tag(snapshot_id: i64) -> Self {
+        Self { snapshot_id, settings: Map::from_iter([("type".to_owned(), json!("tag"))]) }
+    }
+
     pub fn is_branch(&self) -> bool {
         self.settings.get("type").and_then(Value::as_str).is_none_or(|kind| !kind.eq_ignore_ascii_case("tag"))
     }

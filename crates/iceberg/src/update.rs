@@ -23,6 +23,7 @@ pub enum Update {
         format_version: FormatVersion,
     },
     AddSchema {
+        #[serde(serialize_with = "crate::serialize_schema")]
         schema: Box<Schema>,
         last_column_id: i32,
     },
@@ -57,6 +58,9 @@ pub enum Update {
         ref_name: String,
         #[serde(flatten)]
         reference: Reference,
+    },
+    RemoveSnapshotRef {
+        ref_name: String,
     },
     RemoveSnapshots {
         snapshot_ids: BTreeSet<i64>,
@@ -112,7 +116,7 @@ impl Update {
                 }
             }
             Self::AddSchema { schema, last_column_id } => {
-                push(&mut table["schemas"], json!(schema));
+                push(&mut table["schemas"], crate::schema_json(schema));
                 table["last-column-id"] = json!(last_column_id);
             }
             Self::SetCurrentSchema { schema_id } => {
@@ -155,6 +159,7 @@ impl Update {
                     push(&mut table["snapshot-log"], entry);
                 }
             }
+            Self::RemoveSnapshotRef { ref_name } => _ = table["refs"].as_object_mut().map(|it| it.remove(ref_name)),
             Self::RemoveSnapshots { snapshot_ids } => remove_snapshots(table, snapshot_ids),
             Self::SetTime { timestamp_ms } => table["last-updated-ms"] = json!(timestamp_ms),
         }

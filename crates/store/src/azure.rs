@@ -1,7 +1,6 @@
 //! Azure Blob Storage, with or without Data Lake's folders.
 
 use std::fmt;
-use std::sync::Arc;
 
 use async_trait::async_trait;
 use futures::stream::BoxStream;
@@ -9,19 +8,23 @@ use object_store::azure::{AzureConfigKey, AzureCredential, MicrosoftAzure, Micro
 use object_store::path::Path;
 use object_store::{
     CopyOptions, Error, GetOptions, GetRange, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
-    PutMultipartOptions, PutOptions, PutPayload, PutResult, Result, StaticCredentialProvider,
+    PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
 
 use crate::transport::{Transport, is_plain_http};
-use crate::vended::Properties;
+use crate::vended::{Credentials, Properties};
 
-pub fn connect(account: &str, container: &str, transport: Transport, vended: &Properties) -> Result<Azure> {
+fn credential(vended: &Properties, account: &str) -> Result<Option<AzureCredential>> {
+    let hosts = ["", ".dfs.core.windows.net", ".blob.core.windows.net"];
+    let token = hosts.iter().find_map(|host| vended.get(&format!("adls.sas-token.{account}{host}")));
+    token.map(|token| split_sas(token).map(AzureCredential::SASToken)).transpose()
+}
+
+pub fn connect(account: &str, container: &str, transport: Transport, vended: Credentials) -> Result<Azure> {
     let builder = MicrosoftAzureBuilder::from_env().with_account(account).with_container_name(container);
     let mut builder = builder.with_retry(transport.retry()).with_http_connector(transport);
-    let hosts = ["", ".dfs.core.windows.net", ".blob.core.windows.net"];
-    if let Some(token) = hosts.iter().find_map(|host| vended.get(&format!("adls.sas-token.{account}{host}"))) {
-        let credential = AzureCredential::SASToken(split_sas(token)?);
-        builder = builder.with_credentials(Arc::new(StaticCredentialProvider::new(credential)));
+    if let Some(provider) = vended.provider(account, credential)? {
+        builder = builder.with_credentials(provider);
     }
     if is_plain_http(builder.get_config_value(&AzureConfigKey::Endpoint)) {
         builder = builder.with_allow_http(true);

@@ -38,7 +38,7 @@ pub use sequence::SequenceNumbers;
 pub use shared_key::shared_key;
 pub use transport::Transport;
 pub use unfinished::UnfinishedUploads;
-pub use vended::Properties;
+pub use vended::{Credentials, Properties, Renewal};
 
 /// How long a request is retried while S3 is throttling or down. It outlasts a restart of the service.
 pub const RETRY_FOR: Duration = Duration::from_secs(15);
@@ -81,11 +81,12 @@ pub fn open(url: &str) -> Result<Arc<dyn ObjectStore>, OpenError> {
 }
 
 /// Opens a whole bucket or the whole file system, for tables, whose files are named by full addresses.
-pub fn open_volume(
+pub fn open_volume<'a>(
     volume: &Volume,
     transport: Transport,
-    vended: &Properties,
+    vended: impl Into<Credentials<'a>>,
 ) -> Result<Arc<dyn ObjectStore>, OpenError> {
+    let vended = vended.into();
     Ok(match volume {
         Volume::S3(bucket) => Arc::new(Counted(ExactKeys(s3::connect(bucket, transport, vended)?))),
         Volume::Gcs(bucket) => Arc::new(Counted(ExactKeys(gcs::connect(bucket, transport, vended)?))),

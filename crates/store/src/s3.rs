@@ -6,7 +6,7 @@ use object_store::StaticCredentialProvider;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, AwsCredential};
 
 use crate::transport::{Transport, is_plain_http};
-use crate::vended::Properties;
+use crate::vended::{Credentials, Properties};
 
 /// Whether `AWS_SKIP_SIGNATURE` is set, in any of the library's spellings of true.
 pub fn is_unsigned() -> bool {
@@ -14,15 +14,24 @@ pub fn is_unsigned() -> bool {
     value.is_some_and(|value| ["1", "true", "on", "yes", "y"].iter().any(|yes| value.eq_ignore_ascii_case(yes)))
 }
 
-pub fn connect(bucket: &str, transport: Transport, vended: &Properties) -> object_store::Result<AmazonS3> {
+fn credential(vended: &Properties) -> Option<AwsCredential> {
+    let [key_id, secret_key, token] = ["s3.access-key-id", "s3.secret-access-key", "s3.session-token"]
+        .map(|name| vended.get(name).map(str::to_owned));
+    Some(AwsCredential { key_id: key_id?, secret_key: secret_key?, token })
+}
+
+pub fn connect<'a>(
+    bucket: &str,
+    transport: Transport,
+    vended: impl Into<Credentials<'a>>,
+) -> object_store::Result<AmazonS3> {
+    let credentials @ Credentials { first: vended, .. } = vended.into();
     let mut builder = AmazonS3Builder::from_env()
         .with_bucket_name(bucket)
         .with_retry(transport.retry())
         .with_http_connector(transport);
-    if let Some((key_id, secret_key)) = vended.get("s3.access-key-id").zip(vended.get("s3.secret-access-key")) {
-        let token = vended.get("s3.session-token").map(str::to_owned);
-        let credential = AwsCredential { key_id: key_id.to_owned(), secret_key: secret_key.to_owned(), token };
-        builder = builder.with_credentials(Arc::new(StaticCredentialProvider::new(credential)));
+    if let Some(provider) = credentials.provider("", |vended, _| Ok(credential(vended)))? {
+        builder = builder.with_credentials(provider);
     } else if is_unsigned() {
         // To make a URL, the library looks for credentials even so, and in the end asks the cloud's metadata service.
         let nobody = AwsCredential { key_id: String::new(), secret_key: String::new(), token: None };

@@ -24,6 +24,7 @@ use tokio::time::Instant;
 use crate::error::{Result, from_listing, from_store, internal, overwritten, unsupported};
 use crate::hedge::Hedge;
 use crate::pace::{PERIOD, Pace};
+use crate::renewing::Renewing;
 use crate::shared_looks::SharedLooks;
 use crate::throttle::Throttle;
 use crate::vended::{Leases, Vendor};
@@ -88,10 +89,10 @@ impl Storage {
         Self { leases: Some(Leases::new(vendor, self.retry_for)), ..self }
     }
 
-    /// Of the whole volume that the address is on. If that has a grant, the client is good only for the next few requests.
+    /// Of the whole volume that the address is on. If that has a grant, the client renews its credentials.
     pub async fn store(&self, address: &Address) -> Result<Arc<dyn ObjectStore>> {
         match self.grant_of(address)? {
-            Some((leases, grant)) => leases.store(&*leases.current(grant).await?, address),
+            Some((leases, grant)) => Ok(Arc::new(Renewing::new(leases, grant, address).await?)),
             None => self.own_store(address),
         }
     }
@@ -304,14 +305,10 @@ impl Storage {
         let response = match self.grant_of(file)? {
             None => self.send(&*self.own_store(file)?, file, &options, is_busy).await,
             Some((leases, grant)) => {
-                let lease = leases.current(grant).await?;
-                match self.send(&*leases.store(&lease, file)?, file, &options, &is_busy).await {
-                    Err(error) if may_have_expired(&error) => {
-                        let lease = leases.replace(grant, Some(&lease), true).await?;
-                        self.send(&*leases.store(&lease, file)?, file, &options, &is_busy).await
-                    }
-                    response => response,
-                }
+                let (options, is_busy) = (&options, &is_busy);
+                let send =
+                    |store: Arc<dyn ObjectStore>| async move { self.send(&*store, file, options, is_busy).await };
+                leases.send(grant, file, send).await?
             }
         };
         let response = response.map_err(|error| from_store(file, error))?;
@@ -340,12 +337,6 @@ impl Storage {
 fn has_contents(folder: &Address, listing: &ListResult) -> bool {
     let files = listing.objects.iter().filter(|file| file.size > 0).map(|file| &file.location);
     files.chain(&listing.common_prefixes).any(|path| path.prefix_matches(&folder.path))
-}
-
-/// S3 answers an expired token with 400, which the library does not tell apart from other failures.
-fn may_have_expired(error: &object_store::Error) -> bool {
-    use object_store::Error::*;
-    matches!(error, PermissionDenied { .. } | Unauthenticated { .. }) || error.to_string().contains("Token")
 }
 
 /// Some services quote an ETag in a listing and not in a header, or the other way round.

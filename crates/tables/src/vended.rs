@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use holdfast_store::{Address, Properties, Transport, Volume};
+use holdfast_store::{Address, Credentials, Properties, Renewal, Transport, Volume};
 use moka::sync::Cache;
 use object_store::ObjectStore;
 use parking_lot::Mutex;
@@ -57,6 +57,17 @@ impl Lease {
     fn new(Vended { by_prefix, life }: Vended) -> Arc<Self> {
         let now = Instant::now();
         Arc::new(Self { by_prefix, expiry: now + life, renewal: Mutex::new(now + life / 2), stores: Mutex::default() })
+    }
+
+    /// The position of the longest prefix that the address has.
+    fn position_of(&self, address: &Address) -> Option<usize> {
+        let url = address.to_string();
+        let fitting = self.by_prefix.iter().enumerate().filter(|(_, (prefix, _))| url.starts_with(prefix));
+        fitting.max_by_key(|(_, (prefix, _))| prefix.len()).map(|(position, _)| position)
+    }
+
+    pub(crate) fn properties(&self, address: &Address) -> Properties {
+        self.position_of(address).map(|position| self.by_prefix[position].1.clone()).unwrap_or_default()
     }
 
     /// True for one caller in each pause.
@@ -118,21 +129,52 @@ impl Leases {
         Ok(lease)
     }
 
-    pub fn store(&self, lease: &Lease, address: &Address) -> Result<Arc<dyn ObjectStore>> {
-        let url = address.to_string();
-        let fitting = lease.by_prefix.iter().enumerate().filter(|(_, (prefix, _))| url.starts_with(prefix));
-        let best = fitting.max_by_key(|(_, (prefix, _))| prefix.len());
-        let (mut stores, key) = (lease.stores.lock(), (best.map(|(position, _)| position), address.volume.clone()));
+    /// Sends a request, and again with new credentials if the store refuses the present ones. The outer error is the vendor's.
+    pub async fn send<T, F: Future<Output = object_store::Result<T>>>(
+        &self,
+        grant: &Arc<str>,
+        address: &Address,
+        request: impl Fn(Arc<dyn ObjectStore>) -> F,
+    ) -> Result<object_store::Result<T>> {
+        let lease = self.current(grant).await?;
+        match request(self.store(&lease, address)?).await {
+            Err(error) if may_have_expired(&error) => {}
+            response => return Ok(response),
+        }
+        let lease = self.replace(grant, Some(&lease), true).await?;
+        Ok(request(self.store(&lease, address)?).await)
+    }
+
+    fn store(&self, lease: &Lease, address: &Address) -> Result<Arc<dyn ObjectStore>> {
+        let (mut stores, key) = (lease.stores.lock(), (lease.position_of(address), address.volume.clone()));
         if let Some(store) = stores.get(&key) {
             return Ok(store.clone());
         }
-        let properties = best.map(|(_, (_, properties))| properties.clone()).unwrap_or_default();
-        // The library's complaint might quote them.
-        let store = holdfast_store::open_volume(&address.volume, self.transport.clone(), &properties)
-            .map_err(|_| internal(format!("the catalog's credentials for {address} are malformed")))?;
+        let store = self.open(lease, address, None)?;
         stores.insert(key, store.clone());
         Ok(store)
     }
+
+    pub(crate) fn open(
+        &self,
+        lease: &Lease,
+        address: &Address,
+        renewal: Option<&Arc<dyn Renewal>>,
+    ) -> Result<Arc<dyn ObjectStore>> {
+        let credentials = Credentials { first: &lease.properties(address), renewal };
+        // The library's complaint might quote them.
+        holdfast_store::open_volume(&address.volume, self.transport.clone(), credentials)
+            .map_err(|_| internal(format!("the catalog's credentials for {address} are malformed")))
+    }
+}
+
+/// S3 answers an expired token with 400, which the library does not tell apart from other failures. Nor does it tell a
+/// refused listing or batch of deletions.
+pub(crate) fn may_have_expired(error: &object_store::Error) -> bool {
+    use object_store::Error::*;
+    let text = error.to_string();
+    matches!(error, PermissionDenied { .. } | Unauthenticated { .. })
+        || ["Token", "401 Unauthorized", "403 Forbidden"].iter().any(|sign| text.contains(sign))
 }
 
 #[cfg(test)]

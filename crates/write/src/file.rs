@@ -166,7 +166,6 @@ impl Files {
         Ok(File { parquet, object: self.begin_object(keys::data_file).await? })
     }
 
-    /// Each file asks for its own client, since vended credentials expire.
     pub async fn begin_object(&mut self, name: fn(AttemptId, u32) -> String) -> Result<Object> {
         let Destination { spec, storage, access, attempt, .. } = &self.destination;
         let name = name(*attempt, self.next_number);

@@ -15,7 +15,7 @@ mod values;
 
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::array::{Array, RecordBatch, RecordBatchOptions, make_array};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, FieldRef, SchemaRef};
 use datafusion::common::Result;
@@ -25,6 +25,7 @@ use holdfast_plan::write::{WriteSpec, WrittenFile};
 use holdfast_protocol::{AttemptId, ErrorCode, QueryError};
 use holdfast_shuffle::StoreAccess;
 use holdfast_tables::error::external;
+use holdfast_tables::only_values::only_values;
 use holdfast_tables::storage::Storage;
 
 use self::deletes::Deletions;
@@ -93,8 +94,15 @@ fn as_stored(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
             // These are Trino's words, which tools look for.
             return Err(violation(format!("NULL value not allowed for NOT NULL column: {name}")));
         }
-        let stored = cast_with_options(column, &without_fixed(field.data_type()), &strictly)
-            .and_then(|column| cast_with_options(&column, field.data_type(), &strictly));
+        let cast = |column: &dyn Array| {
+            cast_with_options(column, &without_fixed(field.data_type()), &strictly)
+                .and_then(|column| cast_with_options(&column, field.data_type(), &strictly))
+        };
+        let stored = match cast(column) {
+            // What does not fit may belong to no row.
+            Err(_) => cast(&make_array(only_values(&column.to_data())?)),
+            stored => stored,
+        };
         columns.push(stored.map_err(|error| violation(format!("column '{name}' cannot hold a value: {error}")))?);
     }
     let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));

@@ -32,7 +32,8 @@ pub async fn write(mut deletes: FileDeletes, files: &mut Files) -> Result<()> {
     let footer = json!({"blobs": [described], "properties": {"created-by": "holdfast"}}).to_string();
     let length = (footer.len() as u32).to_le_bytes();
     let file = [FILE_MAGIC, &blob, FILE_MAGIC, footer.as_bytes(), &length, &FLAGS, FILE_MAGIC].concat();
-    let (mut object, bytes) = (files.begin_object(keys::puffin_file).await?, file.len() as u64);
+    let name = if files.destination.spec.takes_only_parquet_names { keys::data_file } else { keys::puffin_file };
+    let (mut object, bytes) = (files.begin_object(name).await?, file.len() as u64);
     object.send(file).await?;
     let form = DeleteForm::Vector(offset..offset + blob.len() as u64);
     files.record([deletes.describe(object.name.clone(), bytes, form)]);

@@ -11,7 +11,7 @@ use itertools::Itertools;
 use object_store::path::Path;
 
 use super::gate::{Garbage, Gate, Queries, Subject, despite_expiry};
-use super::lease::is_marker;
+use super::lease::{is_marker, list_stem};
 use super::{Base, Files, Intent, Leases, Operation, TableWrite, Whereabouts, will_pass};
 use crate::Catalog;
 use crate::iceberg::{TableMetadata, metadata_version, read_metadata};
@@ -148,8 +148,16 @@ impl Catalog {
         let storage = &self.readers.storage;
         let subject = match self.writable(&intent.catalog)?.whereabouts(intent, write, storage).await? {
             Whereabouts::Here(table) if write.was_never_in(intent, &table) => return Ok(Garbage::unpublished(files)),
-            Whereabouts::Here(table) if table.snapshot_by_id(intent.snapshot_id()).is_some() => {
-                let named = write.named_in(storage, &table, intent.snapshot_id()).await?;
+            Whereabouts::Here(ref table) if let Some(snapshot) = table.snapshot_by_id(intent.snapshot_id()) => {
+                // A list of the very owner that ended this log has this log's winners, and no other file of the write.
+                let is_of_this_log =
+                    |owner| snapshot.manifest_list.contains(&format!("{}-", list_stem(snapshot.snapshot_id, owner)));
+                let named = match write.named_in(storage, table, snapshot.snapshot_id).await {
+                    Err(error) if !will_pass(&error) && ended.is_applied && ended.by.is_some_and(is_of_this_log) => {
+                        Default::default()
+                    }
+                    named => named?,
+                };
                 files.retain(|file| file.path.filename().is_some_and(|name| !named.contains(name)));
                 return Ok(Garbage::unpublished(files));
             }

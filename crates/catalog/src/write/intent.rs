@@ -87,6 +87,7 @@ pub(crate) struct TableWrite {
     pub uuid: String,
     pub base: Base,
     /// What the files are written with.
+    #[serde(serialize_with = "holdfast_iceberg::serialize_schema")]
     pub schema: Schema,
     pub spec: PartitionSpec,
     pub folder: String,

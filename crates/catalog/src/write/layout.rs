@@ -96,7 +96,14 @@ impl Layout {
         let size =
             |(name, default): (&str, u64)| properties.get(name).and_then(|it| it.parse().ok()).unwrap_or(default);
         let data = properties.get("write.data.path").cloned().unwrap_or_else(|| format!("{}/data", table.location()));
-        let lineage = &lineage_fields().map(Arc::new)[..lineage_columns];
+        // Readers find these by their ids, and some refuse a file that has one name twice.
+        let with_free_name = |mut field: spec::NestedField| {
+            while fields.iter().any(|column| column.name.eq_ignore_ascii_case(&field.name)) {
+                field.name.push('_');
+            }
+            Arc::new(field)
+        };
+        let lineage = &lineage_fields().map(with_free_name)[..lineage_columns];
         let stored: Vec<_> = fields.iter().chain(lineage).map(|field| to_file_field(field)).try_collect()?;
         let partitioning: Vec<_> = partition_fields.iter().map(partition).try_collect()?;
         let spec = WriteSpec {
@@ -112,6 +119,7 @@ impl Layout {
             metrics: metrics::of(table),
             target: None,
             has_text_as_bytes: rows != Rows::New,
+            takes_only_parquet_names: false,
             splits_in_partitions: Vec::new(),
         };
         Ok(Self { columns: fields.iter().map(column).try_collect()?, partitioning, has_row_ids, spec })

@@ -128,7 +128,7 @@ impl Format {
     fn manifest(&self, path: String, files: &[&WrittenFile]) -> Result<(ManifestFile, Bytes)> {
         let mut properties = vec![
             ("format-version", (self.version as u8).to_string()),
-            ("schema", json!(*self.schema).to_string()),
+            ("schema", holdfast_iceberg::schema_json(&self.schema).to_string()),
             ("schema-id", self.schema.schema_id().to_string()),
             ("partition-spec", json!(self.spec.fields()).to_string()),
             ("partition-spec-id", self.spec.spec_id().to_string()),

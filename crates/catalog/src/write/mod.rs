@@ -59,12 +59,11 @@ pub use self::intent::{Intent, Kind};
 pub use self::layout::{Layout, StoredColumn};
 pub(crate) use self::lease::{Lease, Leases};
 pub use self::plan::{IfExists, Plan, Request};
-pub(crate) use self::properties::DELETES_OLD_METADATA;
 pub use self::rows::{RowSource, TableRead};
 pub(crate) use self::table::{TableCommitter, latest_writes};
 pub(crate) use self::traces::Whereabouts;
 use crate::Catalog;
-use crate::iceberg::TableMetadata;
+use crate::iceberg::{TableMetadata, Update};
 use crate::view::ViewMetadata;
 
 /// Keeps the highest position that each catalog is known to have had, apart from the catalog.
@@ -125,6 +124,11 @@ pub(crate) trait Writable: Send + Sync {
         None
     }
 
+    /// Whether its storage refuses a file named `*.puffin` among a table's data.
+    async fn takes_only_parquet_names(&self) -> Result<bool> {
+        Ok(false)
+    }
+
     /// False if it has no way to try a write that changes nothing.
     async fn passes_probe(&self) -> bool {
         false
@@ -160,6 +164,12 @@ pub(crate) trait Writable: Send + Sync {
 
     /// `storage` has the credentials that catalogs vend.
     async fn commit(&self, commit: &Commit<'_>, storage: &Storage, gate: Gate<'_>) -> Result<Settled, Unsettled>;
+
+    /// Asks once for updates that leave `main` alone, if the intent's table is still as `table` shows it. Only a look at the
+    /// table tells whether they were made.
+    async fn amend(&self, _intent: &Intent, _table: &TableMetadata, _updates: &[Update]) -> Result<()> {
+        Err(unsupported("this catalog takes no change without a statement"))
+    }
 
     async fn whereabouts(&self, intent: &Intent, write: &TableWrite, storage: &Storage) -> Result<Whereabouts>;
 

@@ -121,6 +121,7 @@ impl Catalog {
             uses_private_names: true,
             logs_requests: true,
         };
+        let changes_rows = matches!(request, Request::ChangeRows { .. });
         let cascades = matches!(request, Request::DropSchema { cascades: true, .. });
         let mut planner = Planner { metastore, plan: Plan { intent, layout: None }, metadata_folder: None };
         let redefined = match (&request, &found) {
@@ -141,6 +142,7 @@ impl Catalog {
             refuse_overlap(&parse_address(&layout.spec.folder)?, store)?;
         }
         if let Some(layout) = &mut planner.plan.layout {
+            layout.spec.takes_only_parquet_names = changes_rows && metastore.takes_only_parquet_names().await?;
             layout.spec.landmark = self.landmark(&planner.plan.intent, planner.metadata_folder).await?;
         }
         Ok(planner.plan)

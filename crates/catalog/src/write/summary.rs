@@ -12,6 +12,7 @@ use crate::iceberg::{ManifestList, Snapshot};
 
 /// The count of a statement that deletes or updates, which Iceberg's own figures do not give.
 pub const CHANGED_ROWS: &str = "holdfast.changed-rows";
+pub const QUERY_ID: &str = "holdfast.query-id";
 
 /// Each total, with the word that Iceberg has for taking from it.
 const TOTALS: [(&str, &str); 4] = [
@@ -98,7 +99,7 @@ impl Summary {
         let mut properties = BTreeMap::from([
             ("operation".to_owned(), self.operation(parent, listed).to_owned()),
             ("engine-name".to_owned(), "holdfast".to_owned()),
-            ("holdfast.query-id".to_owned(), query.to_string()),
+            (QUERY_ID.to_owned(), query.to_string()),
         ]);
         let counts = self.0.iter().map(|(name, count)| (*name, *count)).chain(ManifestList::totals(listed));
         properties.extend(counts.map(|(name, count)| (name.to_owned(), count.to_string())));

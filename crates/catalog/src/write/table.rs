@@ -17,9 +17,9 @@ use super::alter::ALTERED;
 use super::gate::FileId;
 use super::lease::{Lease, list_stem};
 use super::merging::{Merger, Merging};
-use super::removal::Remover;
+use super::removal::{Remover, may_show_deleted_rows};
 use super::rows::RowCommitter;
-use super::summary::Summary;
+use super::summary::{QUERY_ID, Summary};
 use super::traces::TOKENS;
 use super::upkeep::{Compactor, Upkeep};
 use super::{Base, Commit, Files, Intent, TableWrite, manifest_list, manifests};
@@ -68,6 +68,9 @@ pub(crate) struct TableCommitter<'a> {
     storage: Files<'a>,
     commit: &'a Commit<'a>,
     write: &'a TableWrite,
+    snapshot_id: i64,
+    /// Makes the second snapshot of a compaction. See [`Self::erase_deleted_entries`].
+    eraser: Option<Box<Self>>,
     /// With the partition spec and the format that they were written for.
     manifests: Option<((PartitionSpec, FormatVersion), Vec<ManifestFile>)>,
     rows: RowCommitter<'a>,
@@ -84,15 +87,17 @@ pub(crate) struct TableCommitter<'a> {
 
 impl<'a> TableCommitter<'a> {
     pub fn new(storage: &'a Storage, commit: &'a Commit<'a>, write: &'a TableWrite) -> Self {
-        let (rows, remover) = (
-            RowCommitter::new(storage, commit.intent, write),
-            Remover::new(write.files(storage), commit.intent.snapshot_id()),
-        );
+        Self::of_snapshot(storage, commit, write, commit.intent.snapshot_id())
+    }
+
+    fn of_snapshot(storage: &'a Storage, commit: &'a Commit<'a>, write: &'a TableWrite, snapshot_id: i64) -> Self {
         Self {
-            rows,
+            snapshot_id,
+            eraser: None,
+            rows: RowCommitter::new(storage, commit.intent, write),
             compactor: None,
-            remover,
-            merger: Merger::new(write.files(storage), commit.intent.snapshot_id()),
+            remover: Remover::new(write.files(storage), snapshot_id),
+            merger: Merger::new(write.files(storage), snapshot_id),
             named_by: HashMap::new(),
             storage: write.files(storage),
             commit,
@@ -104,7 +109,7 @@ impl<'a> TableCommitter<'a> {
     }
 
     pub fn snapshot_id(&self) -> i64 {
-        self.commit.intent.snapshot_id()
+        self.snapshot_id
     }
 
     /// Writes the manifests that the updates name. `current` is the table that the write means, or the staged one.
@@ -139,9 +144,38 @@ impl<'a> TableCommitter<'a> {
         if self.write.base.only_rearranges() {
             snapshot.summary.insert("operation".to_owned(), "replace".to_owned());
         }
+        let compacted = self.compactor.is_some().then(|| listed.clone());
         updates.extend(advance_main(current, self.store(&shaped, snapshot, listed, &files).await?));
+        if let Some(listed) = compacted {
+            let table = Arc::new(current.updated(&updates, None)?);
+            updates.extend(Box::pin(self.erase_deleted_entries(table, listed)).await?.into_iter().flatten());
+        }
         updates.push(receipt);
         Ok(updates)
+    }
+
+    /// A compaction must list the files that it removes, with their partitions, since other engines find conflicts by them.
+    /// If those may be values of deleted rows, a second snapshot leaves them out, so that an expiry can erase the first.
+    async fn erase_deleted_entries(
+        &mut self,
+        table: Arc<TableMetadata>,
+        listed: Vec<ManifestFile>,
+    ) -> Result<Option<[Update; 2]>> {
+        if !listed.iter().any(|it| may_show_deleted_rows(&table, it)) {
+            return Ok(None);
+        }
+        let Self { storage, commit, write, snapshot_id, .. } = *self;
+        let new = || Box::new(Self::of_snapshot(storage.storage, commit, write, snapshot_id ^ 1));
+        let (eraser, mut summary) = (self.eraser.get_or_insert_with(new), Summary::default());
+        eraser.remover.erase_deleted_rows();
+        let compacted = storage.snapshot(table.clone(), listed)?;
+        let mut kept = eraser.remover.remove(&compacted, &|_| false, &|_| false, &mut summary).await?;
+        let parent = table.current_snapshot().map(Arc::as_ref);
+        let mut snapshot = eraser.compose(&table, parent, Counters::of(&table), &mut kept, &summary);
+        snapshot.summary.insert("operation".to_owned(), "replace".to_owned());
+        // A statement's id shows how often it has taken effect.
+        snapshot.summary.remove(QUERY_ID);
+        Ok(Some(advance_main(&table, eraser.store(&table, snapshot, kept, &[]).await?)))
     }
 
     /// Writes the manifests of an append while it reads those that the table has, and returns both.
@@ -311,11 +345,15 @@ impl<'a> TableCommitter<'a> {
 
     /// Forgets all the lists and manifests that the rounds have written, and returns their paths.
     pub(super) fn take_files(&mut self) -> Vec<String> {
-        [std::mem::take(&mut self.lists), self.take_manifests()].concat()
+        let of_eraser = self.eraser.take().map_or_else(Vec::new, |mut it| it.take_files());
+        [std::mem::take(&mut self.lists), self.take_manifests(), of_eraser].concat()
     }
 
     /// For when the table is known to have the write, as `table` shows. Removes what the rounds that lost have made.
     pub async fn tidy_up(mut self, table: &TableMetadata) {
+        if let Some(eraser) = self.eraser.take() {
+            Box::pin(eraser.tidy_up(table)).await;
+        }
         let Some(winner) = table.snapshot_by_id(self.snapshot_id()).map(|it| &it.manifest_list) else { return };
         // A server may spell the path in its own way.
         let winner = self.lists.iter().find(|it| FileId::parse(it) == FileId::parse(winner)).unwrap_or(winner).clone();

@@ -46,7 +46,15 @@ pub fn router() -> Router<Service> {
         .route(&path(calls::CAN_WRITE), call(async |service: Service, name: String| service.can_write(&name).await))
         .route(
             &path(calls::AWAIT_SUBMISSIONS),
-            call(async |service: Service, (): ()| service.being_planned.await_submissions().await),
+            call(async |service: Service, (): ()| service.being_planned.await_submissions(None).await),
+        )
+        .route(
+            &path(calls::AWAIT_SUBMISSIONS_BEFORE),
+            call(async |service: Service, deletion| service.being_planned.await_submissions(Some(deletion)).await),
+        )
+        .route(
+            &path(calls::GAVE_UP_ON),
+            call(async |service: Service, (peer, within)| service.being_planned.unreached.includes(peer, within)),
         )
         .route(&path(calls::INHERITED), call(async |service: Service, peer| service.inherited_for_peer(peer).await))
         .route(&path(calls::RESULT), call(async |service: Service, question| service.result_for_peer(question).await))

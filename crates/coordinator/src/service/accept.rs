@@ -21,7 +21,7 @@ impl QueryService {
         let query = &request.query;
         // A cancel that finds nothing in the ledger must find this instead, for as long as the acceptance is under way.
         let listed = self.being_planned.list(query, Some(&request.user.name));
-        let Planned { record, log, forecasts, room, result_key, .. } = self.plan(request).await?;
+        let Planned { record, log, forecasts, room, result_key, .. } = self.plan_and_hold(request, &listed).await?;
         if let Some(change) = &log.acceptance.change {
             self.leftovers.expect(&self.catalogs, query, change).await?;
         }

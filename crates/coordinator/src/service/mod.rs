@@ -12,6 +12,7 @@ mod from_owner;
 mod in_doubt;
 pub mod inherited;
 mod list;
+mod overtaken;
 mod page_reader;
 mod pages;
 mod plan;

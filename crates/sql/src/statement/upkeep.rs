@@ -36,7 +36,7 @@ impl Execution {
             "expire_snapshots" => {
                 let [age, last] = match_arguments(arguments, ["retention_threshold", "retain_last"])?;
                 let retain_last = constant(last, "a count from 1 on", |text| text.parse().ok().filter(|it| *it > 0))?;
-                Procedure::ExpireSnapshots { retention: retention(age)?, retain_last }
+                Procedure::ExpireSnapshots { retention: retention(age)?, is_default: age.is_none(), retain_last }
             }
             "remove_orphan_files" => {
                 let [age] = match_arguments(arguments, ["retention_threshold"])?;

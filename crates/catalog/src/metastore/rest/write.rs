@@ -8,6 +8,7 @@ use holdfast_protocol::{ErrorCode, Lock, QueryError};
 use holdfast_store::Properties;
 use holdfast_tables::error::{Result, decoding, unsupported};
 use holdfast_tables::storage::Storage;
+use iceberg::spec::MAIN_BRANCH;
 use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -20,12 +21,13 @@ use super::place::{levels_of, route};
 use super::search::Sought;
 use super::vending::{Access, StorageCredential};
 use super::{Identifier, LoadedTable, RestCatalog, is_plain};
-use crate::iceberg::TableMetadata;
+use crate::iceberg::{TableMetadata, Update};
 use crate::view::ViewMetadata;
-use crate::write::gate::{Gate, allows_deletion};
+use crate::write::gate::Gate;
+use crate::write::upkeep::outdated::COLLECTS_METADATA;
 use crate::write::{
-    Base, Commit, DELETES_OLD_METADATA, Ended, Intent, Kind, Operation, Relation, Settled, TableWrite, Unsettled,
-    Whereabouts, Writable, will_pass,
+    Base, Commit, Ended, Intent, Kind, Operation, Relation, Settled, TableWrite, Unsettled, Whereabouts, Writable,
+    will_pass,
 };
 
 #[derive(Deserialize)]
@@ -224,7 +226,7 @@ impl Writable for RestCatalog {
     async fn stage(&self, schema: &str, name: &str, token: &str, draft: TableMetadata) -> Result<TableMetadata> {
         let mut properties = draft.properties();
         properties.insert("format-version".to_owned(), (draft.format_version() as u8).to_string());
-        properties.entry(DELETES_OLD_METADATA.to_owned()).or_insert(allows_deletion(&draft).to_string());
+        properties.insert(COLLECTS_METADATA.to_owned(), true.to_string());
         let request = json!({
             "name": private_name(name, token), "schema": draft.current_schema(), "partition-spec": draft.default_partition_spec(),
             "write-order": draft.default_sort_order(), "properties": properties, "stage-create": true,
@@ -242,6 +244,10 @@ impl Writable for RestCatalog {
         self.vending.is_some().then(|| format!("{}/{schema}/{name}/{FOR_WRITING}{location}", self.client.name()).into())
     }
 
+    async fn takes_only_parquet_names(&self) -> Result<bool> {
+        Ok(self.client.seaweed_bucket().await?.is_some())
+    }
+
     async fn locks(&self, intent: &Intent) -> Result<Vec<Lock>> {
         locks::needed(self, intent).await
     }
@@ -252,6 +258,24 @@ impl Writable for RestCatalog {
 
     async fn commit(&self, commit: &Commit<'_>, storage: &Storage, gate: Gate<'_>) -> Result<Settled, Unsettled> {
         commit::run(self, storage, gate, commit).await
+    }
+
+    async fn amend(&self, intent: &Intent, table: &TableMetadata, updates: &[Update]) -> Result<()> {
+        let (uuid, mut place) = (table.uuid(), self.home_of(intent)?);
+        if self.load_if_meant(Kind::Table, &place, uuid).await?.is_none() {
+            let found = self.search(Sought { uuid, intent, is_last_try: true }, &place).await?;
+            place = found.ok_or_else(|| intent.missing(Kind::Table))?.0;
+        }
+        let is_at = |name: &str, id| json!({"type": "assert-ref-snapshot-id", "ref": name, "snapshot-id": id});
+        let mut requirements =
+            vec![json!({"type": "assert-table-uuid", "uuid": uuid}), is_at(MAIN_BRANCH, table.current_snapshot_id())];
+        for update in updates {
+            if let Update::SetSnapshotRef { ref_name, .. } = update {
+                requirements.push(is_at(ref_name, table.reference(ref_name).map(|it| it.snapshot_id)));
+            }
+        }
+        let body = json!({"requirements": requirements, "updates": updates});
+        self.client.demand(&Request::post(&route(Kind::Table, &place), body)).await.map(drop)
     }
 
     async fn whereabouts(&self, intent: &Intent, write: &TableWrite, storage: &Storage) -> Result<Whereabouts> {

@@ -14,7 +14,6 @@ use super::followers::Followers;
 use super::record::{Edit, Pointer, Receipt, State};
 use crate::iceberg::{TableMetadata, Update};
 use crate::view::ViewMetadata;
-use crate::write::gate::Garbage;
 use crate::write::{
     Base, Commit, Files, Identity, Intent, Kind, Lease, Operation, Relation, Settled, TableCommitter, TableWrite,
     Unsettled, Verdict, append_all, will_pass,
@@ -52,8 +51,6 @@ struct Draft {
 struct DraftFiles {
     /// The manifests and lists of a group, which no other draft shares, and the lease that they hold.
     of_group: Option<(Vec<String>, Lease)>,
-    /// The metadata files that are of no more use once it is committed.
-    outdated: Garbage,
 }
 
 impl<'a> Committer<'a> {
@@ -291,7 +288,6 @@ impl<'a> Committer<'a> {
         let identity = Identity { kind: Kind::Table, uuid: write.uuid.clone(), location: base.location().into() };
         self.warehouse.check_own(&identity)?;
         let next = base.updated(&self.updates(write, &base, files).await?, at)?;
-        files.outdated = Garbage::outdated_metadata(self.files(), &base, &next);
         Ok((identity, json(&next)?))
     }
 
@@ -336,19 +332,12 @@ impl<'a> Committer<'a> {
             Edit::Set { pointer, .. } => pointer.as_ref(),
             _ => None,
         });
-        let (storage, mut garbage, mut outdated) = (self.files(), Vec::new(), Garbage::default());
-        for Draft { pointer, files, .. } in &mut self.drafts {
-            if Some(&*pointer) == winner {
-                outdated = std::mem::take(&mut files.outdated);
-            } else {
-                garbage.push(&pointer.metadata);
-                garbage.extend(files.of_group.iter().flat_map(|(written, _)| written));
-            }
+        let (storage, mut garbage) = (self.files(), Vec::new());
+        for Draft { pointer, files, .. } in self.drafts.iter().filter(|draft| Some(&draft.pointer) != winner) {
+            garbage.push(&pointer.metadata);
+            garbage.extend(files.of_group.iter().flat_map(|(written, _)| written));
         }
-        let removals = join_all(Vec::from_iter(garbage.into_iter().map(|file| storage.remove(file))));
-        if let Err(error) = tokio::join!(outdated.delete(storage.storage), removals).0 {
-            tracing::debug!(%error, "could not remove outdated metadata");
-        }
+        join_all(Vec::from_iter(garbage.into_iter().map(|file| storage.remove(file)))).await;
         if self.drafts.iter().all(|draft| Some(&draft.pointer) == winner) {
             return;
         }

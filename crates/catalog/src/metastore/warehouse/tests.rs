@@ -202,7 +202,7 @@ async fn an_append_that_conflicts_fails_no_other_of_its_group() {
 }
 
 #[tokio::test]
-async fn metadata_files_are_deleted_as_they_leave_the_log_unless_the_table_keeps_them() {
+async fn outdated_metadata_files_are_collected_once_they_are_old_unless_the_table_keeps_them() {
     for (deletes, files) in [(None, 4), (Some("false"), 10)] {
         let (_folder, catalog) = with_tables(&["t"]).await;
         let properties = [("max_previous_versions", Some("3")), ("delete_after_commit_enabled", deletes)];
@@ -213,7 +213,32 @@ async fn metadata_files_are_deleted_as_they_leave_the_log_unless_the_table_keeps
         for _ in 0..8 {
             run(&catalog, "t", Request::Insert).await;
         }
-        assert_eq!(count_files(&*table(&catalog).await, ".json"), files);
+        let write = plan(&catalog, "t", Request::Insert).await;
+        for (hours, left) in [(1, 10), (0, files)] {
+            let (_, intent) = write.metadata_collection(std::time::Duration::from_hours(hours)).unwrap();
+            assert_eq!(catalog.collect_metadata(&intent, &NoQueries).await, Ok(left > files));
+            assert_eq!(count_files(&*table(&catalog).await, ".json"), left);
+        }
+    }
+}
+
+#[tokio::test]
+async fn young_metadata_files_that_take_too_much_room_are_thinned_and_the_rest_is_found_later() {
+    use crate::write::upkeep::outdated::Outdated;
+    let (_folder, catalog) = with_tables(&["t"]).await;
+    let properties = [("max_previous_versions".into(), Some(crate::Property::Text("3".into())))];
+    let alteration = crate::Alteration::SetProperties(properties.into());
+    run(&catalog, "t", Request::Alter { kind: None, if_exists: false, alteration }).await;
+    for _ in 0..11 {
+        run(&catalog, "t", Request::Insert).await;
+    }
+    let (table, files) =
+        (table(&catalog).await, crate::write::Files { storage: &catalog.readers.storage, grant: None });
+    for (hours, expected) in [(1, vec![1, 2, 4, 5, 7, 8]), (0, vec![0, 3, 6])] {
+        let due = Outdated::find(files, &table, std::time::Duration::from_hours(hours), 0).await.unwrap().due;
+        let versions = due.iter().filter_map(|file| crate::iceberg::metadata_version(file.path.filename()?));
+        assert_eq!(Vec::from_iter(versions), expected);
+        crate::write::gate::Garbage::unpublished(due).delete(files.storage).await.unwrap();
     }
 }
 

@@ -37,7 +37,8 @@ pub fn updates(
     if table.current_schema().field_id_to_fields().values().any(|it| matches!(*it.field_type, Type::Variant(_))) {
         return Err(unsupported("changing the columns of a table that has one of an unknown type is not supported"));
     }
-    let (mut edited, mut editor) = (json!(**table.current_schema()), Editor { path, last_id: table.last_column_id() });
+    let (mut edited, mut editor) =
+        (holdfast_iceberg::schema_json(table.current_schema()), Editor { path, last_id: table.last_column_id() });
     if let Some(forestalled) = editor.edit(&mut edited, change)? {
         return if is_lenient { Ok(Vec::new()) } else { Err(forestalled) };
     }

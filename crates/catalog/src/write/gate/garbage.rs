@@ -11,10 +11,6 @@ use holdfast_tables::error::{Result, from_store};
 use holdfast_tables::storage::Storage;
 use itertools::Itertools;
 
-use super::allows_deletion;
-use crate::iceberg::TableMetadata;
-use crate::write::{DELETES_OLD_METADATA, Files};
-
 /// Files that nobody needs.
 #[must_use]
 #[derive(Default)]
@@ -35,15 +31,6 @@ impl Garbage {
     /// probes, and the files of attempts and commits that lost.
     pub fn unpublished(files: impl IntoIterator<Item = Address>) -> Self {
         Self(files.into_iter().collect())
-    }
-
-    /// The metadata files that leave a table's log as it goes from `base` to `next`, unless the table keeps them. They are
-    /// garbage once `next` is committed. No other table is asked, as that would hold up every commit: see docs/upkeep.md.
-    pub fn outdated_metadata(files: Files, base: &TableMetadata, next: &TableMetadata) -> Self {
-        let deletes = allows_deletion(next)
-            && next.property(DELETES_OLD_METADATA).is_none_or(|it| it.eq_ignore_ascii_case("true"));
-        let left = base.metadata_log().iter().take_while(|entry| deletes && !next.metadata_log().contains(entry));
-        Self(left.filter_map(|entry| files.address(&entry.metadata_file).ok()).collect())
     }
 
     /// Returns their number. A file that cannot be deleted fails it, but does not keep the others.

@@ -21,7 +21,7 @@ mod reachable;
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use holdfast_commit::is_private;
@@ -31,8 +31,8 @@ use holdfast_tables::error::Result;
 
 pub(crate) use self::file_id::FileId;
 pub(crate) use self::garbage::{Garbage, Purge};
-use self::neighbours::Claim;
 pub(crate) use self::neighbours::Neighbours;
+use self::neighbours::{Claim, unchecked};
 use self::reachable::{Reachable, named_by_metadata};
 pub(crate) use self::reachable::{despite_expiry, lists_of};
 use super::{Files, Intent, manifests};
@@ -41,6 +41,11 @@ use crate::iceberg::TableMetadata;
 /// The properties by which a table keeps files outside its location.
 const PATH_PROPERTIES: [&str; 4] =
     ["write.data.path", "write.metadata.path", "write.object-storage.path", "write.folder-storage.path"];
+
+/// By how much the clocks of other engines and of the storage may differ.
+const CLOCK_SLACK_MS: i64 = 24 * 3_600_000;
+/// Of a check of all other tables.
+const SLOW_PASS: Duration = Duration::from_secs(3);
 
 /// The cluster's queries that have not ended.
 #[async_trait]
@@ -104,6 +109,12 @@ fn folders_of(location: &str, table: Option<&TableMetadata>) -> Vec<String> {
     own.into_iter().chain(PATH_PROPERTIES.iter().filter_map(|name| table?.property(name)).map(str::to_owned)).collect()
 }
 
+/// The times of the commits that a table's metadata still shows.
+fn times_of(table: &TableMetadata) -> impl Iterator<Item = i64> {
+    let of_versions = table.metadata_log().iter().map(|it| it.timestamp_ms).chain([table.last_updated_ms()]);
+    table.snapshots().map(|it| it.timestamp_ms).chain(of_versions)
+}
+
 /// `gc.enabled = false` is Iceberg's way to say that a table shares its files, as one that Spark's `snapshot` has made does.
 pub(crate) fn allows_deletion(table: &TableMetadata) -> bool {
     table.property("gc.enabled").is_none_or(|it| it.eq_ignore_ascii_case("true"))
@@ -139,8 +150,9 @@ impl Subject {
 
 impl Gate<'_> {
     /// Fails if a survey would, for a table that cannot be checked. A statement asks this before it changes anything.
-    pub async fn check_neighbours(self) -> Result<()> {
-        self.neighbours.claims(&Reachable::new(Vec::new())).await.map(drop)
+    pub async fn check_neighbours(self, files: Files<'_>, table: Arc<TableMetadata>) -> Result<()> {
+        let claims = self.neighbours.claims(&Reachable::new(Vec::new())).await?;
+        Survey { claims, ..Survey::new(files, Subject::Live(table), InUse::default()) }.settle_doubts().await
     }
 
     /// Candidates must exist before the call. It looks for live queries first and runs `load` then, so a write that has
@@ -154,11 +166,7 @@ impl Gate<'_> {
         load: impl Future<Output = Result<Subject>>,
     ) -> Result<Survey<'a>> {
         let in_use = self.queries.in_use(intent).await?;
-        let subject = load.await?;
-        let folders = folders_of(subject.location(), subject.metadata().map(Arc::as_ref));
-        let folders = Vec::from_iter(folders.iter().filter_map(|folder| files.address(folder).ok()));
-        let reachable = Reachable::new(folders.iter().map(FileId::of).collect());
-        let mut survey = Survey { files, subject, folders, in_use, claims: Vec::new(), reachable };
+        let mut survey = Survey::new(files, load.await?, in_use);
         if !survey.allows_deletion() {
             return Ok(survey);
         }
@@ -174,14 +182,67 @@ impl Gate<'_> {
                 return Err(QueryError::new(ErrorCode::CatalogUnavailable, format!("a query still reads '{intent}'")));
             }
         }
+        self.ask_neighbours(&mut survey).await?;
+        Ok(survey)
+    }
+
+    /// Those of a live table's earlier metadata files that nobody needs. No query reads one, and no manifest names one.
+    pub async fn sift_metadata(
+        self,
+        files: Files<'_>,
+        table: Arc<TableMetadata>,
+        candidates: Vec<Address>,
+    ) -> Result<Garbage> {
+        let mut survey = Survey::new(files, Subject::Live(table.clone()), InUse::default());
+        survey.reachable.is_of_metadata = true;
+        survey.reachable.add_metadata(&table);
+        self.ask_neighbours(&mut survey).await?;
+        Ok(survey.sift(candidates).await)
+    }
+
+    /// A table may import files after it was checked. So a slow pass is followed by another, which finds most manifests known.
+    async fn ask_neighbours(self, survey: &mut Survey<'_>) -> Result<()> {
+        let began = Instant::now();
         survey.claims = self.neighbours.claims(&survey.reachable).await?;
+        if began.elapsed() > SLOW_PASS {
+            survey.claims.extend(self.neighbours.claims(&survey.reachable).await?);
+        }
         survey.claims.retain(|claim| !survey.subject.is_hidden_as(claim));
         survey.claims.iter().for_each(|claim| survey.reachable.add_hashes(&claim.files));
-        Ok(survey)
+        survey.settle_doubts().await
     }
 }
 
-impl Survey<'_> {
+impl<'a> Survey<'a> {
+    fn new(files: Files<'a>, subject: Subject, in_use: InUse) -> Self {
+        let folders = folders_of(subject.location(), subject.metadata().map(Arc::as_ref));
+        let folders = Vec::from_iter(folders.iter().filter_map(|folder| files.address(folder).ok()));
+        let reachable = Reachable::new(folders.iter().map(FileId::of).collect());
+        Self { files, subject, folders, in_use, claims: Vec::new(), reachable }
+    }
+
+    /// Fails for a table that cannot be read, unless its last change came before this table's history and before all its files.
+    async fn settle_doubts(&self) -> Result<()> {
+        let doubts = self.claims.iter().filter_map(|claim| Some((claim, claim.doubt.as_ref()?)));
+        let is_related = |claim: &Claim| !claim.folders.is_empty() || !claim.files.is_empty();
+        let Some((claim, doubt)) = doubts.max_by_key(|(claim, it)| (is_related(claim), it.written_ms)) else {
+            return Ok(());
+        };
+        let is_later = |ms: i64| ms.saturating_sub(doubt.written_ms) > CLOCK_SLACK_MS;
+        let mut is_settled = !is_related(claim) && self.table().is_some_and(|table| times_of(table).all(is_later));
+        for folder in &self.folders {
+            is_settled = is_settled
+                && self
+                    .files
+                    .storage
+                    .descendants(folder)
+                    .await?
+                    .iter()
+                    .all(|it| is_later(it.last_modified.timestamp_millis()));
+        }
+        is_settled.then_some(()).ok_or_else(|| unchecked(&claim.table.to_string(), doubt.cause.clone()))
+    }
+
     pub fn table(&self) -> Option<&Arc<TableMetadata>> {
         self.subject.metadata()
     }

@@ -16,7 +16,7 @@ use moka::sync::Cache;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::reachable::{Reachable, is_missing, named_by_metadata, read_lists, read_manifests};
-use super::{FileId, folders_of};
+use super::{FileId, folders_of, times_of};
 use crate::TableName;
 use crate::iceberg::{IcebergTable, TableMetadata};
 use crate::metastore::{Definition, Listed, Metastore};
@@ -50,6 +50,13 @@ pub struct Claim {
     pub folders: Vec<FileId>,
     /// Hashes of the [`FileId`]s that it leads to there.
     pub(super) files: HashSet<u64>,
+    pub(super) doubt: Option<Doubt>,
+}
+
+/// Some of a table's metadata cannot be read, so it may lead to any file that there was when it was written.
+pub(super) struct Doubt {
+    pub written_ms: i64,
+    pub cause: QueryError,
 }
 
 impl Claim {
@@ -81,7 +88,7 @@ impl Neighbours {
         self.unshared.iter().any(|prefix| name.strip_prefix(prefix).is_some_and(|rest| rest.starts_with('.')))
     }
 
-    /// The claims on the folders of `known`, apart from what that has followed. It fails if any table cannot be checked.
+    /// The claims on the folders of `known`, apart from what that has followed. It fails if nothing is known of some table.
     pub(super) async fn claims(&self, known: &Reachable) -> Result<Vec<Claim>> {
         let mut claims = Vec::new();
         for (catalog, metastore) in &self.catalogs {
@@ -105,7 +112,7 @@ impl Neighbours {
             let look = |name: TableName| async move { (self.claim_of(metastore, &name, known).await, name) };
             let mut looks = stream::iter(names).map(look).buffer_unordered(TABLES_AT_ONCE).boxed();
             while let Some((claim, name)) = looks.next().await {
-                if is_hidden(&name) && !matches!(claim, Ok(Some(_))) {
+                if is_hidden(&name) && !matches!(claim, Ok(Some(Claim { doubt: None, .. }))) {
                     // It may have been put back.
                     has_moved |= hidden_and_gone.insert(name);
                     continue;
@@ -118,7 +125,9 @@ impl Neighbours {
                     let its_names = names_by_uuid.entry(uuid.clone()).or_default();
                     has_moved |= its_names.insert(name.clone()) && its_names.len() > 1;
                 }
-                claims.extend((!claim.folders.is_empty() || !claim.files.is_empty()).then_some(claim));
+                claims.extend(
+                    (!claim.folders.is_empty() || !claim.files.is_empty() || claim.doubt.is_some()).then_some(claim),
+                );
                 checked.insert(name);
             }
             if !has_moved && listing > 1 {
@@ -149,7 +158,8 @@ impl Neighbours {
 
     /// `None` if no table has that name any more. Files count as missing once the same version has lacked them twice.
     async fn claim_of(&self, metastore: &dyn Metastore, name: &TableName, known: &Reachable) -> Result<Option<Claim>> {
-        let mut claim = Claim { table: name.clone(), uuid: None, folders: Vec::new(), files: HashSet::new() };
+        let mut claim =
+            Claim { table: name.clone(), uuid: None, folders: Vec::new(), files: HashSet::new(), doubt: None };
         let mut last_version = None;
         for _ in 0..MOST_LOADS {
             let is_settled = match metastore.load_listed(&name.schema, &name.table).await? {
@@ -178,14 +188,25 @@ impl Neighbours {
         if is_missing(&read) {
             return Ok(false);
         }
-        let (table, _charge) = read?;
+        let files = Files { storage: &self.storage, grant: pointer.grant.as_ref() };
+        let (table, _charge) = match read {
+            Ok(read) => read,
+            Err(cause) => {
+                let written_at = files.written_at(&pointer.metadata_location).await.map_err(|_| cause.clone())?;
+                claim.doubt = Some(Doubt { written_ms: written_at.timestamp_millis(), cause });
+                return Ok(true);
+            }
+        };
         claim.uuid = Some(table.uuid().to_owned());
         claim.folders = folders_of(table.location(), Some(&table)).iter().map(|it| FileId::parse(it)).collect();
-        let files = Files { storage: &self.storage, grant: pointer.grant.as_ref() };
         let mut walk = Walk { self_contained: &self.self_contained, files, known, claim, is_whole: true };
         let named = named_by_metadata(&table).chain([pointer.metadata_location.as_str()]);
         named.for_each(|path| _ = walk.visit(&FileId::parse(path)));
-        walk.follow_lists(&table).await?;
+        if !known.is_of_metadata
+            && let Err(cause) = walk.follow_lists(&table).await
+        {
+            walk.claim.doubt = Some(Doubt { written_ms: times_of(&table).fold(i64::MIN, i64::max), cause });
+        }
         Ok(walk.is_whole)
     }
 }
@@ -270,7 +291,7 @@ impl Walk<'_> {
     }
 }
 
-fn unchecked(name: &str, error: QueryError) -> QueryError {
+pub(super) fn unchecked(name: &str, error: QueryError) -> QueryError {
     let name = name.replace(char::is_control, ".");
     // The cause may quote paths of a table that the statement's user has no right to read.
     tracing::warn!(%error, name, "cannot tell which files a table has");

@@ -24,6 +24,8 @@ pub struct Reachable {
     hashes: HashSet<u64>,
     /// The paths of the lists and manifests whose files have been added.
     followed: HashSet<String>,
+    /// Whether only metadata files are in question, to which no manifest leads.
+    pub(super) is_of_metadata: bool,
 }
 
 /// A file that a manifest names.
@@ -46,7 +48,7 @@ pub struct Beyond {
 
 impl Reachable {
     pub(super) fn new(folders: Vec<FileId>) -> Self {
-        Self { folders, hashes: HashSet::new(), followed: HashSet::new() }
+        Self { folders, hashes: HashSet::new(), followed: HashSet::new(), is_of_metadata: false }
     }
 
     pub fn contains(&self, file: &FileId) -> bool {

@@ -4,6 +4,7 @@
 //! intent. At the commit, `validate` looks for conflicts with those, and `commit` lists the new deletes.
 
 mod commit;
+mod partition_filter;
 mod reads;
 mod source;
 mod validate;

@@ -1,5 +1,6 @@
 //! A statement's scans of the table that it changes, as its intent records them.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use data_encoding::BASE64;
@@ -9,13 +10,16 @@ use datafusion::execution::TaskContext;
 use datafusion::logical_expr::Expr;
 use datafusion::logical_expr::expr_rewriter::unnormalize_col;
 use holdfast_commit::validation::Read;
-use holdfast_iceberg::{DeleteFiles, Metadata, Scan};
+use holdfast_iceberg::{DeleteFiles, Manifest, Metadata, Scan};
 use holdfast_plan::scan::ScanSpec;
 use holdfast_protocol::{ENGINE_VERSION, codec};
+use holdfast_tables::error::Result;
 use holdfast_tables::prune::Pruner;
 use holdfast_tables::schema::schema_of;
+use iceberg::spec::ManifestFile;
 use serde::{Deserialize, Serialize};
 
+use super::partition_filter::PartitionFilter;
 use crate::table::iceberg_snapshot_of;
 use crate::write::{Base, Intent, Operation};
 
@@ -66,10 +70,36 @@ impl Intent {
 
 impl RecordedRead {
     /// The same scan of another snapshot, without its deletes.
-    pub fn scan(&self, table: &Arc<Metadata>) -> Scan {
+    pub fn scan(&self, table: &Arc<Metadata>) -> RepeatedScan {
         let decoded = self.filter.as_ref().and_then(|filter| filter.decode(table));
-        let (read, pruner) = decoded.unwrap_or_else(|| (Vec::new(), Pruner::new(&schema_of([]), [])));
-        Scan { table: table.clone(), read, pruner, deletes: DeleteFiles::default().into_index(), summary_keys: None }
+        let (read, pruner, partitions) =
+            decoded.unwrap_or_else(|| (Vec::new(), Pruner::new(&schema_of([]), []), PartitionFilter::default()));
+        let scan = Scan {
+            table: table.clone(),
+            read,
+            pruner,
+            deletes: DeleteFiles::default().into_index(),
+            summary_keys: None,
+        };
+        RepeatedScan { scan, partitions }
+    }
+}
+
+pub(super) struct RepeatedScan {
+    pub scan: Scan,
+    partitions: PartitionFilter,
+}
+
+impl RepeatedScan {
+    /// For each of the manifest's files, whether it may hold a passing row.
+    pub fn keep(&self, listed: &ManifestFile, manifest: &Manifest) -> Result<Vec<bool>> {
+        let (spec, mut keep, mut verdicts) =
+            (self.scan.table.spec(listed)?, self.scan.keep(listed, manifest)?, HashMap::new());
+        for (entry, keep) in manifest.entries.iter().zip(&mut keep).filter(|(_, keep)| **keep) {
+            *keep =
+                *verdicts.entry(&entry.partition).or_insert_with(|| self.partitions.may_pass(spec, &entry.partition));
+        }
+        Ok(keep)
     }
 }
 
@@ -90,11 +120,12 @@ impl Filter {
     }
 
     /// The positions of its columns in the table, and a pruner over those.
-    fn decode(&self, table: &Metadata) -> Option<(Vec<usize>, Pruner)> {
+    fn decode(&self, table: &Metadata) -> Option<(Vec<usize>, Pruner, PartitionFilter)> {
         let bytes = BASE64.decode(self.scan.as_bytes()).ok().filter(|_| self.engine_version == ENGINE_VERSION)?;
         let scan: ScanSpec = codec::decode(&bytes).ok()?;
         let read = scan.columns.iter().map(|column| table.columns.iter().position(|it| it.key == column.key));
         let filters = scan.decode_filters(&TaskContext::from(holdfast_functions::session())).ok()?;
-        Some((read.collect::<Option<_>>()?, Pruner::new(&schema_of(scan.columns.iter()), &filters)))
+        let partitions = PartitionFilter::new(scan.columns.to_vec(), &filters);
+        Some((read.collect::<Option<_>>()?, Pruner::new(&schema_of(scan.columns.iter()), &filters), partitions))
     }
 }

@@ -112,7 +112,7 @@ impl<'a> Validator<'a> {
             }
             Conflict::DeletesChanged(read) => {
                 let (scan, deletes) = (change.reads[read].scan(before), difference.delete_index(after)?);
-                let keep = scan.pruner.keep(&before.rows, |column| before.bounds[scan.read[column]].clone());
+                let keep = scan.scan.pruner.keep(&before.rows, |column| before.bounds[scan.scan.read[column]].clone());
                 let kept: HashSet<_> =
                     before.listed.iter().zip(keep).filter(|it| it.1).map(|it| &it.0.manifest_path).collect();
                 let mut manifests = before.manifests(&self.reader, Data, |it| kept.contains(&it.manifest_path));

@@ -14,6 +14,7 @@ use holdfast_tables::error::Result;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use super::gaps::GAP_TAG;
 use crate::iceberg::{ManifestList, Snapshot, TableMetadata, Update};
 use crate::write::gate::{InUse, LiveWrite};
 use crate::write::{Files, Operation};
@@ -29,7 +30,7 @@ pub(crate) struct Expiry {
     pub(super) candidates: Vec<Candidate>,
     /// Each try finds this out anew.
     #[serde(skip)]
-    pub(super) in_use: Arc<InUse>,
+    pub(super) in_use: Option<Arc<InUse>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,7 +44,7 @@ pub(super) struct Candidate {
 impl Expiry {
     /// `None` if no snapshot is old enough.
     pub(super) fn new(table: &TableMetadata, retention: Duration, retain_last: Option<usize>) -> Option<Self> {
-        let mut expiry = Self { retention, retain_last, candidates: Vec::new(), in_use: Arc::default() };
+        let mut expiry = Self { retention, retain_last, candidates: Vec::new(), in_use: None };
         // This clock only proposes, and may be behind the table's last commit. The commit decides by that of the storage.
         let retained = expiry.retained(table, chrono::Utc::now().timestamp_millis().max(table.last_updated_ms()));
         for snapshot in table.snapshots().filter(|it| !retained.contains(&it.snapshot_id)) {
@@ -65,8 +66,9 @@ impl Expiry {
 
     fn unneeded(&self, table: &TableMetadata, now_ms: i64) -> BTreeSet<i64> {
         let mut needed = self.retained(table, now_ms);
-        let of_writes = self.in_use.writes.iter().flat_map(|write| history_of(write, table));
-        needed.extend(with_descendants(table, of_writes.chain(self.in_use.snapshots.iter().copied()).collect()));
+        let in_use = self.in_use.clone().unwrap_or_default();
+        let of_writes = in_use.writes.iter().flat_map(|write| history_of(write, table));
+        needed.extend(with_descendants(table, of_writes.chain(in_use.snapshots.iter().copied()).collect()));
         let candidates = self.candidates.iter().map(|candidate| candidate.id);
         candidates.filter(|id| table.snapshot_by_id(*id).is_some() && !needed.contains(id)).collect()
     }
@@ -83,7 +85,8 @@ impl Expiry {
         retained.extend(with_descendants(table, receipts.filter(is_recent).collect()));
         let default_least = self.retain_last.or_else(|| table.property(LEAST_KEPT)?.parse().ok()).unwrap_or(1);
         let main = table.current_snapshot_id().map(|id| table.main_at(id));
-        for reference in table.references().filter(|(name, _)| !is_private(name)).map(|(_, it)| it).chain(&main) {
+        let of_users = table.references().filter(|(name, _)| !is_private(name) && *name != GAP_TAG);
+        for reference in of_users.map(|(_, it)| it).chain(&main) {
             retained.insert(reference.snapshot_id);
             if reference.is_branch() {
                 let least = reference.limit("min-snapshots-to-keep").map_or(default_least, |it| it as usize);
@@ -97,8 +100,7 @@ impl Expiry {
     }
 }
 
-/// A snapshot that is spared must stay an ancestor of the current one. Before release 1.10, Iceberg's library takes any
-/// other for one that was rolled back. When it expires such a one, it deletes the files that this added, though they are live.
+/// A snapshot that is spared for a short while stays an ancestor of the current one, so that it leaves no [gap](super::gaps).
 fn with_descendants(table: &TableMetadata, mut ids: HashSet<i64>) -> HashSet<i64> {
     let children = table.snapshots().filter_map(|it| Some((it.parent_snapshot_id?, it.snapshot_id))).into_group_map();
     let mut unvisited = Vec::from_iter(ids.iter().copied().filter(|id| table.snapshot_by_id(*id).is_some()));
@@ -164,7 +166,7 @@ mod tests {
 
     fn kept(table: &TableMetadata, retention_ms: u64, retain_last: Option<usize>, in_use: InUse) -> Vec<i64> {
         let expiry = Expiry::new(table, Duration::from_millis(retention_ms), retain_last).unwrap();
-        let removed = Expiry { in_use: in_use.into(), ..expiry }.unneeded(table, 10);
+        let removed = Expiry { in_use: Some(in_use.into()), ..expiry }.unneeded(table, 10);
         (1..=9).filter(|id| !removed.contains(id)).collect()
     }
 

@@ -8,8 +8,12 @@
 //! no snapshot has. Both only propose files to [the gate](super::gate).
 
 mod compaction;
+mod deletion;
 mod expiry;
+mod gaps;
+mod lost_references;
 mod orphans;
+pub(crate) mod outdated;
 mod purge;
 mod rollback;
 mod selection;
@@ -21,6 +25,7 @@ use holdfast_tables::error::{Result, unsupported};
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::compaction::{Compaction, Compactor};
+pub use self::deletion::Deletion;
 use self::expiry::Expiry;
 pub(crate) use self::orphans::OrphanRemoval;
 pub use self::source::CompactionSource;
@@ -31,6 +36,8 @@ use super::{Base, Commit, Files, Intent, Operation, Settled, Unsettled};
 use crate::Catalog;
 use crate::iceberg::{TableMetadata, Update};
 
+const MAX_SNAPSHOT_AGE: &str = "history.expire.max-snapshot-age-ms";
+
 #[derive(Clone, Copy, Debug)]
 pub enum Procedure {
     /// Its intent is complete after [`Plan::choose_files`](super::Plan::choose_files).
@@ -40,6 +47,8 @@ pub enum Procedure {
     OptimizeManifests,
     ExpireSnapshots {
         retention: Duration,
+        /// Whether the statement names no retention, so that a longer one of the table counts.
+        is_default: bool,
         retain_last: Option<usize>,
     },
     RemoveOrphanFiles {
@@ -80,7 +89,9 @@ impl Planner<'_> {
             }
             Procedure::OptimizeManifests if table.current_snapshot().is_none() => return Ok(Operation::Nothing),
             Procedure::OptimizeManifests => (Upkeep::MergeManifests, Rows::None),
-            Procedure::ExpireSnapshots { retention, retain_last } => {
+            Procedure::ExpireSnapshots { retention, is_default, retain_last } => {
+                let of_table = table.property(MAX_SNAPSHOT_AGE).and_then(|ms| ms.parse().ok()).filter(|_| is_default);
+                let retention = retention.max(Duration::from_millis(of_table.unwrap_or(0)));
                 check_owns_files(intent, table)?;
                 let Some(expiry) = Expiry::new(table, retention, retain_last) else { return Ok(Operation::Nothing) };
                 of_history(HistoryChange::Expiry(expiry))
@@ -92,7 +103,7 @@ impl Planner<'_> {
             Procedure::RemoveOrphanFiles { retention } => {
                 check_owns_files(intent, table)?;
                 let grant = self.metastore.grant(&intent.schema, &intent.name, table.location());
-                return Ok(Operation::RemoveOrphans(OrphanRemoval { uuid: table.uuid().into(), grant, retention }));
+                return Ok(Operation::RemoveOrphans(OrphanRemoval::new(table.uuid(), grant, retention)));
             }
         };
         self.write(table, Base::Upkeep(upkeep), rows)
@@ -140,8 +151,11 @@ impl Base {
         let remove = |snapshot_ids| Update::RemoveSnapshots { snapshot_ids };
         Ok(match change {
             HistoryChange::Expiry(expiry) => match expiry.snapshots_to_remove(files, table, now_ms).await? {
-                // Older releases of Apache's server take only one snapshot in each update.
-                ids if is_for_rest => ids.into_iter().map(|id| remove([id].into())).collect(),
+                ids if is_for_rest => {
+                    let tag = gaps::mark_gap(&table.updated(&[remove(ids.clone())], None)?);
+                    // Older releases of Apache's server take only one snapshot in each update.
+                    tag.into_iter().chain(ids.into_iter().map(|id| remove([id].into()))).collect()
+                }
                 ids => vec![time, remove(ids)],
             },
             HistoryChange::Rollback { to } => match rollback::move_main(files, intent, table, *to).await? {

@@ -10,6 +10,7 @@
 //! | It is in a folder that has another table's metadata | That table may be in a catalog that we lack |
 //! | Recent metadata of this table's UUID leads to it | Such a catalog may have the table too, and be ahead |
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,7 +28,7 @@ use crate::iceberg::{TableMetadata, read_metadata_for_a_while};
 use crate::metastore::{Definition, refuse_overlap};
 use crate::write::gate::{FileId, Subject, Survey, despite_expiry, lists_of, snapshot_of_list};
 use crate::write::intent::snapshot_id_of;
-use crate::write::{Commit, Files, Intent, Relation, Settled, Unsettled, Verdict, latest_writes};
+use crate::write::{Commit, Files, Intent, Operation, Relation, Settled, Unsettled, Verdict, latest_writes};
 
 const READS_AT_ONCE: usize = 8;
 /// For a storage whose clock counts whole seconds, and whose servers disagree a little.
@@ -40,6 +41,15 @@ pub(crate) struct OrphanRemoval {
     pub uuid: String,
     pub grant: Option<Arc<str>>,
     pub retention: Duration,
+    /// Those that the table lacks, and whose manifest lists are still there. Each try finds them anew.
+    #[serde(skip)]
+    pub(super) snapshots: HashSet<i64>,
+}
+
+impl OrphanRemoval {
+    pub(super) fn new(uuid: &str, grant: Option<Arc<str>>, retention: Duration) -> Self {
+        Self { uuid: uuid.into(), grant, retention, snapshots: HashSet::new() }
+    }
 }
 
 struct Listed {
@@ -105,10 +115,13 @@ impl Catalog {
         let folder = |name| files.address(&format!("{}/{name}", before.location()));
         let folders = [folder("data")?, folder("metadata")?];
         let listed = self.list_own(&folders, files.now_ms(&before).await?).await?;
-        let mut table = before;
+        let of_lists = listed.iter().filter_map(|file| snapshot_of_list(file.name()));
+        let snapshots = of_lists.filter(|id| before.snapshot_by_id(*id).is_none()).collect();
+        let operation = Operation::RemoveOrphans(OrphanRemoval { snapshots, ..removal.clone() });
+        let (intent, mut table) = (&Intent { operation, ..intent.clone() }, before);
         let load = async {
             (table, metadata_file) = self.load_table(intent, removal).await?;
-            Ok(Subject::Live(table.clone()))
+            check_owns_files(intent, &table).map(|()| Subject::Live(table.clone()))
         };
         let mut survey = self.gate(commit).survey(intent, files, load).await?;
         check_not_shared(intent, &table, &folders, &survey)?;
@@ -160,11 +173,15 @@ impl Catalog {
     }
 
     /// The table as it is now, and a metadata file that is its current one or in its log.
-    async fn load_table(&self, intent: &Intent, removal: &OrphanRemoval) -> Result<(Arc<TableMetadata>, String)> {
+    pub(super) async fn load_table(
+        &self,
+        intent: &Intent,
+        removal: &OrphanRemoval,
+    ) -> Result<(Arc<TableMetadata>, String)> {
         let definition = self.metastore.load(&intent.schema, &intent.name).await?;
         match (definition, self.writable(&intent.catalog)?.relation(&intent.schema, &intent.name).await?) {
             (Some(Definition::Iceberg(pointer)), Some(Relation::Table(table))) if table.uuid() == removal.uuid => {
-                check_owns_files(intent, &table).map(|()| (Arc::from(table), pointer.metadata_location))
+                Ok((Arc::from(table), pointer.metadata_location))
             }
             (_, Some(Relation::Unusable(_, error))) => Err(error),
             _ => Err(intent.conflict("was dropped or renamed")),

@@ -5,19 +5,20 @@
 
 use std::sync::Arc;
 
-use holdfast_commit::is_private;
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_tables::error::Result;
 use itertools::Itertools;
 
 use super::expiry::Expiry;
+use super::lost_references::LostReferences;
 use super::{HistoryChange, Upkeep, check_owns_files};
 use crate::Catalog;
-use crate::iceberg::{TableMetadata, read_metadata_for_a_while};
+use crate::iceberg::TableMetadata;
 use crate::write::gate::{Subject, despite_expiry};
-use crate::write::{
-    Base, Commit, Files, Intent, Operation, Settled, TableWrite, Unsettled, Verdict, Whereabouts, will_pass,
-};
+use crate::write::{Base, Commit, Intent, Operation, Settled, TableWrite, Unsettled, Verdict, Whereabouts, will_pass};
+
+/// Of commits that give lost references back. Each may lose a race with another writer.
+const MOST_RESTORATIONS: usize = 8;
 
 impl Catalog {
     pub(super) async fn expire_and_purge(
@@ -35,7 +36,7 @@ impl Catalog {
         if let Operation::Write(write) = &mut intent.operation
             && let Base::Upkeep(Upkeep::History { change: HistoryChange::Expiry(expiry), .. }) = &mut write.base
         {
-            expiry.in_use = Arc::new(commit.fence.in_use(commit.intent).await?);
+            expiry.in_use = Some(Arc::new(commit.fence.in_use(commit.intent).await?));
         }
         let sparing = Commit { intent: &intent, files: commit.files.clone(), note: commit.note.clone(), ..*commit };
         let settled = self.commit_to_metastore(&sparing).await?;
@@ -43,8 +44,9 @@ impl Catalog {
             return Ok(settled);
         }
         // An error in place of the files says that the last try had too little memory.
-        let purge =
-            async { commit.files.clone().map(|_| despite_expiry(|| self.purge_expired(commit, write, expiry)))?.await };
+        let purge = async {
+            commit.files.clone().map(|_| despite_expiry(|| self.purge_expired(&sparing, write, expiry)))?.await
+        };
         match purge.await {
             Ok(files) => tracing::info!(target = %intent, files, "the files of expired snapshots were deleted"),
             // What becomes of a dropped table's files is for its drop to decide.
@@ -67,7 +69,8 @@ impl Catalog {
         let (intent, storage) = (commit.intent, &self.readers.storage);
         commit.files.clone()?;
         if let Whereabouts::Here(table) = self.writable(&intent.catalog)?.whereabouts(intent, write, storage).await? {
-            self.gate(commit).check_neighbours().await?;
+            let table = Arc::<TableMetadata>::from(table);
+            self.gate(commit).check_neighbours(write.files(storage), table.clone()).await?;
             write.files(storage).check_deletable(&table).await?;
         }
         Ok(())
@@ -75,7 +78,7 @@ impl Catalog {
 
     async fn purge_expired(&self, commit: &Commit<'_>, write: &TableWrite, expiry: &Expiry) -> Result<usize> {
         let (intent, files) = (commit.intent, write.files(&self.readers.storage));
-        let mut survey = self.gate(commit).survey(intent, files, self.load_expired(intent, write)).await?;
+        let mut survey = self.gate(commit).survey(intent, files, self.load_with_references(intent, write)).await?;
         let is_removed = |id| survey.table().is_some_and(|table| table.snapshot_by_id(id).is_none());
         let expired = expiry.candidates.iter().filter(|it| is_removed(it.id)).collect_vec();
         let lists = expired.iter().map(|it| it.manifest_list.clone()).collect_vec();
@@ -87,8 +90,28 @@ impl Catalog {
         beyond.damage.map_or(Ok(count), Err)
     }
 
-    /// The table as it is after the expiry's commit.
-    async fn load_expired(&self, intent: &Intent, write: &TableWrite) -> Result<Subject> {
+    /// The table after the expiry's commit, with any reference that this has cost it. If that fails, so does the purge.
+    async fn load_with_references(&self, intent: &Intent, write: &TableWrite) -> Result<Subject> {
+        let (metastore, files) = (self.writable(&intent.catalog)?, write.files(&self.readers.storage));
+        let (mut table, mut restorations) = (self.load_expired(intent, write).await?, 0);
+        while metastore.has_other_writers()
+            && let Some(lost) = LostReferences::find(intent, files, &table).await?
+        {
+            if restorations == MOST_RESTORATIONS {
+                return Err(lost.error());
+            }
+            match async { metastore.amend(intent, &table, &lost.updates(files, &table).await?).await }.await {
+                Err(error) if error.code == ErrorCode::StoreUnavailable => return Err(error),
+                outcome => {
+                    tracing::warn!(target = %intent, ?outcome, "giving back a tag or branch that an expiry removed")
+                }
+            }
+            (table, restorations) = (self.load_expired(intent, write).await?, restorations + 1);
+        }
+        Ok(Subject::Live(Arc::from(table)))
+    }
+
+    async fn load_expired(&self, intent: &Intent, write: &TableWrite) -> Result<Box<TableMetadata>> {
         let (metastore, storage) = (self.writable(&intent.catalog)?, &self.readers.storage);
         let Whereabouts::Here(table) = metastore.whereabouts(intent, write, storage).await? else {
             return Err(QueryError::new(ErrorCode::TableNotFound, "the table has since left its catalog"));
@@ -98,33 +121,6 @@ impl Catalog {
         if write.base.adds_snapshot() && !intent.is_in(&table) {
             return Err(intent.cannot_tell("its catalog has since shown it without the expiry"));
         }
-        if metastore.has_other_writers() {
-            check_no_reference_lost(intent, write.files(storage), &table).await?;
-        }
-        Ok(Subject::Live(Arc::from(table)))
+        Ok(table)
     }
-}
-
-/// REST has no condition against a tag or a branch that is made while the commit is on its way, and a server removes it with its
-/// snapshot. The last version of the table before the commit shows it. Its files then stay, so that it can be recovered.
-async fn check_no_reference_lost(intent: &Intent, files: Files<'_>, table: &TableMetadata) -> Result<()> {
-    let mut later_references = table.all_references();
-    for entry in table.metadata_log().iter().rev() {
-        let (earlier, _charge) =
-            read_metadata_for_a_while(files.storage, &files.address(&entry.metadata_file)?).await?;
-        if intent.is_in(&earlier) {
-            later_references = earlier.all_references();
-            continue;
-        }
-        let lost =
-            earlier.references().map(|it| it.0).find(|it| !is_private(it) && !later_references.contains_key(*it));
-        let Some(name) = lost else { break };
-        let message = format!(
-            "the catalog has removed the tag or branch '{name}', which was made during the commit; \
-             register {} as another table to read it",
-            entry.metadata_file
-        );
-        return Err(QueryError::new(ErrorCode::CommitConflict, message));
-    }
-    Ok(())
 }

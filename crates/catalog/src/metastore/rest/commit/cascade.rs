@@ -8,6 +8,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -19,10 +20,23 @@ use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::super::RestCatalog;
 use super::tidy;
-use crate::write::gate::{Gate, Subject, allows_deletion};
+use crate::write::gate::{Gate, InUse, Queries, Subject, allows_deletion};
 use crate::write::{Commit, Ended, Fence, Files, Identity, Intent, Kind, Operation, Settled, Unsettled, Verdict};
 
 type Members = BTreeMap<String, Identity>;
+
+/// SeaweedFS cannot drop a schema and keep its files. So there the statement waits this long for the queries that read them.
+const READERS_GRACE: Duration = Duration::from_secs(10);
+
+/// Stands for the queries that have had their time. They may fail with `SNAPSHOT_GONE`.
+struct Overruled;
+
+#[async_trait]
+impl Queries for Overruled {
+    async fn in_use(&self, _: &Intent) -> Result<InUse> {
+        Ok(InUse::default())
+    }
+}
 
 fn steps(whole: &Intent, members: &Members) -> Vec<Intent> {
     let last = Intent { operation: Operation::DropSchema, ..whole.clone() };
@@ -45,6 +59,8 @@ pub async fn run(
     whole: &Commit<'_>,
     members: &Members,
 ) -> Result<Settled, Unsettled> {
+    let overrules = whole.lasted > READERS_GRACE && catalog.client.seaweed_bucket().await.is_ok_and(|it| it.is_some());
+    let gate = if overrules { Gate { queries: &Overruled, ..gate } } else { gate };
     if whole.is_unsent()
         && let Err(error) = Box::pin(check_folder_may_go(catalog, storage, gate, whole.intent, members)).await
     {

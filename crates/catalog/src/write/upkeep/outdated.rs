@@ -1,0 +1,100 @@
+//! Deletes the *outdated* metadata files of a table, which are those that have left its log.
+//!
+//! No commit does that. A backup that is under way may need such a file, and another table may be registered from it.
+//! They are found through the logs of earlier versions, so a file that only shares their folder is never among them.
+//! See journal/outdated-metadata.md.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use holdfast_protocol::ErrorCode;
+use holdfast_store::Address;
+use holdfast_tables::error::Result;
+
+use super::OrphanRemoval;
+use crate::Catalog;
+use crate::iceberg::{TableMetadata, metadata_version, read_metadata_for_a_while};
+use crate::write::gate::{Queries, allows_deletion};
+use crate::write::properties::DELETES_OLD_METADATA;
+use crate::write::{Files, Intent, Operation, manifests};
+
+/// Marks a table that we have created through REST. With Iceberg's own property, the server would delete the files at once.
+pub(crate) const COLLECTS_METADATA: &str = "holdfast.collects-metadata";
+/// Each version repeats all snapshots, so a day of a very busy table's versions could fill a disk.
+const MOST_BYTES_KEPT: u64 = 4 << 30;
+/// Asking every other table is worth it once the files that are due are this share of those that wait.
+const WAITING_PER_DUE: usize = 10;
+
+#[derive(Default)]
+pub(crate) struct Outdated {
+    /// Oldest first.
+    pub due: Vec<Address>,
+    pub waiting: usize,
+}
+
+impl Intent {
+    /// For a write: the UUID of its table, and an intent for [`Catalog::collect_metadata`].
+    pub fn metadata_collection(&self, retention: Duration) -> Option<(String, Self)> {
+        let Operation::Write(write) = &self.operation else { return None };
+        let removal = OrphanRemoval::new(&write.uuid, write.grant.clone(), retention);
+        Some((write.uuid.clone(), Self { operation: Operation::RemoveOrphans(removal), ..self.clone() }))
+    }
+}
+
+impl Catalog {
+    /// Returns whether files are left for a later call.
+    pub async fn collect_metadata(&self, intent: &Intent, queries: &dyn Queries) -> Result<bool> {
+        let Operation::RemoveOrphans(removal) = &intent.operation else { return Ok(false) };
+        let files = Files { storage: &self.readers.storage, grant: removal.grant.as_ref() };
+        let table = match self.load_table(intent, removal).await {
+            Err(error) if error.code == ErrorCode::CommitConflict => return Ok(false),
+            loaded => loaded?.0,
+        };
+        let is_ours =
+            !self.writable(&intent.catalog)?.has_other_writers() || table.property(COLLECTS_METADATA).is_some();
+        let is_wanted = table.property(DELETES_OLD_METADATA).is_none_or(|it| it.eq_ignore_ascii_case("true"));
+        if !is_ours || !is_wanted || !allows_deletion(&table) {
+            return Ok(false);
+        }
+        let Outdated { due, waiting } = Outdated::find(files, &table, removal.retention, MOST_BYTES_KEPT).await?;
+        if due.len() > waiting / WAITING_PER_DUE {
+            self.gate(queries).sift_metadata(files, table, due).await?.delete(files.storage).await?;
+        }
+        Ok(waiting > 0)
+    }
+}
+
+impl Outdated {
+    /// A file is due once it has not been current for `retention`, or once the newer ones take `most_bytes`. In the second
+    /// case one version of each log stays. It leads to the earlier ones, and a backup can fall back on it.
+    pub async fn find(files: Files<'_>, table: &TableMetadata, retention: Duration, most_bytes: u64) -> Result<Self> {
+        let (mut found, mut bytes) = (Self::default(), 0);
+        let mut next = table.metadata_log().first().map(|it| files.address(&it.metadata_file)).transpose()?;
+        if next.as_ref().is_none_or(|oldest| oldest.path.filename().and_then(metadata_version) == Some(0)) {
+            return Ok(found);
+        }
+        let listed = files.storage.descendants(&files.address(&manifests::folder(table))?).await?;
+        let mut sizes: HashMap<_, _> = listed.into_iter().map(|file| (file.location, file.size)).collect();
+        let now_ms = files.now_ms(table).await?;
+        while let Some(file) = next.take() {
+            let (version, _charge) = read_metadata_for_a_while(files.storage, &file).await?;
+            let (mut earlier, mut replaced_ms) = (Vec::new(), version.last_updated_ms());
+            for entry in version.metadata_log().iter().rev() {
+                let file = files.address(&entry.metadata_file)?;
+                let age = Duration::from_millis(now_ms.saturating_sub(replaced_ms).max(0) as u64);
+                earlier.extend(sizes.remove(&file.path).map(|size| (file, size, age)));
+                replaced_ms = entry.timestamp_ms;
+            }
+            next = earlier.last().map(|(file, ..)| file.clone());
+            for (file, size, age) in earlier {
+                bytes += size;
+                match age >= retention || (bytes > most_bytes && next.as_ref() != Some(&file)) {
+                    true => found.due.push(file),
+                    false => found.waiting += 1,
+                }
+            }
+        }
+        found.due.reverse();
+        Ok(found)
+    }
+}
