@@ -1,4 +1,4 @@
-# A rebuild that adds, restores or takes back a column just before a filtered one of its type locks filtered readers out
+# A rebuild that adds a column just before a filtered one of its type locks filtered readers out, even if the next takes it back
 Kind: promise. State: open.
 
 **Found by** an independent test of [the bindings of rules](../bindings-of-rules.md).
@@ -7,7 +7,8 @@ Kind: promise. State: open.
 
 **Cause.** A column that pushes another from its place may be that one under a new name. The guess outlives the column, and a column that only comes back is taken for its neighbour.
 
-**Fix.** Not tried yet.
+**Fix.** In part: an accepted column can be dropped, and one that a build left out can come back to its place (`tests/test_rebuilds_and_filters.py`).
+Columns alone cannot decide the rest. `(id, held)`, `(id, was_held, held)`, `(id, held)` is also how a column gets a new meaning in two steps, and to forget the alarm would then show hidden rows.
 
 **Workaround.** Add the name that the coordinator's log gives to the rule's `reused_names`.
 

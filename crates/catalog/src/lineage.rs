@@ -74,9 +74,12 @@ pub struct ColumnLineage {
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     has_moved: bool,
     /// A dropped field of an Iceberg table is remembered, since another may take its name. One without an id is
-    /// remembered only for its former names, in case it comes back.
+    /// remembered only for its former names and its place, in case it comes back.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     is_dropped: bool,
+    /// Of a dropped one, the next column that stayed. If it comes back, it does not push that from its place.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    stood_before: Option<String>,
     /// Hive's partition columns come last, so a column that is appended does not take their place.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     stays_last: bool,
@@ -232,7 +235,9 @@ fn inherit(old: &[ColumnLineage], new: &mut Vec<ColumnLineage>, evidence: Eviden
         }
         gone.get(&column.name).into_iter().flatten().for_each(|namesake| column.descend_from(&old[*namesake]));
         if evidence.positions {
-            for other in displaced(position, &places, &old[..old_count], evidence) {
+            let earlier_selves = gone.get(&column.name).into_iter().flatten().map(|it| &old[*it]);
+            let stood_before = earlier_selves.filter_map(|it| it.stood_before.as_ref()).collect_vec();
+            for other in displaced(position, &places, &old[..old_count], &stood_before, evidence) {
                 if other.family == column.family {
                     column.descend_from(other);
                 }
@@ -241,10 +246,13 @@ fn inherit(old: &[ColumnLineage], new: &mut Vec<ColumnLineage>, evidence: Eviden
     }
     let mut known: HashSet<_> = new.iter().map(|it| (it.id, it.name.clone())).collect();
     known.extend(present(new).map(|it| (None, it.name.clone())));
-    for column in gone.values().flatten().sorted().map(|position| &old[*position]) {
+    for (position, column) in gone.values().flatten().sorted().map(|position| (*position, &old[*position])) {
         let id = column.id.filter(|_| evidence.ids);
-        if (id.is_some() || !column.former_names.is_empty()) && known.insert((id, column.name.clone())) {
-            new.push(ColumnLineage { id, is_dropped: true, fields: Vec::new(), ..column.clone() });
+        let next_kept = (position..old_count).find(|it| kept.contains(it)).map(|it| old[it].name.clone());
+        let stood_before = next_kept.or_else(|| column.stood_before.clone());
+        let matters = id.is_some() || !column.former_names.is_empty() || stood_before.is_some();
+        if matters && known.insert((id, column.name.clone())) {
+            new.push(ColumnLineage { id, is_dropped: true, stood_before, fields: Vec::new(), ..column.clone() });
         }
     }
 }
@@ -254,6 +262,7 @@ fn displaced<'a>(
     position: usize,
     origins: &[Option<usize>],
     old: &'a [ColumnLineage],
+    stood_before: &[&String],
     evidence: Evidence,
 ) -> Vec<&'a ColumnLineage> {
     if let Some(origin) = origins[position] {
@@ -270,15 +279,15 @@ fn displaced<'a>(
         .take_while(is_new)
         .chain(origins[position..].iter().take_while(is_new))
         .count();
-    let pushed = kept.range(gap..gap + added).next().and_then(|next| old.get(*next)).filter(|next| !next.stays_last);
+    let pushed = kept.range(gap..gap + added).next().and_then(|next| old.get(*next));
+    let pushed = pushed.filter(|next| !next.stays_last && !stood_before.contains(&&next.name));
     (0..old.len()).filter(|it| !kept.contains(it)).map(|gone| &old[gone]).chain(pushed).collect()
 }
 
 /// Returns whether any of the columns has moved, at any depth.
 fn add_shifts<'a>(columns: &'a [ColumnLineage], accepted: &[String], shifts: &mut Vec<Shift<'a>>) -> bool {
     let mut of_others = HashSet::new();
-    for column in columns.iter().filter(|it| if it.is_dropped { it.id.is_some() } else { !accepted.contains(&it.name) })
-    {
+    for column in columns.iter().filter(|it| (!it.is_dropped || it.id.is_some()) && !accepted.contains(&it.name)) {
         of_others.extend(column.former_names.iter().chain(column.is_dropped.then_some(&column.name)));
     }
     let mut any_has_moved = false;
