@@ -275,3 +275,11 @@ def test_an_idle_worker_is_small(new_cluster, tpch):
     worker = new_cluster(tpch).start(coordinators=3, workers=1).workers[0]
 
     assert memory_bytes(worker.pid) <= 50 * MIB
+
+
+def test_a_full_join_of_mostly_null_keys_spills(new_cluster, tables, write_table):
+    rows = "SELECT if(i % 10 = 0, i, NULL) AS k, rpad(i::varchar, 100, 'x') AS s FROM range(6000000) t(i)"
+    write_table("t", rows)
+    client = new_cluster(tables, worker={"memory": "512MiB"}).start(1, 1).client()
+    sql = "SELECT count(*), count(a.s || b.s) FROM t a FULL JOIN t b ON a.k = b.k"
+    assert outcome(client, sql) == [(11_400_000, 600_000)]

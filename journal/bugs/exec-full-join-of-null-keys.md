@@ -1,5 +1,5 @@
 # A `FULL JOIN` whose keys are mostly NULL runs out of memory
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Found by** an independent test of long runs and scarce resources.
 
@@ -7,8 +7,6 @@ Kind: promise. State: open.
 
 **Cause.** The NULLs share one bucket, which cannot be divided and goes to the merge join.
 
-**Fix.** Not tried yet. Such rows could be passed on without being joined.
+**Fix.** Rows whose key matches nothing are dealt to all buckets in turn.
 
-**Workaround.** Join the rows that have a key, and add the others by `UNION ALL`.
-
-**Test.** `tests/known_issues/test_refused_queries.py::test_a_full_join_of_mostly_null_keys_spills`.
+**Test.** `tests/test_memory.py::test_a_full_join_of_mostly_null_keys_spills`

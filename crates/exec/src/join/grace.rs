@@ -15,7 +15,7 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use holdfast_plan::template::{Exec, Expr};
 
-use super::{own_table, plain_keys, swap};
+use super::{nulls_match, own_table, plain_keys, swap};
 use crate::assemble::with_required_sorts;
 use crate::batches::Batches;
 use crate::hash_join::{ProbeExec, Table};
@@ -99,7 +99,10 @@ impl Grace {
         while let Some(batch) = rows.try_next().await? {
             let key = |pair: &(Expr, Expr)| [&pair.0, &pair.1][side].evaluate(&batch)?.into_array(batch.num_rows());
             let keys = self.join.on().iter().map(key).collect::<Result<Vec<_>>>()?;
-            buckets.write(batch, &keys)?;
+            match nulls_match(&self.join) {
+                true => buckets.write(batch, &keys)?,
+                false => buckets.write_dealing_nulls(batch, &keys)?,
+            }
             tokio::task::coop::consume_budget().await;
         }
         buckets.finish()

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::{Buf, Bytes, BytesMut};
 use datafusion::arrow::array::{ArrayRef, RecordBatch};
+use datafusion::arrow::buffer::NullBuffer;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::{DataFusionError, Result, internal_err};
 use datafusion::execution::TaskContext;
@@ -147,6 +148,7 @@ impl Reader {
 pub struct Buckets {
     spiller: Spiller,
     level: u32,
+    last_dealt: u32,
 }
 
 impl Buckets {
@@ -155,13 +157,28 @@ impl Buckets {
     pub const LEVELS: u32 = 32 / Self::BITS;
 
     pub fn new(schema: SchemaRef, level: u32, context: &Arc<TaskContext>) -> Self {
-        Self { spiller: Spiller::new(schema, 1 << Self::BITS, context), level }
+        Self { spiller: Spiller::new(schema, 1 << Self::BITS, context), level, last_dealt: 0 }
     }
 
     pub fn write(&mut self, batch: RecordBatch, keys: &[ArrayRef]) -> Result<()> {
+        let buckets = self.by_hash(keys, batch.num_rows())?;
+        self.spiller.write(batch, Route::PerRow(buckets))
+    }
+
+    /// For keys of which a NULL matches nothing. Such rows are dealt to all buckets in turn, however many there are.
+    pub fn write_dealing_nulls(&mut self, batch: RecordBatch, keys: &[ArrayRef]) -> Result<()> {
+        let mut buckets = self.by_hash(keys, batch.num_rows())?;
+        let nulls = keys.iter().fold(None, |all, key| NullBuffer::union(all.as_ref(), key.logical_nulls().as_ref()));
+        for (bucket, _) in buckets.iter_mut().zip(nulls.iter().flatten()).filter(|(_, is_valid)| !is_valid) {
+            self.last_dealt = (self.last_dealt + 1) % (1 << Self::BITS);
+            *bucket = self.last_dealt;
+        }
+        self.spiller.write(batch, Route::PerRow(buckets))
+    }
+
+    fn by_hash(&self, keys: &[ArrayRef], rows: usize) -> Result<Vec<u32>> {
         let bucket = |hash: u64| (hash >> (self.level * Self::BITS)) as u32 % (1 << Self::BITS);
-        let route = Route::PerRow(hash_rows(keys, batch.num_rows())?.into_iter().map(bucket).collect());
-        self.spiller.write(batch, route)
+        Ok(hash_rows(keys, rows)?.into_iter().map(bucket).collect())
     }
 
     pub fn finish(self) -> Result<Vec<Spilled>> {
