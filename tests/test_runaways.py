@@ -9,7 +9,7 @@ import pytest
 
 from harness import Client, Cluster, Node, QueryFailed, tpc, wait_until
 from harness.cluster import DISTRIBUTE
-from harness.known_issues import is_computing
+from harness.known_issues import is_computing, outcome
 from harness.system.process import memory_bytes
 
 MIB = 1 << 20
@@ -213,3 +213,14 @@ def test_a_plan_hundreds_of_operators_deep_overflows_no_stack(new_cluster, tpch)
     result = client.query(f"WITH {', '.join(steps)} SELECT sum(v) FROM t{DEPTH}")
 
     assert result.rows == [(25 + 5 * DEPTH,)]
+
+
+def test_a_cancel_stops_a_like_on_one_huge_text_that_a_join_repeats(new_cluster, tables):
+    sql = """SELECT count(*) FROM (SELECT rpad('', 100000000 + value, 'a') s FROM range(1)), range({}) r(n)
+        WHERE IF(n < 0, 'x', s) LIKE '%a_b%'"""
+    cluster = new_cluster(tables, worker={"cores": 1, "memory": "2GiB"}).start(1, 1)
+    # One row shows what it costs to make the text. After much more than that, the LIKE has begun.
+    assert outcome(cluster.client(), sql.format(1)) == [(0,)]
+    cpu_seconds = 2 + 2 * cluster.workers[0].cpu_seconds()
+    cluster.client().cancel(start_burning(cluster, sql.format(100_000_000), cpu_seconds))
+    wait_until(lambda: threads_stand_still(cluster), "the LIKE to stop", timeout=60)

@@ -12,6 +12,7 @@ import pytest
 
 from harness import Oracle, QueryFailed
 from harness.answers.compare import Expected, Run, WrongAnswer
+from harness.known_issues import outcome
 from harness.random_sql import write_tables
 from harness.random_sql.correlated import correlated_query, duckdb_answer, sqlite_answer
 from harness.random_sql.recursive import EDGES, recursive_query
@@ -175,3 +176,35 @@ def test_a_risky_condition_does_not_cost_a_subquery_its_key(correlation, new_clu
     query = client.submit(sql)["id"]
     client.wait_ended(query)
     assert client.result(query).rows == [(499_994,)]
+
+
+@pytest.mark.parametrize(
+    "sound, extreme, condition",
+    [
+        ("60::decimal(38, 2)", "repeat('9', 36)::decimal(38, 2)", "v / 0.5 > 100"),
+        ("-1::bigint", "(-9223372036854775808)::bigint", "v / -1 > 0"),
+        ("DATE '2027-01-01'", "'infinity'::date", "hour(CAST(v AS timestamp(6) with time zone)) = 0"),
+    ],
+)
+def test_an_extreme_value_fails_no_query_whose_join_drops_it(
+    sound, extreme, condition, new_cluster, tables, write_table
+):
+    write_table("t", f"SELECT i AS id, if(i = 7, {extreme}, {sound}) AS v FROM range(30000) t(i)")
+    write_table("good", "SELECT i AS id FROM range(30000) t(i) WHERE i <> 7")
+    client = new_cluster(tables).start(1, 1).client()
+    with pytest.raises(QueryFailed):
+        client.query(f"SELECT count(*) FROM t WHERE {condition}")
+    assert client.query(f"SELECT count(*) FROM t JOIN good USING (id) WHERE {condition}").rows == [(29999,)]
+
+
+def test_a_list_of_pairs_costs_about_what_it_does_after_values(new_cluster, tables, write_table):
+    def cpu_seconds(items: str) -> float:
+        before = cluster.workers[0].cpu_seconds()
+        assert outcome(cluster.client(), f"SELECT count(*) FROM t WHERE (id, s) IN ({items})") == [(2500,)]
+        return cluster.workers[0].cpu_seconds() - before
+
+    write_table("t", "SELECT i AS id, i::varchar AS s FROM range(200000) t(i)")
+    cluster = new_cluster(tables).start(1, 1)
+    pairs = ", ".join(f"({n}, '{n}')" for n in range(0, 200_000, 80))
+    hashed, listed = cpu_seconds(f"VALUES {pairs}"), cpu_seconds(pairs)
+    assert listed < 0.5 + 3 * hashed

@@ -1,5 +1,5 @@
-# A statement built to do harm can hold a worker's memory, or a planning thread, long after it was cancelled
-Kind: hang. State: open.
+# A `LIKE` on a huge, repeated text holds a worker's memory long after it was cancelled
+Kind: hang. State: fixed.
 
 **Found by** an attacker.
 
@@ -8,10 +8,7 @@ in planning.
 
 **Cause.** A step stops where it allocates or checks. Arrow's `LIKE` does neither for a whole batch, and here all its 8,192 views are that one text.
 
-**Fix.** [Each loop that was found in our own code checks](security-more-loops-cannot-be-stopped.md), and sizes are limited for those known in DataFusion. For this one,
-Arrow would have to be given a few rows at a time; that was not tried. The class ends only with planning and tasks in processes that can be killed. Such a step gets
-almost no CPU on a worker.
+**Fix.** A pattern that scans its text is given to Arrow 64 MiB at a time. [Each loop that was found in our own code checks](security-more-loops-cannot-be-stopped.md), and sizes are limited for those known in DataFusion.
+The suspect in planning has not been reproduced. Only planning and tasks in processes that can be killed would rule out every such loop.
 
-**Workaround.** Restart the node.
-
-**Test.** `tests/known_issues/test_sql.py::test_a_cancel_stops_a_like_on_one_huge_text_that_a_join_repeats`
+**Test.** `tests/test_runaways.py::test_a_cancel_stops_a_like_on_one_huge_text_that_a_join_repeats`

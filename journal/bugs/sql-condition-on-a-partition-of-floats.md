@@ -1,5 +1,5 @@
 # A window partitioned by a float or a map can raise an error, such as a division by zero, for a partition that an outer `WHERE` excludes
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Found by** a tester of answers.
 
@@ -7,8 +7,7 @@ Kind: promise. State: open.
 
 **Cause.** The rows are partitioned by a form of `f` under which equal values have equal bits, so the condition is not seen to be on the key.
 
-**Fix.** To move every such condition down, as Trino does, would change the other rows' answers if it tells the two zeros apart. To try: move only what keeps or drops both.
+**Fix.** A condition on such a key moves beneath the window if it is made of comparisons, arithmetic and a few functions that cannot tell equal values apart (`optimize/partition_conditions.rs`).
+Trino moves every condition, which changes the other rows' answers if it parts the two zeros. Here any other stays above the window.
 
-**Workaround.** Put the condition in the window's own query.
-
-**Test.** `tests/known_issues/test_sql.py::test_a_window_fails_for_no_partition_that_is_dropped`
+**Test.** `tests/sql/guards.sql`

@@ -1,4 +1,4 @@
-# A correlated subquery's select list can raise an error for a row that matches no outer row
+# A correlated subquery's select list, or a condition beneath its aggregate, can raise an error for a row that matches no outer row
 Kind: promise. State: open.
 
 **Found by** the fixer of [a regression](sql-risky-item-costs-a-key.md).

@@ -1,5 +1,5 @@
 # A correlated subquery's `WHERE` can raise an error for a row that matches no outer row
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Found by** a tester of answers.
 
@@ -8,10 +8,9 @@ So do `IN`, a scalar subquery and `LATERAL`.
 
 **Cause.** The correlated conditions are lifted into a join (`plan/subquery/pull_up.rs`), and the others stay beneath it.
 
-**Fix.** We joined such a subquery to the outer values first, as [one whose select list may fail](sql-16-guarded-expression-fails.md) is, and undid that.
-That join lacks the key of `IN` and does not stop at a match, so with an inequality it tried every pair
-(`tests/test_subqueries.py::test_a_risky_condition_does_not_cost_a_subquery_its_key`). To try: do so only where outer columns are equated, and else lift the condition too.
+**Fix.** A row on which the condition fails passes with the values that it failed on, and the join computes it again (`plan/subquery/deferred.rs`). Beneath an aggregate it is guarded [only where a select list is](sql-correlation-does-not-guard-every-item.md).
 
-**Workaround.** Use `TRY_CAST`, or a join.
+Two ways failed. To join the outer values first lacks the key of `IN`, and with an inequality tried every pair (`tests/test_subqueries.py::test_a_risky_condition_does_not_cost_a_subquery_its_key`).
+To give an aggregate's failed rows groups of their own passed the cases, but a condition on the aggregate could drop such a group, and the query would answer without those rows.
 
-**Test.** `tests/known_issues/test_sql.py::test_a_correlation_guards_the_condition_to_its_right`
+**Test.** `tests/sql/guards.sql`

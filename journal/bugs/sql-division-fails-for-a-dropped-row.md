@@ -1,5 +1,5 @@
 # A division by a constant, or a cast of an infinite date, can fail for a row that a join drops
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Found by** an independent comparison of answers with Trino's.
 
@@ -7,8 +7,6 @@ Kind: promise. State: open.
 
 **Cause.** Such failures are declared `Rare`, and only `Possible` ones are kept above a join.
 
-**Fix.** Not tried yet. Declare as `Possible` those that depend on the row.
+**Fix.** A quotient or a remainder that may overflow, and a cast of a date or a timestamp that may, are `Possible` if they read a column.
 
-**Workaround.** Wrap the condition in `try`.
-
-**Test.** `tests/known_issues/test_refused_queries.py::test_a_division_by_a_constant_fails_for_no_row_that_a_join_drops`.
+**Test.** `tests/test_subqueries.py::test_an_extreme_value_fails_no_query_whose_join_drops_it`

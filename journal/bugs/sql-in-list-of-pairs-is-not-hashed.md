@@ -1,5 +1,5 @@
 # `(a, b) IN` a long list tries every pair for every row, and can run to the time limit
-Kind: hang. State: open.
+Kind: hang. State: fixed.
 
 **Found by** an independent test of long runs and scarce resources.
 
@@ -7,8 +7,6 @@ Kind: hang. State: open.
 
 **Cause.** `in_list` hashes only flat types.
 
-**Fix.** Not tried yet. It costs only time.
+**Fix.** A long list of constant rows or arrays is hashed (`functions/ops/in_list.rs`). A value with a NULL or a NaN in it is still compared with each item.
 
-**Workaround.** Write `IN (VALUES ...)`.
-
-**Test.** `tests/known_issues/test_refused_queries.py::test_a_list_of_pairs_costs_about_what_it_does_after_values`.
+**Test.** `tests/test_subqueries.py::test_a_list_of_pairs_costs_about_what_it_does_after_values`, and `tests/sql/comparisons.sql`

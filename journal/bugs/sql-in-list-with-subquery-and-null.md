@@ -1,14 +1,12 @@
 # `x IN ((SELECT ...), NULL) OR x > ...` is refused if `x` needs a cast
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Found by** an independent comparison of answers with Trino's.
 
 **Showed.** `NOT_SUPPORTED`, with a dump of the plan.
 
-**Cause.** Not traced. An `InSubquery` over a common subexpression reaches physical planning.
+**Cause.** DataFusion turns a list that has shrunk to one scalar subquery into an `IN` of that subquery, which it cannot run.
 
-**Fix.** Not tried yet.
+**Fix.** An item that is a column, as a subquery's value is when the list is bound, is compared by `=`.
 
-**Workaround.** Leave the `NULL` out.
-
-**Test.** `tests/known_issues/test_refused_queries.py::test_a_list_may_have_a_subquery_beside_null`.
+**Test.** `tests/sql/guards.sql`

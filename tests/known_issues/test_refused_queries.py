@@ -43,42 +43,6 @@ def test_a_cast_to_numeric_keeps_the_fraction_or_is_refused(client):
     assert outcome(client, sql.format("numeric")) in ([(12.35,)], "NOT_SUPPORTED")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/sql-division-fails-for-a-dropped-row.md")
-def test_a_division_by_a_constant_fails_for_no_row_that_a_join_drops(client, write_table):
-    sql = "SELECT count(*) FROM t JOIN good USING (id) WHERE {}"
-    with scene():
-        huge = "CASE WHEN i % 100 <> 7 THEN i::varchar ELSE repeat('9', 36) END::decimal(38, 2)"
-        write_table("t", f"SELECT i AS id, {huge} AS w FROM range(30000) t(i)")
-        write_table("good", "SELECT i AS id FROM range(30000) t(i) WHERE i % 100 <> 7")
-        assert outcome(client, sql.format("w * 200 > 5")) == [(29699,)]
-    assert outcome(client, sql.format("w / 0.5 > 100")) == [(29650,)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/sql-in-list-with-subquery-and-null.md")
-def test_a_list_may_have_a_subquery_beside_null(client, write_table):
-    sql = "SELECT count(*) FROM t WHERE g IN ((SELECT max(id) FROM u), {}) OR g > (SELECT max(id) FROM u)"
-    with scene():
-        write_table("t", "SELECT i::int AS g FROM range(10) t(i)")
-        write_table("u", "SELECT i AS id FROM range(5) t(i)")
-        assert outcome(client, sql.format(99)) == [(6,)]
-    assert outcome(client, sql.format("NULL")) == [(6,)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/sql-in-list-of-pairs-is-not-hashed.md")
-def test_a_list_of_pairs_costs_about_what_it_does_after_values(new_cluster, tables, write_table):
-    def cpu_seconds(items: str) -> float:
-        before = cluster.workers[0].cpu_seconds()
-        assert outcome(cluster.client(), f"SELECT count(*) FROM t WHERE (id, s) IN ({items})") == [(2500,)]
-        return cluster.workers[0].cpu_seconds() - before
-
-    with scene():
-        write_table("t", "SELECT i AS id, i::varchar AS s FROM range(200000) t(i)")
-        cluster = new_cluster(tables).start(1, 1)
-        pairs = ", ".join(f"({n}, '{n}')" for n in range(0, 200_000, 80))
-        hashed, listed = cpu_seconds(f"VALUES {pairs}"), cpu_seconds(pairs)
-    assert listed < 0.5 + 3 * hashed
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/clients-validate-disagrees-with-running.md")
 @pytest.mark.parametrize("sql", ["EXECUTE IMMEDIATE 'SELECT ?' USING 1", "SELECT word_stem(name, 'eu') FROM t"])
 def test_a_statement_is_valid_if_it_is_taken(new_cluster, tables, write_table, sql):
@@ -137,13 +101,3 @@ def test_one_row_of_many_long_texts_is_read(new_cluster, tables):
         pq.write_table(rows, tables / "t/0.parquet", use_dictionary=False, compression="zstd", write_batch_size=50)
         client = new_cluster(tables, worker={"memory": "512MiB"}).start(1, 1).client()
     assert outcome(client, "SELECT length(text) FROM t LIMIT 1") == [(20_000,)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/exec-full-join-of-null-keys.md")
-def test_a_full_join_of_mostly_null_keys_spills(new_cluster, tables, write_table):
-    with scene():
-        rows = "SELECT if(i % 10 = 0, i, NULL) AS k, rpad(i::varchar, 100, 'x') AS s FROM range(6000000) t(i)"
-        write_table("t", rows)
-        client = new_cluster(tables, worker={"memory": "512MiB"}).start(1, 1).client()
-    sql = "SELECT count(*), count(a.s || b.s) FROM t a FULL JOIN t b ON a.k = b.k"
-    assert outcome(client, sql) == [(11_400_000, 600_000)]

@@ -115,3 +115,11 @@ SELECT ts = s FROM (VALUES (TIMESTAMP '2024-03-10 00:00:00', '2024-03-10 00:00:0
 SELECT ts BETWEEN TIMESTAMP '2024-03-10 02:30:00' AND TIMESTAMP '2024-11-03 00:00:00 UTC'
 FROM (VALUES TIMESTAMP '2024-03-10 03:00:00') t(ts);
 --> boolean | [[false]]
+
+-- A long list of rows or arrays is hashed, but for values with a NULL or a NaN.
+SELECT n, (a, b) IN ((1, 1e0), (2, 0e0), (3, nan()), (4, NULL), (5, 5e0), (6, 6e0), (7, 7e0), (8, 8e0), (9, 9e0))
+FROM (VALUES (1, 1, 1e0), (2, 2, -0e0), (3, 3, nan()), (4, 4, 4e0), (5, 5, NULL), (6, 0, NULL), (7, 7, 8e0), (8, NULL, nan())) t(n, a, b);
+--> extension integer, boolean | [[1, true], [2, true], [3, false], [4, null], [5, null], [6, false], [7, false], [8, null]]
+SELECT n, a IN (ARRAY['a'], ARRAY['a', 'b'], ARRAY['c', NULL], ARRAY['d'], ARRAY['e'], ARRAY['f'], ARRAY['g'], ARRAY['h'])
+FROM (VALUES (1, ARRAY['a', 'b']), (2, ARRAY['ab']), (3, ARRAY['c', 'd']), (4, NULL), (5, ARRAY[])) t(n, a);
+--> integer, boolean | [[1, true], [2, false], [3, null], [4, null], [5, false]]

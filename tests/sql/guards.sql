@@ -236,3 +236,44 @@ SELECT x, count(*) FROM (SELECT x, sum(6 / (k - 3)) FROM t GROUP BY x, k) GROUP 
 SELECT sum(CASE WHEN t <> 'x' THEN CAST(t AS bigint) END), count(try(chr(CAST(t AS bigint)))), count_if(upper(t) = 'X')
 FROM (SELECT ARRAY['1', 'x', NULL, '20'][1 + (a + b) % 4] t FROM UNNEST(sequence(1, 4000)) p(a), UNNEST(sequence(1, 12)) q(b));
 --> bigint, bigint, bigint | [[252000, 24000, 12000]]
+
+-- A subquery's own condition fails only for a row that some outer row matches.
+WITH a(id) AS (VALUES 1, 2), v(k, s) AS (VALUES (1, '7'), (2, '3'), (3, 'red'))
+SELECT id FROM a WHERE EXISTS (SELECT 1 FROM v WHERE v.k = a.id AND CAST(v.s AS integer) > 5);
+--> extension integer | [[1]]
+WITH a(id) AS (VALUES 1, 2, 4), v(k, s, n) AS (VALUES (1, '7', 1), (2, '9', NULL), (3, 'red', NULL))
+SELECT id, id IN (SELECT n FROM v WHERE v.k = a.id AND CAST(v.s AS integer) > 5),
+    id > ALL (SELECT n FROM v WHERE v.k = a.id AND CAST(v.s AS integer) > 5) FROM a;
+--> extension integer, boolean, boolean | [[1, true, false], [2, null, null], [4, false, true]]
+WITH a(id) AS (VALUES 1, 2), v(k, s) AS (VALUES (1, '7'), (1, '8'), (2, '3'), (3, 'red'))
+SELECT id, (SELECT count(*) FROM v WHERE v.k = a.id AND CAST(v.s AS integer) > 5),
+    (SELECT s FROM v WHERE v.k = a.id AND CAST(v.s AS integer) < 5) FROM a;
+--> extension integer, bigint, varchar(3) | [[1, 2, null], [2, 0, "3"]]
+WITH a(id) AS (VALUES 1, 2), v(k, n) AS (VALUES (1, 1), (2, 10), (3, NULL))
+SELECT id, n FROM a LEFT JOIN LATERAL (SELECT n FROM v WHERE v.k = a.id AND 10 / coalesce(n, 0) > 5) ON true;
+--> extension integer, integer | [[1, 1], [2, null]]
+WITH a(id) AS (VALUES 1, 3), v(k, s) AS (VALUES (1, '7'), (3, 'red'))
+SELECT id FROM a WHERE NOT EXISTS (SELECT 1 FROM v WHERE v.k = a.id AND CAST(v.s AS integer) > 5);
+--> fails INVALID_VALUE: red
+WITH a(id) AS (VALUES 1, 3), v(k, s) AS (VALUES (1, '7'), (3, '9'), (3, 'red'))
+SELECT (SELECT count(*) FROM v WHERE v.k = a.id AND CAST(v.s AS integer) > 5) FROM a;
+--> fails INVALID_VALUE: red
+WITH a(id) AS (VALUES 3), v(k, s) AS (VALUES (3, '8'), (3, '9'), (3, 'red'))
+SELECT id FROM a WHERE (SELECT count(*) FROM v WHERE v.k = a.id AND CAST(v.s AS integer) > 5) = 2;
+--> fails INVALID_VALUE: red
+
+-- A window fails for no partition of floats or maps that a condition drops. One that tells the zeros apart waits.
+SELECT x FROM (SELECT f, sum(6 / k) OVER (PARTITION BY f) x FROM (VALUES (0e0, 0), (2e0, 2)) t(f, k)) WHERE f > 1;
+--> bigint | [[3]]
+SELECT x FROM (SELECT f, sum(6 / k) OVER (PARTITION BY f) x FROM (VALUES (0e0, 0), (-2e0, 2)) t(f, k)) WHERE abs(f) + 1 > 2;
+--> bigint | [[3]]
+SELECT x FROM (SELECT m, sum(6 / k) OVER (PARTITION BY m) x FROM (SELECT map(ARRAY['a'], ARRAY[k]) m, k FROM (VALUES 0, 2) t(k)))
+WHERE m['a'] > 1;
+--> bigint | [[3]]
+SELECT x FROM (SELECT f, count(*) OVER (PARTITION BY f) x FROM (VALUES 0e0, -0e0) t(f)) WHERE 1 / f > 0;
+--> extension bigint | [[2]]
+
+-- A list may have a subquery beside NULL.
+WITH t(g) AS (VALUES 1, 4, 5), u(id) AS (VALUES BIGINT '3', BIGINT '4')
+SELECT count(*) FROM t WHERE g IN ((SELECT max(id) FROM u), NULL) OR g > (SELECT max(id) FROM u);
+--> bigint | [[2]]

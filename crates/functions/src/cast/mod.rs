@@ -71,6 +71,8 @@ pub(crate) fn conversion_failures(call: &CallSite, from: &Type, to: &Type) -> Fa
         _ if from.is_numeric() && (to.is_float() || is_native(from, to)) => Failures::NEVER,
         _ if from.is_numeric() && to.is_numeric() => Failures::CAUGHT,
         _ if from.is_text() || from.is_float() || to.is_text() => Failures::CAUGHT,
+        // Some writers store "for ever" as the greatest date or timestamp.
+        (Type::Date | Type::Timestamp(_), Type::Timestamp(_) | Type::TimestampTz { .. }) => call.at_extreme_values(),
         _ => Failures::RARE_AND_CAUGHT,
     };
     failures.or(call.beyond_nanoseconds(to))

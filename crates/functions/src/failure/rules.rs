@@ -70,6 +70,11 @@ impl CallSite<'_> {
         }
     }
 
+    /// For a kernel whose result may not fit its type.
+    pub fn at_extreme_values(&self) -> Failures {
+        if self.varies { Failures::CAUGHT } else { Failures::RARE_AND_CAUGHT }
+    }
+
     /// Whether those of the arguments at these positions that the call has are literals.
     pub fn has_literals(&self, positions: &[usize]) -> bool {
         positions.iter().all(|position| self.literals.get(*position).is_none_or(Option::is_some))
@@ -108,11 +113,7 @@ pub fn on_some_values(_: &CallSite) -> Failures {
 
 /// It fails only where the result does not fit its type, which a float always does.
 pub fn on_overflow(call: &CallSite) -> Failures {
-    match call.binding.returns.is_float() {
-        true => Failures::NEVER,
-        false if call.varies => Failures::CAUGHT,
-        false => Failures::RARE_AND_CAUGHT,
-    }
+    if call.binding.returns.is_float() { Failures::NEVER } else { call.at_extreme_values() }
 }
 
 /// It catches the failures of its lambda, as `try` does.

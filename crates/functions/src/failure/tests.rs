@@ -239,7 +239,7 @@ fn an_expression_is_as_fallible_as_its_worst_part() {
         (of("try", &[&of("sqrt", &[parsed])]), Never),
         (of("$divide", &[number, number]), Possible),
         (of("$divide", &[number, &Typed::bigint(0)]), Possible),
-        (of("$divide", &[number, &Typed::bigint(-1)]), Rare),
+        (of("$divide", &[number, &Typed::bigint(-1)]), Possible),
         (of("$divide", &[number, &Typed::bigint(2)]), Never),
         (of("regexp_like", &[text, text]), Possible),
         (of("regexp_like", &[text, &Typed::text("a")]), Rare),

@@ -97,23 +97,25 @@ fn without_room(call: &CallSite) -> Failures {
 
 /// How a remainder can fail. That of decimals may overflow while their scales are aligned.
 pub fn on_zero_divisor(call: &CallSite) -> Failures {
-    match call.literals[1].filter(|divisor| !is_made_by(divisor, ScalarValue::new_zero)) {
+    match nonzero_divisor(call) {
         None => Failures::CAUGHT,
         Some(_) if call.binding.returns.is_integer() => Failures::NEVER,
-        Some(_) => Failures::RARE_AND_CAUGHT,
+        Some(_) => call.at_extreme_values(),
     }
 }
 
 /// How a quotient can fail. That of the least integer and -1 overflows.
 pub fn on_division(call: &CallSite) -> Failures {
-    match on_zero_divisor(call) {
-        Failures::CAUGHT => Failures::CAUGHT,
-        _ if has_room(&call.binding.returns) => Failures::NEVER,
-        _ if call.literals[1].is_some_and(|it| is_made_by(it, ScalarValue::new_negative_one)) => {
-            Failures::RARE_AND_CAUGHT
-        }
-        failures => failures,
+    match nonzero_divisor(call) {
+        Some(_) if has_room(&call.binding.returns) => Failures::NEVER,
+        Some(divisor) if is_made_by(divisor, ScalarValue::new_negative_one) => call.at_extreme_values(),
+        _ => on_zero_divisor(call),
     }
+}
+
+/// `None` unless it is a literal.
+fn nonzero_divisor<'a>(call: &CallSite<'a>) -> Option<&'a ScalarValue> {
+    call.literals[1].filter(|divisor| !is_made_by(divisor, ScalarValue::new_zero))
 }
 
 /// Short of 38 digits, the type of a decimal result has room for any operands.

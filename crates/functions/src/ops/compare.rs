@@ -7,12 +7,13 @@ use std::cmp::Ordering;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray};
-use arrow::compute::{and_kleene, or_kleene};
+use arrow::compute::and_kleene;
 use datafusion::common::{Result, ScalarValue, internal_datafusion_err};
 use datafusion::logical_expr::{Expr, Operator, binary_expr, lit};
 use itertools::Itertools;
 
 use super::constant::{can_repeat, fold};
+use super::in_list::is_in;
 use super::key::{key, low_key};
 use super::logic::{and, boolean, not};
 use super::operands::{Purpose, comparands, is_unpadded, read_text};
@@ -171,7 +172,12 @@ pub fn in_list(value: Typed, list: Vec<Typed>, context: &Context) -> Result<Type
         return Ok(IN.call(list, Type::Boolean, context));
     }
     let value = key(list.remove(0));
-    Ok(boolean(value.in_list(list.into_iter().map(candidate_key).collect(), false)))
+    // A column may stand for a subquery. DataFusion turns a list that has shrunk to one into an `IN` that it cannot run.
+    let (columns, list): (Vec<_>, Vec<_>) =
+        list.into_iter().map(candidate_key).partition(|item| matches!(item, Expr::Column(_)));
+    let listed = (!list.is_empty()).then(|| value.clone().in_list(list, false));
+    let tests = listed.into_iter().chain(columns.into_iter().map(|column| value.clone().eq(column)));
+    Ok(boolean(tests.tree_reduce(Expr::or).unwrap_or(lit(false))))
 }
 
 /// Equals the `key` of a flat value just where SQL's `=` holds.
@@ -259,12 +265,4 @@ fn by_kernel(call: &Invocation, comparison: Comparison) -> Result<ArrayRef> {
 
 fn is_between(call: &Invocation) -> Result<ArrayRef> {
     Ok(Arc::new(and_kleene(&with_first(call, Comparison::GtEq, 1)?, &with_first(call, Comparison::LtEq, 2)?)?))
-}
-
-fn is_in(call: &Invocation) -> Result<ArrayRef> {
-    let mut found = BooleanArray::from(vec![false; call.rows()]);
-    for position in 1..call.arg_count() {
-        found = or_kleene(&found, &with_first(call, Comparison::Eq, position)?)?;
-    }
-    Ok(Arc::new(found))
 }

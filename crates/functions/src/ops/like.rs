@@ -1,14 +1,16 @@
 //! `LIKE`. SQL's has no escape character unless it names one, while Arrow's always has the backslash.
 //!
-//! Arrow's matches a whole batch without a pause, so it gets only the patterns that take a fixed time for each byte.
+//! Arrow's cannot be stopped, and a batch may repeat one huge text in every row. So it gets a whole batch only for a pattern
+//! that looks at one end of a text, and a few rows at a time for one that takes a fixed time for each byte.
 //! Those that only look for parts of a text go to [`Parts`], which is quicker.
 
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray};
-use datafusion::common::Result;
-use datafusion::logical_expr::{Expr, Like};
+use arrow::array::{ArrayRef, AsArray, BooleanBuilder, Scalar};
+use arrow::compute::kernels::comparison;
+use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::{Expr, Like, lit};
 use itertools::Itertools;
 use regex_syntax::hir::{ClassUnicode, ClassUnicodeRange};
 
@@ -23,9 +25,10 @@ use crate::{Context, Invocation, Kernel, Registry, Type, Typed};
 const PATTERN: Kernel = Kernel::new("$like_pattern", with_backslashes)
     .fails(|call| if call.binding.args.len() == 1 { Failures::NEVER } else { Failures::CAUGHT });
 const LIKE: Kernel = Kernel::new("$like", match_case).fails(never);
-const ILIKE: Kernel =
-    Kernel::new("$ilike", |call| call.map2(|text, pattern| Ok(matches(text, pattern, fold_alike)))).fails(never);
+const ILIKE: Kernel = Kernel::new("$ilike", |call| match_any(call, true)).fails(never);
 
+/// Of text, between two looks for a cancel.
+const UNCHECKED_BYTES: usize = 64 << 20;
 const LONGEST_PLAIN_PATTERN: usize = 256;
 /// After a `%`, each `_` can double the states of the pattern's automaton.
 const MOST_LATE_BLANKS: usize = 8;
@@ -47,11 +50,23 @@ pub fn like(
     };
     let (value, parts) = (text(value)?, std::iter::once(pattern).chain(escape).map(text).try_collect()?);
     let pattern = fold(PATTERN.call(parts, Type::VARCHAR, context));
-    let suits_arrow = |pattern: &str| is_plain(pattern) && (ignore_case || Parts::of(pattern).is_none());
-    if !pattern.expr.as_literal().is_some_and(|pattern| pattern.try_as_str().flatten().is_none_or(suits_arrow)) {
-        return Ok(if ignore_case { ILIKE } else { LIKE }.call(vec![value, pattern], Type::Boolean, context));
+    let by_arrow =
+        |pattern| Expr::Like(Like::new(false, Box::new(value.expr.clone()), Box::new(pattern), None, ignore_case));
+    let literal = pattern.expr.as_literal().map(|pattern| pattern.try_as_str().flatten());
+    if literal.is_some_and(|pattern| pattern.is_none_or(|it| is_plain(it) && looks_at_one_end(it, ignore_case))) {
+        return Ok(boolean(by_arrow(pattern.expr)));
     }
-    Ok(boolean(Expr::Like(Like::new(false, Box::new(value.expr), Box::new(pattern.expr), None, ignore_case))))
+    // Files are pruned by a column's prefix.
+    let prefix = literal.flatten().and_then(|it| it.split(['%', '_', '\\']).next()).filter(|it| !it.is_empty());
+    let prefix = prefix.filter(|it| !ignore_case && is_plain(it) && matches!(value.expr, Expr::Column(_)));
+    let begins_so = prefix.map(|prefix| by_arrow(lit(ScalarValue::Utf8View(Some(format!("{prefix}%"))))));
+    let whole = if ignore_case { ILIKE } else { LIKE }.call(vec![value, pattern], Type::Boolean, context);
+    Ok(boolean(begins_so.into_iter().fold(whole.expr, |whole, begins_so| begins_so.and(whole))))
+}
+
+fn looks_at_one_end(pattern: &str, ignore_case: bool) -> bool {
+    let is_suffix = pattern.strip_prefix('%').is_some_and(|rest| !rest.contains(['%', '_', '\\']));
+    !pattern.trim_end_matches('%').contains('%') || is_suffix && !ignore_case
 }
 
 /// Whether the expression is a `LIKE` or an `ILIKE` that one of our kernels matches.
@@ -65,7 +80,24 @@ fn match_case(call: &Invocation) -> Result<ArrayRef> {
     {
         return Ok(Arc::new(parts.are_in_each(call.array(0)?.as_string_view())));
     }
-    call.map2(|text, pattern| Ok(matches(text, pattern, |a, b| a == b)))
+    match_any(call, false)
+}
+
+fn match_any(call: &Invocation, ignore_case: bool) -> Result<ArrayRef> {
+    if !call.constant::<&str>(1)?.is_some_and(is_plain) {
+        let alike = if ignore_case { fold_alike } else { |a, b| a == b };
+        return call.map2(|text, pattern| Ok(matches(text, pattern, alike)));
+    }
+    let (texts, pattern) = (call.array(0)?, Scalar::new(call.raw(1)));
+    let longest = texts.as_string_view().lengths().max().unwrap_or(0) as usize;
+    let step = (UNCHECKED_BYTES / longest.max(1)).max(1);
+    let mut found = BooleanBuilder::with_capacity(texts.len());
+    for start in (0..texts.len()).step_by(step) {
+        holdfast_interrupt::check();
+        let some = texts.slice(start, step.min(texts.len() - start));
+        found.append_array(&if ignore_case { comparison::ilike } else { comparison::like }(&some, &pattern)?);
+    }
+    Ok(Arc::new(found.finish()))
 }
 
 fn is_plain(pattern: &str) -> bool {
@@ -141,7 +173,6 @@ fn with_backslashes(call: &Invocation) -> Result<ArrayRef> {
 #[cfg(test)]
 mod tests {
     use arrow::array::StringArray;
-    use arrow::compute::kernels::comparison;
     use rand::prelude::*;
     use rand_chacha::ChaCha8Rng;
 

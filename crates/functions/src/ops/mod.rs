@@ -5,6 +5,7 @@ mod bits;
 mod compare;
 mod conditional;
 mod constant;
+mod in_list;
 mod key;
 mod like;
 mod like_search;

@@ -17,6 +17,7 @@ mod large_windows;
 mod metadata_aggregates;
 mod nested_keys;
 mod null_safe_keys;
+mod partition_conditions;
 mod patches;
 mod plain_choices;
 mod repeated_keys;

@@ -211,7 +211,7 @@ pub fn check_twice_around(
     build::filter(build::filter(node.clone(), conjunction(early))?, late).map(Some)
 }
 
-fn is_partitioned_by(call: &Expr, column: &Column) -> bool {
+pub fn is_partitioned_by(call: &Expr, column: &Column) -> bool {
     match call {
         Expr::Alias(alias) => is_partitioned_by(&alias.expr, column),
         Expr::WindowFunction(call) => call.params.partition_by.iter().any(|key| key.try_as_col() == Some(column)),

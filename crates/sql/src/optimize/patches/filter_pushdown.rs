@@ -16,6 +16,7 @@ use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 use holdfast_functions::ops::on_keys_of_groups;
 
 use crate::optimize::key_conditions::push_to_rows;
+use crate::optimize::partition_conditions::push_to_partitions;
 use crate::optimize::risky_conditions::{
     Check, check_twice, check_twice_around, hiding_late_checks, with_copies_checked_early,
 };
@@ -51,6 +52,7 @@ impl OptimizerRule for PushDownFilterSafely {
             LogicalPlan::Aggregate(aggregate) if let Some(pushed) = push_to_rows(&conditions, aggregate)? => {
                 Some(pushed)
             }
+            LogicalPlan::Window(window) if let Some(pushed) = push_to_partitions(&conditions, window)? => Some(pushed),
             LogicalPlan::Join(join) => check_twice(&conditions, join)?,
             LogicalPlan::Aggregate(Aggregate { input, .. })
             | LogicalPlan::Window(Window { input, .. })

@@ -4,6 +4,7 @@
 //! distinct values of the outer columns at once (`domain`). Where the correlation is only in conditions that can be
 //! lifted out, as it mostly is, those become the join's, and the outer side is read only once (`pull_up`).
 
+mod deferred;
 mod domain;
 mod exact;
 mod mark;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 use datafusion::common::{Column, Result, Spans, internal_datafusion_err};
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, FetchType, JoinType, LogicalPlan, SkipType, Subquery, lit};
+use deferred::{Deferred, defer_failures};
 pub use mark::{MarkJoin, expand_marks};
 use outer::Correlation;
 pub use outer::outer_references;
@@ -126,9 +128,10 @@ fn decorrelate(left: LogicalPlan, right: LogicalPlan, reads: Reads, ids: &mut Co
     if prefers_domain(&left, &right, &correlation, reads)? {
         return domain::decorrelate(left, &right, &correlation, ids);
     }
-    match pull_up::pull_up(&right, &correlation, ids)? {
+    let Deferred { plan, checks } = defer_failures(&right, &correlation, ids)?;
+    match pull_up::pull_up(&plan, &correlation, ids)? {
         Some(pulled) => {
-            let conditions = pulled.conditions.into_iter().map(|condition| correlation.as_columns(condition));
+            let conditions = pulled.conditions.into_iter().chain(checks).map(|it| correlation.as_columns(it));
             Ok(Decorrelated { left, right: pulled.plan, conditions: conditions.collect::<Result<_>>()? })
         }
         None => domain::decorrelate(left, &right, &correlation, ids),

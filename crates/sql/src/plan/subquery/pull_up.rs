@@ -13,6 +13,7 @@ use holdfast_functions::ops::is_trivial;
 use itertools::Itertools;
 
 use super::MarkJoin;
+use super::deferred::fails_by_its_row;
 use super::outer::Correlation;
 use crate::plan::{ColumnIds, build};
 
@@ -23,9 +24,16 @@ pub struct Pulled {
 }
 
 /// Whether the subquery computes something that may fail, from rows that its correlated conditions have picked. Were those
-/// lifted, it would be computed for all rows.
+/// lifted, it would be computed for all rows. A condition counts beneath an aggregate, where it cannot be `deferred`.
 pub fn would_meet_other_rows(subquery: &LogicalPlan, correlation: &Correlation) -> Result<bool> {
+    let is_risky_filter = |node: &LogicalPlan| match node {
+        LogicalPlan::Filter(filter) => Ok(fails_by_its_row(&filter.predicate)? && correlation.is_in_plan(node)?),
+        _ => Ok(false),
+    };
     let is_exposed = |node: &LogicalPlan| {
+        if matches!(node, LogicalPlan::Aggregate(_)) && node.exists(is_risky_filter)? {
+            return Ok(true);
+        }
         let computes = matches!(node, LogicalPlan::Projection(_) | LogicalPlan::Aggregate(_));
         Ok(computes && node.expressions().iter().any(is_risky) && correlation.is_in_plan(node)?)
     };
