@@ -27,3 +27,16 @@ Widening every bound would end pruning for text in most scripts but Latin. The f
 unless their constant has U+FFFD, and so is an order against ASCII. Only the other filters get widened bounds.
 
 **The price.** `town > '東京'` now prunes only by the ASCII with which an upper bound begins, on valid text too.
+
+## Keys and copies
+Replacement [made one text of several](bugs/tables-texts-that-differ-in-invalid-bytes.md). These ways were weighed, and only the last was built.
+
+| option | what is wrong with it |
+|---|---|
+| A code point for each bad byte, which pages, files and `to_utf8` turn back | Valid text with those code points is corrupted, unless every page of every scan is searched for them, as are literals, `chr`, JSON and URLs |
+| U+FFFD with such a code point after it | `length`, `substr` and `LIKE '_'` count two |
+| Refuse the value in every query | `SELECT *` and `LIKE` fail, whose answers are Trino's |
+| **Refuse it where it is a key, is compared with another text, or is stored** | A grouping fails even if nothing collides. No task sees all the values, so none can know |
+
+`sql/exact_texts.rs` follows the lineage of columns through the optimized plan, and marks the scans. A function that takes several texts is taken to compare them,
+unless it is listed as one that only carries them. So a function that is added later errs towards a refusal. Valid text never reaches the check.

@@ -1,5 +1,6 @@
-"""Spark and Hive store any bytes in a string. What is not UTF-8 reads as U+FFFD, and no short cut loses such a row."""
+"""Spark and Hive store any bytes in a string. What is not UTF-8 is shown with U+FFFD, but is not compared so."""
 
+import re
 from collections.abc import Iterator
 
 import duckdb
@@ -7,7 +8,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from harness import Client, Cluster
+from harness import Client, Cluster, QueryFailed
 from harness.known_issues import outcome
 
 pytestmark = pytest.mark.xdist_group("invalid-text")
@@ -15,11 +16,17 @@ pytestmark = pytest.mark.xdist_group("invalid-text")
 STORED = [b"Aachen", b"M\xfcnchen, a name too long to be inlined", None, "Köln".encode(), b"\xe6\x9d"]
 SEEN = [it and it.decode(errors="replace") for it in STORED]
 ENCODINGS = ["RLE_DICTIONARY", "PLAIN", "DELTA_BYTE_ARRAY", "DELTA_LENGTH_BYTE_ARRAY"]
+REPLACED = "from_utf8(to_utf8(town))"
 ROWS, BAD_ROW = 300_000, 200_000
 
 
 def text(values: list[bytes | None]) -> pa.Array:
     return pa.array(values, pa.binary()).view(pa.string())
+
+
+def assert_refused(client: Client, sql: str) -> None:
+    with pytest.raises(QueryFailed, match=r"cannot read the column .* of .*0\.parquet: .*not UTF-8"):
+        client.query(sql)
 
 
 @pytest.fixture(scope="module")
@@ -42,6 +49,10 @@ def client(tmp_path_factory) -> Iterator[Client]:
     for encoding in ENCODINGS[1:]:
         write(encoding.lower(), columns, use_dictionary=False, column_encoding=dict.fromkeys(leaves, encoding))
 
+    for name, pair in ("twins", [b"caf\xe8", b"caf\xe9"]), ("sound", ["cafè".encode(), "caf\ufffd".encode()]):
+        nested = {"l": pa.ListArray.from_arrays([0, 2, 2], text(pair))}
+        write(name, nested | {"id": [0, 1], "town": text(pair), "r": pa.StructArray.from_arrays([text(pair)], ["a"])})
+
     late = {"id": range(ROWS), "town": text([b"\xfc" if id == BAD_ROW else b"town %d" % id for id in range(ROWS)])}
     write("whole", late, use_dictionary=False)
     write("paged", late, write_page_index=True, use_dictionary=False, row_group_size=70_000, data_page_size=10_000)
@@ -62,12 +73,71 @@ def client(tmp_path_factory) -> Iterator[Client]:
 def test_every_encoding_and_depth(client, table):
     rows = client.query(f"SELECT town, l[1].town, m['\ufffd'] FROM {table} ORDER BY id").rows
     assert rows == [(town,) * 3 for town in SEEN]
-    for id in (0, 1, 3, 4):
-        assert client.query(f"SELECT id FROM {table} WHERE town = '{SEEN[id]}'").rows == [(id,)]
+    for id, column in (0, "town"), (1, REPLACED), (3, "town"), (4, REPLACED):
+        assert client.query(f"SELECT id FROM {table} WHERE {column} = '{SEEN[id]}'").rows == [(id,)]
+    for key in "town", "l[1].town", "map_keys(m)":
+        assert_refused(client, f"SELECT DISTINCT {key} FROM {table}")
+    assert client.query(f"SELECT count(DISTINCT town) FROM {table} WHERE id IN (0, 3)").rows == [(2,)]
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT count(DISTINCT town) FROM t",
+        "SELECT count(DISTINCT town), count(DISTINCT id) FROM t",
+        "SELECT upper(town), count(*) FROM t GROUP BY 1",
+        "SELECT town FROM t GROUP BY ROLLUP (town, id)",
+        "SELECT DISTINCT r.a FROM t",
+        "SELECT DISTINCT x FROM t, UNNEST(l) u(x)",
+        "SELECT count(*) FROM t a JOIN t b USING (town)",
+        "SELECT count(*) FROM t a LEFT JOIN t b ON a.town <> b.town",
+        "SELECT id FROM t WHERE town NOT IN (SELECT town FROM t WHERE id = 0)",
+        "SELECT id FROM t WHERE town = (SELECT max(town) FROM t)",
+        "SELECT id FROM t WHERE try(town = r.a)",
+        "SELECT town = 'caf\ufffd' FROM t",
+        "SELECT CASE town WHEN 'caf\ufffd' THEN 1 END FROM t",
+        "SELECT 'a' UNION SELECT town FROM t",
+        "SELECT town FROM t WHERE id = 0 EXCEPT SELECT town FROM t WHERE id = 1",
+        "SELECT count(*) OVER (PARTITION BY town) FROM t",
+        "SELECT rank() OVER (ORDER BY town) FROM t",
+        "SELECT approx_distinct(town) FROM t",
+        "SELECT histogram(town) FROM t",
+        "SELECT map_agg(town, id) FROM t",
+        "SELECT array_distinct(array_agg(town)) FROM t",
+        "SELECT cardinality(array_distinct(l)) FROM t",
+        "SELECT md5(to_utf8(town)) FROM t",
+        "SELECT CAST(town AS varbinary) FROM t",
+        "SELECT * FROM (WITH m AS MATERIALIZED (SELECT id, town FROM t) SELECT 1 FROM m a JOIN m b USING (town))",
+    ],
+)
+def test_texts_that_differ_in_invalid_bytes_are_never_taken_for_one(client, sql):
+    assert_refused(client, re.sub(r"\bt\b", "twins", sql))
+    client.query(re.sub(r"\bt\b", "sound", sql))
+
+
+@pytest.mark.parametrize(
+    ("sql", "expected"),
+    [
+        ("SELECT count(town), max(town) FROM twins WHERE town LIKE 'caf_'", [(2, "caf\ufffd")]),
+        ("SELECT count(*) FROM twins WHERE strpos(town, '\ufffd') > 0 AND town NOT IN ('a', 'é')", [(2,)]),
+        ("SELECT length(town), count(*) FROM twins WHERE regexp_like(town, '^c') GROUP BY 1", [(4, 2)]),
+        ("SELECT a.town || b.town FROM twins a JOIN twins b USING (id)", [("caf\ufffd" * 2,)] * 2),
+        ("SELECT coalesce(town, r.a), IF(id = 0, town, r.a) FROM twins", [("caf\ufffd",) * 2] * 2),
+        ("SELECT lag(town) OVER (ORDER BY id) FROM twins ORDER BY id", [(None,), ("caf\ufffd",)]),
+        (
+            "SELECT array_agg(town), listagg(town) WITHIN GROUP (ORDER BY id) > '' FROM twins",
+            [(["caf\ufffd"] * 2, True)],
+        ),
+        (f"SELECT {REPLACED}, count(*) FROM twins GROUP BY 1", [("caf\ufffd", 2)]),
+    ],
+)
+def test_they_are_shown_searched_and_measured(client, sql, expected):
+    assert client.query(sql).rows == expected
+    assert len(client.query("TABLE twins").rows) == 2
 
 
 def test_a_bad_value_after_many_good_ones(client):
-    odd = "SELECT id, town FROM whole WHERE town <> 'town ' || CAST(id AS varchar)"
+    odd = f"SELECT id, town FROM whole WHERE {REPLACED} <> 'town ' || CAST(id AS varchar)"
     assert client.query(odd).rows == [(BAD_ROW, "\ufffd")]
     assert client.query(f"SELECT town FROM paged WHERE id = {BAD_ROW}").rows == [("\ufffd",)]
 
@@ -75,20 +145,27 @@ def test_a_bad_value_after_many_good_ones(client):
 @pytest.mark.parametrize(
     ("condition", "expected"),
     [
-        ("town = 'M\ufffd'", ["M\ufffd"]),
-        ("town IN ('M\ufffd', 'N\ufffd', 'x', 'y', 'z')", ["M\ufffd", "N\ufffd"]),
         ("town LIKE 'M\ufffd%'", ["M\ufffd"]),
         ("town > 'Mü' AND town < 'N'", ["M\ufffd"]),
         ("town > 'N' AND town < 'N😀'", ["N\ufffd"]),
-        ("town IN (SELECT 'M' || chr(65533 + value) FROM range(1))", ["M\ufffd"]),
     ],
 )
 def test_bounds_of_the_stored_bytes_lose_no_row(client, condition, expected):
     assert client.query(f"SELECT town FROM bounded WHERE {condition} ORDER BY 1").rows == [(it,) for it in expected]
 
 
-def test_a_bloom_filter_of_the_stored_bytes_loses_no_row(client):
-    assert client.query("SELECT id FROM bloom WHERE town = '\ufffd'").rows == [(BAD_ROW,)]
+@pytest.mark.parametrize(
+    ("rows", "expected"),
+    [
+        ("bounded WHERE {} = 'M\ufffd'", ["M\ufffd"]),
+        ("bounded WHERE {} IN ('M\ufffd', 'N\ufffd', 'x', 'y', 'z')", ["M\ufffd", "N\ufffd"]),
+        ("bounded WHERE {} IN (SELECT 'M' || chr(65533 + value) FROM range(1))", ["M\ufffd"]),
+        ("bloom WHERE {} = '\ufffd'", ["\ufffd"]),
+    ],
+)
+def test_a_text_equals_its_replacement_only_on_request(client, rows, expected):
+    assert client.query(f"SELECT town FROM {rows.format(REPLACED)} ORDER BY 1").rows == [(it,) for it in expected]
+    assert outcome(client, f"SELECT town FROM {rows.format('town')}") in ([], "NOT_SUPPORTED")
 
 
 def test_a_damaged_page_is_still_an_error(client):

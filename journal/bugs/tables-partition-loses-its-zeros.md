@@ -1,5 +1,5 @@
 # In a plain folder, the partition `zip=007` is read as the number 7
-Kind: wrong. State: open.
+Kind: wrong. State: fixed.
 
 **Found by** a review of the documents.
 
@@ -7,8 +7,14 @@ Kind: wrong. State: open.
 
 **Cause.** A folder records no types. Numbers are inferred [if the distinct texts stay distinct](tables-partition-values.md).
 
-**Fix.** Not tried. Nothing says whether the writer had text or a padded number. To keep all such values as text would change the type of every `month=01`, and break queries that compare it with a number.
+**Fix.** A column stays text if some value has zeros that no writer gives to a number: those of `007`, or that of `1.10` beside `1.9`.
+The exception is a column that is named for a unit of time and has at most three digits, such as `month=01`. Those are padded so that folders sort, and `WHERE month = 1` is everyday use.
 
-**Workaround.** Pad it again, as in `lpad(CAST(zip AS varchar), 3, '0')`, or read the table through a metastore.
+| other rule | why not |
+|---|---|
+| All padded values are text | It breaks every comparison, sum and view of `month=01` |
+| Two digits are a number, whatever the name | `state=06` would still lose its zero, in silence |
 
-**Test.** `tests/known_issues/test_misleading_files.py::test_a_partition_of_text_keeps_its_leading_zeros`
+**Cost.** A padded number under another name, such as `bucket=007` or `mes=01`, is now `varchar`. To compare it with a number is an error that names both types, and a view that selects it must be made again.
+
+**Test.** `crates/catalog/src/folder/hive.rs::only_a_part_of_a_time_loses_its_zeros`; `tests/test_messy_files.py::test_what_is_read`, the table `padded`

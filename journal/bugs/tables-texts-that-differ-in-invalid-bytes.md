@@ -1,5 +1,5 @@
 # Texts that differ only in bytes that are not UTF-8 are equal, and a copy stores U+FFFD for those
-Kind: wrong. State: open.
+Kind: wrong. State: fixed.
 
 **Found by** an independent review of the known limits.
 
@@ -7,11 +7,9 @@ Kind: wrong. State: open.
 
 **Cause.** Arrow's text must be UTF-8, so a scan [replaces such bytes](../invalid-text.md).
 
-**Fix.** Three ways were weighed, and none has been built.
-- Give each bad byte a code point of its own, and turn it back in pages, files and `to_utf8`. That matches Trino, but corrupts valid text with those 128 code points, unless every source of text escapes them too: valid pages, literals, `chr`, `from_utf8`, JSON and URLs. This is the one to try.
-- Put such a code point after each U+FFFD. Nothing collides, but `substr` and `replace` part the two.
-- Refuse where such a value is a key or is written. One bad byte then fails a grouping whose answer is right today.
+**Fix.** Planning traces each key, comparison of texts, conversion to bytes and written value back to its columns. Their scans refuse such a value, and name the column, the file and the remedy.
+Other columns are replaced as before. [The journal](../invalid-text.md#keys-and-copies) has the ways that were weighed.
 
-**Workaround.** Find such values with `strpos(c, U&'\FFFD') > 0`, and have their writer store UTF-8. `UPDATE` and `optimize` keep the bytes.
+**Cost.** A grouping with one bad value now fails, though no other may collide with it. `from_utf8(to_utf8(c))` gives the former answer.
 
-**Test.** `tests/known_issues/test_rows.py::test_texts_that_differ_in_invalid_bytes_are_not_equal`
+**Test.** `tests/test_invalid_text.py::test_texts_that_differ_in_invalid_bytes_are_never_taken_for_one`; `tests/test_transitions.py::test_no_copy_replaces_the_stored_bytes_of_text_unasked`

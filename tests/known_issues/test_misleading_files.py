@@ -101,11 +101,3 @@ def test_a_flipped_bit_in_a_file_without_checksums_is_noticed(new_cluster, table
         (tables / "t/0.parquet").write_bytes(bytes(file))
         answer = outcome(new_cluster(tables).start(1, 1).client(), "SELECT sum(n) FROM t")
     assert answer == "CORRUPT_FILE"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/tables-partition-loses-its-zeros.md")
-def test_a_partition_of_text_keeps_its_leading_zeros(new_cluster, tables):
-    with scene():
-        pq.write_to_dataset(pa.table({"n": [1], "zip": ["007"]}), tables / "t", partition_cols=["zip"])
-        rows = new_cluster(tables).start(1, 1).client().query("SELECT zip FROM t").rows
-    assert rows == [("007",)]

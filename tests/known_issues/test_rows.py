@@ -1,26 +1,10 @@
 """Rows that differ from what was stored."""
 
-import pyarrow as pa
-import pyarrow.parquet as pq
 import pytest
 
-from harness.known_issues import outcome, scene
+from harness.known_issues import scene
 from harness.services.s3 import s3_env
 from tests.catalogs.test_false_answers import PARQUET, moto, once, parquet  # noqa: F401
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/tables-texts-that-differ-in-invalid-bytes.md"
-)
-def test_texts_that_differ_in_invalid_bytes_are_not_equal(new_cluster, tables):
-    with scene():
-        (tables / "t").mkdir()
-        names = pa.array([b"caf\xe8", b"caf\xe9"]).view(pa.string())
-        pq.write_table(pa.table({"name": names}), tables / "t/0.parquet")
-        client = new_cluster(tables).start(1, 1).client()
-        assert outcome(client, "SELECT count(*) FROM t WHERE name LIKE 'caf%'") == [(2,)]
-
-    assert outcome(client, "SELECT count(DISTINCT name) FROM t") == [(2,)]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/tables-hive-table-that-is-being-moved.md")

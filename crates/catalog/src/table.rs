@@ -21,6 +21,7 @@ use holdfast_plan::split::{Splits, keep_by_path};
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_tables::clustering::Clustering;
 use holdfast_tables::error::{Result, external, unsupported};
+use holdfast_tables::invalid_text::InvalidText;
 use holdfast_tables::prune::Pruner;
 use holdfast_tables::schema::{MetadataColumn, TableColumn, schema_of};
 use itertools::Itertools;
@@ -29,6 +30,7 @@ use crate::iceberg::{IcebergSnapshot, TableMetadata};
 use crate::snapshot::{Found, Origin, Pruned, Search, Snapshot, SnapshotIdentity};
 use crate::{Declaration, ExactStatistic, View, statistics, summaries};
 
+#[derive(Clone)]
 pub struct Table {
     origin: Arc<dyn Origin>,
     name: String,
@@ -40,6 +42,8 @@ pub struct Table {
     summarized_by: Option<Vec<Expr>>,
     /// If present, these replace the snapshot's own. See [`with_all_statistics`].
     statistics: Option<Arc<Statistics>>,
+    /// The positions of the columns in which text that is not UTF-8 fails the scan.
+    exact_texts: Vec<usize>,
 }
 
 /// A metadata column or a subfield, which a query reads beside the snapshot's own columns.
@@ -61,6 +65,7 @@ impl Table {
             added: Vec::new(),
             summarized_by: None,
             statistics: None,
+            exact_texts: Vec::new(),
         }
     }
 
@@ -70,8 +75,7 @@ impl Table {
 
     fn extended(&self, added: Vec<AddedColumn>) -> Self {
         let schema = schema_of(self.snapshot.columns().iter().chain(added.iter().map(|it| &it.column)));
-        let (origin, name, snapshot) = (self.origin.clone(), self.name.clone(), self.snapshot.clone());
-        Self { origin, name, schema, snapshot, added, summarized_by: None, statistics: self.statistics.clone() }
+        Self { schema, added, summarized_by: None, ..self.clone() }
     }
 
     /// The snapshot's columns that these columns are, or are part of.
@@ -86,6 +90,12 @@ impl Table {
     fn column(&self, position: usize) -> &TableColumn {
         let stored = self.snapshot.columns();
         stored.get(position).unwrap_or_else(|| &self.added[position - stored.len()].column)
+    }
+
+    fn scanned_column(&self, position: usize) -> TableColumn {
+        let invalid_text =
+            if self.exact_texts.contains(&position) { InvalidText::Refuse } else { InvalidText::Replace };
+        TableColumn { invalid_text, ..self.column(position).clone() }
     }
 
     fn estimates(&self) -> Statistics {
@@ -163,6 +173,11 @@ pub fn with_summary_rows(
         && summaries::are_likely(iceberg, names, &alike);
     let added = vec![AddedColumn { column, root: None }];
     fits.then(|| Arc::new(Table { summarized_by: Some(alike), ..table.extended(added) }) as _)
+}
+
+/// The same table, whose scan refuses text that is not UTF-8 in these columns. `None` if it is not a table of files.
+pub fn with_exact_texts(pinned: &dyn TableProvider, columns: Vec<usize>) -> Option<Arc<dyn TableProvider>> {
+    Some(Arc::new(Table { exact_texts: columns, ..pinned.downcast_ref::<Table>()?.clone() }))
 }
 
 /// The same table, with the statistics that `SHOW STATS` gives. `None` if they are those that it has.
@@ -321,7 +336,7 @@ impl TableProvider for Table {
             let message = format!("the column {column} of {table} has {reason}, which is not supported; leave it out");
             return Err(external(unsupported(message)));
         }
-        let columns: Vec<_> = read.iter().map(|&column| self.column(column).clone()).collect();
+        let columns: Vec<_> = read.iter().map(|&column| self.scanned_column(column)).collect();
         let read_schema = schema_of(&columns);
         let input = DFSchema::try_from(read_schema.clone())?;
         let physical = |filter: &Expr| state.create_physical_expr(unnormalize_col(filter.clone()), &input);

@@ -12,6 +12,7 @@ use crate::bind::{
     Bound, PinnedTables, bind, bind_compaction, bind_row_changes, bind_with_signature, bind_write, mentions,
     output_columns, reading_of,
 };
+use crate::exact_texts::mark_exact_texts;
 use crate::limits::Memory;
 use crate::optimize::{Capacity, avoid_cliffs, guard_risky_conditions, optimize, share_scans};
 use crate::pin::{pin, reached};
@@ -414,15 +415,16 @@ fn answer(
             let answer = statement::resolve(&description.query(request, &bound, tables, context)?, context)?;
             plan(&Request { mode: request.mode, ..answer }, tables, context, capacity)
         }
-        None => optimized(bound, request.mode, capacity).map_err(render),
+        None => optimized(bound, request, capacity).map_err(render),
     }
 }
 
-fn optimized(Bound { plans, columns, .. }: Bound, mode: Mode, capacity: Capacity) -> Result<Analyzed, SqlError> {
+fn optimized(Bound { plans, columns, .. }: Bound, request: &Request, capacity: Capacity) -> Result<Analyzed, SqlError> {
     plans.iter().try_for_each(limits::check_plan)?;
     let plans = share_scans(plans.optimize(optimize)?)?;
     let plans = plans.rewrite(|plan, materializer| avoid_cliffs(plan, materializer, capacity))?;
-    let Plans { root, shared, .. } = plans.rewrite(|plan, _| guard_risky_conditions(plan))?;
+    let plans = plans.rewrite(|plan, _| guard_risky_conditions(plan))?;
+    let Plans { root, shared, .. } = mark_exact_texts(plans, request.write.is_some())?;
     let all = || shared.iter().map(|shared| &shared.plan).chain([&root]);
     limits::check_constants(all())?;
     let listings = metadata::demands(all())?;
@@ -431,7 +433,7 @@ fn optimized(Bound { plans, columns, .. }: Bound, mode: Mode, capacity: Capacity
         plan: root,
         shared,
         columns,
-        mode,
+        mode: request.mode,
         change: None,
         write: None,
         access,

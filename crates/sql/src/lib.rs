@@ -6,6 +6,7 @@
 
 mod analyze;
 mod bind;
+mod exact_texts;
 mod limits;
 mod metadata;
 mod optimize;

@@ -1,4 +1,5 @@
-//! Text in a file that is not UTF-8. Spark and Hive store any bytes in a string, and SQL sees U+FFFD for the invalid ones.
+//! Text in a file that is not UTF-8. Spark and Hive store any bytes in a string, and SQL sees U+FFFD for the invalid ones,
+//! unless the query needs the text exactly.
 //!
 //! A file's bounds, Bloom filters and bucket are of the stored bytes, so they need care: the stored `M\x80` sorts before
 //! `Mü`, but the `M\u{FFFD}` that SQL sees sorts after it.
@@ -17,6 +18,7 @@ use datafusion::physical_expr::expressions::{BinaryExpr, Literal};
 use datafusion::scalar::ScalarValue;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use parquet::file::metadata::{FileMetaData, ParquetMetaDataBuilder};
+use serde::{Deserialize, Serialize};
 
 use crate::leaves::{leaf_types, map_leaves};
 use crate::prune::Bounds;
@@ -26,11 +28,25 @@ use crate::subfields::StoredField;
 
 const REPLACEMENT: char = char::REPLACEMENT_CHARACTER;
 
+/// What a scan does with a value that is not UTF-8.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum InvalidText {
+    Replace,
+    /// For a column whose values the query stores, or tells apart. Replacement would make one text of several.
+    Refuse,
+}
+
 /// Makes text of the type `target` from bytes.
-pub fn to_text(bytes: &ArrayRef, target: &DataType) -> Result<ArrayRef, ArrowError> {
+pub fn to_text(bytes: &ArrayRef, target: &DataType, invalid: InvalidText) -> Result<ArrayRef, ArrowError> {
+    const REFUSAL: &str = "a text is not UTF-8, so it cannot be compared or copied as it is; \
+        to have U+FFFD for its invalid bytes, write from_utf8(to_utf8(...)) around the column";
     let bytes = cast(bytes, &DataType::BinaryView)?;
-    let replace = |_| bytes.as_binary_view().iter().map(|value| value.map(String::from_utf8_lossy)).collect();
-    cast(&bytes.as_binary_view().clone().to_string_view().unwrap_or_else(replace), target)
+    let replaced = || bytes.as_binary_view().iter().map(|value| value.map(String::from_utf8_lossy)).collect();
+    let texts = bytes.as_binary_view().clone().to_string_view().or_else(|_| match invalid {
+        InvalidText::Replace => Ok(replaced()),
+        InvalidText::Refuse => Err(ArrowError::CastError(REFUSAL.into())),
+    });
+    cast(&texts?, target)
 }
 
 /// The same reader, but one that decodes text as bytes. `None` if it decodes no part of `field` as text.

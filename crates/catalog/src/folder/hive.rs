@@ -23,11 +23,13 @@ fn spells_out_null(writer: &str) -> bool {
     writer == "DuckDB" || ["DuckDB version v0.", "DuckDB version v1."].iter().any(|early| writer.starts_with(early))
 }
 
-/// The narrowest type in which every value can be read, as in Spark. So `month=07` is a number, and sorts as one. But
-/// where two of these distinct texts would be one value, such as `00501` and `501`, they are meant as texts.
-pub fn infer_type(values: &[&str]) -> DataType {
+/// The narrowest type in which every value of a column can be read. They stay texts if a number would lose what was
+/// written: the zeros of `zip=007`, or the difference between `month=7` and `month=07`.
+pub fn infer_type(column: &str, values: &[&str]) -> DataType {
     let all = |test: fn(&str) -> bool| !values.is_empty() && values.iter().all(|value| test(value));
-    let inferred = if let Some(number) = number_type(values) {
+    let inferred = if has_padding(values) && !is_part_of_time(column, values) {
+        return DataType::Utf8View;
+    } else if let Some(number) = number_type(values) {
         number
     } else if all(is_date) {
         DataType::Date32
@@ -38,6 +40,31 @@ pub fn infer_type(values: &[&str]) -> DataType {
     };
     let are_distinct = values.iter().map(|text| value(Some(text), &inferred).ok()).all_unique();
     if are_distinct { inferred } else { DataType::Utf8View }
+}
+
+/// Whether there are zeros that no writer gives to a number: those of `007`, or that of `1.10` beside `1.9`. A decimal's
+/// values all have one scale, and a double ends in a zero only as `1.0` does.
+fn has_padding(values: &[&str]) -> bool {
+    let numbers = || values.iter().filter_map(|value| Some((value.trim_start_matches('-'), digits(value)?)));
+    let has_one_scale = numbers().map(|(_, (_, scale))| scale).all_equal();
+    numbers().any(|(text, (whole, scale))| {
+        (whole > 1 && text.starts_with('0')) || (scale > 1 && text.ends_with('0') && !has_one_scale)
+    })
+}
+
+/// Whether the column is like `month=07`, which is padded only so that its folders sort, and is compared with numbers.
+fn is_part_of_time(column: &str, values: &[&str]) -> bool {
+    const UNITS: [&str; 8] = ["year", "quarter", "month", "week", "day", "hour", "minute", "second"];
+    const ABBREVIATIONS: [&str; 18] =
+        ["y", "yy", "yr", "m", "mm", "mo", "mon", "mth", "wk", "d", "dd", "doy", "h", "hh", "hr", "mi", "min", "sec"];
+    /// Those of a day of the year.
+    const MOST_DIGITS: usize = 3;
+    let name = column.to_lowercase();
+    let is_unit = |word: &str| {
+        ABBREVIATIONS.contains(&word) || UNITS.iter().any(|unit| word.trim_end_matches('s').ends_with(unit))
+    };
+    name.split(|character: char| !character.is_alphabetic()).any(is_unit)
+        && values.iter().all(|value| value.len() <= MOST_DIGITS)
 }
 
 fn number_type(values: &[&str]) -> Option<DataType> {
@@ -130,7 +157,31 @@ mod tests {
             (&["12e4"], Utf8View),
             (&["nan"], Utf8View),
         ] {
-            assert_eq!(infer_type(values), expected, "{values:?}");
+            assert_eq!(infer_type("month", values), expected, "{values:?}");
+        }
+    }
+
+    #[test]
+    fn only_a_part_of_a_time_loses_its_zeros() {
+        use DataType::*;
+        for (column, values, expected) in [
+            ("zip", &["007", "123"][..], Utf8View),
+            ("state", &["06", "48"], Utf8View),
+            ("secondary_code", &["01"], Utf8View),
+            ("zone", &["-05"], Utf8View),
+            ("diagnosis", &["001.0", "250.1"], Utf8View),
+            ("version", &["1.9", "1.10"], Utf8View),
+            ("day", &["01022026"], Utf8View),
+            ("month", &["7", "07"], Utf8View),
+            ("zip", &["0", "700", "-1"], Int64),
+            ("price", &["0.50", "1.25"], Decimal128(18, 2)),
+            ("price", &["1.0", "1.25"], Decimal128(18, 2)),
+            ("EventMonth", &["01", "12"], Int64),
+            ("utc_hr", &["00"], Int64),
+            ("dayofyear", &["001", "366"], Int64),
+            ("dt", &["0001-01-01"], Date32),
+        ] {
+            assert_eq!(infer_type(column, values), expected, "{column} {values:?}");
         }
     }
 

@@ -12,6 +12,7 @@ use holdfast_tables::convert::Conversion;
 use holdfast_tables::error::{Result, corrupt, unsupported};
 use holdfast_tables::file::{Constant, DataFile, Format, PinnedFile, Version};
 use holdfast_tables::footer::Footer;
+use holdfast_tables::invalid_text::InvalidText;
 use holdfast_tables::prune::{Bounds, Pruner};
 use holdfast_tables::schema::{TableColumn, field_id, null, widen};
 use holdfast_tables::schema_check::spark_schema;
@@ -178,6 +179,7 @@ pub(super) fn columns(
         field,
         metadata: None,
         conversion: Conversion::Exact,
+        invalid_text: InvalidText::Replace,
     };
     Ok((0..).zip(fields).map(column).collect())
 }
@@ -265,7 +267,8 @@ fn conflict(known: &Field, found: &DataType, file: &PinnedFile) -> holdfast_prot
 fn add_partition_fields(fields: &mut Vec<Field>, partitions: &[Partitions]) {
     for name in partitions.iter().flatten().map(|(name, _)| name).unique() {
         let values = partitions.iter().flatten().filter(|(other, _)| other == name).map(|(_, value)| value.as_deref());
-        let inferred = || Field::new(name, hive::infer_type(&values.clone().flatten().unique().collect_vec()), true);
+        let inferred =
+            || Field::new(name, hive::infer_type(name, &values.clone().flatten().unique().collect_vec()), true);
         match fields.iter_mut().find(|known| known.name() == name) {
             Some(known) if known.data_type().is_null() => *known = inferred(),
             Some(known) => known.set_nullable(known.is_nullable() || values.clone().any(|value| value.is_none())),

@@ -305,7 +305,7 @@ impl RowGroupReader {
             values = footer.as_meant(field, &values)?;
         }
         let column = &self.file.columns[column];
-        let convert = || conform(&values, column.field.data_type(), &column.identity, column.conversion);
+        let convert = || conform(&values, column.field.data_type(), &column.identity, column);
         let conformed = decoding(file, || Ok::<_, ArrowError>(convert()))?;
         conformed.map_err(|error| match error {
             ArrowError::SchemaError(_) => corrupt(file, error),
