@@ -5,6 +5,7 @@ import json
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+import requests
 from pyiceberg.typedef import Record
 
 from harness import Cluster, QueryFailed
@@ -261,3 +262,35 @@ def test_new_nested_columns_are_null_in_old_files(place):
     assert place.run("TABLE t") == [(1, None, None, None)]
     place.run("UPDATE t SET id = 2")
     assert place.run("TABLE t") == [(2, None, None, None)]
+
+
+@through_rest
+def test_no_copy_replaces_the_stored_bytes_of_text_unasked(place, add_file):
+    place.run("CREATE TABLE t (id bigint, name varchar)")
+    add_file(id=[1, 2], name=pa.array([b"caf\xe8", b"tea"]).view(pa.string()))
+    place.run("CREATE TABLE u AS SELECT * FROM t WHERE id = 2")
+    for sql in [
+        "CREATE OR REPLACE TABLE t AS TABLE t",
+        "CREATE TABLE v AS SELECT ARRAY[upper(name)] AS names FROM t",
+        "INSERT INTO u TABLE t",
+        "UPDATE t SET name = trim(name)",
+        "MERGE INTO u USING t ON t.id = u.id WHEN NOT MATCHED THEN INSERT VALUES (t.id, t.name)",
+        "MERGE INTO u USING t ON t.id < u.id WHEN MATCHED AND t.id = 1 THEN UPDATE SET name = t.name "
+        "WHEN MATCHED THEN UPDATE SET id = 0",
+    ]:
+        refused(place, sql, "column name .* not UTF-8")
+    place.run("UPDATE t SET name = from_utf8(to_utf8(name))")
+    place.run("INSERT INTO u TABLE t")
+    assert place.run("SELECT name FROM u ORDER BY id") == [("caf\ufffd",), ("tea",), ("tea",)]
+
+
+@through_rest
+def test_a_stored_view_keeps_the_forms_that_a_new_one_may_not_have(place, iceberg_rest):
+    sql = "SELECT k::numeric AS n FROM (VALUES 12.35) t(k) JOIN (VALUES 1) u(j)"
+    refused(place, f"CREATE VIEW v AS {sql}", "numeric without a precision")
+    schema = {"type": "struct", "fields": [{"id": 1, "name": "n", "required": False, "type": "decimal(38, 0)"}]}
+    version = {"version-id": 1, "timestamp-ms": 1, "schema-id": 0, "summary": {}, "default-namespace": [place.schema]}
+    version["representations"] = [{"type": "sql", "sql": sql, "dialect": "trino"}]
+    view = {"name": "v", "schema": schema, "view-version": version, "properties": {"trino.run-as-owner": "ann"}}
+    requests.post(f"{iceberg_rest.url}/v1/namespaces/{place.schema}/views", json=view).raise_for_status()
+    assert place.run("TABLE v") == [(12,)]

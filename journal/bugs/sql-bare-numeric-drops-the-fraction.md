@@ -1,5 +1,5 @@
 # A cast to a bare `numeric` rounds to an integer, unlike PostgreSQL's
-Kind: wrong. State: open.
+Kind: wrong. State: fixed.
 
 **Found by** an independent comparison of answers with Trino's.
 
@@ -7,8 +7,7 @@ Kind: wrong. State: open.
 
 **Cause.** The name stands for Trino's bare `decimal`, which is `decimal(38, 0)`.
 
-**Fix.** Not tried yet. It could be refused in new statements. Stored views that have it must stay readable.
+**Fix.** A statement with it is refused, and told what to write. No scale would do: PostgreSQL's type keeps any fraction, and any fixed one would round some value in silence.
+The text of a stored view or of an access rule keeps the meaning that it had.
 
-**Workaround.** Write `numeric(38, 10)`.
-
-**Test.** `tests/known_issues/test_refused_queries.py::test_a_cast_to_numeric_keeps_the_fraction_or_is_refused`.
+**Test.** `tests/sql/extensions.sql`; `tests/test_transitions.py::test_a_stored_view_keeps_the_forms_that_a_new_one_may_not_have`

@@ -1,5 +1,5 @@
 # JSON functions turn the escape of half an emoji into `?`, so different values become equal
-Kind: wrong. State: open.
+Kind: wrong. State: fixed.
 
 **Found by** an independent comparison of answers with Trino's.
 
@@ -7,6 +7,7 @@ Kind: wrong. State: open.
 
 **Cause.** `Quoted::decode` replaces a lone surrogate, which is right for a `varchar`. It is also used where JSON is written again.
 
-**Fix.** Not tried yet. The writer could copy code units.
+**Fix.** A decoded string remembers its lone surrogates (`json/text.rs`). They are written again, tell names apart, and sort as in Trino. A search for `'?'` no longer finds one.
+`json_array` and `json_object` keep one that comes by `FORMAT JSON`, where Trino, unlike in its `json_query`, writes `?`.
 
-**Test.** `tests/known_issues/test_refused_queries.py::test_json_keeps_the_escape_of_a_lone_surrogate`.
+**Test.** The last cases of `tests/sql/json.sql`

@@ -1,5 +1,5 @@
 # In a regular expression, `\b` finds a boundary inside `m²` and `1½`, where Trino has none
-Kind: wrong. State: open.
+Kind: wrong. State: fixed.
 
 **Found by** an independent comparison of answers with Trino's.
 
@@ -7,8 +7,9 @@ Kind: wrong. State: open.
 
 **Cause.** The boundary is passed on to Rust's engine, whose word characters are not Joni's.
 
-**Fix.** Not tried yet. Look-arounds can say it exactly, for texts that have such a character.
+**Fix.** Trino was asked about every code point. The engines differ in eight: `²³¹¼½¾` are part of a word only in Trino's, and U+200C and U+200D only in Rust's.
+If the pattern has a boundary, a text with one of those is searched by our backtracker, which has Trino's rule. The same survey showed that `\p{Word}` lacked alphabetic signs such as `Ⅳ`.
 
-**Workaround.** Spell the boundary out, as in `(?![\p{L}\p{N}_])`.
+**Cost.** Such a search is not linear, and has the backtracker's limit on steps.
 
-**Test.** `tests/known_issues/test_refused_queries.py::test_a_word_boundary_is_where_trino_has_it`.
+**Test.** The last cases of `tests/sql/regular_expressions.sql`

@@ -19,30 +19,6 @@ def client(new_cluster, tables):
     return new_cluster(tables).start(1, 1).client()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/sql-word-boundary-differs.md")
-def test_a_word_boundary_is_where_trino_has_it(client):
-    sql = r"SELECT regexp_like('{}', '\b\d+ m\b')"
-    with scene():
-        assert outcome(client, sql.format("40 m")) == [(True,)]
-    assert outcome(client, sql.format("40 m²")) == [(False,)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/sql-json-replaces-a-lone-surrogate.md")
-def test_json_keeps_the_escape_of_a_lone_surrogate(client):
-    sql = r"""SELECT count(DISTINCT json_parse(j)) FROM (VALUES '"\ud83d{0}"', '"\ud83c{0}"', '"?"') t(j)"""
-    with scene():
-        assert outcome(client, sql.format(r"\ude00")) == [(3,)]
-    assert outcome(client, sql.format("")) == [(3,)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/sql-bare-numeric-drops-the-fraction.md")
-def test_a_cast_to_numeric_keeps_the_fraction_or_is_refused(client):
-    sql = "SELECT CAST(round(12.35e0::{}, 2) AS double)"
-    with scene():
-        assert outcome(client, sql.format("numeric(18, 6)")) == [(12.35,)]
-    assert outcome(client, sql.format("numeric")) in ([(12.35,)], "NOT_SUPPORTED")
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/clients-validate-disagrees-with-running.md")
 @pytest.mark.parametrize("sql", ["EXECUTE IMMEDIATE 'SELECT ?' USING 1", "SELECT word_stem(name, 'eu') FROM t"])
 def test_a_statement_is_valid_if_it_is_taken(new_cluster, tables, write_table, sql):

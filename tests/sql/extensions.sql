@@ -89,3 +89,13 @@ FROM (VALUES (0, 0, 90, 0), (10, -180, -10, 0), (36.12, -86.67, 33.94, -118.4), 
 --> extension double | [[10007.559106], [20015.118212], [2886.448973], [0.0], [null]]
 SELECT great_circle_distance(0, 0, 91, 0); --> extension fails INVALID_VALUE: latitude
 SELECT great_circle_distance(0, nan(), 0, 0); --> extension fails INVALID_VALUE: longitude
+
+-- Each of these would silently mean something else than its writer is likely to expect.
+SELECT 12.35::numeric; --> fails NOT_SUPPORTED: numeric without a precision
+SELECT CAST(ARRAY[12.35] AS array(numeric)); --> fails NOT_SUPPORTED: numeric without a precision
+SELECT 12.35::numeric(6, 2); --> extension decimal(6, 2) | [["12.35"]]
+SELECT * FROM (VALUES 1) t(k) JOIN (VALUES 2) u(j); --> fails SYNTAX_ERROR: ON or USING
+
+-- Without keys there is one group even of no rows. A constant is a key, as for Trino's AUTO.
+SELECT count(*) FROM (VALUES 1) t(k) WHERE k > 1 GROUP BY ALL; --> extension bigint | [[0]]
+SELECT 1, count(*) FROM (VALUES 1) t(k) WHERE k > 1 GROUP BY ALL; --> extension integer, bigint | []

@@ -92,3 +92,10 @@ FROM (VALUES '{"a":1,"b":2}', '{"b":3,"a":1}', '{"a":2,"b":"c"}') t(x) GROUP BY 
 --> varchar(15), bigint, bigint | [["1", 2, 5], ["2", 1, null]]
 SELECT a, b, max(json_size(x, '$')) FROM (SELECT json_extract_scalar(x, '$.a') a, json_extract_scalar(x, '$.b') b, x FROM (VALUES JSON '{"a":1,"b":2}', JSON '{"a":1}') t(x)) GROUP BY ROLLUP (a, b);
 --> varchar, varchar, bigint | [["1", "2", 2], ["1", null, 1], ["1", null, 2], [null, null, 2]]
+
+-- Half an emoji stays what it is in JSON, and is `?` only in a varchar.
+SELECT count(DISTINCT json_parse(j)) FROM (VALUES '"\ud83d"', '"\ud83c"', '"?"', '"\uD83D"') t(j); --> bigint | [[3]]
+SELECT json_parse(j), json_extract(j, '$'), json_query(j, 'lax $'), json_array_get(j, 1), json_query(j, 'lax $[1].keyvalue()' WITH ARRAY WRAPPER) FROM (VALUES '["\ud83d",{"\ud83d":1,"?":3,"\ud83c":2,"z":"é\ude00x\ud83d\ud83d\ude00"}]') t(j);
+--> json, json, varchar, json, varchar | [["[\"\\uD83D\",{\"?\":3,\"z\":\"é\\uDE00x\\uD83D\\uD83D\\uDE00\",\"\\uD83C\":2,\"\\uD83D\":1}]", "[\"\\uD83D\",{\"\\uD83D\":1,\"?\":3,\"\\uD83C\":2,\"z\":\"é\\uDE00x\\uD83D\\uD83D\\uDE00\"}]", "[\"\\uD83D\",{\"\\uD83D\":1,\"?\":3,\"\\uD83C\":2,\"z\":\"é\\uDE00x\\uD83D\\uD83D\\uDE00\"}]", "{\"?\":1,\"?\":3,\"?\":2,\"z\":\"é?x?😀\"}", "[{\"name\":\"\\uD83D\",\"value\":1,\"id\":0},{\"name\":\"?\",\"value\":3,\"id\":0},{\"name\":\"\\uD83C\",\"value\":2,\"id\":0},{\"name\":\"z\",\"value\":\"é\\uDE00x\\uD83D\\uD83D\\uDE00\",\"id\":0}]"]]
+SELECT json_extract_scalar(j, '$[0]'), json_array_contains(j, '?'), json_extract_scalar(j, '$[1]["?"]'), json_value(j, 'lax $[1]."?"') FROM (VALUES '["\ud83d",{"\ud83d":1,"?":3,"\ud83c":2}]') t(j);
+--> varchar(40), boolean, varchar(40), varchar | [["?", false, "3", "3"]]

@@ -72,3 +72,9 @@ SELECT regexp_like('ABCDEF', '((?i)abc)def'), regexp_like('ABCdef', '((?i)abc)de
 SELECT regexp_like('Ab', '(?x)((?i)a #c)' || chr(10) || ') b'); --> extension boolean | [[true]]
 SELECT regexp_like('a', '(?:(?i)$)+'), regexp_replace('aB', '(?:(?i)^A)+b?', '-'), regexp_replace('ab', '(?:(?i))*b', '-');
 --> boolean, varchar(5), varchar(5) | [[true, "-B", "a-"]]
+
+-- Superscripts and fractions of Latin-1 are part of a word, and joiners are not.
+SELECT regexp_like(s, '\b\d+ m\b'), regexp_replace(s, '\b', '|'), regexp_replace(s, '\B', '.'), regexp_extract_all(s, '\b(\S+?)\b$', 1) FROM (VALUES '40 m', '40 m²', '1½ é¹³ ¼¾ x⁴', U&'a\200Db\200Cc', U&'x\00B2\000A') t(s);
+--> boolean, varchar(90), varchar(90), array(varchar(12)) | [[true, "|40| |m|", "4.0 m", ["m"]], [false, "|40| |m²|", "4.0 m.²", ["m²"]], [false, "|1½| |é¹³| |¼¾| |x|⁴", "1.½ é.¹.³ ¼.¾ x⁴.", []], [false, "|a|‍|b|‌|c|", "a‍b‌c", ["a‍b‌c"]], [false, "|x²|\n", "x.²\n.", ["x²"]]]
+SELECT regexp_like('Ⅳ', '\p{Word}'), regexp_like('Ⓐ', '\p{Word}'), regexp_like('²', '\p{Word}');
+--> boolean, boolean, boolean | [[true, true, false]]

@@ -251,7 +251,7 @@ fn read_fields<'a>(reader: &mut Reader<'a>, token: Token<'a>, fields: &[RowField
         Token::Object if fields.iter().all(|field| field.name.is_some()) => {
             found.resize(fields.len(), None);
             while let Some((name, member)) = reader.member()? {
-                let (mut name, text) = (name.decode(), reader.raw(member)?);
+                let (mut name, text) = (name.decode().shown, reader.raw(member)?);
                 if name.chars().any(char::is_uppercase) {
                     name = Cow::Owned(name.to_lowercase());
                 }

@@ -14,6 +14,7 @@ mod scalars;
 pub mod search;
 mod several_paths;
 pub mod table;
+mod text;
 mod transport;
 mod value;
 mod writer;

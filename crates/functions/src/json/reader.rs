@@ -7,7 +7,10 @@
 
 use std::borrow::Cow;
 
+use indexmap::Equivalent;
 use smallvec::SmallVec;
+
+use super::text::Text;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Malformed;
@@ -37,7 +40,7 @@ impl<'a> Token<'a> {
         match self {
             Self::Boolean(value) => Some(if value { "true" } else { "false" }.into()),
             Self::Integer(text) | Self::Float(text) => Some(text.into()),
-            Self::Text(text) => Some(text.decode()),
+            Self::Text(text) => Some(text.decode().shown),
             Self::Null | Self::Array | Self::Object => None,
         }
     }
@@ -51,11 +54,12 @@ pub struct Quoted<'a> {
 }
 
 impl<'a> Quoted<'a> {
-    pub fn decode(self) -> Cow<'a, str> {
+    pub fn decode(self) -> Text<'a> {
         if self.escapes == 0 {
             return self.raw.into();
         }
         let (mut decoded, mut rest) = (String::with_capacity(self.raw.len()), self.raw);
+        let mut lone_surrogates = Vec::new();
         while let Some(backslash) = rest.find('\\') {
             decoded.push_str(&rest[..backslash]);
             rest = &rest[backslash..];
@@ -65,7 +69,10 @@ impl<'a> Quoted<'a> {
                     rest = &rest[6..];
                     Some(unit)
                 });
-                decoded.extend(char::decode_utf16(units).map(|character| character.unwrap_or('?')));
+                for character in char::decode_utf16(units) {
+                    lone_surrogates.extend(character.as_ref().err().map(|it| (decoded.len(), it.unpaired_surrogate())));
+                    decoded.push(character.unwrap_or('?'));
+                }
                 continue;
             }
             decoded.push(match rest.as_bytes()[1] {
@@ -79,12 +86,12 @@ impl<'a> Quoted<'a> {
             rest = &rest[2..];
         }
         decoded.push_str(rest);
-        decoded.into()
+        Text { shown: decoded.into(), lone_surrogates: lone_surrogates.into() }
     }
 
     #[inline(always)]
     pub fn is(self, text: &str) -> bool {
-        if self.escapes > 0 { self.decode() == text } else { self.raw == text }
+        if self.escapes > 0 { text.equivalent(&self.decode()) } else { self.raw == text }
     }
 }
 

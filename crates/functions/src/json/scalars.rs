@@ -94,7 +94,7 @@ fn column_of(values: &[&Value], ty: &Type) -> ArrayRef {
         Type::Real => Arc::new(Float32Array::from_iter(numbers.map(|number| Some(number?.to_f64() as f32)))),
         Type::Double => Arc::new(Float64Array::from_iter(numbers.map(|number| Some(number?.to_f64())))),
         _ => {
-            let texts = values.iter().map(|value| if let Value::Text(text) = value { Some(text) } else { None });
+            let texts = values.iter().map(|value| if let Value::Text(text) = value { Some(&**text) } else { None });
             Arc::new(StringViewArray::from_iter(texts))
         }
     }

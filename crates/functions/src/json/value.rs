@@ -1,6 +1,5 @@
 //! A JSON document as a tree that borrows from its text, for what cannot be done in one pass.
 
-use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::rc::Rc;
 
@@ -8,6 +7,7 @@ use indexmap::IndexMap;
 
 use super::number::Number;
 use super::reader::{Malformed, Read, Reader, Token};
+use super::text::Text;
 use super::writer::{self, Astral, MAX_DEPTH};
 
 /// Cheap to clone.
@@ -18,12 +18,12 @@ pub enum Value<'a> {
     Number(Number),
     /// An integer beyond 64 bits. It can be copied, but not computed with.
     Huge(&'a str),
-    Text(Cow<'a, str>),
+    Text(Text<'a>),
     Array(Rc<Vec<Value<'a>>>),
     Object(Rc<Members<'a>>),
 }
 
-pub type Members<'a> = IndexMap<Cow<'a, str>, Value<'a>>;
+pub type Members<'a> = IndexMap<Text<'a>, Value<'a>>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum MemberOrder {
@@ -60,7 +60,7 @@ impl<'a> Value<'a> {
                     members.insert(name.decode(), Self::read(reader, value, order, depth + 1)?);
                 }
                 if order == MemberOrder::ByName {
-                    members.sort_unstable_by(|left, _, right, _| compare_names(left, right));
+                    members.sort_unstable_by(|left, _, right, _| left.code_units().cmp(right.code_units()));
                 }
                 Self::Object(members.into())
             }
@@ -73,7 +73,7 @@ impl<'a> Value<'a> {
             Self::Boolean(value) => writer::put(out, value),
             Self::Number(number) => number.write(out),
             Self::Huge(digits) => out.push_str(digits),
-            Self::Text(text) => writer::string(out, text, astral),
+            Self::Text(text) => writer::text(out, text, astral),
             Self::Array(elements) => {
                 out.push('[');
                 for element in elements.iter() {
@@ -85,7 +85,7 @@ impl<'a> Value<'a> {
             Self::Object(members) => {
                 out.push('{');
                 for (name, value) in members.iter() {
-                    writer::string(out, name, astral);
+                    writer::text(out, name, astral);
                     out.push(':');
                     value.write(out, astral);
                     out.push(',');

@@ -3,6 +3,7 @@
 use std::fmt::Write;
 
 use super::reader::{Malformed, Read, Reader, Token};
+use super::text::Text;
 use crate::cast::floats::{Float, java_float};
 
 /// A deeper document is not copied or built, which is also Trino's limit.
@@ -15,8 +16,27 @@ pub enum Astral {
     Plain,
 }
 
-pub fn string(out: &mut String, text: &str, astral: Astral) {
+pub fn string(out: &mut String, value: &str, astral: Astral) {
+    text(out, &value.into(), astral);
+}
+
+pub fn text(out: &mut String, value: &Text, astral: Astral) {
     out.push('"');
+    for (run, lone_surrogate) in value.runs() {
+        characters(out, run, astral);
+        match (lone_surrogate, astral) {
+            (Some(unit), Astral::Escaped) => code_unit(out, unit),
+            (Some(_), Astral::Plain) => out.push('?'),
+            (None, _) => out.push('"'),
+        }
+    }
+}
+
+fn code_unit(out: &mut String, unit: u16) {
+    put(out, format_args!("\\u{unit:04X}"));
+}
+
+fn characters(out: &mut String, text: &str, astral: Astral) {
     let needs_escape = |c: char| c < ' ' || c == '"' || c == '\\' || (c > '\u{ffff}' && astral == Astral::Escaped);
     let mut written = 0;
     for (at, character) in text.char_indices().filter(|&(_, character)| needs_escape(character)) {
@@ -30,11 +50,10 @@ pub fn string(out: &mut String, text: &str, astral: Astral) {
             '\n' => out.push_str("\\n"),
             '\r' => out.push_str("\\r"),
             '\t' => out.push_str("\\t"),
-            _ => character.encode_utf16(&mut [0; 2]).iter().for_each(|unit| put(out, format_args!("\\u{unit:04X}"))),
+            _ => character.encode_utf16(&mut [0; 2]).iter().for_each(|unit| code_unit(out, *unit)),
         }
     }
     out.push_str(&text[written..]);
-    out.push('"');
 }
 
 pub fn put(out: &mut String, value: impl std::fmt::Display) {
@@ -73,7 +92,7 @@ pub fn copy<'a>(out: &mut String, reader: &mut Reader<'a>, token: Token<'a>, dep
         Token::Boolean(value) => put(out, value),
         Token::Integer(text) => out.push_str(if text == "-0" { "0" } else { text }),
         Token::Float(text) => float(out, text.parse::<f64>().map_err(|_| Malformed)?),
-        Token::Text(text) => string(out, &text.decode(), Astral::Escaped),
+        Token::Text(value) => text(out, &value.decode(), Astral::Escaped),
         Token::Array | Token::Object if depth >= MAX_DEPTH => return Err(Malformed),
         Token::Array => {
             out.push('[');
@@ -86,7 +105,7 @@ pub fn copy<'a>(out: &mut String, reader: &mut Reader<'a>, token: Token<'a>, dep
         Token::Object => {
             out.push('{');
             while let Some((name, value)) = reader.member()? {
-                string(out, &name.decode(), Astral::Escaped);
+                text(out, &name.decode(), Astral::Escaped);
                 out.push(':');
                 copy(out, reader, value, depth + 1)?;
                 out.push(',');

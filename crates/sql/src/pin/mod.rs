@@ -18,7 +18,7 @@ use crate::limits::Memory;
 use crate::metadata::{self, INFORMATION_SCHEMA};
 use crate::suggest::did_you_mean;
 use crate::syntax::ast::{Name, Query, Statement};
-use crate::syntax::{SqlError, parse};
+use crate::syntax::{SqlError, parse_stored};
 use crate::{CATALOG, Definer, Tables};
 
 const SCHEMAS_SUGGESTED: usize = 5;
@@ -201,7 +201,7 @@ impl Pins<'_> {
 }
 
 pub fn parse_view(sql: &str, context: Context) -> Result<(Box<Query>, Vec<Mention>, Context), QueryError> {
-    let Statement::Query(query) = parse(sql).map_err(|error| error.render(sql))? else {
+    let Statement::Query(query) = parse_stored(sql).map_err(|error| error.render(sql))? else {
         return Err(QueryError::new(ErrorCode::InvalidQuery, "its text is not a query"));
     };
     let mentions = mentions(&query, &context).map_err(|error| error.render(sql))?;

@@ -65,7 +65,7 @@ impl<'a> Evaluator<'a, '_> {
             Node::Null => Value::Null,
             Node::Boolean(value) => Value::Boolean(*value),
             Node::Number(number) => Value::Number(*number),
-            Node::Text(text) => Value::Text(text.into()),
+            Node::Text(text) => Value::Text(text.as_str().into()),
             Node::Arithmetic(left, operator, right) => {
                 let operand = |node| only_number(&self.unwrapped(node, focus)?);
                 Value::Number(operand(left)?.apply(*operator, operand(right)?).ok_or(PathError::Arithmetic)?)

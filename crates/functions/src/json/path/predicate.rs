@@ -16,7 +16,7 @@ impl<'a> Evaluator<'a, '_> {
                 let (whole, prefix) = (self.unwrapped(whole, focus).ok()?, self.node(prefix, focus).ok()?);
                 let [Value::Text(prefix)] = prefix.as_slice() else { return None };
                 self.any(whole.iter().map(|item| match item {
-                    Value::Text(text) => Some(text.starts_with(prefix.as_ref())),
+                    Value::Text(text) => Some(text.starts_with(&**prefix)),
                     _ => None,
                 }))
             }

@@ -1,7 +1,7 @@
 //! Searches for a pattern that looks around or refers back, by trying each way in turn. It can be stopped at any step.
 
 use fancy_regex::{Expr, LookAround};
-use regex_automata::util::look::{Look, LookMatcher};
+use regex_automata::util::look::Look;
 use regex_syntax::hir::{Class, ClassUnicode, ClassUnicodeRange, HirKind};
 
 use super::long_search::Slots;
@@ -331,7 +331,7 @@ impl Search<'_> {
                 self.offer_earlier(next, end, least);
                 Some(end)
             }
-            Step::Anchor(look) => LookMatcher::new().matches(look, text.as_bytes(), at).then_some(at),
+            Step::Anchor(look) => super::boundary::holds(look, text, at).then_some(at),
             Step::SearchStart => (at == self.from).then_some(at),
             Step::Back(count) => std::iter::once(at).chain(text[..at].char_indices().rev().map(|it| it.0)).nth(count),
             Step::Backreference { group, ignores_case } => {

@@ -1,7 +1,8 @@
 //! A compiled regular expression, and its successive matches.
 //!
 //! Matching takes linear time, unless the pattern looks around or refers back. Then it backtracks, within a limit.
-//! It also backtracks to learn the groups and the end of a match that repeats something which may be empty.
+//! It also backtracks to learn the groups and the end of a match that repeats something which may be empty,
+//! and to find word boundaries in a text where the automata would [put them elsewhere](boundary).
 
 use std::ops::Range;
 use std::sync::OnceLock;
@@ -13,6 +14,7 @@ use regex_automata::{Input, meta};
 use smallvec::{SmallVec, smallvec};
 
 use super::backtrack::{Backtracker, may_repeat_nothing};
+use super::boundary;
 use super::long_search::{LongSearch, Slots, in_plain_syntax, longest_usual_text};
 use super::syntax::{Anchors, translate};
 use crate::error::{invalid_value, not_supported, quoted};
@@ -24,6 +26,8 @@ pub struct Regexp {
     plain: Engine,
     /// For a text that ends in a line feed, where Java's anchors need looking ahead. `None` if it is the same.
     exact: OnceLock<Option<Engine>>,
+    /// For a text whose word boundaries are disputed. `None` if the pattern has no boundary.
+    backtracking: Option<OnceLock<Engine>>,
 }
 
 struct Engine {
@@ -154,13 +158,27 @@ fn compile(pattern: &str, anchors: Anchors) -> Result<Engine> {
     })
 }
 
+/// An engine that uses no automaton.
+fn compile_backtracking(pattern: &str) -> Result<Engine> {
+    let engine = compile(pattern, Anchors::Exact)?;
+    let backtracker = Backtracker::new(engine.usual.as_str(), engine.usual.captures_len())
+        .ok_or_else(|| not_supported(format_args!("a word boundary in {}", quoted(pattern))))?;
+    Ok(Engine { backtracker: Some(backtracker), is_regular: false, longest_usual_text: usize::MAX, ..engine })
+}
+
 impl Regexp {
     pub fn new(pattern: &str) -> Result<Self> {
-        Ok(Self { pattern: pattern.to_owned(), plain: compile(pattern, Anchors::Plain)?, exact: OnceLock::new() })
+        let plain = compile(pattern, Anchors::Plain)?;
+        let backtracking = [r"\b", r"\B"].iter().any(|it| plain.usual.as_str().contains(it)).then(OnceLock::new);
+        Ok(Self { pattern: pattern.to_owned(), plain, exact: OnceLock::new(), backtracking })
     }
 
     #[inline]
     fn engine(&self, text: &str) -> Result<&Engine> {
+        if let Some(known) = self.backtracking.as_ref().filter(|_| boundary::is_disputed(text)) {
+            let compile = || compile_backtracking(&self.pattern).map(|engine| known.get_or_init(|| engine));
+            return known.get().map_or_else(compile, Ok);
+        }
         if !text.ends_with('\n') {
             return Ok(&self.plain);
         }

@@ -1,6 +1,7 @@
 //! The functions of regular expressions, with Java's syntax and rules of replacement.
 
 mod backtrack;
+mod boundary;
 mod engine;
 mod extension;
 mod long_search;

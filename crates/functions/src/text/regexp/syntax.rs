@@ -32,7 +32,7 @@ const NAMED_CLASSES: [(&str, &str); 14] = [
     ("punct", r"\p{P}"),
     ("space", r"\p{White_Space}"),
     ("upper", r"\p{Uppercase}"),
-    ("word", r"\p{L}\p{M}\p{Nd}\p{Pc}"),
+    ("word", r"\p{Alphabetic}\p{M}\p{Nd}\p{Pc}"),
     ("xdigit", "0-9A-Fa-f"),
 ];
 

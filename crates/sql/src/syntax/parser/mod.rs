@@ -46,7 +46,16 @@ const OFTEN_MISSPELT: [&str; 12] =
 /// One statement, perhaps with a semicolon after it.
 pub fn parse(sql: &str) -> Result<Statement> {
     let lowercase = sql.to_ascii_lowercase();
-    let mut parser = Parser::new(sql, &lowercase)?;
+    only_statement(Parser::new(sql, &lowercase)?)
+}
+
+/// Likewise, the text of a view.
+pub fn parse_stored(sql: &str) -> Result<Statement> {
+    let lowercase = sql.to_ascii_lowercase();
+    only_statement(Parser { is_stored: true, ..Parser::new(sql, &lowercase)? })
+}
+
+fn only_statement(mut parser: Parser) -> Result<Statement> {
     if parser.kind(0) == Kind::End {
         return Err(SqlError { span: None, ..SqlError::syntax(parser.span(), "the query is empty") });
     }
@@ -65,7 +74,7 @@ pub fn parse(sql: &str) -> Result<Statement> {
 /// One expression and nothing else, as an access rule has it.
 pub fn parse_expression(sql: &str) -> Result<Expr> {
     let lowercase = sql.to_ascii_lowercase();
-    let mut parser = Parser::new(sql, &lowercase)?;
+    let mut parser = Parser { is_stored: true, ..Parser::new(sql, &lowercase)? };
     let expression = parser.root_expr()?;
     match (parser.kind(0), parser.join_words.first()) {
         _ if parser.parameters > 0 => Err(SqlError::syntax(expression.span, "nothing gives a value for ?")),
@@ -113,6 +122,8 @@ struct Parser<'a> {
     /// Whether something was read that Trino cannot parse.
     has_extended_syntax: bool,
     has_doubtful_syntax: bool,
+    /// Whether the text is a view's or an access rule's. Those keep the forms that are refused in a new statement.
+    is_stored: bool,
     /// How many `?`s have been read.
     parameters: usize,
 }

@@ -68,7 +68,9 @@ impl Parser<'_> {
                 // In `a JOIN b JOIN c ON x ON y`, the right side is itself a join.
                 let right = self.nested(Self::relation)?;
                 match self.join_condition()? {
-                    JoinCondition::None if kind != JoinKind::Inner => return Err(self.expected("ON or USING")),
+                    JoinCondition::None if kind != JoinKind::Inner || !self.is_stored => {
+                        return Err(self.expected("ON or USING"));
+                    }
                     condition => {
                         self.has_extended_syntax |= matches!(condition, JoinCondition::None);
                         join(kind, left, right, condition)

@@ -1,5 +1,6 @@
 //! Types, in all their spellings, to the one spelling of [`TypeName`].
 
+use holdfast_protocol::ErrorCode;
 use itertools::Itertools;
 
 use super::Parser;
@@ -68,6 +69,7 @@ impl Parser<'_> {
         if !self.is_ident(0) {
             return Err(self.expected("a type"));
         }
+        let start = self.span();
         let written = match self.choose(&[("double precision", "double"), ("character varying", "varchar")]) {
             Some(name) => name.to_owned(),
             None => self.ident()?.name,
@@ -89,6 +91,11 @@ impl Parser<'_> {
         } else {
             Vec::new()
         };
+        // In PostgreSQL it keeps any fraction, which no decimal of ours does. A bare `decimal` has none, as in Trino.
+        if written == "numeric" && parameters.is_empty() && !self.is_stored {
+            let message = "numeric without a precision is not supported; write numeric(38, 10), or double";
+            return Err(SqlError::new(ErrorCode::NotSupported, start, message));
+        }
         if let ("float", [bits]) = (written.as_str(), &parameters[..]) {
             // The bits of the mantissa, as the standard has it.
             match bits.parse::<u8>() {
