@@ -1,16 +1,19 @@
 """A submission that is slow holds up no expiry, and loses no file to one."""
 
 import contextlib
+import itertools
 import threading
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness import Client, wait_until
+from harness.known_issues import Submission
 from harness.services.gateway import Answer, Gateway
 from harness.system.process import free_port
 from harness.workloads.lake import ALWAYS, Lake, lake_cluster
 
+VIEWS = 18
+REPLACE = "CREATE OR REPLACE TABLE t (n) AS VALUES 5, 6"
 EXPIRE = "ALTER TABLE t EXECUTE expire_snapshots(retention_threshold => '0s')"
 
 
@@ -25,55 +28,47 @@ def lake(tmp_path, iceberg_rest):
 
 
 @contextlib.contextmanager
-def held(lake: Lake, client: Client, sql: str, table: str):
-    """Submits a statement, and holds back the catalog's answers about one table."""
+def slowly(lake: Lake, url: str, sql: str):
+    """Submits a statement once. `{u}` is the table `u` behind a chain of views, of which each takes seconds to load."""
     arrived, released = threading.Event(), threading.Event()
-
-    def hold(request):
-        answer = request.forward()
-        arrived.set()
-        released.wait(120)
-        return answer
-
-    lake.gateway.on(rf"^GET \S+/tables/{table}\b", hold, ALWAYS)
-    result = ThreadPoolExecutor(1).submit(client.query, sql, catalog="lake", schema=lake.schema)
+    names = ["u", *(f"v{number}" for number in range(VIEWS))]
+    for inner, outer in itertools.pairwise(names):
+        assert lake.run(f"CREATE VIEW {outer} AS TABLE {inner}") == "complete"
+    lake.gateway.on(r"^GET \S+/views/v", lambda request: (released.wait(3), request.forward())[1], ALWAYS)
+    lake.gateway.on(rf"^GET \S+/views/{names[-2]} ", lambda request: (arrived.set(), request.forward())[1])
+    submission = Submission(url, sql.format(u=f"lake.{lake.schema}.{names[-1]}"), catalog="direct", schema=lake.schema)
     assert arrived.wait(60)
     try:
-        yield result
+        yield submission.id
+        assert submission.wait(0) is None, "it is still being planned"
     finally:
         released.set()
+    assert submission.wait() == 201
 
 
 def test_an_expiry_does_not_wait_for_a_submission_on_another_table(lake):
     lake.direct("INSERT INTO t VALUES 3")
-    with held(lake, lake.cluster.client(), "TABLE u", "u") as reader:
+    with slowly(lake, lake.cluster.coordinators[0].url, "TABLE {u}") as query:
         lake.direct(EXPIRE)
-        assert not reader.done()
-    assert reader.result().rows == [(10,)]
+    assert lake.client.result(query).rows == [(10,)]
 
 
 @pytest.mark.parametrize(
-    ("sql", "rows"), [("SELECT sum(n * n) FROM t", [(61,)]), ("DELETE FROM t WHERE n % 2 = 1", [(1,)])]
+    ("sql", "rows"), [("SELECT sum(n * m) FROM t, {u}", [(110,)]), ("DELETE FROM t WHERE 2 * n = (TABLE {u})", [(1,)])]
 )
 def test_a_submission_that_an_expiry_overtakes_is_planned_again(lake, sql, rows):
-    with held(lake, lake.cluster.client(), sql, "t") as statement:
-        lake.direct("CREATE OR REPLACE TABLE t (n) AS VALUES 5, 6", EXPIRE)
-    assert statement.result().rows == rows
+    with slowly(lake, lake.cluster.coordinators[0].url, sql) as query:
+        lake.direct(REPLACE, EXPIRE)
+    assert lake.client.result(query).rows == rows
 
 
-@pytest.mark.parametrize("is_reached", [True, False])
-def test_a_submission_loses_no_pinned_snapshot_while_it_waits_for_another_table(lake, is_reached):
-    port, sql = free_port(), f"SELECT sum(n * m) FROM direct.{lake.schema}.t, u"
-    with Gateway(f"http://127.0.0.1:{port}") as front:
-        peer, client = (
-            lake.cluster.add_coordinator(advertise=front.url, port=port),
-            Client([f"http://127.0.0.1:{port}"]),
-        )
+def test_a_submission_is_planned_again_though_the_expiry_cannot_reach_its_coordinator(lake):
+    url = f"http://127.0.0.1:{(port := free_port())}"
+    with Gateway(url) as front:
+        peer = lake.cluster.add_coordinator(advertise=front.url, port=port)
         wait_until(lambda: peer.id in lake.client.nodes(), "the peer to be seen")
-        # The peer then has the manifests, and only a task would find a file missing.
-        client.query(f"EXPLAIN {sql}", catalog="lake", schema=lake.schema)
-        if not is_reached:
-            front.on("await-submissions", lambda _: Answer(502), ALWAYS)
-        with held(lake, client, sql, "u") as reader:
-            lake.direct("CREATE OR REPLACE TABLE t (n) AS VALUES 5, 6", EXPIRE)
-        assert reader.result().rows == [(110,)]
+        front.on("await-submissions", lambda _: Answer(502), ALWAYS)
+        lake.client = Client([lake.cluster.coordinators[0].url])
+        with slowly(lake, url, "SELECT sum(n * m) FROM t, {u}") as query:
+            lake.direct(REPLACE, EXPIRE)
+        assert lake.client.result(query).rows == [(110,)]
