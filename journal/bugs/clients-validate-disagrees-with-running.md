@@ -1,5 +1,5 @@
 # `EXPLAIN (TYPE VALIDATE)` refuses some statements that run, and passes some that are refused
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Found by** an independent test of clients.
 
@@ -7,6 +7,6 @@ Kind: promise. State: open.
 
 **Cause.** Only `EXECUTE name` is resolved beneath `EXPLAIN`. A function's constant arguments are first looked at in a task.
 
-**Fix.** Not tried yet.
+**Fix.** Any statement is resolved beneath `EXPLAIN` as it is alone. Each function of texts is called once with its constants and empty texts (`statement/validate.rs`), except in a lambda or in a query with a barrier.
 
-**Test.** `tests/known_issues/test_refused_queries.py::test_a_statement_is_valid_if_it_is_taken`.
+**Test.** `tests/clients/test_validate.py`

@@ -56,6 +56,10 @@ impl statement::session::Session for Session {
         self.properties().find(|(other, _)| other == name).map(|(_, value)| value)
     }
 
+    fn check_property(&self, name: &str, value: &str) -> Result<(), QueryError> {
+        with_property(name, value).map(drop)
+    }
+
     fn property_names(&self) -> Vec<String> {
         self.properties().map(|(name, _)| name).filter(|name| name != transaction::PROPERTY).collect()
     }
@@ -101,10 +105,14 @@ impl Session {
 
 /// For `SET SESSION`, which refuses an unknown name. In a header that only gets a warning, since tools send some unasked.
 pub fn check_property(name: &str, value: &str, tables: VisibleTables) -> Result<(), QueryError> {
+    Guards(&with_property(name, value)?.limits).check_catalogs(&tables)
+}
+
+fn with_property(name: &str, value: &str) -> Result<Submission, QueryError> {
     let mut submission = Submission::default();
     match apply(name, value, &mut submission)? {
         Some(Ignored::Unknown) => Err(properties::unknown(name)),
-        _ => Guards(&submission.limits).check_catalogs(&tables),
+        _ => Ok(submission),
     }
 }
 

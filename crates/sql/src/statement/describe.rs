@@ -7,7 +7,7 @@ use holdfast_protocol::{Column, ErrorCode, QueryError};
 use itertools::Itertools;
 
 use super::show::{matches, quote, quote_name};
-use super::{Request, explain_io, show_stats};
+use super::{Request, explain_io, show_stats, validate};
 use crate::bind::{Bound, PinnedTables};
 use crate::classify;
 use crate::limits::check_plan;
@@ -94,7 +94,7 @@ impl Description {
                 let definition = create_table(table, columns, provider.and_then(comment_of), declaration.as_ref());
                 format!(r#"SELECT {} "Create Table""#, quote(&definition))
             }
-            Self::Validity => r#"SELECT true "Valid""#.to_owned(),
+            Self::Validity => validate::query(&bound.plans)?,
             Self::Input => {
                 let count = count_parameters(&request.sql).map_err(|error| error.render(&request.sql))?;
                 parameter_types((0..count).map(|it| bound.signature.as_ref()?.parameters.get(&it)))

@@ -10,6 +10,7 @@ pub mod session;
 mod show;
 mod show_stats;
 mod upkeep;
+mod validate;
 pub(crate) mod write;
 
 pub(crate) use describe::Description;
@@ -76,6 +77,9 @@ fn request(statement: Statement, sql: &str, context: &Context) -> Result<Request
     let describe = |statement: Statement, description| match request(statement, sql, context)? {
         Request { write: Some(_), .. } if matches!(description, Description::Output) => {
             Ok(Request { description: Some(description), ..resolve(write::COUNT, context)? })
+        }
+        request if matches!(description, Description::Validity) => {
+            Ok(Request { mode: Mode::Run, description: Some(description), ..request })
         }
         request @ Request { mode: Mode::Run, description: None, .. } => {
             Ok(Request { description: Some(description), ..request })

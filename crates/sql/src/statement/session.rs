@@ -8,6 +8,7 @@ use holdfast_protocol::{ErrorCode, QueryError, QueryId};
 
 use super::procedure::{is_kill_query, query_to_kill};
 use super::show::{matches, quote};
+use super::validate::VALID;
 use crate::limits::Memory;
 use crate::syntax::ast::*;
 use crate::syntax::{SqlError, bind_parameters, count_parameters, first_token, first_tokens, parse};
@@ -51,6 +52,11 @@ pub trait Session {
 
     /// The value of a property, if it is set.
     fn property(&self, name: &str) -> Option<String>;
+
+    /// Refuses a property that could not be set so, if the session can tell.
+    fn check_property(&self, _name: &str, _value: &str) -> Result<(), QueryError> {
+        Ok(())
+    }
 
     /// The names of the properties that are set. Those among `PROPERTIES` may be left out.
     fn property_names(&self) -> Vec<String> {
@@ -121,8 +127,9 @@ pub fn interpret(sql: &str, session: &dyn Session) -> Result<Command, QueryError
 }
 
 fn resolve(sql: &str, session: &dyn Session) -> Result<Command, QueryError> {
-    let bound = match parse(sql).map_err(|error| error.render(sql))? {
-        Statement::Explain { kind, ref statement } if let Statement::Execute { name, parameters } = &**statement => {
+    let statement = parse(sql).map_err(|error| error.render(sql))?;
+    let (explain, explained) = match &statement {
+        Statement::Explain { kind, statement } => {
             let explain = match kind {
                 ExplainKind::Plan { verbose: false } => "EXPLAIN ",
                 ExplainKind::Plan { verbose: true } => "EXPLAIN VERBOSE ",
@@ -130,15 +137,18 @@ fn resolve(sql: &str, session: &dyn Session) -> Result<Command, QueryError> {
                 ExplainKind::Validate => "EXPLAIN (TYPE VALIDATE) ",
                 ExplainKind::Io => "EXPLAIN (TYPE IO) ",
             };
-            prepared(name, session).and_then(|text| Ok(explain.to_owned() + &bind_parameters(&text, parameters, sql)?))
+            (explain, &**statement)
         }
-        Statement::Execute { name, parameters } => {
-            prepared(&name, session).and_then(|text| bind_parameters(&text, &parameters, sql))
-        }
-        Statement::ExecuteImmediate { sql: text, parameters } => bind_parameters(&text, &parameters, sql),
-        other => return command(other, sql, session).map_err(|error| error.render(sql)),
+        other => ("", other),
     };
-    let bound = bound.map_err(|error| error.render(sql))?;
+    let bound = match explained {
+        Statement::Execute { name, parameters } => {
+            prepared(name, session).and_then(|text| bind_parameters(&text, parameters, sql))
+        }
+        Statement::ExecuteImmediate { sql: text, parameters } => bind_parameters(text, parameters, sql),
+        _ => return command(statement, sql, session).map_err(|error| error.render(sql)),
+    };
+    let bound = explain.to_owned() + &bound.map_err(|error| error.render(sql))?;
     if !may_concern_session(&bound) {
         return Ok(Command::Query(bound));
     }
@@ -190,6 +200,16 @@ fn command(statement: Statement, sql: &str, session: &dyn Session) -> Result<Com
             let bound = bind_parameters(&text, &vec![null; count_parameters(&text)?], "NULL")?;
             Command::Query(format!("DESCRIBE OUTPUT ({bound}\n)"))
         }
+        Statement::Explain { kind: ExplainKind::Validate, statement } => match command(*statement, sql, session)? {
+            Command::Query(query) if query == sql => Command::Query(query),
+            Command::SetProperty { name, value } => {
+                session
+                    .check_property(&name, &value)
+                    .map_err(|it| SqlError::new(it.code, Span::default(), it.message))?;
+                Command::Query(VALID.to_owned())
+            }
+            _ => Command::Query(VALID.to_owned()),
+        },
         Statement::Execute { .. } | Statement::ExecuteImmediate { .. } => {
             return Err(SqlError::not_supported(Span::default(), "EXECUTE inside EXECUTE"));
         }
