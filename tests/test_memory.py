@@ -4,6 +4,8 @@ import contextlib
 import os
 from concurrent.futures import ThreadPoolExecutor
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from harness import Cluster, Oracle, QueryFailed, tpc, wait_until
@@ -283,3 +285,13 @@ def test_a_full_join_of_mostly_null_keys_spills(new_cluster, tables, write_table
     client = new_cluster(tables, worker={"memory": "512MiB"}).start(1, 1).client()
     sql = "SELECT count(*), count(a.s || b.s) FROM t a FULL JOIN t b ON a.k = b.k"
     assert outcome(client, sql) == [(11_400_000, 600_000)]
+
+
+def test_one_row_of_many_long_texts_is_read(new_cluster, tables):
+    (tables / "t").mkdir()
+    texts = pa.table({"text": [str(n).ljust(20_000, "x") for n in range(1000)]})
+    rows = pa.concat_tables([texts] * 64)
+    pq.write_table(rows, tables / "t/0.parquet", use_dictionary=False, compression="zstd", write_batch_size=50)
+    client = new_cluster(tables, worker={"memory": "512MiB"}).start(1, 1).client()
+    assert outcome(client, "SELECT length(text) FROM t LIMIT 1") == [(20_000,)]
+    assert outcome(client, "SELECT count(*), sum(length(text)) FROM t WHERE text LIKE '1%'") == [(7104, 142_080_000)]

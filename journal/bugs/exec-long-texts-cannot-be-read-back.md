@@ -1,5 +1,5 @@
 # A file of many long texts that compress well gives `MEMORY_LIMIT_EXCEEDED`, even for `LIMIT 1`
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Found by** an independent test of long runs and scarce resources.
 
@@ -7,8 +7,6 @@ Kind: promise. State: open.
 
 **Cause.** A scan decodes 131,072 rows at once, whatever their size.
 
-**Fix.** Not tried yet. Blocks need a bound in bytes.
+**Fix.** A block has as many rows as take 64 MiB, by the uncompressed size of their row group.
 
-**Workaround.** Write such rows in several statements, or give workers more memory.
-
-**Test.** `tests/known_issues/test_refused_queries.py::test_one_row_of_many_long_texts_is_read`.
+**Test.** `tests/test_memory.py::test_one_row_of_many_long_texts_is_read`

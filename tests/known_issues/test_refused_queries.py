@@ -4,10 +4,7 @@ import subprocess
 import sys
 
 import duckdb
-import pyarrow as pa
-import pyarrow.parquet as pq
 import pytest
-import trino
 
 from harness.known_issues import outcome, scene
 from harness.tables import footers

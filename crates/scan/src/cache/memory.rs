@@ -16,12 +16,9 @@ use crate::cache::stash::Stash;
 use crate::fetch::convoys::Member;
 use crate::fetch::flights::{Flights, Subscription};
 use crate::fetch::{Fetcher, Requester};
-use crate::parquet::block::{Block, Rows};
+use crate::parquet::block::{Block, Rows, block_rows};
 use crate::parquet::chunks::{Chunks, Key};
 use crate::parquet::decoder::{Decoder, PagesAhead};
-
-/// Makes one block of most writers' row groups, and bounds what is decoded at once from a huge one.
-pub const BLOCK_ROWS: usize = 1 << 17;
 
 /// A column that would take more than this part of the cache is only streamed through.
 const LARGEST_SHARE: u64 = 8;
@@ -212,6 +209,7 @@ fn fill_gaps(found: Vec<Option<Chunks>>, rest: Vec<Chunks>) -> Vec<Chunks> {
 pub struct Column {
     footer: Arc<Footer>,
     row_group: RowGroup,
+    block_rows: usize,
     field: usize,
     cache: ColumnCache,
     contents: Contents,
@@ -229,7 +227,8 @@ impl Column {
         let least_bytes = (row_group.rows as usize).max(contents.memory_bytes() / 2);
         let decoded = (least_bytes <= cache.largest_bytes).then(Vec::new);
         let is_cached = cache.entries.contains_key(&(footer.fingerprint, row_group.index, field));
-        Self { footer, row_group, field, cache, contents, decoder: None, ahead: None, decoded, is_cached }
+        let block_rows = block_rows(&row_group);
+        Self { footer, row_group, block_rows, field, cache, contents, decoder: None, ahead: None, decoded, is_cached }
     }
 
     /// Lets another core decompress the column, if that may pay.
@@ -240,7 +239,7 @@ impl Column {
     }
 
     fn rows_of(&self, number: usize) -> Range<usize> {
-        number * BLOCK_ROWS..((number + 1) * BLOCK_ROWS).min(self.row_group.rows as usize)
+        number * self.block_rows..((number + 1) * self.block_rows).min(self.row_group.rows as usize)
     }
 
     /// Whether the column may still be cached decoded, if this block and all later ones are decoded.
@@ -285,7 +284,7 @@ impl Column {
     /// Leaves the column in the cache: decoded if all of it was wanted, or else as it was fetched.
     pub fn finish(self) {
         let key = (self.footer.fingerprint, self.row_group.index, self.field);
-        let whole = self.decoded.filter(|blocks| blocks.len() * BLOCK_ROWS >= self.row_group.rows as usize);
+        let whole = self.decoded.filter(|blocks| blocks.len() * self.block_rows >= self.row_group.rows as usize);
         match (whole, self.contents) {
             (_, Contents::Decoded(_)) => {}
             (Some(blocks), _) => self.cache.insert(key, Contents::Decoded(blocks.into())),

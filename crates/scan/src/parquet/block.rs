@@ -14,7 +14,7 @@ use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::compute::take;
 use arrow::datatypes::{ArrowNativeType, DataType};
 use arrow::error::ArrowError;
-use holdfast_tables::footer::Footer;
+use holdfast_tables::footer::{Footer, RowGroup};
 use holdfast_tables::leaves::map_leaf_values;
 use holdfast_tables::schema::canonical;
 
@@ -28,6 +28,17 @@ pub const ROWS_PER_VALUE: usize = 4;
 pub const NEGLIGIBLE_BYTES: usize = 64 << 10;
 /// A dictionary may be larger by this much for each of the rows, which is about what a copy of their texts would take.
 const SHARED_BYTES_PER_ROW: usize = 32;
+
+/// Makes one block of most writers' row groups, and bounds what is decoded at once from a huge one.
+const MOST_BLOCK_ROWS: u64 = 1 << 17;
+/// Of the blocks of all columns together, if their rows are of average size.
+const MOST_BLOCK_BYTES: u64 = 64 << 20;
+
+/// The rows in each block but the last. It does not depend on the columns that are read, since scans share cached blocks.
+pub fn block_rows(row_group: &RowGroup) -> usize {
+    let row_bytes = row_group.uncompressed_bytes.div_ceil(row_group.rows).max(1);
+    1 << (MOST_BLOCK_BYTES / row_bytes).clamp(1, MOST_BLOCK_ROWS).ilog2()
+}
 
 /// Some rows of a block, in order.
 #[derive(Clone, Debug)]

@@ -16,10 +16,10 @@ use holdfast_tables::page_index::PageIndex;
 use holdfast_tables::prune::Bounds;
 use holdfast_tables::schema::TableColumn;
 
-use crate::cache::memory::{BLOCK_ROWS, Column, ColumnCache, Contents};
+use crate::cache::memory::{Column, ColumnCache, Contents};
 use crate::cache::stash::Use;
 use crate::fetch::flights::Subscription;
-use crate::parquet::block::{Block, Rows};
+use crate::parquet::block::{Block, Rows, block_rows};
 use crate::parquet::conform::conform;
 use crate::parquet::decoder::PagesAhead;
 use crate::parquet::pages::{PageChoice, SomePages};
@@ -199,6 +199,7 @@ impl Wanted {
             file: self.file.clone(),
             first_row: self.row_group.first_row,
             rows: self.row_group.rows as usize,
+            block_rows: block_rows(&self.row_group),
             number: 0,
             _subscriptions: Vec::new(),
         }
@@ -221,6 +222,7 @@ pub struct RowGroupReader {
     /// The position of the row group's first row in its file.
     first_row: u64,
     rows: usize,
+    block_rows: usize,
     /// `None` for a constant, and for a column that will not be asked for.
     columns: Vec<Option<Stored>>,
     number: usize,
@@ -235,7 +237,7 @@ pub struct RowGroupReader {
 impl RowGroupReader {
     /// The rows of the row group that are in the current block. Empty at the end.
     pub fn current(&self) -> std::ops::Range<usize> {
-        (self.number * BLOCK_ROWS).min(self.rows)..((self.number + 1) * BLOCK_ROWS).min(self.rows)
+        (self.number * self.block_rows).min(self.rows)..((self.number + 1) * self.block_rows).min(self.rows)
     }
 
     /// Gives the columns that another core may decompress, for as long as this reader needs them.
