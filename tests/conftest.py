@@ -76,6 +76,14 @@ def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--with-reuse", action="store_true", help="leave reuse on in every test")
 
 
+def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Function]) -> None:
+    if config.getoption("with_reuse"):
+        # A `Load` repeats a few queries, so with reuse no fault would meet any work. The independent check has both.
+        items[:] = [
+            it for it in items if not it.get_closest_marker("repeats_work") and "new_load" not in it.fixturenames
+        ]
+
+
 def pytest_configure() -> None:
     # No test depends on the caller's cloud settings. A node that is given no service has made-up keys, without which it
     # would ask the cloud's metadata service, and an endpoint at which nobody listens.

@@ -34,6 +34,7 @@ def plant(s3: S3, cluster: Cluster, path: str) -> None:
     s3.client.put_object(Bucket=BUCKET, Key=f"{cluster.store.split('/', 3)[3]}/{path}", Body=b"late")
 
 
+@pytest.mark.repeats_work
 def test_outputs_go_when_their_query_ends_and_pages_stay(new_cluster, tpch_on_s3, services, s3, proxy, tpch_oracle):
     cluster = new_cluster(tpch_on_s3, **services, worker_env=proxy.env, coordinator=SAVE_EVERYTHING).start(2, 2)
     client = cluster.client()

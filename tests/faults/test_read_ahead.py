@@ -97,6 +97,7 @@ def test_what_was_read_ahead_is_never_mixed_with_a_newer_file(cluster, proxy, ta
     assert client.wait_ended(query)["error"]["code"] == "SNAPSHOT_GONE"
 
 
+@pytest.mark.repeats_work
 def test_a_table_that_is_scanned_twice_is_fetched_once_by_each_query(cluster, tables):
     client, oracle = cluster.client(), Oracle(tables)
     for _ in range(2):
