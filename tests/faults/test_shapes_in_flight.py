@@ -4,6 +4,7 @@ The store holds back one file, or the result's pages, so that the fault comes wh
 The shape is read off the profile of that very query, and so is the recovery.
 """
 
+import contextlib
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -129,12 +130,21 @@ def test_the_shape_survives_with_early_readers(name, new_cluster, tpch_on_s3, se
     settings = DISTRIBUTE | {"overlap_after_ms": 0, "durability": "lineage"} | shape.settings
     cluster = new_cluster(tpch_on_s3, **services, worker_env=proxy.env, coordinator=settings, worker={"cores": 8})
     client = cluster.start(coordinators=2, workers=3).client(history=history)
-    proxy.hold(LAST_FILE)
-    query = client.submit(shape.sql)["id"]
-    try:
-        holder = wait_until(lambda: holder_for_early_readers(client.profile(query)), "an early reader", timeout=60)
-    except TimeoutError:
-        pytest.skip("no reader starts early if a held task has taken far more CPU time than the others")
+    for _ in range(4):
+        proxy.hold(LAST_FILE)
+        query = client.submit(shape.sql)["id"]
+        with contextlib.suppress(TimeoutError):
+            holder = wait_until(lambda id=query: holder_for_early_readers(client.profile(id)), timeout=30)
+            break
+        # No reader starts early if a held task has taken far more CPU time than the others. The query must still end
+        # rightly. Then the scene is set again, on workers that have not cached the file.
+        proxy.release()
+        tpch_oracle.check(shape.sql, client.result(query))
+        for worker in cluster.workers:
+            worker.kill(), cluster.add_worker()
+        cluster.wait_ready()
+    else:
+        pytest.fail("no reader started early")
 
     replace_owner(cluster, client, query)
     cluster.node(holder).kill()
