@@ -36,6 +36,10 @@ def add_node_options(
     add("--coordinators", type=int, default=coordinators, help="how many, beside the stable ones")
     add("--stable", type=int, default=stable, help="how many coordinators are on machines that are never reclaimed")
     parser.set_defaults(fleet_cores_only=False, front_door=False, mbit=None, secure=False)
+    add_setting_options(add)
+
+
+def add_setting_options(add: Callable[..., object]) -> None:
     for flag, role in (("--set", "coordinator"), ("--worker-set", "worker")):
         add(flag, type=_setting, action="append", default=[], metavar="NAME=VALUE", help=f"a setting of every {role}")
 

@@ -1,5 +1,5 @@
 # A coordinator with a notice can exit in the middle of a large page, which fails Trino's Python client on a slow link
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Found by** an independent test of clients.
 
@@ -7,8 +7,8 @@ Kind: promise. State: open.
 
 **Cause.** Open answers get 2 s, however much of the notice is left.
 
-**Fix.** Not tried yet.
+**Fix.** An answer that is waiting for its client may take the rest of the notice. Every other connection still gets 2 s.
 
-**Workaround.** Lower `page_rows`.
+**Cost.** A client that has stopped reading keeps a draining coordinator for up to a minute.
 
-**Test.** `tests/known_issues/test_submissions.py::test_a_coordinator_with_a_long_notice_finishes_sending_a_page`.
+**Test.** `tests/faults/test_last_moments.py::test_a_coordinator_with_a_long_notice_finishes_sending_a_page_and_waits_for_nothing_else`.

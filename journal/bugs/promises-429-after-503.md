@@ -1,5 +1,5 @@
 # A read that got 503 while its catalog was down can get 429 when it is sent again
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Found by** an independent check of clients' requests against the promises.
 
@@ -7,6 +7,6 @@ Kind: promise. State: open.
 
 **Cause.** `submit_read` remembers only the 503s after which an acceptance may land.
 
-**Fix.** Not tried yet.
+**Fix.** It remembers every retryable answer but 429, in the one place that all of them pass.
 
-**Test.** `tests/known_issues/test_submissions.py::test_a_read_that_got_503_does_not_get_429_next`.
+**Test.** `tests/test_floods.py::test_a_read_that_got_503_does_not_get_429_next`.

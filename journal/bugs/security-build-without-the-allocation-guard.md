@@ -1,5 +1,5 @@
 # In a binary from a plain `cargo install`, one huge allocation can end a node
-Kind: crash. State: open.
+Kind: crash. State: fixed.
 
 **Found by** a review of the documents.
 
@@ -7,8 +7,6 @@ Kind: crash. State: open.
 
 **Cause.** The guard needs a function that is not stable, which `.cargo/config.toml` allows. `cargo install` does not read that file, and `crates/interrupt/build.rs` goes on without it.
 
-**Fix.** Not tried. The build should fail, and name the variable.
+**Fix.** The build fails, and names the variable. The code for a build without the guard is gone.
 
-**Workaround.** Set `RUSTC_BOOTSTRAP=holdfast_interrupt` for `cargo install`, or use the wheel or the image.
-
-**Test.** `tests/known_issues/test_build.py`, which runs the build script alone.
+**Test.** `tests/test_build.py`, which runs the build script alone.

@@ -11,7 +11,7 @@ and those are never held against a query.
 **Fix.** As on a worker, a handler takes the signals of a crash. A thread notes which query it works for: in the scheduler, in a step of
 planning, and in a commit. If it crashes there, the handler waits while another thread appends `CrashedOwner` to that query's log. The rest is
 as for a panic: the third fails the query, and a write that is committing is first shut out of its catalog. A signal that another process has
-sent blames nobody. [A kill for memory](security-query-has-its-owners-killed.md) still does not count.
+sent blames nobody. [A kill for memory](security-owners-run-out-of-memory-in-turn.md) is counted in another way.
 
 **Cost.** A crashing coordinator ends up to 10 s later if the ledger does not answer, and that crash is not counted. One with a single core has two
 threads for its tasks.

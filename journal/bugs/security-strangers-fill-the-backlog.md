@@ -1,5 +1,5 @@
 # About 8,000 idle, unauthenticated connections to a node keep everybody else from connecting
-Kind: hang. State: open.
+Kind: hang. State: fixed.
 
 **Found by** an attacker.
 
@@ -8,8 +8,11 @@ Kind: hang. State: open.
 **Cause.** A node keeps 2,048 connections that have shown no token, and gives each a second before it is evicted. So it accepts no more than that in a second, and the
 kernel drops the rest, whoever sends them.
 
-**Fix.** Not tried. A shorter grace would evict users on slow links, who are strangers until they have sent their token. Evicting by address does not help behind a proxy.
+**Fix.** A connection that has sent nothing has no buffer, and takes no stranger's place. Those that have begun to speak queue in the node, and not in the kernel.
+And 1,024 evictions without a pause mark a flood. In a flood the oldest connection of the address that has most makes way at once, so the port accepts at full speed, and a slow
+user at another address keeps its place. A burst of honest clients causes no evictions, and so keeps its grace.
 
-**Workaround.** Limit the connections of each address in a firewall.
+**Cost.** In a flood, a user who shares its address must send its token before 2,048 further connections have arrived.
 
-**Test.** `tests/known_issues/test_security.py::test_a_user_does_not_wait_behind_the_silent_connections_of_a_stranger`
+**Test.** `tests/test_bounds.py::test_a_user_does_not_wait_behind_the_silent_connections_of_a_stranger`, and
+`crates/net/src/connections.rs::a_burst_of_strangers_has_its_grace_and_a_flood_makes_way_at_once`.

@@ -37,6 +37,11 @@ def cluster(new_cluster, tpch, relay):
     return new_cluster(tpch, ledger=f"etcd://{relay.endpoint}", coordinator={"takeover_after_ms": 60_000})
 
 
+def transactions(etcd: Etcd) -> int:
+    metrics = Connections().request("GET", etcd.members[0].url, "/metrics").body.decode()
+    return int(re.search(r'grpc_server_started_total{grpc_method="Txn".*} (\d+)', metrics)[1])
+
+
 def test_acceptances_that_wait_for_etcd_share_transactions(cluster, own_etcd, relay):
     client = cluster.start(1, 0).client()
     relay.delay = 0.3
@@ -68,7 +73,7 @@ def test_a_full_etcd_refuses_joined_acceptances_too(cluster, own_etcd, relay):
     assert client.query(SQL).rows == [(23,)]
 
 
-def test_a_flood_of_refusals_is_answered_from_memory_and_no_429_is_false(cluster, relay):
+def test_a_flood_of_refusals_shares_its_requests_to_etcd_and_no_429_is_false(cluster, own_etcd, relay):
     client = Client([cluster.add_coordinator(max_running_adhoc=0, max_queued=1).url])
 
     def put(query: str):
@@ -76,20 +81,13 @@ def test_a_flood_of_refusals_is_answered_from_memory_and_no_429_is_false(cluster
 
     accepted = client.submit(SQL)["id"]
     assert 429 in [put(f"filler-{number}").status for number in range(20)]
-    statuses = []
-    with ThreadPoolExecutor(16) as pool:
+    relay.delay, before = 0.02, transactions(own_etcd)
+    with ThreadPoolExecutor(64) as pool:
+        for response in pool.map(put, [f"flood-{number}" for number in range(2000)]):
+            assert response.status == 429 and int(response.headers["Retry-After"]) > 0
 
-        def flood() -> bool:
-            for response in pool.map(put, [f"flood-{len(statuses) + number}" for number in range(200)]):
-                assert response.status in (429, 503) and int(response.headers["Retry-After"]) > 0
-                statuses.append(response.status)
-            return statuses.count(503) >= 100
-
-        wait_until(flood, "refusals without a proof")
-
-    assert len(set(re.findall(rb"/ended/flood-\d+", bytes(relay.sent)))) < len(statuses)
+    assert transactions(own_etcd) - before < 2000
     assert put(accepted).status == 200
-    assert put(f"flood-{statuses.index(503)}").status == 503
 
 
 def test_trinos_polls_seldom_read_the_ledger_and_still_learn_of_a_takeover(cluster, relay):
@@ -192,3 +190,41 @@ def test_a_quick_read_whose_write_gets_no_answer_is_accepted_afresh(cluster, own
     wait_until(
         lambda: not any("/live/" in key for key in own_etcd.list_keys()), "the first try to end, if it has landed"
     )
+
+
+def queries_in_history(cluster, own_etcd) -> set[str]:
+    wait_until(lambda: not any("/live/" in key for key in own_etcd.list_keys()), "all queries to be retired")
+    listing = wait_until(lambda: cluster.client().request("GET", "/v1/queries").json().get("queries"), "a listing")
+    return {query["id"] for query in listing}
+
+
+@pytest.mark.parametrize("ends_in_time", [True, False])
+def test_a_quick_read_is_one_query_though_the_answer_to_its_write_is_lost(cluster, own_etcd, relay, ends_in_time):
+    make_known_as_quick(cluster.start(1, 1), own_etcd)
+    [owner], [worker], earlier = cluster.coordinators, cluster.workers, queries_in_history(cluster, own_etcd)
+    if not ends_in_time:
+        worker.freeze()
+    with ThreadPoolExecutor() as pool:
+        relay.delay, document = 5, pool.submit(post, owner)
+        wait_until(lambda: refusals(owner) or document.done(), "the first try to be given up")
+        relay.delay = 0
+        worker.thaw()
+        query = document.result()["id"]
+    assert cluster.client().result(query).rows == [(23,)]
+    assert queries_in_history(cluster, own_etcd) - earlier == {query}
+
+
+def refusals(node) -> bool:
+    return b'outcome="ledger_unavailable"' in Connections().request("GET", node.url, "/metrics").body
+
+
+def test_a_quick_read_is_one_query_though_the_peer_that_got_it_is_paused(cluster, own_etcd):
+    make_known_as_quick(cluster.start(1, 1), own_etcd)
+    [peer], earlier = cluster.coordinators, queries_in_history(cluster, own_etcd)
+    door = cluster.add_coordinator(stable=True)
+    cluster.wait_ready()
+    peer.freeze()
+    query = post(door)["id"]
+    peer.thaw()
+    assert cluster.client().result(query).rows == [(23,)]
+    assert queries_in_history(cluster, own_etcd) - earlier == {query}

@@ -1,17 +1,47 @@
-//! Writes this node's heartbeat to the ledger, by which its peers know that it lives and whether it has a notice.
+//! Writes this node's heartbeat to the ledger, by which its peers know that it lives, whether it has a notice, and
+//! whether it is short of memory.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use holdfast_net::machine;
 use holdfast_protocol::{ENGINE_VERSION, Heartbeat};
 use tokio::time::sleep;
 
+use crate::Settings;
 use crate::failure_detector::INTERVAL;
 use crate::membership::calls;
 use crate::service::QueryService;
 
+const MEMORY_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
 pub struct HeartbeatWriter {
     service: Arc<QueryService>,
     heartbeat: Heartbeat,
+    high_water: HighWater,
+}
+
+/// The size from which this process is short of memory: all its budgets together, or 80% of its machine.
+#[derive(Clone, Copy)]
+struct HighWater(u64);
+
+impl HighWater {
+    fn new(settings: &Settings) -> Self {
+        let budgets =
+            [settings.planning_memory, settings.live_query_memory, settings.log_cache_bytes, settings.reuse_memory];
+        let of_machine = machine::memory_bytes().map_or(u64::MAX, |bytes| bytes / 5 * 4);
+        Self(budgets.into_iter().fold(0, u64::saturating_add).min(of_machine))
+    }
+
+    fn is_passed(self) -> bool {
+        machine::process_bytes(["RssAnon:"])[0] > self.0
+    }
+
+    async fn passed(self) {
+        while !self.is_passed() {
+            sleep(MEMORY_CHECK_INTERVAL).await;
+        }
+    }
 }
 
 impl HeartbeatWriter {
@@ -24,19 +54,34 @@ impl HeartbeatWriter {
             engine_version: ENGINE_VERSION,
             stable,
             draining: false,
+            short_of_memory: false,
             workers: 0,
             ledger_time_us: 0,
             demand: Default::default(),
         };
-        Self { service, heartbeat }
+        Self { high_water: HighWater::new(&service.settings), service, heartbeat }
     }
 
     pub async fn write(&mut self) {
+        self.write_after(std::future::ready(())).await;
+    }
+
+    /// A shortage of memory is told at once, without waiting for the driver: the kernel may soon kill this process.
+    async fn write_after(&mut self, pause: impl Future) {
+        // Asking the driver also makes the heartbeat stand still if the driver does.
+        let asking = async {
+            pause.await;
+            self.service.driver.inspect(|scheduler, _| (scheduler.active_workers(), scheduler.demand())).await
+        };
+        tokio::select! {
+            told = asking => (self.heartbeat.workers, self.heartbeat.demand) = told,
+            () = self.high_water.passed(), if !self.heartbeat.short_of_memory => {
+                tracing::warn!(bytes = self.high_water.0, "this coordinator is short of memory");
+            }
+        }
         self.heartbeat.count += 1;
         self.heartbeat.draining = self.service.draining.is_cancelled();
-        // Asking the driver also makes the heartbeat stand still if the driver does.
-        (self.heartbeat.workers, self.heartbeat.demand) =
-            self.service.driver.inspect(|scheduler, _| (scheduler.active_workers(), scheduler.demand())).await;
+        self.heartbeat.short_of_memory = self.high_water.is_passed();
         self.heartbeat.ledger_time_us = self.service.ledger.clock().earliest_us();
         if let Err(error) = self.service.ledger.write_heartbeat(&self.heartbeat).await {
             tracing::warn!(%error, "could not write a heartbeat");
@@ -51,12 +96,12 @@ impl HeartbeatWriter {
     pub async fn run(mut self) {
         self.alert_peers().await;
         let draining = self.service.draining.clone();
-        while draining.run_until_cancelled(sleep(INTERVAL)).await.is_some() {
-            self.write().await;
+        while !self.heartbeat.draining {
+            self.write_after(draining.run_until_cancelled(sleep(INTERVAL))).await;
         }
         loop {
-            self.write().await;
             tokio::join!(self.alert_peers(), sleep(INTERVAL));
+            self.write().await;
         }
     }
 }

@@ -6,19 +6,18 @@
 //! later still, so the folder is looked at again, ever more seldom, until the query expires. It is looked
 //! at once in any case: the ledger keeps a write's verdict until then, and for as long as a lease keeps its files.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use futures::TryStreamExt;
 use holdfast_catalog::{Catalogs, Collected, Ended, Intent};
 use holdfast_ledger::Found;
 use holdfast_protocol::{Change, ErrorCode, QueryError, QueryId, QueryLog, QueryState, keys};
-use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
-use parking_lot::Mutex;
 
 use crate::collector::sweep_each;
+use crate::collector::visits::{Moment, Visits};
 use crate::in_use::LiveQueries;
 use crate::outdated_metadata::OutdatedMetadata;
 use crate::schema_room::SchemaRoom;
@@ -33,14 +32,13 @@ const PURGE_PATIENCE: Duration = Duration::from_hours(24);
 enum Next {
     /// Its garbage is gone. If more may appear, this is when to look again.
     Collected(Option<i64>),
-    /// Its garbage has to stay for now, so its verdict is needed again at this time.
+    /// Its garbage, or the table that it dropped, has to stay for now, so its verdict is needed again at this time.
     Deferred(i64),
 }
 
 pub struct Leftovers {
     store: Arc<dyn ObjectStore>,
-    /// When each note is next worth a look, on the ledger's clock.
-    due_us: Mutex<HashMap<Path, i64>>,
+    visits: Visits,
     /// Not that of the commits, which must not wait for a sweep.
     schema_room: SchemaRoom,
     outdated: OutdatedMetadata,
@@ -50,7 +48,7 @@ impl Leftovers {
     pub fn new(store: Arc<dyn ObjectStore>) -> Self {
         Self {
             store,
-            due_us: Mutex::default(),
+            visits: Visits::default(),
             schema_room: SchemaRoom::default(),
             outdated: OutdatedMetadata::default(),
         }
@@ -69,29 +67,35 @@ impl Leftovers {
     }
 
     /// A note that is older than `stray_before`, by the store's clock, and that no query owns, will never have one.
-    pub async fn sweep(&self, service: &QueryService, stray_before: SystemTime) -> Result<(), QueryError> {
+    pub async fn sweep(
+        &self,
+        service: &QueryService,
+        period: Duration,
+        store_time: SystemTime,
+        stray_before: SystemTime,
+    ) -> Result<(), QueryError> {
         // A note is written before its verdict, so it is listed after it.
         let verdicts = HashSet::<_>::from_iter(service.ledger.verdicts().await?);
-        let mut notes: Vec<ObjectMeta> =
+        let notes: Vec<ObjectMeta> =
             self.store.list(Some(&keys::WRITES.into())).try_collect().await.map_err(unavailable)?;
         let noted: HashSet<_> = notes.iter().filter_map(write_of).collect();
-        let (now_us, mut earlier) = (service.ledger.clock().earliest_us(), std::mem::take(&mut *self.due_us.lock()));
-        notes.retain(|note| {
-            let not_yet = earlier.remove_entry(&note.location).filter(|(_, due_us)| *due_us > now_us);
-            let is_due = not_yet.is_none();
-            self.due_us.lock().extend(not_yet);
-            is_due
-        });
-        // Those that have never been collected go first.
-        notes.sort_by_cached_key(|note| write_of(note).is_none_or(|write| !verdicts.contains(&write)));
-        let verdicts = &verdicts;
+        let retention = Duration::from_secs(service.settings.retention_seconds);
+        let now = &Moment { ledger_us: service.ledger.clock().earliest_us(), store_time, period, retention };
+        let (verdicts, began) = (&verdicts, Instant::now());
+        let notes = self.visits.due(notes, now, |note| write_of(note).is_some_and(|write| verdicts.contains(&write)));
         let visited = sweep_each(notes, |note| async move {
             let Some(write) = write_of(&note) else { return Ok(()) };
-            let visit = self.visit(service, &note, &write, verdicts.contains(&write), stray_before).await;
-            let due_us =
-                visit.map_err(|error| QueryError::new(error.code, format!("{}: {}", note.location, error.message)))?;
-            self.due_us.lock().extend(due_us.map(|due_us| (note.location, due_us)));
-            Ok::<_, QueryError>(())
+            let has_verdict = verdicts.contains(&write);
+            // The next sweep, and so the garbage of new writes, waits for this one.
+            if !has_verdict && began.elapsed() > period {
+                self.visits.put_off(&note, now);
+                return Ok(());
+            }
+            let visit = self.visit(service, &note, &write, has_verdict, stray_before).await;
+            self.visits.plan(&note, visit.clone().unwrap_or(Some(now.ledger_us)));
+            visit
+                .map(drop)
+                .map_err(|error| QueryError::new(error.code, format!("{}: {}", note.location, error.message)))
         });
         let needless = Vec::from_iter(verdicts.difference(&noted).cloned());
         let removed =
@@ -122,10 +126,7 @@ impl Leftovers {
                 Next::Collected(due_us) => due_us,
                 Next::Deferred(due_us) => return Ok(Some(due_us)),
             };
-            // Any other is small, and may be waiting to purge a table. It goes after its note.
-            if log.acceptance.change.as_ref().is_some_and(|change| change.has_rows) {
-                service.ledger.remove_verdict(query, token).await?;
-            }
+            service.ledger.remove_verdict(query, token).await?;
             if matches!(found, Found::Query(_)) || due_us.is_none() {
                 return Ok(due_us);
             }
@@ -209,7 +210,8 @@ impl Leftovers {
         let grace = READERS_GRACE.min(Duration::from_secs(service.settings.retention_seconds / 4));
         let purge_at_us = ended_at_us.saturating_add(grace.as_micros() as i64);
         if now_us < purge_at_us {
-            return Ok(Next::Collected(Some(purge_at_us.min(again_us))));
+            let due_us = purge_at_us.min(again_us);
+            return Ok(if counts_as_applied { Next::Deferred(due_us) } else { Next::Collected(Some(due_us)) });
         }
         if is_applied && let Err(error) = memory.run_repeatable(|| catalog.purge(&intent, queries)).await {
             tracing::warn!(%error, target = %intent, for_good = is_overdue, "the files of a dropped table are kept");

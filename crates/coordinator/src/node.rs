@@ -235,9 +235,11 @@ async fn become_ready(service: Arc<QueryService>, url: String) {
     holdfast_net::announce(service.id, &url);
 }
 
-/// Waits for a notice, and then until the peers have taken every query or the time is up.
-async fn drain(service: &QueryService, mut notices: Notices) {
+/// Waits for a notice, and then until the peers have taken every query or the time is up. Returns how
+/// long answers may still be sent.
+async fn drain(service: &QueryService, mut notices: Notices) -> Duration {
     let remaining = notices.next().await;
+    let noticed = std::time::Instant::now();
     tracing::info!(?remaining, "draining");
     service.driver.notice().await;
     service.draining.cancel();
@@ -252,4 +254,5 @@ async fn drain(service: &QueryService, mut notices: Notices) {
         tracing::warn!("the notice ran out; any queries still here wait in the ledger for another coordinator");
     }
     service.closing.cancel();
+    remaining.saturating_sub(noticed.elapsed() + LINGER)
 }

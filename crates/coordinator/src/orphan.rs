@@ -22,7 +22,7 @@ use crate::membership::Member;
 use crate::service::inherited::BRIEF_LOOK;
 use crate::service::{QueryService, record_lost};
 
-/// Only a crashing owner's own word counts, so no reclaim does.
+/// Only an owner's own word counts, that it is crashing or short of memory. So the reclaim of a healthy one never does.
 const MOST_CRASHED_OWNERS: u32 = 3;
 /// How often the log of an orphan is read while there is no room for it. It may have been cancelled.
 const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(5);
@@ -96,6 +96,11 @@ pub async fn settle(
     } else if log.crashed_owners >= MOST_CRASHED_OWNERS {
         let message = format!("the query has crashed {} coordinators; please report it", log.crashed_owners);
         fail(service, &log, QueryError::new(ErrorCode::QueryCrashesCoordinators, message)).await?;
+    } else if has_exhausted_its_owners(service, &log).await {
+        // It may only have shared its owners with the query that is at fault, so the error is retryable.
+        let message =
+            format!("{MOST_CRASHED_OWNERS} coordinators in turn have run out of memory while they had this query");
+        fail(service, &log, QueryError::new(ErrorCode::OutOfMemory, message)).await?;
     } else if version == ENGINE_VERSION {
         take_over(service, log, patience).await?;
     } else if log.owner == service.id
@@ -105,6 +110,13 @@ pub async fn settle(
         fail(service, &log, QueryError::new(ErrorCode::VersionGone, message)).await?;
     }
     Ok(None)
+}
+
+/// Whether the owner that has gone ran out of memory, and is one crashed owner too many.
+async fn has_exhausted_its_owners(service: &QueryService, log: &QueryLog) -> bool {
+    let owner = log.owner;
+    log.crashed_owners + 1 >= MOST_CRASHED_OWNERS
+        && service.driver.inspect(move |scheduler, _| scheduler.has_run_out_of_memory(owner)).await
 }
 
 /// While its catalog cannot be asked, the write is left for the next round of failure detection, until it is overdue.

@@ -74,16 +74,13 @@ unsafe impl GlobalAlloc for Allocator {
 }
 
 pub(crate) fn unwind_on_refusal() {
-    #[cfg(can_refuse)]
-    {
-        static SET: std::sync::Once = std::sync::Once::new();
-        SET.call_once(|| {
-            std::alloc::set_alloc_error_hook(|layout| {
-                crate::scope::handle_refusal(layout.size());
-                eprintln!("memory allocation of {} bytes failed", layout.size());
-            });
+    static SET: std::sync::Once = std::sync::Once::new();
+    SET.call_once(|| {
+        std::alloc::set_alloc_error_hook(|layout| {
+            crate::scope::handle_refusal(layout.size());
+            eprintln!("memory allocation of {} bytes failed", layout.size());
         });
-    }
+    });
 }
 
 #[cfg(test)]

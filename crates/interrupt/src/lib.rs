@@ -10,7 +10,7 @@
 //!
 //! Every crate with long loops imports this one, so it also has what those loops ask of the [`processor`].
 
-#![cfg_attr(can_refuse, feature(alloc_error_hook))]
+#![feature(alloc_error_hook)]
 
 mod allocator;
 mod budget;

@@ -203,7 +203,6 @@ fn unwind() {
 }
 
 /// Unwinds if this thread is in a scope. The system may have refused the allocation, and not the budget.
-#[cfg(can_refuse)]
 pub(crate) fn handle_refusal(asked_bytes: usize) {
     with_current(|scope| {
         let _ = scope.interrupted.set(Interrupted::OutOfMemory(scope.demand(asked_bytes)));
@@ -252,7 +251,7 @@ fn settle(accounts: &Accounts, asked_bytes: usize) -> bool {
         scope.book(recent_bytes, accounts.freed_bytes.take());
         // The budget may allocate, and must not be asked about that.
         enter(ptr::null());
-        let is_granted = scope.grants(asked_bytes, recent_bytes) || thread::panicking() || !cfg!(can_refuse);
+        let is_granted = scope.grants(asked_bytes, recent_bytes) || thread::panicking();
         enter(scope);
         if is_granted {
             scope.book(asked_bytes, 0);

@@ -144,7 +144,7 @@ impl Ledger {
     }
 
     /// Accepts and retires, in one write, an ended read whose id nobody else knows. Returns false, having written
-    /// nothing, if that would need the store.
+    /// nothing, if that would need the store, or if the id has been shut out.
     pub async fn accept_retired(
         &self,
         log: &QueryLog,
@@ -152,7 +152,15 @@ impl Ledger {
         footprint: Footprint,
     ) -> Result<bool, LedgerError> {
         let Some(create) = self.retired_at_once(log, profile, footprint).await? else { return Ok(false) };
-        Ok(self.kv.create(create).await? == Created::Yes)
+        Ok(self.create_first_key(&log.id, create).await? == Created::Yes)
+    }
+
+    /// Sees to it that the id has been accepted, or never will be. If it was free, it reads as expired from now on.
+    pub async fn shut_out(&self, query: &QueryId) -> Result<(), LedgerError> {
+        let value = format::encode(&Remains::Tombstone { user: String::new() });
+        let create =
+            Create { key: keys::ended(query), value, fence: Some(keys::record(query, 0)), ..Create::default() };
+        self.create_first_key(query, create).await.map(drop)
     }
 
     /// Like [`Self::accept_retired`], for an id that other coordinators may be accepting too, or have accepted. It also

@@ -4,9 +4,9 @@
 //! nobody's connections can fill the memory, or keep a user or another node out.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io::{self, IoSlice};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
@@ -22,6 +22,11 @@ use tokio_util::sync::CancellationToken;
 /// Time enough for an honest client's handshake and first request, however many arrive at once.
 const GRACE: Duration = Duration::from_secs(1);
 const MOST_STRANGERS: usize = 2048;
+/// So many evictions of callers that showed no token in their grace are a flood, if no [`CALM`] lay between them.
+const FLOOD_EVICTIONS: usize = 1024;
+const CALM: Duration = Duration::from_secs(2);
+/// How often a full port looks for a connection to evict.
+pub(crate) const EVICTION_INTERVAL: Duration = Duration::from_millis(50);
 /// Every connection has a buffer of this size, which their number bounds.
 const LEAST_BUFFER_BYTES: usize = 8 << 10;
 /// A buffer grows with the largest request up to this, and never shrinks. Trino's clients keep their prepared
@@ -34,6 +39,8 @@ const LONGEST_STALL: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Holder {
+    /// Nothing has been read from it, so it has no buffer yet.
+    Unread,
     /// It has not yet shown a token or the cluster secret.
     Stranger,
     User(String),
@@ -41,24 +48,38 @@ pub(crate) enum Holder {
     Trusted,
 }
 
+impl Holder {
+    fn is_unknown(&self) -> bool {
+        matches!(self, Self::Unread | Self::Stranger)
+    }
+}
+
 #[derive(Clone, Default)]
-pub(crate) struct Connections(Arc<Mutex<Accounts>>);
+pub(crate) struct Connections {
+    accounts: Arc<Mutex<Accounts>>,
+    /// Those that have begun to speak queue at it for a place among the strangers.
+    entrance: Arc<tokio::sync::Mutex<()>>,
+}
 
 #[derive(Default)]
 struct Accounts {
     admitted: u64,
     by_holder: HashMap<Holder, Account>,
+    /// How many unknown callers have been evicted since the last calm, and when the last one was.
+    evictions: Option<(usize, Instant)>,
 }
 
 #[derive(Default)]
 struct Account {
     /// The oldest first.
     connections: BTreeMap<u64, Connection>,
+    by_address: HashMap<IpAddr, BTreeSet<u64>>,
     buffer_bytes: usize,
 }
 
 struct Connection {
     since: Instant,
+    address: IpAddr,
     /// Beyond the least.
     buffer_bytes: usize,
     /// Whether a request is waiting for its answer.
@@ -75,33 +96,44 @@ pub(crate) struct Caller {
     read_bytes: AtomicUsize,
     /// Whether it may leave an answer unread for long, as a task does that is paused.
     pub may_stall: AtomicBool,
+    /// Whether part of an answer is waiting for the client to take what came before it.
+    pub is_sending: AtomicBool,
     pub address: SocketAddr,
     pub evicted: CancellationToken,
 }
 
 impl Connections {
     pub fn admit(&self, address: SocketAddr) -> Arc<Caller> {
-        let (mut accounts, evicted) = (self.0.lock(), CancellationToken::new());
+        let (mut accounts, evicted) = (self.accounts.lock(), CancellationToken::new());
         accounts.admitted += 1;
         let number = accounts.admitted;
-        let connection =
-            Connection { since: Instant::now(), buffer_bytes: 0, is_busy: false, evicted: evicted.clone() };
-        accounts.insert(Holder::Stranger, number, connection);
-        let (holder, read_bytes, may_stall) = (Holder::Stranger.into(), 0.into(), false.into());
-        Arc::new(Caller { connections: self.clone(), number, holder, read_bytes, may_stall, address, evicted })
-    }
-
-    /// If there is none, the oldest stranger makes way once it has had its time to speak.
-    pub fn find_room_for_stranger(&self) -> bool {
-        let mut accounts = self.0.lock();
-        accounts.count(&Holder::Stranger) < MOST_STRANGERS || accounts.evict_oldest(&Holder::Stranger)
+        let connection = Connection {
+            since: Instant::now(),
+            address: address.ip(),
+            buffer_bytes: 0,
+            is_busy: false,
+            evicted: evicted.clone(),
+        };
+        accounts.insert(Holder::Unread, number, connection);
+        let (holder, read_bytes, may_stall) = (Holder::Unread.into(), 0.into(), false.into());
+        let is_sending = false.into();
+        Arc::new(Caller {
+            connections: self.clone(),
+            number,
+            holder,
+            read_bytes,
+            may_stall,
+            is_sending,
+            address,
+            evicted,
+        })
     }
 
     /// Closes a stranger's connection, or else one of the user who has most. Says whether it did.
     pub fn evict_one(&self) -> bool {
-        let mut accounts = self.0.lock();
+        let mut accounts = self.accounts.lock();
         let largest = accounts.by_holder.keys().max_by_key(|holder| accounts.count(holder)).cloned();
-        accounts.evict_oldest(&Holder::Stranger) || largest.is_some_and(|holder| accounts.evict_oldest(&holder))
+        [Holder::Unread, Holder::Stranger].into_iter().chain(largest).any(|holder| accounts.evict_oldest(&holder))
     }
 }
 
@@ -113,6 +145,7 @@ impl Accounts {
     fn insert(&mut self, holder: Holder, number: u64, connection: Connection) {
         let account = self.by_holder.entry(holder).or_default();
         account.buffer_bytes += connection.buffer_bytes;
+        account.by_address.entry(connection.address).or_default().insert(number);
         account.connections.insert(number, connection);
     }
 
@@ -120,6 +153,12 @@ impl Accounts {
         let account = self.by_holder.get_mut(holder)?;
         let connection = account.connections.remove(&number)?;
         account.buffer_bytes -= connection.buffer_bytes;
+        if let Some(numbers) = account.by_address.get_mut(&connection.address) {
+            numbers.remove(&number);
+            if numbers.is_empty() {
+                account.by_address.remove(&connection.address);
+            }
+        }
         if account.connections.is_empty() {
             self.by_holder.remove(holder);
         }
@@ -131,12 +170,30 @@ impl Accounts {
         picked.and_then(|number| self.remove(holder, number)).map(|connection| connection.evicted.cancel()).is_some()
     }
 
-    /// An idle one, if there is any.
+    /// If there is none, the oldest stranger makes way.
+    fn find_room_for_stranger(&mut self) -> bool {
+        self.count(&Holder::Stranger) < MOST_STRANGERS || self.evict_oldest(&Holder::Stranger)
+    }
+
+    /// One that has had its grace, and an idle one if there is any.
+    ///
+    /// The grace caps the connections that a full port takes in a second, and a flood would use them all up. So in a
+    /// flood the address that has most gets no grace, and the other addresses keep theirs.
     fn evict_oldest(&mut self, holder: &Holder) -> bool {
-        self.evict(holder, |account| {
-            let mut old = account.connections.iter().take_while(|(_, it)| it.since.elapsed() >= GRACE);
-            old.clone().find(|(_, it)| !it.is_busy).or_else(|| old.next()).map(|(number, _)| *number)
-        })
+        let now = Instant::now();
+        let evictions = self.evictions.filter(|(_, last)| now - *last < CALM).map_or(0, |(count, _)| count);
+        let is_flooded =
+            holder.is_unknown() && evictions >= FLOOD_EVICTIONS && self.count(holder) >= MOST_STRANGERS / 2;
+        let is_evicted = self.evict(holder, |account| {
+            let mut old = account.connections.iter().filter(|(_, it)| now - it.since >= GRACE);
+            let old = old.clone().find(|(_, it)| !it.is_busy).or_else(|| old.next()).map(|(number, _)| *number);
+            let of_busiest_address = || account.by_address.values().max_by_key(|it| it.len())?.first().copied();
+            if is_flooded { of_busiest_address() } else { old }
+        });
+        if is_evicted && holder.is_unknown() {
+            self.evictions = Some((evictions + 1, now));
+        }
+        is_evicted
     }
 
     fn grow_buffer(&mut self, holder: &Holder, number: u64, bytes: usize) {
@@ -156,6 +213,21 @@ impl Accounts {
 }
 
 impl Caller {
+    /// For a caller that has sent something. Returns once that may be read.
+    pub async fn become_stranger(&self) {
+        self.set_busy(&Holder::Unread, Holder::Unread, true);
+        let _turn = self.connections.entrance.lock().await;
+        while !self.connections.accounts.lock().find_room_for_stranger() {
+            sleep(EVICTION_INTERVAL).await;
+        }
+        *self.holder.lock() = Holder::Stranger;
+        let mut accounts = self.connections.accounts.lock();
+        if let Some(connection) = accounts.remove(&Holder::Unread, self.number) {
+            let connection = Connection { since: Instant::now(), is_busy: false, ..connection };
+            accounts.insert(Holder::Stranger, self.number, connection);
+        }
+    }
+
     /// Asks `identify` only until it has once named somebody.
     pub fn begin_request(&self, identify: impl FnOnce() -> Holder) {
         let mut holder = self.holder.lock();
@@ -167,7 +239,7 @@ impl Caller {
     pub fn user(&self) -> String {
         match &*self.holder.lock() {
             Holder::User(name) => name.clone(),
-            Holder::Stranger | Holder::Trusted => String::new(),
+            Holder::Unread | Holder::Stranger | Holder::Trusted => String::new(),
         }
     }
 
@@ -179,7 +251,7 @@ impl Caller {
 
     fn set_busy(&self, from: &Holder, to: Holder, is_busy: bool) {
         if *from != Holder::Trusted {
-            let mut accounts = self.connections.0.lock();
+            let mut accounts = self.connections.accounts.lock();
             if let Some(connection) = accounts.remove(from, self.number).filter(|_| to != Holder::Trusted) {
                 accounts.insert(to, self.number, Connection { is_busy, ..connection });
             }
@@ -190,14 +262,14 @@ impl Caller {
         let bytes = self.read_bytes.fetch_add(bytes, Relaxed).saturating_add(bytes).min(MAX_HEAD_BYTES);
         let holder = self.holder.lock();
         if bytes > LEAST_BUFFER_BYTES && *holder != Holder::Trusted {
-            self.connections.0.lock().grow_buffer(&holder, self.number, bytes - LEAST_BUFFER_BYTES);
+            self.connections.accounts.lock().grow_buffer(&holder, self.number, bytes - LEAST_BUFFER_BYTES);
         }
     }
 }
 
 impl Drop for Caller {
     fn drop(&mut self) {
-        self.connections.0.lock().remove(self.holder.get_mut(), self.number);
+        self.connections.accounts.lock().remove(self.holder.get_mut(), self.number);
     }
 }
 
@@ -214,6 +286,7 @@ impl Metered {
     }
 
     fn unless_stalled(&mut self, context: &mut Context, written: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
+        self.caller.is_sending.store(written.is_pending(), Relaxed);
         if written.is_ready() || self.caller.may_stall.load(Relaxed) {
             self.stall = None;
             return written;
@@ -284,4 +357,28 @@ async fn a_connection_that_takes_nothing_for_a_minute_is_closed() {
         }
     };
     assert_eq!(error.kind(), io::ErrorKind::TimedOut);
+}
+
+#[tokio::test]
+async fn a_burst_of_strangers_has_its_grace_and_a_flood_makes_way_at_once() {
+    use futures::FutureExt;
+
+    let connections = Connections::default();
+    let enter = |host: u8| {
+        let caller = connections.admit(([10, 0, 0, host], 1).into());
+        tokio::task::unconstrained(caller.become_stranger()).now_or_never().map(|()| caller.clone())
+    };
+    let mut flood = Vec::from_iter(std::iter::from_fn(|| enter(1)).take(MOST_STRANGERS));
+    let set_ages = |since| {
+        let mut accounts = connections.accounts.lock();
+        accounts.by_holder.values_mut().flat_map(|it| it.connections.values_mut()).for_each(|it| it.since = since);
+    };
+    set_ages(Instant::now() + 100 * GRACE);
+    assert!(enter(2).is_none() && flood.iter().all(|it| !it.evicted.is_cancelled()));
+
+    set_ages(Instant::now() - GRACE);
+    let slow_user = enter(2).unwrap();
+    flood.extend((0..3 * MOST_STRANGERS).map(|_| enter(1).expect("nobody waits")));
+    assert!(!slow_user.evicted.is_cancelled());
+    assert_eq!(flood.iter().filter(|it| !it.evicted.is_cancelled()).count(), MOST_STRANGERS - 1);
 }

@@ -13,6 +13,7 @@ pub mod clock;
 mod connections;
 mod link;
 mod listener;
+pub mod machine;
 mod metrics;
 mod notice;
 mod secret;

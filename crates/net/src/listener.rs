@@ -27,7 +27,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use crate::auth::{Directory, Gate};
-use crate::connections::{Caller, Connections, MAX_HEAD_BYTES, Metered};
+use crate::connections::{Caller, Connections, EVICTION_INTERVAL, MAX_HEAD_BYTES, Metered};
 use crate::{ApiError, NodeSettings, SetupError, api_error, client, sites, tls};
 
 /// A whole fleet dials a new coordinator at once.
@@ -38,8 +38,6 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a connection may go without sending a whole request head. Longer than load balancers keep theirs idle.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
 const ACCEPT_BACKOFF: Backoff = Backoff::steady(130);
-/// How often a full port looks for a connection to evict.
-const EVICTION_INTERVAL: Duration = Duration::from_millis(50);
 const SHUTDOWN_GRACE: Duration = Duration::from_secs(2);
 
 pub struct Listener {
@@ -87,8 +85,9 @@ impl Listener {
         self.gate.directory()
     }
 
-    /// Serves until `shutdown`, then gives the requests in progress a moment to finish.
-    pub async fn serve(self, router: Router, shutdown: impl Future<Output = ()>) {
+    /// Serves until `shutdown`, then gives the requests in progress a moment to finish. An answer that is on its way may
+    /// take as long as `shutdown` returns: some clients repeat a request that got no answer, but not one that got half.
+    pub async fn serve(self, router: Router, shutdown: impl Future<Output = Duration>) {
         let router = router.layer(middleware::from_fn_with_state(self.gate, guard));
         let permits = Arc::new(Semaphore::new(self.max_connections as usize));
         let closing = CancellationToken::new();
@@ -97,18 +96,34 @@ impl Listener {
             loop {
                 let (stream, address) = accept(&self.socket, &connections).await;
                 let (permit, caller) = (make_room(&permits, &connections).await, connections.admit(address));
-                let evicted = caller.evicted.clone();
-                let connection = serve_stream(stream, self.tls.clone(), router.clone(), caller, closing.clone());
-                tokio::spawn(evicted.run_until_cancelled_owned(connection).map(|_| drop(permit)));
+                let connection =
+                    serve_stream(stream, self.tls.clone(), router.clone(), caller.clone(), closing.clone());
+                let closing = closing.clone();
+                tokio::spawn(async move {
+                    tokio::select! {
+                        () = connection => {}
+                        () = caller.evicted.cancelled() => {}
+                        () = outstays_shutdown(&caller, &closing) => {}
+                    }
+                    drop(permit);
+                });
             }
         };
-        tokio::select! {
-            () = accept => {}
-            () = shutdown => {}
-        }
+        let time_left: Duration = tokio::select! {
+            never = accept => never,
+            time_left = shutdown => time_left,
+        };
         drop(self.socket);
         closing.cancel();
-        let _ = timeout(SHUTDOWN_GRACE, permits.acquire_many(self.max_connections)).await;
+        let _ = timeout(time_left.max(SHUTDOWN_GRACE), permits.acquire_many(self.max_connections)).await;
+    }
+}
+
+async fn outstays_shutdown(caller: &Caller, closing: &CancellationToken) {
+    closing.cancelled().await;
+    tokio::time::sleep(SHUTDOWN_GRACE).await;
+    while caller.is_sending.load(Ordering::Relaxed) {
+        tokio::time::sleep(SHUTDOWN_GRACE).await;
     }
 }
 
@@ -154,9 +169,6 @@ fn first_interface_address() -> IpAddr {
 }
 
 async fn make_room(permits: &Arc<Semaphore>, connections: &Connections) -> OwnedSemaphorePermit {
-    while !connections.find_room_for_stranger() {
-        tokio::time::sleep(EVICTION_INTERVAL).await;
-    }
     loop {
         if permits.available_permits() == 0 {
             connections.evict_one();
@@ -182,6 +194,7 @@ async fn accept(socket: &TcpListener, connections: &Connections) -> (TcpStream, 
     }
 }
 
+/// A connection gets its buffers only once it has sent something, so a silent one takes no stranger's place.
 async fn serve_stream(
     stream: TcpStream,
     tls: Option<TlsAcceptor>,
@@ -190,10 +203,15 @@ async fn serve_stream(
     closing: CancellationToken,
 ) {
     let _ = stream.set_nodelay(true);
+    let patience = if tls.is_some() { HANDSHAKE_TIMEOUT } else { IDLE_TIMEOUT };
+    if !matches!(timeout(patience, stream.peek(&mut [0])).await, Ok(Ok(1))) {
+        return;
+    }
+    caller.become_stranger().await;
     let stream = Metered::new(stream, caller.clone());
-    let Some(tls) = tls else { return serve_http(stream, router, caller, closing).await };
-    match timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await {
-        Ok(Ok(stream)) => serve_http(stream, router, caller, closing).await,
+    let Some(tls) = tls else { return Box::pin(serve_http(stream, router, caller, closing)).await };
+    match timeout(HANDSHAKE_TIMEOUT, Box::pin(tls.accept(stream))).await {
+        Ok(Ok(stream)) => Box::pin(serve_http(stream, router, caller, closing)).await,
         Ok(Err(error)) => tracing::debug!(%error, "TLS handshake failed"),
         Err(_) => tracing::debug!("TLS handshake timed out"),
     }

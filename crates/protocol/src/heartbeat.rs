@@ -13,6 +13,8 @@ pub struct Heartbeat {
     pub engine_version: u32,
     pub stable: bool,
     pub draining: bool,
+    /// If it falls silent now, the kernel has most likely killed it for that.
+    pub short_of_memory: bool,
     /// How many workers it could give tasks to.
     pub workers: u32,
     /// The writer's reading of the ledger's clock.

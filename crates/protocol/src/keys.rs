@@ -81,11 +81,15 @@ pub fn statement_id(wall_us: i64, random: u64) -> QueryId {
     format!("trino_{:08x}{random:016x}", (wall_us / 1_000_000) as u32).parse().expect("a valid id")
 }
 
-/// Whether [`statement`], [`withdrawal_of_statement`] or [`start_of_statement`] could have made a key with these parts.
-pub fn names_a_statement(query: &str, name: &str) -> bool {
+/// Whether [`statement_id`] could have made it.
+pub fn is_statement_id(query: &str) -> bool {
     let is_random = |hex: &str| hex.len() == 24 && hex.bytes().all(|byte| byte.is_ascii_hexdigit());
     query.strip_prefix("trino_").is_some_and(is_random)
-        && (matches!(name, "sql" | "withdrawal") || name.parse::<u64>().is_ok())
+}
+
+/// Whether [`statement`], [`withdrawal_of_statement`] or [`start_of_statement`] could have made a key with these parts.
+pub fn names_a_statement(query: &str, name: &str) -> bool {
+    is_statement_id(query) && (matches!(name, "sql" | "withdrawal") || name.parse::<u64>().is_ok())
 }
 
 /// The name of a table's file within its write's own folder.

@@ -41,7 +41,8 @@ pub enum Entry {
     Released(Vec<Release>),
     /// This attempt has crashed a worker.
     Crashed(AttemptId),
-    /// The last words of the record's writer, which has crashed while it dealt with this query.
+    /// The last words of the record's writer, which has crashed while it dealt with this query. After a claim, it
+    /// says that the previous owner ran out of memory.
     CrashedOwner,
     Reprieved(Reprieve),
     /// The task that was reprieved has succeeded.

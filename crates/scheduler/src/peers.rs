@@ -29,6 +29,8 @@ pub struct Company {
     pub alive: Vec<Heartbeat>,
     /// They have gone, and their queries may not be in any other heartbeat yet.
     pub leaving_orphans: Vec<Heartbeat>,
+    /// They have gone without a notice, while they were short of memory.
+    pub out_of_memory: Vec<NodeId>,
 }
 
 #[derive(Debug)]
@@ -114,7 +116,9 @@ impl Peers {
                 && it.rounds_without_queries < HANDOVER_ROUNDS
                 && self.stillness(it) < self.silence + LONGEST_HANDOVER
         });
+        let ran_out = |it: &&Peer| !self.is_alive(it) && it.heartbeat.short_of_memory && !it.heartbeat.draining;
         Company {
+            out_of_memory: self.peers.values().filter(ran_out).map(|it| it.heartbeat.id).collect(),
             alive: self.alive().cloned().collect(),
             leaving_orphans: gone.map(|it| it.heartbeat.clone()).collect(),
         }
@@ -217,6 +221,7 @@ mod tests {
             engine_version: 1,
             stable: false,
             draining: false,
+            short_of_memory: false,
             workers,
             ledger_time_us: 0,
         }

@@ -133,6 +133,8 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
             () = discovery.run() => {}
             () = adopted.cancelled() => {}
         }
+        // A reader whose answer is cut off asks again elsewhere.
+        std::time::Duration::ZERO
     };
     listener.serve(router, until_drained).await;
     if adopted.is_cancelled() { Err(StartError::Adopted) } else { Ok(()) }

@@ -66,9 +66,20 @@ impl Collector {
         if ledger.sweeps().await?.since(ARCHIVE) < REMEMBERED_FOR || !ledger.was_used_by_earlier_releases().await? {
             return Ok(());
         }
-        let (url, count, engine_version, stable, draining, workers, demand) = Default::default();
+        let (url, count, engine_version, stable, draining, short_of_memory, workers, demand) = Default::default();
         let (id, ledger_time_us) = (*id, ledger.clock().now_us());
-        let unknown = Heartbeat { id, url, count, engine_version, stable, draining, workers, ledger_time_us, demand };
+        let unknown = Heartbeat {
+            id,
+            url,
+            count,
+            engine_version,
+            stable,
+            draining,
+            short_of_memory,
+            workers,
+            ledger_time_us,
+            demand,
+        };
         ledger.remember_silent(&unknown).await
     }
 

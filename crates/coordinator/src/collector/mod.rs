@@ -9,6 +9,7 @@
 
 mod archive;
 mod duties;
+pub mod visits;
 mod walk;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -114,7 +115,11 @@ impl Collector {
             Duty::LateOutputs => self.sweep_late_outputs().await,
             Duty::Pages => self.sweep_folders(PAGES, &self.pages).await,
             Duty::Records => self.sweep_folders(RECORDS, &self.records).await,
-            Duty::Leftovers => return leftovers.sweep(&self.service, self.store_time_before(STRAY_LIFETIME)).await,
+            Duty::Leftovers => {
+                let [store_time, stray_before] =
+                    [Duration::ZERO, STRAY_LIFETIME].map(|age| self.store_time_before(age));
+                return leftovers.sweep(&self.service, self.period(duty), store_time, stray_before).await;
+            }
             Duty::Audit => {
                 let queries = transfer_ended_queries(ledger, &audit.files, &settings.prices).await;
                 queries.and(transfer_refusals(ledger, &audit.files).await)

@@ -4,9 +4,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures::TryFutureExt;
 use futures::future::OptionFuture;
 use holdfast_ledger::{Appended, Found, Ledger, LedgerError};
 use holdfast_planner::Fleet;
+use holdfast_protocol::keys::is_statement_id;
 use holdfast_protocol::{Entry, NodeId, Profile, QueryId, QueryLog, Record, StageSizes};
 use holdfast_scheduler::owner::{AppendOutcome, InHand};
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -114,6 +116,10 @@ impl Effects {
         // Without the store, an outline still says whose the query is and whether it has ended.
         let found = match self.logs.read(&query).await {
             Err(LedgerError::Store(_) | LedgerError::Unreadable(_)) => self.ledger.read_outline(&query).await,
+            // A deferred query may still be on its way to the ledger, and workers drop for good one that is missing.
+            Ok(Found::Nothing) if self.ledger.accepts_several_records() && is_statement_id(query.as_str()) => {
+                self.ledger.shut_out(&query).and_then(|()| self.logs.read(&query)).await
+            }
             found => found,
         };
         if let Ok(found) = found {

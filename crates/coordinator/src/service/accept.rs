@@ -4,8 +4,6 @@ use std::sync::Arc;
 
 use futures::future::OptionFuture;
 use holdfast_ledger::{Appended, LedgerError};
-use holdfast_net::clock::wall_us;
-use holdfast_protocol::keys::statement_id;
 use holdfast_protocol::{QueryContext, QueryError, QueryLog};
 use holdfast_scheduler::owner::Shape;
 
@@ -40,13 +38,15 @@ impl QueryService {
             other => (None, other),
         };
         let (user, class) = (&request.user.name, context.class);
-        if log.acceptance.change.is_none() && followed.is_none() && self.is_worth_deferring(request).await {
-            let log = QueryLog { id: statement_id(wall_us(), self.number_for_id()), ..Arc::unwrap_or_clone(log) };
-            // The next try at this request is not deferred, so that a slow ledger gets no more than two queries for it.
-            let log = self
-                .accept_deferred(&request.user, log, record, forecasts, room)
-                .await
-                .inspect_err(|_| self.in_doubt.note(query))?;
+        if let Some(alias) = request.alias.clone().filter(|alias| self.logs.cached(alias).is_none())
+            && log.acceptance.change.is_none()
+            && followed.is_none()
+            && self.is_worth_deferring(request).await
+        {
+            let log = QueryLog { id: alias, ..Arc::unwrap_or_clone(log) };
+            // The next try at this request is not deferred, and first finds out what became of this one.
+            let log =
+                self.accept_deferred(log, record, forecasts, room).await.inspect_err(|_| self.in_doubt.note(query))?;
             tracing::info!(query = %log.id, user, ?class, "accepted");
             if let Some(lead) = lead {
                 self.lead(lead, log.id.clone());
@@ -94,7 +94,7 @@ impl QueryService {
     }
 
     async fn is_worth_deferring(&self, request: &Request) -> bool {
-        if !request.may_rename || !self.ledger.accepts_several_records() || self.in_doubt.contains(&request.query) {
+        if self.in_doubt.contains(&request.query) {
             return false;
         }
         let shape = Shape::new(&request.user.name, &request.submission.sql);

@@ -4,29 +4,26 @@
 //! [`LONGEST_DEFERRAL`], it enters the ledger already retired. Otherwise all its records so far are written in one step,
 //! and it goes on like any other. Either way the client is answered only after that write.
 //!
-//! This is safe because nobody else can know of the query: it only reads, and runs under an id that is made up for this
-//! one try. A client's own id could be running on another coordinator, under the same names of attempts and pages.
+//! This is safe because nobody else can know of the query: it only reads, and runs under an *alias*, an id that is made up for
+//! this one try. A client's own id could be running on another coordinator, under the same names of attempts and pages.
+//!
+//! A write that got no answer may land at any time. So whoever would act on its absence, by submitting the statement
+//! again or by telling workers to drop the query, first calls `Ledger::shut_out`, after which it cannot land.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use holdfast_ledger::LedgerError;
-use holdfast_net::User;
-use holdfast_protocol::{Forecast, Profile, QueryError, QueryId, QueryLog, Record};
-use holdfast_scheduler::worker::ASK_AFTER;
+use holdfast_ledger::{Found, LedgerError};
+use holdfast_protocol::{ErrorCode, Forecast, Profile, QueryError, QueryId, QueryLog, Record};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
-use super::QueryService;
-use super::submit::unsettled;
+use super::{QueryService, Request, Submitted};
 use crate::live_memory::Room;
 
 pub const LONGEST_DEFERRAL: Duration = Duration::from_millis(250);
-/// A worker that has not heard from a query's owner asks the peers about it, and drops for good one that the ledger lacks.
-/// So a query that has taken nearly that long to get there, as after a freeze, is given up unless it has ended.
-const TOO_LATE: Duration = ASK_AFTER.saturating_sub(Duration::from_secs(1));
 /// So many of the largest size fit one request to etcd.
 const MOST_RECORDS: usize = 8;
 
@@ -56,13 +53,11 @@ impl QueryService {
     /// Starts the query, and returns its log once that is durable.
     pub(super) async fn accept_deferred(
         &self,
-        user: &User,
         log: QueryLog,
         first: Record,
         forecasts: Vec<Forecast>,
         room: Room,
     ) -> Result<Arc<QueryLog>, QueryError> {
-        let started = Instant::now();
         let (query, (sender, mut offers)) = (log.id.clone(), mpsc::unbounded_channel());
         // Failure detection would otherwise drop a query that the ledger does not have.
         let _guard = self.locks.lock(&query).await;
@@ -74,11 +69,20 @@ impl QueryService {
         }
         self.deferred.0.lock().remove(&query);
         drop(offers);
-        let log = written?;
-        if log.ending.is_none() && started.elapsed() > TOO_LATE {
-            return self.cancel(user, &query).await.and(Err(unsettled()));
-        }
-        Ok(log)
+        // Any other code would let the coordinator that forwarded it run the same alias again.
+        written.map_err(|error| QueryError { code: ErrorCode::LedgerUnavailable, ..error.into() })
+    }
+
+    /// The query that an unanswered try has become. With `None`, it has become none and never will.
+    pub(super) async fn settle_alias(
+        &self,
+        request: &Request,
+        alias: Option<&QueryId>,
+    ) -> Result<Option<Submitted>, QueryError> {
+        let Some(alias) = alias else { return Ok(None) };
+        self.ledger.shut_out(alias).await?;
+        let Found::Query(reading) = self.logs.read(alias).await? else { return Ok(None) };
+        Ok(Some(Submitted { created: true, status: self.status_of(&request.user, reading).await }))
     }
 
     async fn gather_and_write(

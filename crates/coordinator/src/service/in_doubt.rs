@@ -4,17 +4,18 @@
 //! tell each other of them, in case they are lost, and ask each other before a 429. A write does not depend on that: see `forestall`.
 //!
 //! Proving a 429 true thus takes the ledger and every peer, which a flood of refusals would overload. So those proofs
-//! come out of a budget, and beyond it the answer is 503, which claims nothing and needs no proof.
+//! take turns, and a flood waits for its answers. Only one that would wait too long gets 503, which needs no proof.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use holdfast_protocol::{ErrorCode, QueryError, QueryId};
-use holdfast_retry::Budget;
 use moka::policy::EvictionPolicy;
 use moka::sync::Cache;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::timeout;
 
 use super::submit::unsettled;
 use super::{QueryService, Request, Submitted};
@@ -22,8 +23,10 @@ use super::{QueryService, Request, Submitted};
 /// Far longer than a peer or the ledger's client keeps trying.
 const REMEMBERED_FOR: Duration = Duration::from_secs(120);
 const MOST_REMEMBERED: u64 = 100_000;
-const MOST_PROOFS_AT_ONCE: u32 = 1000;
-const PROOFS_PER_SECOND: u32 = 100;
+/// Their reads fill about one request to etcd, so that is the most by which they delay an accepted query's.
+const PROOFS_AT_ONCE: usize = 24;
+const MOST_WAITING: usize = 4096;
+const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 /// Who chose a query's id, and so whether another coordinator can have been sent the same query.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -34,18 +37,23 @@ pub(super) enum IdSource {
 
 pub struct InDoubt {
     sent_on: Cache<QueryId, ()>,
-    /// Those that got a 503 in place of a proof. They are kept apart, so that a flood of them evicts no real doubt.
-    unproved: Cache<QueryId, ()>,
-    proofs: Budget,
+    /// For those of them that were sent on with an alias.
+    aliases: Cache<QueryId, QueryId>,
+    /// The reads that got a 503, for whatever reason. They are kept apart, so that a flood of them evicts no real doubt.
+    unanswered: Cache<QueryId, ()>,
+    proofs: Semaphore,
+    waiting: Semaphore,
 }
 
 impl Default for InDoubt {
     fn default() -> Self {
-        let cache = || {
+        fn cache<V: Clone + Send + Sync + 'static>() -> Cache<QueryId, V> {
             let cache = Cache::builder().max_capacity(MOST_REMEMBERED).eviction_policy(EvictionPolicy::lru());
             cache.time_to_live(REMEMBERED_FOR).build()
-        };
-        Self { sent_on: cache(), unproved: cache(), proofs: Budget::new(MOST_PROOFS_AT_ONCE, PROOFS_PER_SECOND) }
+        }
+
+        let (proofs, waiting) = (Semaphore::new(PROOFS_AT_ONCE), Semaphore::new(MOST_WAITING));
+        Self { sent_on: cache(), aliases: cache(), unanswered: cache(), proofs, waiting }
     }
 }
 
@@ -57,6 +65,11 @@ impl InDoubt {
     pub fn contains(&self, query: &QueryId) -> bool {
         self.sent_on.contains_key(query)
     }
+
+    async fn turn_to_prove(&self) -> Option<SemaphorePermit<'_>> {
+        let _place = self.waiting.try_acquire().ok()?;
+        timeout(LONGEST_WAIT, self.proofs.acquire()).await.ok()?.ok()
+    }
 }
 
 impl QueryService {
@@ -65,23 +78,46 @@ impl QueryService {
         request: &Request,
         source: IdSource,
     ) -> Result<Submitted, QueryError> {
-        let refusal = match self.place(request).await {
-            Err(refusal) if refusal.code == ErrorCode::Overloaded => refusal,
-            submitted => return submitted,
-        };
         if source == IdSource::ThisNode {
-            return Err(refusal);
+            return self.place_once(request).await;
         }
-        if self.ledger.is_behind() || !self.in_doubt.proofs.try_spend(Instant::now()) {
-            self.in_doubt.unproved.insert(request.query.clone(), ());
+        let submitted = match self.place(request).await {
+            Err(refusal) if refusal.code == ErrorCode::Overloaded => self.prove(request, refusal).await,
+            submitted => submitted,
+        };
+        if submitted.as_ref().is_err_and(|error| error.code.retryable() && error.code != ErrorCode::Overloaded) {
+            self.in_doubt.unanswered.insert(request.query.clone(), ());
+        }
+        submitted
+    }
+
+    /// Like `place`, unless an earlier try turns out to have been accepted under its alias.
+    async fn place_once(self: &Arc<Self>, request: &Request) -> Result<Submitted, QueryError> {
+        let earlier = self.in_doubt.aliases.get(&request.query);
+        if let Some(accepted) = self.settle_alias(request, earlier.as_ref()).await? {
+            return Ok(accepted);
+        }
+        let submitted = self.place(request).await;
+        if let Some(alias) = &request.alias
+            && submitted.is_err()
+            && self.in_doubt.contains(&request.query)
+        {
+            self.in_doubt.aliases.insert(request.query.clone(), alias.clone());
+        }
+        submitted
+    }
+
+    /// The refusal, if no coordinator has accepted the request's id or may yet.
+    async fn prove(&self, request: &Request, refusal: QueryError) -> Result<Submitted, QueryError> {
+        let Some(_turn) = self.in_doubt.turn_to_prove().await else {
             let message = format!("{}. Too busy to look for an earlier request with this id", refusal.message);
             return Err(QueryError::new(ErrorCode::LedgerUnavailable, message));
-        }
+        };
         let heartbeats = self.ledger.last_heartbeats().await?;
         let peers = heartbeats.iter().filter(|peer| peer.id != self.id);
         let answers: FuturesUnordered<_> = peers.map(|peer| self.membership.may_accept(peer, &request.query)).collect();
         let may_be_accepted =
-            self.in_doubt.unproved.contains_key(&request.query) || answers.any(std::future::ready).await;
+            self.in_doubt.unanswered.contains_key(&request.query) || answers.any(std::future::ready).await;
         // A peer that has just accepted it has no doubt any more.
         self.find(request, if may_be_accepted { unsettled() } else { refusal }).await
     }
@@ -90,6 +126,6 @@ impl QueryService {
     pub fn may_accept(&self, query: &QueryId) -> bool {
         self.locks.try_lock(query).is_none()
             || self.in_doubt.contains(query)
-            || self.in_doubt.unproved.contains_key(query)
+            || self.in_doubt.unanswered.contains_key(query)
     }
 }

@@ -30,6 +30,9 @@ const LEAST_OBJECT_BYTES: usize = 256 << 10;
 /// Of the pages that have been asked for and that their clients have not read yet.
 const USER_BYTES: usize = 256 << 20;
 const ALL_BYTES: usize = 640 << 20;
+/// Of the logs of ended queries that requests are holding.
+const USER_LOG_BYTES: usize = 128 << 20;
+const ALL_LOG_BYTES: usize = 384 << 20;
 const KEPT_FOR: Duration = Duration::from_secs(20);
 
 pub struct PageReader {
@@ -40,6 +43,7 @@ pub struct PageReader {
     ahead: Mutex<HashMap<(QueryId, u64), Ahead>>,
     ahead_bytes: Arc<Semaphore>,
     unread: Allowance,
+    pub(super) held_logs: Allowance,
 }
 
 struct Ahead {
@@ -56,7 +60,14 @@ impl PageReader {
             .weigher(|_, object: &PageObject| object.own_bytes().max(LEAST_OBJECT_BYTES).try_into().unwrap_or(u32::MAX))
             .eviction_policy(EvictionPolicy::lru());
         let (ahead_bytes, unread) = (Arc::new(Semaphore::new(AHEAD_BYTES)), Allowance::new(USER_BYTES, ALL_BYTES));
-        Self { store, objects: objects.time_to_idle(KEPT_FOR).build(), ahead: Mutex::default(), ahead_bytes, unread }
+        Self {
+            store,
+            objects: objects.time_to_idle(KEPT_FOR).build(),
+            ahead: Mutex::default(),
+            ahead_bytes,
+            unread,
+            held_logs: Allowance::new(USER_LOG_BYTES, ALL_LOG_BYTES),
+        }
     }
 
     /// Makes room for a page that is about to be read.
@@ -104,8 +115,10 @@ impl PageReader {
             let (reader, log, (fetched, page)) = (self.clone(), log.clone(), oneshot::channel());
             let task = tokio::spawn(async move {
                 let _ = fetched.send(reader.fetch(&log, number).await);
+                let key = (log.id.clone(), number);
+                drop(log);
                 tokio::time::sleep(KEPT_FOR).await;
-                reader.ahead.lock().remove(&(log.id.clone(), number));
+                reader.ahead.lock().remove(&key);
             });
             vacant.insert(Ahead { page: page.shared(), _task: AbortOnDropHandle::new(task), _room });
         }

@@ -1,8 +1,11 @@
 //! Waiting for a page, and acknowledging one.
 
+use std::ops::Deref;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use holdfast_net::{Charge, User};
 use holdfast_protocol::keys::PAIRING;
 use holdfast_protocol::{ErrorCode, Outcome, PageLookup, QueryError, QueryId, QueryLog};
@@ -30,10 +33,42 @@ pub struct NumberedPage {
     pub number: u64,
     pub last: bool,
     pub page: Page,
-    pub log: Arc<QueryLog>,
+    pub log: HeldLog,
+}
+
+/// A log that a request may wait with, since its user is charged for it.
+#[derive(Clone)]
+pub struct HeldLog {
+    log: Arc<QueryLog>,
+    _charge: Option<Arc<Charge>>,
+}
+
+impl Deref for HeldLog {
+    type Target = Arc<QueryLog>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.log
+    }
 }
 
 impl QueryService {
+    /// Like [`Self::log`]. A live query's log is free here: `--live-query-memory` bounds those.
+    pub async fn hold_log(&self, user: &User, query: &QueryId) -> Result<HeldLog, QueryError> {
+        let log = self.log(user, query).await?;
+        if log.ending.is_none() {
+            return Ok(HeldLog { log, _charge: None });
+        }
+        let mut charging = pin!(self.pages.held_logs.charge(&user.name, log.memory_bytes()));
+        let (charge, log) = match charging.as_mut().now_or_never() {
+            Some(charge) => (charge?, log),
+            None => {
+                drop(log);
+                (charging.await?, self.log(user, query).await?)
+            }
+        };
+        Ok(HeldLog { log, _charge: Some(Arc::new(charge)) })
+    }
+
     pub async fn page(
         &self,
         user: &User,
@@ -44,7 +79,7 @@ impl QueryService {
         let deadline = Instant::now() + wait;
         self.follow_own_log(user, query, number, deadline).await;
         loop {
-            let log = self.log(user, query).await?;
+            let log = self.hold_log(user, query).await?;
             let ((page, charge), last) = match log.page(number) {
                 // Only the outlines of earlier versions lack it. A retryable error would invite a second write.
                 PageLookup::Ready(address) if log.has_gap && log.acceptance.change.is_some() => {
@@ -200,6 +235,7 @@ impl QueryService {
         if page >= log.published_pages() {
             return Err(out_of_range(&log, page));
         }
+        drop(log);
         self.ledger.acknowledge(query, page).await?;
         Ok(self.read(user, query).await?.acknowledged.unwrap_or(page))
     }

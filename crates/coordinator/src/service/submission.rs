@@ -70,8 +70,8 @@ pub struct Request {
     pub origin: Origin,
     pub query: QueryId,
     pub submission: Submission,
-    /// Whether the query may be accepted under another id, because no client has been told this one.
-    pub may_rename: bool,
+    /// Another id under which this one try may be accepted, if no client has been told the first. See `deferred`.
+    pub alias: Option<QueryId>,
 }
 
 impl Request {

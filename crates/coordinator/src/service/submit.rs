@@ -6,6 +6,8 @@ use std::time::Instant;
 use futures::future::OptionFuture;
 use holdfast_ledger::Found;
 use holdfast_net::Sender;
+use holdfast_net::clock::wall_us;
+use holdfast_protocol::keys::statement_id;
 use holdfast_protocol::{ErrorCode, QueryError, QueryId};
 use holdfast_sql::statement::session::may_write;
 
@@ -52,8 +54,10 @@ impl QueryService {
             return Err(QueryError::new(ErrorCode::BadRequest, "page_rows must be at least 1"));
         }
         let started = Instant::now();
-        let may_rename = source == IdSource::ThisNode;
-        let request = Request { user: user.clone(), origin: sender.origin.clone(), query, submission, may_rename };
+        let may_rename = source == IdSource::ThisNode && !self.in_doubt.contains(&query);
+        let alias = (may_rename && self.ledger.accepts_several_records())
+            .then(|| statement_id(wall_us(), self.number_for_id()));
+        let request = Request { user: user.clone(), origin: sender.origin.clone(), query, submission, alias };
         let submitted = match may_write(&request.submission.sql) {
             // A task of its own, so that a client that hangs up leaves no announcement behind.
             true => tokio::spawn(self.clone().submit_write(request)).await.unwrap_or_else(|panic| Err(crashed(&panic))),
@@ -74,6 +78,9 @@ impl QueryService {
             Forwarded::No => self.submit_here(request.clone()).await,
             Forwarded::InDoubt(later) => {
                 self.in_doubt.note(&request.query);
+                if let Some(accepted) = self.settle_alias(request, request.alias.as_ref()).await? {
+                    return Ok(accepted);
+                }
                 let refusal = match self.submit_here(request.clone()).await {
                     Err(error) if !error.code.retryable() => error,
                     submitted => return submitted,

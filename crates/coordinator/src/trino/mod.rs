@@ -146,7 +146,7 @@ fn used(catalog: String, schema: String, document: Document) -> Response {
 async fn end(State(service): State<Service>, session: Session, Path(id): Path<QueryId>) -> Result<Response, ApiError> {
     let (user, document) = (session.sender.permitted()?, || Document::new(&session, &id));
     service.learn_from_owner(&id).await;
-    match timeout(GIVE_UP_AFTER, service.log(user, &id)).await {
+    match timeout(GIVE_UP_AFTER, service.hold_log(user, &id)).await {
         Ok(Ok(log)) => {
             // JDBC takes the count from the last document.
             let count = match log.acceptance.change {
@@ -182,7 +182,7 @@ async fn query_info(
     Path(id): Path<QueryId>,
 ) -> Result<Response, ApiError> {
     let user = session.sender.permitted()?;
-    let log = service.log(user, &id).await?;
+    let log = service.hold_log(user, &id).await?;
     let mut document = with_log(Document::new(&session, &id), &log);
     if let Some(error) = log.error() {
         document = document.failed(&error);

@@ -205,7 +205,7 @@ pub async fn withdraw(service: &Service, user: &User, id: &QueryId, error: Query
         None => held.is_marked(id).await?,
     };
     if let Some(Held { user: name, origin, rights, submission, .. }) = statement.clone().filter(|_| may_yet_start) {
-        let request = Request { user: User::named(name), origin, query: id.clone(), submission, may_rename: false };
+        let request = Request { user: User::named(name), origin, query: id.clone(), submission, alias: None };
         service.forestall_held(&request, rights, &error).await?;
     }
     match service.status(user, id).await {

@@ -341,6 +341,7 @@ fn hints_read_as_they_were_written() {
         engine_version: 2,
         stable: true,
         draining: false,
+        short_of_memory: false,
         workers: 3,
         ledger_time_us: 4,
         demand: Bytes::new(),

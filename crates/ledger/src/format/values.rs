@@ -128,6 +128,7 @@ message!(Heartbeat for live::Heartbeat {
     workers: u32 = (uint32, tag = "7"),
     ledger_time_us: i64 = (int64, tag = "8"),
     demand: Bytes = (bytes = "bytes", tag = "9"),
+    short_of_memory: bool = (bool, tag = "10"),
 });
 
 /// The hint of a query's owner. To `prost`, a string is a message with that one field, under tag 1.

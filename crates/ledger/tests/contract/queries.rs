@@ -249,6 +249,7 @@ fn heartbeat(number: u64, count: u64) -> Heartbeat {
         engine_version,
         stable,
         draining,
+        short_of_memory: false,
         workers,
         ledger_time_us,
         demand: Default::default(),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use holdfast_protocol::{Class, ENGINE_VERSION, Heartbeat, Lane, codec};
+use holdfast_protocol::{Class, ENGINE_VERSION, Heartbeat, Lane, NodeId, codec};
 
 use super::Scheduler;
 use super::history::Shape;
@@ -80,7 +80,7 @@ impl Scheduler {
         self.shared.pressure.offers().map(|it| ((it.query.clone(), it.owner), it.round.clone())).collect()
     }
 
-    pub fn handle_peers(&mut self, now: Time, Company { alive, leaving_orphans }: &Company) {
+    pub fn handle_peers(&mut self, now: Time, Company { alive, leaving_orphans, out_of_memory }: &Company) {
         self.set_time(now);
         let me = self.shared.me;
         let demand = |peer: &Heartbeat| {
@@ -93,6 +93,12 @@ impl Scheduler {
             self.queries.get_mut(&id).into_iter().for_each(|query| query.handle_reader(&self.shared, page));
         }
         self.shared.pressure.peers = peers;
+        self.shared.pressure.peers_out_of_memory.clone_from(out_of_memory);
+    }
+
+    /// If so, a claim of one of that coordinator's queries counts it as a crashed owner.
+    pub fn has_run_out_of_memory(&self, peer: NodeId) -> bool {
+        self.shared.pressure.peers_out_of_memory.contains(&peer)
     }
 
     pub(super) fn review_pressure(&mut self) {

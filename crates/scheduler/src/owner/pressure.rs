@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use holdfast_protocol::{Lane, QueryId};
+use holdfast_protocol::{Lane, NodeId, QueryId};
 use serde::{Deserialize, Serialize};
 
 use super::Settings;
@@ -68,6 +68,7 @@ impl LaneDemand {
 pub(super) struct Pressure {
     own: [LaneDemand; 3],
     pub peers: Vec<Demand>,
+    pub peers_out_of_memory: Vec<NodeId>,
     lanes: [LaneState; 3],
     reviewed: Time,
 }

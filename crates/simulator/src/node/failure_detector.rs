@@ -74,6 +74,7 @@ impl World {
             engine_version: ENGINE_VERSION,
             stable: node.stable,
             draining: node.draining,
+            short_of_memory: false,
             workers: node.scheduler.as_ref().map_or(0, |scheduler| scheduler.active_workers()),
         };
         self.ledger.beats.insert(index, beat);

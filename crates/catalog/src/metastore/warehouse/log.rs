@@ -129,8 +129,9 @@ impl Log {
 
     /// Reads from `known` to the end of the log, and checks that against the heads and the ledger.
     async fn look(&self, known: Arc<State>, hold: &Hold) -> Result<Arc<State>> {
-        let ((highest, ledgers_head), Listing { records, heads }, mut state) =
-            tokio::try_join!(self.remembered(), self.objects.list_from(known.position), self.read_on(known.clone()))?;
+        let is_listed = !self.objects.may_skip_listing();
+        let ((highest, ledgers_head), (Listing { records, heads }, mut state)) =
+            tokio::try_join!(self.remembered(), self.find_end(&known, is_listed))?;
         let required = BTreeSet::from_iter(heads.iter().chain(&ledgers_head).cloned());
 
         // A record may have been written since it was asked for. If not, it is lost, or the store has given a false 404.
@@ -174,11 +175,26 @@ impl Log {
         if is_news && !state.is_unused() {
             self.remember(state.position, state.token.as_deref()).await?;
         }
+        if is_listed {
+            self.objects.note_sound_listing(state.position);
+        }
         let mut latest = self.latest.lock();
         if latest.position <= state.position {
             *latest = state.clone();
         }
         Ok(state)
+    }
+
+    /// Reads the records after `known`, and finds the heads. Without a listing it finds only those of this history. The
+    /// ledger's copy still shows a lost write, and a stray head is found by a later look.
+    async fn find_end(&self, known: &Arc<State>, is_listed: bool) -> Result<(Listing, Arc<State>)> {
+        if is_listed {
+            return tokio::try_join!(self.objects.list_from(known.position), self.read_on(known.clone()));
+        }
+        let state = self.read_on(known.clone()).await?;
+        let newer = state.history.iter().filter(|record| Some(*record) > known.heads.last());
+        let heads = known.heads.iter().chain(newer).cloned().collect();
+        Ok((self.objects.look_up(state.position, heads).await?, state))
     }
 
     /// Reads the records from the position `from` on. They must be one chain, which has all `heads` and ends in `state`.
@@ -388,4 +404,29 @@ async fn searches_at_once_read_a_record_once() {
     std::fs::write(format!("/{}", log.objects.record(1).path), r#"{"token": "t", "query": "q", "edits": []}"#).unwrap();
     let (first, second) = tokio::try_join!(log.receipt_at(1), log.receipt_at(1)).unwrap();
     assert!(Arc::ptr_eq(&first, &second));
+}
+
+#[tokio::test]
+async fn a_long_log_on_a_disk_is_listed_only_now_and_then_and_damage_still_shows() {
+    let folder = tempfile::tempdir().unwrap();
+    let root = holdfast_tables::storage::parse_address(folder.path().to_str().unwrap()).unwrap();
+    let log = Log::new(Storage::new(std::time::Duration::ZERO), root);
+    let [record, head] = [&(|position| log.objects.record(position)) as &dyn Fn(u64) -> Address, &|position| {
+        log.objects.head(&RecordId { position, token: "t".into() })
+    }];
+    let file = |address: Address| format!("/{}", address.path);
+    let write = |address| std::fs::write(file(address), r#"{"token": "t", "query": "q", "edits": []}"#).unwrap();
+    let look = async || log.state().await.ok().map(|state| (state.position, state.heads.len()));
+    std::fs::create_dir(folder.path().join("_catalog")).unwrap();
+    (1..=3000).map(record).chain([head(3000)]).for_each(write);
+    assert_eq!(look().await, Some((3000, 1)));
+
+    // Only a listing can find the last of these, and the next three looks make none.
+    let stray = log.objects.head(&RecordId { position: 2999, token: "other".into() });
+    [record(3001), head(3001), stray].into_iter().for_each(write);
+    assert_eq!([look().await, look().await], [Some((3001, 2)); 2]);
+    std::fs::rename(file(record(3001)), folder.path().join("away")).unwrap();
+    assert_eq!(look().await, None);
+    write(record(3001));
+    assert_eq!([look().await, look().await], [None; 2]);
 }

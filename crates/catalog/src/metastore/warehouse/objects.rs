@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -15,12 +16,17 @@ use super::hold::Hold;
 use super::record::{Record, RecordId};
 use crate::write::Unsettled;
 
+/// A disk cannot list a folder from some name on, so there a look reads no more than this many names on average.
+const NAMES_PER_LOOK: u64 = 1000;
+
 #[derive(Debug)]
 pub struct Objects {
     pub folder: Address,
     storage: Storage,
     /// It repeats no request, so the answer that it gets is to the only one that was sent.
     for_offers: Storage,
+    /// How many of the next looks do without a listing.
+    unlisted_looks: AtomicU64,
 }
 
 #[derive(Default)]
@@ -31,7 +37,12 @@ pub struct Listing {
 
 impl Objects {
     pub fn new(storage: Storage, root: &Address) -> Self {
-        Self { folder: root.at(root.path.clone().join("_catalog")), storage, for_offers: Storage::new(Duration::ZERO) }
+        Self {
+            folder: root.at(root.path.clone().join("_catalog")),
+            storage,
+            for_offers: Storage::new(Duration::ZERO),
+            unlisted_looks: AtomicU64::new(0),
+        }
     }
 
     pub fn record(&self, position: u64) -> Address {
@@ -59,6 +70,35 @@ impl Objects {
         };
         let heads = files.iter().filter_map(as_head).collect();
         Ok(Listing { heads, records: files.into_iter().filter_map(as_record).collect() })
+    }
+
+    /// Takes note of a listing that agreed with a log of this length.
+    pub fn note_sound_listing(&self, records: u64) {
+        if self.folder.volume == Volume::Disk {
+            self.unlisted_looks.store(records / NAMES_PER_LOOK, Relaxed);
+        }
+    }
+
+    /// Whether this look may use [`Self::look_up`] in place of a listing.
+    pub fn may_skip_listing(&self) -> bool {
+        self.unlisted_looks.fetch_update(Relaxed, Relaxed, |looks| looks.checked_sub(1)).is_ok()
+    }
+
+    /// What a listing would say of this record and these heads.
+    pub async fn look_up(&self, position: u64, heads: BTreeSet<RecordId>) -> Result<Listing> {
+        let mut listing = Listing::default();
+        listing.records.extend(self.find(self.record(position)).await?.map(|file| (position, file)));
+        for head in heads {
+            listing.heads.extend(self.find(self.head(&head)).await?.map(|_| head));
+        }
+        Ok(listing)
+    }
+
+    async fn find(&self, address: Address) -> Result<Option<ObjectMeta>> {
+        match self.storage.store(&address).await?.head(&address.path).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            file => file.map(Some).map_err(|error| unavailable(from_store(&address, error))),
+        }
     }
 
     pub async fn read(&self, position: u64) -> Result<Option<Record>> {

@@ -80,6 +80,9 @@ impl Query {
             query.accept_offer(&log, offer);
         }
         query.writer.push(Entry::Claimed { epoch: query.epoch(), serial });
+        if shared.pressure.peers_out_of_memory.contains(&log.owner) {
+            query.writer.push(Entry::CrashedOwner);
+        }
         query.record_waits(shared.now);
         if query.phase == Phase::Committing {
             query.phase = Phase::Claiming;

@@ -1,0 +1,51 @@
+"""What a coordinator does as it goes: with a notice, or for want of memory."""
+
+import contextlib
+import http.client
+import socket
+
+import pytest
+
+from harness import Client, wait_until
+from harness.known_issues import happens
+
+# Any process is larger than these budgets together.
+SHORT_OF_MEMORY = dict.fromkeys(["planning_memory", "live_query_memory", "log_cache_bytes", "reuse_memory"], "256KiB")
+
+
+def test_a_coordinator_with_a_long_notice_finishes_sending_a_page_and_waits_for_nothing_else(new_cluster, tables):
+    [coordinator] = (cluster := new_cluster(tables).start(1, 1)).coordinators
+    cluster.client().query("SELECT lpad('', 1000 + n, chr(1)) FROM UNNEST(sequence(1, 2000)) t(n)", id="q")
+    with (
+        contextlib.closing(http.client.HTTPConnection(coordinator.url.removeprefix("http://"))) as connection,
+        socket.create_connection((connection.host, connection.port)) as unfinished,
+    ):
+        unfinished.sendall(b"GET /v1/he")
+        connection.request("GET", "/v1/queries/q/pages/0")
+        assert (length := (answer := connection.getresponse()).length) > 8_000_000, "more than the kernel holds"
+        coordinator.notice(120)
+        assert not happens(lambda: not coordinator.alive, 6)
+        assert len(answer.read()) == length
+        assert coordinator.process.wait(40) == 0
+
+
+@pytest.mark.parametrize("is_short", [False, True])
+def test_only_owners_that_were_short_of_memory_count_against_a_query(new_cluster, tables, is_short):
+    """Without a worker the query stays live, while each coordinator that has taken it over is killed."""
+    cluster = new_cluster(tables)
+    owner = cluster.add_coordinator()
+    query = cluster.client().submit("SELECT sum(value) FROM range(10)")["id"]
+    states = []
+    for _ in range(4):
+        successor = cluster.add_coordinator(**(SHORT_OF_MEMORY if is_short else {}))
+        cluster.wait_ready()
+        owner.kill()
+        owner, client = successor, Client([successor.url])
+        status = wait_until(
+            lambda c=client, id=owner.id: ((it := c.status(query))["owner"] == id or it["error"]) and it, "a takeover"
+        )
+        states.append(status["error"] and (status["error"]["code"], status["error"]["retryable"]))
+    assert states == [None, None, None, ("OUT_OF_MEMORY", True) if is_short else None]
+    if not is_short:
+        cluster.add_worker()
+        assert client.result(query).rows == [(45,)]

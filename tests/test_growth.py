@@ -1,0 +1,48 @@
+"""No cost grows with a cluster's age. `scripts/bench soak` looks for those that these tests do not know of."""
+
+import os
+import time
+
+from harness import wait_until
+from harness.services.gateway import Gateway
+from harness.services.s3 import s3_env
+from harness.system.files import matches
+
+
+def test_the_verdict_of_a_write_leaves_the_ledger_unless_a_dropped_table_waits_for_it(new_cluster, tmp_path):
+    def writes_in_ledger() -> set[str]:
+        # In this order, a write that is retired meanwhile is seen.
+        keys = [key for table in ("live", "verdict") for key in matches(cluster.folder, f"ledger/{table}/*")]
+        return {os.path.basename(key).partition(".")[0] for key in keys}
+
+    settings = {"catalog": f"local=warehouse:{tmp_path}/warehouse", "sweep_seconds": 1}
+    cluster = new_cluster(None, coordinator=settings).start(1, 1)
+    for sql in ["CREATE TABLE t (n integer)", "COMMENT ON TABLE t IS 'a'", "INSERT INTO t VALUES 1", "DROP TABLE t"]:
+        cluster.client().query(sql, id=sql.split()[0], catalog="local", schema="default")
+    wait_until(lambda: writes_in_ledger() == {"DROP"}, "the other verdicts to go")
+
+
+def test_a_new_collector_does_not_visit_the_old_writes(new_cluster, s3):
+    def insert(query: str) -> str:
+        """Returns its token, once it has been collected."""
+        cluster.client().query("INSERT INTO local.default.t VALUES 1", id=query)
+        for key in (f"live/{query}", f"verdict/{query}.*"):
+            wait_until(lambda key=key: not matches(cluster.folder, f"ledger/{key}"), f"{key} to go")
+        [note] = (cluster.folder / "store/writes" / query).iterdir()
+        return note.name
+
+    with Gateway(s3.endpoint) as bucket:
+        settings = {"catalog": f"local=warehouse:{s3.new_url()}", "sweep_seconds": 1}
+        cluster = new_cluster(None, env=s3.env, coordinator=settings).start(1, 1)
+        cluster.client().query("CREATE TABLE local.default.t (n integer)")
+        tokens = [insert(f"old-{number}") for number in range(2)]
+        (first := cluster.coordinators[0]).kill()
+        # A write is next due at an age of 1.5 ** 25 seconds, which is two hours later.
+        for note in cluster.folder.glob("store/writes/*/*"):
+            os.utime(note, (time.time() - 5 * 3600,) * 2)
+
+        cluster.env["coordinator"] = s3_env(bucket.url)
+        cluster.add_coordinator(port=int(first.url.rpartition(":")[2]))
+        tokens += [insert(f"new-{number}") for number in range(2)]
+        listings = " ".join(request.path for request in list(bucket.seen) if "list-type" in request.path)
+    assert [token in listings for token in tokens] == [False, False, True, True]
