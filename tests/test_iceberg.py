@@ -625,3 +625,19 @@ def test_the_data_folder_of_a_table_is_no_table_of_its_own(new_cluster, tmp_path
     (tables / "t/metadata").mkdir()
     (tables / "t/metadata/columns.metadata.json").touch()
     assert client.query("SELECT count(*) FROM data").rows == [(5,)]
+
+
+@pytest.mark.parametrize("source", [{"source-id": 2}, {"source-ids": [2, 3]}], ids=["one", "several"])
+def test_an_unknown_transform_rules_nothing_out_but_still_confines_deletes(lake, source):
+    table = lake.create(pa.schema({"id": pa.int64(), "part": pa.int64(), "key": pa.int64()}))
+    table.update_spec().add_field("part", transforms.TruncateTransform(10), "curve").commit()
+    append_files(table, [([1000 * id], [{"id": id, "part": 7, "key": 0}]) for id in (1, 2)], "none")
+    delete_equal(table, {"key": [0]}, [1000])
+    file = Path(table.metadata_location.removeprefix("file://"))
+    metadata, unknown = json.loads(file.read_text()), source | {"transform": "zorder"}
+    metadata["partition-specs"][-1]["fields"] = [unknown | {"field-id": 1000, "name": "curve"}]
+    order = unknown | {"direction": "asc", "null-order": "nulls-first"}
+    metadata["sort-orders"].append({"order-id": 1, "fields": [order]})
+    file.write_text(json.dumps(metadata))
+    assert lake.ids(table) == lake.ids(table, "part = 7") == [2]
+    assert lake.rows(table, 'SELECT count(*) FROM "{}$partitions"') == [(2,)]

@@ -128,6 +128,8 @@ def test_texts_that_differ_in_invalid_bytes_are_never_taken_for_one(client, sql)
             "SELECT array_agg(town), listagg(town) WITHIN GROUP (ORDER BY id) > '' FROM twins",
             [(["caf\ufffd"] * 2, True)],
         ),
+        ("SELECT count(DISTINCT town) FROM plain WHERE strpos(town, '\ufffd') = 0", [(2,)]),
+        ("SELECT DISTINCT town FROM rle_dictionary WHERE town LIKE '%n' AND town <> 'Köln'", [("Aachen",)]),
         (f"SELECT {REPLACED}, count(*) FROM twins GROUP BY 1", [("caf\ufffd", 2)]),
     ],
 )

@@ -286,7 +286,7 @@ def write_marks_and_names(tables: Path) -> None:
         (tables / "databricks/k=1" / name).write_text(text)
     for path in ("zip=00501/rate=1e-7/name=%FE", "zip=501/rate=2/name=%FF"):
         write(tables / "codes" / path / "a.parquet", {"n": [1]})
-    for path in ("month=01/zip=007/version=1.10", "month=12/zip=123/version=1.9"):
+    for path in ("month=01/zip=007", "month=12/zip=123"):
         write(tables / "padded" / path / "a.parquet", {"n": [1]})
     write(tables / "untyped/k=5/a.parquet", {"k": pa.nulls(1)})
     write(tables / "twice/k=1/k=2/a.parquet", {"n": [1]})
@@ -385,7 +385,7 @@ def client(tables) -> Iterator[Client]:
         ("SELECT n FROM numbered ORDER BY 1", [(1,), (2,)]),
         ("SELECT n FROM databricks ORDER BY 1", [(10,), (30,)]),
         ("SELECT zip, rate, name FROM codes ORDER BY 1", [("00501", 1e-7, "%FE"), ("501", 2.0, "%FF")]),
-        ("SELECT month, zip, version FROM padded WHERE month = 1", [(1, "007", "1.10")]),
+        ("SELECT month, zip FROM padded WHERE month = 1", [(1, "007")]),
         ("SELECT k FROM untyped", [(5,)]),
         ("SELECT k FROM by_bytes", [(b"\0a",)]),
         ("SELECT count(*) FROM information_schema.columns WHERE table_name IN ('deep', 'signs')", [(1,)]),

@@ -268,7 +268,7 @@ def test_new_nested_columns_are_null_in_old_files(place):
 def test_no_copy_replaces_the_stored_bytes_of_text_unasked(place, add_file):
     place.run("CREATE TABLE t (id bigint, name varchar)")
     add_file(id=[1, 2], name=pa.array([b"caf\xe8", b"tea"]).view(pa.string()))
-    place.run("CREATE TABLE u AS SELECT * FROM t WHERE id = 2")
+    place.run("CREATE TABLE u AS SELECT * FROM t WHERE name NOT LIKE 'caf%'")
     for sql in [
         "CREATE OR REPLACE TABLE t AS TABLE t",
         "CREATE TABLE v AS SELECT ARRAY[upper(name)] AS names FROM t",
@@ -294,3 +294,18 @@ def test_a_stored_view_keeps_the_forms_that_a_new_one_may_not_have(place, iceber
     view = {"name": "v", "schema": schema, "view-version": version, "properties": {"trino.run-as-owner": "ann"}}
     requests.post(f"{iceberg_rest.url}/v1/namespaces/{place.schema}/views", json=view).raise_for_status()
     assert place.run("TABLE v") == [(12,)]
+
+
+@through_rest
+def test_no_file_is_written_for_an_unknown_transform(place, iceberg_rest):
+    def update(**change) -> None:
+        route = f"{iceberg_rest.url}/v1/namespaces/{place.schema}/tables/t"
+        requests.post(route, json={"requirements": [], "updates": [change]}).raise_for_status()
+
+    place.run("CREATE TABLE t WITH (format_version = 3) AS SELECT 1 AS n")
+    field = {"source-id": 1, "field-id": 1000, "name": "curve", "transform": "zorder"}
+    update(action="add-spec", spec={"spec-id": 1, "fields": [field]})
+    place.run("INSERT INTO t VALUES 2")
+    update(action="set-default-spec", **{"spec-id": 1})
+    refused(place, "INSERT INTO t VALUES 3", "partition field curve")
+    assert place.run("SELECT n FROM t ORDER BY n") == [(1,), (2,)]

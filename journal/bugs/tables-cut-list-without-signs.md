@@ -9,6 +9,9 @@ Kind: wrong. State: open.
 
 **Fix.** In part: [a cut that leaves signs is refused](tables-cut-list-of-an-overwrite.md). To refuse every list that nothing verifies would refuse [DuckDB's sound tables](../truncated-manifest-lists.md).
 
+No reader can mend the rest. Take a sound table that never had the lost manifest, with the same ids and times. Its list has the very bytes of the cut one. Its metadata file is the same too, as that has no totals
+and names no manifest. Only the lost manifest's file is left over, and a failed commit or an unfinished expiry leaves such files in sound tables.
+
 **Workaround.** An `INSERT` by Holdfast into the sound table restores its totals.
 
 **Test.** `tests/known_issues/test_misleading_files.py::test_a_cut_manifest_list_without_totals_or_a_parent_loses_no_row`

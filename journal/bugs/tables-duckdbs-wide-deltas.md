@@ -1,5 +1,5 @@
 # Far-apart `integer`s that DuckDB wrote with `PARQUET_VERSION v2` give `CORRUPT_FILE`
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Found by** an independent test of other engines' files.
 
@@ -7,8 +7,8 @@ Kind: promise. State: open.
 
 **Cause.** DuckDB writes differences of 33 bits, which Arrow's decoder refuses.
 
-**Fix.** Not tried yet. The page could be decoded as 64-bit integers.
+**Fix.** Such pages of DuckDB's are decoded as 64-bit integers, whose encoding is the same, and their low halves are passed on as a plain page. That covers nested and unsigned columns too.
 
-**Workaround.** Write version 1.
+**Cost.** One more copy of each such page.
 
-**Test.** `tests/known_issues/test_refused_queries.py::test_integers_with_differences_of_33_bits_are_read`.
+**Test.** `tests/test_parquet_dialects.py::test_duckdbs_integers_with_differences_of_33_bits_are_read`

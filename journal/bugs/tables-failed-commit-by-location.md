@@ -7,8 +7,9 @@ Kind: wrong. State: open.
 
 **Cause.** By location, the metadata file with the highest number is the current one. Only the catalog records whether its commit succeeded.
 
-**Fix.** No reader of the folder can tell: the file has [the same name and contents](tables-10-newest-metadata-passed-over.md) either way. Not tried: to refuse a catalog's table by location
-unless an option allows it.
+**Fix.** No reader of the folder can tell: the file has [the same name and contents](tables-10-newest-metadata-passed-over.md) either way.
+A catalog's writer finishes all its files before it asks for the commit, and the commit changes only the catalog. So if the writer dies just before it or just after, the folder is the same, byte for byte.
+The only rule that is never wrong refuses every catalog's table by location. Those are all that PyIceberg, Trino and a REST server write, and reading them so is promised. An option would only move the same doubt to the operator.
 
 **Workaround.** Read the table through its catalog.
 

@@ -1,5 +1,5 @@
 # A Parquet footer with Dremio's own field gives `CORRUPT_FILE`
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Found by** an independent test of other engines' files.
 
@@ -7,8 +7,6 @@ Kind: promise. State: open.
 
 **Cause.** The Parquet library reads a known field by its number, and ignores its type.
 
-**Fix.** Not tried yet.
+**Fix.** A footer that fails to decode is decoded again without the optional fields that have another type than Parquet's, as Thrift prescribes. Only those that no row depends on are dropped: statistics, indexes and orders.
 
-**Workaround.** Write the file again with another engine.
-
-**Test.** `tests/known_issues/test_refused_queries.py::test_a_footers_field_of_another_type_is_skipped`.
+**Test.** `tests/test_parquet_dialects.py::test_a_footers_field_of_another_type_is_skipped`

@@ -6,7 +6,8 @@ refused, though the table is valid, until Spark or Trino commits. So too if [Duc
 
 **Cause.** The list has fewer files than its totals, and [no ancestor is left to show](tables-whole-list-taken-for-cut.md) that the totals are wrong.
 
-**Fix.** None is known: a truncated list looks the same. An `INSERT` by Holdfast before the expiry mends the totals for good. Holdfast's own `expire_snapshots` keeps the
+**Fix.** None is possible. Cut the last manifest from the list of a table whose totals are right, and let PyIceberg append: the totals, the list and the want of ancestors are the same, and rows are lost.
+A reader that accepts the one accepts the other. An `INSERT` by Holdfast before the expiry mends the totals for good. Holdfast's own `expire_snapshots` keeps the
 snapshots that are needed as proof, so only another engine's expiry leads here.
 
 **Workaround.** Commit to the table once with Spark or Trino.

@@ -17,7 +17,11 @@ We tried to use the counts of partitions too, with Spark on a Hive 2.3 metastore
 | `TRUNCATE` | 0 | 0 | 4 |
 
 A partition of Hive's format even stays marked as accurate, so the same rule would refuse sound tables for good. A second listing sees nothing while the move is between two deletions.
-To try: refuse a managed partition that has a count but no object at all, not even a folder's marker.
+
+The last idea was to refuse a managed partition that has a count but no folder. We tried it against Spark 4.0 on its embedded metastore, in Spark's format and in Hive's.
+After `INSERT OVERWRITE t PARTITION (p = 1)` of no rows, the folder is gone, and the partition keeps `numFiles=2` and its old `transient_lastDdlTime`. Its right answer is no rows.
+That is exactly what a reader sees of a partition that has been moved, whose right answer is its rows. So no rule can serve both, and this one would refuse a sound table for good.
+The files of an external table change without a word to the metastore, so there any listing may be the right one.
 
 **Workaround.** Publish by `ALTER TABLE ... SET LOCATION` of a finished folder, or use Iceberg.
 

@@ -1,5 +1,5 @@
 # One `Int128` column of Polars' makes its whole table `CORRUPT_FILE`
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Found by** an independent test of clients.
 
@@ -7,8 +7,7 @@ Kind: promise. State: open.
 
 **Cause.** The Parquet library cannot parse the footer's optional Arrow schema, and `decoded_fields` passes that on as damage.
 
-**Fix.** Not tried yet. Ignoring that schema would also change the types of other columns, such as durations.
+**Fix.** The embedded schema is parsed again with another width for such integers. They are then `varbinary`, as Parquet's own schema says and as DuckDB reads them.
+To ignore that schema would have been simpler, but would have made integers of the durations beside them.
 
-**Workaround.** Cast the column to a decimal before writing.
-
-**Test.** `tests/known_issues/test_refused_queries.py::test_the_columns_beside_polars_int128_are_read`.
+**Test.** `tests/test_parquet_dialects.py::test_polars_int128_is_bytes_and_the_columns_beside_it_keep_their_types`

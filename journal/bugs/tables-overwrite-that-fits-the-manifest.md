@@ -12,8 +12,12 @@ By its contents such a file is exactly like those that Spark's `rewrite_table_pa
 That compares the store's clock with a coordinator's, but only for a file whose size is already wrong. If the coordinator's is ahead, an overwrite within that
 difference of the acceptance is read, as a query sent that much later would read it. If it is behind, a fresh copy gives a retryable error for that long.
 Asking for each file's ETag before acceptance needs no clock, but costs a request for each file, and cannot work for scans that workers plan.
-An overwrite that keeps the size is still not seen: the format has nothing to see it by. Not tried: to compare the time of every file with the acceptance,
-which would let a wrong clock fail queries on sound files.
+An overwrite that keeps the size is still not seen: the format has nothing to see it by.
+
+We designed a check of every file's time, and did not build it. A wrong clock can be ruled out, by asking that the file be later than the snapshot's manifest list too, by the store's own clock.
+But a worker that has not seen the file before cannot tell other bytes from the same bytes written again. Size, figures and time are alike for both, and it knows no earlier ETag.
+The same bytes come in ordinary use: by a repeated upload that arrives late, a restore, or a change of storage class. The check would fail running statements for those, to catch a writer that breaks Iceberg's rules,
+and whose rows the next query would read all the same.
 
 **Workaround.** Never overwrite an Iceberg table's files. No Iceberg writer does.
 

@@ -7,13 +7,14 @@ Kind: wrong. State: fixed.
 
 **Cause.** A folder records no types. Numbers are inferred [if the distinct texts stay distinct](tables-partition-values.md).
 
-**Fix.** A column stays text if some value has zeros that no writer gives to a number: those of `007`, or that of `1.10` beside `1.9`.
+**Fix.** A column stays text if some value has a leading zero, which no writer gives to a number.
 The exception is a column that is named for a unit of time and has at most three digits, such as `month=01`. Those are padded so that folders sort, and `WHERE month = 1` is everyday use.
 
 | other rule | why not |
 |---|---|
 | All padded values are text | It breaks every comparison, sum and view of `month=01` |
 | Two digits are a number, whatever the name | `state=06` would still lose its zero, in silence |
+| Zeros at the end count too, as in `1.10` beside `1.9` | Tried. It makes text of `rate=27.50` beside `rate=7.5`, and a decimal drops no zero there |
 
 **Cost.** A padded number under another name, such as `bucket=007` or `mes=01`, is now `varchar`. To compare it with a number is an error that names both types, and a view that selects it must be made again.
 

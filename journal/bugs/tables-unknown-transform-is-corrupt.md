@@ -1,5 +1,5 @@
 # An Iceberg table that lists an unknown transform gives `CORRUPT_FILE`
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Found by** an independent test of other engines' files.
 
@@ -7,6 +7,7 @@ Kind: promise. State: open.
 
 **Cause.** The `iceberg` library takes only the very word `unknown` for one.
 
-**Fix.** Not tried yet.
+**Fix.** In partition specs and sort orders, any other transform is parsed as `unknown`, as is one of several columns. It prunes nothing. Its values are decoded by the manifest's own types,
+since they still say which deletes apply to a file. No file is written for such a spec.
 
-**Test.** `tests/known_issues/test_refused_writes.py::test_a_table_that_lists_an_unknown_transform_is_read`.
+**Test.** `tests/test_iceberg.py::test_an_unknown_transform_rules_nothing_out_but_still_confines_deletes`; `tests/test_transitions.py::test_no_file_is_written_for_an_unknown_transform`

@@ -25,15 +25,6 @@ def update(lake: Lake, *updates: dict) -> None:
     requests.post(url, json={"requirements": [], "updates": updates}).raise_for_status()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/tables-unknown-transform-is-corrupt.md")
-def test_a_table_that_lists_an_unknown_transform_is_read(lake):
-    with scene():
-        lake.direct("CREATE TABLE t WITH (format_version = 3) AS SELECT 1 AS n")
-        field = {"source-id": 1, "field-id": 1000, "name": "part", "transform": "zorder"}
-        update(lake, {"action": "add-spec", "spec": {"spec-id": 1, "fields": [field]}})
-    assert lake.run("SELECT n FROM t") == "complete"
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-table-without-a-uuid.md")
 def test_a_table_without_a_uuid_is_written_or_refused_by_name(tmp_path, iceberg_rest):
     with scene(), lake_cluster(tmp_path / "cluster", iceberg_rest.url, stall_seconds=5) as own:

@@ -42,8 +42,14 @@ pub struct Table {
     summarized_by: Option<Vec<Expr>>,
     /// If present, these replace the snapshot's own. See [`with_all_statistics`].
     statistics: Option<Arc<Statistics>>,
-    /// The positions of the columns in which text that is not UTF-8 fails the scan.
-    exact_texts: Vec<usize>,
+    exact_texts: ExactTexts,
+}
+
+/// The positions of the columns in which text that is not UTF-8 fails a scan.
+#[derive(Clone, Default)]
+struct ExactTexts {
+    in_filters: Vec<usize>,
+    in_output: Vec<usize>,
 }
 
 /// A metadata column or a subfield, which a query reads beside the snapshot's own columns.
@@ -65,7 +71,7 @@ impl Table {
             added: Vec::new(),
             summarized_by: None,
             statistics: None,
-            exact_texts: Vec::new(),
+            exact_texts: ExactTexts::default(),
         }
     }
 
@@ -93,8 +99,13 @@ impl Table {
     }
 
     fn scanned_column(&self, position: usize) -> TableColumn {
-        let invalid_text =
-            if self.exact_texts.contains(&position) { InvalidText::Refuse } else { InvalidText::Replace };
+        let invalid_text = if self.exact_texts.in_filters.contains(&position) {
+            InvalidText::Refuse
+        } else if self.exact_texts.in_output.contains(&position) {
+            InvalidText::RefuseAfterFilters
+        } else {
+            InvalidText::Replace
+        };
         TableColumn { invalid_text, ..self.column(position).clone() }
     }
 
@@ -176,8 +187,15 @@ pub fn with_summary_rows(
 }
 
 /// The same table, whose scan refuses text that is not UTF-8 in these columns. `None` if it is not a table of files.
-pub fn with_exact_texts(pinned: &dyn TableProvider, columns: Vec<usize>) -> Option<Arc<dyn TableProvider>> {
-    Some(Arc::new(Table { exact_texts: columns, ..pinned.downcast_ref::<Table>()?.clone() }))
+pub fn with_exact_texts(
+    pinned: &dyn TableProvider,
+    in_filters: Vec<usize>,
+    in_output: Vec<usize>,
+) -> Option<Arc<dyn TableProvider>> {
+    Some(Arc::new(Table {
+        exact_texts: ExactTexts { in_filters, in_output },
+        ..pinned.downcast_ref::<Table>()?.clone()
+    }))
 }
 
 /// The same table, with the statistics that `SHOW STATS` gives. `None` if they are those that it has.

@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use iceberg::spec::{
-    FormatVersion, MAIN_BRANCH, MetadataLog, PartitionSpec, SchemaRef, SnapshotLog, SortOrder, UnboundPartitionSpec,
+    FormatVersion, MAIN_BRANCH, MetadataLog, PartitionSpec, SchemaRef, SnapshotLog, SortOrder, UnboundPartitionField,
+    UnboundPartitionSpec,
 };
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::value::RawValue;
@@ -46,6 +47,7 @@ struct Plain {
     current_snapshot_id: Option<i64>,
     snapshot_log: Option<Vec<SnapshotLog>>,
     metadata_log: Option<Vec<MetadataLog>>,
+    #[serde(default, deserialize_with = "parse::with_any_transforms")]
     sort_orders: Option<Vec<SortOrder>>,
     default_sort_order_id: Option<i64>,
     refs: Option<HashMap<String, Reference>>,
@@ -61,7 +63,9 @@ struct Numbered {
     schema: Option<Box<RawValue>>,
     schemas: Option<Vec<Box<RawValue>>>,
     current_schema_id: Option<i32>,
-    partition_spec: Option<Box<RawValue>>,
+    #[serde(default, deserialize_with = "parse::with_any_transforms")]
+    partition_spec: Option<Vec<UnboundPartitionField>>,
+    #[serde(default, deserialize_with = "parse::with_any_transforms")]
     partition_specs: Option<Vec<UnboundPartitionSpec>>,
     default_spec_id: Option<i32>,
     snapshots: Option<Vec<Snapshot>>,
@@ -151,7 +155,7 @@ impl TryFrom<Box<RawValue>> for TableMetadata {
         };
         let specs = match (numbered.partition_specs, numbered.partition_spec) {
             (Some(all), _) => all.iter().map(|it| parse::spec(it.spec_id(), it.fields())).collect::<Parsed<_>>()?,
-            (None, Some(only)) => vec![parse::spec(Some(0), &serde_json::from_str::<Vec<_>>(only.get())?)?],
+            (None, Some(only)) => vec![parse::spec(Some(0), &only)?],
             (None, None) => Vec::new(),
         };
         let mut specs = BTreeMap::from_iter(specs.into_iter().map(|spec| (spec.spec_id(), spec)));

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use holdfast_tables::error::Parsed;
-use iceberg::spec::{PartitionField, PartitionSpec, Schema, SchemaRef, UnboundPartitionField};
-use serde::de::Error;
+use iceberg::spec::{PartitionField, PartitionSpec, Schema, SchemaRef, Transform, UnboundPartitionField};
+use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
@@ -64,6 +64,29 @@ pub fn spec(id: Option<i32>, fields: &[UnboundPartitionField]) -> Parsed<Partiti
         PartitionField { source_id, field_id: field_id.unwrap_or(by_position), name, transform }
     });
     Ok(serde_json::from_value(json!({"spec-id": id, "fields": Vec::from_iter(numbered)}))?)
+}
+
+/// For `deserialize_with`, of partition specs and sort orders. A reader must ignore a transform that it does not know, but
+/// the library takes only the word `unknown` for one. No transform of several columns is known.
+pub fn with_any_transforms<'de, D: Deserializer<'de>, T: DeserializeOwned>(from: D) -> Result<T, D::Error> {
+    let mut json = Value::deserialize(from)?;
+    replace_transforms(&mut json);
+    serde_json::from_value(json).map_err(D::Error::custom)
+}
+
+fn replace_transforms(value: &mut Value) {
+    if let Some(transform) = value["transform"].as_str() {
+        if transform.parse::<Transform>().is_err() || !value["source-ids"][1].is_null() {
+            value["transform"] = "unknown".into();
+        }
+        if value["source-id"].is_null() {
+            value["source-id"] = value["source-ids"][0].clone();
+        }
+    } else if let Some(fields) = value.get_mut("fields") {
+        replace_transforms(fields);
+    } else if let Some(items) = value.as_array_mut() {
+        items.iter_mut().for_each(replace_transforms);
+    }
 }
 
 /// `serde_json` may take a fraction for its neighbour, and a column's default must be the very number.

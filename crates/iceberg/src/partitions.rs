@@ -65,7 +65,8 @@ pub fn range_of_manifest(
 pub fn may_overlap(spec: &PartitionSpec, schema: &Schema, [one, other]: [&[FieldSummary]; 2]) -> bool {
     use PrimitiveLiteral::{Int, Int128, Long, String};
     // Java writes a null for any value once its column is dropped, and such deletes reach all files of the spec.
-    if spec.fields().iter().any(|field| is_orphan(field, schema)) {
+    // The bounds of an unknown transform have no known type.
+    if spec.fields().iter().any(|field| is_orphan(field, schema) || field.transform == Transform::Unknown) {
         return true;
     }
     let is_before = |field: &PartitionField, first: &FieldSummary, second: &FieldSummary| {

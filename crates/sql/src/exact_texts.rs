@@ -50,12 +50,14 @@ pub fn mark_exact_texts(plans: Plans, is_stored: bool) -> Result<Plans> {
     if is_stored {
         lineage.exact.extend(result.into_iter().flatten());
     }
-    let exact = lineage.exact.into_iter().into_group_map();
+    let exact = [lineage.exact_in_filters, lineage.exact].map(|sources| sources.into_iter().into_group_map());
     let mark = |mut plan| {
         if let LogicalPlan::TableScan(scan) = &mut plan
-            && let Some(columns) = exact.get(&scan.table_name)
+            && let [in_filters, in_output] = exact.each_ref().map(|it| it.get(&scan.table_name).cloned())
+            && (in_filters.is_some() || in_output.is_some())
             && let Ok(table) = source_as_provider(&scan.source)
-            && let Some(table) = with_exact_texts(&*table, columns.clone())
+            && let Some(table) =
+                with_exact_texts(&*table, in_filters.unwrap_or_default(), in_output.unwrap_or_default())
         {
             scan.source = provider_as_source(table);
             return Ok(Transformed::yes(plan));
@@ -68,6 +70,8 @@ pub fn mark_exact_texts(plans: Plans, is_stored: bool) -> Result<Plans> {
 #[derive(Default)]
 struct Lineage {
     exact: Sources,
+    /// Those that their own scan's filters need exactly.
+    exact_in_filters: Sources,
     /// Of the materialized subplans, by id and column.
     shared: HashMap<(u32, usize), Sources>,
 }
@@ -131,7 +135,9 @@ impl Lineage {
         let all = (0..schema.fields().len()).map(sources).collect_vec();
         let output = scan.projection.as_ref().map_or(all.clone(), |it| it.iter().map(|at| all[*at].clone()).collect());
         let input = Input { columns: schema.columns().into_iter().zip(all).collect(), schema };
+        let others = std::mem::take(&mut self.exact);
         scan.filters.iter().try_for_each(|filter| self.of_expr(filter, &input).map(drop))?;
+        self.exact_in_filters.extend(std::mem::replace(&mut self.exact, others));
         Ok(output)
     }
 

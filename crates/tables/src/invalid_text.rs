@@ -34,6 +34,14 @@ pub enum InvalidText {
     Replace,
     /// For a column whose values the query stores, or tells apart. Replacement would make one text of several.
     Refuse,
+    /// The same, but the scan's filters see the value replaced, and so may drop its row first.
+    RefuseAfterFilters,
+}
+
+impl InvalidText {
+    pub fn in_filters(self) -> Self {
+        if self == Self::RefuseAfterFilters { Self::Replace } else { self }
+    }
 }
 
 /// Makes text of the type `target` from bytes.
@@ -44,7 +52,7 @@ pub fn to_text(bytes: &ArrayRef, target: &DataType, invalid: InvalidText) -> Res
     let replaced = || bytes.as_binary_view().iter().map(|value| value.map(String::from_utf8_lossy)).collect();
     let texts = bytes.as_binary_view().clone().to_string_view().or_else(|_| match invalid {
         InvalidText::Replace => Ok(replaced()),
-        InvalidText::Refuse => Err(ArrowError::CastError(REFUSAL.into())),
+        InvalidText::Refuse | InvalidText::RefuseAfterFilters => Err(ArrowError::CastError(REFUSAL.into())),
     });
     cast(&texts?, target)
 }

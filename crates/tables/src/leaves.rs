@@ -12,6 +12,7 @@ use parquet::errors::ParquetError;
 use parquet::file::metadata::FileMetaData;
 use parquet::schema::types::ColumnDescriptor;
 
+use crate::arrow_schema::hinted_schema;
 use crate::calendar::property;
 use crate::schema::{canonical, children};
 
@@ -19,8 +20,7 @@ use crate::schema::{canonical, children};
 /// writer may embed only says what Parquet cannot say of a leaf.
 pub fn decoded_fields(file: &FileMetaData) -> Result<Fields, ParquetError> {
     let schema = file.schema_descr();
-    let (plain, hinted) =
-        (parquet_to_arrow_schema(schema, None)?, parquet_to_arrow_schema(schema, file.key_value_metadata())?);
+    let (plain, hinted) = (parquet_to_arrow_schema(schema, None)?, hinted_schema(file)?);
     let hints = leaf_types(hinted.fields());
     if hints.len() != schema.num_columns() {
         return Err(ParquetError::General("its schema has a column that is in no field".into()));

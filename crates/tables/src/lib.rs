@@ -2,6 +2,7 @@
 //!
 //! The crate knows nothing of table names, snapshots, stages or tasks.
 
+mod arrow_schema;
 mod calendar;
 mod categories;
 pub mod clustering;
@@ -9,7 +10,6 @@ pub mod convert;
 pub mod error;
 pub mod file;
 pub mod footer;
-mod footer_checks;
 pub mod footer_reader;
 mod hedge;
 pub mod invalid_text;

@@ -2,7 +2,7 @@
 //! headers nor limits its schemas.
 
 // Thrift's types. A field that is a boolean has its value in its type.
-const STOP: u8 = 0;
+pub const STOP: u8 = 0;
 pub const TRUE: u8 = 1;
 pub const FALSE: u8 = 2;
 pub const BYTE: u8 = 3;
@@ -33,10 +33,8 @@ impl<'a> Thrift<'a> {
             (field, kind) = self.field_after(field)?;
             path.push(field);
             let value = match kind {
-                TRUE | FALSE => 0,
                 BYTE => self.take(1)?[0].into(),
-                DOUBLE => self.take(8).and(Some(0))?,
-                BINARY => self.unsigned().and_then(|length| self.take(length.try_into().ok()?)).and(Some(0))?,
+                TRUE | FALSE | DOUBLE | BINARY => self.skip(kind, 0).and(Some(0))?,
                 I16 | I32 | I64 => self.signed()?,
                 STRUCT if path.len() <= MAX_DEPTH => self.read_fields(path, found).and(Some(0))?,
                 _ => return None,
@@ -45,6 +43,35 @@ impl<'a> Thrift<'a> {
             path.pop();
         }
         self.take(1).map(drop)
+    }
+
+    /// Steps over a field's value. `None` if it is malformed, or has a set or a map, which Parquet does not use.
+    pub fn skip(&mut self, kind: u8, depth: usize) -> Option<()> {
+        match kind {
+            TRUE | FALSE => Some(()),
+            BYTE => self.take(1).map(drop),
+            DOUBLE => self.take(8).map(drop),
+            BINARY => self.unsigned().and_then(|length| self.take(length.try_into().ok()?)).map(drop),
+            I16 | I32 | I64 => self.unsigned().map(drop),
+            LIST if depth <= MAX_DEPTH => {
+                // In a list, a boolean takes a byte.
+                let item = Some(self.0.first()? & 0xf).filter(|item| !matches!(*item, TRUE | FALSE)).unwrap_or(BYTE);
+                (0..self.list_length()?).try_for_each(|_| self.skip(item, depth + 1))
+            }
+            STRUCT if depth <= MAX_DEPTH => {
+                while self.0.first() != Some(&STOP) {
+                    self.field_after(0).and_then(|(_, kind)| self.skip(kind, depth + 1))?;
+                }
+                self.take(1).map(drop)
+            }
+            _ => None,
+        }
+    }
+
+    /// Runs `read`, and appends the bytes that it has taken to `copy`.
+    pub fn copying<T>(&mut self, copy: &mut Vec<u8>, read: impl FnOnce(&mut Self) -> Option<T>) -> Option<T> {
+        let before = self.0;
+        read(self).inspect(|_| copy.extend(&before[..before.len() - self.0.len()]))
     }
 
     /// The id and the type of the next field.

@@ -27,7 +27,7 @@ fn spells_out_null(writer: &str) -> bool {
 /// written: the zeros of `zip=007`, or the difference between `month=7` and `month=07`.
 pub fn infer_type(column: &str, values: &[&str]) -> DataType {
     let all = |test: fn(&str) -> bool| !values.is_empty() && values.iter().all(|value| test(value));
-    let inferred = if has_padding(values) && !is_part_of_time(column, values) {
+    let inferred = if values.iter().any(|value| has_leading_zero(value)) && !is_part_of_time(column, values) {
         return DataType::Utf8View;
     } else if let Some(number) = number_type(values) {
         number
@@ -42,14 +42,8 @@ pub fn infer_type(column: &str, values: &[&str]) -> DataType {
     if are_distinct { inferred } else { DataType::Utf8View }
 }
 
-/// Whether there are zeros that no writer gives to a number: those of `007`, or that of `1.10` beside `1.9`. A decimal's
-/// values all have one scale, and a double ends in a zero only as `1.0` does.
-fn has_padding(values: &[&str]) -> bool {
-    let numbers = || values.iter().filter_map(|value| Some((value.trim_start_matches('-'), digits(value)?)));
-    let has_one_scale = numbers().map(|(_, (_, scale))| scale).all_equal();
-    numbers().any(|(text, (whole, scale))| {
-        (whole > 1 && text.starts_with('0')) || (scale > 1 && text.ends_with('0') && !has_one_scale)
-    })
+fn has_leading_zero(value: &str) -> bool {
+    digits(value).is_some_and(|(whole, _)| whole > 1) && value.trim_start_matches('-').starts_with('0')
 }
 
 /// Whether the column is like `month=07`, which is padded only so that its folders sort, and is compared with numbers.
@@ -170,12 +164,10 @@ mod tests {
             ("secondary_code", &["01"], Utf8View),
             ("zone", &["-05"], Utf8View),
             ("diagnosis", &["001.0", "250.1"], Utf8View),
-            ("version", &["1.9", "1.10"], Utf8View),
             ("day", &["01022026"], Utf8View),
             ("month", &["7", "07"], Utf8View),
             ("zip", &["0", "700", "-1"], Int64),
             ("price", &["0.50", "1.25"], Decimal128(18, 2)),
-            ("price", &["1.0", "1.25"], Decimal128(18, 2)),
             ("EventMonth", &["01", "12"], Int64),
             ("utc_hr", &["00"], Int64),
             ("dayofyear", &["001", "366"], Int64),

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use holdfast_iceberg::{Entry, TableMetadata};
 use holdfast_plan::write::WrittenFile;
 use holdfast_protocol::{ErrorCode, QueryError};
-use holdfast_tables::error::{Result, internal};
+use holdfast_tables::error::{Result, internal, unsupported};
 use iceberg::spec::{
     Datum, FieldSummary, ManifestFile, PartitionField, PartitionSpec, PrimitiveLiteral, PrimitiveType, Schema,
     Transform, Type,
@@ -29,6 +29,9 @@ impl PartitionColumn {
             let is_same = |it: &PartitionField| (it.source_id, it.transform) == (field.source_id, field.transform);
             let (kind, position) = match (field.transform, kind, written.fields().iter().position(is_same)) {
                 (Transform::Void, kind, _) => (kind.unwrap_or(PrimitiveType::Int), None),
+                (Transform::Unknown, ..) => {
+                    return Err(unsupported(format!("writing the partition field {} is not supported", field.name)));
+                }
                 (_, Some(kind), Some(position)) => (kind, Some(position)),
                 _ => return Err(internal(format!("the files have no value for the partition {}", field.name))),
             };

@@ -70,7 +70,7 @@ impl Shape {
     }
 
     /// What an optional value is when it is there.
-    fn unless_null(&mut self) -> &mut Self {
+    pub fn unless_null(&mut self) -> &mut Self {
         let present = match self {
             Self::Union(branches) => branches.iter().position(|branch| !matches!(branch, Self::Null)),
             _ => None,

@@ -374,13 +374,27 @@ fn want_partition(
             wanted.push((field.field_id, PrimitiveType::Int));
             continue;
         };
-        if shape.want(field.field_id, &field.name).is_none() {
+        let written = shape.want(field.field_id, &field.name);
+        if written.is_none() {
             lacking = Some(field.name.clone());
         }
-        let stored = field.transform.result_type(&column.field_type)?;
+        let stored = match written.filter(|_| field.transform == Transform::Unknown) {
+            Some(written) => type_of_unknown_transform(written.unless_null()).into(),
+            None => field.transform.result_type(&column.field_type)?,
+        };
         wanted.push((field.field_id, stored.as_primitive_type().ok_or("a partition is nested")?.clone()));
     }
     Ok((wanted, lacking))
+}
+
+/// Such values rule nothing out, but they still say which deletes apply to a file.
+fn type_of_unknown_transform(written: &Shape) -> PrimitiveType {
+    match written {
+        Shape::Boolean => PrimitiveType::Boolean,
+        Shape::Integer => PrimitiveType::Long,
+        Shape::Float | Shape::Double => PrimitiveType::Double,
+        _ => PrimitiveType::Binary,
+    }
 }
 
 fn partition_value(cursor: &mut Cursor, shape: &Shape, kind: &PrimitiveType) -> Parsed<Option<PrimitiveLiteral>> {

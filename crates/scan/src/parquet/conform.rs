@@ -6,9 +6,9 @@ use arrow::array::{Array, ArrayRef, AsArray, ListArray, MapArray, StructArray, n
 use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::{DataType, Fields};
 use arrow::error::ArrowError;
-use holdfast_tables::convert::cast_exactly;
-use holdfast_tables::invalid_text::to_text;
-use holdfast_tables::schema::{Identity, TableColumn};
+use holdfast_tables::convert::{Conversion, cast_exactly};
+use holdfast_tables::invalid_text::{InvalidText, to_text};
+use holdfast_tables::schema::Identity;
 
 /// Struct fields are matched by identity at every depth. A cast would match them by name or position, and so give a
 /// field that was dropped and added again its old values.
@@ -16,19 +16,22 @@ pub fn conform(
     array: &ArrayRef,
     target: &DataType,
     identity: &Identity,
-    column: &TableColumn,
+    conversion: Conversion,
+    invalid: InvalidText,
 ) -> Result<ArrayRef, ArrowError> {
     use DataType::*;
     Ok(match (array.data_type(), target, identity.children.as_slice()) {
         (Null, ..) => new_null_array(target, array.len()),
         // Such as those that stand for a column which the file lacks. Their fields have no ids.
         (Struct(_), Struct(_), _) if array.null_count() == array.len() => new_null_array(target, array.len()),
-        (Binary | LargeBinary | BinaryView, Utf8 | Utf8View, _) => to_text(array, target, column.invalid_text)?,
-        (Struct(_), Struct(fields), children) => Arc::new(conform_struct(array.as_struct(), fields, children, column)?),
+        (Binary | LargeBinary | BinaryView, Utf8 | Utf8View, _) => to_text(array, target, invalid)?,
+        (Struct(_), Struct(fields), children) => {
+            Arc::new(conform_struct(array.as_struct(), fields, children, conversion, invalid)?)
+        }
         (List(_), List(item), [child]) => {
             let list = array.as_list::<i32>();
             let (offsets, used) = from_zero(list.offsets());
-            let items = conform(&used(list.values()), item.data_type(), child, column)?;
+            let items = conform(&used(list.values()), item.data_type(), child, conversion, invalid)?;
             Arc::new(ListArray::try_new(item.clone(), offsets, items, list.nulls().cloned())?)
         }
         (Map(..), Map(entry, _), [child]) => {
@@ -37,12 +40,12 @@ pub fn conform(
                 return cast_exactly(array, target);
             };
             let (offsets, used) = from_zero(map.offsets());
-            let keys = conform(&used(map.keys()), fields[0].data_type(), key, column)?;
-            let values = conform(&used(map.values()), fields[1].data_type(), value, column)?;
+            let keys = conform(&used(map.keys()), fields[0].data_type(), key, conversion, invalid)?;
+            let values = conform(&used(map.values()), fields[1].data_type(), value, conversion, invalid)?;
             let entries = StructArray::try_new(fields.clone(), vec![keys, values], None)?;
             Arc::new(MapArray::try_new(entry.clone(), offsets, entries, map.nulls().cloned(), false)?)
         }
-        _ => column.conversion.apply(array, target)?,
+        _ => conversion.apply(array, target)?,
     })
 }
 
@@ -58,13 +61,14 @@ fn conform_struct(
     stored: &StructArray,
     fields: &Fields,
     identities: &[Identity],
-    column: &TableColumn,
+    conversion: Conversion,
+    invalid: InvalidText,
 ) -> Result<StructArray, ArrowError> {
     if let Some(reason) = identities.iter().find_map(|identity| identity.ambiguity(stored.fields())) {
         return Err(ArrowError::SchemaError(reason));
     }
     let children = fields.iter().zip(identities).map(|(field, identity)| match identity.find(stored.fields()) {
-        Some(position) => conform(stored.column(position), field.data_type(), identity, column),
+        Some(position) => conform(stored.column(position), field.data_type(), identity, conversion, invalid),
         None => Ok(new_null_array(field.data_type(), stored.len())),
     });
     let children = children.collect::<Result<_, _>>()?;

@@ -12,6 +12,7 @@ use futures::future::try_join_all;
 use holdfast_tables::error::{Result, corrupt, decoding, unreadable};
 use holdfast_tables::file::DataFile;
 use holdfast_tables::footer::{ColumnOrigin, Footer, RowGroup, WholeFile};
+use holdfast_tables::invalid_text::InvalidText;
 use holdfast_tables::page_index::PageIndex;
 use holdfast_tables::prune::Bounds;
 use holdfast_tables::schema::TableColumn;
@@ -299,15 +300,24 @@ impl RowGroupReader {
         Ok(self.blocks[column].insert(block).clone())
     }
 
-    /// Makes values from the current block of the column into values of the table's type.
+    /// Makes values from the current block of the column into values of the table's type, for a filter.
     pub fn conform(&self, column: usize, take: impl FnOnce() -> Result<ArrayRef, ArrowError>) -> Result<ArrayRef> {
+        self.conform_with(column, self.file.columns[column].invalid_text.in_filters(), take)
+    }
+
+    fn conform_with(
+        &self,
+        column: usize,
+        invalid: InvalidText,
+        take: impl FnOnce() -> Result<ArrayRef, ArrowError>,
+    ) -> Result<ArrayRef> {
         let (footer, file) = (&self.file.footer, &self.file.footer.file);
         let mut values = decoding(file, take)?;
         if let (Some(Block::Unconverted(_)), Some(field)) = (self.blocks[column].as_deref(), self.file.field(column)) {
             values = footer.as_meant(field, &values)?;
         }
         let column = &self.file.columns[column];
-        let convert = || conform(&values, column.field.data_type(), &column.identity, column);
+        let convert = || conform(&values, column.field.data_type(), &column.identity, column.conversion, invalid);
         let conformed = decoding(file, || Ok::<_, ArrowError>(convert()))?;
         conformed.map_err(|error| match error {
             ArrowError::SchemaError(_) => corrupt(file, error),
@@ -319,7 +329,7 @@ impl RowGroupReader {
     pub fn batch(&mut self, columns: &[usize], schema: &SchemaRef, rows: &Rows) -> Result<RecordBatch> {
         let array = |column: &usize| {
             let block = self.block(*column, rows)?;
-            self.conform(*column, || block.take_owned(rows))
+            self.conform_with(*column, self.file.columns[*column].invalid_text, || block.take_owned(rows))
         };
         let arrays = columns.iter().map(array).collect::<Result<_>>()?;
         let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));

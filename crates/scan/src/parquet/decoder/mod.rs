@@ -17,6 +17,7 @@ mod source;
 #[cfg(test)]
 mod tests;
 mod texts;
+mod wide_deltas;
 
 use std::ops::Range;
 use std::sync::Arc;

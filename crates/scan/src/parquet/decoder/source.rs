@@ -12,12 +12,12 @@ use parquet::arrow::{ProjectionMask, parquet_to_arrow_field_levels};
 use parquet::basic::{Compression, Type};
 use parquet::column::page::{Page, PageIterator, PageMetadata, PageReader};
 use parquet::errors::{ParquetError, Result};
-use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
+use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData, RowGroupMetaData};
 use parquet::file::serialized_reader::SerializedPageReader;
 
 use super::ahead::PagesAhead;
 use super::page::plain_page;
-use super::snappy;
+use super::{snappy, wide_deltas};
 use crate::parquet::chunks::Chunks;
 use crate::parquet::dropped_parts::are_whole_microseconds;
 
@@ -82,12 +82,25 @@ impl Source {
         if let Some(pages) = self.ahead.as_ref().and_then(|ahead| ahead.claim()) {
             return Ok(Box::new(Listed(pages.into_iter())));
         }
-        let (chunk, bytes) = (self.metadata().column(leaf), Arc::new(self.chunks.clone()));
+        let chunk = self.metadata().column(leaf);
+        let pages = self.decompressed_pages(chunk)?;
+        if !wide_deltas::may_have(self.reader.metadata().file_metadata(), chunk) {
+            return Ok(pages);
+        }
+        let chunk = chunk.clone();
+        Ok(Box::new(Converted(pages, move |page| wide_deltas::as_plain(page, &chunk))))
+    }
+
+    fn decompressed_pages(&self, chunk: &ColumnChunkMetaData) -> Result<Pages> {
+        let bytes = Arc::new(self.chunks.clone());
         if chunk.compression() != Compression::SNAPPY {
             return Ok(Box::new(SerializedPageReader::new(bytes, chunk, self.rows(), None)?));
         }
         let as_stored = chunk.clone().into_builder().set_compression(Compression::UNCOMPRESSED).build()?;
-        Ok(Box::new(SnappyPages(SerializedPageReader::new(bytes, &as_stored, self.rows(), None)?)))
+        Ok(Box::new(Converted(
+            Box::new(SerializedPageReader::new(bytes, &as_stored, self.rows(), None)?),
+            decompressed,
+        )))
     }
 
     /// `pages` gives those of each of the field's Parquet columns.
@@ -156,7 +169,7 @@ impl Iterator for OneChunk {
 impl PageIterator for OneChunk {}
 
 /// Decompressed pages of a flat column.
-struct Listed(std::vec::IntoIter<Page>);
+pub struct Listed(pub std::vec::IntoIter<Page>);
 
 impl Iterator for Listed {
     type Item = Result<Page>;
@@ -184,9 +197,10 @@ impl PageReader for Listed {
     }
 }
 
-/// The inner reader has been told that its pages are not compressed.
-struct SnappyPages(SerializedPageReader<Chunks>);
+/// Pages that each go through a function, which keeps their rows.
+struct Converted<F>(Pages, F);
 
+/// For a page of Snappy, whose reader has been told that it is not compressed.
 fn decompressed(mut page: Page) -> Result<Page> {
     let (bytes, plain) = match &mut page {
         Page::DataPageV2 { is_compressed: false, .. } => return Ok(page),
@@ -204,7 +218,7 @@ fn decompressed(mut page: Page) -> Result<Page> {
     Ok(page)
 }
 
-impl Iterator for SnappyPages {
+impl<F: Fn(Page) -> Result<Page> + Send> Iterator for Converted<F> {
     type Item = Result<Page>;
 
     fn next(&mut self) -> Option<Result<Page>> {
@@ -212,9 +226,9 @@ impl Iterator for SnappyPages {
     }
 }
 
-impl PageReader for SnappyPages {
+impl<F: Fn(Page) -> Result<Page> + Send> PageReader for Converted<F> {
     fn get_next_page(&mut self) -> Result<Option<Page>> {
-        self.0.get_next_page()?.map(decompressed).transpose()
+        self.0.get_next_page()?.map(&self.1).transpose()
     }
 
     fn peek_next_page(&mut self) -> Result<Option<PageMetadata>> {

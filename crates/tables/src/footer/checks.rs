@@ -6,7 +6,8 @@ use parquet::file::metadata::{
     ColumnChunkMetaData, ParquetMetaData, ParquetMetaDataOptions, ParquetMetaDataReader, RowGroupMetaData,
 };
 
-use crate::footer::{RowGroup, byte_range};
+use super::foreign_fields::without_foreign_fields;
+use super::{RowGroup, byte_range};
 use crate::stored_schema::with_three_level_lists;
 use crate::thrift::{BINARY, BYTE, FALSE, I16, I32, I64, LIST, STRUCT, TRUE, Thrift};
 
@@ -26,7 +27,8 @@ pub fn decode(footer: &[u8]) -> Result<ParquetMetaData> {
     let schema = with_three_level_lists(ParquetMetaDataReader::decode_schema(footer)?)?;
     // The decoder then passes over any second schema, which has not been measured.
     let options = ParquetMetaDataOptions::new().with_schema(schema);
-    without_absent_dictionaries(ParquetMetaDataReader::decode_metadata_with_options(footer, Some(&options))?)
+    let decode = |footer: &[u8]| ParquetMetaDataReader::decode_metadata_with_options(footer, Some(&options));
+    without_absent_dictionaries(decode(footer).or_else(|error| decode(&without_foreign_fields(footer).ok_or(error)?))?)
 }
 
 /// A footer starts with its version and its schema, which is a tree in preorder. Counting stops beyond the limit.

@@ -1,0 +1,101 @@
+//! Fetches footers and keeps them, and reads from the versions of files that they describe.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use holdfast_protocol::{ErrorCode, QueryError};
+use holdfast_store::Volume;
+use moka::future::Cache;
+
+use super::Footer;
+use crate::error::Result;
+use crate::file::PinnedFile;
+use crate::footer_reader::FooterReader;
+use crate::memory::ReadMemory;
+use crate::storage::Storage;
+
+/// A file of at most this size arrives sooner than the answer to a second request would.
+const LARGEST_WHOLE_FILE_BYTES: u64 = 256 << 10;
+
+/// Keeps the contents of a small file, if they came with its footer. Until it is dropped, [`Footer::read_kept`] gives them.
+#[derive(Default)]
+pub struct WholeFile {
+    _contents: Option<Arc<Bytes>>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Footers {
+    storage: Storage,
+    reader: FooterReader,
+    memory: ReadMemory,
+    cache: Cache<PinnedFile, Arc<Footer>>,
+}
+
+impl Footers {
+    pub fn new(storage: Storage, capacity_bytes: u64) -> Self {
+        let weigh = |_: &PinnedFile, footer: &Arc<Footer>| footer.memory_bytes().try_into().unwrap_or(u32::MAX);
+        let cache = Cache::builder().max_capacity(capacity_bytes).weigher(weigh).build();
+        Self { reader: FooterReader::new(storage.clone()), storage, memory: ReadMemory::default(), cache }
+    }
+
+    pub fn decoding_within(self, memory: ReadMemory) -> Self {
+        Self { memory, ..self }
+    }
+
+    pub fn storage(&self) -> &Storage {
+        &self.storage
+    }
+
+    pub fn has(&self, file: &PinnedFile) -> bool {
+        self.cache.contains_key(file)
+    }
+
+    pub async fn get(&self, file: &PinnedFile) -> Result<Arc<Footer>> {
+        let load = async { Footer::decode_within(&self.reader.read(file).await?, &self.memory).map(Arc::new) };
+        self.cache.try_get_with_by_ref(file, load).await.map_err(Arc::unwrap_or_clone)
+    }
+
+    /// Like `get`, for a file whose rows are about to be read. If it is small and in a bucket, one request brings all of it.
+    pub async fn open(&self, file: &PinnedFile) -> Result<(Arc<Footer>, WholeFile)> {
+        if file.size > LARGEST_WHOLE_FILE_BYTES || self.has(file) || file.address()?.volume == Volume::Disk {
+            return Ok((self.get(file).await?, WholeFile::default()));
+        }
+        let mut contents = None;
+        let load = async {
+            let (encoded, tail) = self.reader.read_with_tail(file, file.size).await?;
+            let footer = Footer::decode_within(&encoded, &self.memory)?;
+            if tail.len() as u64 == footer.size {
+                *footer.contents.lock() = Arc::downgrade(contents.insert(Arc::new(tail)));
+            }
+            Ok(Arc::new(footer))
+        };
+        let footer = self.cache.try_get_with_by_ref(file, load).await.map_err(Arc::<QueryError>::unwrap_or_clone)?;
+        Ok((footer, WholeFile { _contents: contents }))
+    }
+
+    /// Reads from the very version of the file that the footer came from.
+    pub async fn read(&self, footer: &Footer, range: Range<u64>) -> Result<Bytes> {
+        self.checked(footer, self.storage.read_range(&footer.address, footer.e_tag.as_deref(), range).await).await
+    }
+
+    /// The same for a file in a bucket, handing over its bytes in order as they come.
+    pub async fn stream(
+        &self,
+        footer: &Footer,
+        range: Range<u64>,
+        is_busy: impl Fn() -> bool,
+        take: impl FnMut(&[u8]),
+    ) -> Result<()> {
+        let e_tag = footer.e_tag.as_deref();
+        self.checked(footer, self.storage.stream_range(&footer.address, e_tag, range, is_busy, take).await).await
+    }
+
+    async fn checked<T>(&self, footer: &Footer, result: Result<T>) -> Result<T> {
+        if result.as_ref().is_err_and(|error| error.code == ErrorCode::SnapshotGone) {
+            // An Iceberg file that was restored from a copy has a new ETag. The next query must be free to learn it.
+            self.cache.invalidate(&footer.file).await;
+        }
+        result
+    }
+}
