@@ -66,6 +66,7 @@ def test_a_submission_may_be_repeated_but_its_id_may_not_be_reused(client):
         ({"sql": "SELECT 1", "class": "urgent"}, 400, "BAD_REQUEST"),
         ({"sql": "SELECT 1", "page_rows": 0}, 400, "BAD_REQUEST"),
         ({"sql": "SELECT 1", "page_rows": -1}, 400, "BAD_REQUEST"),
+        ({"sql": "SELECT 1", "timezone": "Asia/Tokyo"}, 400, "BAD_REQUEST"),
         ({}, 400, "BAD_REQUEST"),
         (b"{", 400, "BAD_REQUEST"),
         ({"sql": "SELECT 1" + " " * (4 << 20)}, 413, "BODY_TOO_LARGE"),

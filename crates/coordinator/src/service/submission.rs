@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::{QueryService, Status};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Submission {
     pub sql: String,
     pub class: Option<Class>,
