@@ -17,6 +17,7 @@ import pytest
 from pyiceberg import transforms, types
 from pyiceberg.manifest import FileFormat, ManifestFile, ManifestWriter, PartitionFieldSummary
 from pyiceberg.table import Table
+from pyiceberg.typedef import Record
 
 from harness import Cluster, QueryFailed
 from harness.cluster import DISTRIBUTE
@@ -641,3 +642,15 @@ def test_an_unknown_transform_rules_nothing_out_but_still_confines_deletes(lake,
     file.write_text(json.dumps(metadata))
     assert lake.ids(table) == lake.ids(table, "part = 7") == [2]
     assert lake.rows(table, 'SELECT count(*) FROM "{}$partitions"') == [(2,)]
+
+
+def test_partitions_whose_texts_a_manifest_has_made_one_are_not_counted_as_one(lake):
+    table = lake.create(pa.schema({"name": pa.string()}))
+    table.update_spec().add_identity("name").commit()
+    schema, files = pa.schema([pa.field("name", pa.string(), metadata={"PARQUET:field_id": "1"})]), []
+    for name in b"caf\xe8", b"caf\xe9":
+        pq.write_table(pa.table([pa.array([name]).view(pa.string())], schema), file := pa.BufferOutputStream())
+        files.append(file.getvalue().to_pybytes())
+    commit_files(table, files * 50, partition=Record("caf\ufffd"))
+    with pytest.raises(QueryFailed, match="not UTF-8"):
+        lake.rows(table, "SELECT name, count(*) FROM {} GROUP BY name")

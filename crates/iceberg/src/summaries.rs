@@ -23,6 +23,7 @@ use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::utils::collect_columns;
 use holdfast_plan::split::{Extent, Split};
 use holdfast_tables::file::{Constant, DataFile, Format};
+use holdfast_tables::invalid_text::may_be_replaced;
 use holdfast_tables::prune::{Bounds, has_exact_bounds};
 use holdfast_tables::schema::{TableColumn, schema_of};
 use iceberg::spec::{DataContentType, DataFileFormat, PartitionSpec, Transform};
@@ -118,7 +119,11 @@ impl Scan {
             };
         };
         let of_file = |entry: &Entry| match entry.partition.get(position) {
-            Some(Some(value)) => (types::scalar(value, data_type), types::scalar(value, data_type), Some(0)),
+            Some(Some(value)) => {
+                // A manifest holds only UTF-8, so its writer may have made one text of several.
+                let value = types::scalar(value, data_type).filter(|value| !may_be_replaced(value));
+                (value.clone(), value, Some(0))
+            }
             Some(None) if !entry.is_partition_lost => (None, None, Some(entry.rows)),
             _ => (None, None, None),
         };

@@ -94,7 +94,7 @@ fn bytes_type(leaf: &DataType) -> DataType {
 }
 
 /// Whether a row with this value may be stored as other bytes than the value's own.
-pub(crate) fn may_be_replaced(value: &ScalarValue) -> bool {
+pub fn may_be_replaced(value: &ScalarValue) -> bool {
     value.try_as_str().flatten().is_some_and(|text| text.contains(REPLACEMENT))
 }
 
