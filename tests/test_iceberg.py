@@ -649,8 +649,9 @@ def test_partitions_whose_texts_a_manifest_has_made_one_are_not_counted_as_one(l
     table.update_spec().add_identity("name").commit()
     schema, files = pa.schema([pa.field("name", pa.string(), metadata={"PARQUET:field_id": "1"})]), []
     for name in b"caf\xe8", b"caf\xe9":
-        pq.write_table(pa.table([pa.array([name]).view(pa.string())], schema), file := pa.BufferOutputStream())
+        names = pa.array([name] * 100_000).view(pa.string())
+        pq.write_table(pa.table([names], schema), file := pa.BufferOutputStream())
         files.append(file.getvalue().to_pybytes())
-    commit_files(table, files * 50, partition=Record("caf\ufffd"))
+    commit_files(table, files, record_count=100_000, partition=Record("caf\ufffd"))
     with pytest.raises(QueryFailed, match="not UTF-8"):
         lake.rows(table, "SELECT name, count(*) FROM {} GROUP BY name")

@@ -86,23 +86,27 @@ impl Lineage {
     /// The sources of each of its columns.
     fn of_plan(&mut self, plan: &LogicalPlan) -> Result<Vec<Sources>> {
         let inputs: Vec<_> = plan.inputs().into_iter().map(|input| self.of_plan(input)).try_collect()?;
+        let of_all_inputs = |column: usize| inputs.iter().flat_map(|input| input[column].clone()).collect();
+        match plan {
+            LogicalPlan::TableScan(scan) => self.of_scan(scan),
+            LogicalPlan::Union(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Limit(_) => {
+                Ok((0..plan.schema().fields().len()).map(of_all_inputs).collect())
+            }
+            LogicalPlan::Unnest(it) => Ok(it.dependency_indices.iter().copied().map(of_all_inputs).collect()),
+            _ => self.of_operator(plan, inputs.concat()),
+        }
+    }
+
+    /// For one that knows its inputs' columns by their names.
+    fn of_operator(&mut self, plan: &LogicalPlan, inputs: Vec<Sources>) -> Result<Vec<Sources>> {
         let names = plan.inputs().into_iter().flat_map(|input| input.schema().columns());
-        let columns = names.zip(inputs.concat()).filter(|(_, sources)| !sources.is_empty()).collect();
+        let columns = names.zip(inputs).filter(|(_, sources)| !sources.is_empty()).collect();
         let input = Input { schema: merge_schema(&plan.inputs()), columns };
         let passed_on = |column| input.columns.get(&column).cloned().unwrap_or_default();
         let mut output = plan.schema().columns().into_iter().map(passed_on).collect_vec();
 
         // The values are the operator's last columns.
         let (keys, conditions, values): (Vec<&Expr>, Vec<&Expr>, &[Expr]) = match plan {
-            LogicalPlan::TableScan(scan) => return self.of_scan(scan),
-            LogicalPlan::Union(_) | LogicalPlan::SubqueryAlias(_) => {
-                let of_all = |column: usize| inputs.iter().flat_map(|input| input[column].clone()).collect();
-                return Ok((0..output.len()).map(of_all).collect());
-            }
-            LogicalPlan::Unnest(it) => {
-                return Ok(it.dependency_indices.iter().map(|at| inputs[0][*at].clone()).collect());
-            }
-            LogicalPlan::Limit(_) => return Ok(output),
             LogicalPlan::Projection(it) => (vec![], vec![], &it.expr),
             LogicalPlan::Window(it) => (vec![], vec![], &it.window_expr),
             LogicalPlan::Aggregate(it) => (it.group_expr.iter().collect(), vec![], &it.aggr_expr),
@@ -113,7 +117,7 @@ impl Lineage {
             }
             // Such as a recursion. It may do anything with what it reads.
             _ => {
-                self.exact.extend(inputs.into_iter().flatten().flatten());
+                self.exact.extend(input.columns.values().flatten().cloned());
                 return plan.expressions().iter().try_for_each(|it| self.note_key(it, &input)).map(|()| output);
             }
         };

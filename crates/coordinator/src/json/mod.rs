@@ -35,6 +35,10 @@ mod tests {
     use super::*;
 
     fn json(array: impl Array + 'static) -> String {
+        spelled(array, Spelling::Native)
+    }
+
+    fn spelled(array: impl Array + 'static, spelling: Spelling) -> String {
         let columns = [Column { name: "c".into(), sql_type: Type::from_arrow(array.data_type()).unwrap().to_string() }];
         let batch = RecordBatch::try_from_iter([("c", Arc::new(array) as ArrayRef)]).unwrap();
         let mut out = Vec::new();
@@ -42,7 +46,7 @@ mod tests {
             &mut out,
             &columns,
             &[batch.slice(0, 0), batch.slice(0, 1), batch.slice(1, batch.num_rows() - 1)],
-            Spelling::Native,
+            spelling,
         )
         .unwrap();
         String::from_utf8(out).unwrap()
@@ -81,6 +85,18 @@ mod tests {
         let moments = TimestampMicrosecondArray::from(vec![i64::MAX]);
         assert_eq!(json(moments.clone()), r#"[["+294247-01-10T04:00:54.775807"]]"#);
         assert_eq!(json(moments.with_timezone("Asia/Tokyo")), r#"[["+294247-01-10T04:00:54.775807Z"]]"#);
+    }
+
+    #[test]
+    fn no_key_of_a_map_is_rounded() {
+        let mut map = MapBuilder::new(None, Time64MicrosecondBuilder::new(), Time64MicrosecondBuilder::new());
+        map.keys().append_slice(&[1, 2]);
+        map.values().append_slice(&[1, 2]);
+        map.append(true).unwrap();
+        assert_eq!(
+            spelled(map.finish(), Spelling::Trino { knows_precisions: false }),
+            r#"[[{"00:00:00.000001":"00:00:00.000","00:00:00.000002":"00:00:00.000"}]]"#
+        );
     }
 
     #[test]

@@ -176,6 +176,10 @@ fn maps(array: &ArrayRef, key: &Type, value: &Type, spelling: Spelling) -> Resul
             });
             Encoder { nulls: None, value: strings(texts.collect()) }
         }
+        // Trino rounds no key, since two might become one.
+        _ if let Spelling::Trino { .. } = spelling => {
+            Encoder::new(array.keys(), key, Spelling::Trino { knows_precisions: true })?
+        }
         _ => Encoder::new(array.keys(), key, spelling)?,
     };
     let (offsets, values) = (array.offsets().clone(), Encoder::new(array.values(), value, spelling)?);
