@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import re
 import tempfile
 import threading
 import time
@@ -48,18 +49,22 @@ class Traffic:
             self._counts[name] += count
 
     def take(self) -> dict[str, float]:
-        """The counts for each statement, since the last call."""
+        """The counts for each statement, since the last call. It prints the listed keys by the store's folder."""
         with self._lock:
             counts, self._counts = self._counts, Counter()
         names = [f"{place} {what}" for place in ("warehouse", "store") for what in ("requests", "keys")]
         statements = max(counts["statements"], 1)
+        print({name: count for name, count in counts.items() if name.endswith("/") and count})
         return {"statements": statements} | {name: counts[name] / statements for name in names}
 
     def _count(self, request: Request) -> Answer:
         self._gateway.seen.clear()
         answer, place = request.forward(), "warehouse" if self._warehouse in str(request) else "store"
         self.add(f"{place} requests")
-        self.add(f"{place} keys", answer.body.count(b"<Key>") if "list-type" in request.path else 0)
+        if "list-type" in request.path:
+            self.add(f"{place} keys", keys := answer.body.count(b"<Key>"))
+            if place == "store" and (folder := re.search(rb"<Key>\w+/(\w+/)", answer.body)):
+                self.add(folder[1].decode(), keys)
         return answer
 
 

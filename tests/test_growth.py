@@ -1,6 +1,7 @@
 """No cost grows with a cluster's age. `scripts/bench soak` looks for those that these tests do not know of."""
 
 import os
+import threading
 import time
 
 from harness import wait_until
@@ -46,3 +47,26 @@ def test_a_new_collector_does_not_visit_the_old_writes(new_cluster, s3):
         tokens += [insert(f"new-{number}") for number in range(2)]
         listings = " ".join(request.path for request in list(bucket.seen) if "list-type" in request.path)
     assert [token in listings for token in tokens] == [False, False, True, True]
+
+
+def test_a_change_of_rows_reads_no_more_manifests_for_having_waited_in_a_queue(new_cluster, s3):
+    updates, may_commit = 24, threading.Event()
+    with Gateway(s3.endpoint) as bucket:
+        settings = {"catalog": f"local=warehouse:{s3.new_url()}", "sweep_seconds": 3600}
+        cluster = new_cluster(None, env=s3_env(bucket.url), worker_env=s3.env, coordinator=settings).start(1, 1)
+        (client := cluster.client()).query(
+            "CREATE TABLE local.default.t WITH (partitioning = ARRAY['p'])"
+            f" AS SELECT value / 2 AS p, value % 2 AS v FROM range({2 * updates})"
+        )
+        bucket.on(r"^PUT \S*metadata\.json", lambda request: may_commit.wait(120) and request.forward())
+        queries = [
+            client.submit(f"UPDATE local.default.t SET v = 9 WHERE p = {p} AND v = 1")["id"] for p in range(updates)
+        ]
+        for query in queries:
+            client.wait_for(query, lambda status: status.get("committing"))
+        bucket.seen.clear()
+        may_commit.set()
+        assert all(client.result(query).rows == [(1,)] for query in queries)
+        reads = sum(it.method == "GET" and ".avro" in it.path for it in list(bucket.seen))
+        assert client.query("SELECT sum(v) FROM local.default.t").rows == [(9 * updates,)]
+    assert reads / updates < 9

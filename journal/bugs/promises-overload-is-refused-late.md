@@ -4,9 +4,17 @@ Kind: hang. State: open.
 **Found by** a benchmark of overload.
 
 **Showed.** At ten times the bearable rate, [up to 883 tiles](../../docs/performance.md#overload) got neither a refusal nor a result in time (L7).
+With every process on the same four cores, 4,256 of 6,150 did.
 
-**Cause.** A coordinator refuses only once a call has waited 500 ms for etcd. By then it has let in five seconds of work.
+**Cause.** A coordinator refuses only once a call has waited 500 ms for etcd, or a lane has had a queue for 15 s. The second is promised: a burst within 15 s is never
+refused, up to `--max-queued`. And the benchmark's clients give up after 15 s, where `--longest-wait-seconds` lets a dashboard wait for 60.
 
-**Fix.** [A queue of acceptances](../tiles-limits.md#overload) was built, and left out because it had not been tested under faults.
+**Fix.** Two shorter queues have failed. With [a queue of acceptances](../tiles-limits.md#overload), 2,509 to 3,972 tiles were still given up. With `--max-queued 300`, on four
+cores, 4,883 were: one run, on a busy machine. Dashboards count as running long before they count as queued.
+And a statement by Trino's protocol that is refused is tried again for 20 s before its client hears of that, so refusing sooner does not reach it.
 
-**Test.** None. It depends on the ratio of two rates, which a busy machine changes. `scripts/bench tiles-overload --duration 6 --patience 15` shows it in most runs.
+The first seconds of an overload cannot be told from a burst. So no fix keeps both promises. One that gave up the burst's could refuse by the measured rate from the start.
+
+**Workaround.** Give clients more patience than `--longest-wait-seconds`.
+
+**Test.** `tests/known_issues/test_overload.py::test_a_burst_of_sixty_times_the_longest_wait_is_refused_in_part`. `scripts/bench tiles-overload --duration 6 --patience 15` has the whole scene.

@@ -16,4 +16,4 @@ To defer under the statement's own id would need none of this. But two tries cou
 **What is left.** If etcd stays out of reach for the 20 s that a `POST` may take, the client gets an error, and a first try that has landed is still billed.
 
 **Test.** `tests/faults/test_ledger_overload.py::test_a_quick_read_is_one_query_though_the_answer_to_its_write_is_lost`, and
-`tests/faults/test_ledger_overload.py::test_a_quick_read_is_one_query_though_the_peer_that_got_it_is_paused`.
+`tests/faults/test_ledger_overload.py::test_a_quick_read_is_one_query_though_the_peer_that_got_it_answers_late`.

@@ -10,5 +10,7 @@ Workers stop an orphan's tasks 30 s after they have lost its owner, so the two c
 
 **Fix.** We tried believing it for as long as any of its queries is unclaimed. Then nothing ran, no room became free, and
 [accepted queries failed](promises-lost-owners-count-blocks-orphans.md), which is worse. A fix needs to know which of the unclaimed queries were running, and a heartbeat has only their number.
+To note the start in the log would tell, at the price of a write for each query. That was not built, since it is not enough: the account's queued queries can hold the room
+that the orphan needs, and counting it then stops both for good. One of them would have to give its room up.
 
 **Test.** `tests/known_issues/test_orphans.py::test_a_running_query_that_nobody_has_claimed_counts_against_the_limit`

@@ -7,6 +7,7 @@ Kind: hang. State: open.
 
 **Cause.** Not known.
 
-**Fix.** Not tried.
+**Fix.** Two ways in which one caller held up others have been mended: [the queue for a catalog or a bucket](growth-one-user-fills-a-catalogs-queue.md), and
+[the port's backlog](security-strangers-fill-the-backlog.md). Neither is known to be the cause, and the check has not been run again with them.
 
 **Test.** None, as no smaller scene is known to show it. `python -m check local --harsh --seed 47002 --seconds 600` did.

@@ -218,13 +218,13 @@ def refusals(node) -> bool:
     return b'outcome="ledger_unavailable"' in Connections().request("GET", node.url, "/metrics").body
 
 
-def test_a_quick_read_is_one_query_though_the_peer_that_got_it_is_paused(cluster, own_etcd):
+def test_a_quick_read_is_one_query_though_the_peer_that_got_it_answers_late(cluster, own_etcd, relay):
     make_known_as_quick(cluster.start(1, 1), own_etcd)
-    [peer], earlier = cluster.coordinators, queries_in_history(cluster, own_etcd)
-    door = cluster.add_coordinator(stable=True)
+    earlier = queries_in_history(cluster, own_etcd)
+    door = cluster.add_coordinator(stable=True, ledger=own_etcd.url)
     cluster.wait_ready()
-    peer.freeze()
+    relay.delay = 4
     query = post(door)["id"]
-    peer.thaw()
+    relay.delay = 0
     assert cluster.client().result(query).rows == [(23,)]
     assert queries_in_history(cluster, own_etcd) - earlier == {query}

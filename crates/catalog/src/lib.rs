@@ -35,7 +35,7 @@ pub use exact::ExactStatistic;
 use holdfast_tables::off_thread;
 pub use holdfast_tables::prune::Bounds;
 pub use holdfast_tables::schema::MetadataColumn;
-pub use holdfast_tables::throttle::with_priority;
+pub use holdfast_tables::throttle::with_submitter;
 pub use iceberg::{Declaration, DeclaredColumn};
 pub use lineage::{ColumnLineage, Lineage, Shift, lasting_id};
 pub use metastore::WarehouseSetup;

@@ -10,12 +10,12 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use futures::TryStreamExt;
 use holdfast_catalog::{Catalogs, Collected, Ended, Intent};
 use holdfast_ledger::Found;
 use holdfast_protocol::{Change, ErrorCode, QueryError, QueryId, QueryLog, QueryState, keys};
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 
+use crate::collector::notes::Notes;
 use crate::collector::sweep_each;
 use crate::collector::visits::{Moment, Visits};
 use crate::in_use::LiveQueries;
@@ -38,6 +38,7 @@ enum Next {
 
 pub struct Leftovers {
     store: Arc<dyn ObjectStore>,
+    notes: Notes,
     visits: Visits,
     /// Not that of the commits, which must not wait for a sweep.
     schema_room: SchemaRoom,
@@ -48,6 +49,7 @@ impl Leftovers {
     pub fn new(store: Arc<dyn ObjectStore>) -> Self {
         Self {
             store,
+            notes: Notes::default(),
             visits: Visits::default(),
             schema_room: SchemaRoom::default(),
             outdated: OutdatedMetadata::default(),
@@ -76,8 +78,7 @@ impl Leftovers {
     ) -> Result<(), QueryError> {
         // A note is written before its verdict, so it is listed after it.
         let verdicts = HashSet::<_>::from_iter(service.ledger.verdicts().await?);
-        let notes: Vec<ObjectMeta> =
-            self.store.list(Some(&keys::WRITES.into())).try_collect().await.map_err(unavailable)?;
+        let notes = self.notes.find(&*self.store, &verdicts).await.map_err(unavailable)?;
         let noted: HashSet<_> = notes.iter().filter_map(write_of).collect();
         let retention = Duration::from_secs(service.settings.retention_seconds);
         let now = &Moment { ledger_us: service.ledger.clock().earliest_us(), store_time, period, retention };
@@ -92,6 +93,9 @@ impl Leftovers {
                 return Ok(());
             }
             let visit = self.visit(service, &note, &write, has_verdict, stray_before).await;
+            if !matches!(visit, Ok(Some(_))) {
+                self.notes.forget(&note);
+            }
             self.visits.plan(&note, visit.clone().unwrap_or(Some(now.ledger_us)));
             visit
                 .map(drop)

@@ -16,6 +16,8 @@ use tokio::sync::watch;
 
 /// Far shorter than a tombstone lasts, so that a log is never mistaken for that of a later query with the same id.
 const CACHED_FOR: Duration = Duration::from_secs(3600);
+/// Most logs are never asked for again once their client has had its result.
+const FORGET_AFTER: Duration = Duration::from_mins(10);
 const MOST_UNREADABLE: u64 = 100_000;
 /// How long polls of a live query may go on trusting its owner, without a look at the ledger.
 const UNCHECKED_FOR: Duration = Duration::from_secs(10);
@@ -41,6 +43,7 @@ impl Logs {
             .weigher(|_, log: &Arc<QueryLog>| log.memory_bytes().try_into().unwrap_or(u32::MAX))
             .eviction_policy(EvictionPolicy::lru())
             .time_to_live(CACHED_FOR)
+            .time_to_idle(FORGET_AFTER)
             .build();
         let unreadable = Cache::builder().max_capacity(MOST_UNREADABLE).time_to_idle(CACHED_FOR).build();
         let read_lately = Cache::builder().max_capacity(MOST_POLLED).time_to_live(UNCHECKED_FOR).build();

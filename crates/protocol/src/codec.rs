@@ -10,9 +10,16 @@ use serde::de::DeserializeOwned;
 pub struct DecodeError(#[from] postcard::Error);
 
 pub fn encode<T: Serialize>(value: &T) -> Bytes {
-    postcard::to_stdvec(value).expect("plain data always encodes").into()
+    // Budgets count the length of a plan, so it must keep no spare capacity.
+    postcard::to_stdvec(value).expect("plain data always encodes").into_boxed_slice().into()
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     Ok(postcard::from_bytes(bytes)?)
+}
+
+#[test]
+fn an_encoding_takes_no_more_memory_than_its_length() {
+    let encoded = Vec::from(encode(&vec![1_u8; 5000]));
+    assert_eq!(encoded.capacity(), encoded.len());
 }

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::error::{Result, internal};
-use crate::throttle::{current_priority, with_priority};
+use crate::throttle::{current_submitter, with_submitter};
 
 /// How long a look gathers callers, for each look of its key that is under way.
 const GATHER_FOR: Duration = Duration::from_millis(10);
@@ -58,7 +58,7 @@ impl<K: Clone + Eq + Hash + Send + 'static, V: Clone + Send + Sync + 'static> Sh
         let receiver = answer.subscribe();
         looks.next = Arc::downgrade(&answer);
         drop(all);
-        let look = Box::pin(with_priority(current_priority(), look(&key)));
+        let look = Box::pin(with_submitter(current_submitter(), look(&key)));
         tokio::spawn(self.clone().run(key, under_way, answer, look));
         receiver
     }

@@ -7,6 +7,7 @@
 use std::hash::Hash;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use holdfast_iceberg::{Manifest, Metadata};
 use holdfast_tables::error::Result;
@@ -15,6 +16,8 @@ use moka::future::Cache;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 const CACHE_BYTES: u64 = 64 << 20;
+/// Each append supersedes a run, and nothing else says so.
+const FORGET_AFTER: Duration = Duration::from_mins(5);
 const SMALL_MANIFEST_BYTES: i64 = 32 << 10;
 const MEAN_RUN_LENGTH: u64 = 32;
 const LONGEST_RUN: usize = 128;
@@ -52,6 +55,7 @@ impl Default for MergedRuns {
             Cache::builder()
                 .max_capacity(CACHE_BYTES)
                 .weigher(weigh)
+                .time_to_idle(FORGET_AFTER)
                 .eviction_policy(moka::policy::EvictionPolicy::lru())
                 .build(),
         )

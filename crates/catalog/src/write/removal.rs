@@ -75,7 +75,7 @@ impl<'a> Remover<'a> {
         is_removed: &(dyn Fn(&Entry) -> bool + Sync),
         summary: &mut Summary,
     ) -> Result<Vec<ManifestFile>> {
-        let (storage, reader) = (self.storage, Manifests::with_capacity(self.storage.storage.clone(), 0));
+        let (storage, reader) = (self.storage, Manifests::for_commits(self.storage.storage.clone()));
         let how = Rewrite { version: table.iceberg.format_version(), snapshot_id: self.snapshot_id };
         let erases = self.erases;
         summary.add(erases.then_some((ERASED, 1)));

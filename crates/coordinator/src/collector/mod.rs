@@ -9,6 +9,7 @@
 
 mod archive;
 mod duties;
+pub mod notes;
 pub mod visits;
 mod walk;
 

@@ -10,10 +10,9 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
 
 use futures::future::BoxFuture;
-use holdfast_catalog::with_priority;
+use holdfast_catalog::with_submitter;
 use holdfast_net::MAX_BODY_BYTES;
 use holdfast_protocol::{ErrorCode, QueryError};
-use holdfast_retry::Priority;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Notify;
@@ -148,7 +147,7 @@ impl Planning {
         let at = Mutex::new(self.queues.enter(Queue::New, user, permits)?);
         let seat = Arc::new(Seat { queues: self.queues.clone(), user: user.into(), permits, at });
         let (job, work) = (listed.clone(), Box::pin(work(seat.clone())));
-        let work = Box::pin(with_priority(Priority::New, async move { job.run(work).await }));
+        let work = Box::pin(with_submitter(Some(user.into()), async move { job.run(work).await }));
         let mut statement =
             Suspended { work: Some(work), pool: self.pool().handle().clone(), caller: Handle::current() };
         let (wakeup, mut floor) = (Arc::new(Wakeup::default()), None);

@@ -1,6 +1,7 @@
 //! Plans that are kept for later queries with the same text, session, rights and snapshots.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use holdfast_catalog::SnapshotIdentity;
 use holdfast_planner::{Fleet, Planned, plan_pinned};
@@ -10,6 +11,9 @@ use moka::policy::EvictionPolicy;
 use moka::sync::Cache;
 
 use crate::service::QueryService;
+
+/// Each commit makes the plans of its table useless, and nothing else says so.
+const FORGET_AFTER: Duration = Duration::from_mins(10);
 
 pub struct Plans(Cache<ReuseKey, (Arc<NewPlan>, u32)>);
 
@@ -23,7 +27,7 @@ pub struct NewPlan {
 impl Plans {
     pub fn new(capacity_bytes: u64) -> Self {
         let cache = Cache::builder().max_capacity(capacity_bytes).eviction_policy(EvictionPolicy::lru());
-        Self(cache.weigher(|_, (_, bytes)| *bytes).build())
+        Self(cache.weigher(|_, (_, bytes)| *bytes).time_to_idle(FORGET_AFTER).build())
     }
 
     pub fn keep(&self, plan: NewPlan, bytes: usize) {

@@ -8,7 +8,8 @@ mod rewrite;
 mod tests;
 
 use std::collections::{BTreeSet, HashMap};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use arrow::array::UInt64Array;
 use bytes::Bytes;
@@ -32,6 +33,10 @@ use holdfast_tables::schema::TableColumn;
 use holdfast_tables::storage::Storage;
 
 const CACHE_BYTES: u64 = 256 << 20;
+const COMMITS_CACHE_BYTES: u64 = 64 << 20;
+/// Nothing says that a manifest has been superseded. Without this, such manifests would fill the cache.
+const FORGET_AFTER: Duration = Duration::from_mins(20);
+const COMMITS_FORGET_AFTER: Duration = Duration::from_mins(1);
 /// A manifest is decoded on several threads, in parts of this size, each of which takes a few milliseconds.
 const PART_BYTES: usize = 64 << 10;
 
@@ -176,6 +181,7 @@ pub fn manifest_id(listed: &ManifestFile) -> u64 {
 pub struct Manifests {
     storage: Storage,
     cache: Cache<Key, Arc<Manifest>>,
+    is_for_commits: bool,
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -186,6 +192,8 @@ struct Key {
     /// Which its entries inherit.
     sequence_number: i64,
     first_row_id: Option<u64>,
+    /// Set for commits, which write its values back, and so need them in the types of the table's present schema.
+    schema_id: Option<i32>,
 }
 
 impl Key {
@@ -197,8 +205,16 @@ impl Key {
             bytes: listed.manifest_length,
             sequence_number: listed.sequence_number,
             first_row_id: listed.first_row_id,
+            schema_id: None,
         })
     }
+}
+
+fn new_cache(bytes: u64, forget_after: Duration) -> Cache<Key, Arc<Manifest>> {
+    /// What an entry takes besides its files and their bounds. That is most of a manifest of one file.
+    const ENTRY_BYTES: usize = 1 << 10;
+    let weigh = |_: &_, it: &Arc<Manifest>| (ENTRY_BYTES + it.memory_bytes()).try_into().unwrap_or(u32::MAX);
+    Cache::builder().max_capacity(bytes).weigher(weigh).time_to_idle(forget_after).build()
 }
 
 impl Manifests {
@@ -207,13 +223,21 @@ impl Manifests {
     }
 
     pub fn with_capacity(storage: Storage, cache_bytes: u64) -> Self {
-        let weigh = |_: &_, manifest: &Arc<Manifest>| manifest.memory_bytes().try_into().unwrap_or(u32::MAX);
-        Self { storage, cache: Cache::builder().max_capacity(cache_bytes).weigher(weigh).build() }
+        Self { storage, cache: new_cache(cache_bytes, FORGET_AFTER), is_for_commits: false }
+    }
+
+    /// All the commits of a process share one cache. Each in a table's queue checks the manifests of all those before
+    /// it, so otherwise the reads would grow with the square of the queue.
+    pub fn for_commits(storage: Storage) -> Self {
+        static CACHE: LazyLock<Cache<Key, Arc<Manifest>>> =
+            LazyLock::new(|| new_cache(COMMITS_CACHE_BYTES, COMMITS_FORGET_AFTER));
+        Self { storage, cache: CACHE.clone(), is_for_commits: true }
     }
 
     /// `parsers` is the share of the machine that the caller's query may use.
     pub async fn get(&self, listed: &ManifestFile, table: &Metadata, parsers: &Semaphore) -> Result<Arc<Manifest>> {
-        let (locator, key) = (&table.locator, Key::of(listed, table)?);
+        let schema_id = self.is_for_commits.then(|| table.schema.schema_id());
+        let (locator, key) = (&table.locator, Key { schema_id, ..Key::of(listed, table)? });
         let url = key.url.clone();
         let load = async {
             let file = self.storage.read(&locator.address(&listed.manifest_path)?).await?;

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use holdfast_protocol::{ErrorCode, QueryError};
@@ -32,10 +33,13 @@ pub struct Footers {
     cache: Cache<PinnedFile, Arc<Footer>>,
 }
 
+/// Nothing says that a file has been compacted away. Without this, such files would fill the cache.
+const FORGET_AFTER: Duration = Duration::from_mins(20);
+
 impl Footers {
     pub fn new(storage: Storage, capacity_bytes: u64) -> Self {
         let weigh = |_: &PinnedFile, footer: &Arc<Footer>| footer.memory_bytes().try_into().unwrap_or(u32::MAX);
-        let cache = Cache::builder().max_capacity(capacity_bytes).weigher(weigh).build();
+        let cache = Cache::builder().max_capacity(capacity_bytes).weigher(weigh).time_to_idle(FORGET_AFTER).build();
         Self { reader: FooterReader::new(storage.clone()), storage, memory: ReadMemory::default(), cache }
     }
 

@@ -16,9 +16,6 @@ use super::RowChange;
 use crate::iceberg::ManifestList;
 use crate::write::Files;
 
-/// Several checks, and every round, look at the same few new manifests.
-const CACHE_BYTES: u64 = 16 << 20;
-
 /// Lasts for all the rounds of one try. It fails with `SNAPSHOT_GONE` if a snapshot that it needs has been expired.
 pub struct Validator<'a> {
     storage: Files<'a>,
@@ -28,11 +25,7 @@ pub struct Validator<'a> {
 
 impl<'a> Validator<'a> {
     pub fn new(storage: Files<'a>) -> Self {
-        Self {
-            storage,
-            reader: Manifests::with_capacity(storage.storage.clone(), CACHE_BYTES),
-            snapshots: HashMap::new(),
-        }
+        Self { storage, reader: Manifests::for_commits(storage.storage.clone()), snapshots: HashMap::new() }
     }
 
     /// Another snapshot of the table, or with `None` the table before its first.
