@@ -157,6 +157,7 @@ def make_known_as_quick(cluster, own_etcd) -> None:
     )
 
 
+@pytest.mark.repeats_work
 def test_a_quick_read_by_trinos_protocol_is_written_once_and_before_its_client_hears_of_it(cluster, own_etcd, relay):
     make_known_as_quick(cluster.start(1, 1), own_etcd)
     owner = cluster.coordinators[0]
@@ -166,6 +167,7 @@ def test_a_quick_read_by_trinos_protocol_is_written_once_and_before_its_client_h
     assert Client([cluster.add_coordinator().url]).result(query).rows == [(23,)]
 
 
+@pytest.mark.repeats_work
 def test_a_quick_read_that_does_not_end_in_time_can_be_taken_over(cluster, own_etcd):
     make_known_as_quick(cluster.start(2, 1), own_etcd)
     owner, other = cluster.coordinators
@@ -176,6 +178,7 @@ def test_a_quick_read_that_does_not_end_in_time_can_be_taken_over(cluster, own_e
     assert Client([other.url]).result(query).rows == [(23,)]
 
 
+@pytest.mark.repeats_work
 def test_a_quick_read_whose_write_gets_no_answer_is_accepted_afresh(cluster, own_etcd):
     make_known_as_quick(cluster.start(1, 1), own_etcd)
     [owner], [worker], [member] = cluster.coordinators, cluster.workers, own_etcd.members
@@ -199,6 +202,7 @@ def queries_in_history(cluster, own_etcd) -> set[str]:
 
 
 @pytest.mark.parametrize("ends_in_time", [True, False])
+@pytest.mark.repeats_work
 def test_a_quick_read_is_one_query_though_the_answer_to_its_write_is_lost(cluster, own_etcd, relay, ends_in_time):
     make_known_as_quick(cluster.start(1, 1), own_etcd)
     [owner], [worker], earlier = cluster.coordinators, cluster.workers, queries_in_history(cluster, own_etcd)
@@ -218,6 +222,7 @@ def refusals(node) -> bool:
     return b'outcome="ledger_unavailable"' in Connections().request("GET", node.url, "/metrics").body
 
 
+@pytest.mark.repeats_work
 def test_a_quick_read_is_one_query_though_the_peer_that_got_it_answers_late(cluster, own_etcd, relay):
     make_known_as_quick(cluster.start(1, 1), own_etcd)
     earlier = queries_in_history(cluster, own_etcd)
