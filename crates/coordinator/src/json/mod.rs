@@ -89,13 +89,13 @@ mod tests {
 
     #[test]
     fn no_key_of_a_map_is_rounded() {
-        let mut map = MapBuilder::new(None, Time64MicrosecondBuilder::new(), Time64MicrosecondBuilder::new());
+        let mut map = MapBuilder::new(None, Time64NanosecondBuilder::new(), Time64NanosecondBuilder::new());
         map.keys().append_slice(&[1, 2]);
         map.values().append_slice(&[1, 2]);
         map.append(true).unwrap();
         assert_eq!(
             spelled(map.finish(), Spelling::Trino { knows_precisions: false }),
-            r#"[[{"00:00:00.000001":"00:00:00.000","00:00:00.000002":"00:00:00.000"}]]"#
+            r#"[[{"00:00:00.000000001":"00:00:00.000","00:00:00.000000002":"00:00:00.000"}]]"#
         );
     }
 
