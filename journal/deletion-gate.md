@@ -28,7 +28,7 @@ Passing over a denied table deleted its files. No rule can tell garbage from the
 stops all deletion but that of unpublished files, the error names it, and the operator can vouch for it with `--assume-unshared`. That is a real price in a catalog with mixed rights. It is paid in space and in an error, where the old rule was paid in rows.
 The one exception is a table that [was last changed before the files were made](bugs/writes-unreadable-table-stops-deletion.md).
 
-A manifest that is *missing* is no such obstacle, once the same version of its table has lacked it twice. Stale twins have many.
+A manifest that is *missing* is such an obstacle [only if it may come back](bugs/writes-importer-on-an-unmounted-disk.md).
 
 ## One file, several spellings
 Files were known by their last name alone, so that `s3a://` could not make a live file look like garbage. A deleted `part-0.parquet` then stayed while any partition had one. They are now compared by a normalized path.

@@ -172,18 +172,12 @@ def test_one_compaction_erases_a_partition_that_equality_deletes_have_emptied(la
     assert not holders(on_disk(lake.table().location()), "zoe@")
 
 
-@pytest.mark.parametrize("catalog", ["direct", "local"])
-def test_one_compaction_erases_the_partitions_of_an_earlier_partitioning(lake, catalog):
-    table = "t" if catalog == "direct" else f"local.default.{lake.schema}"
-    [(path,)] = lake.direct(
-        f"CREATE TABLE {table} (n, mail) WITH (partitioning = ARRAY['mail']) AS VALUES (1, 'zoe@')",
-        f"ALTER TABLE {table} SET PROPERTIES partitioning = ARRAY[], "
-        "extra_properties = MAP(ARRAY['write.metadata.metrics.default'], ARRAY['none'])",
-        f"ALTER TABLE {table} EXECUTE optimize",
-        f"ALTER TABLE {table} {EXPIRE}",
-        f'SELECT "$path" FROM {table}',
-    )
-    assert holders(on_disk(path).parents[2], "zoe@") == [on_disk(path).name]
+def test_one_compaction_erases_an_emptied_partition_of_an_earlier_partitioning(lake):
+    lake.direct("CREATE TABLE t (n, mail) WITH (partitioning = ARRAY['mail']) AS VALUES (1, 'ann@'), (2, 'zoe@')")
+    lake.direct("ALTER TABLE t SET PROPERTIES partitioning = ARRAY[]")
+    delete_equal(lake.table(), {"n": [2]}, [])
+    assert lake.direct("ALTER TABLE t EXECUTE optimize", f"ALTER TABLE t {EXPIRE}", "TABLE t") == [(1, "ann@")]
+    assert not holders(on_disk(lake.table().location()), "zoe@")
 
 
 def test_an_expiry_without_a_threshold_heeds_the_tables_longer_retention(lake):
@@ -197,3 +191,19 @@ def test_an_expiry_without_a_threshold_heeds_the_tables_longer_retention(lake):
     file.write_text(re.sub(r'(?<=-ms":)\d+', lambda time: str(int(time[0]) - 30 * day_ms), file.read_text()))
     assert lake.direct(f"ALTER TABLE {name} EXECUTE expire_snapshots", count) == [(2,)]
     assert lake.direct(f"ALTER TABLE {name} EXECUTE expire_snapshots(retention_threshold => '7d')", count) == [(1,)]
+
+
+def test_an_expiry_that_loses_sight_of_its_table_looks_again(tmp_path, iceberg_rest):
+    def rename(request):
+        answer = request.forward()
+        lake.other.rename_table((lake.schema, "t"), (lake.schema, "u"))
+        # That hides it from both passes of one search.
+        lake.gateway.on(rf"^GET \S+{lake.schema}/tables/u\b", lambda _: Answer.of_catalog(403, "ForbiddenException"), 2)
+        return answer
+
+    with lake_cluster(tmp_path, iceberg_rest.url, sweep_seconds=3600) as own:
+        lake = Lake(*own, iceberg_rest.pyiceberg())
+        lake.direct("CREATE TABLE t AS SELECT 'zoe@' AS mail", "DELETE FROM t", "ALTER TABLE t EXECUTE optimize")
+        folder = on_disk(lake.table().location())
+        lake.gateway.on("^POST .*remove-snapshot-ref", rename)
+        assert (lake.run(f"ALTER TABLE t {EXPIRE}"), holders(folder, "zoe@")) == ("complete", [])

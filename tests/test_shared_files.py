@@ -189,10 +189,11 @@ def test_an_importer_keeps_its_files_while_a_drop_that_is_denied_hides_it(lake):
     assert not missing(files)
 
 
-def test_a_drop_spares_the_folder_of_a_hive_table(tmp_path, iceberg_rest):
+@pytest.mark.parametrize("within", ["", "year=2030", "2030"])
+def test_a_drop_spares_the_folder_of_a_hive_table(tmp_path, iceberg_rest, within):
     package, folder = "org.apache.hadoop.hive.ql.io.parquet", tmp_path / "spark"
-    folder.mkdir()
-    pq.write_table(ONE, file := folder / "part-0.parquet")
+    (folder / within).mkdir(parents=True)
+    pq.write_table(ONE, file := folder / within / "part-0.parquet")
     descriptor = {
         "Location": f"file://{folder}-__PLACEHOLDER__",
         "InputFormat": f"{package}.MapredParquetInputFormat",
@@ -212,7 +213,7 @@ def test_a_drop_spares_the_folder_of_a_hive_table(tmp_path, iceberg_rest):
         glue.create_table(
             DatabaseName="db", TableInput={"Name": "h", "StorageDescriptor": descriptor, "Parameters": spark}
         )
-        create(lake, "t", location=f"file://{folder}").add_files([f"file://{file}"])
+        create(lake, "t", location=f"file://{file.parent}").add_files([f"file://{file}"])
         assert lake.run("DROP TABLE t") == "complete"
         lake.wait_until_tidy()
         assert file.exists()
@@ -450,3 +451,40 @@ def test_outdated_metadata_is_collected_unless_a_table_is_registered_from_it(tmp
         file, kept = on_disk(table.metadata_location), 3 + len(table.metadata.metadata_log)
         wait_until(lambda: len(list(file.parent.glob("*.metadata.json"))) <= kept, "the outdated files to go")
         assert file.exists() and lake.direct("TABLE twin") == [(1,)]
+
+
+def test_an_importer_is_found_in_a_deeply_nested_namespace(lake):
+    lake.direct("CREATE TABLE t AS SELECT 1 AS n")
+    levels = [(lake.schema, *"n" * depth) for depth in range(1, 10)]
+    for namespace in levels:
+        lake.other.create_namespace(namespace)
+    import_files(importer := lake.other.create_table((*levels[-1], "u"), ONE.schema), lake.table())
+    lake.direct("TRUNCATE TABLE t", f"ALTER TABLE t {EXPIRE}")
+    lake.other.drop_table(importer.name())
+    for namespace in reversed(levels):
+        lake.other.drop_namespace(namespace)
+    assert not missing(needed_files([importer]))
+
+
+@pytest.mark.parametrize("pattern", ["snap-*.avro", "*-m0.avro"])
+def test_an_importer_whose_manifests_are_away_stops_deletion(lake, tmp_path, pattern):
+    lake.direct("CREATE TABLE t AS SELECT 1 AS n")
+    import_files(importer := create(lake, "u"), lake.table())
+    files, [file] = needed_files([importer]), on_disk(importer.location()).rglob(pattern)
+    lake.direct("TRUNCATE TABLE t")
+    file.rename(tmp_path / "away")
+    ending = lake.run(f"ALTER TABLE t {EXPIRE}")
+    (tmp_path / "away").rename(file)
+    assert (ending, missing(files)) == ("CORRUPT_FILE", set())
+
+
+def test_a_table_in_a_folder_of_tables_keeps_what_it_has_imported_and_no_more(tmp_path, tables, iceberg_rest):
+    iceberg_rest.clear()
+    with lake_cluster(tmp_path / "cluster", iceberg_rest.url, more_catalogs=[f"files={tables}"]) as own:
+        lake = Lake(*own, iceberg_rest.pyiceberg())
+        create(lake, "t", location=f"file://{tables}/t").append(ONE)
+        import_files(importer := create(lake, "u", location=f"file://{tables}/u"), lake.table())
+        lake.other.drop_table(importer.name())
+        files, imported = needed_files([lake.table()]), needed_files([importer])
+        lake.direct("TRUNCATE TABLE t", f"ALTER TABLE t {EXPIRE}")
+        assert missing(files | imported) == {file for file in files if file.suffix == ".avro"}

@@ -32,8 +32,7 @@ use serde_json::value::RawValue;
 use xxhash_rust::xxh3::xxh3_128;
 
 pub use self::declaration::{Declaration, DeclaredColumn};
-use self::location::MetadataFiles;
-pub(crate) use self::location::{read_metadata, read_metadata_for_a_while, version as metadata_version};
+pub(crate) use self::location::{MetadataFiles, read_metadata, read_metadata_for_a_while, version as metadata_version};
 pub use self::snapshot::IcebergSnapshot;
 use crate::AsOf;
 use crate::off_thread::{off_thread, off_thread_for_a_while};

@@ -49,8 +49,8 @@ const OPTIONS: [&str; 10] = [
     "vended-credentials",
     "allow-unsafe-ddl",
 ];
-/// In case a server ignores which parent it was asked about.
-const MOST_LEVELS: usize = 8;
+/// In case a server makes up a child for every parent.
+const MOST_LEVELS: usize = 128;
 const LISTINGS_AT_ONCE: usize = 16;
 /// Joins the levels of a namespace within one segment of a path.
 const LEVEL_SEPARATOR: &str = "\u{1f}";
@@ -176,7 +176,12 @@ impl RestCatalog {
     /// Private ones too.
     async fn namespaces(&self, nested: bool) -> Result<Vec<Namespace>> {
         let (mut all, mut parents) = (self.client.list::<Namespace>(&["namespaces"], None).await?, 0);
-        for depth in (1..MOST_LEVELS).filter(|_| nested) {
+        let mut depth = 0;
+        while nested && parents < all.len() {
+            depth += 1;
+            if depth > MOST_LEVELS {
+                return Err(self.client.unavailable("its namespaces nest without end"));
+            }
             let names: Vec<_> = all[parents..].iter().map(|parent| parent.join(LEVEL_SEPARATOR)).collect();
             let lists = names.iter().map(|parent| self.client.list::<Namespace>(&["namespaces"], Some(parent)));
             let children = stream::iter(Vec::from_iter(lists)).buffered(LISTINGS_AT_ONCE).try_concat().await?;

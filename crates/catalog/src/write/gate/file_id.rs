@@ -37,6 +37,12 @@ impl FileId {
         folders.iter().any(|folder| self.is_in(folder))
     }
 
+    /// Whether it lies within `folder`, but not in a folder of that whose name is like `year=2030`.
+    pub fn is_outside_partitions_of(&self, folder: &Self) -> bool {
+        let way = self.0.strip_prefix(&folder.0).and_then(|rest| rest.strip_prefix('/'));
+        way.and_then(|way| way.split('/').next()).is_some_and(|first| !first.contains('='))
+    }
+
     pub fn hash(&self) -> u64 {
         xxh3_64(self.0.as_bytes())
     }

@@ -32,7 +32,7 @@ use holdfast_tables::error::Result;
 pub(crate) use self::file_id::FileId;
 pub(crate) use self::garbage::{Garbage, Purge};
 pub(crate) use self::neighbours::Neighbours;
-use self::neighbours::{Claim, unchecked};
+use self::neighbours::{Claim, Doubt, unchecked};
 use self::reachable::{Reachable, named_by_metadata};
 pub(crate) use self::reachable::{despite_expiry, lists_of};
 use super::{Files, Intent, manifests};
@@ -224,6 +224,10 @@ impl<'a> Survey<'a> {
     /// Fails for a table that cannot be read, unless its last change came before this table's history and before all its files.
     async fn settle_doubts(&self) -> Result<()> {
         let doubts = self.claims.iter().filter_map(|claim| Some((claim, claim.doubt.as_ref()?)));
+        // What is missing from this table's own folders is gone, as after an expiry that knew nothing of a twin.
+        let is_gone =
+            |it: &Doubt| !it.missing.is_empty() && it.missing.iter().all(|it| it.is_in_any(&self.reachable.folders));
+        let doubts = doubts.filter(|(_, doubt)| !is_gone(doubt));
         let is_related = |claim: &Claim| !claim.folders.is_empty() || !claim.files.is_empty();
         let Some((claim, doubt)) = doubts.max_by_key(|(claim, it)| (is_related(claim), it.written_ms)) else {
             return Ok(());
@@ -289,12 +293,20 @@ impl<'a> Survey<'a> {
             let is_its_own = |folder: &&FileId| claim.uuid.is_none() || !self.reachable.folders.contains(folder);
             of_others.extend(claim.folders.iter().filter(is_its_own).cloned());
         }
+        // A Hive table whose location is a whole bucket must not keep what Iceberg's writers have put anywhere in it.
+        let own = &self.reachable.folders;
+        let (of_others, around): (Vec<_>, Vec<_>) = of_others.into_iter().partition(|it| it.is_in_any(own));
+        let of_writers = ["data", "metadata"].map(|name| FileId::parse(&format!("{}/{name}", self.subject.location())));
+        let is_of_hive = |file: &FileId, folder| {
+            file.is_in(folder) && !(file.is_in_any(&of_writers) && of_writers[0].is_outside_partitions_of(folder))
+        };
         let mut garbage = Vec::new();
         for file in candidates {
             let id = FileId::of(&file);
             let is_needed = !self.allows_deletion()
                 || self.reachable.contains(&id)
                 || id.is_in_any(&of_others)
+                || around.iter().any(|folder| is_of_hive(&id, folder))
                 || self.in_use.writes.iter().any(|write| file.path.as_ref().contains(&write.intent.token))
                 || self.folders.iter().all(|own| file.below(own).is_none());
             garbage.extend((!is_needed).then_some(file));

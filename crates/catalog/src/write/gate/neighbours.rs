@@ -9,6 +9,7 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use holdfast_commit::is_private;
 use holdfast_protocol::{ErrorCode, QueryError};
+use holdfast_store::Address;
 use holdfast_tables::error::Result;
 use holdfast_tables::storage::Storage;
 use iceberg::spec::ManifestFile;
@@ -18,7 +19,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::reachable::{Reachable, is_missing, named_by_metadata, read_lists, read_manifests};
 use super::{FileId, folders_of, times_of};
 use crate::TableName;
-use crate::iceberg::{IcebergTable, TableMetadata};
+use crate::iceberg::{IcebergTable, MetadataFiles, TableMetadata};
 use crate::metastore::{Definition, Listed, Metastore};
 use crate::write::Files;
 
@@ -46,7 +47,7 @@ pub struct Claim {
     pub table: TableName,
     /// `None` for a Hive table, which has whatever lies in its folder.
     pub uuid: Option<String>,
-    /// Those of its own folders that lie there.
+    /// Those of its own folders that lie there, and that of a Hive table which lies around them.
     pub folders: Vec<FileId>,
     /// Hashes of the [`FileId`]s that it leads to there.
     pub(super) files: HashSet<u64>,
@@ -57,6 +58,16 @@ pub struct Claim {
 pub(super) struct Doubt {
     pub written_ms: i64,
     pub cause: QueryError,
+    /// The files that it lacks, if that is all that is wrong.
+    pub missing: Vec<FileId>,
+}
+
+impl Doubt {
+    /// The files may come back: their disk may not be mounted here, or a restore may be under way.
+    fn of_missing(paths: &[String], written_ms: i64) -> Option<Self> {
+        let cause = QueryError::new(ErrorCode::CorruptFile, format!("{} is missing", paths.first()?));
+        Some(Self { written_ms, cause, missing: paths.iter().map(|path| FileId::parse(path)).collect() })
+    }
 }
 
 impl Claim {
@@ -72,9 +83,7 @@ fn is_hidden(name: &TableName) -> bool {
 }
 
 impl Neighbours {
-    /// It leaves out folders of tables. Those name no files, and only show whatever lies in them.
-    pub fn new(mut catalogs: BTreeMap<String, Arc<dyn Metastore>>, storage: Storage) -> Self {
-        catalogs.retain(|_, metastore| metastore.is_server() || metastore.writable().is_some());
+    pub fn new(catalogs: BTreeMap<String, Arc<dyn Metastore>>, storage: Storage) -> Self {
         Self { catalogs, storage, unshared: Vec::new(), self_contained: Cache::new(MOST_REMEMBERED) }
     }
 
@@ -112,15 +121,16 @@ impl Neighbours {
             let look = |name: TableName| async move { (self.claim_of(metastore, &name, known).await, name) };
             let mut looks = stream::iter(names).map(look).buffer_unordered(TABLES_AT_ONCE).boxed();
             while let Some((claim, name)) = looks.next().await {
-                if is_hidden(&name) && !matches!(claim, Ok(Some(Claim { doubt: None, .. }))) {
+                if is_hidden(&name) && !matches!(claim, Ok(Some(_))) {
                     // It may have been put back.
                     has_moved |= hidden_and_gone.insert(name);
                     continue;
                 }
-                let Some(claim) = claim.map_err(|error| unchecked(&name.to_string(), error))? else {
+                let Some(mut claim) = claim.map_err(|error| unchecked(&name.to_string(), error))? else {
                     (vanished, has_moved) = (Some(name), true);
                     continue;
                 };
+                claim.doubt.take_if(|_| is_hidden(&name));
                 if let Some(uuid) = &claim.uuid {
                     let its_names = names_by_uuid.entry(uuid.clone()).or_default();
                     has_moved |= its_names.insert(name.clone()) && its_names.len() > 1;
@@ -156,13 +166,23 @@ impl Neighbours {
         Ok(names)
     }
 
-    /// `None` if no table has that name any more. Files count as missing once the same version has lacked them twice.
+    /// `None` if no table has that name any more. A version that lacks files may just have been expired, so the table is loaded again.
     async fn claim_of(&self, metastore: &dyn Metastore, name: &TableName, known: &Reachable) -> Result<Option<Claim>> {
         let mut claim =
             Claim { table: name.clone(), uuid: None, folders: Vec::new(), files: HashSet::new(), doubt: None };
         let mut last_version = None;
         for _ in 0..MOST_LOADS {
-            let is_settled = match metastore.load_listed(&name.schema, &name.table).await? {
+            let mut listed = metastore.load_listed(&name.schema, &name.table).await?;
+            let is_a_folder = matches!(listed, Listed::Table(Definition::Folder(_)));
+            if let Listed::Table(Definition::Folder(folder)) = &listed {
+                match self.iceberg_table_in(folder, known).await {
+                    Ok(Some(pointer)) => listed = Listed::Table(Definition::Iceberg(pointer)),
+                    Err(error) if is_outage(&error) => return Err(error),
+                    _ => {}
+                }
+            }
+            claim.doubt = None;
+            let is_settled = match listed {
                 Listed::Gone => return Ok(None),
                 Listed::Table(Definition::Iceberg(pointer)) => {
                     let last_version = last_version.replace(pointer.metadata_location.clone());
@@ -175,17 +195,35 @@ impl Neighbours {
                 Listed::Table(Definition::Folder(_)) | Listed::OutOfScope => true,
             };
             if is_settled {
-                claim.folders.retain(|folder| folder.is_in_any(&known.folders));
+                // Anything may lie in a folder, and no statement can drop it. What cannot be read there is no table.
+                claim.doubt.take_if(|it| is_a_folder && !is_outage(&it.cause));
+                let is_around =
+                    |folder: &FileId| claim.uuid.is_none() && known.folders.iter().any(|it| it.is_in(folder));
+                claim.folders.retain(|folder| folder.is_in_any(&known.folders) || is_around(folder));
                 return Ok(Some(claim));
             }
         }
         Err(QueryError::new(ErrorCode::CatalogUnavailable, "it keeps changing, and each version lacks some files"))
     }
 
+    /// `None` also if the folder only shows the table that was asked about, or is a copy, whose paths stand for its own files.
+    async fn iceberg_table_in(&self, folder: &Address, known: &Reachable) -> Result<Option<IcebergTable>> {
+        let id = FileId::of(folder);
+        if known.folders.contains(&id) {
+            return Ok(None);
+        }
+        let children = self.storage.all_children(folder).await?;
+        let Some(files) = MetadataFiles::list(&self.storage, folder, &children).await? else { return Ok(None) };
+        let pointer = IcebergTable { metadata_location: files.current().to_string(), metadata: None, grant: None };
+        let (table, _charge) = pointer.read_for_a_while(&self.storage).await?;
+        Ok((FileId::parse(table.location()) == id).then_some(pointer))
+    }
+
     /// Adds to `claim` what the table leads to. Returns false if some of its metadata is missing.
     async fn follow(&self, pointer: &IcebergTable, known: &Reachable, claim: &mut Claim) -> Result<bool> {
         let read = pointer.read_for_a_while(&self.storage).await;
         if is_missing(&read) {
+            claim.doubt = Doubt::of_missing(std::slice::from_ref(&pointer.metadata_location), i64::MAX);
             return Ok(false);
         }
         let files = Files { storage: &self.storage, grant: pointer.grant.as_ref() };
@@ -193,22 +231,29 @@ impl Neighbours {
             Ok(read) => read,
             Err(cause) => {
                 let written_at = files.written_at(&pointer.metadata_location).await.map_err(|_| cause.clone())?;
-                claim.doubt = Some(Doubt { written_ms: written_at.timestamp_millis(), cause });
+                claim.doubt = Some(Doubt { written_ms: written_at.timestamp_millis(), cause, missing: Vec::new() });
                 return Ok(true);
             }
         };
         claim.uuid = Some(table.uuid().to_owned());
         claim.folders = folders_of(table.location(), Some(&table)).iter().map(|it| FileId::parse(it)).collect();
-        let mut walk = Walk { self_contained: &self.self_contained, files, known, claim, is_whole: true };
+        let mut walk = Walk { self_contained: &self.self_contained, files, known, claim, missing: Vec::new() };
         let named = named_by_metadata(&table).chain([pointer.metadata_location.as_str()]);
         named.for_each(|path| _ = walk.visit(&FileId::parse(path)));
-        if !known.is_of_metadata
-            && let Err(cause) = walk.follow_lists(&table).await
-        {
-            walk.claim.doubt = Some(Doubt { written_ms: times_of(&table).fold(i64::MIN, i64::max), cause });
+        if known.is_of_metadata {
+            return Ok(true);
         }
-        Ok(walk.is_whole)
+        let written_ms = times_of(&table).fold(i64::MIN, i64::max);
+        walk.claim.doubt = match walk.follow_snapshots(&table).await {
+            Ok(missing) => Doubt::of_missing(&missing, written_ms),
+            Err(cause) => Some(Doubt { written_ms, cause, missing: Vec::new() }),
+        };
+        Ok(walk.missing.is_empty())
     }
+}
+
+fn is_outage(error: &QueryError) -> bool {
+    error.code == ErrorCode::StoreUnavailable
 }
 
 /// One pass over a table's lists and manifests.
@@ -217,7 +262,7 @@ struct Walk<'a> {
     files: Files<'a>,
     known: &'a Reachable,
     claim: &'a mut Claim,
-    is_whole: bool,
+    missing: Vec<String>,
 }
 
 impl Walk<'_> {
@@ -241,18 +286,32 @@ impl Walk<'_> {
         !overlap && self.self_contained.get(&self.key(path, snapshot_id)).is_some()
     }
 
-    fn unless_missing<T>(&mut self, read: Result<T>) -> Result<Option<T>> {
-        self.is_whole &= !is_missing(&read);
+    fn unless_missing<T>(&mut self, path: &str, read: Result<T>) -> Result<Option<T>> {
+        self.missing.extend(is_missing(&read).then(|| path.to_owned()));
         if is_missing(&read) { Ok(None) } else { read.map(Some) }
     }
 
-    async fn follow_lists(&mut self, table: &TableMetadata) -> Result<()> {
-        let mut ids: HashMap<_, _> = table.snapshots().map(|it| (it.manifest_list.clone(), it.snapshot_id)).collect();
+    /// Returns what the current snapshot, the tags and the branches lack. Earlier snapshots often lose their files for good.
+    async fn follow_snapshots(&mut self, table: &TableMetadata) -> Result<Vec<String>> {
+        let heads: HashSet<_> =
+            table.references().map(|it| it.1.snapshot_id).chain(table.current_snapshot_id()).collect();
+        let lists = table.snapshots().map(|it| (it.manifest_list.clone(), it.snapshot_id));
+        let ((of_heads, earlier), mut verdicts) = (lists.partition(|(_, id)| heads.contains(id)), HashMap::new());
+        self.follow_lists(of_heads, &mut verdicts).await?;
+        let missing = self.missing.clone();
+        self.follow_lists(earlier, &mut verdicts).await.map(|()| missing)
+    }
+
+    async fn follow_lists(
+        &mut self,
+        mut ids: HashMap<String, i64>,
+        verdicts: &mut HashMap<String, bool>,
+    ) -> Result<()> {
         ids.retain(|path, id| !self.known.has_followed(path) && !self.leads_elsewhere(path, *id));
-        let (mut lists, mut verdicts) = (read_lists(self.files, ids.keys().cloned().collect()), HashMap::new());
+        let mut lists = read_lists(self.files, ids.keys().cloned().collect());
         while let Some((path, read)) = lists.next().await {
-            if let Some(manifests) = self.unless_missing(read)?
-                && self.follow_manifests(manifests, &mut verdicts).await?
+            if let Some(manifests) = self.unless_missing(&path, read)?
+                && self.follow_manifests(manifests, verdicts).await?
             {
                 self.self_contained.insert(self.key(&path, ids[&path]), ());
             }
@@ -276,7 +335,7 @@ impl Walk<'_> {
         }
         let mut reads = read_manifests(self.files, unread);
         while let Some((listed, read)) = reads.next().await {
-            let named = self.unless_missing(read)?;
+            let named = self.unless_missing(&listed.manifest_path, read)?;
             let mut is_contained = self.visit(&FileId::parse(&listed.manifest_path)) && named.is_some();
             for file in named.iter().flatten().filter(|file| file.is_live) {
                 is_contained &= self.visit(&file.id);

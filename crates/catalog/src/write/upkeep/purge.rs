@@ -4,6 +4,7 @@
 //! those before their lists, so the next try can finish the work of one that was cut short.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_tables::error::Result;
@@ -19,6 +20,8 @@ use crate::write::{Base, Commit, Intent, Operation, Settled, TableWrite, Unsettl
 
 /// Of commits that give lost references back. Each may lose a race with another writer.
 const MOST_RESTORATIONS: usize = 8;
+/// For a table that has lost its name since the commit.
+const LONGEST_SEARCH: Duration = Duration::from_secs(20);
 
 impl Catalog {
     pub(super) async fn expire_and_purge(
@@ -47,10 +50,14 @@ impl Catalog {
         let purge = async {
             commit.files.clone().map(|_| despite_expiry(|| self.purge_expired(&sparing, write, expiry)))?.await
         };
-        match purge.await {
+        let purged = match purge.await {
+            Err(error) if error.code == ErrorCode::TableNotFound => {
+                self.check_went_with_table(commit, write, expiry).await
+            }
+            purged => purged,
+        };
+        match purged {
             Ok(files) => tracing::info!(target = %intent, files, "the files of expired snapshots were deleted"),
-            // What becomes of a dropped table's files is for its drop to decide.
-            Err(error) if error.code == ErrorCode::TableNotFound => {}
             Err(error) if will_pass(&error) && !commit.is_overdue => return Err(Unsettled::InDoubt(error)),
             // The snapshots are gone, and only this code says of a statement that it failed and yet may have changed something.
             Err(error) => {
@@ -62,6 +69,26 @@ impl Catalog {
             }
         }
         Ok(settled)
+    }
+
+    /// For a table that is not found. It may have been dropped, or be under a name that cannot be loaded just now.
+    async fn check_went_with_table(&self, commit: &Commit<'_>, write: &TableWrite, expiry: &Expiry) -> Result<usize> {
+        let (intent, files) = (commit.intent, write.files(&self.readers.storage));
+        // What becomes of a dropped table's files is for its drop to decide.
+        if let Whereabouts::Nowhere = self.writable(&intent.catalog)?.whereabouts(intent, write, files.storage).await? {
+            return Ok(0);
+        }
+        for candidate in &expiry.candidates {
+            if files.storage.is_file(&files.address(&candidate.manifest_list)?).await? {
+                let code = if commit.lasted < LONGEST_SEARCH {
+                    ErrorCode::CatalogUnavailable
+                } else {
+                    ErrorCode::TableNotFound
+                };
+                return Err(QueryError::new(code, "the table is no longer found in its catalog"));
+            }
+        }
+        Ok(0)
     }
 
     /// Looks for what would stop the purge, while the statement can still fail without having changed anything.
