@@ -13,6 +13,11 @@ from harness.system.files import matches
 TABLES_OF_QUERIES = {"live", "log", "owner", "ended", "ack", "history", "user-history", "audit"}
 
 
+def set_ledgers_clock(cluster: Cluster, minutes: int) -> None:
+    """For a ledger in a folder, while no coordinator runs. A number is the offset of its file's last byte."""
+    (cluster.folder / "ledger/cluster/time").write_bytes(bytes(minutes * 60 + 1))
+
+
 def wait_until_archived(cluster: Cluster, etcd: Etcd | None = None) -> None:
     def tables() -> set[str]:
         keys = etcd.list_keys(cluster.ledger) if etcd else matches(cluster.folder / "ledger", "*/*")
@@ -122,7 +127,9 @@ def test_the_archive_waits_for_a_paused_coordinator_of_an_earlier_release_and_th
         wait_until(lambda at=before: last_round.exists() and last_round.stat().st_mtime_ns != at, "another round")
     assert not (ledger / "cluster/purged").exists()
 
-    paused.kill()
+    cluster.coordinators[0].kill()
+    set_ledgers_clock(cluster, minutes=120)
+    cluster.add_coordinator()
     wait_until_archived(cluster)
     assert int(earlier_sequence.read_text()) == 2**64 - 1
     assert (ledger / "cluster/purged").exists()

@@ -1,7 +1,6 @@
 """An upgrade beside coordinators of 0.2, which know no archive. Files in the ledger's folder play their part."""
 
 import shutil
-import time
 from pathlib import Path
 
 import pytest
@@ -38,14 +37,13 @@ def test_the_archive_waits_for_one_that_may_be_alive(trace, new_cluster, tables)
     else:
         plant_heartbeat(cluster, other := new_cluster(tables).start(1, 0))
         other.coordinators[0].kill()
-    started = time.time()
+        # It has been silent for half an hour.
+        plant(cluster.folder / "ledger/cluster/time", bytes(1800))
 
     cluster.add_coordinator()
     wait_for_rounds(cluster, 3)
 
-    # However slow the machine is, a closed port counts only after 30 s.
-    begun = cluster.folder / "ledger/cluster/purged"
-    assert not begun.exists() or (trace != "none" and begun.stat().st_mtime > started + 30)
+    assert not (cluster.folder / "ledger/cluster/purged").exists()
 
 
 def test_a_statement_gets_its_row_though_an_earlier_release_has_the_duty_to_audit(new_cluster, tables):

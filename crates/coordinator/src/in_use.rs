@@ -107,7 +107,7 @@ impl<'a> LiveQueries<'a> {
     }
 
     async fn await_peer(&self, peer: &Member, deletion: &Deletion, wait: Duration) {
-        if tokio::time::timeout(wait, self.membership.await_submissions(peer, deletion)).await.is_err() {
+        if tokio::time::timeout(wait, self.membership.await_submissions(self.ledger, peer, deletion)).await.is_err() {
             self.being_planned.unreached.0.insert(peer.id, Instant::now());
         }
     }

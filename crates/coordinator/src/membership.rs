@@ -12,6 +12,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::ready;
 use futures::stream::FuturesUnordered;
+use holdfast_ledger::Ledger;
 use holdfast_protocol::{ENGINE_VERSION, Heartbeat, NodeId, QueryId, codec};
 use holdfast_retry::{SilentPeers, Unanswered};
 use holdfast_scheduler::owner::NodeState;
@@ -146,39 +147,40 @@ impl Membership {
         }
     }
 
-    /// Returns once a peer has finished its submissions or told them of the deletion, or has exited. It is asked whatever its
+    /// Returns once a peer has finished its submissions or told them of the deletion, or has had them vetoed. It is asked whatever its
     /// state and version, since one that is draining, or cut off for a while, can still accept a query that it has planned.
-    pub async fn await_submissions(&self, peer: &Member, deletion: &impl Serialize) {
+    pub async fn await_submissions(&self, ledger: &Ledger, peer: &Member, deletion: &impl Serialize) {
         let url = |call| format!("{}{}", peer.url, path_in(peer.engine_version, call));
         let ask = async || match peer.engine_version == ENGINE_VERSION {
             true => post::<()>(&self.client, url(calls::AWAIT_SUBMISSIONS_BEFORE), peer.id, deletion).await,
             false => post::<()>(&self.client, url(calls::AWAIT_SUBMISSIONS), peer.id, &()).await,
         };
-        while peer.id != self.me.id
-            && ask().await.is_none()
-            // A firewall can refuse a connection too, so the heartbeat must have stopped as well.
-            && (self.has_a_pulse(peer.id) || !self.has_exited(peer.id, &peer.url).await)
-        {
+        while peer.id != self.me.id && ask().await.is_none() && !self.veto_if_gone(ledger, peer.id, &peer.url).await {
             tokio::time::sleep(PROBE_EVERY).await;
         }
     }
 
-    /// True unless the peer says that it will not accept the query, or has exited.
-    pub async fn may_accept(&self, peer: &Heartbeat, query: &QueryId) -> bool {
+    /// True unless the peer says that it will not accept the query, or has had it vetoed.
+    pub async fn may_accept(&self, ledger: &Ledger, peer: &Heartbeat, query: &QueryId) -> bool {
         let asking = post(&self.client, peer.url.clone() + &path(calls::MAY_ACCEPT), peer.id, query);
         let has_a_pulse = self.has_a_pulse(peer.id);
         match tokio::time::timeout(if has_a_pulse { WAIT_FOR_BUSY_PEER } else { BRIEFLY }, asking).await {
             Ok(Some(answer)) => answer,
-            // A firewall can refuse a connection too, so the heartbeat must have stopped as well.
-            _ => has_a_pulse || !self.has_exited(peer.id, &peer.url).await,
+            _ => !self.veto_if_gone(ledger, peer.id, &peer.url).await,
         }
+    }
+
+    /// Vetoes the submissions of a node that seems to have exited. True if it can accept none of them any more.
+    async fn veto_if_gone(&self, ledger: &Ledger, node: NodeId, url: &str) -> bool {
+        !self.has_a_pulse(node) && self.has_exited(node, url).await && ledger.veto_submissions(node).await.is_ok()
     }
 
     fn has_a_pulse(&self, node: NodeId) -> bool {
         self.members.borrow().iter().any(|member| member.id == node && member.has_a_pulse)
     }
 
-    /// Whether the node's port is closed or belongs to another node. Silence proves nothing.
+    /// Whether the node's port is closed or belongs to another node. A firewall can refuse a connection too, so whoever
+    /// acts on this must fence the node in the ledger: by a claim, or by a veto.
     pub async fn has_exited(&self, node: NodeId, url: &str) -> bool {
         #[derive(serde::Deserialize)]
         struct Health {
@@ -256,9 +258,12 @@ async fn a_closed_port_is_no_exit_while_the_heartbeat_moves() {
     let client = reqwest::Client::builder().no_proxy().build().unwrap();
     let membership = Membership::new(member(1, NodeState::Active, true), client);
     let peer = member(2, NodeState::Gone, true);
+    let (folder, store) = (tempfile::tempdir().unwrap(), Arc::new(object_store::memory::InMemory::new()));
+    let ledger = Ledger::open(&format!("file://{}", folder.path().display()), store).unwrap();
+    ledger.pair(&holdfast_store::Address::parse("s3://bucket").unwrap()).await.unwrap();
     membership.replace([peer.clone()].into_iter());
-    assert!(tokio::time::timeout(BRIEFLY, membership.await_submissions(&peer, &())).await.is_err());
+    assert!(tokio::time::timeout(BRIEFLY, membership.await_submissions(&ledger, &peer, &())).await.is_err());
 
     membership.replace([member(2, NodeState::Gone, false)].into_iter());
-    membership.await_submissions(&peer, &()).await;
+    membership.await_submissions(&ledger, &peer, &()).await;
 }

@@ -18,7 +18,7 @@ const LARGEST_STEP: Duration = Duration::from_millis(50);
 /// A larger lag comes of a suspended machine, and is made up at once.
 const LEAP_FROM: Duration = Duration::from_secs(5);
 /// How far a coordinator may take the clock beyond the last time that it has seen in the ledger.
-const LEASE: Duration = Duration::from_secs(2);
+pub(crate) const LEASE: Duration = Duration::from_secs(2);
 
 /// Clones share their reading. Until the ledger has been reached, it stands at the earliest time there is.
 #[derive(Clone, Default)]
@@ -89,7 +89,7 @@ impl Clock {
 
     /// The latest that the time can be. It dates what happens now.
     pub fn now_us(&self) -> i64 {
-        micros(self.read(Count::latest))
+        micros(self.read(|count, at| count.latest(at).max(count.seen)))
     }
 
     /// The earliest that the time can be. It is what this node may pass on.
@@ -134,6 +134,14 @@ mod tests {
 
     const HOUR: Duration = Duration::from_secs(3600);
     const MINUTE: Duration = Duration::from_secs(60);
+
+    #[test]
+    fn nothing_is_dated_before_a_time_that_was_seen_in_the_ledger() {
+        let (clock, later) = (Clock::default(), ORIGIN + Duration::from_secs(4));
+        clock.observe(Instant::now(), ORIGIN);
+        clock.observe(Instant::now(), later);
+        assert!(clock.now_us() >= micros(later));
+    }
 
     #[test]
     fn it_catches_up_gently_or_at_once_and_never_goes_back() {

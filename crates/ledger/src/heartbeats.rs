@@ -63,7 +63,7 @@ impl Ledger {
 
     /// If the node is alive after all, its next heartbeat puts it back.
     pub async fn remove_heartbeat(&self, node: NodeId) -> Result<(), LedgerError> {
-        self.kv.write(vec![Write::Delete(keys::heartbeat(node))]).await
+        self.kv.write(vec![Write::Delete(keys::heartbeat(node)), Write::DeletePrefix(keys::vetoes(node))]).await
     }
 }
 

@@ -25,6 +25,7 @@ pub const ACK: &str = "ack/";
 pub const MANIFEST: &str = "manifest/";
 pub const HEARTBEAT: &str = "heartbeat/";
 pub const SILENT: &str = "silent/";
+pub const VETO: &str = "veto/";
 pub const ID: &str = "cluster/id";
 pub const PAIRING: &str = "cluster/pairing";
 pub const IDENTITY: &str = "cluster/identity";
@@ -120,6 +121,14 @@ pub fn swept(duty: &str) -> String {
 
 pub fn heartbeat(node: NodeId) -> String {
     format!("{HEARTBEAT}{node}")
+}
+
+pub fn vetoes(node: NodeId) -> String {
+    format!("{VETO}{node}.")
+}
+
+pub fn veto(node: NodeId, period: u64) -> String {
+    format!("{}{period}", vetoes(node))
 }
 
 /// The id that follows `prefix` in a key.

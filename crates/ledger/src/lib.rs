@@ -22,6 +22,7 @@
 //! | `cluster/purged` | The latest manifest whose queries may have lost their keys here. | for ever |
 //! | `cluster/expired` | The time by which a query must have ended to have expired. | for ever |
 //! | `heartbeat/<node>` | A coordinator's sign of life. | until a peer removes it |
+//! | `veto/<node>.<period>` | Nothing. That coordinator may accept no query which it began to plan in this period. | as long as its heartbeat |
 //! | `silent/<node>` | The last heartbeat of a coordinator of an earlier release that may yet wake. | until the archive begins |
 //! | `cluster/id`, `cluster/pairing` | The ledger's name, and the marker of its store. | for ever |
 //! | `cluster/sequence`, `cluster/time` | What shows that the ledger has not gone back in time. | for ever |
@@ -65,6 +66,7 @@ mod stored;
 mod sweeps;
 mod timeline;
 mod verdicts;
+mod vetoes;
 mod warehouses;
 mod witness;
 

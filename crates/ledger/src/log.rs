@@ -13,6 +13,7 @@ use crate::format::Format;
 use crate::kv::{Create, Created, Pair, Read, Write};
 use crate::retire::Remains;
 use crate::stored::{Lifetime, Stored, Unpacked};
+use crate::vetoes::veto_for;
 use crate::{Ledger, LedgerError, format, keys};
 
 /// A thousand queued queries of this size fill a sixteenth of etcd's default quota.
@@ -93,6 +94,7 @@ impl Ledger {
             // Retiring frees every position again. Without the fence, a zombie could take one and believe it.
             fence: Some(keys::ended(query)),
             condition: None,
+            veto: veto_for(record),
             then: takes_ownership.then(|| owner_hint(query, record.writer)).into_iter().collect(),
         };
         let bytes = create.value.len() as u64;
@@ -124,6 +126,7 @@ impl Ledger {
             value: values[0].clone(),
             fence: Some(keys::ended(query)),
             condition: None,
+            veto: veto_for(&records[0]),
             then: later.chain([owner_hint(query, records[0].writer)]).collect(),
         };
         match self.create_unless_archived(query, create).await? {

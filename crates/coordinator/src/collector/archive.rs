@@ -1,6 +1,5 @@
 //! The duties that move ended queries to the archive, and let them expire there.
 
-use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,7 +19,6 @@ use crate::service::QueryService;
 /// machine that was taken away is silent for ever, and meanwhile the ledger grows and nothing expires.
 const WAIT_FOR_SILENT: Duration = Duration::from_secs(3600);
 const REMEMBER_SILENT_AFTER: Duration = Duration::from_secs(10);
-const BELIEVE_CLOSED_PORT_AFTER: Duration = Duration::from_secs(30);
 
 impl Collector {
     pub(super) async fn archive(self: &Arc<Self>) -> Result<(), LedgerError> {
@@ -42,7 +40,7 @@ impl Collector {
     }
 
     /// One that has drained has removed its heartbeat. Any other counts as present until it has been silent for
-    /// [`WAIT_FOR_SILENT`], or is seen to have exited.
+    /// [`WAIT_FOR_SILENT`]. A closed port proves nothing, and no veto binds an earlier release.
     async fn earlier_releases_have_gone(&self) -> Result<bool, LedgerError> {
         let ledger = &self.service.ledger;
         self.note_unwatched_time().await?;
@@ -54,7 +52,7 @@ impl Collector {
             }
         }
         for peer in ledger.silent_coordinators().await? {
-            have_gone = have_gone && (self.has_been_silent(&peer, WAIT_FOR_SILENT) || self.has_exited(&peer).await);
+            have_gone &= self.has_been_silent(&peer, WAIT_FOR_SILENT);
         }
         Ok(have_gone)
     }
@@ -87,13 +85,6 @@ impl Collector {
         last.ledger_time_us <= self.service.ledger.clock().us_before(time)
     }
 
-    /// Between machines a firewall refuses connections too, so a closed port counts only on this one.
-    async fn has_exited(&self, last: &Heartbeat) -> bool {
-        is_on_this_machine(&last.url)
-            && self.has_been_silent(last, BELIEVE_CLOSED_PORT_AFTER)
-            && self.service.membership.has_exited(last.id, &last.url).await
-    }
-
     /// Until the archive has begun this is left to the earlier releases, which would not see the mark.
     pub(super) async fn expire(&self) -> Result<(), LedgerError> {
         let ledger = &self.service.ledger;
@@ -124,10 +115,4 @@ impl Collector {
         let objects: Vec<_> = self.store.list(Some(&Path::from_iter([root, query.as_str()]))).try_collect().await?;
         if objects.is_empty() { Ok(()) } else { self.sweep_folder(root, &query, objects).await }
     }
-}
-
-fn is_on_this_machine(url: &str) -> bool {
-    let url = reqwest::Url::parse(url).ok();
-    let host = url.as_ref().and_then(|url| url.host_str()).unwrap_or_default().trim_matches(['[', ']']);
-    host == "localhost" || host.parse::<IpAddr>().is_ok_and(|address| address.is_loopback())
 }

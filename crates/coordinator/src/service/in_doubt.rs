@@ -115,7 +115,8 @@ impl QueryService {
         };
         let heartbeats = self.ledger.last_heartbeats().await?;
         let peers = heartbeats.iter().filter(|peer| peer.id != self.id);
-        let answers: FuturesUnordered<_> = peers.map(|peer| self.membership.may_accept(peer, &request.query)).collect();
+        let answers: FuturesUnordered<_> =
+            peers.map(|peer| self.membership.may_accept(&self.ledger, peer, &request.query)).collect();
         let may_be_accepted =
             self.in_doubt.unanswered.contains_key(&request.query) || answers.any(std::future::ready).await;
         // A peer that has just accepted it has no doubt any more.

@@ -8,6 +8,7 @@ use holdfast_net::{ErrorBody, User};
 use holdfast_protocol::{
     Class, Column, Lane, NodeId, Profile, QueryError, QueryId, QueryLog, QueryState, QueryStats, Wait, Waits,
 };
+use holdfast_sql::statement::session::may_write;
 use serde::{Deserialize, Serialize};
 
 use super::{QueryService, conceal};
@@ -104,7 +105,9 @@ impl Status {
             pages: log.published_pages(),
             acknowledged,
             error: log.error().as_ref().map(ErrorBody::from),
-            writes: log.acceptance.change.is_some(),
+            // A write that ended before it was planned has neither a change nor columns.
+            writes: log.acceptance.change.is_some()
+                || (log.acceptance.columns.is_empty() && may_write(&log.acceptance.sql)),
             committing: log.is_committing(),
             stats: Stats {
                 tasks,

@@ -123,7 +123,7 @@ impl Kv for Model {
     }
 
     /// Like a folder, it puts the key first and checks afterwards.
-    async fn create(&self, Create { key, value, fence, condition, then }: Create) -> Result<Created, LedgerError> {
+    async fn create(&self, Create { key, value, fence, condition, then, .. }: Create) -> Result<Created, LedgerError> {
         self.stall().await?;
         let is_new = !self.pairs.lock().contains_key(&key);
         let holds_value = *self.pairs.lock().entry(key.clone()).or_insert(value.clone()) == value;

@@ -163,6 +163,9 @@ impl Folder {
 
     fn create_fenced(&self, create: Create) -> io::Result<Created> {
         let path = self.root.join(&create.key);
+        if create.veto.is_some_and(|veto| self.root.join(veto).exists()) && !path.exists() {
+            return Err(io::Error::other(super::VETOED));
+        }
         let holds_value =
             self.link(&path, &create.value)? || self.get(create.key)?.is_some_and(|pair| pair.value == create.value);
         // Only a check that comes after the link counts, because a process can freeze between any two calls.

@@ -80,6 +80,8 @@ pub struct Create {
     pub fence: Option<String>,
     /// Is checked after the fence. If it fails on a back end that is not [atomic](Kv::is_atomic), the key may stay.
     pub condition: Option<Condition>,
+    /// The call fails if this key exists and `key` does not. A back end that is not atomic checks that only beforehand.
+    pub veto: Option<String>,
     /// Have been made, once or more, by the time that the answer is `Yes`.
     pub then: Vec<Write>,
 }
@@ -124,6 +126,9 @@ pub const MAX_WRITES: usize = 120;
 
 /// Why a write has failed its [guard](Kv::guard_writes).
 const REPLACED: &str = "it has been replaced or adopted since this node started";
+
+/// Why a creation has failed its [veto](Create::veto).
+const VETOED: &str = "a peer has taken this coordinator to have exited; send the request again";
 
 #[async_trait]
 pub trait Kv: Send + Sync {

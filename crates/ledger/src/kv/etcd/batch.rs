@@ -8,8 +8,8 @@
 //! Reads are not nested, because etcd takes any nested transaction for a write and puts it through its log.
 //!
 //! etcd evaluates all nested conditions before it applies any write. Two joined calls that each create one key would
-//! both succeed. So writing calls are joined only if they have no key in common. The one exception is the mark
-//! `cluster/purged`, which all acceptances compare. They count as made before a call that raises it.
+//! both succeed. So writing calls are joined only if they have no key in common. The exceptions are the mark
+//! `cluster/purged` and the vetoes, which all acceptances compare. They count as made before a call that writes those.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -21,7 +21,7 @@ use tokio::sync::oneshot;
 
 use super::wire::{Compare, Op, PutRequest, TxnRequest, TxnResponse};
 use crate::LedgerError;
-use crate::keys::PURGED;
+use crate::keys::{PURGED, VETO};
 use crate::kv::{MAX_WRITES, REPLACED};
 
 /// A third of the largest request that etcd takes by default.
@@ -72,7 +72,8 @@ impl Call {
 fn add_keys(request: &TxnRequest, ranges: &mut Vec<Range<Bytes>>) {
     let one = |key: &Bytes| key.clone()..Bytes::from([&key[..], &[0]].concat());
     let some = |key: &Bytes, end: &Bytes| if end.is_empty() { one(key) } else { key.clone()..end.clone() };
-    let is_shared = |key: &Bytes| key.ends_with(PURGED.as_bytes());
+    let is_veto = |key: &Bytes| key.split_inclusive(|byte| *byte == b'/').nth_back(1) == Some(VETO.as_bytes());
+    let is_shared = |key: &Bytes| key.ends_with(PURGED.as_bytes()) || is_veto(key);
     ranges.extend(request.compare.iter().filter(|compare| !is_shared(&compare.key)).map(|compare| one(&compare.key)));
     for op in request.operations() {
         match op {

@@ -172,8 +172,8 @@ impl Kv for Etcd {
     }
 
     async fn create(&self, create: Create) -> Result<Created, LedgerError> {
-        let Create { key, value, fence, condition, then } = create;
-        let obstacles = || std::iter::once(&key).chain(&fence);
+        let Create { key, value, fence, condition, veto, then } = create;
+        let obstacles = || std::iter::once(&key).chain(&fence).chain(&veto);
         let writes = std::iter::once(Write::Put(key.clone(), value.clone())).chain(then);
         let mut request = TxnRequest {
             compare: obstacles().map(|key| Compare::absent(self.key(key))).collect(),
@@ -189,8 +189,10 @@ impl Kv for Etcd {
         let mut answers = reply.responses.into_iter().map(|response| self.pairs(response));
         let mut next = || answers.next().unwrap_or_default();
         let (found, is_fenced) = (next(), fence.is_some() && !next().is_empty());
+        let is_vetoed = veto.is_some() && !next().is_empty();
         Ok(match condition {
             _ if is_fenced => Created::No,
+            _ if is_vetoed && found.is_empty() => return Err(LedgerError::Unavailable(super::VETOED.into())),
             Some(condition) if found.is_empty() || !condition.holds(&next()) => Created::Unmet,
             _ if found == [Pair { key, value }] => Created::Yes,
             _ => Created::No,

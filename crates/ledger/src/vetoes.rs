@@ -1,0 +1,49 @@
+//! Keeps a coordinator that is taken to have exited from accepting the queries that it had under way.
+//!
+//! A closed port and a heartbeat that stands still do not prove an exit: a firewall can cause both. So a peer that is about
+//! to rely on the exit first vetoes that node's submissions. If the node is alive after all, its clients get 503, and
+//! their next tries are planned anew.
+//!
+//! etcd cannot compare a key that may be absent with a time. So a veto is one key for each short period, and an acceptance
+//! is conditional on the absence of the key for the period in which its planning began.
+
+use std::time::Duration;
+
+use holdfast_protocol::{Entry, NodeId, Record};
+
+use crate::kv::{Read, Write};
+use crate::{Ledger, LedgerError, clock, keys};
+
+const PERIOD: Duration = Duration::from_secs(4);
+/// A veto covers the submissions that began up to this long before it.
+const REACH: Duration = Duration::from_secs(60);
+
+fn period_at(time: Duration) -> u64 {
+    time.as_secs() / PERIOD.as_secs()
+}
+
+fn time_of(ledger_time_us: i64) -> Duration {
+    Duration::from_micros(ledger_time_us.max(0) as u64)
+}
+
+/// The key that would veto this record, if it is an acceptance.
+pub(crate) fn veto_for(record: &Record) -> Option<String> {
+    let Some(Entry::Accepted(acceptance)) = record.entries.first() else { return None };
+    Some(keys::veto(record.writer, period_at(time_of(acceptance.context.ledger_time_us))))
+}
+
+impl Ledger {
+    /// Once this succeeds, the node accepts none of the queries that it has under way. The veto goes with its heartbeat, so
+    /// none is written for a node that has no heartbeat: that one has drained, or has been silent for a minute.
+    pub async fn veto_submissions(&self, node: NodeId) -> Result<(), LedgerError> {
+        let now = time_of(self.clock.now_us());
+        // The node's clock may be a little ahead of this one.
+        let periods = period_at(now.saturating_sub(REACH))..=period_at(now + clock::LEASE);
+        let reads = [keys::heartbeat(node), keys::veto(node, *periods.end())].map(Read::Has);
+        let [heartbeat, vetoed] = self.kv.read_each(reads).await?;
+        if heartbeat.is_empty() || !vetoed.is_empty() {
+            return Ok(());
+        }
+        self.kv.write(periods.map(|period| Write::Hint(keys::veto(node, period), "".into())).collect()).await
+    }
+}
