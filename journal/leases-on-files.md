@@ -24,7 +24,8 @@ The first thought was that any owner in the query's log is this cluster's own. T
 Only the owner that *ended* the write is certain to send nothing more. So lists are named for the owner that writes them, and the log no longer keeps the preparer.
 A warehouse's receipt, or the write's snapshot in the table, shuts out every cluster, and ends all leases at once.
 
-A cluster without a clone therefore waits only if a write is taken over while it commits, and then fails without a receipt. Its files, and through REST a new table's private name, stay for an hour.
+A cluster without a clone therefore waits only if a write is taken over while it commits, and then fails without a receipt. Its files, and through REST a new table's private name, stay for an hour. On a table that exists
+they also stay until `main` has moved, since the catalog would take a late commit until then.
 
 ## What else it took
 - An empty holding was the receipt of a `CREATE`. Once another history may purge it, it is none: the original would say `complete` of a table that does not exist. So the table is
@@ -37,7 +38,7 @@ A cluster without a clone therefore waits only if a write is taken over while it
 Less code was expected, and that was wrong again. The guess went, but the wait, the check of private names and the collection after a restore are new.
 
 ## What it rests on
-- A request does not arrive more than half an hour after it was sent, or after its sender last looked at the clock. This matters only if a clone has also given that write up.
+- A request that creates a table does not arrive more than half an hour after it was sent, or after its sender last looked at the clock. This matters only if a clone has also given that write up.
 - The two clusters have different coordinators. A clone of a machine's *memory* has the same ones.
 - Both see the same catalog. A copy of the catalog's own database, over the same files, defeats any engine's collector.
 - Storage takes an empty file. While it does not, a failed write's files stay.

@@ -197,3 +197,21 @@ def test_a_declared_restore_collects_what_no_table_names_once_the_original_has_h
         wait_until(lambda: not matches(copy.folder, "ledger/verdict/w.*"), "the write to be collected")
         assert not loser.exists()
         assert len(scene.query(copy.client(), "TABLE t")) == (4 if is_made else 1)
+
+
+@pytest.mark.parametrize("is_overtaken", [False, True])
+def test_a_lease_lasts_for_as_long_as_the_table_would_take_the_commit(is_overtaken, iceberg_rest, tmp_path):
+    with Gateway(iceberg_rest.url) as gateway:
+        scene = Backup(tmp_path, gateway.url, "insert")
+        folder, name = iceberg_rest.warehouse / scene.schema, (scene.schema, "t")
+        (note,) = matches(tmp_path, "backup/store/writes/w/*")
+        with scene.cluster("real") as real, held_up(real, 1, gateway, REST_COMMIT) as late:
+            age(matches(folder, "**/snap-*.avro"), hours=2)
+            if is_overtaken:
+                table = iceberg_rest.pyiceberg().load_table(name)
+                table.append(table.scan().to_arrow())
+            with scene.restored(workers=0, may_defer=not is_overtaken) as clone:
+                wait_until(lambda: clone.status("w")["stats"]["takeovers"], "the takeover")
+                assert clone.cancel("w")["state"] == "cancelled"
+            has_files = bool(matches(folder, f"**/{note.name}/s*.parquet"))
+            assert (late.forward().status, has_files) == ((409, False) if is_overtaken else (200, True))

@@ -6,7 +6,8 @@
 //! **A manifest list is a lease on its write's files and private names. Nothing is deleted while one is held.**
 //!
 //! A lease ends [`LEASE`] after its list was written, by the storage's clock, and no commit is sent after half that
-//! time. It ends sooner if the coordinator that holds it has itself ended the write. An earlier owner's does not, because
+//! time. But a request can be held up for any time, so on a table that exists the lease also lasts until `main` has moved.
+//! It ends sooner if the coordinator that holds it has itself ended the write. An earlier owner's does not, because
 //! an owner that one ledger has given up may be alive in the other cluster.
 //!
 //! Taking a lease and deleting exclude each other as in Dekker's algorithm. Each side writes first and looks second:
@@ -19,6 +20,7 @@
 use std::time::{Instant, SystemTime};
 
 use bytes::Bytes;
+use chrono::{DateTime, Utc};
 use holdfast_commit::LEASE;
 use holdfast_protocol::{ErrorCode, NodeId, QueryError};
 use holdfast_tables::error::Result;
@@ -27,7 +29,7 @@ use itertools::Itertools;
 use object_store::path::Path;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::{Files, TableWrite, manifests};
+use super::{Base, Files, TableWrite, manifests};
 use crate::iceberg::TableMetadata;
 
 const MARKER: &str = "_collecting-";
@@ -115,7 +117,23 @@ impl TableWrite {
         files.put(&probe, Bytes::new()).await?;
         let now = files.written_at(&probe).await;
         files.remove(&probe).await;
-        Ok(if now? < latest + LEASE { Leases::Held } else { Leases::Expired })
+        let is_held = now? < latest + LEASE || self.could_still_apply(files, table, latest).await?;
+        Ok(if is_held { Leases::Held } else { Leases::Expired })
+    }
+
+    /// Whether the table would take a commit that was made ready at this time, however late it came. Each is conditional
+    /// on the snapshot that `main` was at.
+    async fn could_still_apply(
+        &self,
+        files: Files<'_>,
+        table: &TableMetadata,
+        ready_at: DateTime<Utc>,
+    ) -> Result<bool> {
+        match table.current_snapshot() {
+            _ if matches!(self.base, Base::New(_)) => Ok(false),
+            Some(current) => Ok(files.written_at(&current.manifest_list).await? <= ready_at),
+            None => Ok(true),
+        }
     }
 }
 
