@@ -1,8 +1,8 @@
-"""Starts and stops coordinators again and again under load, on etcd and S3. Then it backs the cluster up, and restores it.
+"""Starts and stops many coordinators under load, on etcd and S3. Then it backs the cluster up, and restores it.
 
     python -m harness.many_starts FOLDER [--starts N]
 
-It exits with 0 if no coordinator was refused, and every accepted query has its right answer before and after the restore.
+It exits with 0 if no coordinator was refused, and every query has its right answer before and after the restore.
 """
 
 import argparse

@@ -10,15 +10,16 @@ answered 404 or 201 for used ids, for some milliseconds.
 
 **Cause.** The archive began after a minute's silence. An earlier release looks at the verdict twice a second, and not before it acts.
 
-**Fix.** In part. A silent coordinator of an earlier release is remembered in `silent/`, and waited for until its port is closed or an hour has passed. And the archive begins by
+**Fix.** In part. A silent coordinator of an earlier release is remembered in `silent/`, and waited for for an hour. And the archive begins by
 putting the highest number in the store's `cluster/sequence`, which `30fea0d4` reads before each commit.
 
 **Cost.** If an old coordinator's machine vanishes during an upgrade, nothing is archived or expires for an hour. To wait for ever would fill the ledger.
 
-No transaction can fence an earlier release, so the fix has bounds. One that wakes after over an hour, or whose peers had forgotten it before the first new coordinator started, still has its half
+No full fix is possible. The only condition of an acceptance by 0.2 is that the id has no key in the ledger. So to fence one that may wake at any time, the ledger would have to keep a key for every id, which is
+what the archive is there to end. One that wakes after over an hour, or whose peers had forgotten it before the first new coordinator started, still has its half
 second for reads, and can overwrite their pages. It commits only if it is `6e38e5b`, if the store takes over 3 s to give the number, or if it was paused while writing the number.
 
 **Workaround.** During an upgrade, kill every old coordinator that is paused or cut off.
 
-**Test.** None for what is open, which takes a build of 0.2, a pause of an hour and a race within half a second. For what is fixed:
+**Test.** `tests/known_issues/test_cluster.py::test_an_id_stays_taken_for_a_coordinator_of_an_earlier_release_that_is_paused_for_hours` shows that the key goes. It runs no build of 0.2. For what is fixed:
 `tests/faults/test_archive.py::test_the_archive_waits_for_a_paused_coordinator_of_an_earlier_release_and_then_stops_its_commits`

@@ -7,7 +7,9 @@ Kind: outcome. State: open.
 
 **Cause.** A copy is known by its location, and this one has the same. Both clusters carry on the write, and each decides in its own ledger.
 
-**Fix.** A clone at the same location [cannot be told from its original](../adopt.md). Not tried: to record each cancel in the catalog, which both share. A cancel would then wait for the catalog.
+**Fix.** None keeps the other promises. A clone at the same location [cannot be told from its original](../adopt.md), and the original sees nothing of it. So both must act as a cluster without a clone does.
+They share only the catalog and its storage, and can agree only if each records its ending there before it tells a client. Every cancel, time limit and failure of a write would then wait for the catalog,
+though a write must end while that is down. To record only the cancels of writes that a coordinator has inherited would mend this test, but not its mirror image, in which the original cancels and the clone commits.
 
 **Workaround.** Run `holdfast adopt` in a clone before it starts.
 

@@ -10,8 +10,10 @@ Conversely, a `CREATE TABLE` that had failed since is reported as complete if it
 
 **Cause.** The ledger, the store and the catalog all look as they would if the cluster had merely been restarted before the statement's commit.
 
-**Fix.** None is known but to end with `COMMIT_UNKNOWN` every such statement that meets a restart of all coordinators, which breaks the promise that a query outlives them. Version 1 alone could be mended, by
-recording the metadata file at planning and reading the metadata log back to it. `holdfast adopt` avoids all of it, and a warehouse has a record of each statement.
+**Fix.** None is possible for names. Take two histories: in one all coordinators are killed before the commit, and in the other the statement is made and undone, and the backup restored. The ledger, the store and the
+catalog's names are the same in both, and in the first the statement must be made (B1). Only a mark in the catalog that outlives the undoing could part them. REST has no place for one: a table's or a schema's
+properties go with it, and no request changes a name and sets another object's property at once. Version 1 alone could be mended, by
+recording the metadata file at planning and reading the metadata log back to it. That is not built. `holdfast adopt` avoids all of it, and a warehouse has a record of each statement.
 
 **Workaround.** Run `holdfast adopt` after every restore.
 

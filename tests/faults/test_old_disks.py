@@ -1,4 +1,4 @@
-"""`holdfast check-disk` keeps an old disk from electing a leader of etcd, and lets any majority of sound disks start."""
+"""`holdfast check-disk` keeps an old disk from electing a leader, and lets any majority of sound disks start."""
 
 import shutil
 from collections.abc import Iterator

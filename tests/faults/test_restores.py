@@ -1,5 +1,6 @@
 """A restore keeps all that its backup has, and takes nothing from what happened after the backup."""
 
+import functools
 import os
 import shutil
 import time
@@ -12,7 +13,7 @@ from harness.services.gateway import Answer, Gateway
 from harness.services.s3 import s3_env
 from harness.system.wire import answers
 from harness.workloads.lake import ALWAYS
-from tests.faults.test_archive import wait_until_archived
+from tests.faults.test_archive import set_ledgers_clock, wait_until_archived
 from tests.faults.test_mistakes import kill_all, restore
 
 PARTS = ("ledger", "store")
@@ -182,3 +183,69 @@ def test_adopting_again_finds_what_reached_the_store_after_the_first_time(new_cl
     (tmp_path / "late").rename(cluster.folder / "store/archive")
 
     assert cluster.adopt().start(1, 0).client().result("early").rows == [(6,)]
+
+
+WRITES = {
+    "CREATE TABLE t AS SELECT 1 AS n": 1,
+    "TRUNCATE TABLE t": 0,
+    "CREATE OR REPLACE TABLE t AS SELECT 2 AS n": 1,
+    "DELETE FROM t WHERE n = 13": 0,
+    "INSERT INTO t VALUES 3, 4": 2,
+    "ALTER TABLE t EXECUTE optimize": 3,
+    "UPDATE t SET n = n + 10": 3,
+    "MERGE INTO t USING (VALUES 5) v(n) ON false WHEN NOT MATCHED THEN INSERT VALUES (v.n)": 1,
+}
+
+
+@pytest.mark.parametrize("kind", ["warehouse", "rest"])
+def test_a_write_that_the_backup_lacks_is_not_made_again_under_its_id(kind, new_cluster, tmp_path, request):
+    url = request.getfixturevalue("iceberg_rest").url if kind == "rest" else f"warehouse:{tmp_path}/warehouse"
+    cluster = new_cluster(None, coordinator={"catalog": f"lake={url}"}).start(1, 1)
+    query = functools.partial(cluster.client().query, catalog="lake", schema="repeats")
+    query("CREATE SCHEMA repeats")
+    stop_and_back_up(cluster, tmp_path / "backup")
+
+    def send_all() -> list[tuple]:
+        cluster.start(1, 1)
+        assert {sql: query(sql, id=f"w{n}").rows[0][0] for n, sql in enumerate(WRITES)} == WRITES
+        assert query("SELECT n FROM t ORDER BY n").rows == [(5,), (12,), (13,), (14,)]
+        return query('SELECT snapshot_id FROM "t$snapshots" ORDER BY 1').rows
+
+    snapshots = send_all()
+    kill_all(cluster)
+    restore_and_adopt(cluster, tmp_path / "backup")
+    assert send_all() == snapshots
+
+
+def test_a_write_is_no_repeat_with_other_sql_on_another_ledger_or_once_its_id_is_free(new_cluster, tmp_path):
+    settings = {"catalog": f"w=warehouse:{tmp_path}/warehouse", "retention_seconds": 60, "tombstone_days": 1}
+    cluster, other = (new_cluster(None, coordinator=settings) for _ in range(2))
+    cluster.start(1, 1).client().query("CREATE TABLE w.default.t (n int)")
+    stop_and_back_up(cluster, backup := tmp_path / "backup")
+
+    def insert(into: Cluster, value: int) -> list[int]:
+        client = into.start(1, 1).client()
+        client.query(f"INSERT INTO w.default.t VALUES {value}", id="load")
+        rows = client.query("SELECT n FROM w.default.t ORDER BY n").rows
+        kill_all(into)
+        return [n for (n,) in rows]
+
+    assert insert(cluster, 1) == [1]
+    assert insert(other, 1) == [1, 1]
+    restore_and_adopt(cluster, backup)
+    assert insert(cluster, 2) == [1, 1, 2]
+    restore_and_adopt(cluster, backup)
+    set_ledgers_clock(cluster, minutes=25 * 60)
+    assert insert(cluster, 1) == [1, 1, 1, 2]
+
+
+def test_adopt_finds_the_queries_that_the_store_lacked_the_first_time(new_cluster, tables, tmp_path):
+    cluster = new_cluster(tables, coordinator={"sweep_seconds": 1}).start(1, 1)
+    cluster.client().query("SELECT 6", id="old")
+    wait_until_archived(cluster)
+    kill_all(cluster)
+    (archive := cluster.folder / "store/archive").rename(tmp_path / "late")
+    cluster.adopt()
+    shutil.copytree(tmp_path / "late", archive, dirs_exist_ok=True)
+
+    assert cluster.adopt().start(1, 0).client().result("old").rows == [(6,)]

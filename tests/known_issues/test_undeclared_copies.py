@@ -1,18 +1,19 @@
 """Restores and clones that a cluster cannot see, and what its guards against them cost a cluster that has none."""
 
 import shutil
+import time
+from email.utils import formatdate
 from pathlib import Path
 
 import pytest
 
 from harness import Client, Cluster, wait_until
 from harness.known_issues import outcome, scene
-from harness.services.gateway import Answer, Gateway
-from harness.system.files import matches
+from harness.services.gateway import Answer, Gateway, Request
+from harness.services.s3 import s3_env
 from harness.workloads.lake import ALWAYS, Lake, lake_cluster
-from tests.faults.test_clones import age
 from tests.faults.test_rest_commits import PUBLISH, kill_owner_at, replace_owner
-from tests.faults.test_restored_writes import KEPT, REST_COMMIT, Backup, held_up
+from tests.faults.test_restored_writes import KEPT, Backup, held_up
 
 CREATE, INSERT = "CREATE TABLE w.default.t AS SELECT 1 AS n", "INSERT INTO w.default.t VALUES 2"
 READ = "SELECT n FROM w.default.t ORDER BY n"
@@ -72,18 +73,24 @@ def test_a_ledger_that_went_back_with_its_store_denies_no_accepted_query(tmp_pat
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-commit-outlasts-its-lease.md")
-def test_a_commit_that_arrives_after_its_lease_names_no_file_that_a_clone_has_deleted(iceberg_rest, tmp_path):
-    with scene(), Gateway(iceberg_rest.url) as gateway:
-        made = Backup(tmp_path, gateway.url, "insert")
-        with made.cluster("real") as real, held_up(real, 1, gateway, REST_COMMIT) as late:
-            # A lease runs from the time of its manifest list.
-            age(matches(iceberg_rest.warehouse / made.schema, "**/snap-*.avro"), hours=2)
-            with made.restored(workers=0) as clone:
-                take_over_and_cancel(clone)
-            late.forward()
-            table = iceberg_rest.pyiceberg().load_table((made.schema, "t"))
-            files = [Path(task.file.file_path.removeprefix("file:")) for task in table.scan().plan_files()]
-    assert [file for file in files if not file.exists()] == []
+def test_a_new_table_that_arrives_after_its_lease_names_no_file_that_a_clone_has_deleted(s3, tmp_path):
+    def two_hours_on(request: Request) -> Answer:
+        answer = request.forward()
+        later = formatdate(time.time() + 7200, usegmt=True)
+        answer.headers = [(name, later if name == "Last-Modified" else value) for name, value in answer.headers]
+        return answer
+
+    with scene(), Gateway(s3.endpoint) as gateway:
+        made = Backup(tmp_path, f"warehouse:{s3.new_url()}", "create", s3_env(gateway.url))
+        with made.cluster("real") as real:
+            with held_up(real, 1, gateway, r"^PUT [^ ]*/_catalog/\d") as late:
+                gateway.on(r"^HEAD \S*/_clock", two_hours_on, ALWAYS)
+                with made.restored(workers=0, may_defer=True) as clone:
+                    take_over_and_cancel(clone)
+                late.forward()
+            assert real.client().wait_ended("w")["state"] == "complete"
+            rows = outcome(real.client(), "TABLE t", catalog="lake", schema=made.schema)
+    assert rows != "SNAPSHOT_GONE"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-clone-gives-another-outcome.md")
@@ -100,20 +107,21 @@ def test_a_write_that_a_clone_has_cancelled_is_not_made_by_the_original(tmp_path
     assert state != "cancelled" or rows == [("first",)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-backup-forgets-an-id.md")
-def test_an_insert_that_a_backup_lacks_is_not_made_again_under_its_id(tmp_path):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-forgotten-drop-is-made-again.md")
+def test_a_drop_that_a_backup_lacks_is_not_made_again_under_its_id(tmp_path):
     with scene():
         with on_warehouse(tmp_path / "real") as cluster:
             cluster.start(1, 1).client().query(CREATE)
         shutil.copytree(tmp_path / "real", tmp_path / "backup")
         with on_warehouse(tmp_path / "real") as cluster:
-            cluster.start(1, 1).client().query(INSERT, id="w")
+            cluster.start(1, 1).client().query(drop := "DROP TABLE w.default.t", id="w")
+            cluster.client().query(CREATE)
         with on_warehouse(tmp_path / "backup").adopt() as cluster:
             client = cluster.start(1, 1).client()
-            assert outcome(client, READ) == [(1,), (2,)]
-            outcome(client, INSERT, id="w")
-            rows = client.query(READ).rows
-    assert rows == [(1,), (2,)]
+            assert outcome(client, READ) == [(1,)]
+            outcome(client, drop, id="w")
+            rows = outcome(client, READ)
+    assert rows == [(1,)]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-cancel-after-a-restart.md")

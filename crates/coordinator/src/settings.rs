@@ -224,6 +224,11 @@ pub struct Settings {
 }
 
 impl Settings {
+    /// For how long after a query's end its id cannot be used again.
+    pub(crate) fn id_lifetime(&self) -> Duration {
+        Duration::from_secs(self.retention_seconds.saturating_add(u64::from(self.tombstone_days) * 86_400))
+    }
+
     pub fn catalog_urls(&self) -> Vec<CatalogUrl> {
         let named = self.added_catalog.iter().chain(&self.catalog).cloned();
         self.tables.iter().map(|url| CatalogUrl::of_tables(url)).chain(named).collect()

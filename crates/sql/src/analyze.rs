@@ -240,7 +240,7 @@ async fn analyze_write(
             answer(&request, bound.map_err(|error| error.render(&request.sql))?, &pinned, &context, capacity)
         };
         let analyzed = match (&write.action, &plan.layout) {
-            (WriteAction::ChangeRows(changes), _) => {
+            (WriteAction::ChangeRows(changes), _) if plan.intent.changes_anything() => {
                 let bound = bind_row_changes(changes, &request.query, &mut plan, &pinned, &context);
                 let (bound, finder) = bound.map_err(|error| error.render(&request.sql))?;
                 let as_bound = bound.plans.clone();
@@ -297,7 +297,9 @@ async fn choose_files(
     context: &Context,
     memory: &Memory,
 ) -> Result<(Plan, Option<CompactionSource>), QueryError> {
-    if !request.write.as_ref().is_some_and(|it| matches!(&it.action, WriteAction::Execute(it) if it.reads_rows())) {
+    if !plan.intent.changes_anything()
+        || !request.write.as_ref().is_some_and(|it| matches!(&it.action, WriteAction::Execute(it) if it.reads_rows()))
+    {
         return Ok((plan, None));
     }
     let read = memory.run(|| {

@@ -28,4 +28,4 @@ pub use pin::is_own;
 pub use plan::{SharedPlan, SharedScanExec};
 pub use plan_key::PlanKey;
 pub use statement::Mode;
-pub use tables::{CatalogEntry, Definer, MemoryTables, Policy, RuleExpression, Tables, WriteTarget};
+pub use tables::{CatalogEntry, Definer, MemoryTables, Policy, RuleExpression, Tables, WriteTarget, catalog_to_write};

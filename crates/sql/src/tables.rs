@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use datafusion::catalog::TableProvider;
-use holdfast_catalog::{Catalogs, Lineage, Plan, Request, Selection, TableName, View};
+use holdfast_catalog::{Catalog, Catalogs, Lineage, Plan, Request, Selection, TableName, View};
 use holdfast_protocol::{ErrorCode, QueryError};
 
 use crate::statement::guards::Guards;
@@ -186,13 +186,18 @@ impl Tables for Catalogs {
     }
 
     async fn plan_write(&self, name: &TableName, request: Request) -> Result<Plan, QueryError> {
-        self.get(&name.catalog).ok_or_else(|| read_only(name))?.plan_write(name, request).await
+        catalog_to_write(self, name)?.plan_write(name, request, None).await
     }
 
     async fn pin(&self, name: &TableName, selection: &Selection) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {
         let Some(catalog) = self.get(&name.catalog) else { return Ok(None) };
         catalog.pin(&name.schema, &name.table, selection).await
     }
+}
+
+/// The catalog that a write to this name goes to.
+pub fn catalog_to_write<'a>(catalogs: &'a Catalogs, name: &TableName) -> Result<&'a Catalog, QueryError> {
+    catalogs.get(&name.catalog).ok_or_else(|| read_only(name))
 }
 
 fn read_only(name: &TableName) -> QueryError {

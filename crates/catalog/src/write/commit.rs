@@ -14,7 +14,7 @@ use holdfast_tables::error::Result;
 use tokio::sync::Mutex;
 
 use super::gate::{InUse, Queries};
-use super::summary::CHANGED_ROWS;
+use super::summary::changed_rows;
 use super::{Intent, Operation, Relation, Whereabouts};
 use crate::Catalog;
 
@@ -173,8 +173,6 @@ impl Catalog {
                 _ => return Ok(None),
             },
         };
-        Ok(table
-            .snapshot_by_id(intent.snapshot_id())
-            .and_then(|it| it.count(CHANGED_ROWS).or(it.count("added-records"))))
+        Ok(table.snapshot_by_id(intent.snapshot_id()).and_then(|it| changed_rows(it)))
     }
 }

@@ -46,11 +46,17 @@ pub struct Intent {
     /// Whether every try logs a request without a condition before sending it. A stored intent may lack this.
     #[serde(default)]
     pub(crate) logs_requests: bool,
+    /// That of its request, for the summary of its snapshot. A stored intent may lack this.
+    #[serde(default)]
+    pub(crate) fingerprint: Option<String>,
+    /// If the same request has been made before, its count. Nothing is then left to do.
+    #[serde(default)]
+    pub earlier_count: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Operation {
-    /// `IF EXISTS` or `IF NOT EXISTS` left nothing to do.
+    /// `IF EXISTS`, `IF NOT EXISTS` or an earlier run of the same request left nothing to do.
     Nothing,
     CreateSchema,
     DropSchema,

@@ -9,6 +9,7 @@ use holdfast_tables::storage::parse_address;
 use iceberg::spec::FormatVersion;
 
 use super::definition::{invalid, schema};
+use super::fingerprint::Fingerprint;
 use super::intent::Replacement;
 use super::layout::Rows;
 use super::rows::RowChange;
@@ -98,7 +99,12 @@ impl Request {
 
 impl Catalog {
     /// For a request about a schema, the table's name is empty.
-    pub async fn plan_write(&self, name: &TableName, mut request: Request) -> Result<Plan> {
+    pub async fn plan_write(
+        &self,
+        name: &TableName,
+        mut request: Request,
+        fingerprint: Option<&Fingerprint>,
+    ) -> Result<Plan> {
         let metastore = self.writable(&name.catalog)?;
         let (found, position) = tokio::join!(self.look_up(metastore, name), metastore.position());
         let ((schema, table, found), (position, previous)) = (found?, position?);
@@ -120,7 +126,15 @@ impl Catalog {
             is_lenient: request.is_lenient(),
             uses_private_names: true,
             logs_requests: true,
+            fingerprint: fingerprint.map(Fingerprint::for_summary),
+            earlier_count: match (fingerprint, &found) {
+                (Some(fingerprint), Some(Relation::Table(table))) => fingerprint.earlier_count(table),
+                _ => None,
+            },
         };
+        if intent.earlier_count.is_some() {
+            return Ok(Plan { intent, layout: None });
+        }
         let changes_rows = matches!(request, Request::ChangeRows { .. });
         let cascades = matches!(request, Request::DropSchema { cascades: true, .. });
         let mut planner = Planner { metastore, plan: Plan { intent, layout: None }, metadata_folder: None };

@@ -14,6 +14,11 @@ use crate::iceberg::{ManifestList, Snapshot};
 pub const CHANGED_ROWS: &str = "holdfast.changed-rows";
 pub const QUERY_ID: &str = "holdfast.query-id";
 
+/// The count of the statement that has added the snapshot.
+pub fn changed_rows(snapshot: &Snapshot) -> Option<u64> {
+    snapshot.count(CHANGED_ROWS).or(snapshot.count("added-records"))
+}
+
 /// Each total, with the word that Iceberg has for taking from it.
 const TOTALS: [(&str, &str); 4] = [
     ("records", "deleted"),

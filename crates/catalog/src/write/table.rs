@@ -14,6 +14,7 @@ use iceberg::spec::{FormatVersion, MAIN_BRANCH, ManifestFile, PartitionSpec};
 use itertools::Itertools;
 
 use super::alter::ALTERED;
+use super::fingerprint::FINGERPRINT;
 use super::gate::FileId;
 use super::lease::{Lease, list_stem};
 use super::merging::{Merger, Merging};
@@ -207,13 +208,15 @@ impl<'a> TableCommitter<'a> {
             own.push(manifest.manifest_path.clone());
         }
         self.named_by.insert(manifest_list.clone(), own);
+        let mut summary = summary.finish(self.commit.query, parent, listed);
+        summary.extend(self.commit.intent.fingerprint.clone().map(|it| (FINGERPRINT.to_owned(), it)));
         Snapshot {
             snapshot_id: self.snapshot_id(),
             parent_snapshot_id: parent.map(|parent| parent.snapshot_id),
             sequence_number,
             timestamp_ms: 0,
             manifest_list,
-            summary: summary.finish(self.commit.query, parent, listed),
+            summary,
             schema_id: Some(table.current_schema_id()),
             first_row_id: row_id,
             added_rows: row_id.map(|first| manifest_list::number_rows(listed, first)),

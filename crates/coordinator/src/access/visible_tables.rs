@@ -6,11 +6,13 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use datafusion::catalog::TableProvider;
-use holdfast_catalog::{Alias, Catalogs, Lineage, Location, Plan, Procedure, Request, Selection, TableName, View};
+use holdfast_catalog::{
+    Alias, Catalogs, Fingerprint, Lineage, Location, Plan, Procedure, Request, Selection, TableName, View,
+};
 use holdfast_net::User;
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_sql::statement::guards::Guards;
-use holdfast_sql::{CatalogEntry, Definer, Policy, Tables, WriteTarget, is_own};
+use holdfast_sql::{CatalogEntry, Definer, Policy, Tables, WriteTarget, catalog_to_write, is_own};
 use parking_lot::Mutex;
 
 use super::bindings::{Bindings, Occasion, Past};
@@ -29,6 +31,7 @@ pub struct VisibleTables<'a> {
     rights: Rights,
     seat: Option<&'a Seat>,
     guards: Option<Guards<'a>>,
+    fingerprint: Option<&'a Fingerprint>,
     /// On which the tables that it pins are bound.
     occasion: Occasion,
     /// Of the tables that the statement has pinned or writes, with whoever's rights: the others that have the same files.
@@ -55,6 +58,7 @@ impl<'a> VisibleTables<'a> {
             rules,
             seat: None,
             guards: None,
+            fingerprint: None,
             occasion: Occasion::Use,
             aliases: Arc::default(),
             sightings: Arc::default(),
@@ -69,6 +73,10 @@ impl<'a> VisibleTables<'a> {
     /// Binds each table that it pins, whether or not a rule restricts that.
     pub(super) fn read_by_rule(self) -> Self {
         Self { occasion: Occasion::ReadByRule, ..self }
+    }
+
+    pub fn for_request(self, fingerprint: Option<&'a Fingerprint>) -> Self {
+        Self { fingerprint, ..self }
     }
 
     pub fn guarded_by(self, guards: Guards<'a>) -> Result<Self, QueryError> {
@@ -252,7 +260,7 @@ impl Tables for VisibleTables<'_> {
             }
             _ => {}
         }
-        catalogs.plan_write(name, request).await
+        catalog_to_write(catalogs, name)?.plan_write(name, request, self.fingerprint).await
     }
 
     async fn pin(&self, name: &TableName, selection: &Selection) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {

@@ -247,7 +247,7 @@ impl Commits {
         let withdrawn = is_certain && verdict != Verdict::Applied;
         let rows = match (verdict, &commit.files) {
             (Verdict::Refused(error), _) => return Ok((Err(error), withdrawn)),
-            (Verdict::Skipped, _) => Some(0),
+            (Verdict::Skipped, _) => Some(intent.earlier_count.unwrap_or(0)),
             (Verdict::Applied, Ok(files)) => Some(files.iter().map(WrittenFile::changed_rows).sum()),
             (Verdict::Applied, Err(error)) => match self.memory.run_repeatable(|| catalog.rows_added(&intent)).await {
                 Ok(Some(rows)) => Some(rows),

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use holdfast_catalog::Fingerprint;
 use holdfast_functions::Locale;
 use holdfast_net::User;
 use holdfast_net::clock::wall_us;
@@ -13,6 +14,8 @@ use holdfast_protocol::{
 };
 use holdfast_shuffle::Page;
 use holdfast_sql::statement::guards::Guards;
+use holdfast_sql::statement::session::may_write;
+use sha2::{Digest, Sha256};
 
 use super::admission::SHARE_IS_FULL;
 use super::{QueryService, Request, Submission};
@@ -93,6 +96,8 @@ impl QueryService {
         fleet: Fleet,
     ) -> Result<Planned, QueryError> {
         let tables = VisibleTables::new(self, &user).planned_at(seat).guarded_by(Guards(&limits))?;
+        let fingerprint = may_write(&sql).then(|| self.fingerprint(&query, &sql, &context)).transpose()?;
+        let tables = tables.for_request(fingerprint.as_ref());
         let locale = Locale(language.unwrap_or_default());
         let pinned = holdfast_sql::pin_statement(&sql, &tables, &context, locale).await?;
         let reuse_scope = context.reuse_scope.as_ref().and_then(|_| self.settings.reuse_scope(&user, &pinned.access()));
@@ -126,6 +131,20 @@ impl QueryService {
         let log = Arc::new(QueryLog::new(query, &record).expect("the record starts with an acceptance"));
         let room = self.live_memory.admit(&user.name, Size::of(&log, &planned.forecasts))?;
         Ok(Planned { record, log, forecasts: planned.forecasts, room, result_key: planned.result_key, new_plan })
+    }
+
+    /// Tables keep it, so the way that it is made must never change. The pairing is the same in a restored ledger.
+    fn fingerprint(&self, query: &QueryId, sql: &str, context: &QueryContext) -> Result<Fingerprint, QueryError> {
+        let QueryContext { user, catalog, schema, time_zone, .. } = context;
+        let mut digest = Sha256::new();
+        for part in [self.ledger.pairing()?, query.as_str(), user, catalog, schema, time_zone, sql] {
+            digest.update(Sha256::digest(part));
+        }
+        Ok(Fingerprint {
+            digest: hex::encode(&digest.finalize()[..16]),
+            accepted_us: context.ledger_time_us,
+            free_before_us: self.ledger.clock().us_before(self.settings.id_lifetime()),
+        })
     }
 
     /// Whether a write is worth keeping until it is submitted.
