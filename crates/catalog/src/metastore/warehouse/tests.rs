@@ -70,7 +70,7 @@ fn create(column: &str, if_exists: IfExists) -> Request {
 const DROP: Request = Request::Drop { kind: Kind::Table, if_exists: false };
 
 async fn plan(catalog: &Catalog, table: &str, request: Request) -> Intent {
-    let intent = catalog.plan_write(&TableName::new("local", "default", table), request).await.unwrap().intent;
+    let intent = catalog.plan_write(&TableName::new("local", "default", table), request, None).await.unwrap().intent;
     Intent::decode(&intent.encode().unwrap()).unwrap()
 }
 
@@ -295,7 +295,7 @@ async fn with_tables(names: &[&str]) -> (TempDir, Catalog) {
 /// The message with which it refuses both to read and to write.
 async fn refusal(catalog: &Catalog) -> String {
     let read = catalog.pin("default", "a", &crate::Selection::Current).await.unwrap_err();
-    let write = catalog.plan_write(&TableName::new("local", "default", "a"), Request::Insert).await.unwrap_err();
+    let write = catalog.plan_write(&TableName::new("local", "default", "a"), Request::Insert, None).await.unwrap_err();
     assert!(read == write && !read.code.retryable(), "{read}, and {write}");
     read.message
 }
@@ -513,7 +513,7 @@ async fn a_copy_of_a_warehouse_neither_reads_nor_writes_the_originals_tables() {
 async fn a_table_that_has_lost_its_metadata_can_be_dropped() {
     let (folder, catalog) = with_tables(&["a"]).await;
     std::fs::remove_dir_all(folder.path().join("default")).unwrap();
-    let insert = catalog.plan_write(&TableName::new("local", "default", "a"), Request::Insert).await;
+    let insert = catalog.plan_write(&TableName::new("local", "default", "a"), Request::Insert, None).await;
     assert_eq!(insert.unwrap_err().code, ErrorCode::SnapshotGone);
     run(&catalog, "a", DROP).await;
     run(&catalog, "a", create("a", IfExists::Fail)).await;
