@@ -290,3 +290,46 @@ def test_an_appended_file_may_lack_a_column(cluster_with_users, security, tables
     with_it = outcome(bob, sql)
     file.unlink()
     assert (with_it, outcome(bob, sql)) == ([("Ann",), (None,)], [("Ann",)])
+
+
+def test_a_rule_that_a_rebuild_has_inherited_follows_the_next_rename(run, bob):
+    run(f"CREATE TABLE hidden_8 AS {PERSON}", "ALTER TABLE hidden_8 RENAME TO staff_8")
+    rebuild(run, "staff_8", PERSON)
+    run("ALTER TABLE staff_8 RENAME TO crew_8")
+    assert bob("TABLE crew_8") == [(1,)]
+
+
+def test_a_rebuild_may_rename_all_columns_and_add_one(run, bob):
+    run(f"CREATE TABLE hidden_9 AS {PERSON}")
+    rebuild(run, "hidden_9", "SELECT 1 person_id, 'secret' person_ssn, true is_new")
+    assert bob("TABLE hidden_9") == [(1, True)]
+
+
+def test_a_table_that_gets_an_earlier_name_back_keeps_what_was_learnt_since(run, bob):
+    run(f"CREATE TABLE hidden_blue AS {PERSON}", "CREATE TABLE hidden_green AS SELECT 1 id, 'secret' tax")
+    run("ALTER TABLE hidden_blue RENAME TO hidden_old", "ALTER TABLE hidden_green RENAME TO hidden_blue")
+    run("ALTER TABLE hidden_blue RENAME TO hidden_green")
+    assert bob("TABLE hidden_green") == [(1,)]
+
+
+def test_a_table_that_another_engine_has_made_anew_is_bound_again(cluster_with_users, security, iceberg_rest, tmp_path):
+    def make() -> str:
+        (table := other.create_table("anew.people", rows.schema)).append(rows)
+        return str(table.metadata.table_uuid)
+
+    def wait_until_bound(uuid: str) -> None:
+        wait_until(lambda: any(uuid in it.read_text() for it in cluster.folder.glob("ledger/binding/[0-9a-f]*")))
+
+    other, rows = iceberg_rest.pyiceberg(), pa.table({"ssn": ["secret"]})
+    for schema in ("anew", "anew_open"):
+        other.create_namespace(schema)
+    first = make()
+    (access := tmp_path / "access.toml").write_text("rule = [{ schema = 'anew', allow = [] }, { allow = ['read'] }]")
+    cluster = cluster_with_users(coordinator={"access": access, "catalog": f"lake={iceberg_rest.url}"})
+    wait_until_bound(first)
+    other.drop_table("anew.people")
+    second = make()
+    cluster.add_coordinator()
+    wait_until_bound(second)
+    other.rename_table("anew.people", "anew_open.people")
+    assert outcome(cluster.client(token=security.tokens["bob"]), "TABLE lake.anew_open.people") == DENIED

@@ -121,12 +121,6 @@ impl Lineage {
         self.through_schemas(pinned, true)
     }
 
-    /// Whether one may be a rebuild of the other: they have as many columns, or share a name.
-    pub fn resembles(&self, other: &Self) -> bool {
-        let names: HashSet<_> = self.columns().map(|column| &column.name).collect();
-        names.len() == other.columns().count() || other.columns().any(|column| names.contains(&column.name))
-    }
-
     /// Adds what follows if this table is a rebuild of `predecessor`.
     pub fn succeed(&mut self, predecessor: &Self) {
         inherit(&predecessor.columns, &mut self.columns, Evidence { ids: false, positions: true, swaps: true });

@@ -32,6 +32,8 @@ struct Binding {
     came_from: Vec<[String; 3]>,
     /// Absent until a rule depends on the columns.
     columns: Option<Lineage>,
+    /// Rises with each change of `columns`, under whichever of the table's names.
+    revision: u64,
     /// The names that an `only_columns` has listed while no column had ever had them.
     vacant_names: BTreeSet<String>,
     /// When a `DROP` was planned, by the ledger's clock, unless the table has been seen since.
@@ -138,27 +140,30 @@ impl Bindings<'_> {
             let stored = self.stored(last).await?.into_iter().find(|it| it.name == binding.name);
             predecessor = stored.filter(|it| it.columns.is_some() && before.is_none());
         }
-        let known = before.iter().chain(&others).filter_map(|it| Some(it.columns.as_ref()?.altered(pinned)));
+        // A lineage that is older than this name's could only add false descents.
+        let fresh = before.iter().chain(&others).filter(|it| it.revision >= binding.revision);
+        let known = fresh.filter_map(|it| Some(it.columns.as_ref()?.altered(pinned))).reduce(|a, b| a.merged(&b));
         let needs_columns =
             occasion == Occasion::ReadByRule || predecessor.is_some() || !self.rules.on_columns_of(&names).is_empty();
-        // Once a name has a lineage, those of former names are out of date, and could only add false descents.
-        let known = known.take(if binding.columns.is_some() { 1 } else { usize::MAX }).reduce(|a, b| a.merged(&b));
         binding.columns = known.or_else(|| needs_columns.then(|| Lineage::of(pinned)));
         if let Some(columns) = &mut binding.columns {
-            if let Some(Binding { columns: Some(earlier), came_from, vacant_names, .. }) = predecessor
-                && columns.resembles(&earlier)
-            {
+            if let Some(Binding { columns: Some(earlier), came_from, vacant_names, .. }) = predecessor {
                 columns.succeed(&earlier);
                 (binding.came_from, binding.vacant_names) = (came_from, vacant_names);
             }
+            binding.vacant_names.extend(others.iter().flat_map(|other| other.vacant_names.iter().cloned()));
             let listed = names.iter().flat_map(|name| self.rules.listed_columns(name));
             let taken: BTreeSet<_> =
                 columns.columns().flat_map(|it| it.former_names.iter().chain([&it.name])).collect();
             binding.vacant_names.extend(listed.map(str::to_owned).filter(|name| !taken.contains(name)));
         }
+        if let Some(latest) = before.iter().chain(&others).max_by_key(|it| (it.revision, it.name == binding.name)) {
+            binding.revision = latest.revision + u64::from(latest.columns != binding.columns);
+        }
         // One of those under the same rules is enough, or each rebuild could add a name.
         let rules_for = |name: &[String; 3]| self.rules.on_columns_of(&self.with_twins(table_name(name)));
-        let came_from = binding.came_from.drain(..).chain(others.iter().map(|other| other.name.clone()));
+        let of_others = others.iter().flat_map(|other| other.came_from.iter().chain([&other.name]));
+        let came_from = binding.came_from.drain(..).chain(of_others.cloned());
         binding.came_from = came_from.filter(|name| !rules_for(name).is_empty()).unique_by(rules_for).collect();
         binding.dropped_at_us = (occasion == Occasion::Drop).then(|| ledger.clock().now_us());
 
@@ -169,10 +174,6 @@ impl Bindings<'_> {
             self.store(&binding, true).await?;
         }
         Ok(self.past(binding, &others))
-    }
-
-    pub async fn is_bound(self, name: &TableName) -> Result<bool, QueryError> {
-        Ok(self.service.ledger.table_bound_to(&key(&self.least_twin(name))).await?.is_some())
     }
 
     /// Deletes the bindings of tables that were dropped long ago.

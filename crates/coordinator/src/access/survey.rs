@@ -9,6 +9,7 @@ use holdfast_net::User;
 use holdfast_net::clock::wall_us;
 use holdfast_protocol::keys::statement_id;
 use holdfast_protocol::{Class, QueryContext, QueryError};
+use tokio::time::Instant;
 
 use super::bindings::{Bindings, Occasion};
 use super::{Rules, VisibleTables};
@@ -17,6 +18,8 @@ use crate::service::QueryService;
 
 const EVERY: Duration = Duration::from_secs(300);
 const AFTER_A_FAILURE: Duration = Duration::from_secs(30);
+/// Where there are very many tables, the pause is this many times as long as the look at them.
+const REST_PER_LOOK: u32 = 4;
 
 pub async fn survey(service: Arc<QueryService>) {
     tokio::join!(bind_all(&service), bind_new_names(&service));
@@ -41,6 +44,7 @@ async fn bind_all(service: &Arc<QueryService>) {
     loop {
         let rules = access.borrow_and_update().clone();
         let (bindings, mut pause) = (Bindings { service, rules: &rules }, EVERY);
+        let started = Instant::now();
         if rules.restrict_tables() {
             let mut outcome = Ok(());
             for (name, catalog) in service.catalogs.iter().filter(|(name, _)| rules.restrict_within(name, None)) {
@@ -55,7 +59,7 @@ async fn bind_all(service: &Arc<QueryService>) {
             }
         }
         // Without an access file the channel is closed.
-        if let Ok(Err(_)) = tokio::time::timeout(pause, access.changed()).await {
+        if let Ok(Err(_)) = tokio::time::timeout(pause.max(started.elapsed() * REST_PER_LOOK), access.changed()).await {
             return;
         }
     }
@@ -109,11 +113,11 @@ async fn bind_schema(
     catalog: &Catalog,
     schema: &str,
 ) -> Result<(), QueryError> {
-    let (bindings, mut outcome) = (Bindings { service, rules }, Ok(()));
+    let mut outcome = Ok(());
     for table in [catalog.table_names(schema).await?, catalog.view_names(schema).await?].concat() {
         let name = TableName::new(name, schema, &table.to_lowercase());
-        // To load each table of a whole schema or catalog every time would cost too much.
-        if rules.single_out(&name) || rules.restrict(&name) && !bindings.is_bound(&name).await? {
+        // A name that is bound may have another table by now.
+        if rules.restrict(&name) {
             outcome = outcome.and(bind_name(service, rules, &name).await);
         }
     }

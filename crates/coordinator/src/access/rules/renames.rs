@@ -75,11 +75,6 @@ impl Rules {
         self.restricting().any(|rule| rule.fits_table(name))
     }
 
-    /// Whether it is restricted by a rule that is not for all tables of its schema.
-    pub fn single_out(&self, name: &TableName) -> bool {
-        self.restricting().any(|rule| rule.fits_table(name) && !rule.table.fits_all())
-    }
-
     /// The positions of the rules that fit one of the names and depend on the table's columns.
     pub fn on_columns_of(&self, names: &[TableName]) -> Vec<usize> {
         let fits = |rule: &Rule| rule.depends_on_columns() && names.iter().any(|name| rule.fits_table(name));
