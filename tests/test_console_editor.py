@@ -98,6 +98,17 @@ def test_half_a_selected_delete_does_not_run_unasked(page, cluster):
     expect(button(page, "Run")).to_have_text("Run")
 
 
+@pytest.mark.parametrize("comment", ["-- WHERE x = 2;", "/* WHERE x = 2;\n */"])
+def test_a_semicolon_in_a_comment_ends_no_selected_delete(page, cluster, comment):
+    ids, editor = submitted_ids(page), page.get_by_label("SQL")
+    editor.fill(f"DELETE FROM local.default.t {comment}\nWHERE x = 1;")
+    editor.press("Control+Home")
+    editor.press("Shift+End")
+    button(page, "Run").click()
+    expect(page.locator(".banner, .grid")).to_be_visible()
+    assert rows(cluster) == [1, 2, 3] and not ids
+
+
 def test_a_reload_shows_a_running_write_and_does_not_repeat_it(page, cluster):
     cluster.workers[0].kill()
     ids = submitted_ids(page)

@@ -33,6 +33,15 @@ def test_statements_that_are_typed_ahead_all_run(new_cluster, tpch, tmp_path):
     assert submitted(cluster) == [first, *ahead, "VALUES 'the ' || 'end'"]
 
 
+def test_a_paste_may_begin_with_commands(new_cluster, tpch, tmp_path):
+    cluster = new_cluster(tpch).start(1, 1)
+    with shell_of(cluster, tmp_path) as shell:
+        shell.expect("holdfast> ")
+        shell.type("\x1b[200~\\format csv\r\\limit 0\rVALUES (1 + 1, 2 + 2);\x1b[201~\rVALUES 'the ' || 'end';\r")
+        assert b"2,4" in shell.expect("(?s)^.*the end")[0]
+    assert submitted(cluster) == ["VALUES (1 + 1, 2 + 2)", "VALUES 'the ' || 'end'"]
+
+
 def test_ctrl_c_cancels_though_the_pipe_breaks_too(new_cluster, tpch):
     cluster = new_cluster(tpch, coordinator=DISTRIBUTE).start(1, 1)
     script = "SET SESSION result_max_unread_size = '1MB'; TABLE lineitem"

@@ -134,7 +134,7 @@ def frame_of(table: pa.Table, columns: list[tuple[str, str]], options: dict) -> 
 
 def _suits_pandas(column: pa.ChunkedArray) -> bool:
     if not pa.types.is_nested(column.type):
-        return True
+        return not pa.types.is_interval(column.type)
     # Within a row or a map, times may become plain numbers.
     if _is_awkward(column.type) or any(pa.types.is_temporal(leaf.type) for leaf in _leaves(column)):
         return False

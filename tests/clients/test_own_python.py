@@ -275,3 +275,8 @@ with multiprocessing.get_context("fork").Pool(8) as pool:
 """
     url = new_cluster(tables).start(1, 1).urls()[0]
     subprocess.run([sys.executable, "-c", program, url], cwd=paths.ROOT / "python", check=True, timeout=300)
+
+
+def test_pandas_gets_months_as_a_cursor_does(connection):
+    sql = "SELECT INTERVAL '14' MONTH"
+    assert tuple(connection.sql(sql).to_pandas().iloc[0]) == connection.cursor().execute(sql).fetchone()

@@ -52,6 +52,7 @@ def crowd(tmp_path, new_cluster, s3, services, proxy) -> Crowd:
     return crowd
 
 
+@pytest.mark.repeats_work
 def test_a_crowd_fetches_far_less_than_it_scans_and_nothing_is_kept_for_the_next_query(crowd, proxy):
     def fetched_part(queries: dict[str, str], before: int) -> float:
         crowd.check(queries)
@@ -64,6 +65,7 @@ def test_a_crowd_fetches_far_less_than_it_scans_and_nothing_is_kept_for_the_next
     assert fetched_part({crowd.client.submit(sql)["id"]: sql}, before) > 0.5
 
 
+@pytest.mark.repeats_work
 def test_riders_outlast_their_worker_and_the_queries_that_they_joined(crowd):
     before, queries = crowd.riders(), crowd.submit()
     wait_until(lambda: crowd.riders() > before, "riders")

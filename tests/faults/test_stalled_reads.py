@@ -2,6 +2,7 @@
 
 import pyarrow as pa
 import pyarrow.parquet as pq
+import pytest
 
 from harness import wait_until
 from harness.cluster import DISTRIBUTE
@@ -41,6 +42,7 @@ def test_the_rest_of_a_stalled_body_never_comes_from_a_newer_file(tmp_path, new_
     assert client.wait_ended(query)["error"]["code"] == "SNAPSHOT_GONE"
 
 
+@pytest.mark.repeats_work
 def test_queries_share_a_read_which_outlasts_the_one_that_began_it(
     new_cluster, tpch_on_s3, services, proxy, tpch_oracle
 ):

@@ -23,9 +23,14 @@ function progress(status) {
 
 const selection = (input) => input.value.slice(input.selectionStart, input.selectionEnd);
 
+/** Text of the same length, with spaces for each comment, and letters for each string or quoted name. */
+const withoutQuotedText = (sql) =>
+  sql.replace(/(--.*|\/\*[^]*?\*\/)|'[^']*'|"[^"]*"/g, (text, comment) => (comment ? " " : "x").repeat(text.length));
+
 /** A write that stops short of its own end, such as a `DELETE` without its `WHERE`, is valid SQL that does something else. */
 function reasonToConfirmSelection(input) {
-  const isCut = !/;\s*$/.test(selection(input)) && /^\s*[^\s;]/.test(input.value.slice(input.selectionEnd));
+  const [code, end] = [withoutQuotedText(input.value.slice(input.selectionStart)), selection(input).length];
+  const isCut = !/;\s*$/.test(code.slice(0, end)) && /^\s*[^\s;]/.test(code.slice(end));
   const mayWrite = /\b(delete|update|merge|insert|create|alter|drop|truncate|call)\b/i.test(selection(input));
   return isCut && mayWrite ? "Only the selection would run, and no semicolon parts it from the text that follows." : null;
 }

@@ -49,12 +49,17 @@ pub async fn run(mut session: Session, settings: &SqlSettings) -> anyhow::Result
         };
         let _ = history.as_ref().map(|path| editor.append_history(path));
         let mut interrupts = signal(SignalKind::interrupt())?;
-        let outcome = match shell_command(&input).as_deref() {
-            Some(["q" | "quit" | "exit"]) => return Ok(ExitCode::SUCCESS),
-            Some(words) => run_shell_command(&mut session, words).await,
-            None => run_statements(&session, &mut state, &input).await,
+        let (commands, sql) = commands_and_sql(&input);
+        if commands.iter().any(|words| matches!(words[..], ["q" | "quit" | "exit"])) {
+            return Ok(ExitCode::SUCCESS);
+        }
+        let run = async {
+            for words in &commands {
+                run_shell_command(&mut session, words).await?;
+            }
+            run_statements(&session, &mut state, sql).await
         };
-        if let Err(error) = outcome {
+        if let Err(error) = run.await {
             eprintln!("error: {}", crate::describe(&error));
         }
         // Ctrl-C also takes back the lines that were typed ahead. The terminal drops those that it still has.
@@ -73,6 +78,18 @@ fn new_editor<'a>(history: FileHistory) -> rustyline::Result<Editor<Typing<'a>, 
 
 fn unless_zero(limit: usize) -> Option<usize> {
     (limit > 0).then_some(limit)
+}
+
+/// What is pasted may begin with lines for the shell itself.
+fn commands_and_sql(input: &str) -> (Vec<Vec<&str>>, &str) {
+    let (mut commands, mut sql) = (Vec::new(), input);
+    while let (line, rest) = sql.trim_start().split_once('\n').unwrap_or((sql, ""))
+        && let Some(words) = shell_command(line)
+    {
+        commands.push(words);
+        sql = rest;
+    }
+    (commands, sql)
 }
 
 /// The words of a line that is for the shell itself.
@@ -125,7 +142,7 @@ struct Typing<'a>(Names<'a>);
 /// Keeps a statement of several lines in one buffer, so that it is edited and recalled as a whole.
 impl Validator for Typing<'_> {
     fn validate(&self, context: &mut ValidationContext) -> rustyline::Result<ValidationResult> {
-        let done = shell_command(context.input()).is_some() || statements::split(context.input()).unfinished.is_none();
+        let done = statements::split(commands_and_sql(context.input()).1).unfinished.is_none();
         Ok(if done { ValidationResult::Valid(None) } else { ValidationResult::Incomplete })
     }
 }
