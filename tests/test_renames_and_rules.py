@@ -333,3 +333,19 @@ def test_a_table_that_another_engine_has_made_anew_is_bound_again(cluster_with_u
     wait_until_bound(second)
     other.rename_table("anew.people", "anew_open.people")
     assert outcome(cluster.client(token=security.tokens["bob"]), "TABLE lake.anew_open.people") == DENIED
+
+
+def test_a_rule_follows_its_table_after_the_catalog_is_renamed(cluster_with_users, security, tmp_path):
+    def settings(catalog: str) -> dict:
+        rules = f"rule = [{{ catalog = '{catalog}', table = 'pay', allow = [] }}, {{ allow = ['read'] }}]"
+        (access := tmp_path / f"{catalog}.toml").write_text(rules)
+        return {"access": access, "catalog": f"{catalog}=warehouse:{tmp_path}/warehouse"}
+
+    cluster = cluster_with_users(coordinator=settings("old"))
+    root, bob = (cluster.client(token=security.tokens[name]) for name in ("root", "bob"))
+    for sql in (f"CREATE TABLE open AS {PERSON}", f"CREATE TABLE pay AS {PERSON}", "ALTER TABLE pay RENAME TO wages"):
+        root.query(sql, catalog="old", schema="default")
+    [first] = cluster.coordinators
+    first.kill()
+    cluster.add_coordinator(port=int(first.url.rpartition(":")[2]), **settings("new"))
+    assert (outcome(bob, "TABLE new.default.open"), outcome(bob, "TABLE new.default.wages")) == (BARE, DENIED)

@@ -127,7 +127,7 @@ impl Bindings<'_> {
         let (mut own, others): (Vec<_>, Vec<_>) = stored.into_iter().partition(|it| it.name == own_name);
         let before = own.pop();
 
-        let mut names = others.iter().flat_map(|other| self.with_twins(table_name(&other.name))).collect_vec();
+        let mut names = others.iter().flat_map(|other| self.as_named_now(&other.name, &name.catalog)).collect_vec();
         names.extend(aliases.iter().cloned().chain(self.with_twins(name.clone())));
         let is_known = before.is_some() || !others.is_empty() || last.is_some();
         if !is_known && occasion == Occasion::Use && !names.iter().any(|name| self.rules.restrict(name)) {
@@ -161,7 +161,7 @@ impl Bindings<'_> {
             binding.revision = latest.revision + u64::from(latest.columns != binding.columns);
         }
         // One of those under the same rules is enough, or each rebuild could add a name.
-        let rules_for = |name: &[String; 3]| self.rules.on_columns_of(&self.with_twins(table_name(name)));
+        let rules_for = |former: &[String; 3]| self.rules.on_columns_of(&self.as_named_now(former, &name.catalog));
         let of_others = others.iter().flat_map(|other| other.came_from.iter().chain([&other.name]));
         let came_from = binding.came_from.drain(..).chain(of_others.cloned());
         binding.came_from = came_from.filter(|name| !rules_for(name).is_empty()).unique_by(rules_for).collect();
@@ -196,7 +196,7 @@ impl Bindings<'_> {
         let inherited = own.came_from.iter().filter(|name| others.iter().all(|other| other.name != **name));
         let names = others.iter().map(|other| (&other.name, false));
         let former = names.chain(inherited.map(|name| (name, true))).flat_map(|(name, is_inherited)| {
-            self.with_twins(table_name(name)).into_iter().map(move |name| FormerName { name, is_inherited })
+            self.as_named_now(name, &own.name[0]).into_iter().map(move |name| FormerName { name, is_inherited })
         });
         Past {
             former_names: former.collect(),
@@ -216,6 +216,12 @@ impl Bindings<'_> {
 
     pub fn with_twins(self, name: TableName) -> Vec<TableName> {
         self.service.catalogs.twins(&name).into_iter().map(|twin| twin.name).chain([name]).collect()
+    }
+
+    /// A former name with its twins. If its catalog has gone, that was renamed to the one in which the table is `present`.
+    fn as_named_now(self, [catalog, schema, table]: &[String; 3], present: &str) -> Vec<TableName> {
+        let catalog = if self.service.catalogs.get(catalog).is_some() { catalog } else { present };
+        self.with_twins(TableName::new(catalog, schema, table))
     }
 
     fn least_twin(self, name: &TableName) -> [String; 3] {
