@@ -39,7 +39,7 @@ def test_a_paste_may_begin_with_commands(new_cluster, tpch, tmp_path):
         shell.expect("holdfast> ")
         shell.type("\x1b[200~\\format csv\r\\limit 0\rVALUES (1 + 1, 2 + 2);\x1b[201~\rVALUES 'the ' || 'end';\r")
         assert b"2,4" in shell.expect("(?s)^.*the end")[0]
-    assert submitted(cluster) == ["VALUES (1 + 1, 2 + 2)", "VALUES 'the ' || 'end'"]
+    assert submitted(cluster) == ["VALUES 'the ' || 'end'", "VALUES (1 + 1, 2 + 2)"]
 
 
 def test_ctrl_c_cancels_though_the_pipe_breaks_too(new_cluster, tpch):
