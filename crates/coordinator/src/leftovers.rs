@@ -60,7 +60,7 @@ impl Leftovers {
         let intent = Intent::decode(&change.intent)?;
         if intent.changes_anything() {
             let note = keys::write(query, &change.token).into();
-            self.store.put(&note, change.intent.clone().into()).await.map_err(unavailable)?;
+            self.store.put(&note, encode_note(&intent, &change.intent).into()).await.map_err(unavailable)?;
         }
         match catalogs.get(&intent.catalog) {
             Some(catalog) if change.has_rows => catalog.make_landmark(&intent).await,
@@ -166,7 +166,7 @@ impl Leftovers {
         }
         let _room = self.schema_room.take(note.size as usize).await;
         let bytes = async { self.store.get(&note.location).await?.bytes().await }.await.map_err(unavailable)?;
-        let intent = Intent::decode(&bytes)?;
+        let intent = decode_note(&bytes)?;
         // Only the original's ledger can tell what became of a statement that leaves no snapshot.
         if is_foreign && !intent.writes_table() {
             return self.remove(note).await;
@@ -237,6 +237,24 @@ fn write_of(note: &ObjectMeta) -> Option<(QueryId, String)> {
     Some((query.parse().ok().filter(|_| keys::names_a_table(token))?, token.into()))
 }
 
+/// A drop's intent is put in a JSON array. The collectors of 0.3 and before, which would purge its table without asking who
+/// else has the files, cannot decode that. So during an upgrade they leave it for a later release.
+fn encode_note(intent: &Intent, encoded: &[u8]) -> Vec<u8> {
+    if intent.drops() { [b"[", encoded, b"]"].concat() } else { encoded.to_vec() }
+}
+
+pub fn decode_note(note: &[u8]) -> Result<Intent, QueryError> {
+    Intent::decode(note.strip_prefix(b"[").and_then(|rest| rest.strip_suffix(b"]")).unwrap_or(note))
+}
+
 pub fn unavailable(error: object_store::Error) -> QueryError {
     QueryError::new(ErrorCode::StoreUnavailable, format!("cannot reach the store: {error}"))
+}
+
+#[test]
+fn only_a_collector_with_the_gate_can_decode_the_note_of_a_drop() {
+    let encoded = br#"{"token": "", "catalog": "", "schema": "", "name": "", "position": 0, "is_lenient": false,
+        "operation": {"DropSchemaCascade": {}}}"#;
+    let note = encode_note(&decode_note(encoded).unwrap(), encoded);
+    assert!(Intent::decode(&note).is_err() && decode_note(&note).unwrap().drops());
 }

@@ -145,7 +145,9 @@ impl<'a> TableCommitter<'a> {
         if self.write.base.only_rearranges() {
             snapshot.summary.insert("operation".to_owned(), "replace".to_owned());
         }
-        let compacted = self.compactor.is_some().then(|| listed.clone());
+        let drops_rows = summary.count("deleted-records") > summary.count("added-records");
+        let compacted = (self.compactor.is_some() && (drops_rows || summary.count("removed-delete-files") > 0))
+            .then(|| listed.clone());
         updates.extend(advance_main(current, self.store(&shaped, snapshot, listed, &files).await?));
         if let Some(listed) = compacted {
             let table = Arc::new(current.updated(&updates, None)?);

@@ -217,7 +217,7 @@ impl Commits {
             return Intent::decode(&change.intent).map(Some);
         }
         match async { self.store.get(&keys::write(query, &change.token).into()).await?.bytes().await }.await {
-            Ok(bytes) => Intent::decode(&bytes).map(Some),
+            Ok(bytes) => crate::leftovers::decode_note(&bytes).map(Some),
             Err(object_store::Error::NotFound { .. }) => Ok(None),
             Err(error) => Err(crate::leftovers::unavailable(error)),
         }
