@@ -1,5 +1,5 @@
 # A `PREPARE` with over about 10,000 parameters breaks the connection of Trino's clients
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Found by** an independent test of clients.
 
@@ -7,8 +7,6 @@ Kind: promise. State: open.
 
 **Cause.** The statement goes back in a header, which is only URL-encoded. Trino compresses it.
 
-**Fix.** Not tried yet.
+**Fix.** One of over 48 KiB is compressed (`trino/prepared.rs`).
 
-**Workaround.** Use `EXECUTE IMMEDIATE`, as Python's client does by default.
-
-**Test.** `tests/known_issues/test_submissions.py::test_a_long_statement_is_prepared`.
+**Test.** `tests/clients/test_python.py::test_a_statement_too_long_for_a_header_is_prepared`

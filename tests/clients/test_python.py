@@ -189,3 +189,9 @@ def test_pandas_reads_a_query_and_a_table(engine, tpch_oracle):
     sql = "SELECT o_orderkey, o_orderdate FROM orders ORDER BY 1"
     assert list(pd.read_sql(sql, engine).itertuples(index=False, name=None)) == tpch_oracle.rows(sql)
     assert pd.read_sql_table("nation", engine).shape == (25, 4)
+
+
+def test_a_statement_too_long_for_a_header_is_prepared(new_cluster, tables):
+    [url], count = new_cluster(tables).start(1, 1).urls(), 12_000
+    cursor = trino.dbapi.connect(url, user="ann", legacy_prepared_statements=True).cursor()
+    assert cursor.execute(f"SELECT 7 IN ({','.join('?' * count)})", list(range(count))).fetchall() == [[True]]

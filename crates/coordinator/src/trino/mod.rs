@@ -10,6 +10,7 @@ mod held;
 mod held_quota;
 mod kill_query;
 mod outcome;
+mod prepared;
 mod retry_queue;
 mod session;
 mod statement;

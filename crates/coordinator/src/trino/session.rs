@@ -11,7 +11,7 @@ use holdfast_sql::statement::properties::{self, Ignored};
 use holdfast_sql::statement::session::TIME_ZONE;
 use url::form_urlencoded;
 
-use super::{Service, transaction};
+use super::{Service, prepared, transaction};
 use crate::access::VisibleTables;
 use crate::http::BaseUrl;
 use crate::limits::is_limit;
@@ -49,7 +49,7 @@ impl FromRequestParts<Service> for Session {
 
 impl statement::session::Session for Session {
     fn prepared(&self, name: &str) -> Option<String> {
-        self.pairs("x-trino-prepared-statement").find(|(other, _)| other == name).map(|(_, sql)| sql)
+        prepared::from_header(self.pairs("x-trino-prepared-statement").find(|(other, _)| other == name)?.1)
     }
 
     fn property(&self, name: &str) -> Option<String> {

@@ -254,9 +254,10 @@ async fn try_to_start(
             };
             return Ok(Started::Query(Box::new(submitted?.status)));
         }
-        Command::Prepare { name, sql } => {
-            ("PREPARE", vec![("x-trino-added-prepare", format!("{}={}", encode(&name), encode(&sql)))])
-        }
+        Command::Prepare { name, sql } => (
+            "PREPARE",
+            vec![("x-trino-added-prepare", format!("{}={}", encode(&name), super::prepared::to_header(&sql)))],
+        ),
         Command::Deallocate { name } => ("DEALLOCATE", vec![("x-trino-deallocated-prepare", encode(&name))]),
         Command::SetProperty { name, value } => {
             check_property(&name, &value, VisibleTables::new(service, user))?;
