@@ -18,6 +18,7 @@ Independent tests of services, clients, answers and reuse left suspicions that t
 | `SELECT 1, count(*) ... GROUP BY ALL` of no rows gives no row | Run beside Trino 476 and DuckDB | DuckDB gives one. Trino's `GROUP BY AUTO` gives none, as a constant is a key, and we follow Trino. Without the constant there is one row. |
 | Files of fastparquet, Polars 0.20 and 1.12, and DuckDB 1.1 are misread | 872 queries of values, conditions and extremes, on up to eleven types and two sizes of row group, against the rows written | All agree but fastparquet's durations. It marks them as times of day, and pyarrow reads them so too. |
 | A struct whose fields lack ids reads as NULLs | Run: `tests/test_iceberg.py::test_fields_without_ids_within_a_column_need_the_name_mapping` | It is refused, with the remedy. |
+| DuckDB reads an exported `interval day to second` as a number | Run | It is stored as Arrow stores any duration. pyarrow and Holdfast read one day, and DuckDB reads 86400000 of pyarrow's own file too. Parquet's `INTERVAL` holds nothing negative. |
 | In CSV a row of one NULL is an empty line | Read | That is the documented empty field. `""` would make an empty text of it. pandas needs `skip_blank_lines=False`. |
 | A `VARIANT` in a folder is a `row` of bytes | Read | They are the stored bytes under their stored type, as [the manual](../docs/tables.md#types) now says. |
 | A kept result passes a `query_max_memory` that a run would fail | Read | The rows are right, and reused work [does not count](../docs/sharing.md#limits) as memory. |
