@@ -43,7 +43,7 @@ def test_a_late_comment_brings_back_no_earlier_text_of_a_view(start, iceberg_res
             for _ in range(own_replacements):
                 bob.query(create)
             root.query(f"CREATE OR REPLACE VIEW {view} AS SELECT 'replaced' ssn")
-            assert late[0].forward().status == 200
+            assert late[0].forward().status == 400
             assert outcome(bob, f"TABLE {view}") == [("replaced",)]
 
 

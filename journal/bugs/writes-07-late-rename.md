@@ -21,10 +21,11 @@ again. Without the right to create a namespace its destination cannot be taken a
 
 **Cost.** One more commit for a `RENAME`, and the property `holdfast.renamed-by`.
 
-**Fix.** In part. The second request was ours. A rename is now logged first and sent once, and ends with `COMMIT_UNKNOWN` if it never shows. Its late effect after that, a gateway's replay, and a `DROP` that moves another table for a moment remain, as [a limit of the protocol](../../docs/limits.md#limits-of-the-rest-protocol). See [the redesign](../rest-commit.md).
-Not tried: after `COMMIT_UNKNOWN`, hold both names in the ledger until the effect shows or an admin frees them. That would bind only this cluster.
+**Fix.** In part. The second request was ours. A rename is now logged first and [sent once](../rest-commit.md), and ends with `COMMIT_UNKNOWN` if it never shows. For ten minutes the cluster then
+[refuses what that request could undo](../late-requests.md#renames-and-schemas). What remains is a request that is later still, another engine's or cluster's use of the name, a gateway's replay of a request that was
+answered, and a `DROP` that moves another table for a moment. To guard against the replay would mean refusing dbt's second rename after every first one.
 
-**Workaround.** Turn off retries of `POST` in gateways. After `COMMIT_UNKNOWN`, do not reuse the name while the request may still arrive.
+**Workaround.** Turn off retries of `POST` in gateways. After `COMMIT_UNKNOWN`, let no other engine reuse the name while the request may still arrive.
 
 **Test.** `tests/known_issues/test_rest_protocol.py::test_a_late_rename_leaves_the_next_table_of_its_name_alone`, and the next there. For what is fixed:
-`tests/faults/test_unknown_commits.py::test_a_request_without_a_condition_is_sent_once_and_may_take_effect_after_the_end`
+`tests/faults/test_late_requests.py::test_no_table_gets_a_name_from_which_a_late_rename_would_take_it`, and the next two there

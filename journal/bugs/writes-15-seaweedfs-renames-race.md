@@ -22,7 +22,8 @@ operator removes the folder. Such a `CREATE SCHEMA` ends with `COMMIT_UNKNOWN` a
 
 **Found by** a tester of writes.
 
-**Fix.** In part. The statements that rename or drop are refused on that server, unless its URL has `allow-unsafe-ddl=true`. With that option the server's races remain. See [the redesign](../rest-commit.md).
+**Fix.** In part. The statements that rename or drop are refused on that server, unless its URL has `allow-unsafe-ddl=true`. With that option the server's races remain. For ten minutes after a `DROP SCHEMA` has ended with
+`COMMIT_UNKNOWN`, the cluster [puts nothing into a schema of that name](../late-requests.md#renames-and-schemas). See [the redesign](../rest-commit.md).
 
 **Workaround.** Set that option only if one cluster is the catalog's only writer, and do not reuse the name of a dropped schema.
 

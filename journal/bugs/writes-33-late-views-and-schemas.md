@@ -16,9 +16,13 @@ expired, so each replacement would have to erase the view's history, and other e
 after their creation, and keeps other engines from ever dropping them, so it is done only where rows are at stake. `CREATE SCHEMA` no longer takes another engine's schema for its own, and where the catalog keeps refusing one of these
 with a request unaccounted for, it ends with `COMMIT_UNKNOWN`.
 
-**Fix.** In part. Each is logged first and sent once, so nobody is told `complete` while it is on its way. A drop that is answered "not found" ends with `COMMIT_UNKNOWN`. The late effect remains, as [a limit of the protocol](../../docs/limits.md#limits-of-the-rest-protocol). See [the redesign](../rest-commit.md).
+**Fix.** In part. Each is logged first and [sent once](../rest-commit.md). On Apache's server a view's request [now has a condition](../late-requests.md#views-have-a-condition-after-all), so no late or replayed one
+undoes a change by Holdfast. After `COMMIT_UNKNOWN` for a schema, or for a view on SeaweedFS, the cluster refuses for ten minutes what the request could undo. What remains is another engine's change,
+a view on any other server that lacks the Java library's checks, and a request for a schema that is later still, or that a gateway replays after it was answered.
 
 **Workaround.** Turn off retries of `POST` and `DELETE` in gateways. After `COMMIT_UNKNOWN`, check the view or schema again later.
 
-**Test.** `tests/known_issues/test_rest_protocol.py::test_a_late_replacement_of_a_view_undoes_no_newer_one`, and the next there. For what is fixed:
-`tests/faults/test_unknown_commits.py::test_a_request_without_a_condition_is_sent_once_and_may_take_effect_after_the_end`
+**Test.** `tests/known_issues/test_rest_protocol.py::test_a_late_request_for_a_schema_undoes_no_later_statement` and
+`tests/known_issues/test_rest_protocol.py::test_a_late_replacement_of_a_view_undoes_none_of_another_engine`. For what is fixed:
+`tests/faults/test_late_requests.py::test_a_late_change_of_a_view_undoes_no_newer_one` and
+`tests/faults/test_late_requests.py::test_a_late_request_for_a_schema_has_nothing_to_undo`

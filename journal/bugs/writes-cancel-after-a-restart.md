@@ -1,4 +1,4 @@
-# After a restart of every coordinator, cancelling a write gives `COMMIT_UNKNOWN` or 503 while its catalog is down
+# After a restart of every coordinator, cancelling a write gives `COMMIT_UNKNOWN` if its table is gone
 Kind: outcome. State: open.
 
 **Found by** a review of the documents.
@@ -8,8 +8,10 @@ If a live peer cannot be reached, the cancel gets 503 (A12). In an adopted copy,
 
 **Cause.** A restart of every coordinator looks like a restore that was not declared, after which the write may have been committed. Only the catalog can tell.
 
-**Fix.** Not tried. To say `cancelled`, as 0.2 did, is false after such a restore. The cancel could be answered as too late, and the write settled once the catalog is back.
+**Fix.** In part. While neither the catalog nor a peer can tell, the cancel answers `running` and `committing`, and the write is settled once the catalog is back. To say `cancelled`, as 0.2 did, is false after such a restore.
+That answer is not logged, so the write's status lacks `committing`, and a later cancel may still win.
 
-**Workaround.** Cancel once the catalog is back.
+A cancel still gets `COMMIT_UNKNOWN` if the table has left the catalog or lost its history, and in an adopted copy. The write [would end so without the cancel](writes-outcome-cannot-be-told.md), as nothing is left to tell by.
 
-**Test.** `tests/known_issues/test_undeclared_copies.py::test_a_cancel_after_a_restart_wins_or_is_too_late_though_the_catalog_is_down`
+**Test.** `tests/known_issues/test_writes.py::test_a_cancel_after_a_restart_wins_though_the_table_has_been_dropped`. For what is fixed:
+`tests/faults/test_restored_writes.py::test_after_a_restart_a_cancel_is_too_late_while_the_catalog_is_down`

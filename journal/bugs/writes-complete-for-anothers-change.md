@@ -9,9 +9,13 @@ Kind: outcome. State: open.
 **Cause.** A rename has [no condition on its table](writes-07-late-rename.md), and its answer does not say which it moved. Holdfast believes that answer unless it finds another table at the new name.
 After a lost answer it takes the change that it sees for its own.
 
-**Fix.** Not tried. A rename whose table was not seen at the new name should end with `COMMIT_UNKNOWN`. Nothing tells which of two equal requests took effect, but the catalog
-is then as both asked.
+**Fix.** In part. A rename is `complete` only if its table is seen at the new name, or a later rename's signature shows that it was there. Otherwise it ends with `COMMIT_UNKNOWN`.
+Two equal requests are still both told of success. Neither carries anything of its sender's, so the catalog is byte for byte the same as after a lost answer. To tell them apart, every lost
+answer would have to end with `COMMIT_UNKNOWN`, though the change is there.
+
+**Cost.** A rename whose table another engine drops or renames before Holdfast has looked ends with `COMMIT_UNKNOWN`.
 
 **Workaround.** Let only one engine at a time rename or drop a given table or schema.
 
-**Test.** `tests/known_issues/test_rest_protocol.py::test_a_rename_that_moved_another_table_is_not_complete`, and the next there
+**Test.** `tests/known_issues/test_rest_protocol.py::test_a_rename_that_another_engine_made_is_not_complete_too`. For what is fixed:
+`tests/faults/test_late_requests.py::test_a_rename_that_moved_another_table_is_not_complete`

@@ -1,5 +1,5 @@
 # Through REST, a `CREATE TABLE` that was taken over and failed keeps its schema from being dropped for an hour or two
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Found by** an independent check of clients' requests against the promises.
 
@@ -7,8 +7,7 @@ Kind: promise. State: open.
 
 **Cause.** The private table waits for its dead owner's lease. `check_empty` counts it, and the cascade leaves it out.
 
-**Fix.** Not tried yet.
+**Fix.** The table waits in a private namespace instead. A clone that is still creating it follows it there, so no lease is cut short. This needs the right to create a namespace. It is not done
+[on SeaweedFS](writes-private-name-awaits-a-lease.md), which would delete the files with the schema.
 
-**Workaround.** Drop the schema later.
-
-**Test.** `tests/known_issues/test_refused_writes.py::test_a_failed_create_does_not_keep_its_schema_from_being_dropped`.
+**Test.** `tests/faults/test_late_requests.py::test_a_failed_create_does_not_keep_its_schema_from_being_dropped`.

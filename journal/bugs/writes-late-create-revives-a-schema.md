@@ -1,4 +1,4 @@
-# Through REST, a late request of a `CREATE TABLE` brings a dropped schema back, and a `CREATE SCHEMA IF NOT EXISTS` is then undone
+# Through REST, a late request of a `CREATE TABLE` brings a dropped schema back until the next sweep
 Kind: outcome. State: open.
 
 **Found by** an independent check of clients' requests against the promises.
@@ -7,6 +7,8 @@ Kind: outcome. State: open.
 
 **Cause.** Apache's server makes up a namespace for the private table that the late request creates. Listings and `CREATE SCHEMA` take that for the schema.
 
-**Fix.** Not tried yet.
+**Fix.** In part. A `CREATE SCHEMA` that finds a namespace with no properties and only private names in it gives it a property, so it stays. Listings still show the schema until the next sweep.
+The request has no condition on its namespace. And a real schema without properties, in which only a private name is left, gives the same answers, so hiding the one would hide the other.
 
-**Test.** `tests/known_issues/test_refused_writes.py::test_a_late_request_of_a_create_brings_back_no_dropped_schema`.
+**Test.** `tests/known_issues/test_refused_writes.py::test_a_late_request_of_a_create_brings_back_no_dropped_schema`. For what is fixed:
+`tests/faults/test_late_requests.py::test_a_schema_that_is_created_over_what_a_late_request_has_left_stays`

@@ -14,7 +14,9 @@ So it can only guess, wait for ever, or say so.
 
 **Fix.** In part. The guess is gone: such an `INSERT` ends with `COMMIT_UNKNOWN` too. That is then the true answer, and [a limit of the protocol](../../docs/limits.md#limits-of-the-rest-protocol). See [the redesign](../rest-commit.md).
 It still breaks W2, as the state is `failed` though the change may be made. It is enough that a coordinator is lost as it sends a `RENAME`, and a
-`DROP SCHEMA CASCADE` can stop half done. Not tried: to go on looking afterwards, and show the verdict once there is one.
+`DROP SCHEMA CASCADE` can stop half done. To go on looking afterwards
+would change a final state, and would find nothing where the request was lost or the table is gone. A statement whose log shows that it never asked for its change now fails with
+`CATALOG_UNAVAILABLE`, though it was taken over or lost the answer to an earlier step.
 
 **Workaround.** Look at the table before you send the statement again. Each snapshot has its query's id as `holdfast.query-id`.
 

@@ -1,4 +1,4 @@
-# On a REST catalog, a `RENAME` that a gateway repeats can be made twice, or reported as failed, if another engine then changes the name
+# On a REST catalog, a `RENAME` that a gateway repeats can be reported as failed, if another engine at once undoes it and takes the new name
 Kind: outcome. State: open.
 
 **Found by** a review of the documents.
@@ -8,8 +8,11 @@ and so undoes the other engine's (W2). The other [requests without a condition](
 
 **Cause.** The catalog's own refusal counts as proof that such a request was not carried out, unless its change can be seen.
 
-**Fix.** Not tried. A commit of rows believes no refusal by itself. The same rule here would end every refused rename with `COMMIT_UNKNOWN`.
+**Fix.** In part. A request that is refused as a second copy would be, with "not found" or "already exists", is never sent again. Unless a look bears the refusal out, the statement ends with `COMMIT_UNKNOWN`.
+It is still told as failed if another engine has both undone it and taken its name, or filled its schema. That looks exactly like an ordinary lost race, for which W4 promises `ALREADY_EXISTS`.
+Nor does anything show a first copy if the second is denied or throttled, and the change is undone before the look.
 
 **Workaround.** Turn off retries of `POST` and `DELETE` in gateways in front of the catalog.
 
-**Test.** `tests/known_issues/test_rest_protocol.py::test_a_rename_whose_second_copy_is_refused_is_neither_made_again_nor_told_as_failed`
+**Test.** `tests/known_issues/test_rest_protocol.py::test_a_repeated_rename_is_not_told_as_failed_though_others_have_made_its_refusal_true`. For what is fixed:
+`tests/faults/test_late_requests.py::test_a_rename_whose_second_copy_is_refused_is_neither_made_again_nor_told_as_failed`, and the next there

@@ -1,4 +1,4 @@
-# On a REST catalog, an `INSERT` that was refused can still take effect if a gateway resends its commit later
+# On a REST catalog, an `INSERT` that was denied can still take effect if the right is granted and a gateway then resends its commit
 Kind: outcome. State: open.
 
 **Found by** a review of [its sibling](writes-receipt-is-erased.md).
@@ -8,8 +8,13 @@ before any other commit to the table. A gateway that has kept a copy of the answ
 
 **Cause.** A write makes its requests impossible before it fails only if one of them went unanswered.
 
-**Fix.** To do so after every refusal takes an empty snapshot, which a writer without the right cannot add. Every plain denial would then end with `COMMIT_UNKNOWN`.
+**Fix.** In part. A write now [stops its requests after every refusal](../late-requests.md), and so do `CREATE` and `DROP`. Where the catalog denies that too, the write keeps its files and manifests until `main`
+has moved, so a replay no longer damages the table. After a day they are left for `remove_orphan_files`. The replay still takes effect once the right is granted. A writer that may change nothing cannot break
+a request's condition, so the only other ending is `COMMIT_UNKNOWN` for every plain denial.
+
+**Cost.** A write that fails after a refused request adds a snapshot without rows.
 
 **Workaround.** Turn off retries of `POST` in gateways in front of the catalog.
 
-**Test.** `tests/known_issues/test_writes.py::test_a_refused_commit_that_a_gateway_replays_has_no_effect`
+**Test.** `tests/known_issues/test_writes.py::test_a_refused_commit_that_a_gateway_replays_has_no_effect`. For what is fixed:
+`tests/faults/test_late_requests.py::test_an_insert_that_the_catalog_has_refused_cannot_be_replayed`, and the next two there

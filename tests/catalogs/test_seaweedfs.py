@@ -268,3 +268,16 @@ def test_a_cascade_changes_nothing_if_a_tables_files_must_stay(lake):
     lake.direct("CREATE TABLE t WITH (extra_properties = MAP(ARRAY['gc.enabled'], ARRAY['false'])) AS SELECT 1 AS n")
     assert (lake.run(f"DROP SCHEMA {lake.schema} CASCADE"), lake.contents()) == ("SCHEMA_NOT_EMPTY", {"t": [1]})
     assert (lake.run("DROP TABLE t"), lake.run(f"DROP SCHEMA {lake.schema}")) == ("complete", "SCHEMA_NOT_EMPTY")
+
+
+def test_a_table_is_created_though_the_server_loses_properties_of_its_schema(lake):
+    def erase(request: Request) -> Answer:
+        """As when the server stores another statement's properties over this one's."""
+        marks = {name for name in lake.other.load_namespace_properties(lake.schema) if "holdfast" in name}
+        marks and lake.other.update_namespace_properties(lake.schema, marks)
+        return request.forward()
+
+    lake.schema += "_bare"
+    lake.other.create_namespace(lake.schema)
+    lake.gateway.on("assert-create", erase)
+    assert (lake.run("CREATE TABLE t AS SELECT 1 AS n"), lake.contents()) == ("complete", {"t": [1]})

@@ -156,10 +156,12 @@ def test_what_a_lease_has_kept_goes_when_it_ends_and_the_original_does_not_claim
             log = copy.add_coordinator(retention_seconds=2).process.log
             has_expired = lambda: copy.client().request("GET", "/v1/queries/w").status == 410  # noqa: E731
             wait_until(lambda: KEPT in log.read_text() and has_expired(), "the write to fail and expire")
-            assert catalog.list_tables(scene.schema) and matches(folder, "**/s*.parquet")
+            [parked] = [(it.name.removeprefix("t_"),) * 2 for it in folder.iterdir()]
+            assert catalog.table_exists(parked) and matches(folder, "**/s*.parquet")
             age(matches(folder, "**/snap-*.avro"), hours=1)
             wait_until(lambda: not matches(copy.folder, "ledger/verdict/w.*"), "the write to be collected")
             assert not catalog.list_tables(scene.schema) and not matches(folder, "**/*.parquet")
+            assert not catalog.namespace_exists(parked[0])
         gateway.clear()
         with scene.cluster("real") as real:
             assert real.start(1, 0).client().wait_ended("w")["error"]["code"] == "COMMIT_UNKNOWN"

@@ -292,9 +292,11 @@ def test_a_slow_rename_that_meets_another_table_puts_it_back(lake):
     assert lake.contents() == {"t": [7], "backup": [1]}
 
 
-@pytest.mark.parametrize("leaves", ["DROP TABLE u", "ALTER TABLE u RENAME TO w"])
+@pytest.mark.parametrize(
+    ("leaves", "ending"), [("DROP TABLE u", "COMMIT_UNKNOWN"), ("ALTER TABLE u RENAME TO w", "complete")]
+)
 @pytest.mark.parametrize("comes", [table(3, "u"), "ALTER TABLE fresh RENAME TO u"])
-def test_a_rename_leaves_the_next_table_of_its_new_name_alone(leaves, comes, lake):
+def test_a_rename_leaves_the_next_table_of_its_new_name_alone(leaves, ending, comes, lake):
     def answer_slowly(request: Request) -> Answer:
         answer = request.forward()
         lake.direct(leaves, comes)
@@ -302,7 +304,7 @@ def test_a_rename_leaves_the_next_table_of_its_new_name_alone(leaves, comes, lak
 
     lake.direct(table(1), table(3, "fresh"))
     lake.gateway.on(RENAME, answer_slowly)
-    assert (lake.run("ALTER TABLE t RENAME TO u"), lake.contents().get("u")) == ("complete", [3])
+    assert (lake.run("ALTER TABLE t RENAME TO u"), lake.contents().get("u")) == (ending, [3])
 
 
 @pytest.mark.parametrize("rival", ["ALTER TABLE t RENAME TO v", "DROP TABLE t"])
@@ -1021,3 +1023,19 @@ def test_a_write_is_finished_by_another_way_to_its_catalog(kind, arrives, tmp_pa
         replace_owner(lake, url, url, **{"stall_seconds": 2} if is_lost else {})
         expected = ("COMMIT_UNKNOWN", {"t": [1]}) if is_lost else ("complete", after)
         assert (lake.ending(query), lake.contents()) == expected
+
+
+def test_a_write_to_a_table_without_a_uuid_is_refused_by_name(tmp_path, iceberg_rest):
+    with lake_cluster(tmp_path / "cluster", iceberg_rest.url, stall_seconds=5) as own:
+        lake, rows = Lake(*own, iceberg_rest.pyiceberg()), pa.table({"n": [1]})
+        table = lake.other.create_table((lake.schema, "t"), rows.schema, properties={"format-version": "1"})
+        table.append(rows)
+        metadata = json.loads((file := Path(table.metadata_location.removeprefix("file:"))).read_text())
+        del metadata["table-uuid"]
+        (file := file.with_name(f"00009{file.name[5:]}")).write_text(json.dumps(metadata))
+        lake.other.drop_table((lake.schema, "t"))
+        entry = {"name": "t", "metadata-location": f"file://{file}"}
+        requests.post(f"{iceberg_rest.url}/v1/namespaces/{lake.schema}/register", json=entry).raise_for_status()
+        assert lake.direct("TABLE t") == [(1,)]
+        ending = lake.run("INSERT INTO t VALUES 2")
+    assert ending == "NOT_SUPPORTED"

@@ -144,14 +144,26 @@ def test_a_write_whose_rows_are_there_ends_in_no_other_way(kind, ending, url, tm
     assert scene.run("TABLE t") == scene.rows
 
 
-@pytest.mark.parametrize("ending", ["a cancel", "a limit"])
-def test_a_write_whose_rows_may_be_there_ends_unknown_while_its_catalog_is_down(ending, iceberg_rest, tmp_path):
+@pytest.mark.parametrize("ledger", ["real", "backup"])
+def test_after_a_restart_a_cancel_is_too_late_while_the_catalog_is_down(ledger, iceberg_rest, tmp_path):
+    with Gateway(iceberg_rest.url) as gateway:
+        scene = (Scene if ledger == "backup" else Backup)(tmp_path, gateway.url, "insert")
+        gateway.on(".", lambda _: Answer(503), ALWAYS)
+        with scene.cluster(ledger) as cluster:
+            client = cluster.start(1, 1).client()
+            status = client.cancel("w")
+            assert (status["state"], status["committing"]) == ("running", True)
+            gateway.clear()
+            assert client.wait_ended("w")["state"] == "complete"
+            assert scene.query(client, "SELECT count(*) FROM t") == [(4,)]
+
+
+def test_a_write_whose_rows_may_be_there_ends_unknown_while_its_catalog_is_down(iceberg_rest, tmp_path):
     with Gateway(iceberg_rest.url) as gateway:
         scene = Scene(tmp_path, gateway.url, "insert")
         gateway.on(".", lambda _: Answer(503), ALWAYS)
         with scene.cluster("backup") as cluster:
-            cluster.add_coordinator(**{"stall_seconds": 1} if ending == "a limit" else {})
-            ending == "a limit" or cluster.client().cancel("w")
+            cluster.add_coordinator(stall_seconds=1)
             assert cluster.client().wait_ended("w")["error"]["code"] == "COMMIT_UNKNOWN"
         gateway.clear()
         assert scene.run("TABLE t") == scene.rows
@@ -198,8 +210,7 @@ def test_a_newcomer_that_reaches_neither_that_peer_nor_the_catalog_leaves_the_ca
         owner.freeze()
         newcomer = cluster.add_coordinator()
         gateway.on(".", lambda _: Answer(503), ALWAYS)
-        answer = Client([newcomer.url]).request("DELETE", f"/v1/queries/{query}")
-        assert answer.status == 503, answer.json()["error"]
+        assert Client([newcomer.url]).cancel(query)["state"] == "running"
         assert Client([f"http://127.0.0.1:{port}"]).cancel(query)["state"] == "cancelled"
 
 

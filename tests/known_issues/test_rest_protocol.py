@@ -2,6 +2,7 @@
 
 import pyarrow as pa
 import pytest
+import requests
 
 from harness.known_issues import scene
 from harness.services.gateway import Answer, Request
@@ -77,23 +78,6 @@ def test_a_slow_drop_leaves_another_table_its_name(lake):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-complete-for-anothers-change.md")
-def test_a_rename_that_moved_another_table_is_not_complete(lake):
-    def meet_another(request: Request) -> Answer:
-        lake.other.drop_table((lake.schema, "t"))
-        lake.other.rename_table((lake.schema, "new"), (lake.schema, "t"))
-        answer = request.forward()
-        lake.other.rename_table((lake.schema, "u"), (lake.schema, "elsewhere"))
-        return answer
-
-    with scene():
-        lake.direct("CREATE TABLE t AS SELECT 1 AS n", "CREATE TABLE new AS SELECT 2 AS n")
-        lake.gateway.on(RENAME, meet_another)
-        ending = lake.run("ALTER TABLE t RENAME TO u")
-        assert lake.contents() == {"elsewhere": [2]}
-    assert ending != "complete"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-complete-for-anothers-change.md")
 def test_a_rename_that_another_engine_made_is_not_complete_too(lake):
     with scene():
         lake.direct("CREATE TABLE t AS SELECT 1 AS n")
@@ -101,35 +85,6 @@ def test_a_rename_that_another_engine_made_is_not_complete_too(lake):
         ending = lake.run("ALTER TABLE t RENAME TO u")
         assert lake.contents() == {"u": [1]} and lost
     assert ending != "complete"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-refusal-of-a-second-copy.md")
-def test_a_rename_whose_second_copy_is_refused_is_neither_made_again_nor_told_as_failed(lake):
-    def repeat(request: Request) -> Answer:
-        answers.extend([request.forward(), request.forward()])
-        lake.other.rename_table((lake.schema, "u"), (lake.schema, "t"))
-        return answers[1]
-
-    with scene():
-        answers: list[Answer] = []
-        lake.direct("CREATE TABLE t AS SELECT 1 AS n")
-        lake.gateway.on(RENAME, repeat)
-        ending = lake.run("ALTER TABLE t RENAME TO u")
-        contents = lake.contents()
-        assert [answer.status < 300 for answer in answers] == [True, False]
-    assert ending in ("complete", "COMMIT_UNKNOWN") and contents == {"t": [1]}
-
-
-@LATE_VIEW_OR_SCHEMA
-def test_a_late_replacement_of_a_view_undoes_no_newer_one(lake):
-    with scene():
-        lake.direct("CREATE VIEW v AS SELECT 1 AS n")
-        late = complete_and_copy(lake, "CREATE OR REPLACE VIEW v AS SELECT 2 AS n", "^POST .*add-view-version")
-        # Apache's server takes the copy once its version has left the view's history of ten.
-        assert {lake.run("CREATE OR REPLACE VIEW v AS SELECT 3 AS n") for _ in range(11)} == {"complete"}
-        late.forward()
-        contents = lake.contents()
-    assert contents == {"v": [3]}
 
 
 @LATE_VIEW_OR_SCHEMA
@@ -161,3 +116,55 @@ def test_an_insert_that_never_arrived_conflicts_with_the_drop_of_its_table(lake)
         ending = lake.run("INSERT INTO t VALUES 2")
         assert ending in ("COMMIT_CONFLICT", "COMMIT_UNKNOWN")
     assert ending == "COMMIT_CONFLICT"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-refusal-of-a-second-copy.md")
+def test_a_repeated_rename_is_not_told_as_failed_though_others_have_made_its_refusal_true(lake):
+    def repeat(request: Request) -> Answer:
+        answers.extend([request.forward(), request.forward()])
+        lake.other.rename_table((lake.schema, "u"), (lake.schema, "t"))
+        lake.other.rename_table((lake.schema, "new"), (lake.schema, "u"))
+        return answers[1]
+
+    with scene():
+        answers: list[Answer] = []
+        lake.direct("CREATE TABLE t AS SELECT 1 AS n", "CREATE TABLE new AS SELECT 2 AS n")
+        lake.gateway.on(RENAME, repeat)
+        ending = lake.run("ALTER TABLE t RENAME TO u")
+        assert [answer.status < 300 for answer in answers] == [True, False]
+        assert lake.contents() == {"t": [1], "u": [2]}
+    assert ending in ("complete", "COMMIT_UNKNOWN")
+
+
+def replace_as_another_engine(url: str, sql: str) -> None:
+    version = requests.get(url, timeout=60).json()["metadata"]["versions"][0]
+    version |= {"summary": {}, "representations": [{"type": "sql", "sql": sql, "dialect": "trino"}]}
+    updates = [
+        {"action": "add-view-version", "view-version": version},
+        {"action": "set-current-view-version", "view-version-id": -1},
+    ]
+    requests.post(url, json={"requirements": [], "updates": updates}, timeout=60).raise_for_status()
+
+
+def text_after_a_late_change(lake: Lake, sql: str) -> str:
+    """What other engines read, if the statement's request arrives after one of them has replaced the view twice."""
+    url, late = f"{lake.gateway.url}/v1/namespaces/{lake.schema}/views/v", []
+    with scene():
+        lake.direct("CREATE VIEW v AS SELECT 1 AS n")
+        lake.gateway.on("^POST .*add-view-version", lambda request: late.append(request) or Answer(403, b"no"))
+        assert lake.run(sql) == "COMMIT_UNKNOWN"
+        replace_as_another_engine(url, "SELECT 2 AS n"), replace_as_another_engine(url, "SELECT 3 AS n")
+        late[0].forward()
+    view = requests.get(url, timeout=60).json()["metadata"]
+    current = next(it for it in view["versions"] if it["version-id"] == view["current-version-id"])
+    return current["representations"][0]["sql"]
+
+
+@LATE_VIEW_OR_SCHEMA
+def test_a_late_replacement_of_a_view_undoes_none_of_another_engine(lake):
+    assert text_after_a_late_change(lake, "CREATE OR REPLACE VIEW v AS SELECT 0 AS n") == "SELECT 3 AS n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-late-comment-for-other-engines.md")
+def test_nor_does_a_late_comment(lake):
+    assert text_after_a_late_change(lake, "COMMENT ON COLUMN v.n IS NULL") == "SELECT 3 AS n"

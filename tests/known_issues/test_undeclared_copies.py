@@ -124,16 +124,6 @@ def test_a_drop_that_a_backup_lacks_is_not_made_again_under_its_id(tmp_path):
     assert rows == [(1,)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-cancel-after-a-restart.md")
-def test_a_cancel_after_a_restart_wins_or_is_too_late_though_the_catalog_is_down(iceberg_rest, tmp_path):
-    with scene(), Gateway(iceberg_rest.url) as gateway:
-        made = Backup(tmp_path, gateway.url, "insert")
-        gateway.on(".", lambda _: Answer(503), ALWAYS)
-        with made.cluster("real") as cluster:
-            status = cluster.start(1, 0).client().cancel("w")
-    assert status["state"] == "cancelled" or (status["state"] == "running" and status["committing"]), status["error"]
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-private-name-awaits-a-lease.md")
 def test_a_create_that_is_taken_over_and_fails_leaves_no_private_name(iceberg_rest, tmp_path):
     with scene(), lake_cluster(tmp_path / "cluster", iceberg_rest.url) as own:

@@ -8,7 +8,7 @@ from harness.services.gateway import Answer, Request
 from harness.trino.answers import Endpoint
 from harness.trino.server import small_trino
 from harness.workloads.lake import ALWAYS, Lake, lake_cluster
-from tests.faults.test_restored_writes import Scene
+from tests.faults.test_restored_writes import Backup, Scene
 
 COMMIT, RENAME = "^POST .*add-snapshot", "^POST .*/rename "
 
@@ -106,3 +106,13 @@ def test_a_compaction_commits_beside_a_merge_into_its_files(lake):
         ending = lake.run("ALTER TABLE t EXECUTE optimize")
         assert ending in ("complete", "COMMIT_CONFLICT") and lake.contents() == {"t": [2, 3, 9]}
     assert ending == "complete"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-cancel-after-a-restart.md")
+def test_a_cancel_after_a_restart_wins_though_the_table_has_been_dropped(iceberg_rest, tmp_path):
+    with scene():
+        waiting = Backup(tmp_path, iceberg_rest.url, "insert")
+        iceberg_rest.pyiceberg().drop_table((waiting.schema, "t"))
+        with waiting.cluster("real") as cluster:
+            status = cluster.start(1, 0).client().cancel("w")
+    assert (status["error"] or {}).get("code") != "COMMIT_UNKNOWN"

@@ -30,6 +30,8 @@ pub const COMMENTED_BY: &str = "holdfast.commented-by";
 /// In the summary of a version that a comment has copied from another: the owner of that one, and the id that it asked for.
 const COMMENTED_OWNER: &str = "holdfast.commented-owner";
 const INTENDED_ID: &str = "holdfast.intended-id";
+/// In the summary of a [guard](ViewMetadata::guard): the id of the version that it copies.
+const SUPERSEDES: &str = "holdfast.supersedes";
 
 /// It comes out of a pin like a table. The binder puts its query in its place.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -168,12 +170,32 @@ impl ViewMetadata {
         view.schemas =
             vec![Schema::builder().with_schema_id(version.schema_id).with_fields(fields).build().map_err(internal)?];
         (version.version_id, version.timestamp_ms) = (self.next_version_id(), chrono::Utc::now().timestamp_millis());
+        version.summary.remove(SUPERSEDES);
         version.summary.insert(COMMENTED_BY.into(), token.into());
         version.summary.insert(COMMENTED_OWNER.into(), self.properties.get(OWNER).cloned().unwrap_or_default());
         version.summary.insert(INTENDED_ID.into(), version.version_id.to_string());
         view.properties.insert(COMMENTED_BY.into(), token.into());
         let version_log = vec![json!({"timestamp-ms": version.timestamp_ms, "version-id": version.version_id})];
         Ok(Self { current_version_id: version.version_id, version_log, versions: vec![version], ..view })
+    }
+
+    /// The id of Holdfast's latest version, or else of anybody's, and its *guard*: a copy that is the same whoever makes it,
+    /// and that the next change adds to the view's history without making it current.
+    pub fn guard(&self) -> Option<(i32, Version)> {
+        let is_ours = |it: &Version| [TOKEN, COMMENTED_BY].iter().any(|key| it.summary.contains_key(*key));
+        let latest = self.definitions().max_by_key(|it| (is_ours(it), it.version_id))?;
+        let guard = Version {
+            version_id: self.next_version_id() + 1,
+            summary: [(SUPERSEDES.into(), latest.version_id.to_string())].into(),
+            ..latest.clone()
+        };
+        // It is there already if the view was rolled back and its later versions have expired. It would refuse every change.
+        self.versions.iter().all(|it| it.summary != guard.summary).then_some((latest.version_id, guard))
+    }
+
+    /// The versions that are no guards.
+    fn definitions(&self) -> impl Iterator<Item = &Version> {
+        self.versions.iter().filter(|it| !it.summary.contains_key(SUPERSEDES))
     }
 
     fn next_version_id(&self) -> i32 {
@@ -184,7 +206,7 @@ impl ViewMetadata {
     /// the first of them, while the view's owner is that of the last.
     fn version_in_force(&self) -> i32 {
         let intended = |it: &Version| it.summary.get(INTENDED_ID)?.parse().ok().filter(|id: &i32| *id != it.version_id);
-        let newest_first = || self.versions.iter().sorted_by_key(|it| it.version_id).rev();
+        let newest_first = || self.definitions().sorted_by_key(|it| it.version_id).rev();
         match newest_first().next().and_then(intended) == Some(self.current_version_id) {
             true => {
                 newest_first().find(|it| intended(it).is_none()).map_or(self.current_version_id, |it| it.version_id)

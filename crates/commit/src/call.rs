@@ -47,6 +47,8 @@ pub enum Call {
     CheckOwner,
     /// Appends the note to the query's log, which only its owner can. After an error it may yet get there.
     Record(Box<Note>),
+    /// Tells the ledger that the request of the earlier statement with this token has arrived.
+    ForgetOutstanding(String),
     /// Asks whether a denial may be meant for this coordinator alone, as when it has a stale key: `Flag`.
     IsDenialLocal,
     /// Waits for a moment, and for longer each time.
@@ -92,6 +94,8 @@ pub enum Request {
     CreateNamespace(String),
     /// Gives a namespace a property of the statement's own, which [`Call::Tidy`] removes.
     MarkNamespace(String),
+    /// Gives a namespace that [may be made up](Namespace::may_be_made_up) the statement's token, and so makes it real.
+    ClaimNamespace(String),
     /// Drops a namespace, if it is empty.
     DropNamespace(String),
 }
@@ -141,10 +145,15 @@ pub struct EarlierMetadata {
 }
 
 /// What a namespace's properties say.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Namespace {
-    /// Whether it has the statement's token. `None` if the server keeps no properties.
-    pub has_receipt: Option<bool>,
-    /// Whether it has no property but those that a server adds by itself, and the marks of other statements.
+    /// Whether the server keeps any.
+    pub has_properties: bool,
+    /// The token of the statement that created it.
+    pub creator: Option<String>,
+    /// Whether it has no property but those that a server adds by itself, and the marks of other statements. Never on
+    /// a server that is known to make up no namespace.
     pub is_bare: bool,
+    /// Whether the server may show it only because a late request has put a private name into it. It would go with that.
+    pub may_be_made_up: bool,
 }

@@ -6,8 +6,8 @@ use holdfast_protocol::{ErrorCode, QueryError};
 
 use crate::machine::Port;
 use crate::{
-    Answer, Call, Change, Kind, Namespace, Note, Place, Problem, Relation, Request, Result, Sabotage, Settled,
-    Statement, Try, Unsettled, Verdict, will_pass,
+    Answer, Call, Change, Delivery, Kind, Namespace, Note, Place, Problem, Relation, Request, Result, Sabotage,
+    Settled, Statement, Try, Unsettled, Verdict, will_pass,
 };
 
 /// The most requests that one try sends. The scheduler then begins another.
@@ -70,6 +70,10 @@ impl<'a> Committer<'a> {
         {
             return self.conclude(settled).await.map_err(Unsettled::InDoubt);
         }
+        // A request that was answered holds up no later statement. If the log does not learn that, they only wait.
+        if !settled.is_certain && !self.in_doubt && self.note.outstanding.take().is_some() {
+            let _ = self.record().await;
+        }
         Ok(settled)
     }
 
@@ -86,6 +90,10 @@ impl<'a> Committer<'a> {
         };
         match self.retry_local_denial(outcome).await {
             Ok(settled) => Ok(settled),
+            // The scheduler knows only that there was a takeover or a lost answer, and would say `COMMIT_UNKNOWN`.
+            Err(error) if self.given.is_overdue && self.given.in_doubt && self.is_unmade_by_log(&error) => {
+                Ok(Verdict::Refused(error).into())
+            }
             Err(error) if self.in_doubt || self.answer.is_some() => Err(Unsettled::InDoubt(error)),
             Err(error) if will_pass(&error) => Err(Unsettled::NotSent(error)),
             // The log has no request, but the look that would show a forgotten one has failed.
@@ -94,6 +102,16 @@ impl<'a> Committer<'a> {
             }
             Err(error) => Ok(Verdict::Refused(error).into()),
         }
+    }
+
+    /// Whether the catalog is what has failed, and the log shows that no request can have made the change.
+    fn is_unmade_by_log(&self, error: &QueryError) -> bool {
+        let is_unsent = match self.statement.change {
+            Change::Snapshot { .. } => false,
+            Change::Create(_) | Change::Drop { .. } => self.note.holding.is_none(),
+            _ => self.note.delivery == Delivery::NotSent,
+        };
+        is_unsent && !self.may_be_restored() && error.code == ErrorCode::CatalogUnavailable
     }
 
     /// Logs the verdict, and then removes what the catalog kept for finding it.
@@ -211,9 +229,10 @@ impl<'a> Committer<'a> {
         matches!(self.answer, Some(Answer::Accepted | Answer::Confirmed))
     }
 
-    /// Whether a request must be made impossible before the statement may fail.
-    pub fn needs_fence(&self) -> bool {
-        self.in_doubt && !self.skips(Sabotage::Fence)
+    /// Whether the catalog refuses the request that is to stop the earlier ones. If the statement `must` stop them, since one
+    /// is unanswered, that ends the try instead.
+    pub async fn is_fence_refused(&mut self, must: bool) -> Result<bool> {
+        if must { self.insist().await.map(|()| false) } else { Ok(self.refusal().await?.is_some()) }
     }
 
     pub fn skips(&self, rule: Sabotage) -> bool {

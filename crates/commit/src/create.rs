@@ -9,8 +9,10 @@
 
 use std::ops::ControlFlow::{self, Break, Continue};
 
+use holdfast_protocol::ErrorCode;
+
 use crate::committer::Committer;
-use crate::{Call, Kind, LEASE, Place, Problem, Relation, Request, Result, Verdict, private_name};
+use crate::{Call, Kind, LEASE, Place, Problem, Relation, Request, Result, Sabotage, Verdict, private_name};
 
 impl Committer<'_> {
     pub(crate) async fn create(&mut self, kind: Kind) -> Result<Verdict> {
@@ -77,15 +79,16 @@ impl Committer<'_> {
 
     /// Renames the relation from its holding to its real name, or else makes sure that no request will.
     async fn publish(&mut self, kind: Kind, mut holding: Place) -> Result<Verdict> {
-        let mut given_up = None;
+        // An earlier try may have asked for the real name from this holding, and a gateway may replay that.
+        let (mut given_up, mut is_replayable) = (None, self.given.note.holding.is_some());
         loop {
             let next = holding.named(format!("{}0", holding.name));
             let Some(held) = self.load(kind, &holding).await? else {
-                if !self.in_doubt || self.load(kind, &next).await?.is_none() {
-                    return self.without_holding(kind).await;
-                }
-                self.hold(next.clone()).await?;
-                holding = next;
+                let is_published = self.was_accepted() && given_up.is_none();
+                let moved = if is_published { None } else { self.later_holding(kind, next).await? };
+                let Some(moved) = moved else { return self.without_holding(kind).await };
+                self.hold(moved.clone()).await?;
+                (holding, is_replayable) = (moved, false);
                 continue;
             };
             if given_up.is_none() {
@@ -102,10 +105,25 @@ impl Committer<'_> {
             let to = match given_up.clone() {
                 None => self.statement.home.clone(),
                 Some(_) if let Some(verdict) = self.half_renamed(kind, &held).await? => return Ok(verdict),
-                Some(verdict) if !self.needs_fence() => return Ok(verdict),
-                Some(_) => self.insist().await.map(|()| next)?,
+                Some(verdict) if !(self.in_doubt || is_replayable) || self.skips(Sabotage::Fence) => {
+                    return Ok(verdict);
+                }
+                Some(verdict) if self.is_fence_refused(self.in_doubt).await? => return Ok(verdict),
+                Some(_) => next,
             };
+            is_replayable |= given_up.is_none();
             self.send(Request::Rename { kind, from: holding.clone(), to }).await?;
+        }
+    }
+
+    /// Finds a relation that has left its holding for `next`, or that a clone whose statement has failed has parked.
+    async fn later_holding(&self, kind: Kind, next: Place) -> Result<Option<Place>> {
+        if self.load(kind, &next).await?.is_some() {
+            return Ok(Some(next));
+        }
+        match self.load(kind, &Place::parking(&self.statement.token)).await {
+            Err(error) if error.code == ErrorCode::PermissionDenied => Ok(None),
+            parked => Ok(parked?.map(|it| it.place)),
         }
     }
 
@@ -161,7 +179,7 @@ impl Committer<'_> {
             let is_made = self.load(kind, home).await?.is_some_and(|it| it.has_receipt);
             return Ok(Some(if is_made { Verdict::Applied } else { self.refused(Problem::SchemaMissing) }));
         }
-        let Some(other) = self.kind_at(home).await? else { return Ok(None) };
+        let Some(other) = self.kind_at(home).await? else { return Ok(self.threat().await?.map(Verdict::Refused)) };
         // A copy of the ledger may have come first, with some of the same files.
         if other == kind && self.load(kind, home).await?.is_some_and(|it| it.has_receipt) {
             return Ok(Some(Verdict::Applied));

@@ -7,7 +7,7 @@
 use holdfast_protocol::ErrorCode;
 
 use crate::committer::Committer;
-use crate::{Call, Change, Kind, Place, Problem, Request, Result, Verdict, private_mark, private_name};
+use crate::{Call, Change, Kind, Place, Problem, Request, Result, Sabotage, Verdict, private_mark, private_name};
 
 impl Committer<'_> {
     pub(crate) async fn drop(&mut self, kind: Kind, uuid: &str) -> Result<Verdict> {
@@ -33,7 +33,8 @@ impl Committer<'_> {
                         refusals = self.refusals;
                     }
                 }
-                if self.needs_fence() {
+                // Also after a refusal, as a gateway may replay the request.
+                if !self.skips(Sabotage::Fence) {
                     if !self.close_holding(kind, &place).await? {
                         continue;
                     }
@@ -44,6 +45,9 @@ impl Committer<'_> {
                 return self.without_relation(kind, uuid).await;
             }
             if let Some(error) = given_up {
+                return Ok(Verdict::Refused(error));
+            }
+            if let Some(error) = self.threat().await? {
                 return Ok(Verdict::Refused(error));
             }
             let to = match holding.clone() {
@@ -108,7 +112,9 @@ impl Committer<'_> {
             if is_blocked || self.gateway_refusal().is_some() {
                 break;
             }
-            self.insist().await?;
+            if self.is_fence_refused(self.in_doubt).await? {
+                break;
+            }
             self.send(Request::DropNamespace(namespace.clone())).await?;
         }
         self.next_step();

@@ -6,7 +6,8 @@
 //!
 //! 1. **Look first.** Every round looks for the statement's own receipt before it validates, builds or sends anything.
 //! 2. **A request that the catalog has not answered itself may still arrive.** The commit is then *in doubt*, and may
-//!    fail only after it has made that request impossible.
+//!    fail only after it has made that request impossible. A gateway may replay even one that was refused, so a commit
+//!    makes those impossible too, if the catalog lets it. If not, their files are kept.
 //! 3. **A request is repeated only if at most one copy can succeed.** Any other is logged first, and sent once.
 //! 4. **A missing receipt proves nothing by itself.** The table must be found, and its history must be complete.
 //!    That holds after a refusal too, which may be of a gateway's second copy, and if the ledger may have been restored.
@@ -17,7 +18,7 @@
 //! | `INSERT`, replacing a table | `table` | A tag on its snapshot | Moving `main` |
 //! | `CREATE` | `create` | Its private name is empty again | Renaming it to another private name |
 //! | `DROP` | `drop` | The relation is in its private namespace | Dropping that namespace |
-//! | `RENAME`, replacing a view, schemas | `unconditional`, `rename` | The change, with the statement's token | Nothing |
+//! | `RENAME`, replacing a view, schemas | `unconditional`, `rename` | The change, with the statement's token | Nothing: see `outstanding` |
 //!
 //! A [`Machine`] is one try. It hands out one [`Call`] at a time, and is resumed with the [`Reply`]. The `catalog` crate
 //! carries the calls out over HTTP, and the simulator against a model. The scheduler decides when to try again, and
@@ -31,6 +32,7 @@ mod history;
 mod machine;
 mod note;
 mod outcome;
+mod outstanding;
 mod place;
 mod rename;
 mod sabotage;
@@ -44,6 +46,7 @@ pub use self::history::{Ancestor, History, Version};
 pub use self::machine::{Machine, Step};
 pub use self::note::{Delivery, Note};
 pub use self::outcome::{Problem, Settled, Unsettled, Verdict, will_pass};
+pub use self::outstanding::{LONGEST_DELAY, Outstanding};
 pub use self::place::{Kind, Place, is_private, private_mark, private_name};
 pub use self::sabotage::Sabotage;
 pub use self::statement::{Change, Statement, Try};

@@ -7,7 +7,7 @@ use std::time::Duration;
 use holdfast_protocol::{ErrorCode, QueryError};
 use serde::{Deserialize, Serialize};
 
-use crate::{Place, Result, Settled, Version};
+use crate::{Place, Result, Settled, Statement, Version};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -24,6 +24,13 @@ pub struct Note {
     pub delivery: Delivery,
     /// How long the commit had [lasted](crate::Try::lasted) at the try that sent that request.
     pub sent_after: Duration,
+    /// The statement whose request without a condition may be on its way.
+    pub outstanding: Option<Statement>,
+    /// Whether that request was refused for the state that it would itself have left, as a gateway's second copy is.
+    pub may_be_repeated: bool,
+    /// The version of the table on which the write's latest request was built, until `main` is seen to have left it.
+    /// A replay of that request can succeed for as long, so its files must stay.
+    pub replayable_on: Option<Version>,
     /// The latest version of the table that was proved to lack the write.
     pub absent_from: Option<Version>,
     pub settled: Option<Settled>,

@@ -35,6 +35,12 @@ impl Place {
         Self { namespace, name: "held".to_owned() }
     }
 
+    /// Where the table of a failed `CREATE` waits for the end of its leases, so that its schema can be dropped meanwhile.
+    /// Its own name is private too, which tells it from a table that was created and then dropped.
+    pub fn parking(token: &str) -> Self {
+        Self { namespace: private_mark(token), name: private_mark(token) }
+    }
+
     /// Another name in the same namespace.
     pub fn named(&self, name: String) -> Self {
         Self { namespace: self.namespace.clone(), name }

@@ -75,22 +75,27 @@ impl Committer<'_> {
                 (false, _) => self.unknown("it has the new name, but the catalog does not say by whose request"),
             });
         }
-        if !may_be_made && !self.may_be_restored() {
+        if !may_be_made && !self.may_be_restored() && !self.note.may_be_repeated {
             return Ok(missing.into());
         }
-        let stranger = there.filter(|it| !was_put_at(it, to));
-        if self.was_accepted() && stranger.is_none() {
-            return Ok(Verdict::Applied.into());
-        }
+        // Even a success does not say which relation was moved.
         let meant = if kind == Kind::Table { self.search(uuid, to).await? } else { None };
         if meant.as_ref().is_some_and(|it| self.has_been_at(it, to)) {
             return Ok(Verdict::Applied.into());
         }
-        let Some(stranger) = stranger.filter(|_| self.was_accepted()) else { return Ok(self.lost_track()) };
-        // If another rename took the table straight from its old name, the request has moved the next of that name.
-        // Only the try that heard the answer gets here, so the request that undoes this is sent once too.
         let home = self.statement.home.clone();
-        if meant.is_some_and(|it| was_signed_at(&it, &home) && was_signed_for(&it, &it.place) && it.place != *to) {
+        // Another rename has taken the table straight from its old name.
+        let was_overtaken =
+            meant.is_some_and(|it| was_signed_at(&it, &home) && was_signed_for(&it, &it.place) && it.place != *to);
+        if was_overtaken && !may_be_made && !self.may_be_restored() {
+            return Ok(missing.into());
+        }
+        let Some(stranger) = there.filter(|it| self.was_accepted() && !was_put_at(it, to)) else {
+            return Ok(self.lost_track());
+        };
+        // The request has then moved the next of that name. Only the try that heard the answer gets here, so the request
+        // that undoes this is sent once too.
+        if was_overtaken {
             self.send(Request::Rename { kind, from: to.clone(), to: home.clone() }).await?;
             if self.load_if_meant(kind, &home, &stranger.uuid).await?.is_some() {
                 return Ok(missing.into());

@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use crate::{Kind, Note, Place, Sabotage, Version};
+use serde::{Deserialize, Serialize};
 
-/// A statement, reduced to what decides the steps of its commit.
-#[derive(Clone, Debug)]
+use crate::{Kind, Note, Outstanding, Place, Sabotage, Version};
+
+/// A statement, reduced to what decides the steps of its commit. A [`Note`] may store it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Statement {
     /// The random name by which its receipts and private names are recognized.
     pub token: String,
@@ -16,7 +18,7 @@ pub struct Statement {
     pub is_lenient: bool,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Change {
     /// Adds a snapshot to the table that has this UUID.
     Snapshot {
@@ -49,6 +51,8 @@ pub struct Try {
     pub in_doubt: bool,
     /// Whether the ledger may have been restored from a backup, and so not know of every try.
     pub may_be_restored: bool,
+    /// The earlier statements by which this one [is threatened](Statement::is_threatened_by).
+    pub outstanding: Vec<Outstanding>,
     /// Whether the try only finds out if a [`Change::Snapshot`] has been made. Its verdict is then `Applied`, `Skipped`
     /// if the write was never made, or `COMMIT_UNKNOWN`.
     pub only_looks: bool,

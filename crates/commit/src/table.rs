@@ -28,11 +28,13 @@ enum Look {
 
 impl Committer<'_> {
     pub(crate) async fn add_snapshot(&mut self, uuid: &str, planned_on: Version) -> Result<Settled> {
-        let known = self.note.absent_from.get_or_insert(planned_on).clone();
+        self.note.absent_from.get_or_insert(planned_on);
+        let known = self.note.clone();
         let outcome = self.commit_rows(uuid).await;
-        // The next try then needs the history only from here on. It can do without, so a failure is ignored.
-        if outcome.is_err() && self.has_asked() && self.note.absent_from != Some(known) {
-            let _ = self.record().await;
+        // The next try then needs the history only from here on, and knows which request a gateway may replay.
+        let has_sent_anew = self.note.replayable_on != known.replayable_on;
+        if outcome.is_err() && self.has_asked() && (has_sent_anew || self.note.absent_from != known.absent_from) {
+            self.in_doubt |= self.record().await.is_err() && has_sent_anew;
         }
         outcome
     }
@@ -65,7 +67,7 @@ impl Committer<'_> {
                 refusal => refusal,
             };
             match obstacle {
-                None => self.send(Request::Commit(table.place)).await?,
+                None => self.send_rows(table.place).await?,
                 Some(error) => return self.give_up(uuid, table.place, main, error).await,
             }
         }
@@ -80,22 +82,52 @@ impl Committer<'_> {
     }
 
     /// Fails with `error`, once no request that was built on `main` can succeed any more. One may do so meanwhile.
-    async fn give_up(&mut self, uuid: &str, mut place: Place, main: Option<i64>, error: QueryError) -> Result<Settled> {
+    ///
+    /// If the catalog has answered every request, and refuses the fence too, the write fails without it. The note then
+    /// keeps its files.
+    async fn give_up(&mut self, uuid: &str, place: Place, main: Option<i64>, error: QueryError) -> Result<Settled> {
         self.next_step();
-        while self.needs_fence() {
+        let (in_doubt, mut overruling) = (self.in_doubt, Ok(None));
+        if (in_doubt || self.note.replayable_on.is_some()) && !self.skips(Sabotage::Fence) {
+            overruling = self.fence(uuid, place, main, in_doubt).await;
+            // A late fence adds no rows, so it puts nothing in doubt.
+            self.in_doubt = in_doubt;
+            self.next_step();
+        }
+        match overruling {
+            Ok(Some(settled)) => Ok(settled),
+            Err(failure) if in_doubt || (will_pass(&failure) && !self.given.is_overdue) => Err(failure),
+            _ => Ok(Verdict::Refused(error).into()),
+        }
+    }
+
+    /// Moves `main` with an empty snapshot. Returns the verdict, if a look on the way has given one.
+    async fn fence(&mut self, uuid: &str, mut place: Place, main: Option<i64>, must: bool) -> Result<Option<Settled>> {
+        loop {
             if let Some(error) = self.gateway_refusal() {
-                return Ok(self.unknown(&error.message));
+                return Ok(must.then(|| self.unknown(&error.message)));
             }
-            self.insist().await?;
+            if self.is_fence_refused(must).await? {
+                return Ok(None);
+            }
             self.port.call(Call::Build(Content::Empty)).await?;
             self.send(Request::Commit(place.clone())).await?;
             match self.look(uuid, &place).await? {
-                Look::Settled(settled) => return Ok(settled),
-                Look::Absent { main: now, .. } if now != main => break,
+                Look::Settled(settled) => return Ok(Some(settled)),
+                Look::Absent { main: now, .. } if now != main => return Ok(None),
                 Look::Absent { table, .. } => place = table.place,
             }
         }
-        Ok(Verdict::Refused(error).into())
+    }
+
+    /// Sends the snapshot that was built on the version which the latest look has shown.
+    async fn send_rows(&mut self, place: Place) -> Result<()> {
+        let before = self.requests;
+        let sent = self.send(Request::Commit(place)).await;
+        if self.requests > before {
+            self.note.replayable_on = self.note.absent_from.clone();
+        }
+        sent
     }
 
     async fn look(&mut self, uuid: &str, place: &Place) -> Result<Look> {
@@ -122,12 +154,14 @@ impl Committer<'_> {
             }
         }
         self.note.absent_from = Some(history.version());
+        self.note.replayable_on.take_if(|version| version.main != history.main);
         Ok(Look::Absent { table, main: history.main })
     }
 
     /// Whether only the table can tell that the write was never made.
     fn may_be_made(&self) -> bool {
-        let may_be_repeated = self.requests > 0 && !self.skips(Sabotage::Refusal);
+        let has_sent = self.requests > 0 || self.note.replayable_on.is_some();
+        let may_be_repeated = has_sent && !self.skips(Sabotage::Refusal);
         self.in_doubt || self.was_accepted() || may_be_repeated || self.may_be_restored()
     }
 

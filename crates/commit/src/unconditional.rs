@@ -8,7 +8,7 @@ use std::time::Duration;
 use holdfast_protocol::ErrorCode;
 
 use crate::committer::Committer;
-use crate::{Answer, Call, Delivery, Kind, Problem, Request, Result, Sabotage, Settled, Verdict};
+use crate::{Answer, Call, Change, Delivery, Kind, Namespace, Problem, Request, Result, Sabotage, Settled, Verdict};
 
 /// How long an unanswered request is given to arrive. Other statements on the same names wait for as long.
 const LONGEST_WAIT: Duration = Duration::from_secs(30);
@@ -39,9 +39,18 @@ impl Committer<'_> {
         }
         let request = match (self.refusal().await?, next) {
             (_, Err(verdict)) => return Ok(Some(verdict.into())),
+            // The catalog does not show what it refused the request for, so somebody has changed that since.
+            _ if self.note.may_be_repeated => {
+                return Ok(Some(
+                    self.unknown("a gateway may have repeated its request, and somebody has undone it since"),
+                ));
+            }
             (Some(error), _) => return Ok(Some(Verdict::Refused(error).into())),
             (None, Ok(request)) => request,
         };
+        if let Some(error) = self.threat().await? {
+            return Ok(Some(Verdict::Refused(error).into()));
+        }
         self.check_budget()?;
         // Only the owner can write to the log, so this is also the check that it still is the owner.
         let before = self.note.delivery;
@@ -51,25 +60,36 @@ impl Committer<'_> {
             return Err(error);
         }
         self.send_unchecked(request).await?;
+        self.note.may_be_repeated = self.is_refused_like_a_copy() && !self.skips(Sabotage::Refusal);
         if matches!(self.answer, Some(Answer::Overtaken | Answer::Refused(_) | Answer::Busy(_))) {
             self.log_delivery(Delivery::Declined).await?;
         }
         Ok(None)
     }
 
+    /// Whether the latest answer is one that a second copy of the request gets, once the first has succeeded.
+    fn is_refused_like_a_copy(&self) -> bool {
+        let codes = [ErrorCode::AlreadyExists, ErrorCode::TableNotFound, ErrorCode::SchemaNotFound];
+        let keeps_receipt = matches!(self.statement.change, Change::ReplaceView { .. });
+        !keeps_receipt && matches!(&self.answer, Some(Answer::Refused(error)) if codes.contains(&error.code))
+    }
+
     async fn log_delivery(&mut self, delivery: Delivery) -> Result<()> {
         (self.note.delivery, self.note.sent_after) = (delivery, self.given.lasted);
+        self.note.outstanding = (delivery == Delivery::Sent).then(|| self.statement.clone());
         if self.skips(Sabotage::Log) { Ok(()) } else { self.record().await }
     }
 
     pub(crate) async fn replace_view(&mut self, uuid: &str) -> Result<Settled> {
-        let home = self.statement.home.clone();
+        let (home, mut seen_file) = (self.statement.home.clone(), String::new());
         self.take_doubt_from_log();
         while !matches!(self.answer, Some(Answer::Confirmed)) {
             match self.load_if_meant(Kind::View, &home, uuid).await? {
                 Some(view) if view.has_receipt => break,
+                // The request is refused if another replacement has come first.
+                Some(view) if view.metadata_file != seen_file => (seen_file, self.refusals) = (view.metadata_file, 0),
                 Some(_) => {}
-                None if self.in_doubt || self.was_accepted() || self.may_be_restored() => return Ok(self.lost_track()),
+                None if self.may_have_sent() => return Ok(self.lost_track()),
                 None => return Ok(self.refused(Problem::Conflict("was dropped or renamed")).into()),
             }
             if let Some(settled) = self.send_once(Ok(Request::ReplaceView(home.clone()))).await? {
@@ -83,7 +103,10 @@ impl Committer<'_> {
         let name = self.statement.home.namespace.clone();
         self.take_doubt_from_log();
         while !matches!(self.answer, Some(Answer::Confirmed)) {
-            match self.namespace(&name).await?.map(|it| it.has_receipt) {
+            let is_ours = |it: Namespace| it.has_properties.then(|| it.creator.as_ref() == Some(&self.statement.token));
+            let found = self.namespace(&name).await?;
+            let request = if found.is_some() { Request::ClaimNamespace } else { Request::CreateNamespace };
+            match found.filter(|it| !it.may_be_made_up).map(is_ours) {
                 Some(Some(true)) => break,
                 Some(_) if self.was_accepted() => break,
                 Some(None) if self.may_have_sent() && !self.statement.is_lenient => {
@@ -95,7 +118,7 @@ impl Committer<'_> {
                 Some(_) => return Ok(self.overtaken(Problem::SchemaExists).into()),
                 None => {}
             }
-            if let Some(settled) = self.send_once(Ok(Request::CreateNamespace(name.clone()))).await? {
+            if let Some(settled) = self.send_once(Ok(request(name.clone()))).await? {
                 return Ok(settled);
             }
         }

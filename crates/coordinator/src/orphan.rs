@@ -299,6 +299,14 @@ impl Fence for Executor<'_> {
         self.append_as_owner(Entry::Noted(note)).await
     }
 
+    async fn unknown_commits(&self, within: Duration) -> Result<Vec<(Bytes, Duration)>, QueryError> {
+        Ok(self.service.ledger.unknown_commits(within).await?)
+    }
+
+    async fn forget_unknown_commit(&self, token: &str) -> Result<(), QueryError> {
+        Ok(self.service.ledger.forget_unknown_commit(token).await?)
+    }
+
     async fn in_use(&self, intent: &Intent) -> Result<InUse, QueryError> {
         let QueryService { ledger, logs, membership, being_planned, commits, .. } = self.service;
         LiveQueries { ledger, logs, membership, being_planned, commits }.in_use(intent).await

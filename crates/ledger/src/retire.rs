@@ -218,6 +218,7 @@ impl Ledger {
         let (query, Some(_)) = (&log.id, &log.ending) else { return Ok(()) };
         let mut then = Vec::from_iter(verdicts::put(log).await?);
         then.extend(listings(log));
+        then.extend(crate::locks::unknown_commits::put(log));
         // Otherwise the query gets its audit line from its log, when it is archived.
         if !self.has_archive() || matches!(remains, Remains::Tombstone { .. }) {
             then.push(Unaudited::of(log).put(self.has_archive()));

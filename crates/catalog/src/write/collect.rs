@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use holdfast_commit::Note;
 use holdfast_protocol::{AttemptId, ErrorCode, NodeId, keys};
 use holdfast_store::Address;
 use holdfast_tables::error::Result;
@@ -36,7 +37,7 @@ pub struct Ended<'a> {
 pub enum Collected {
     /// So many files were removed.
     Files(usize),
-    /// Nothing can be removed yet, since a clone of the cluster may be committing the write.
+    /// Nothing can be removed yet, since a clone of the cluster may be committing the write, or a gateway replaying it.
     NotYet,
 }
 
@@ -94,8 +95,8 @@ impl Catalog {
         Ok(Collected::Files(removed))
     }
 
-    /// Whether another cluster may be about to commit the write. If not, none can commit what remains in `garbage` while
-    /// the marker stands, which is added to `markers`.
+    /// Whether another cluster may be about to commit the write, or a gateway may replay its request. If not, none can
+    /// commit what remains in `garbage` while the marker stands, which is added to `markers`.
     async fn may_be_committed(
         &self,
         intent: &Intent,
@@ -116,6 +117,13 @@ impl Catalog {
             (Whereabouts::Here(table), _) if !intent.is_in(&table) => table,
             _ => return Ok(false),
         };
+        if Note::decode(ended.note)?.replayable_on.is_some_and(|it| it.main == table.current_snapshot_id()) {
+            // The table may never change, and the ledger does not keep the write for ever. The files are then orphans.
+            if ended.is_overdue {
+                garbage.clear();
+            }
+            return Ok(!ended.is_overdue);
+        }
         let marker = write.marker(garbage);
         let path = write.files(storage).address(&marker)?.path;
         if !markers.contains(&path) {

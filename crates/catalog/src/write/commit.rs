@@ -49,6 +49,16 @@ pub trait Fence: Sync {
     /// Returns once the query has them, and it keeps them until it has ended. After an error it keeps its place in the queue.
     async fn lock(&self, token: &str, locks: &[Lock]) -> Result<()>;
 
+    /// The last note of each write that has ended with `COMMIT_UNKNOWN` within this time, and how much of the time is left.
+    async fn unknown_commits(&self, _within: Duration) -> Result<Vec<(Bytes, Duration)>> {
+        Ok(Vec::new())
+    }
+
+    /// Takes the write with this token out of those.
+    async fn forget_unknown_commit(&self, _token: &str) -> Result<()> {
+        Ok(())
+    }
+
     /// What the cluster's other queries need of the intent's table. It covers all that were submitted before the call.
     async fn in_use(&self, _intent: &Intent) -> Result<InUse> {
         Err(QueryError::new(ErrorCode::Internal, "only a coordinator knows what is in use"))

@@ -82,6 +82,11 @@ pub trait Positions: std::fmt::Debug + Send + Sync {
 pub(crate) trait Writable: Send + Sync {
     async fn has_schema(&self, schema: &str) -> Result<bool>;
 
+    /// Whether it has the schema, and will still have it once private names have been collected.
+    async fn has_lasting_schema(&self, schema: &str) -> Result<bool> {
+        self.has_schema(schema).await
+    }
+
     async fn relation(&self, schema: &str, name: &str) -> Result<Option<Relation>>;
 
     /// For a name that seems free. [`Self::relation`] passes over a view that we may not see, and this fails at one.

@@ -236,7 +236,7 @@ impl Planner<'_> {
             found = self.metastore.hidden_view(&intent.schema, &intent.name).await?;
         }
         match (request, found) {
-            (Request::CreateSchema { .. }, _) => match self.metastore.has_schema(&intent.schema).await? {
+            (Request::CreateSchema { .. }, _) => match self.metastore.has_lasting_schema(&intent.schema).await? {
                 true => forestalled(intent.schema_exists()),
                 false => {
                     check_new_name(&intent.schema)?;

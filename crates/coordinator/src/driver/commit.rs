@@ -134,6 +134,14 @@ impl Fence for Turn<'_> {
         lock(&self.effects.ledger, self.query, token, locks, LONGEST_WAIT_FOR_LOCKS).await
     }
 
+    async fn unknown_commits(&self, within: Duration) -> Result<Vec<(Bytes, Duration)>, QueryError> {
+        Ok(self.effects.ledger.unknown_commits(within).await?)
+    }
+
+    async fn forget_unknown_commit(&self, token: &str) -> Result<(), QueryError> {
+        Ok(self.effects.ledger.forget_unknown_commit(token).await?)
+    }
+
     async fn in_use(&self, intent: &Intent) -> Result<InUse, QueryError> {
         let Effects { ledger, logs, membership, being_planned, commits, .. } = self.effects;
         LiveQueries { ledger, logs, membership, being_planned, commits }.in_use(intent).await

@@ -32,10 +32,11 @@ impl QueryService {
             tokio::time::sleep(WAIT_FOR_COMMIT / 40).await;
             reading = self.read_at_least_outline(user, query).await?;
         }
-        Ok(Status::new(user, &reading.log, reading.acknowledged, None, &self.settings.prices))
+        let status = Status::new(user, &reading.log, reading.acknowledged, None, &self.settings.prices);
+        Ok(Status { committing: reading.log.ending.is_none(), ..status })
     }
 
-    /// Returns once the query has ended, in this way or another, or is committing.
+    /// Returns once the query has ended, in this way or another, or is a write that may have been committed.
     pub(super) async fn end_for_owner(
         &self,
         user: &User,
@@ -48,7 +49,13 @@ impl QueryService {
                 Some(self.prompt_end_of_foreign_write(&reading.log).await)
             }
             Some(_) => None,
-            None => self.completion_while_orphaned(&reading.log).await?,
+            None => match self.completion_while_orphaned(&reading.log).await {
+                Ok(completion) => completion,
+                Err(error) => {
+                    tracing::warn!(query = %reading.log.id, %error, "a write is not ended, as its catalog may have it");
+                    return Ok(reading);
+                }
+            },
         };
         let (started, query) = (Instant::now(), &reading.log.id.clone());
         while reading.log.can_be_cancelled() {

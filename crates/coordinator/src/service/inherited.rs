@@ -2,11 +2,10 @@
 //!
 //! Nothing tells a restart from a ledger that was restored together with its store. So such a write may have been committed
 //! since the backup, and its catalog is asked before it is taken over or ended. While the catalog cannot be asked, the
-//! write is not taken over, and the only ending that it can get is `COMMIT_UNKNOWN`.
+//! write is not taken over, and a cancel is too late, as for any write that may have been committed.
 //!
 //! No coordinator outlives a restore, however. So a peer that has been running since before a query was accepted proves
-//! that the query's log is whole, and the query then no longer counts as inherited. While a live peer has yet to answer,
-//! a cancel is refused for now, since that peer could make it win.
+//! that the query's log is whole, and the query then no longer counts as inherited.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -84,6 +83,7 @@ impl QueryService {
     }
 
     /// For a cancel. Whoever takes the write over has asked already, and would go on to prepare it meanwhile.
+    /// Fails if neither the catalog nor a peer tells in time.
     pub(super) async fn completion_while_orphaned(&self, log: &QueryLog) -> Result<Option<Vec<Entry>>, QueryError> {
         let has_grown = |found| matches!(found, Found::Query(it) if it.log.next_position > log.next_position);
         let moves_on = async {
@@ -103,8 +103,7 @@ impl QueryService {
                 match self.completion_from_catalog(log, deadline - Instant::now()).await {
                     Ok(completion) => return Ok(completion),
                     Err(error) if error.code.retryable() && Instant::now() + pause < deadline => sleep(pause).await,
-                    Err(_) if self.awaits_live_peer() => return Err(ask_elsewhere()),
-                    Err(error) => return Ok(Some(self.unknown_ending(log, &error))),
+                    Err(error) => return Err(error),
                 }
             }
         };

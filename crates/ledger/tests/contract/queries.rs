@@ -328,3 +328,27 @@ async fn of_writes_that_ask_for_one_lock_at_once_one_gets_it() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_statement_that_ends_unknown_is_listed_only_for_a_while() {
+    on_each_back_end(async |url| {
+        let ((ledger, query), mut first) = (open(url).await, acceptance(1));
+        let Entry::Accepted(accepted) = &mut first.entries[0] else { unreachable!() };
+        let change = Some(Change { token: "token".into(), ..Change::default() });
+        let context =
+            QueryContext { ledger_time_us: ledger.clock().us_before(Duration::from_secs(60)), ..Default::default() };
+        *accepted = Acceptance { change, context: context.into(), ..Acceptance::clone(accepted) }.into();
+        let outcome = Outcome::Failed(QueryError::new(ErrorCode::CommitUnknown, "no answer"));
+        let ending = Ending { outcome, stats: QueryStats::default(), elapsed_ms: 0, details: None };
+        let entries = vec![Entry::Prepared(Vec::new()), Entry::Noted("note".into()), Entry::Ended(ending)];
+        ledger.append(&query, 0, &first).await.unwrap();
+        ledger.append(&query, 1, &Record { writer: node(1), entries }).await.unwrap();
+        ledger.retire(&read(&ledger, &query, None).await.log, None, Footprint::Ample).await.unwrap();
+
+        let within = async |seconds| ledger.unknown_commits(Duration::from_secs(seconds)).await.unwrap();
+        let [(note, left)] = &within(600).await[..] else { panic!("it is not listed") };
+        assert!(note == "note" && left.as_secs() <= 540);
+        assert_eq!((within(30).await, within(600).await), (vec![], vec![]));
+    })
+    .await;
+}

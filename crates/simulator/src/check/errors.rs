@@ -92,7 +92,9 @@ pub fn ending(log: &QueryLog, query: &Query) -> Result<(), Violation> {
             catalog.truth.was_disturbed && !adds_snapshot
         }
         ErrorCode::CommitUnknown => {
-            log.acceptance.change.is_some() && (writes::cannot_be_told(log, catalog) || lost_its_catalog(query))
+            log.acceptance.change.is_some()
+                && writes::may_have_asked(log, catalog)
+                && (writes::cannot_be_told(log, catalog) || lost_its_catalog(query))
         }
         ErrorCode::ExceededTimeLimit => ran_out_of_time(log, query),
         code if !code.retryable() => false,

@@ -56,7 +56,7 @@ pub struct Try {
 impl Try {
     fn message(&self, request: Request) -> Message {
         let main = self.current.as_ref().and_then(|table| table.history.main);
-        Message { request, main, files: (self.built == Content::Rows).then(|| self.files.clone()) }
+        Message { request, main, is_replay: false, files: (self.built == Content::Rows).then(|| self.files.clone()) }
     }
 }
 
@@ -103,6 +103,7 @@ impl World {
             note: Note::decode(&note).expect("the machine wrote it"),
             in_doubt: progress.in_doubt,
             may_be_restored: false,
+            outstanding: Vec::new(),
             only_looks: false,
             lasted: progress.lasted,
             is_overdue: progress.is_overdue,
@@ -135,7 +136,11 @@ impl World {
             let reply = match call {
                 Call::Record(_) | Call::CheckOwner | Call::Pause => Reply::Done,
                 Call::IsDenialLocal => Reply::Flag(false),
-                Call::Send(request) => Reply::Answer(catalog.receive(&lost.message(request))),
+                Call::Send(request) => {
+                    let message = lost.message(request);
+                    catalog.truth.was_asked |= catalog.is_asked_by(&message);
+                    Reply::Answer(catalog.receive(&message))
+                }
                 Call::Build(content) => {
                     lost.built = content;
                     let Ok(reply) = lost.validate(self.settings.commit_sabotage) else { break };
@@ -215,7 +220,13 @@ impl World {
             }
             Call::IsDenialLocal => (Duration::ZERO, Ok(Reply::Flag(false))),
             Call::Pause => (self.random.seconds(0.01..0.5), Ok(Reply::Done)),
-            _ if self.is_cut_off(turn.from) => (TIMEOUT, Err(failure(ErrorCode::CatalogUnavailable))),
+            call if self.is_cut_off(turn.from) => {
+                let catalog = &mut self.queries[turn.query].catalog;
+                if let Call::Send(request) = call {
+                    catalog.truth.was_asked |= catalog.is_asked_by(&this_try.message(request));
+                }
+                (TIMEOUT, Err(failure(ErrorCode::CatalogUnavailable)))
+            }
             Call::Send(request) => return self.send_request(turn, this_try, request),
             _ if self.random.chance(CHANCE_OF_FAILED_LOOK) => (self.settings.network_delay, Err(self.outage(turn))),
             Call::Build(content) => {
@@ -251,6 +262,7 @@ impl World {
             Request::Rename { from, to, .. } => [from, to].contains(&&catalog.statement.home),
             request => matches!(request, Request::Commit(_)) && message.files.is_some(),
         };
+        catalog.truth.was_asked |= catalog.is_asked_by(&message);
         let stays_denied = catalog.truth.was_denied && makes_change;
         let reply = match self.random.within(0..100) {
             0..80 if stays_denied => Ok(Answer::Refused(denial)),
@@ -264,6 +276,10 @@ impl World {
         let truth = &mut self.queries[turn.query].catalog.truth;
         truth.was_barred |= matches!(reply, Ok(Answer::Barred(_)));
         truth.was_denied |= matches!(reply, Ok(Answer::Barred(_) | Answer::Refused(_)));
+        truth.was_fence_denied |= !makes_change && matches!(reply, Ok(Answer::Barred(_) | Answer::Refused(_)));
+        if matches!(reply, Ok(Answer::Refused(_) | Answer::Busy(_))) {
+            self.perhaps_replay(turn, &message, 0.3);
+        }
         // Unless the catalog itself has answered, the request may arrive, also long after its sender has given up.
         if !matches!(reply, Ok(Answer::Refused(_) | Answer::Busy(_))) && self.random.chance(0.8) {
             let delay =
@@ -272,6 +288,15 @@ impl World {
         }
         let timeout = self.random.seconds(0.01..3.0);
         self.tell_committer(turn, timeout, Event::Replied(this_try, reply.map(Reply::Answer).into()));
+    }
+
+    /// A gateway may send a request again long after it was answered.
+    fn perhaps_replay(&mut self, turn: Turn, message: &Message, chance: f64) {
+        let is_commit = matches!(message.request, Request::Commit(_));
+        if (is_commit || self.queries[turn.query].catalog.is_asked_by(message)) && self.random.chance(chance) {
+            let delay = self.random.seconds(0.1..20.0);
+            self.deliver(turn, delay, Message { is_replay: true, ..message.clone() }, None);
+        }
     }
 
     fn deliver(&mut self, turn: Turn, delay: Duration, message: Message, awaited_by: Option<Box<Try>>) {
@@ -287,7 +312,7 @@ impl World {
             catalog.append_as_rival(&mut self.random);
         }
         let (effects, mut answer) = (catalog.truth.effects.len(), catalog.receive(message));
-        let is_repeated = awaited_by.is_some() && !catalog.truth.was_disturbed && self.random.chance(0.05);
+        let is_repeated = awaited_by.is_some() && self.random.chance(0.05);
         if is_repeated {
             (catalog.truth.was_repeated, answer) = (true, catalog.receive(message));
         }
@@ -299,11 +324,7 @@ impl World {
         if awaited_by.is_none() || is_repeated {
             self.let_rivals_act(turn.query, 0.3);
         }
-        // A gateway may also replay a commit much later. To replay a request without a condition is beyond any client.
-        if matches!(message.request, Request::Commit(_)) && self.random.chance(0.05) {
-            let delay = self.random.seconds(0.1..20.0);
-            self.deliver(turn, delay, message.clone(), None);
-        }
+        self.perhaps_replay(turn, message, 0.1);
         if let Some(this_try) = awaited_by {
             let reply = Ok(Reply::Answer(answer)).into();
             self.tell_committer(turn, self.settings.network_delay, Event::Replied(this_try, reply));

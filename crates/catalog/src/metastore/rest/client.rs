@@ -247,6 +247,10 @@ impl Client {
             (409, Some(kind)) if kind.contains("Commit") => Answer::Overtaken,
             (409, Some(kind)) if kind.contains("NotEmpty") => Answer::Refused(with(ErrorCode::SchemaNotEmpty)),
             (409, Some(_)) => Answer::Refused(with(ErrorCode::AlreadyExists)),
+            (404, Some("NoSuchTableException" | "NoSuchViewException")) => {
+                Answer::Refused(with(ErrorCode::TableNotFound))
+            }
+            (404, Some("NoSuchNamespaceException")) => Answer::Refused(with(ErrorCode::SchemaNotFound)),
             (400..=407 | 410..=499 | 501, Some(_)) => Answer::Refused(unsupported(message)),
             (500, Some(_)) => Answer::Broke(with(ErrorCode::CatalogUnavailable)),
             _ => return Err(self.unavailable(format!("it answered {status}"))),

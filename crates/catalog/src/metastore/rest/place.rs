@@ -81,6 +81,10 @@ impl Found {
         Self::new(serde_json::from_slice(body).ok()?).ok()
     }
 
+    pub fn has_uuid(&self) -> bool {
+        self.uuid != NO_UUID
+    }
+
     pub fn has_ref(&self, name: &str) -> bool {
         self.refs.contains_key(name)
     }
@@ -145,6 +149,25 @@ impl RestCatalog {
             properties: Value,
         }
         Ok(self.client.get(&["namespaces", namespace], &[]).await?.map(|it: Described| it.properties))
+    }
+
+    /// Apache's server shows a namespace for any relation that it has. SeaweedFS takes no relation without a real one.
+    pub(super) async fn may_make_up_namespaces(&self) -> Result<bool> {
+        Ok(self.client.seaweed_bucket().await?.is_none_or(|bucket| bucket.is_empty()))
+    }
+
+    /// Whether the namespace has no property of its own, and nothing in it but private names.
+    pub(super) async fn may_have_made_up(&self, namespace: &str) -> Result<bool> {
+        let is_bare = |it: Value| it.as_object().is_some_and(|all| all.keys().all(|name| name == "location"));
+        if !self.may_make_up_namespaces().await? || !self.properties_of(namespace).await?.is_some_and(is_bare) {
+            return Ok(false);
+        }
+        let tables = match self.places_in(Kind::Table, namespace).await {
+            Err(error) if error.code == ErrorCode::PermissionDenied => return Ok(false),
+            tables => tables?,
+        };
+        let names = Vec::from_iter(tables.into_iter().map(|it| it.name).chain(self.views_in(namespace).await?));
+        Ok(!names.is_empty() && names.iter().all(|name| is_private(name)))
     }
 
     /// One that `counts`, and that a catalog of folders would delete with this folder.

@@ -172,6 +172,12 @@ impl Writable for RestCatalog {
         Ok(self.properties_of(&namespace).await?.is_some())
     }
 
+    async fn has_lasting_schema(&self, schema: &str) -> Result<bool> {
+        let Some(namespace) = self.namespace_of(schema) else { return Ok(false) };
+        // In this order, a made-up one that vanishes between the two looks does not pass for real.
+        Ok(!self.may_have_made_up(&namespace).await? && self.has_schema(schema).await?)
+    }
+
     async fn relation(&self, schema: &str, name: &str) -> Result<Option<Relation>> {
         let Some(place) = self.place_of(schema, name) else { return Ok(None) };
         self.relation_at(&place).await

@@ -54,7 +54,13 @@ pub struct Truth {
     pub is_forgotten: bool,
     /// Whether a rival has made the very change that the statement asks for, and left no mark.
     pub was_matched: bool,
+    /// Whether a request that makes the change has been sent.
+    pub was_asked: bool,
     pub was_denied: bool,
+    /// Whether some other request was denied, such as one that is to stop those.
+    pub was_fence_denied: bool,
+    /// Whether a gateway's replay of an answered request has changed the catalog.
+    pub was_replayed: bool,
     /// Whether a gateway has refused a request in its own words.
     pub was_barred: bool,
     /// Whether a gateway has sent a request twice, and passed on only the second answer.
@@ -67,6 +73,8 @@ pub struct Truth {
 #[derive(Clone, Debug)]
 pub struct Message {
     pub request: Request,
+    /// Whether it is a gateway's copy of one that the catalog has dealt with.
+    pub is_replay: bool,
     /// Where `main` was in the table that the sender saw last.
     pub main: Option<i64>,
     /// The write's files. `None` for a snapshot that only moves `main`.
@@ -221,7 +229,12 @@ impl Catalog {
     }
 
     pub fn namespace(&self, name: &str) -> Option<Namespace> {
-        self.namespaces.get(name).map(|&has_token| Namespace { has_receipt: Some(has_token), is_bare: false })
+        self.namespaces.get(name).map(|&has_token| Namespace {
+            has_properties: true,
+            creator: has_token.then(|| TOKEN.to_owned()),
+            is_bare: false,
+            may_be_made_up: false,
+        })
     }
 
     pub fn private_places(&self) -> Vec<Place> {
@@ -248,12 +261,25 @@ impl Catalog {
         }
     }
 
+    /// Whether the request is the one that makes the statement's change.
+    pub fn is_asked_by(&self, message: &Message) -> bool {
+        match &message.request {
+            Request::Commit(_) => message.files.is_some(),
+            Request::Rename { to, .. } if matches!(self.statement.change, Change::Create(_)) => !is_hidden(to),
+            Request::Rename { from, .. } => *from == self.statement.home,
+            Request::CreateNamespace(name) | Request::DropNamespace(name) => name == SCHEMA,
+            Request::ReplaceView(_) => true,
+            Request::Create(_) | Request::Sign { .. } | Request::MarkNamespace(_) | Request::ClaimNamespace(_) => false,
+        }
+    }
+
     /// Carries out one of the statement's requests.
     pub fn receive(&mut self, message: &Message) -> Answer {
         let (answer, is_the_change) = match self.apply(message) {
             Ok(outcome) => outcome,
             Err(refusal) => return refusal,
         };
+        self.truth.was_replayed |= message.is_replay;
         if is_the_change {
             self.truth.effects.extend(message.files.clone());
         }
@@ -261,7 +287,7 @@ impl Catalog {
     }
 
     /// Also returns whether the request has made the change that the statement is for.
-    fn apply(&mut self, Message { request, main, files }: &Message) -> Result<(Answer, bool), Answer> {
+    fn apply(&mut self, Message { request, main, files, .. }: &Message) -> Result<(Answer, bool), Answer> {
         match request {
             Request::Commit(place) => {
                 let (id, table) = (self.next_serial(), self.meant_at(place)?);
@@ -283,10 +309,13 @@ impl Catalog {
             Request::Rename { kind, from, to } => return Ok((Answer::Accepted, self.rename(*kind, from, to)?)),
             Request::Sign { place, signature, .. } => self.meant_at(place)?.signature = Some(signature.clone()),
             Request::ReplaceView(place) => {
-                // A view's versions are modelled as snapshots. To ask for the current one again changes nothing.
+                // A view's versions are modelled as snapshots. The request's guard stops a second copy, as on Apache's server.
                 let view = self.meant_at(place)?;
-                view.has_mark = true;
-                return Ok((Answer::Confirmed, view.history.main.replace(OWN_SNAPSHOT) != Some(OWN_SNAPSHOT)));
+                if std::mem::replace(&mut view.has_mark, true) {
+                    return Err(refused(ErrorCode::NotSupported));
+                }
+                view.history.main = Some(OWN_SNAPSHOT);
+                return Ok((Answer::Confirmed, true));
             }
             Request::CreateNamespace(name) if self.namespaces.contains_key(name) => {
                 return Err(refused(ErrorCode::AlreadyExists));
@@ -302,7 +331,7 @@ impl Catalog {
                 self.namespaces.remove(name).ok_or(refused(ErrorCode::SchemaNotFound))?;
                 return Ok((Answer::Accepted, name == SCHEMA));
             }
-            Request::MarkNamespace(_) => {}
+            Request::MarkNamespace(_) | Request::ClaimNamespace(_) => {}
         }
         Ok((Answer::Accepted, false))
     }

@@ -18,12 +18,6 @@ impl Catalog {
 
     /// Takes one step that can hide a receipt or get in the statement's way.
     pub fn disturb(&mut self, random: &mut Random) {
-        // Nothing is promised if a gateway repeats a request that has no condition: see docs/limits.md.
-        let has_condition =
-            matches!(self.statement.change, Change::Snapshot { .. } | Change::Create(_) | Change::Drop { .. });
-        if self.truth.was_repeated && !has_condition {
-            return;
-        }
         let before = self.truth.is_forgotten.then(|| (self.namespaces.clone(), self.relations.clone()));
         self.take_rival_step(random);
         // This leaves out the open bug journal/bugs/writes-undone-before-a-restore.md.

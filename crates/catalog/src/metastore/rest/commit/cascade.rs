@@ -152,6 +152,14 @@ impl Fence for StepFence<'_> {
         self.query.lock(token, locks).await
     }
 
+    async fn unknown_commits(&self, within: Duration) -> Result<Vec<(Bytes, Duration)>> {
+        self.query.unknown_commits(within).await
+    }
+
+    async fn forget_unknown_commit(&self, token: &str) -> Result<()> {
+        self.query.forget_unknown_commit(token).await
+    }
+
     async fn doubts_denial(&self) -> bool {
         self.query.doubts_denial().await
     }

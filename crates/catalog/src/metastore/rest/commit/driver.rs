@@ -11,7 +11,7 @@ use holdfast_commit::{
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_retry::{Backoff, Pauses};
 use holdfast_store::Volume;
-use holdfast_tables::error::{Result, internal};
+use holdfast_tables::error::{Result, internal, unsupported};
 use holdfast_tables::storage::{Storage, parse_address};
 use itertools::Itertools;
 use serde::de::IgnoredAny;
@@ -84,9 +84,7 @@ impl<'a> Driver<'a> {
                 Ok(self.show(catalog.search(sought, &near).await?))
             }
             Call::KindAt(place) => catalog.kind_at(&place).await.map(Reply::Kind),
-            Call::LoadNamespace(name) => {
-                Ok(Reply::Namespace(catalog.properties_of(&name).await?.map(|it| self.namespace(&it))))
-            }
+            Call::LoadNamespace(name) => self.namespace(&name).await.map(Reply::Namespace),
             Call::ListPrivate => private_places(catalog, intent, &self.home).await.map(Reply::Places),
             Call::CheckEmpty => self.check_empty().await.map(done),
             Call::ReadHistory => {
@@ -110,6 +108,7 @@ impl<'a> Driver<'a> {
             Call::Tidy { note, has_strays } => self.tidy(&note, has_strays).await.map(done),
             Call::CheckOwner => self.check_owner().await.map(done),
             Call::Record(note) => fence.note(note.encode()?.into()).await.map(done),
+            Call::ForgetOutstanding(token) => fence.forget_unknown_commit(&token).await.map(done),
             Call::IsDenialLocal => Ok(Reply::Flag(fence.doubts_denial().await)),
             Call::Pause => {
                 sleep(self.pauses.draw()).await;
@@ -145,14 +144,19 @@ impl<'a> Driver<'a> {
         }))
     }
 
-    fn namespace(&self, properties: &Value) -> Namespace {
-        let is_anothers_mark = |name: &str| name.strip_prefix(MARK).is_some_and(|it| it != self.commit.intent.token);
-        Namespace {
-            has_receipt: properties.is_object().then(|| properties[TOKEN] == *self.commit.intent.token),
-            is_bare: properties
-                .as_object()
-                .is_none_or(|all| all.keys().all(|name| name == "location" || is_anothers_mark(name))),
-        }
+    async fn namespace(&self, name: &str) -> Result<Option<Namespace>> {
+        let (catalog, intent) = (self.catalog, self.commit.intent);
+        let Some(properties) = catalog.properties_of(name).await? else { return Ok(None) };
+        let is_anothers_mark = |name: &str| name.strip_prefix(MARK).is_some_and(|it| it != intent.token);
+        let is_bare =
+            properties.as_object().is_none_or(|all| all.keys().all(|it| it == "location" || is_anothers_mark(it)));
+        Ok(Some(Namespace {
+            has_properties: properties.is_object(),
+            creator: properties[TOKEN].as_str().map(str::to_owned),
+            is_bare: is_bare && catalog.may_make_up_namespaces().await?,
+            may_be_made_up: matches!(intent.operation, Operation::CreateSchema)
+                && catalog.may_have_made_up(name).await?,
+        }))
     }
 
     async fn check_owner(&self) -> Result<()> {
@@ -239,6 +243,12 @@ impl<'a> Driver<'a> {
         let (write, intent) = (self.write()?, self.commit.intent);
         let (base, is_tagged) = match (&write.base, &self.current) {
             (Base::New(staged), _) => (&**staged, false),
+            (_, Some(current)) if !current.has_uuid() => {
+                return Err(unsupported(format!(
+                    "'{intent}' has no UUID, by which a commit could tell it from the next table of its name; a commit by \
+                     Spark or Trino gives it one"
+                )));
+            }
             (_, Some(current)) => (current.table()?, true),
             (_, None) => return Err(internal("no table has been loaded")),
         };
@@ -284,7 +294,7 @@ impl<'a> Driver<'a> {
         }
         let is_confirmed = match request {
             Request::CreateNamespace(_) => serde_json::from_slice(&body)
-                .is_ok_and(|it: Value| self.namespace(&it["properties"]).has_receipt == Some(true)),
+                .is_ok_and(|it: Value| it["properties"][TOKEN] == *self.commit.intent.token),
             Request::Commit(_) | Request::ReplaceView(_) => {
                 let found = Found::in_answer(&body).filter(|it| it.has_receipt_of(self.commit.intent));
                 found.map(|found| self.current.insert(found)).is_some()
@@ -315,6 +325,7 @@ impl<'a> Driver<'a> {
             (Request::Sign { kind, place, uuid, signature }, _) => requests::sign(*kind, place, uuid, signature),
             (Request::CreateNamespace(name), _) => requests::create_namespace(name, token),
             (Request::MarkNamespace(name), _) => requests::mark_namespace(name, token),
+            (Request::ClaimNamespace(name), _) => requests::claim_namespace(name, token),
             (Request::DropNamespace(name), _) => requests::drop_namespace(name),
             _ => return Err(internal(format!("{request:?} does not fit the statement"))),
         })
@@ -329,6 +340,7 @@ impl<'a> Driver<'a> {
             match (&settled.verdict, self.current()?.table()) {
                 (Verdict::Applied, Ok(committed)) => table.tidy_up(committed).await,
                 (Verdict::Applied, Err(_)) => {}
+                _ if note.replayable_on.is_some() => {}
                 _ => table.withdraw().await,
             }
         }

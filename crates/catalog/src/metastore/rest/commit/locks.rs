@@ -8,13 +8,19 @@
 //! clearing the source. Two renames to one name lose a table. One that meets any other change to its source leaves two
 //! names for one folder. And it drops a schema's folder with whatever has come into it since it looked.
 
-use holdfast_protocol::Lock;
+use holdfast_protocol::{Lock, QueryId};
 use holdfast_tables::error::Result;
 use serde_json::json;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::super::RestCatalog;
 use crate::write::{Base, Intent, Operation};
+
+/// Statements that an outstanding request threatens go one at a time. Two that are each harmless could together fill its
+/// source and free its destination.
+pub fn of_threatened(query: &QueryId) -> Lock {
+    Lock { name: xxh3_64(b"threatened"), group: xxh3_64(query.to_string().as_bytes()) }
+}
 
 pub async fn needed(catalog: &RestCatalog, intent: &Intent) -> Result<Vec<Lock>> {
     let bucket = catalog.client.seaweed_bucket().await?;

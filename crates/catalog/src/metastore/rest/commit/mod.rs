@@ -7,7 +7,7 @@ pub mod locks;
 mod requests;
 pub mod tidy;
 
-use holdfast_commit::{Change, Delivery, Machine, Note, Problem, Statement, Step, Try};
+use holdfast_commit::{Change, Delivery, LONGEST_DELAY, Machine, Note, Outstanding, Problem, Statement, Step, Try};
 use holdfast_protocol::QueryError;
 use holdfast_tables::error::{Result, internal};
 use holdfast_tables::storage::Storage;
@@ -62,8 +62,30 @@ async fn run_one(
         return Ok(if is_made { Verdict::Applied.into() } else { intent.unknown("its requests have left no receipt") });
     }
     let Commit { in_doubt, may_be_restored, lasted, is_overdue, .. } = *commit;
-    let this_try = Try { note, in_doubt, may_be_restored, lasted, is_overdue, seed: rand::random(), ..Try::default() };
+    let (outstanding, seed) = (outstanding(catalog, commit, &statement).await?, rand::random());
+    let this_try = Try { note, in_doubt, may_be_restored, outstanding, lasted, is_overdue, seed, ..Try::default() };
     drive(catalog, intent, driver, statement, this_try).await
+}
+
+/// The earlier statements whose requests may yet undo this one.
+async fn outstanding(catalog: &RestCatalog, commit: &Commit<'_>, statement: &Statement) -> Result<Vec<Outstanding>> {
+    let mut found = Vec::new();
+    if matches!(statement.change, Change::Snapshot { .. }) {
+        return Ok(found);
+    }
+    // Those of every catalog count, as one server may be known by several names and addresses.
+    for (note, expected_for) in commit.fence.unknown_commits(LONGEST_DELAY).await? {
+        let is_seaweed = catalog.client.seaweed_bucket().await?.is_some();
+        let earlier = Note::decode(&note)?.outstanding.filter(|it| statement.is_threatened_by(it, is_seaweed));
+        found.extend(earlier.map(|statement| Outstanding { statement, expected_for }));
+    }
+    if !found.is_empty() {
+        commit
+            .fence
+            .lock(&format!("{}-threatened", commit.intent.token), &[locks::of_threatened(commit.query)])
+            .await?;
+    }
+    Ok(found)
 }
 
 async fn drive(

@@ -94,16 +94,26 @@ pub fn comment_on_view(place: &Place, comment: &ViewComment, view: &ViewMetadata
 }
 
 /// The updates that add the only version of `view`, and make the one with the id `current` current.
+///
+/// No requirement asks that a view be unchanged, but Iceberg's Java library refuses to make a version current that the view
+/// lacks, and to make "the last added" current if the view had that very version already. So the updates name a version of
+/// `old` and add its [guard](ViewMetadata::guard). Of all requests that do so for one version, only the first succeeds: the
+/// guard stops the others for as long as it is in the view's history, and the version leaves that first.
 fn add_view_version(view: &ViewMetadata, old: &ViewMetadata, current: i32) -> Vec<Value> {
     let (schema, mut version) = (&view.schemas[0], view.versions[0].clone());
     // Apache's server does not count a schema that it has already as the last one added.
     let known = old.schemas.iter().find(|known| known.as_struct() == schema.as_struct());
     version.schema_id = known.map_or(LAST_ADDED, |known| known.schema_id());
-    vec![
+    let add = |version| json!({"action": "add-view-version", "view-version": version});
+    let choose = |id| json!({"action": "set-current-view-version", "view-version-id": id});
+    let own = vec![
         json!({"action": "add-schema", "schema": schema, "last-column-id": schema.highest_field_id()}),
-        json!({"action": "add-view-version", "view-version": version}),
-        json!({"action": "set-current-view-version", "view-version-id": current}),
-    ]
+        add(version),
+    ];
+    let guard = old.guard().map_or_else(Vec::new, |(id, guard)| vec![choose(id), add(guard), choose(LAST_ADDED)]);
+    // A version that is chosen by its id must be added first, or the guard would take that id.
+    let (first, second) = if current == LAST_ADDED { (guard, own) } else { (own, guard) };
+    [first, second, vec![choose(current)]].concat()
 }
 
 pub fn sign(kind: Kind, place: &Place, uuid: &str, signature: &str) -> Request {
@@ -131,6 +141,10 @@ pub fn drop(kind: Kind, place: &Place, purge: Option<Purge>) -> Request {
 
 pub fn create_namespace(name: &str, token: &str) -> Request {
     Request::post(&["namespaces"], json!({"namespace": levels_of(name), "properties": {TOKEN: token}}))
+}
+
+pub fn claim_namespace(name: &str, token: &str) -> Request {
+    Request::post(&["namespaces", name, "properties"], json!({"updates": {TOKEN: token}, "removals": []}))
 }
 
 pub fn mark_namespace(name: &str, token: &str) -> Request {

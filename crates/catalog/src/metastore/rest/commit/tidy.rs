@@ -122,10 +122,22 @@ impl Tidier<'_> {
             }
             _ => {
                 // The names are listed first, so that whoever has made one has taken its lease by now.
-                let places = self.strays(&home, has_strays).await?;
-                let is_applied = !places.is_empty() && self.is_created().await?;
+                let (mut places, parking) = (self.strays(&home, has_strays).await?, self.parking().await?);
+                if let Some(namespace) = &parking {
+                    places.extend(self.catalog.places_in(Kind::Table, namespace).await?);
+                }
+                let is_applied = if places.is_empty() { Ok(false) } else { self.is_created().await };
+                if let Some(holding) = holding.filter(|it| is_applied.is_err() && places.contains(it))
+                    && let Err(error) = self.park(holding).await
+                {
+                    tracing::warn!(%error, target = %self.intent, "a hidden table stays in its schema for now");
+                }
+                let is_applied = is_applied?;
                 for place in places {
                     self.remove_copy(&place, &home, is_applied).await?;
+                }
+                if let Some(namespace) = parking {
+                    self.ask(requests::drop_namespace(&namespace)).await?;
                 }
                 if has_strays {
                     self.unmark(&home.namespace).await?;
@@ -133,6 +145,30 @@ impl Tidier<'_> {
             }
         }
         Ok(())
+    }
+
+    /// The namespace of [`Place::parking`], if the statement has failed and there is one.
+    async fn parking(&self) -> Result<Option<String>> {
+        if self.settled.verdict == Verdict::Applied || !self.settled.is_certain {
+            return Ok(None);
+        }
+        let namespace = Place::parking(&self.intent.token).namespace;
+        match self.catalog.properties_of(&namespace).await {
+            Err(error) if error.code == ErrorCode::PermissionDenied => Ok(None),
+            properties => Ok(properties?.map(|_| namespace)),
+        }
+    }
+
+    /// In a catalog of folders this would not help, as the table's files stay in the folder of its schema.
+    async fn park(&self, holding: &Place) -> Result<()> {
+        let (parking, found) = (Place::parking(&self.intent.token), self.catalog.load_at(Kind::Table, holding).await?);
+        if holding.namespace == parking.namespace || found.is_none_or(|it| it.is_a_folder()) {
+            return Ok(());
+        }
+        if self.parking().await?.is_none() {
+            self.ask(requests::create_namespace(&parking.namespace, &self.intent.token)).await?;
+        }
+        self.ask(requests::rename(Kind::Table, holding, &parking)).await
     }
 
     /// For a statement whose outcome is unknown. Nobody will look for its receipt again, but a table may have its files.

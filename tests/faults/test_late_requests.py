@@ -1,0 +1,260 @@
+"""A late or replayed request to a REST catalog neither revives its statement nor undoes a newer one."""
+
+import pyarrow as pa
+import pytest
+import requests
+
+from harness import wait_until
+from harness.services.gateway import Answer, Request
+from harness.services.iceberg_rest import IcebergRest
+from harness.system.files import matches
+from harness.tables.iceberg import rest_catalog
+from harness.workloads.lake import ALWAYS, CHANGE, Lake, lake_cluster
+from tests.faults.test_clones import age
+from tests.faults.test_rest_commits import COMMIT, PUBLISH, RENAME, kill_owner_at, replace_owner, table, view
+from tests.faults.test_restored_writes import KEPT
+
+pytestmark = pytest.mark.xdist_group("late-requests")
+NEW_VERSION = "^POST .*add-view-version"
+HELD_BACK = "CATALOG_UNAVAILABLE"
+
+
+@pytest.fixture(scope="module")
+def iceberg_rest(tmp_path_factory):
+    """One of its own, as some statements search the whole catalog."""
+    with IcebergRest(tmp_path_factory.mktemp("iceberg-rest")) as server:
+        yield server
+
+
+@pytest.fixture
+def lake(tmp_path, iceberg_rest):
+    with lake_cluster(tmp_path / "cluster", iceberg_rest.url) as own:
+        yield Lake(*own, iceberg_rest.pyiceberg())
+
+
+@pytest.fixture
+def seaweed(tmp_path, s3):
+    other, url, env = rest_catalog(s3)
+    with lake_cluster(tmp_path / "cluster", url, s3.env | env) as own:
+        yield Lake(*own, other)
+
+
+def replacement(n: int) -> str:
+    return f"CREATE OR REPLACE VIEW t AS SELECT {n} AS n"
+
+
+def answer_in_its_place(lake: Lake, sql: str, pattern: str, answer: Answer, ending: str) -> Request:
+    """Runs the statement, and returns its request, which the catalog has not seen."""
+    kept: list[Request] = []
+    lake.gateway.on(pattern, lambda request: kept.append(request) or answer, ALWAYS)
+    assert lake.run(sql) == ending
+    lake.gateway.clear()
+    return kept[0]
+
+
+def leave_unknown(lake: Lake, sql: str, pattern: str) -> Request:
+    return answer_in_its_place(lake, sql, pattern, Answer(403, b"no"), "COMMIT_UNKNOWN")
+
+
+def deny(lake: Lake, sql: str, pattern: str) -> Request:
+    return answer_in_its_place(lake, sql, pattern, Answer.of_catalog(403, "ForbiddenException"), "PERMISSION_DENIED")
+
+
+def current_version(lake: Lake) -> dict:
+    """The version of the view `t` that other engines read."""
+    metadata = requests.get(f"{lake.gateway.url}/v1/namespaces/{lake.schema}/views/t", timeout=60).json()["metadata"]
+    return next(it for it in metadata["versions"] if it["version-id"] == metadata["current-version-id"])
+
+
+@pytest.mark.parametrize("renamed", ["table", "column"])
+def test_an_insert_that_the_catalog_has_refused_cannot_be_replayed(renamed, lake):
+    def rename(old: str, new: str) -> None:
+        if renamed == "table":
+            lake.other.rename_table((lake.schema, "t" + old), (lake.schema, "t" + new))
+        else:
+            lake.table().update_schema().rename_column("n" + old, "n" + new).commit()
+
+    kept: list[Request] = []
+    lake.direct(table(1))
+    lake.gateway.on(COMMIT, lambda request: kept.append(request) or rename("", "2") or request.forward())
+    assert lake.run("INSERT INTO t VALUES 2") == "COMMIT_CONFLICT"
+    rename("2", "")
+    assert (kept[0].forward().status, lake.contents()) == (409, {"t": [1]})
+
+
+def test_nor_can_one_that_it_has_put_off_in_an_earlier_try(lake):
+    def put_off(request: Request) -> Answer:
+        kept.append(request)
+        lake.gateway.on("^GET .*/tables/t ", rename_after)
+        return Answer.of_catalog(429, "SlowDownException")
+
+    def rename_after(look: Request) -> Answer:
+        answer = look.forward()
+        lake.other.rename_table((lake.schema, "t"), (lake.schema, "u"))
+        return answer
+
+    kept: list[Request] = []
+    lake.direct(table(1))
+    lake.gateway.on(COMMIT, put_off)
+    assert lake.run("INSERT INTO t VALUES 2") == "COMMIT_CONFLICT"
+    lake.other.rename_table((lake.schema, "u"), (lake.schema, "t"))
+    assert (kept[0].forward().status, lake.contents()) == (409, {"t": [1]})
+
+
+@pytest.mark.parametrize("is_replayed", [True, False])
+def test_a_denied_insert_keeps_its_files_until_it_cannot_be_replayed(is_replayed, lake, iceberg_rest):
+    files = lambda: set(matches(iceberg_rest.warehouse / lake.schema, "*/data/*/s*.parquet"))  # noqa: E731
+    lake.direct(table(1))
+    before = files()
+    late = deny(lake, "INSERT INTO t VALUES 2", COMMIT)
+    log = lake.cluster.coordinators[0].process.log
+    wait_until(lambda: files() == before or KEPT in log.read_text(), "a sweep")
+    own = files() - before
+    assert own
+    if is_replayed:
+        late.forward()
+        assert lake.run("TABLE t") == "complete"
+    else:
+        lake.direct("INSERT INTO t VALUES 3")
+        wait_until(lambda: not files() & own, "the files to go")
+        assert (late.forward().status, lake.contents()) == (409, {"t": [1, 3]})
+
+
+def test_no_table_gets_a_name_from_which_a_late_rename_would_take_it(lake):
+    lake.direct(table(1), table(2, "fresh"))
+    late = leave_unknown(lake, "ALTER TABLE t RENAME TO u", RENAME)
+    assert lake.run("DROP TABLE t") == "complete"
+    assert [lake.run(sql) for sql in (table(3), "ALTER TABLE fresh RENAME TO t")] == [HELD_BACK] * 2
+    assert lake.ending(lake.submit(table(3), "direct")) == HELD_BACK
+    assert lake.run(table(4, "other")) == "complete"
+    late.forward()
+    assert lake.contents() == {"fresh": [2], "other": [4]}
+
+
+def test_a_table_is_swapped_after_a_lost_rename_and_only_its_backup_has_to_stay(lake):
+    lake.direct(table(1))
+    late = leave_unknown(lake, "ALTER TABLE t RENAME TO backup", RENAME)
+    swap = [table(2, "fresh"), "ALTER TABLE t RENAME TO backup", "ALTER TABLE fresh RENAME TO t"]
+    assert [lake.run(sql) for sql in [*swap, "INSERT INTO t VALUES 3"]] == ["complete"] * 4
+    assert lake.run("DROP TABLE backup") == HELD_BACK
+    late.forward()
+    assert lake.contents() == {"t": [2, 3], "backup": [1]}
+
+
+def test_a_late_rename_that_has_arrived_holds_nothing_back(lake):
+    lake.direct(table(1))
+    leave_unknown(lake, "ALTER TABLE t RENAME TO u", RENAME).forward()
+    assert [lake.run(sql) for sql in ("DROP TABLE u", table(2))] == ["complete"] * 2
+
+
+@pytest.mark.parametrize(("verb", "opposite"), [("CREATE", "DROP"), ("DROP", "CREATE")])
+def test_a_late_request_for_a_schema_has_nothing_to_undo(verb, opposite, lake):
+    schema = f"{lake.schema}_new" if verb == "CREATE" else lake.schema
+    late = leave_unknown(lake, f"{verb} SCHEMA {schema}", f"{CHANGE}.*{schema}")
+    assert [lake.run(f"{it} SCHEMA {schema}") for it in (verb, opposite)] == ["complete", HELD_BACK]
+    assert late.forward().status >= 400
+
+
+def test_a_schema_whose_late_creation_has_arrived_can_be_dropped(lake):
+    leave_unknown(lake, f"CREATE SCHEMA {lake.schema}_new", f"{CHANGE}.*_new").forward()
+    assert lake.run(f"DROP SCHEMA {lake.schema}_new") == "complete"
+
+
+def test_on_seaweedfs_nothing_is_created_in_a_schema_whose_drop_may_yet_arrive(seaweed):
+    leave_unknown(seaweed, f"DROP SCHEMA {seaweed.schema}", f"^DELETE .*/{seaweed.schema} ")
+    assert seaweed.run(table(1)) == HELD_BACK
+
+
+def test_on_seaweedfs_a_view_waits_for_its_late_replacement(seaweed):
+    seaweed.direct(view(1), replacement(2), "COMMENT ON COLUMN t.n IS 'a number'", replacement(3))
+    assert seaweed.contents() == {"t": [3]}
+    leave_unknown(seaweed, replacement(4), NEW_VERSION)
+    assert seaweed.run(replacement(5)) == HELD_BACK
+
+
+@pytest.mark.parametrize("sql", [replacement(0), "COMMENT ON COLUMN t.n IS NULL"])
+@pytest.mark.parametrize("has_arrived", [False, True])
+def test_a_late_change_of_a_view_undoes_no_newer_one(sql, has_arrived, lake):
+    lake.direct(view(1))
+    late = leave_unknown(lake, sql, NEW_VERSION)
+    assert not has_arrived or late.forward().status == 200
+    # The server keeps ten versions.
+    for n in range(2, 14):
+        assert lake.run(replacement(n)) == "complete"
+        late.forward()
+        assert f"SELECT {n} " in current_version(lake)["representations"][0]["sql"]
+
+
+def test_a_replacement_of_a_view_that_others_overtake_is_sent_again(lake):
+    lake.direct(view(1))
+    lake.gateway.on(NEW_VERSION, lambda request: lake.direct(replacement(2)) and request.forward(), 3)
+    assert (lake.run(replacement(3)), lake.contents()) == ("complete", {"t": [3]})
+
+
+def test_a_rename_that_moved_another_table_is_not_complete(lake):
+    def meet_another(request: Request) -> Answer:
+        lake.other.drop_table((lake.schema, "t"))
+        lake.other.rename_table((lake.schema, "new"), (lake.schema, "t"))
+        answer = request.forward()
+        lake.other.rename_table((lake.schema, "u"), (lake.schema, "elsewhere"))
+        return answer
+
+    lake.direct(table(1), table(2, "new"))
+    lake.gateway.on(RENAME, meet_another)
+    assert (lake.run("ALTER TABLE t RENAME TO u"), lake.contents()) == ("COMMIT_UNKNOWN", {"elsewhere": [2]})
+
+
+@pytest.mark.parametrize("moved_to", ["t", "elsewhere"])
+def test_a_rename_whose_second_copy_is_refused_is_neither_made_again_nor_told_as_failed(moved_to, lake):
+    def repeat(request: Request) -> Answer:
+        answer = request.forward() and request.forward()
+        lake.other.rename_table((lake.schema, "u"), (lake.schema, moved_to))
+        return answer
+
+    lake.direct(table(1))
+    lake.gateway.on(RENAME, repeat)
+    assert (lake.run("ALTER TABLE t RENAME TO u"), lake.contents()) == ("COMMIT_UNKNOWN", {moved_to: [1]})
+
+
+@pytest.mark.parametrize("verb", ["CREATE", "DROP"])
+def test_nor_is_a_statement_on_a_schema(verb, lake):
+    def repeat(request: Request) -> Answer:
+        answer = request.forward() and request.forward()
+        (lake.other.drop_namespace if verb == "CREATE" else lake.other.create_namespace)(schema)
+        return answer
+
+    schema = f"{lake.schema}_new" if verb == "CREATE" else lake.schema
+    lake.gateway.on(f"{CHANGE}.*{schema}", repeat)
+    assert lake.run(f"{verb} SCHEMA {schema}") == "COMMIT_UNKNOWN"
+    assert lake.other.namespace_exists(schema) == (verb == "DROP")
+
+
+def test_a_rename_that_was_never_sent_is_not_unknown(tmp_path, iceberg_rest):
+    with lake_cluster(tmp_path / "cluster", iceberg_rest.url, stall_seconds=2) as own:
+        lake = Lake(*own, iceberg_rest.pyiceberg())
+        lake.other.create_table((lake.schema, "t"), pa.schema({"n": pa.int32()}))
+        lake.gateway.on("^POST .*renamed-by", lambda _: Answer(503), ALWAYS)
+        assert lake.run("ALTER TABLE t RENAME TO u") == "CATALOG_UNAVAILABLE"
+
+
+def test_a_schema_that_is_created_over_what_a_late_request_has_left_stays(lake):
+    late = lake.keep("assert-create")
+    assert [lake.run(table(1)), lake.run(f"DROP SCHEMA {lake.schema} CASCADE")] == ["complete"] * 2
+    lake.gateway.on("^DELETE", lambda _: Answer(503), ALWAYS)
+    assert late[0].forward().status == 200
+    assert lake.run(f"CREATE SCHEMA IF NOT EXISTS {lake.schema}") == "complete"
+    # As the collector would.
+    [lake.other.drop_table(name) for name in lake.other.list_tables(lake.schema)]
+    assert lake.other.namespace_exists(lake.schema)
+
+
+def test_a_failed_create_does_not_keep_its_schema_from_being_dropped(lake, iceberg_rest):
+    query = kill_owner_at(lake, table(1), PUBLISH, arrives=False)
+    lake.other.create_table((lake.schema, "t"), pa.schema({"n": pa.int32()}))
+    replace_owner(lake, lake.gateway.url, iceberg_rest.url)
+    assert lake.ending(query) == "ALREADY_EXISTS"
+    assert lake.run(f"DROP SCHEMA {lake.schema} CASCADE") == "complete"
+    lake.direct(f"CREATE SCHEMA {lake.schema}")
+    assert lake.leftovers()
+    age(matches(iceberg_rest.warehouse / lake.schema, "**/snap-*.avro"), hours=1)
+    lake.wait_until_tidy()
