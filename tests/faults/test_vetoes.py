@@ -33,6 +33,8 @@ def test_one_that_an_expiry_took_for_gone_accepts_no_query_of_the_old_files(ledg
         front = firewall.enter_context(Relay(f"127.0.0.1:{port}"))
         peer = cluster.add_coordinator(port=port, advertise=f"http://{front.endpoint}", catalog=f"lake={gateway.url}")
         wait_until(lambda: peer.id in client.nodes(), "the peer to be seen")
+        # With the manifests in its cache, its planning does not notice that they are gone.
+        (direct := Client([f"http://127.0.0.1:{port}"])).query(f"EXPLAIN {sql}")
         gateway.on(r"^GET \S+/tables/t\b", hold)
         submission = Submission(f"http://127.0.0.1:{port}", sql, id="q")
         assert pinned.wait(60)
@@ -44,7 +46,7 @@ def test_one_that_an_expiry_took_for_gone_accepts_no_query_of_the_old_files(ledg
         peer.thaw()
 
         submission.wait()
-        assert Client([f"http://127.0.0.1:{port}"]).query(sql, id="q").rows == [(6,)]
+        assert direct.query(sql, id="q").rows == [(6,)]
 
 
 def test_a_write_that_is_cancelled_before_its_acceptance_is_shown_as_a_write(new_cluster, iceberg_rest):
