@@ -26,3 +26,6 @@ It then makes a backup whose copy of the store takes 30 s, restores that, and se
 | build | verdict |
 |---|---|
 | `8a86cb85` | Failed. The ledger was condemned after 88 starts and 80 queries. |
+| With [vetoes](vetoes.md) and [fingerprints](fingerprints-of-requests.md), unoptimized | Passed. 1,000 starts, 144 of them on the slow link, and no refusal. All 997 queries kept their answers. The restore had the answer and one row of history of each of the 484 from before the backup. The other 513 were sent again, and no `INSERT` was made twice. |
+
+Each build ran once.

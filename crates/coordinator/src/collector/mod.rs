@@ -108,7 +108,7 @@ impl Collector {
             Duty::Archive => self.archive().await,
             Duty::Merge => ledger.merge_archive().await,
             Duty::Batches => {
-                let kept_for = self.retention().saturating_add(days(settings.tombstone_days.into()));
+                let kept_for = settings.id_lifetime();
                 let swept = self.sweep_expired_batches().await;
                 swept.and(ledger.forget(ledger.clock().us_before(kept_for), STRAY_LIFETIME).await)
             }
