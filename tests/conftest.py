@@ -38,7 +38,8 @@ DEFAULT_DETECTORS_IN = {
     "test_readme.py",
     "test_up.py",
 }
-# Except for these fault tests, which count reruns or takeovers, and make no node silent.
+# Except for these fault tests, which count reruns or takeovers, and make no node silent. Those of them that take
+# the parameter `detectors` also run with "default", and then assert only what a false suspicion cannot change.
 PATIENT_DETECTORS_IN = {
     "test_cascade.py",
     "test_iceberg_faults.py",
@@ -99,7 +100,8 @@ def pytest_configure() -> None:
 def pytest_runtest_protocol(item: pytest.Item) -> Iterator[None]:
     """Chooses the settings of failure detectors and of reuse. A fixture would come too late for shared clusters."""
     keeps_defaults = {item.path.name, item.path.parent.name} & DEFAULT_DETECTORS_IN
-    is_patient = item.path.name in PATIENT_DETECTORS_IN or not keeps_defaults
+    asks_for_defaults = hasattr(item, "callspec") and item.callspec.params.get("detectors") == "default"
+    is_patient = (item.path.name in PATIENT_DETECTORS_IN or not keeps_defaults) and not asks_for_defaults
     with pytest.MonkeyPatch.context() as patch:
         for name, value in PATIENT_DETECTORS.items() if is_patient else ():
             patch.setenv(name, value)

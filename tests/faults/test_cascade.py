@@ -2,6 +2,8 @@
 
 from collections import Counter
 
+import pytest
+
 from harness import wait_until
 from harness.cluster import DISTRIBUTE
 
@@ -17,8 +19,9 @@ SETTINGS = DISTRIBUTE | {
 OPTIONS = {"coordinator": SETTINGS, "worker": {"cache_disk": 0}}
 
 
+@pytest.mark.parametrize("detectors", ["patient", "default"])
 def test_each_output_is_rebuilt_once_and_no_reader_starts_over(
-    new_cluster, tpch_on_s3, services, proxy, history, tpch_oracle
+    detectors, new_cluster, tpch_on_s3, services, proxy, history, tpch_oracle
 ):
     cluster = new_cluster(tpch_on_s3, **services, worker_env=proxy.env, **OPTIONS).start(workers=1)
     client, holder = cluster.client(history=history), cluster.workers[0]
@@ -45,11 +48,14 @@ def test_each_output_is_rebuilt_once_and_no_reader_starts_over(
         victims.append(wait_until(rebuilders, "a rebuild")[0])
         cluster.node(victims[-1]).kill()
         cluster.add_worker(cores=CORES)
-    assert not client.profile(query).where(stage=producers["id"], rerun=True, end="won"), "a rebuild did not stall"
+    if detectors == "patient":
+        assert not client.profile(query).where(stage=producers["id"], rerun=True, end="won"), "a rebuild did not stall"
     proxy.release()
 
     tpch_oracle.check(WIDE, client.result(query))
     client.wait_ended(query)
+    if detectors == "default":
+        return
     profile = client.profile(query)
     won = profile.where(stage=producers["id"], rerun=True, end="won")
     for index in range(producers["tasks"]):

@@ -40,9 +40,15 @@ def write_table(catalog: Catalog) -> tuple[Table, dict[str, str], list[tuple]]:
 
 
 @pytest.mark.parametrize(
-    ("held", "query"), [("data", "shuffle"), ("position-deletes", "export"), ("equality-deletes", "shuffle")]
+    ("held", "query", "detectors"),
+    [
+        ("data", "shuffle", "patient"),
+        ("position-deletes", "export", "patient"),
+        ("equality-deletes", "shuffle", "patient"),
+        ("position-deletes", "shuffle", "default"),
+    ],
 )
-def test_the_owner_and_every_worker_die_in_mid_scan(held, query, new_cluster, s3, services, proxy, history):
+def test_the_owner_and_every_worker_die_in_mid_scan(held, query, detectors, new_cluster, s3, services, proxy, history):
     catalog, url, env = rest_catalog(s3)
     table, files, answer = write_table(catalog)
     options = services | {"env": services["env"] | env, "coordinator": DISTRIBUTE | {"split_bytes": "2KiB"}}
@@ -62,7 +68,8 @@ def test_the_owner_and_every_worker_die_in_mid_scan(held, query, new_cluster, s3
     proxy.release()
 
     assert sorted(client.result(id).rows) == answer
-    assert client.wait_ended(id)["stats"]["takeovers"] == 1
+    takeovers = client.wait_ended(id)["stats"]["takeovers"]
+    assert takeovers == 1 if detectors == "patient" else takeovers >= 1
     assert sorted(client.query(QUERIES[query]).rows) == [row for row in answer if row[1] < PARTS - 1]
 
 

@@ -55,7 +55,8 @@ def test_a_draining_worker_serves_reads_takes_no_tasks_and_leaves_when_done(stal
     assert scan.holder.process.wait() == 0
 
 
-def test_what_cannot_finish_in_time_is_handed_back_and_not_lost(stalled_scan, tpch_oracle):
+@pytest.mark.parametrize("detectors", ["patient", "default"])
+def test_what_cannot_finish_in_time_is_handed_back_and_not_lost(detectors, stalled_scan, tpch_oracle):
     scan = stalled_scan("drain")
     scan.add_workers()
 
@@ -64,7 +65,8 @@ def test_what_cannot_finish_in_time_is_handed_back_and_not_lost(stalled_scan, tp
     scan.cluster.wait_until_gone(scan.holder)
 
     ends = {attempt.end for attempt in scan.client.profile(scan.query).where(worker=scan.holder.id)}
-    assert "returned" in ends
+    if detectors == "patient":
+        assert "returned" in ends
     assert "running" not in ends
     scan.finish(tpch_oracle)
 

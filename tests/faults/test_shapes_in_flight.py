@@ -95,9 +95,17 @@ SHAPES = {
 }
 
 
-@pytest.mark.parametrize("lost", ["workers", "owner", "owner, then workers"])
+@pytest.mark.parametrize(
+    ("lost", "detectors"),
+    [
+        ("workers", "patient"),
+        ("owner", "patient"),
+        ("owner, then workers", "patient"),
+        ("owner, then workers", "default"),
+    ],
+)
 @pytest.mark.parametrize("name", SHAPES)
-def test_the_shape_survives(name, lost, new_cluster, tpch_on_s3, services, proxy, history, tpch_oracle):
+def test_the_shape_survives(name, lost, detectors, new_cluster, tpch_on_s3, services, proxy, history, tpch_oracle):
     shape = SHAPES[name]
     settings = DISTRIBUTE | NO_OVERLAP | {"durability": "lineage"} | shape.settings
     cluster = new_cluster(tpch_on_s3, **services, worker_env=proxy.env, coordinator=settings, worker={"cores": 4})
@@ -115,6 +123,8 @@ def test_the_shape_survives(name, lost, new_cluster, tpch_on_s3, services, proxy
 
     tpch_oracle.check(shape.sql, client.result(query))
     client.wait_ended(query)
+    if detectors == "default":
+        return
     after = client.profile(query)
     assert shape.was_used(after.stages, after.stages[held]), after.stages
     assert after.stats["takeovers"] == ("owner" in lost)
