@@ -63,6 +63,9 @@ class Bucket:
     def get(self, key: str) -> bytes:
         return _insist(lambda: self._s3.get_object(Bucket=BUCKET, Key=key)["Body"].read())
 
+    def delete(self, key: str) -> None:
+        _insist(lambda: self._s3.delete_object(Bucket=BUCKET, Key=key))
+
     def keys(self, prefix: str) -> set[str]:
         pages = _insist(lambda: list(self._s3.get_paginator("list_objects_v2").paginate(Bucket=BUCKET, Prefix=prefix)))
         return {entry["Key"] for page in pages for entry in page.get("Contents", []) if entry["Size"]}

@@ -4,6 +4,8 @@ No change is idempotent, and no two of one branch commute. So the balances show 
 made on rows that were out of date. DuckDB runs the very same text, with `{accounts}` as its own copy of the table.
 """
 
+from dataclasses import replace
+
 from check.queries import Template
 from check.statements import NO_ROWS_WRITTEN
 
@@ -62,14 +64,14 @@ CHANGES = (
         f" ON t.branch = {_BRANCH} AND t.id = s.id"
         " WHEN MATCHED AND t.balance % 9 = 0 THEN DELETE"
         " WHEN MATCHED THEN UPDATE SET balance = (t.balance * 2 + s.miles) % 1000003"
-        f" WHEN NOT MATCHED THEN INSERT VALUES (s.id, {_BRANCH}, s.miles, {{marker}})",
+        f" WHEN NOT MATCHED THEN INSERT {{columns}}VALUES (s.id, {_BRANCH}, s.miles, {{marker}})",
     ),
     Template(
         "deposit",
         2,
         "written",
-        f"INSERT INTO {{accounts}} SELECT id + (CAST({{marker}} AS BIGINT) + 1) * 100000, {_BRANCH}, miles, vessel"
-        " FROM legs WHERE id < 200",
+        "INSERT INTO {accounts} {columns}SELECT id + (CAST({marker} AS BIGINT) + 1) * 100000,"
+        f" {_BRANCH}, miles, vessel FROM legs WHERE id < 200",
         verb="insert",
     ),
 )
@@ -78,6 +80,26 @@ UPKEEP = (
     _upkeep("optimize", 1, "optimize"),
     _upkeep("merge manifests", 1, "optimize_manifests"),
     _upkeep("expire", 3, "expire_snapshots(retention_threshold => '0s')"),
+)
+
+
+def _alteration(name: str, sql: str) -> Template:
+    return Template(name, 1, "bag", sql, NO_ROWS_WRITTEN, verb="alter")
+
+
+# Only a harsh run has these. Added columns stay NULL, and the inserts beside them name the others in `{columns}`.
+COLUMNS = "id, branch, balance, pin"
+TRUNCATE = _alteration("truncate", "TRUNCATE TABLE {accounts}")
+ROLLBACK = _alteration("rollback", "ALTER TABLE {accounts} EXECUTE rollback_to_snapshot({snapshot})")
+ADD_COLUMN = _alteration("add column", "ALTER TABLE {accounts} ADD COLUMN {new} bigint")
+RENAME_COLUMN = _alteration("rename column", "ALTER TABLE {accounts} RENAME COLUMN {old} TO {new}")
+DROP_COLUMN = _alteration("drop column", "ALTER TABLE {accounts} DROP COLUMN {old}")
+REMOVE_ORPHANS = _upkeep("remove orphans", 1, "remove_orphan_files(retention_threshold => '0s')")
+ALTERATIONS = (TRUNCATE, ROLLBACK, ADD_COLUMN, RENAME_COLUMN, DROP_COLUMN, REMOVE_ORPHANS)
+# Even an insert has a conflict with the loss of a column.
+CHANGES_BESIDE_ALTERATIONS = tuple(
+    replace(change, name="deposit beside alterations", errors=_CONFLICT) if change.verb == "insert" else change
+    for change in CHANGES
 )
 
 
@@ -125,5 +147,7 @@ MASKED = tuple(
 HISTORY_COLUMNS = 'SELECT query_id, "user", principal, state, error_code FROM system.runtime.history'
 OWN_HISTORY = Template("own history", 1, "history", f"{HISTORY_COLUMNS} WHERE query_id LIKE '%{{a}}7'", rows=200)
 
-OF_ACCOUNTS = {template.name: template for template in (OPEN, *CHANGES, *UPKEEP, *READS)}
+OF_ACCOUNTS = {
+    template.name: template for template in (OPEN, *CHANGES, *UPKEEP, *READS, *ALTERATIONS, *CHANGES_BESIDE_ALTERATIONS)
+}
 OF_REPORTS = {template.name: template for template in (*DASHBOARDS, *MASKED, OWN_HISTORY)}

@@ -9,6 +9,8 @@ from check.queries import BUCKETS, Template
 CATALOG, REST_CATALOG = "lake", "rest"
 # Through REST, a write that fails may add a snapshot without rows. It has this in the place of a query's id.
 FENCE = "fence"
+# The mover with this in its tables' names uses a renamed table's old name again, also through REST.
+REUSER = "reusing_"
 _TABLE = "{catalog}.default.{table}"
 _NAME = f"{_TABLE}_{{name}}"
 

@@ -27,11 +27,24 @@ def request(event, t0=101, source="restmoved_x", **rest):
         ([request("struck", mishap="lost answers"), request("made"), fault("coordinator: kill")], False),
         ([request("struck", mishap="lost requests")], True),
         ([request("struck", mishap="stall"), request("made", 135)], True),
-        ([fault("coordinator: kill")], True),
+        ([request("begun", machine="engine0"), fault("coordinator: kill")], True),
+        ([request("begun", machine="engine0"), fault("engine machine: cut", target="engine0")], True),
+        ([request("begun", machine="engine1"), fault("coordinator: kill")], False),
+        (
+            [request("begun", machine="engine0"), fault("coordinator and workers: kill", target="engine0/worker0")],
+            False,
+        ),
+        ([request("begun", machine="engine0"), fault("etcd member: kill", target="ledger0/etcd")], False),
+        ([request("struck", 50, mishap="lost requests")], False),
     ],
 )
 def test_an_unknown_rename_needs_a_fault_and_an_effect_that_cannot_be_seen(incidents, is_deserved):
     assert Causes(incidents, ENGINES).hide_outcome("rename", RENAME, *LIFETIME) == is_deserved
+
+
+def test_a_takeover_excuses_an_unknown_rename_unless_its_effect_can_be_seen():
+    assert Causes([], ENGINES).hide_outcome("rename", RENAME, *LIFETIME, taken_over=True)
+    assert not Causes([request("made")], ENGINES).hide_outcome("rename", RENAME, *LIFETIME, taken_over=True)
 
 
 @pytest.mark.parametrize(

@@ -37,6 +37,7 @@ def status(client: Client, query: Query, **notes) -> dict:
     answer = client.insist(query, "status", "GET", f"/v1/queries/{query.id}", **notes)
     if (state := answer["body"].get("state")) in ("complete", "failed", "cancelled"):
         query.ended, query.ended_by = state, min(query.ended_by, answer["t1"])
+        query.error = (answer["body"].get("error") or {}).get("code")
         query.failed_after_a_takeover = state == "failed" and answer["body"]["stats"]["takeovers"] > 0
         query.expired_at = min(query.expired_at, answer["t1"] + RETENTION_SECONDS + EXPIRY_SLACK_SECONDS)
     return answer
@@ -169,7 +170,8 @@ def recall(client: Client, query: Query) -> None:
     """Sends a query again that has left the ledger for the archive, and reads one of its pages."""
     if query.request:
         submit(client, query, archived=True)
-    page(client, query, client.draw.randrange(status(client, query)["body"].get("pages") or 1), archived=True)
+    pages = status(client, query, archived=True)["body"].get("pages")
+    page(client, query, client.draw.randrange(pages or 1), archived=True)
 
 
 def audit(client: Client, query: Query) -> None:

@@ -91,6 +91,7 @@ class Authors:
 
     def jobs(self) -> list[Callable]:
         more = [functools.partial(self._move_names, f"also{n}_") for n in range(MOVERS if self._through_rest else 0)]
+        more += [functools.partial(self._move_names, statements.REUSER)] if self._through_rest else []
         more += [functools.partial(self._race, f"race{n}") for n in range(RACERS if self._plan.harsh else 0)]
         return [
             self._create_tables,
@@ -189,16 +190,17 @@ class Authors:
                 template = client.draw.choice([statements.MAKE_TABLE, statements.MAKE_VIEW])
             else:
                 template = statements.RENAME if other not in kinds and client.draw.random() < 0.7 else statements.DROP
-            if self._run(client, template, values, ATTENTIVE).ended == "complete":
+            query = self._run(client, template, values, ATTENTIVE)
+            if query.ended == "complete":
                 if template is statements.RENAME:
                     kinds[other] = kinds.pop(name)
-                    # Nothing can keep a late RENAME through REST from moving the next table of its name.
-                    if self._through_rest:
+                    # Nothing can keep a gateway's late replay of it from moving the next table of its name.
+                    if self._through_rest and mover != statements.REUSER:
                         names = [other, next(fresh)]
                 elif not kinds.pop(name, None):
                     kinds[name] = "VIEW" if template is statements.MAKE_VIEW else "TABLE"
-            elif template is statements.RENAME and self._through_rest:
-                # It may have ended with COMMIT_UNKNOWN, after which nothing is promised of either name.
+            elif template is statements.RENAME and query.error == "COMMIT_UNKNOWN":
+                # It may take effect at any time.
                 names = [next(fresh), next(fresh)]
             for looked_at in (name, other):
                 client.move()

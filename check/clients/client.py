@@ -38,6 +38,7 @@ class Query:
     # Its final state, once a status has given it, and when that first was.
     ended: str | None = None
     ended_by: float = float("inf")
+    error: str | None = None
     failed_after_a_takeover: bool = False
     # By when it must have expired, or was seen to have.
     expired_at: float = float("inf")

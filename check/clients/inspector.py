@@ -16,7 +16,7 @@ import pyarrow.parquet as pq
 import requests
 from pyiceberg.io import FileIO
 from pyiceberg.io.pyarrow import _read_deletes
-from pyiceberg.manifest import DataFileContent
+from pyiceberg.manifest import DataFileContent, ManifestContent
 from pyiceberg.table.metadata import TableMetadata, TableMetadataUtil
 from pyiceberg.table.snapshots import Snapshot
 
@@ -103,7 +103,7 @@ class Inspector:
         began = now()
         due = {query.id for query in queries if query.ended_by < began - HISTORY_SECONDS}
         for attempt in itertools.count():
-            rows = self._ask(f"history-{attempt}", changes.HISTORY_COLUMNS)
+            rows = self.ask(f"history-{attempt}", changes.HISTORY_COLUMNS)
             lines = [dict(zip(AUDITED, row, strict=True)) for row in rows]
             accepted = {line["id"] for line in lines if line["state"] != "refused"}
             if due <= accepted or now() > began + PATIENCE_SECONDS:
@@ -161,10 +161,10 @@ class Inspector:
     def _metadata_file(self, catalog: str, table: str) -> str | None:
         """Only the engine can say which is the current one. Without an answer, the table counts as never made."""
         sql = f'SELECT file FROM {catalog}.default."{table}$metadata_log_entries"'
-        rows = self._ask(f"find-{table}", sql)
+        rows = self.ask(f"find-{table}", sql)
         return rows[-1][0] if rows else None
 
-    def _ask(self, name: str, sql: str) -> list[tuple]:
+    def ask(self, name: str, sql: str) -> list[tuple]:
         query, rows = Query(name, ADMIN, {"sql": sql, "page_rows": 10_000}, now() + QUERY_SECONDS), []
         with contextlib.suppress(GaveUpError), contextlib.closing(Client(self._plan, self._record, name)) as client:
             for number in itertools.count() if api.submit(client, query) else ():
@@ -200,7 +200,8 @@ def _snapshot_id(folder: str) -> int:
 def _read_table(catalog: str, files: _BucketIO, has_changes: bool, metadata_file: str | None) -> dict:
     """Every snapshot in the order of their commits: the query that made it, and a summary of all its rows.
 
-    One that has expired is found in an earlier metadata file, and has `None` for its rows.
+    One that has expired is found in an earlier metadata file, and has `None` for its rows. A warehouse's rollback
+    adds none, so the snapshot that it made current is listed again, with `None` for its query.
     """
     table = {"location": None, "current": None, "snapshots": [], "missing": [], "files": set()}
     if not metadata_file:
@@ -232,9 +233,22 @@ def _read_table(catalog: str, files: _BucketIO, has_changes: bool, metadata_file
         table |= {"location": metadata.location, "current": metadata.current_snapshot_id}
         earlier = [load(entry.metadata_file) for entry in metadata.metadata_log] if has_changes else []
         snapshots = {it.snapshot_id: it for version in (*earlier, metadata) for it in version.snapshots}
-        for snapshot in sorted(snapshots.values(), key=lambda snapshot: snapshot.sequence_number):
+        commits = [(it.sequence_number, it, it.summary["holdfast.query-id"]) for it in snapshots.values()]
+        for before, after in itertools.pairwise((*earlier, metadata)):
+            if after.current_snapshot_id != before.current_snapshot_id and before.snapshot_by_id(
+                after.current_snapshot_id
+            ):
+                commits.append((after.last_sequence_number, snapshots[after.current_snapshot_id], None))
+        table["columns"] = metadata.schema().column_names
+        for _, snapshot, query in sorted(commits, key=lambda commit: commit[0]):
             rows = summarise(snapshot) if metadata.snapshot_by_id(snapshot.snapshot_id) else None
-            found = {"id": snapshot.snapshot_id, "query": snapshot.summary["holdfast.query-id"], "rows": rows}
+            found = {"id": snapshot.snapshot_id, "query": query, "rows": rows}
+            found |= {name: int(snapshot.summary[name] or 0) for name in ("added-records", "added-delete-files")}
+            if has_changes and rows is not None:
+                found["manifests"] = sum(
+                    manifest.content == ManifestContent.DATA and bool(entries[manifest.manifest_path])
+                    for manifest in snapshot.manifests(files)
+                )
             if (catalog, found["query"]) == (statements.REST_CATALOG, statements.FENCE) and table["snapshots"]:
                 table["snapshots"][-1]["fences"].append(found)
             else:

@@ -16,7 +16,7 @@ from check.bucket import Bucket, init_warehouse
 from check.clients import api, trino
 from check.clients.attacker import Attacker
 from check.clients.authors import Authors
-from check.clients.bookkeepers import Bookkeepers
+from check.clients.bookkeepers import Bookkeepers, Crowd, Maintainers
 from check.clients.client import Client, GaveUpError, Query
 from check.clients.inspector import Inspector
 from check.clients.writer import PAUSE_SECONDS, Writer, load_fixed_tables
@@ -82,7 +82,7 @@ class Load:
         self._authors = [
             team(plan, self._record, self._deadline, self._revisit, catalog)
             for catalog in catalogs
-            for team in (Authors, Bookkeepers)
+            for team in (Authors, Bookkeepers, *((Crowd, Maintainers) if plan.harsh else ()))
         ]
         self._queries: list[Query] = []
         self._numbers = itertools.count()

@@ -145,6 +145,7 @@ def processes(plan: Plan, machine: str) -> dict[str, Process]:
         f"--tables=s3://{BUCKET}/tables",
         f"--catalog={CATALOG}={WAREHOUSE}",
         *([f"--catalog={REST_CATALOG}={plan.url(plan.store, 'catalog')}"] if plan.harsh else []),
+        *(["--least-orphan-age-seconds=0"] if plan.harsh else []),
         f"--access={plan.data / 'access.toml'}",
         f"--retention-seconds={RETENTION_SECONDS}",
         "--sweep-seconds=10",

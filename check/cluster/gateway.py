@@ -11,7 +11,7 @@ from check.cluster.catalog import Answer, Catalog
 from check.cluster.schedule import MISHAPS, Fault
 from check.journal import Journal, now, sleep_until
 from check.plan import BUCKET, Plan
-from check.statements import FENCE, REST_CATALOG
+from check.statements import FENCE, REST_CATALOG, REUSER
 
 # The shares of requests that a fault strikes. Were it many that only read, few statements would get to their commits.
 SHARE_OF_CHANGES, SHARE_OF_READS = 0.5, 0.1
@@ -50,6 +50,9 @@ class Gateway:
             threading.Timer(random.uniform(*LATE_SECONDS), pass_on).start()
 
         fault, rename = self._fault, _rename(body)
+        if source := rename["source"] if rename else _signed(path, body):
+            machine = next((name for name, address in self._plan.machines.items() if address == sender), sender)
+            self._journal.add(event="rename begun", t0=now(), source=source, machine=machine)
         if not (mishap := fault and self._mishap(fault, sender, method, body)):
             return pass_on()
         self._struck = True
@@ -84,6 +87,9 @@ class Gateway:
         # Were anything else refused, a statement might end with COMMIT_UNKNOWN, and then nothing is promised.
         if mishap == "refusals" and _author(body) in (None, FENCE):
             return None
+        # No client of a REST catalog could use a name again safely if an answered rename were replayed later.
+        if mishap == "late repeats" and (rename := _rename(body)) and REUSER in rename["source"]:
+            return None
         return mishap if random.random() < (SHARE_OF_READS if method in ("GET", "HEAD") else SHARE_OF_CHANGES) else None
 
 
@@ -97,6 +103,12 @@ def _rename(request: dict) -> dict[str, str] | None:
     """The old and the new name, if the request is that of a RENAME. Those of CREATE and DROP have a private name."""
     names = {end: request[end]["name"] for end in ("source", "destination") if end in request}
     return names if names and "holdfast_private_" not in json.dumps(request) else None
+
+
+def _signed(path: str, commit: dict) -> str | None:
+    """The table or view, if the request sets the property with which a RENAME begins."""
+    is_signature = any("holdfast.renamed-by" in update.get("updates", ()) for update in commit.get("updates", []))
+    return path.rpartition("/")[2] if is_signature else None
 
 
 class _Server(ThreadingHTTPServer):

@@ -24,6 +24,22 @@ class Replay:
                     expected = self._oracle.run(changes.summary("accounts"))
                     if wrong := rules.bag(list(map(tuple, version["rows"])), expected, whole=True):
                         yield f"the snapshot of {version['query']} has {wrong}"
+        if table.found and table.commits:
+            columns = [name for name, *_ in self._oracle.run("DESCRIBE accounts")]
+            if table.found["columns"] != columns:
+                yield f"it has the columns {table.found['columns']}, and not {columns}"
+
+    def fragmented_branches(self, table: Table) -> list[set[int]]:
+        """After each commit: the branches that are sure to have several files, or deletes."""
+        versions: list[set[int]] = [set()]
+        for story, snapshot, _ in self._replay(table):
+            touched = branches(story)
+            versions.append(versions[-1] - touched)
+            if len(touched) == 1 and story.template.verb != "upkeep":
+                ((rows,),) = self._oracle.run(f"SELECT count(*) FROM accounts WHERE branch = {min(touched)}")
+                if snapshot["added-delete-files"] or 0 < snapshot["added-records"] < rows:
+                    versions[-1] |= touched
+        return versions[1:]
 
     def balances_are_current(self, table: Table) -> Iterator[str]:
         """A read is of a version that was current while it was submitted, and the guest's is filtered and masked."""
@@ -44,16 +60,30 @@ class Replay:
     def _replay(self, table: Table) -> Iterator[tuple[Story, dict, rules.Rows | None]]:
         """Gives each commit with its count, while the oracle's table is as that commit left it."""
         self._oracle.run("DROP TABLE IF EXISTS accounts")
+        restored = {story.about["values"].get("snapshot") for story in table.commits}
         # `final_state_agrees` objects if these differ in length.
         for story, snapshot in zip(table.commits, table.snapshots, strict=False):
-            yield story, snapshot, None if story.template.verb == "upkeep" else self._oracle.run(_sql(story))
+            count = self._apply(story)
+            for copy in restored & {version["id"] for version in (snapshot, *snapshot["fences"])}:
+                self._oracle.run(f"CREATE OR REPLACE TABLE snapshot_{copy} AS SELECT {changes.COLUMNS} FROM accounts")
+            yield story, snapshot, count
+
+    def _apply(self, story: Story) -> rules.Rows | None:
+        if story.template is changes.ROLLBACK:
+            self._oracle.run("TRUNCATE accounts")
+            self._oracle.run(f"INSERT INTO accounts BY NAME FROM snapshot_{story.about['values']['snapshot']}")
+        elif story.template.verb == "alter":
+            self._oracle.run(_sql(story))
+        elif story.template.verb != "upkeep":
+            return self._oracle.run(_sql(story))
+        return None
 
 
 def conflicts_have_a_cause(table: Table) -> Iterator[str]:
-    """Only a commit to the statement's own partition, made while it ran, is one."""
+    """Only a commit to the statement's own partition, or the loss of a column, made while it ran, is one."""
     for story in table.writes:
         if story.error == "COMMIT_CONFLICT" and not any(
-            _branches(rival) & _branches(story)
+            _may_conflict(story, rival)
             and rival.submitted_at < story.ended_by
             and story.submitted_at < rival.complete_at
             for rival in table.commits
@@ -61,11 +91,18 @@ def conflicts_have_a_cause(table: Table) -> Iterator[str]:
             yield f"{story.id} had a conflict, though nobody else wrote to its partition"
 
 
-def _branches(story: Story) -> set[int]:
-    if story.template.name in ("expire", "merge manifests"):
-        return set()
-    if story.template.name == "optimize":
+def _may_conflict(story: Story, rival: Story) -> bool:
+    if rival.template in (changes.RENAME_COLUMN, changes.DROP_COLUMN):
+        return True
+    return story.template.verb != "insert" and bool(branches(rival) & branches(story))
+
+
+def branches(story: Story) -> set[int]:
+    """Those whose files it may change."""
+    if story.template.name == "optimize" or story.template in (changes.TRUNCATE, changes.ROLLBACK):
         return set(range(changes.BRANCHES))
+    if story.template.name in ("expire", "merge manifests") or story.template in (changes.OPEN, *changes.ALTERATIONS):
+        return set()
     return {story.about["values"]["a"] % changes.BRANCHES}
 
 

@@ -10,6 +10,7 @@ from check.cluster.schedule import HUNG_COORDINATOR
 from check.judge.errors import Losses
 from check.judge.harsh import Sieges
 from check.judge.history import History, Story, Table, is_done_without_rows
+from check.judge.unknown import Causes
 from check.plan import ATTACKER, GUEST, RETENTION_SECONDS, USERS
 from check.queries import NAMED_TWICE, Template
 
@@ -256,6 +257,7 @@ def _harsh_forgeries(history: History) -> Iterator[tuple[str, str, Callable, Cal
         yield deserved, f"wasted work against the {limit} limit", _is_of(f"within its {limit} limit"), wasted
     yield deserved, "a refusal that no gateway made", is_of_rest, _fail_with("PERMISSION_DENIED", False)
     yield deserved, "an unknown rename that no fault hid", _is_plain_rename, _fail_with("COMMIT_UNKNOWN", False)
+    yield deserved, "an unknown rename beside the faults of others", _is_undisturbed_rename, _blame_other_nodes
     yield "too_much_is_refused", "hostile SQL accepted", is_too_much, _answer_anyway
     yield "errors_are_explicit", "a sound user's page refused", _is_read, _refuse_a_page
     yield holds_up, "a long wait for a page", is_besieged, lambda _, s: _ask_later(s, op="page", code=202, body={})
@@ -299,6 +301,21 @@ def _must_be_known(story: Story) -> bool:
 
 def _is_plain_rename(story: Story) -> bool:
     return _must_be_known(story) and story.template.verb == "rename" and story.id.startswith("wrest")
+
+
+def _is_undisturbed_rename(story: Story) -> bool:
+    return _is_plain_rename(story) and not story.most("takeovers")
+
+
+def _blame_other_nodes(history: History, story: Story) -> None:
+    values, span = story.about["values"], {"t0": story.submitted_at, "t1": story.ended_by}
+    incidents = [
+        {"event": "rename begun", "source": f"{values['table']}_{values['name']}", "machine": "engine0"},
+        {"event": "fault", "kind": "coordinator: kill", "target": "engine1/coordinator"},
+        {"event": "fault", "kind": "etcd member: kill", "target": "ledger0/etcd"},
+    ]
+    story.find_causes(Causes([event | span for event in incidents], ["engine0", "engine1"]))
+    _fail_with("COMMIT_UNKNOWN", False)(history, story)
 
 
 def _is_trino_without_rows(story: Story) -> bool:
@@ -423,7 +440,8 @@ def _forged_tables() -> Iterator[tuple[str, str, Callable, Callable]]:
 
 def _forged_accounts() -> Iterator[tuple[str, str, Callable, Callable]]:
     def places(table: Table, *names: str) -> list[int]:
-        return [n for n, story in enumerate(table.commits) if story.template.name in names]
+        # In a table that was truncated, a change may meet no row.
+        return [] if table.is_altered else [n for n, story in enumerate(table.commits) if story.template.name in names]
 
     def of_one_branch(table: Table) -> tuple[int, int] | None:
         variants = [story.about["values"]["a"] for story in table.commits]
@@ -455,6 +473,11 @@ def _forged_accounts() -> Iterator[tuple[str, str, Callable, Callable]]:
         _send_at(story, 1e12)
         table.stories.append(story)
 
+    def leave_deletes(table: Table) -> None:
+        commit = places(table, "update", "delete", "merge")[0]
+        table.snapshots[commit]["added-delete-files"] = 1
+        _do_nothing_after(table, commit, "optimize")
+
     serial, current = "changes_are_serial", "balances_are_current"
     for name in ("update", "delete", "merge"):
 
@@ -477,6 +500,76 @@ def _forged_accounts() -> Iterator[tuple[str, str, Callable, Callable]]:
     yield current, "a result without its filter and mask", by_user, lambda t: by_user(t).about.update(user=GUEST)
     yield current, "the guest's result reused", by_guest, lambda t: by_guest(t).about.update(user=USERS[0])
     yield "conflicts_have_a_cause", "a conflict with nobody", lambda t: t.has_changes and t.commits, conflict_alone
+    yield (
+        "compactions_do_their_work",
+        "a compaction that left deletes",
+        lambda t: places(t, "update", "delete", "merge"),
+        leave_deletes,
+    )
+    yield (
+        "compactions_do_their_work",
+        "a compaction that did nothing after a deposit",
+        lambda t: places(t, "deposit"),
+        lambda t: _do_nothing_after(t, places(t, "deposit")[0], "optimize a branch"),
+    )
+
+
+def _do_nothing_after(table: Table, commit: int, template: str) -> None:
+    """Ends the table's history with that commit, and adds a complete procedure long after it."""
+    story = copy.deepcopy(table.commits[commit])
+    story.id, story.about["template"], story.requests = "idle", template, [story.ending | {"op": "submit"}]
+    story.about["t0"] = 1e12
+    _send_at(story, 1e12)
+    del table.snapshots[commit + 1 :]
+    table.stories.append(story)
+
+
+def _forged_alterations() -> Iterator[tuple[str, str, Callable, Callable]]:
+    def first(template: Template) -> Callable[[Table], Story | None]:
+        return lambda table: next((s for s in table.writes if s.template is template and _is_write(s)), None)
+
+    def has_rows(table: Table) -> bool:
+        return table.has_changes and len(table.commits) > 3 and bool(table.snapshots[-1]["rows"])
+
+    def was_changed(table: Table) -> bool:
+        return has_rows(table) and not table.is_altered and any(s.template.verb == "insert" for s in table.commits)
+
+    def keep_rows(table: Table, template: Template) -> None:
+        _do_nothing_after(table, len(table.commits) - 1, template.name)
+        table.stories[-1].about["values"] |= {"snapshot": table.snapshots[0]["id"], "new": "forged"}
+        table.snapshots.append(table.snapshots[-1] | {"query": "idle"})
+
+    def leave(table: Table, template: str) -> None:
+        _do_nothing_after(table, len(table.commits) - 1, template)
+        table.snapshots[0]["rows"] = [] if template == "expire" else None
+        table.snapshots[-1]["manifests"] = 2
+
+    def unmake(table: Table, story: Story) -> None:
+        table.snapshots[:] = [snapshot for snapshot in table.snapshots if snapshot["query"] != story.id]
+
+    for it in (changes.TRUNCATE, changes.ROLLBACK, changes.ADD_COLUMN):
+        yield "changes_are_serial", f"{it.name}: no effect", was_changed, lambda t, it=it: keep_rows(t, it)
+        yield "final_state_agrees", f"{it.name}: not made", first(it), lambda t, it=it: unmake(t, first(it)(t))
+    work, removal = "procedures_do_their_work", first(changes.REMOVE_ORPHANS)
+    yield work, "an expiry that did nothing", has_rows, lambda t: leave(t, "expire")
+    yield work, "manifests that were not merged", has_rows, lambda t: leave(t, "merge manifests")
+    yield work, "an orphan that stays", removal, lambda t: setattr(removal(t), "left_an_orphan_of", 0)
+
+
+def _rename_that_was_seen(table: Table) -> Story | None:
+    """One of a mover through REST, after which the new name was read."""
+    for story, read in (
+        zip(table.stories, table.stories[2:], strict=False)
+        if table.through_rest and table.name.endswith("moved")
+        else ()
+    ):
+        if (
+            story.template.verb == "rename"
+            and story.outcome == read.outcome == "complete"
+            and not read.was_refused_in_doubt
+        ):
+            return story
+    return None
 
 
 def _loser(table: Table) -> Story | None:
@@ -515,6 +608,15 @@ def _forged_harsh_tables() -> Iterator[tuple[str, str, Callable, Callable]]:
     fence = ("once_and_whole", "a failed write that left rows", _was_written_and_read, fence_with_rows)
     for checker, name, suits, spoil in (*_forged_tables(), fence):
         yield checker, f"{name}, through REST", lambda table, suits=suits: table.through_rest and suits(table), spoil
+    yield from _forged_alterations()
+    yield (
+        "names_change_once",
+        "a rename that failed for certain, and struck later",
+        _rename_that_was_seen,
+        lambda t: (
+            _rename_that_was_seen(t).ending["body"].update(state="failed", **_refusal("CATALOG_UNAVAILABLE", True))
+        ),
+    )
     yield "races_have_an_order", "two winners", _loser, lambda t: _loser(t).ending["body"].update(state="complete")
     yield "races_have_an_order", "a table that is nowhere", _loser, _lose_all_reads
     yield "races_have_an_order", "a table lost by a rename that ended unknown", _only_rename, _lose_in_an_unknown_rename
@@ -524,7 +626,22 @@ def _forged_harsh_runs(history: History) -> tuple[tuple[str, str, dict], ...]:
     swollen = {"event": "memory", "target": "engine0/worker0", "bytes": 1100 << 20}
     unbesieged = [event for event in history.incidents if event.get("kind") != "attacker: all at once"]
     refused = [Story(story.id, story.about) for story in history.extreme_stories]
+
+    def recalled_in(*seconds: float) -> dict:
+        requests = [{"op": "page", "archived": True, "t0": 0, "t1": took} for took in seconds]
+        return {
+            "stories": [Story("", {}, requests)],
+            "tables": [],
+            "accounts": [],
+            "reports": [],
+            "extreme_stories": [],
+        }
+
     return (
+        ("archive_answers_in_time", "a slow archive", recalled_in(0.6, 0.6, 0.6)),
+        ("archive_answers_in_time", "one very slow read", recalled_in(0.1, 0.1, 6)),
+        ("hard_enough", "no crowded table", {"accounts": [t for t in history.accounts if "crowded" not in t.name]}),
+        ("hard_enough", "no alterations", {"accounts": [t for t in history.accounts if not t.is_altered]}),
         ("workers_keep_within_memory", "a swollen worker", {"incidents": [swollen]}),
         ("catalog_is_left_clean", "a private name that stays", {"traces": ["t_holdfast_private_1"]}),
         ("hard_enough", "no pauses, limits or attacks", {"extreme_stories": []}),

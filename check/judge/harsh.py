@@ -1,5 +1,6 @@
 """Checkers of what only a harsh run has: paused results, near limits, an attacker, a REST catalog and sieges."""
 
+import statistics
 from collections.abc import Iterator
 
 from check import extremes
@@ -14,6 +15,8 @@ LONGEST_QUERY_SECONDS = 30
 LONGEST_HUNG_WRITE_SECONDS = 75
 # Three sweeps, where one is promised.
 LATEST_AUDIT_SECONDS = 30
+# For a request about an archived query, once the faults are over. It takes a few reads of the store.
+MEDIAN_RECALL_SECONDS, LONGEST_RECALL_SECONDS = 0.5, 5
 
 
 def waits_for_its_reader(story: Story) -> Iterator[str]:
@@ -47,6 +50,18 @@ def catalog_is_left_clean(history: History) -> Iterator[str]:
         yield "the catalog was not searched"
     elif history.traces:
         yield f"{len(history.traces)} private names and tags are left, such as {history.traces[:3]}"
+
+
+def archive_answers_in_time(history: History) -> Iterator[str]:
+    for op in ("submit", "status", "page"):
+        took = [
+            r["t1"] - r["t0"]
+            for story in history.all_stories
+            for r in story.sent(op)
+            if "archived" in r and not r.get("spoilt")
+        ]
+        if took and (statistics.median(took) > MEDIAN_RECALL_SECONDS or max(took) > LONGEST_RECALL_SECONDS):
+            yield f"{op} took {statistics.median(took):.2f} s in the median, and up to {max(took):.2f} s"
 
 
 class Sieges:

@@ -29,6 +29,8 @@ class Story:
     # What unknown.py has found: that its commit may end with COMMIT_UNKNOWN, and that its cancel may.
     may_end_unknown: bool = False
     may_be_orphaned: bool = False
+    # Of a `remove_orphan_files`: when the oldest orphan that it left had been put there.
+    left_an_orphan_of: float = NEVER
     audit_lines: list[dict] = field(default_factory=list)
     history_rows: list[dict] = field(default_factory=list)
 
@@ -118,6 +120,14 @@ class Story:
             return None
         return [row for _, page in sorted(pages.items()) for row in stored.get(page["digest"])]
 
+    def find_causes(self, causes: Causes) -> None:
+        if verb := self.template.verb:
+            lifetime = self.submitted_at, self.ended_by
+            self.may_end_unknown = causes.hide_outcome(
+                verb, self.about["values"], *lifetime, self.most("takeovers") > 0
+            )
+            self.may_be_orphaned = causes.restart_every_coordinator(*lifetime)
+
     def most(self, statistic: str) -> int:
         return max((request["body"]["stats"][statistic] for request in self.statuses), default=0)
 
@@ -137,6 +147,10 @@ class Table:
     @property
     def has_changes(self) -> bool:
         return any(story.about["template"] in changes.OF_ACCOUNTS for story in self.stories)
+
+    @property
+    def is_altered(self) -> bool:
+        return any(story.template in changes.ALTERATIONS for story in self.stories)
 
     @property
     def is_race(self) -> bool:
@@ -266,10 +280,9 @@ def load(out: Path) -> History:
             story.turned_away = True
     causes = Causes(incidents, [path.stem.removeprefix("faults-") for path in out.glob("faults-engine*.jsonl")])
     for story in stories.values():
-        if verb := story.template.verb:
-            lifetime = story.submitted_at, story.ended_by
-            story.may_end_unknown = causes.hide_outcome(verb, story.about["values"], *lifetime)
-            story.may_be_orphaned = causes.restart_every_coordinator(*lifetime)
+        story.find_causes(causes)
+    for event in events["orphan"]:
+        by_any_id[event["query"]].left_an_orphan_of = event["put_at"]
     plain, extreme, tables = [], [], {found["table"]: Table(found["table"], [], found) for found in events["table"]}
     reports = []
     for story in stories.values():
@@ -282,6 +295,8 @@ def load(out: Path) -> History:
             reports.append(story)
         else:
             tables.setdefault(name, Table(name, [], None)).stories.append(story)
+    for table in tables.values():
+        _attribute_rollbacks(table)
     leftovers = next((search["keys"] for search in events["leftovers"]), None)
     return History(
         run=events["run"][0],
@@ -300,6 +315,15 @@ def load(out: Path) -> History:
         traces=next((search["names"] for search in events["traces"]), None),
         audits=events["audit so far"],
     )
+
+
+def _attribute_rollbacks(table: Table) -> None:
+    """A warehouse does not say who rolled a table back. One client sent them in turn, so the order does."""
+    rollbacks = [story for story in table.writes if story.template is changes.ROLLBACK and story.outcome == "complete"]
+    for snapshot in table.snapshots:
+        if snapshot["query"] is None:
+            is_next = rollbacks and rollbacks[0].about["values"]["snapshot"] == snapshot["id"]
+            snapshot["query"] = rollbacks.pop(0).id if is_next else f"a rollback to {snapshot['id']}"
 
 
 def is_done_without_rows(body: dict) -> bool:

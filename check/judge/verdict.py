@@ -17,6 +17,7 @@ from check.judge import (
     history,
     lifecycle,
     paging,
+    procedures,
     security,
     whole_run,
     writes,
@@ -52,7 +53,7 @@ OF_THE_RUN = (
     whole_run.no_node_crashes,
     whole_run.collected,
 )
-OF_A_HARSH_RUN = (harsh.workers_keep_within_memory, harsh.catalog_is_left_clean)
+OF_A_HARSH_RUN = (harsh.workers_keep_within_memory, harsh.catalog_is_left_clean, harsh.archive_answers_in_time)
 MOST_SHOWN = 40
 JUDGES = 6
 
@@ -133,7 +134,14 @@ def _of_each_table(run: history.History) -> tuple:
 
 def _of_accounts(run: history.History) -> tuple:
     replay = accounts.Replay(run)
-    return (*OF_ANY_TABLE, replay.changes_are_serial, replay.balances_are_current, accounts.conflicts_have_a_cause)
+    return (
+        *OF_ANY_TABLE,
+        replay.changes_are_serial,
+        replay.balances_are_current,
+        accounts.conflicts_have_a_cause,
+        procedures.Compactions(run, replay).compactions_do_their_work,
+        *([procedures.procedures_do_their_work] if run.run["harsh"] else []),
+    )
 
 
 def _object_in_parallel(run: history.History, out: Path) -> dict[str, list[str]]:

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from check import changes, extremes
 from check.cluster.schedule import BASIC_LANES, lanes
-from check.judge.history import History, Story
+from check.judge.history import History, Story, Table
 from check.plan import GUEST, SIEGES
 from check.queries import NAMED_TWICE
 
@@ -66,7 +66,15 @@ LEAST_A_HARSH_MINUTE = LEAST_A_MINUTE | {
 }
 # The least that a run of any length must show.
 LEAST = {"archived ids sent again": 50, "archived pages read": 50}
-LEAST_IF_HARSH = LEAST | {"sieges": SIEGES, "audit logs read during a siege": SIEGES}
+LEAST_IF_HARSH = LEAST | {
+    "sieges": SIEGES,
+    "audit logs read during a siege": SIEGES,
+    "most changes of one table at once": 20,
+    "truncations": 3,
+    "rollbacks": 3,
+    "changes of columns": 3,
+    "removals of orphans": 3,
+}
 # Of the queries that have an answer and that their user wanted to see.
 LEAST_SHARE_COMPLETE = 0.9
 # As long as a query may take.
@@ -140,7 +148,13 @@ def _counts_of_a_harsh_run(history: History) -> dict[str, int]:
     complete = [story for story in stories if story.outcome == "complete"]
     paused = [story for story in complete if any(r["body"]["waiting_for"] == "reader" for r in story.statuses)]
     close = [story for story in complete if story.template.name.startswith("within its")]
+    made = Counter(story.template.name for story in history.account_stories if story.outcome == "complete")
     return {
+        "most changes of one table at once": max(map(_most_changes_at_once, history.accounts), default=0),
+        "truncations": made[changes.TRUNCATE.name],
+        "rollbacks": made[changes.ROLLBACK.name],
+        "changes of columns": sum(made[f"{verb} column"] for verb in ("add", "rename", "drop")),
+        "removals of orphans": made[changes.REMOVE_ORPHANS.name],
         "writes complete through REST": len(writes),
         "changes of names through REST": sum("name" in story.about["values"] for story in writes),
         "commits that the gateway turned away": sum(story.turned_away for story in history.rest_stories),
@@ -165,6 +179,13 @@ def _counts_of_a_harsh_run(history: History) -> dict[str, int]:
         "audit logs read during a siege": len(history.audits),
         "most megabytes of a worker": max((e["bytes"] >> 20 for e in history.incidents if "bytes" in e), default=0),
     }
+
+
+def _most_changes_at_once(table: Table) -> int:
+    """Of those whose clients waited for them. When the others ended is not known."""
+    awaited = [story for story in table.writes if story.ending and "audit" not in story.ending]
+    spans = [(story.submitted_at, story.ended_by) for story in awaited]
+    return max((sum(t0 <= moment < t1 for t0, t1 in spans) for moment, _ in spans), default=0)
 
 
 def _counts_of_writes(history: History) -> dict[str, int]:

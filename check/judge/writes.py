@@ -19,7 +19,7 @@ def final_state_agrees(table: Table) -> Iterator[str]:
         times, wanted = made.pop(story.id, 0), int(story.outcome == "complete")
         # One that was accepted after its client had left, and expired unseen, may have ended either way.
         unseen = not story.outcome and any(request["code"] == 410 for request in story.requests)
-        # A procedure may find nothing to do, and in a warehouse an expiry adds no snapshot.
+        # procedures.py judges one that has added no snapshot.
         needs_none = story.template.verb == "upkeep" and times == 0
         if times != wanted and not (unseen and times == 1) and not needs_none:
             yield f"{story.id} is {story.outcome or 'not accepted'}, and has {times} snapshots"

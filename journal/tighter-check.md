@@ -1,0 +1,39 @@
+# Tightening the independent check
+
+## The problem
+After failing runs, [the check](../check/README.md) had been made easier in several places, and it never sent some statements.
+
+| it was | so it could not see | it is now |
+|---|---|---|
+| Five changes of rows at once, where there had been 24 | A table whose commits queue | A harsh run also has a table in each catalog that gets bursts of 24. |
+| 48 auditors, where 8 had fallen behind | A slow archive | `archive_answers_in_time` bounds the requests themselves. |
+| The mover gave up both names after any `RENAME` through REST that did not complete, and the old name after one that did | A rename that strikes after its end | It gives both up only after `COMMIT_UNKNOWN`. A further mover also keeps the old name. |
+| Any fault of any coordinator or of etcd excused an unknown `RENAME` | Nearly any needless `COMMIT_UNKNOWN` | It takes a takeover, or a fault of its own request or owner. |
+| A `complete` procedure needed no snapshot | A procedure that does nothing | [procedures.py](../check/judge/procedures.py) demands the work that it is sure to have had. |
+| Nobody sent `TRUNCATE`, a rollback, `remove_orphan_files` or a change of columns | Any bug of theirs | One client in each catalog does, beside changes of rows. |
+| Five files of fault tests ran only with slow failure detectors | What a false suspicion does to them | Twelve cases also run with the defaults. They check rows, and not counts of reruns. |
+
+All new load is in the harsh form. The short form gains only `compactions_do_their_work` and a comparison of columns, neither of which depends on time.
+
+## The design
+**A rename's owner** is the machine from which the gateway got its signature or its request. A status names the owner too, but Trino's clients see none before the end.
+
+**The old name of a complete rename** cannot be safe from a gateway that replays an answered request later: that is [an open bug](bugs/writes-07-late-rename.md). So the gateway spares
+the further mover's renames that one mishap. The other movers meet it as before.
+
+**Whether a compaction had work** cannot be read from manifests, since most expire before the end. The snapshots' summaries stay in the metadata log. A branch is sure to have
+something to merge if its last commit added a delete file, or added fewer rows than DuckDB then has in it. That must hold in every version that the compaction may have read.
+
+**A warehouse's rollback** adds no snapshot. The inspector finds it in the metadata log, where the current snapshot changes to one that was there already. One client sends the rollbacks in turn,
+so their order says whose it is.
+
+**A wrong guess:** that `remove_orphan_files` with a threshold of 0 deletes an orphan that is two seconds old. It spares what is less than a minute older than a live write, itself included.
+So orphans are now planted for later removals.
+
+**Still not seen:** `optimize_manifests` is judged only if the snapshot that it read has not expired. Added columns stay NULL, so a rename that lost their values would pass.
+
+## The runs
+Each had 24 cores of a machine that did other work, at a load of 30 to 330. A trial is a harsh run whose sieges were cut to 3 s, so it says nothing of what sieges check.
+
+| build | form | seed | seconds of churn | queries | faults | verdict |
+|---|---|---:|---:|---:|---:|---|
