@@ -49,7 +49,7 @@ impl Renewing {
         open: impl Fn(Arc<dyn ObjectStore>) -> BoxStream<'static, Result<T>>,
     ) -> Result<BoxStream<'static, Result<T>>> {
         let begin = |store| {
-            let mut items = open(store);
+            let mut items = open(store).fuse();
             async move { Ok(stream::iter(items.try_next().await?.map(Ok)).chain(items).boxed()) }
         };
         self.send(begin).await
