@@ -5,6 +5,7 @@ import itertools
 import threading
 
 import pytest
+from pyiceberg.types import StringType
 
 from harness import Client, wait_until
 from harness.known_issues import Submission
@@ -72,3 +73,19 @@ def test_a_submission_is_planned_again_though_the_expiry_cannot_reach_its_coordi
         with slowly(lake, url, "SELECT sum(n * m) FROM t, {u}") as query:
             lake.direct(REPLACE, EXPIRE)
         assert lake.client.result(query).rows == [(110,)]
+
+
+@pytest.mark.parametrize("loads", [1, 2])
+def test_a_change_of_rows_is_planned_again_if_a_column_is_added_between_two_loads(lake, loads):
+    numbers = itertools.count(1)
+
+    def load(request):
+        answer = request.forward()
+        if next(numbers) == loads:
+            with lake.other.load_table((lake.schema, "t")).update_schema() as schema:
+                schema.add_column("note", StringType())
+        return answer
+
+    lake.gateway.on(r"^GET \S+/tables/t\b", load, loads)
+    assert lake.run("UPDATE t SET n = 7 WHERE n = 1") == "complete"
+    assert lake.client.query(f"SELECT sum(n) FROM direct.{lake.schema}.t").rows == [(9,)]

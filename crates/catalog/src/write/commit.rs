@@ -87,13 +87,23 @@ impl Commit<'_> {
     }
 
     /// The outcome of a try that has failed to find out which files may go, and has changed nothing in the catalog.
-    pub(crate) fn retry_or_refuse(&self, error: QueryError) -> Result<Settled, Unsettled> {
+    pub(crate) async fn retry_or_refuse(&self, error: QueryError) -> Result<Settled, Unsettled> {
         /// The statement cannot be cancelled, and nothing is in doubt if it gives up.
         const PATIENCE: Duration = Duration::from_secs(60);
-        match will_pass(&error) && !self.is_overdue && self.lasted < PATIENCE {
+        let is_patient = !self.is_overdue && self.lasted < PATIENCE;
+        let error = if is_patient { self.unless_only_ours(error).await } else { error };
+        match is_patient && will_pass(&error) {
             true => Err(Unsettled::NotSent(error)),
             false => Ok(Verdict::Refused(error).into()),
         }
+    }
+
+    /// Makes a denial retryable if it may be meant for this coordinator alone, so that a peer gets to try.
+    pub(crate) async fn unless_only_ours(&self, error: QueryError) -> QueryError {
+        let is_only_ours = error.code == ErrorCode::PermissionDenied
+            && self.fence.can_peer_write(&self.intent.catalog).await
+            && self.fence.doubts_denial().await;
+        if is_only_ours { QueryError { code: ErrorCode::StoreUnavailable, ..error } } else { error }
     }
 }
 

@@ -112,8 +112,8 @@ impl TableWrite {
         let mut lists = files.storage.descendants(&files.address(&manifests::folder(table))?).await?;
         lists.retain(|file| file.location.filename().is_some_and(|name| is_lease(name, snapshot_id, ended_by)));
         let Some(latest) = lists.iter().map(|list| list.last_modified).max() else { return Ok(Leases::None) };
-        // Storage tells its time only on what it has just stored.
-        let probe = format!("{}/_clock.parquet", self.folder);
+        // Storage tells its time only on what it has just stored. Another collector may be asking too.
+        let probe = format!("{}/_clock-{:x}.parquet", self.folder, rand::random::<u64>());
         files.put(&probe, Bytes::new()).await?;
         let now = files.written_at(&probe).await;
         files.remove(&probe).await;

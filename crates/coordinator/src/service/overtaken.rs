@@ -1,4 +1,5 @@
-//! Plans a submission again if a [deletion](crate::in_use) may have taken a snapshot that it has pinned.
+//! Plans a submission again if a [deletion](crate::in_use) may have taken a snapshot that it has pinned, or if its
+//! target was altered between two loads.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -34,6 +35,7 @@ impl QueryService {
             let has_missed_one = has_pins && self.has_missed_a_deletion(began.elapsed()).await.unwrap_or(number == 1);
             let stands = |deletions: &[Arc<Deletion>]| match &planned {
                 Ok(planned) => !has_missed_one && !is_affected(&planned.log.acceptance, deletions),
+                Err(error) if error.code == ErrorCode::CommitConflict => number == MOST_PLANS,
                 Err(error) => error.code != ErrorCode::SnapshotGone || (!has_missed_one && deletions.is_empty()),
             };
             if listed.confirm(stands) {

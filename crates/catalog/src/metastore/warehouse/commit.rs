@@ -180,11 +180,7 @@ impl<'a> Committer<'a> {
     async fn give_up(mut self, error: QueryError) -> Result<Settled, Unsettled> {
         // A change of owner may leave the statement in doubt, and only a record can settle that. So a denial is handed
         // on only if somebody can write one.
-        let fence = self.commit.fence;
-        let is_only_ours = error.code == ErrorCode::PermissionDenied
-            && fence.can_peer_write(&self.intent.catalog).await
-            && fence.doubts_denial().await;
-        let error = if is_only_ours { QueryError { code: ErrorCode::StoreUnavailable, ..error } } else { error };
+        let error = self.commit.unless_only_ours(error).await;
         let is_final = !self.commit.in_doubt && !will_pass(&error);
         self.followers.settle(None);
         self.tidy_up(&[]).await;

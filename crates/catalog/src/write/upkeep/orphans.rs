@@ -105,7 +105,7 @@ impl Catalog {
                 tracing::info!(target = %commit.intent, files, "orphan files were deleted");
                 Ok(Verdict::Applied.into())
             }
-            Err(error) => commit.retry_or_refuse(error),
+            Err(error) => commit.retry_or_refuse(error).await,
         }
     }
 

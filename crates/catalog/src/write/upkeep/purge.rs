@@ -33,7 +33,7 @@ impl Catalog {
         if commit.is_unsent()
             && let Err(error) = self.check_can_purge(commit, write).await
         {
-            return commit.retry_or_refuse(error);
+            return commit.retry_or_refuse(error).await;
         }
         let mut intent = commit.intent.clone();
         if let Operation::Write(write) = &mut intent.operation

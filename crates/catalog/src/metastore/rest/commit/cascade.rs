@@ -64,7 +64,7 @@ pub async fn run(
     if whole.is_unsent()
         && let Err(error) = Box::pin(check_folder_may_go(catalog, storage, gate, whole.intent, members)).await
     {
-        return whole.retry_or_refuse(error);
+        return whole.retry_or_refuse(error).await;
     }
     let first = Note::decode(&whole.note).map_err(Unsettled::InDoubt)?.step;
     for (step, intent) in steps(whole.intent, members).iter().enumerate().skip(first) {
