@@ -32,8 +32,35 @@ With those, the scheduler of `8a86cb85` rebuilds intact outputs in `few-readers-
 | Count only first runs as progress | Not built. The repair of a large loss can take longer than `--stall-seconds`, as in `long-repair.txt`. |
 | Ask the store at once for a slow holder's outputs if they are up to 32 | One seed of five still made 6,356 requests where 5,000 are allowed, and with twice the reader's window 5,306. It is now that window. |
 
+## Readers that outlast their workers
+Those rules still let [the last readers stand still](bugs/faults-readers-starve-beside-restores.md). Three more mend that:
+
+| rule | where |
+|---|---|
+| A query has one queue of restores. The output that has been without a holder longest goes first. | `restores.rs` |
+| Once a reader has lost two attempts, restores begin for more than 32 small outputs, and do not stop when few are left. | `graph/lineage.rs` |
+| A stage that loses all its readers while they fetch runs one on each of half the workers. The others do the restores. | `congestion.rs` |
+
+They were chosen in the simulator: 16 workers under `large-fleet`, with links of 1.4 MB/s and disks of 192 MB, and 27 readers of two stages of 1,200 outputs. `--stall-seconds` was an hour.
+The second rule came last, and is in none of these figures.
+
+| each output; requests a second | before | with the queue | with congestion control too |
+|---|---|---|---|
+| 50 KB; 25 | One seed of two did not end in 30 minutes | 286 and 333 s | Not run |
+| 500 KB; 50 | 7 to 13 readers done in 20 minutes, on four seeds | Not run alone | 742 to 1,013 s, whatever its settings |
+| 700 KB; 50 | No reader done in 20 minutes | Did not end in 30 minutes | 3 to 8 done in 20 minutes |
+
+In the last row, restores alone would take all of every link.
+
+| option | verdict |
+|---|---|
+| No restores on the workers of the oldest readers, with no limit on readers | No reader of the last row finished: they still shared their links with each other. |
+| A blocked reader keeps its worker's link | None finished: too few workers were left to restore. |
+| Readers on a third of the workers | Slower than on half with 600 outputs of 2.4 MB: a median of 1,432 s against 1,128. |
+| One reader on every worker | 0 to 3 finished. |
+
 ## What is left
-A restore is one request for each output, also within a bundle. So a store must serve as many requests in a worker's life as the stage has outputs.
+A restore is one request for each output, also within a bundle. So a store must serve as many requests in a worker's life as the stage has outputs ([open](bugs/faults-last-readers-outlast-their-workers.md)).
 
 ## The largest query on one machine
 TPC-H at scale 1, on 16 workers with disks of 192 MB, no caches and links of 1.4 or 2 MiB/s, and a store that serves 50 requests a second for outputs.

@@ -47,7 +47,7 @@ Want of CPU is their likely cause, but that run was not repeated with more. Nor 
   the reads. That was found by reading the code, and its gain was not measured.
 - Not mended: one table takes one commit at a time on each coordinator, and a change of rows takes about a dozen round trips. With 47 waiting, a starved store and owners that lasted 20 s, the table made one commit
   in about six seconds, and a write waited ten minutes.
-- Not mended: while workers keep being lost, a query on an overwritten file made up to 344 attempts, which slows all others. That is [an open bug](bugs/faults-bad-file-fails-late-under-takeovers.md).
+- Not mended: while workers keep being lost, a query on an overwritten file made up to 344 attempts, which slows all others. That was [mended later](bugs/faults-bad-file-fails-late-under-takeovers.md).
 - Not mended: an expiry took 50 s in a siege, where 30 are allowed. It twice waits for all submissions under way, and those through the check's REST catalog then took over 8 s.
 
 **Not explained:** the audit log could not be read during the attacker's siege. The check did not record why, and now does.

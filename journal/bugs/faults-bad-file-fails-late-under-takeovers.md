@@ -1,5 +1,5 @@
-# A query on a missing, damaged or forbidden file can take minutes to fail while coordinators keep being lost
-Kind: promise. State: open.
+# A query on a missing, damaged or forbidden file took minutes to fail while coordinators kept being lost
+Kind: promise. State: fixed.
 
 **Found by** the recorded check, in one of 36,624 queries.
 
@@ -8,6 +8,10 @@ Kind: promise. State: open.
 **Cause.** A file is blamed [only once every worker has refused it](faults-file-blamed-by-part-of-the-fleet.md). Each owner gathers those witnesses afresh, and the log
 has only how long it has waited for missing ones.
 
-**Fix.** Only for [an overwritten object in a bucket](faults-overwritten-object-fails-late.md), which was that query's case. For other files the witnesses would have to be in the log. Fewer of them would again let sick workers fail sound queries for good, which is worse.
+**Fix.** Once a query has been taken over twice, the first task of a stage to be refused goes to up to 32 workers at once, and not in turn (`scheduler/owner/query/blame.rs`).
+The verdict needs the same evidence as before, but an owner now has it after about three tries' time, where it took one for each worker. Fewer witnesses would again let sick
+workers fail sound queries for good. [An overwritten object in a bucket](faults-overwritten-object-fails-late.md), which was that query's case, needs no probes either.
 
-**Test.** `crates/simulator/tests/known_issues.rs::a_bad_file_fails_its_query_though_no_owner_lasts`
+**Cost.** In such a query, one task of a stage at a time may run on 32 workers, also if the file proves sound. An owner must still last for those three tries.
+
+**Test.** `crates/simulator/scenarios/bad-file-under-quick-takeovers.txt`

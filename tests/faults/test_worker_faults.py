@@ -155,3 +155,15 @@ def test_a_new_worker_removes_what_a_dead_one_left(stalled_scan):
     successor = scan.cluster.add_worker(data_dir=folder)
 
     wait_until(lambda: {path.name for path in folder.iterdir()} == {"notes.txt", successor.id}, "the clean-up")
+
+
+def test_the_attempt_of_a_killed_worker_ends_with_its_worker(new_cluster, tables):
+    cluster = new_cluster(tables, coordinator={"takeover_after_ms": 60_000, "dead_after_seconds": 12}).start(1, 1)
+    client, (worker,) = cluster.client(), cluster.workers
+    query = client.submit("SELECT max(a.value + b.value) FROM range(10000000) a, range(10000000) b")["id"]
+    wait_until(lambda: client.profile(query).where(end="running"), "an attempt")
+    worker.kill()
+    # A running attempt ends at the present, which is after the kill.
+    running, *_ = client.profile(query).where(end="running")
+    *_, lost = wait_until(lambda: client.profile(query).where(end="lost"), "the attempt to be lost")
+    assert lost.started_ms <= lost.ended_ms < running.ended_ms + 3000

@@ -15,8 +15,6 @@ from harness.services.s3 import BUCKET, S3, s3_env
 from harness.workloads.lake import ALWAYS
 from tests.test_audit import audit_log
 
-ENDLESS = "SELECT max(a.value + b.value) FROM range(10000000) a, range(10000000) b"
-
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/faults-misled-workers-fail-a-query.md")
 def test_workers_whose_endpoint_has_other_versions_wait_for_the_sound_one(new_cluster, s3, tmp_path):
@@ -55,16 +53,3 @@ def test_a_use_keeps_its_audit_line_when_its_coordinator_is_killed(new_cluster, 
         wait_until(lambda: any(line["id"] == "later" for line in audit_log(client)), "a later query's line")
         statements = [line["sql"] for line in audit_log(client)]
     assert "USE holdfast.default" in statements
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/promises-killed-worker-works-on.md")
-def test_the_attempt_of_a_killed_worker_ends_with_its_worker(new_cluster, tables):
-    with scene():
-        cluster = new_cluster(tables, coordinator={"takeover_after_ms": 60_000, "dead_after_seconds": 20}).start(1, 1)
-        client, (worker,) = cluster.client(), cluster.workers
-        query = client.submit(ENDLESS)["id"]
-        # A running attempt ends at the present. A slow machine can only widen the gap from there.
-        running, *_ = wait_until(lambda: client.profile(query).where(end="running"), "an attempt")
-        worker.kill()
-        *_, lost = wait_until(lambda: client.profile(query).where(end="lost"), "the attempt to be lost")
-    assert lost.ended_ms - running.ended_ms < 3000

@@ -3,17 +3,6 @@
 
 use holdfast_simulator::script;
 
-/// `journal/bugs/faults-short-hangs-go-unexamined.md`
-#[test]
-#[should_panic(expected = "'expect worker_set_aside = 1': it is 0")]
-fn a_worker_is_set_aside_though_its_hanging_queries_end_soon() {
-    if let Err(error) =
-        script::play(include_str!("../known_issues/hangs-of-short-lived-queries.txt"), 0, Default::default())
-    {
-        panic!("{error}");
-    }
-}
-
 /// `journal/bugs/promises-takeover-misses-recent-usage.md`
 #[test]
 #[should_panic(expected = "'expect reported_scan_mib = 2'")]
@@ -35,18 +24,18 @@ fn a_write_waits_for_the_only_worker_that_may_make_it() {
     play(include_str!("../known_issues/only-writer-is-sick-from-the-start.txt"));
 }
 
-/// `journal/bugs/faults-bad-file-fails-late-under-takeovers.md`
-#[test]
-#[should_panic(expected = "'expect PERMISSION_DENIED = 1': it is 0")]
-fn a_bad_file_fails_its_query_though_no_owner_lasts() {
-    play(include_str!("../known_issues/bad-file-under-quick-takeovers.txt"));
-}
-
 /// `journal/bugs/faults-rare-needless-reruns.md`
 #[test]
 #[should_panic(expected = "in spite of")]
 fn no_task_runs_again_while_its_output_would_do() {
     play(include_str!("../known_issues/doomed-by-a-small-budget.txt"));
+}
+
+/// `journal/bugs/faults-last-readers-outlast-their-workers.md`
+#[test]
+#[should_panic(expected = "'until ended limit=5min'")]
+fn a_reader_finishes_though_the_store_is_slower_than_the_churn() {
+    play(include_str!("../known_issues/store-slower-than-the-churn.txt"));
 }
 
 /// A change to the scheduler may spare one seed by luck.

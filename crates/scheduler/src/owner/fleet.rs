@@ -239,6 +239,10 @@ impl Fleet {
         later.into_iter().chain(earlier).filter(|&id| self.is_active(id)).take(most).collect()
     }
 
+    pub fn last_heard(&self, id: NodeId) -> Option<Time> {
+        self.members.get(&id).map(|member| member.last_heard)
+    }
+
     pub fn is_gone(&self, id: NodeId) -> bool {
         self.members.get(&id).is_none_or(|member| member.gone_since.is_some())
     }

@@ -4,8 +4,10 @@
 
 use std::time::Duration;
 
-use holdfast_protocol::{AttemptId, Entry, ErrorCode, QueryError, Reprieve, TaskId};
+use holdfast_protocol::{AttemptId, Entry, ErrorCode, NodeId, QueryError, Reprieve, TaskId};
 
+use super::graph::StageState;
+use super::waits::MANY_TAKEOVERS;
 use super::{Phase, Query};
 use crate::owner::Shared;
 
@@ -35,6 +37,14 @@ impl Query {
         }
         self.graph[stage].end_canvass(index);
         None
+    }
+
+    /// Returns a pending task that has been refused a file, and the workers that it is to go to together. Witnesses are
+    /// otherwise asked in turn, which may take longer than any of this query's owners lasts.
+    pub(super) fn to_ask_at_once(&self, shared: &Shared, stage: &StageState) -> Option<(u32, Vec<NodeId>)> {
+        stage.to_canvass().or_else(|| {
+            (self.epoch().takeovers() >= MANY_TAKEOVERS).then(|| stage.next_round_of_witnesses(&shared.fleet))?
+        })
     }
 
     pub(super) fn acquit(&mut self, task: TaskId) {

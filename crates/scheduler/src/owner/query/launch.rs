@@ -2,6 +2,7 @@
 
 use holdfast_protocol::{AttemptId, Durability, Lane, Launch, NodeId, Piece, Saving, StageId, TaskId};
 
+use super::congestion::most_readers;
 use super::graph::StageState;
 use super::placing::Placing;
 use super::{Phase, Query};
@@ -57,19 +58,23 @@ impl Query {
         if first.has_finished() && !shared.rebuilds.allows_first(shared.shares.rebuilds) {
             return false;
         }
-        if let Some((index, undecided)) = stage.to_canvass() {
+        if let Some((index, undecided)) = self.to_ask_at_once(shared, stage) {
             let task = stage.task_id(index);
             let is_free = |&worker: &NodeId| {
                 shared.triage.is_worth_asking(&shared.fleet, worker)
                     && self.attempts.of(task).all(|(_, it)| it.worker != worker)
             };
-            let workers: Vec<_> = undecided.iter().copied().filter(is_free).collect();
+            let workers: Vec<_> = undecided.into_iter().filter(is_free).collect();
             if let Some(allowance) = self.allowance(shared, task).filter(|_| !workers.is_empty()) {
                 for worker in workers {
                     self.launch(shared, (task, None), worker, rebuild, allowance);
                 }
                 return true;
             }
+        }
+        let reserved = self.congested_readers_of(shared, stage.id());
+        if reserved.len() >= most_readers(shared) {
+            return false;
         }
         let (zone, lane, is_early) = (self.zone_for(stage), self.lane(), self.is_early(stage.id()));
         for (worker, scans) in self.homes.take_forecasts(&shared.fleet.placement, zone) {
@@ -83,6 +88,7 @@ impl Query {
             estimator: self.speeds.estimator(stage),
             thief: self.stealing.thief_of(stage.task_id(next), stage.need().next_piece(next)),
             used: self.orders.workers(),
+            reserved: &reserved,
             zone,
             lane,
             rebuild,

@@ -14,6 +14,7 @@
 //! | `breadths` | Which workers a stage of small tasks keeps to |
 //! | `speeds` | How fast each worker runs each stage |
 //! | `restores` | Who is about to serve a saved output whose holder has gone |
+//! | `congestion` | Which stages run only a few readers at a time, so that those finish before their workers go |
 //! | `refusals` | Which saved outputs the store will not give, and how long to wait for them |
 //! | `doomed` | Which outputs will go with a worker that has a notice, and when to make them again |
 //! | `search` | What the store has that nobody has told of |
@@ -55,6 +56,7 @@ mod branches;
 mod breadth;
 mod checkpoints;
 mod commit;
+mod congestion;
 mod doomed;
 mod flow;
 mod graph;
@@ -108,6 +110,7 @@ use self::attempts::{Attempts, Running};
 use self::breadth::Breadths;
 use self::checkpoints::Checkpoints;
 use self::commit::Commit;
+use self::congestion::Congestion;
 use self::doomed::Doomed;
 use self::flow::Flow;
 pub(super) use self::flow::READER_GONE_AFTER;
@@ -171,6 +174,7 @@ pub(super) struct Query {
     offered: Option<StageId>,
     restores: Restores,
     refusals: Refusals,
+    congestion: Congestion,
     doomed: Doomed,
     search: Search,
     planning: Planning,
@@ -220,6 +224,7 @@ impl Query {
             attempts: Attempts::new(log.acceptance.context.class.into(), log.stats.attempts),
             restores: Restores::default(),
             refusals: Refusals::default(),
+            congestion: Congestion::default(),
             doomed: Doomed::default(),
             search: Search::default(),
             homes: Homes::default(),

@@ -26,6 +26,7 @@ impl Query {
     pub(super) fn dismiss(&mut self, shared: &mut Shared, id: AttemptId, end: AttemptEnd) -> Option<Running> {
         let attempt = self.attempts.dismiss(&mut shared.fleet, id)?;
         self.recorder.attempt_ended(shared.now, id, &attempt, end);
+        self.judge_short_hang(shared, id, &attempt, end);
         Some(attempt)
     }
 
@@ -34,7 +35,10 @@ impl Query {
         if let Some(attempt) = self.attempts.write_off(&mut shared.fleet, id) {
             let reported = Duration::from_micros(attempt.metrics.queued_us + attempt.metrics.run_us);
             self.latency.note_lost((shared.now - attempt.started).saturating_sub(reported));
-            self.recorder.attempt_ended(shared.now, id, &attempt, end);
+            // A worker is declared dead long after it has stopped working.
+            let last_heard = shared.fleet.last_heard(attempt.worker).filter(|_| end == AttemptEnd::Lost);
+            let ended = last_heard.map_or(shared.now, |heard| heard.max(attempt.started));
+            self.recorder.attempt_ended(ended, id, &attempt, end);
         }
     }
 
@@ -177,6 +181,7 @@ impl Query {
     /// The task has all of its output, so neither it nor its files were at fault for its earlier failures.
     fn note_success(&mut self, shared: &mut Shared, task: TaskId, holder: Option<NodeId>, is_rebuild: bool) {
         self.acquit(task);
+        self.note_finished_reader(task.stage);
         if !is_rebuild {
             self.poison.note_progress();
         }
@@ -220,6 +225,7 @@ impl Query {
         let returned = failure == Failure::Returned;
         shared.counters.count(if returned { Event::AttemptReturned } else { Event::AttemptFailed });
         if returned && shared.fleet.is_draining(worker) {
+            self.note_lost_reader(id);
             self.graph[id.task.stage].note_lost_attempt(id.task.index);
         }
         if returned {

@@ -40,6 +40,8 @@ pub(super) struct Placing<'a> {
     pub thief: Option<NodeId>,
     /// The workers that the query has used.
     pub used: &'a BTreeSet<NodeId>,
+    /// The workers that run the stage already, if it is congested.
+    pub reserved: &'a BTreeSet<NodeId>,
     /// The zone that the stage keeps to, if any.
     pub zone: Option<ZoneId>,
     pub lane: Lane,
@@ -208,7 +210,9 @@ impl Placing<'_> {
 
     fn has_room(&self, worker: NodeId) -> bool {
         let slots = self.placement.slots_of(worker);
-        if self.is_early {
+        if self.reserved.contains(&worker) {
+            return false;
+        } else if self.is_early {
             return self.placement.attempts_on(worker) < slots;
         }
         let room =

@@ -7,6 +7,10 @@
 //!
 //! A restore that the store refuses, or serves slowly, never sends the readers there: they would ask far more of it.
 //!
+//! Workers may go faster than the store can restore what they held, so that the outputs are never all held at once. A reader
+//! needs each only for a moment, and lacks those that went before it came to them. So a query has one queue for all its stages,
+//! and the output that has been without a holder longest goes first. In any fixed order, the last would never have their turn.
+//!
 //! Every reader waits for the holder that has most to send, so restores go to the workers that hold least for their links.
 //! They wait until the readers are about to start, or a long query would restore each output once for every holder it outlives.
 
@@ -142,14 +146,12 @@ impl Restores {
 
 impl Query {
     pub(super) fn start_restores(&mut self, shared: &mut Shared) {
-        for stage in self.graph.ids() {
-            if self.graph[stage].next_to_restore().is_some() && self.is_read_soon(shared, stage) {
-                while let Some(id) = self.graph[stage].next_to_restore()
-                    && (self.restores.under_way.contains_key(&id) || self.start_restore(shared, id))
-                {
-                    self.graph[stage].dequeue_restore();
-                }
-            }
+        let is_due = |&it: &StageId| self.graph[it].next_to_restore().is_some() && self.is_read_soon(shared, it);
+        let stages: Vec<_> = self.graph.ids().filter(is_due).collect();
+        while let Some((_, id)) = stages.iter().filter_map(|&stage| self.graph[stage].next_to_restore()).min()
+            && (self.restores.under_way.contains_key(&id) || self.start_restore(shared, id))
+        {
+            self.graph[id.task.stage].dequeue_restore();
         }
     }
 
@@ -190,6 +192,10 @@ impl Query {
         let (stage, placement) = (&self.graph[id.task.stage], &shared.fleet.placement);
         let key = hash::mix(shared.now.as_micros(), id.task.index.into());
         let mut candidates = placement.safe_homes(key, self.zone, CANDIDATES);
+        let reserved = self.reserved_links(shared);
+        if candidates.iter().any(|it| !reserved.contains(it)) {
+            candidates.retain(|it| !reserved.contains(it));
+        }
         self.restores.holdings(stage);
         let Restores { under_way, downloads, holdings, last_failures, last_refusals, .. } = &self.restores;
         let is_rested = |it: &NodeId| last_failures.get(it).is_none_or(|&at| shared.now - at >= REST_AFTER_FAILURE);

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use holdfast_protocol::{AttemptId, ErrorCode, QueryError};
+use holdfast_protocol::{AttemptEnd, AttemptId, ErrorCode, QueryError};
 
 use super::Query;
 use super::attempts::Running;
@@ -70,6 +70,24 @@ impl Query {
         };
         for id in self.attempts.select(needs_rival) {
             self.race(shared, id);
+        }
+    }
+
+    /// A cancel or a time limit may end each hang before its worker is examined. But so short a wait may be a bucket that is
+    /// slow for all, which would fail probes by chance. So the worker is examined only if the stage's other tasks were much
+    /// quicker, or if it has finished no scan since it last hung.
+    pub(super) fn judge_short_hang(&self, shared: &mut Shared, id: AttemptId, attempt: &Running, end: AttemptEnd) {
+        if end == AttemptEnd::Won {
+            if attempt.metrics.scanned_bytes > 0 && attempt.metrics.store_bytes > 0 {
+                shared.triage.note_scan(attempt.worker);
+            }
+        } else if attempt.hung_since.is_some() {
+            let mean = self.graph[id.task.stage].tally().mean_run_us().map(Duration::from_micros);
+            let stands_out = mean.is_some_and(|mean| shared.now - attempt.started > mean * STUCK_FACTOR);
+            let is_repeated = shared.triage.note_short_hang(shared.now, attempt.worker, attempt.started);
+            if stands_out || is_repeated {
+                self.doubt_files(shared, attempt.worker, id.task);
+            }
         }
     }
 

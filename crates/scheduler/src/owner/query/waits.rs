@@ -10,7 +10,7 @@ use crate::Time;
 /// A shorter wait is not worth a record, since thousands of queries may be waiting alike,
 const LEAST_GROWTH: Duration = Duration::from_secs(10);
 /// unless the query has been taken over so often.
-const MANY_TAKEOVERS: u32 = 2;
+pub(super) const MANY_TAKEOVERS: u32 = 2;
 const LEAST_GROWTH_UNDER_TAKEOVERS: Duration = Duration::from_secs(1);
 /// Nor is one that is less than this part of the time that its owner has lasted, which keeps the log short.
 const PARTS_OF_TENURE: u32 = 8;

@@ -63,6 +63,8 @@ pub struct Chart {
     pub answered_again: Option<Time>,
     /// When a file that it was refused last proved usable to another.
     pub contradicted: Option<Time>,
+    /// When an attempt was first ended while it hung there, since the worker last finished a scan.
+    pub first_short_hang: Option<Time>,
     /// How often in a row a task has failed here and then succeeded elsewhere, and when last.
     failures: (u32, Time),
     stays: u32,

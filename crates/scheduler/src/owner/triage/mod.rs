@@ -131,6 +131,16 @@ impl Triage {
         }
     }
 
+    /// An attempt was ended while it hung. Returns whether another had been before it `started`, with no scan since.
+    pub fn note_short_hang(&mut self, now: Time, worker: NodeId, started: Time) -> bool {
+        *self.charts.entry(worker).or_default().first_short_hang.get_or_insert(now) <= started
+    }
+
+    /// The worker has finished a task that read a table from the store.
+    pub fn note_scan(&mut self, worker: NodeId) {
+        self.charts.entry(worker).and_modify(|chart| chart.first_short_hang = None);
+    }
+
     fn is_singled_out(&mut self, now: Time, fleet: &Fleet, worker: NodeId, failed: Time, weight: u32) -> bool {
         if !fleet.is_active(worker) {
             return false;

@@ -9,8 +9,10 @@ use std::collections::BTreeSet;
 use holdfast_protocol::{NodeId, QueryError};
 
 use super::StageState;
+use super::retries::MOST_WITNESSES;
 use crate::Time;
 use crate::owner::Shared;
+use crate::owner::fleet::Fleet;
 
 #[derive(Debug)]
 pub(super) struct Canvass {
@@ -32,6 +34,7 @@ impl StageState {
         likely: Option<QueryError>,
     ) -> Option<QueryError> {
         let Shared { fleet, triage, now, .. } = shared;
+        self.first_refused = self.first_refused.filter(|&it| self.need.is_missing(it)).or(Some(index));
         self.canvass.take_if(|it| it.index != index && !self.need.is_missing(it.index));
         if let Some(Canvass { error, began, undecided, .. }) = self.canvass.as_mut().filter(|it| it.index == index) {
             let is_ruled_out = |it| {
@@ -70,8 +73,14 @@ impl StageState {
     }
 
     /// A pending task, and the workers that it is to go to.
-    pub fn to_canvass(&self) -> Option<(u32, &BTreeSet<NodeId>)> {
+    pub fn to_canvass(&self) -> Option<(u32, Vec<NodeId>)> {
         let canvass = self.canvass.as_ref().filter(|it| self.need.pending().binary_search(&it.index).is_ok())?;
-        Some((canvass.index, &canvass.undecided))
+        Some((canvass.index, canvass.undecided.iter().copied().collect()))
+    }
+
+    /// Returns the task that was first refused a file, if it is pending, and as many workers as a verdict needs.
+    pub fn next_round_of_witnesses(&self, fleet: &Fleet) -> Option<(u32, Vec<NodeId>)> {
+        let is_due = |index: &u32| self.canvass.is_none() && self.need.pending().binary_search(index).is_ok();
+        Some((self.first_refused.filter(is_due)?, fleet.active_after(None, MOST_WITNESSES)))
     }
 }

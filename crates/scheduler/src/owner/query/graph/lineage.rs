@@ -7,6 +7,7 @@
 //! A missing task is *deferred* if it must not run for now: its output is being looked for in the store, or it belongs to
 //! a choice that has not been given up. It wants nothing.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use std::time::Duration;
 use holdfast_protocol::{AttemptId, Hold, NodeId, Piece, StageId, TaskId};
 
 use super::locations::BYTES_PER_STORE_READER;
+use super::winner::RestorePriority;
 use super::{Graph, StageState, Winner};
 use crate::Time;
 use crate::owner::fleet::Fleet;
@@ -52,7 +54,8 @@ pub struct Need {
     /// Whether one of those keeps going with its workers.
     loses_readers: bool,
     restores: bool,
-    to_restore: Vec<AttemptId>,
+    /// The next is the last.
+    to_restore: Vec<(RestorePriority, AttemptId)>,
 }
 
 impl Need {
@@ -109,7 +112,7 @@ impl Need {
         self.readers
     }
 
-    pub(super) fn loses_readers(&self) -> bool {
+    pub fn loses_readers(&self) -> bool {
         self.loses_readers
     }
 
@@ -318,8 +321,13 @@ impl StageState {
         let left = self.winners().filter(|it| it.is_left_to_store(fleet));
         let (outputs, bytes) = left.fold((0, 0), |(outputs, bytes), it| (outputs + 1, bytes + it.output.stored_bytes));
         let reads = outputs * u64::from(self.need.readers_per_output);
-        reads > FEW_DIRECT_READS.max(u64::from(self.need.readers) * FEW_OUTPUTS as u64)
-            && (bytes < reads * BYTES_PER_STORE_READER || self.need.loses_readers)
+        let are_many = reads > FEW_DIRECT_READS.max(u64::from(self.need.readers) * FEW_OUTPUTS as u64);
+        let are_small = bytes < reads * BYTES_PER_STORE_READER;
+        match self.need.loses_readers {
+            // Restores do not stop once few reads are left: on a slow store, even those outlast a worker.
+            true => self.need.restores || are_many || (are_small && outputs > FEW_OUTPUTS as u64),
+            false => are_many && are_small,
+        }
     }
 
     /// Lists the saved outputs that need a new holder, if each has at least `for_readers` readers left or direct reads would
@@ -332,21 +340,19 @@ impl StageState {
         if !(restores || changed) {
             return;
         }
-        let mut left =
-            Vec::from_iter(self.tasks.iter().flat_map(|task| task.winners()).filter(|it| it.is_left_to_store(fleet)));
-        // Those that readers wait for are taken first.
-        left.sort_by_key(|winner| !winner.is_read_directly());
-        for winner in left {
+        for winner in self.tasks.iter_mut().flat_map(|task| task.winners_mut()) {
+            let Some(priority) = winner.review_restore_priority(now, fleet) else { continue };
             if changed {
                 self.readers.note_change(winner.id().task.index);
             }
             if restores && winner.restore_failed.is_none_or(|at| now - at >= RESTORE_AGAIN_AFTER) {
-                self.need.to_restore.push(winner.id());
+                self.need.to_restore.push((priority, winner.id()));
             }
         }
+        self.need.to_restore.sort_by_key(|&(priority, _)| Reverse(priority));
     }
 
-    pub fn next_to_restore(&self) -> Option<AttemptId> {
+    pub fn next_to_restore(&self) -> Option<(RestorePriority, AttemptId)> {
         self.need.to_restore.last().copied()
     }
 

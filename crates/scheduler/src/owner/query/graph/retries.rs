@@ -13,7 +13,7 @@ use crate::policy::MAX_SPILL_LEVEL;
 
 /// A file counts as unreadable once every worker has found it so, since any number of them may lack a role or a mount. So
 /// many are asked one after the other, and the rest in a canvass.
-const MOST_WITNESSES: usize = 32;
+pub(super) const MOST_WITNESSES: usize = 32;
 /// So many of those must have found it so twice, with a clean probe after each time. Once may have been a passing fault.
 const FIRM_WITNESSES: usize = 2;
 /// A task that keeps failing goes round the workers, or this many of them.

@@ -30,6 +30,8 @@ pub struct StageState {
     /// It has crashed a worker, so until it has finished no other task starts.
     pub(super) on_trial: Option<u32>,
     pub(super) canvass: Option<Canvass>,
+    /// The first of the unfinished tasks to have been refused a file.
+    pub(super) first_refused: Option<u32>,
     pub(super) need: Need,
     pub(super) hold: Hold,
     /// The outputs of earlier attempts may have been deleted.
@@ -60,6 +62,7 @@ impl StageState {
             volatile,
             on_trial: None,
             canvass: None,
+            first_refused: None,
             choice: None,
             basis: None,
             hold: Hold::Needed,
@@ -197,7 +200,8 @@ impl StageState {
 
     /// Takes the task or its piece off the queue. Returns whether the task has had an attempt before.
     pub fn launch(&mut self, index: u32, piece: Piece, at_ms: u64) -> bool {
-        let is_canvassed = self.canvass.as_ref().is_some_and(|it| it.index == index);
+        let is_canvassed =
+            self.canvass.as_ref().is_some_and(|it| it.index == index) || self.first_refused == Some(index);
         assert!(self.need.dequeue(index, piece) || is_canvassed, "{:?} is not pending", self.task_id(index));
         let rerun = self.task(index).was_launched();
         self.tasks[index as usize].launch();
@@ -251,6 +255,7 @@ impl StageState {
     pub fn note_success(&mut self, index: u32) -> Vec<Mishap> {
         self.stale |= self.on_trial.take_if(|tried| *tried == index).is_some();
         self.end_canvass(index);
+        self.first_refused.take_if(|first| *first == index);
         self.retries[index as usize].take_mishaps()
     }
 }

@@ -5,6 +5,17 @@ use holdfast_protocol::{AttemptId, Bundled, NodeId, Output};
 use crate::Time;
 use crate::owner::fleet::Fleet;
 
+/// An output's place in its query's queue of restores. The least goes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum RestorePriority {
+    /// No worker has served it since then.
+    Unserved(Time),
+    /// Its holder has a notice, and still serves it.
+    Leaving,
+    /// Restores have failed, and its readers go to the store.
+    ReadDirectly,
+}
+
 #[derive(Debug)]
 pub struct Winner {
     pub(super) output: Output,
@@ -16,6 +27,8 @@ pub struct Winner {
     /// Readers' complaints that a live holder does not answer: when they began, and when the last came.
     pub(super) doubted: Option<(Time, Time)>,
     pub(super) restore_failed: Option<Time>,
+    /// When lineage first found that no worker serves it.
+    unserved_since: Option<Time>,
     /// Its holder is about to go, and cannot save it first.
     pub(super) doomed: bool,
 }
@@ -30,6 +43,7 @@ impl Winner {
             recorded: false,
             doubted: None,
             restore_failed: None,
+            unserved_since: None,
             doomed: false,
         }
     }
@@ -82,12 +96,25 @@ impl Winner {
         self.output.saved && self.holder.is_none_or(|holder| fleet.is_draining(holder) || fleet.is_suspect(holder))
     }
 
+    /// Notes whether a worker serves it now. Returns `None` if it needs no restore.
+    pub(super) fn review_restore_priority(&mut self, now: Time, fleet: &Fleet) -> Option<RestorePriority> {
+        let is_left = self.is_left_to_store(fleet);
+        let is_unserved = is_left && self.holder.is_none_or(|holder| fleet.is_suspect(holder));
+        self.unserved_since = is_unserved.then(|| self.unserved_since.unwrap_or(now));
+        is_left.then(|| match self.unserved_since {
+            _ if self.is_read_directly() => RestorePriority::ReadDirectly,
+            Some(since) => RestorePriority::Unserved(since),
+            None => RestorePriority::Leaving,
+        })
+    }
+
     /// Readers that are told of a bundle try the output's own key too, so a place in a bundle is never forgotten.
     pub(super) fn note_save(&mut self, bundled: Option<Bundled>) {
         (self.output.saved, self.output.bundled) = (true, self.output.bundled.or(bundled));
     }
 
     pub(super) fn hand_to(&mut self, worker: NodeId) {
+        self.unserved_since = None;
         self.former_holders.extend(self.holder.replace(worker));
         self.former_holders.retain(|&former| former != worker);
     }
