@@ -37,3 +37,15 @@ Each had 24 cores of a machine that did other work, at a load of 30 to 330. A tr
 
 | build | form | seed | seconds of churn | queries | faults | verdict |
 |---|---|---:|---:|---:|---:|---|
+| `1bc9c3bc` | trial | 61001 | 80 | 886 | 79 | **Failed**, with 7 violations. The engine's: an expiry that only its owner was denied, and private names that stayed. The check's: two orphans by the wrong guess above, and a floor and two forgeries that need whole sieges. |
+| `1bc9c3bc` | trial | 61002 | 215 | 991 | 198 | **Failed**, with 7 violations. The engine's: a `remove_orphan_files` that only its owner was denied, a conflict with a new column, and a private name. Four statements were late, at a load of up to 160, which is their likely cause. |
+| `1bc9c3bc` | plain, three times | 1 | 90 | 814 to 990 | 56 | Passed |
+| Near `1a16cd12` | harsh | 47002 | 120 | 4,087 | 111 | **Failed**, with 36 violations, and 182 forgeries caught. No row was wrong or lost. |
+
+| violations of that run | cause |
+|---|---|
+| 26 counts and reads of one table | The judge's. An `UPDATE` read a truncated table, changed no row, and committed after a rollback. Such a statement has no conflict, and is serial where it read. The judge now puts it there, if DuckDB too finds no row in a version that it may have read, and only in the tables that are truncated. That table was judged again, without objection. |
+| Two expiries with `COMMIT_UNKNOWN`, one of which also had a snapshot | The store began to refuse their owner alone, so it could not check the other tables after the commit. No peer took them over. |
+| Five expiries that had not ended after 30 to 41 s of a siege | Their status said `committing`. What they waited for is not known. The load was over 100 at times. |
+| A `DROP` through REST that was not accepted after 32 s | Six of its submissions had no answer. Not explained. |
+| Two private names | Not looked into. In the second trial, one was of a creation that was taken over and then failed. |

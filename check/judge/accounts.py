@@ -61,12 +61,24 @@ class Replay:
         """Gives each commit with its count, while the oracle's table is as that commit left it."""
         self._oracle.run("DROP TABLE IF EXISTS accounts")
         restored = {story.about["values"].get("snapshot") for story in table.commits}
+        # A change that read a truncated table takes its place in the order there, even if a rollback commits before it.
+        idle = [
+            it
+            for it in table.commits
+            if table.is_altered and it.template.verb == "change" and it.result(self._pages) == [(0,)]
+        ]
+        met_no_row: set[str] = set()
         # `final_state_agrees` objects if these differ in length.
-        for story, snapshot in zip(table.commits, table.snapshots, strict=False):
-            count = self._apply(story)
+        for number, (story, snapshot) in enumerate(zip(table.commits, table.snapshots, strict=False)):
+            count = None if story.id in met_no_row else self._apply(story)
+            met_no_row |= {it.id for it in idle if number in table.versions_for(it) and self._meets_no_row(it)}
             for copy in restored & {version["id"] for version in (snapshot, *snapshot["fences"])}:
                 self._oracle.run(f"CREATE OR REPLACE TABLE snapshot_{copy} AS SELECT {changes.COLUMNS} FROM accounts")
             yield story, snapshot, count
+
+    def _meets_no_row(self, story: Story) -> bool:
+        self._oracle.run("CREATE OR REPLACE TABLE trial AS FROM accounts")
+        return self._oracle.run(_sql(story, "trial")) == [(0,)]
 
     def _apply(self, story: Story) -> rules.Rows | None:
         if story.template is changes.ROLLBACK:
