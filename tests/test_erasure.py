@@ -207,3 +207,18 @@ def test_an_expiry_that_loses_sight_of_its_table_looks_again(tmp_path, iceberg_r
         folder = on_disk(lake.table().location())
         lake.gateway.on("^POST .*remove-snapshot-ref", rename)
         assert (lake.run(f"ALTER TABLE t {EXPIRE}"), holders(folder, "zoe@")) == ("complete", [])
+
+
+@pytest.mark.parametrize("case", ["control", "compacted before"])
+def test_an_earlier_compaction_keeps_no_erased_partition(new_cluster, tmp_path, case):
+    client = new_cluster(None, coordinator={"catalog": f"w=warehouse:{tmp_path}/w"}).start(1, 1).client()
+    for sql in [
+        "CREATE TABLE t (n, mail) WITH (partitioning = ARRAY['mail']) AS VALUES (1, 'ann@'), (2, 'zoe@')",
+        "INSERT INTO t VALUES (3, 'zoe@')",
+        *(["ALTER TABLE t EXECUTE optimize"] if case != "control" else []),
+        "DELETE FROM t WHERE mail = 'zoe@'",
+        "ALTER TABLE t EXECUTE optimize",
+        f"ALTER TABLE t {EXPIRE}",
+    ]:
+        client.query(sql, catalog="w", schema="default")
+    assert holders(tmp_path / "w", "zoe@") == []

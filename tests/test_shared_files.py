@@ -15,6 +15,7 @@ import pytest
 from pyiceberg.table import StaticTable
 
 from harness import wait_until
+from harness.known_issues import outcome
 from harness.services import emulators
 from harness.services.gateway import Answer
 from harness.workloads.lake import ALWAYS, Lake, lake_cluster
@@ -488,3 +489,24 @@ def test_a_table_in_a_folder_of_tables_keeps_what_it_has_imported_and_no_more(tm
         files, imported = needed_files([lake.table()]), needed_files([importer])
         lake.direct("TRUNCATE TABLE t", f"ALTER TABLE t {EXPIRE}")
         assert missing(files | imported) == {file for file in files if file.suffix == ".avro"}
+
+
+def test_a_drop_through_rest_leaves_no_metadata_files(lake):
+    lake.direct("CREATE TABLE t WITH (max_previous_versions = 5) AS SELECT 1 AS n", *["INSERT INTO t VALUES 2"] * 7)
+    folder = on_disk(lake.table().location()) / "metadata"
+    assert len(list(folder.glob("*.metadata.json"))) > 6
+    lake.direct("DROP TABLE t")
+    wait_until(lambda: not list(folder.glob("*.metadata.json")), "the metadata files to go")
+
+
+@pytest.mark.parametrize("name", [pytest.param(b"cafe.txt", id="control"), b"caf\xe9.txt"])
+def test_a_stray_file_in_a_folder_of_parquet_files_stops_no_expiry_elsewhere(
+    new_cluster, tables, write_table, tmp_path, name
+):
+    write_table("a", "SELECT 1 AS n")
+    (tables / "a" / os.fsdecode(name)).write_text("a note")
+    settings = {"catalog": f"w=warehouse:{tmp_path}/w", "stall_seconds": 8}
+    client = new_cluster(tables, coordinator=settings).start(1, 1).client()
+    client.query("CREATE TABLE w.default.t AS SELECT 1 AS n")
+    client.query("INSERT INTO w.default.t VALUES 2")
+    assert outcome(client, f"ALTER TABLE w.default.t {EXPIRE}") == [(0,)]

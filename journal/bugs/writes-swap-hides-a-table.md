@@ -10,8 +10,8 @@ Kind: loss. State: fixed.
 
 **Fix.** Names that show one UUID are each loaded three times more. Unless they stay the same, as two registrations do, the pass does not count. After four passes without two that count, the commit
 is tried again later. The protocol has no way to see all tables at one moment, so a swap between every two of those loads would still mislead it.
-Sibling: a table that had moved below the eight levels of namespaces that are searched passed for dropped too. A catalog that is so deep now gives `COMMIT_UNKNOWN`.
+Sibling: a table that had moved below the eight levels of namespaces that were searched passed for dropped too. Every level is now searched.
 
 **Cost.** Six more loads in each pass for a table that is registered twice.
 
-**Test.** `tests/faults/test_rest_commits.py::test_a_search_is_not_misled_by_two_tables_that_swap_their_names`, `::test_a_table_that_moves_below_the_levels_that_are_searched_is_not_taken_for_dropped`
+**Test.** `tests/faults/test_rest_commits.py::test_a_search_is_not_misled_by_two_tables_that_swap_their_names`, `::test_a_table_that_moves_to_a_deep_namespace_is_not_taken_for_dropped`

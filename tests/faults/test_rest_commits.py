@@ -980,13 +980,17 @@ def test_a_table_that_is_registered_in_another_catalog_too_keeps_its_files(morta
     assert lake.ending(query) == "COMMIT_UNKNOWN"
 
 
-def test_a_table_that_moves_below_the_levels_that_are_searched_is_not_taken_for_dropped(tmp_path):
+def test_a_table_that_moves_to_a_deep_namespace_is_not_taken_for_dropped(tmp_path):
     with IcebergRest(tmp_path / "server") as server, lake_cluster(tmp_path / "cluster", server.url) as own:
         lake, levels = Lake(*own, server.pyiceberg()), tuple("abcdefghi")
         [lake.other.create_namespace(levels[:depth]) for depth in range(1, 10)]
         lake.direct(table(1))
-        lake.keep(COMMIT, lambda: lake.other.rename_table((lake.schema, "t"), (*levels, "t")))
-        assert lake.run("INSERT INTO t VALUES 2") == "COMMIT_UNKNOWN"
+        kept = lake.keep(COMMIT, lambda: lake.other.rename_table((lake.schema, "t"), (*levels, "t")))
+        assert lake.run("INSERT INTO t VALUES 2") == "COMMIT_CONFLICT"
+        # The failure stays true, even if the table comes back and the lost request arrives.
+        lake.other.rename_table((*levels, "t"), (lake.schema, "t"))
+        assert kept[0].forward().status == 409
+        assert lake.contents() == {"t": [1]}
 
 
 @pytest.mark.parametrize("arrives", [False, True])

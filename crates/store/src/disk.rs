@@ -20,6 +20,11 @@ pub async fn children(folder: Path) -> Result<ListResult> {
     count_list(blocking(move || of_one_version(&folder, list))).await
 }
 
+/// The folders directly in the folder. Unlike `children`, it passes over what no path can name, and links that loop.
+pub async fn folders(folder: Path) -> Result<Vec<Path>> {
+    count_list(blocking(move || of_one_version(&folder, list_folders))).await
+}
+
 /// Every file below the folder. An empty folder is there as a bucket has it: as an empty object.
 pub async fn contents(folder: Path) -> Result<Vec<ObjectMeta>> {
     count_list(blocking(move || Ok(walk(&folder, 0, &mut list)?.unwrap_or_default()))).await
@@ -182,6 +187,27 @@ fn list(folder: &Path) -> Result<ListResult> {
     }
     listing.common_prefixes.sort();
     Ok(listing)
+}
+
+fn list_folders(folder: &Path) -> Result<Vec<Path>> {
+    /// `ELOOP`, for which `ErrorKind` has no stable name.
+    const LINKS_LOOP: i32 = if cfg!(target_os = "linux") { 40 } else { 62 };
+    let mut folders = Vec::new();
+    let entries = match fs::read_dir(on_disk(folder)) {
+        Err(error) if is_missing(&error) => return Ok(folders),
+        entries => entries.map_err(|error| failure(folder, error))?,
+    };
+    for entry in entries {
+        let path = entry.map_err(|error| failure(folder, error))?.path();
+        let Some(location) = path.to_str().and_then(|it| Path::parse(it).ok()) else { continue };
+        match fs::metadata(&path) {
+            Ok(found) => folders.extend(found.is_dir().then_some(location)),
+            Err(error) if is_missing(&error) || error.raw_os_error() == Some(LINKS_LOOP) => {}
+            Err(error) => return Err(failure(&location, error)),
+        }
+    }
+    folders.sort();
+    Ok(folders)
 }
 
 fn describe(location: Path, file: &Metadata) -> Result<ObjectMeta> {

@@ -137,6 +137,16 @@ impl Storage {
         Ok(listing)
     }
 
+    /// The folders directly in `folder`, whatever stray entries lie beside them.
+    pub async fn folders(&self, folder: &Address) -> Result<Vec<object_store::path::Path>> {
+        if folder.volume != Volume::Disk {
+            return Ok(self.all_children(folder).await?.common_prefixes);
+        }
+        self.store(folder).await?;
+        let list = || async { disk::folders(folder.path.clone()).await.map_err(|error| from_listing(folder, error)) };
+        self.in_turn(folder, list).await
+    }
+
     async fn list(&self, folder: &Address) -> Result<ListResult> {
         let look = |folder: &Address| {
             let (storage, folder) = (self.clone(), folder.clone());

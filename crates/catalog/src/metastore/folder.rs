@@ -42,7 +42,7 @@ impl Metastore for FolderOfTables {
         if schema != DEFAULT_SCHEMA {
             return Ok(Vec::new());
         }
-        let folders = self.storage.children(&self.root).await?.common_prefixes;
+        let folders = self.storage.folders(&self.root).await?;
         let names = folders.iter().filter_map(|folder| folder.filename());
         Ok(names.filter(|name| folder_name(name).is_some()).map(str::to_owned).collect())
     }

@@ -1,6 +1,7 @@
 //! Takes files out of a table, by rewriting the manifests that list them.
 
 use std::collections::HashMap;
+use std::iter::successors;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
@@ -38,14 +39,22 @@ pub fn key(listed: &ManifestFile, version: FormatVersion) -> Key {
 /// Whether a manifest has `DELETED` entries whose bounds or partitions may be values of deleted rows.
 ///
 /// Those that our own compaction leaves have no bounds, and their partitions live on in its new files. That does not hold if
-/// it has changed the partitioning, or applied equality deletes, which can empty a partition.
+/// it has changed the partitioning, or applied equality deletes, which can empty a partition, or if rows were deleted since.
 pub fn may_show_deleted_rows(table: &TableMetadata, listed: &ManifestFile) -> bool {
     let is_harmless = |it: &Arc<Snapshot>| {
         it.count(ERASED).is_some()
             && listed.partition_spec_id == table.default_partition_spec_id()
             && it.count("removed-equality-delete-files").is_none()
+            && has_kept_all_rows_since(table, it.snapshot_id)
     };
     listed.deleted_files_count > Some(0) && !table.snapshot_by_id(listed.added_snapshot_id).is_some_and(is_harmless)
+}
+
+/// False also if the history that would tell has expired.
+fn has_kept_all_rows_since(table: &TableMetadata, snapshot_id: i64) -> bool {
+    let keeps_rows = |it: &Snapshot| it.summary.get("operation").is_some_and(|it| it == "append" || it == "replace");
+    let parent = |id: &i64| table.snapshot_by_id(*id).filter(|it| keeps_rows(it))?.parent_snapshot_id;
+    successors(table.current_snapshot_id(), parent).take(table.snapshots().count()).any(|id| id == snapshot_id)
 }
 
 impl Files<'_> {

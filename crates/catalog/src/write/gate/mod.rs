@@ -98,7 +98,8 @@ pub(crate) struct Survey<'a> {
 
 /// How a catalog is to drop a table.
 pub(crate) enum Disposal {
-    Purge(Purge),
+    /// With the outdated metadata files, of which the catalog knows nothing.
+    Purge(Purge, Garbage),
     /// The catalog must only forget it. Of its files, these may go afterwards.
     Forget(Garbage),
 }
@@ -344,13 +345,13 @@ impl<'a> Survey<'a> {
 
     /// For a dropped table. A catalog's purge deletes every file that the metadata leads to, wherever it lies. So it is
     /// allowed only if all of those are garbage.
-    pub async fn disposal(&self, metadata_file: &str) -> Result<Disposal> {
+    pub async fn disposal(&self, metadata_file: &str, outdated: Vec<Address>) -> Result<Disposal> {
         let (mut paths, is_whole) = self.files_of_dropped().await?;
         paths.push(metadata_file.to_owned());
-        let garbage = self.sift_paths(&paths).await;
+        let (garbage, outdated) = (self.sift_paths(&paths).await, self.sift(outdated).await);
         Ok(match self.is_abandoned() && is_whole && garbage.0.len() == paths.len() {
-            true => Disposal::Purge(Purge(())),
-            false => Disposal::Forget(garbage),
+            true => Disposal::Purge(Purge(()), outdated),
+            false => Disposal::Forget(Garbage([garbage.0, outdated.0].concat())),
         })
     }
 }

@@ -14,6 +14,7 @@ use holdfast_tables::error::Result;
 use holdfast_tables::storage::Storage;
 use iceberg::spec::ManifestFile;
 use moka::sync::Cache;
+use object_store::ListResult;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::reachable::{Reachable, is_missing, named_by_metadata, read_lists, read_manifests};
@@ -212,7 +213,8 @@ impl Neighbours {
         if known.folders.contains(&id) {
             return Ok(None);
         }
-        let children = self.storage.all_children(folder).await?;
+        let common_prefixes = self.storage.folders(folder).await?;
+        let children = ListResult { common_prefixes, objects: Vec::new(), extensions: Default::default() };
         let Some(files) = MetadataFiles::list(&self.storage, folder, &children).await? else { return Ok(None) };
         let pointer = IcebergTable { metadata_location: files.current().to_string(), metadata: None, grant: None };
         let (table, _charge) = pointer.read_for_a_while(&self.storage).await?;

@@ -16,7 +16,7 @@ use crate::Catalog;
 use crate::iceberg::{TableMetadata, metadata_version, read_metadata_for_a_while};
 use crate::write::gate::{Queries, allows_deletion};
 use crate::write::properties::DELETES_OLD_METADATA;
-use crate::write::{Files, Intent, Operation, manifests};
+use crate::write::{Files, Intent, Operation, manifests, will_pass};
 
 /// Marks a table that we have created through REST. With Iceberg's own property, the server would delete the files at once.
 pub(crate) const COLLECTS_METADATA: &str = "holdfast.collects-metadata";
@@ -65,9 +65,33 @@ impl Catalog {
 }
 
 impl Outdated {
+    /// All those of a table that we have created through REST. Damage among them does not hold up its drop.
+    pub async fn of_dropped(files: Files<'_>, table: &TableMetadata) -> Result<Vec<Address>> {
+        if table.property(COLLECTS_METADATA).is_none() || !allows_deletion(table) {
+            return Ok(Vec::new());
+        }
+        match Self::find_at(files, table, async { Ok(i64::MAX) }, Duration::ZERO, 0).await {
+            Err(error) if !will_pass(&error) => {
+                tracing::warn!(%error, "the outdated metadata files of a dropped table stay for good");
+                Ok(Vec::new())
+            }
+            found => Ok(found?.due),
+        }
+    }
+
     /// A file is due once it has not been current for `retention`, or once the newer ones take `most_bytes`. In the second
     /// case one version of each log stays. It leads to the earlier ones, and a backup can fall back on it.
     pub async fn find(files: Files<'_>, table: &TableMetadata, retention: Duration, most_bytes: u64) -> Result<Self> {
+        Self::find_at(files, table, files.now_ms(table), retention, most_bytes).await
+    }
+
+    async fn find_at(
+        files: Files<'_>,
+        table: &TableMetadata,
+        now_ms: impl Future<Output = Result<i64>>,
+        retention: Duration,
+        most_bytes: u64,
+    ) -> Result<Self> {
         let (mut found, mut bytes) = (Self::default(), 0);
         let mut next = table.metadata_log().first().map(|it| files.address(&it.metadata_file)).transpose()?;
         if next.as_ref().is_none_or(|oldest| oldest.path.filename().and_then(metadata_version) == Some(0)) {
@@ -75,7 +99,7 @@ impl Outdated {
         }
         let listed = files.storage.descendants(&files.address(&manifests::folder(table))?).await?;
         let mut sizes: HashMap<_, _> = listed.into_iter().map(|file| (file.location, file.size)).collect();
-        let now_ms = files.now_ms(table).await?;
+        let now_ms = now_ms.await?;
         while let Some(file) = next.take() {
             let (version, _charge) = read_metadata_for_a_while(files.storage, &file).await?;
             let (mut earlier, mut replaced_ms) = (Vec::new(), version.last_updated_ms());

@@ -16,6 +16,7 @@ use super::super::place::Found;
 use super::super::search::Sought;
 use super::{MARK, kind_of, requests};
 use crate::write::gate::{Disposal, Garbage, Gate, Purge, Subject};
+use crate::write::upkeep::outdated::Outdated;
 use crate::write::{Base, Ended, Files, Identity, Intent, Kind, Leases, Operation, Settled, Verdict};
 
 const TRIES: usize = 3;
@@ -247,15 +248,14 @@ impl Tidier<'_> {
                 (!found.is_a_folder()).then(|| Disposal::Forget(Garbage::default()))
             }),
         };
-        match disposal {
-            Some(Disposal::Purge(purge)) => self.ask(requests::drop(kind, place, Some(purge))).await?,
-            Some(Disposal::Forget(garbage)) => {
-                self.ask(requests::drop(kind, place, None)).await?;
-                if let Err(error) = garbage.delete(self.storage).await {
-                    tracing::warn!(%error, found.location, "some files of a dropped table stay for good");
-                }
-            }
+        let (purge, garbage) = match disposal {
+            Some(Disposal::Purge(purge, outdated)) => (Some(purge), outdated),
+            Some(Disposal::Forget(garbage)) => (None, garbage),
             None => return Ok(false),
+        };
+        self.ask(requests::drop(kind, place, purge)).await?;
+        if let Err(error) = garbage.delete(self.storage).await {
+            tracing::warn!(%error, found.location, "some files of a dropped table stay for good");
         }
         Ok(true)
     }
@@ -265,12 +265,15 @@ impl Tidier<'_> {
         let decide = async {
             // Credentials for its files now come only with its private name.
             let grant = catalog.grant_at(place, intent).await?;
-            let (location, last) = (found.location.clone(), Some(Arc::new(found.parse()?)));
-            let (files, subject) = (Files { storage, grant: grant.as_ref() }, Subject::Dropped { location, last });
+            let (files, last) = (Files { storage, grant: grant.as_ref() }, Arc::new(found.parse()?));
+            let subject = Subject::Dropped { location: found.location.clone(), last: Some(Arc::clone(&last)) };
             let survey = gate.survey(intent, files, async { Ok(subject) }).await?;
             match found.is_a_folder() && !survey.is_abandoned() {
                 true => Ok(None),
-                false => survey.disposal(found.metadata_file()).await.map(Some),
+                false => {
+                    let outdated = Outdated::of_dropped(files, &last).await?;
+                    survey.disposal(found.metadata_file(), outdated).await.map(Some)
+                }
             }
         };
         // Only the catalog's denial of the drop itself may take the statement back.
