@@ -106,6 +106,8 @@ def test_every_encoding_and_depth(client, table):
         "SELECT array_distinct(array_agg(town)) FROM t",
         "SELECT cardinality(array_distinct(l)) FROM t",
         "SELECT md5(to_utf8(town)) FROM t",
+        "SELECT md5(town) FROM t",
+        "SELECT url_encode(town) FROM t",
         "SELECT CAST(town AS varbinary) FROM t",
         "SELECT * FROM (WITH m AS MATERIALIZED (SELECT id, town FROM t) SELECT 1 FROM m a JOIN m b USING (town))",
     ],

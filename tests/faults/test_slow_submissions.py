@@ -87,5 +87,7 @@ def test_a_change_of_rows_is_planned_again_if_a_column_is_added_between_two_load
         return answer
 
     lake.gateway.on(r"^GET \S+/tables/t\b", load, loads)
-    assert lake.run("UPDATE t SET n = 7 WHERE n = 1") == "complete"
+    # Unlike a client, it is sent only once.
+    submission = Submission(lake.cluster.coordinators[0].url, f"UPDATE lake.{lake.schema}.t SET n = 7 WHERE n = 1")
+    assert submission.wait() == 201 and lake.ending(submission.id) == "complete"
     assert lake.client.query(f"SELECT sum(n) FROM direct.{lake.schema}.t").rows == [(9,)]

@@ -78,3 +78,6 @@ SELECT regexp_like(s, '\b\d+ m\b'), regexp_replace(s, '\b', '|'), regexp_replace
 --> boolean, varchar(90), varchar(90), array(varchar(12)) | [[true, "|40| |m|", "4.0 m", ["m"]], [false, "|40| |m²|", "4.0 m.²", ["m²"]], [false, "|1½| |é¹³| |¼¾| |x|⁴", "1.½ é.¹.³ ¼.¾ x⁴.", []], [false, "|a|‍|b|‌|c|", "a‍b‌c", ["a‍b‌c"]], [false, "|x²|\n", "x.²\n.", ["x²"]]]
 SELECT regexp_like('Ⅳ', '\p{Word}'), regexp_like('Ⓐ', '\p{Word}'), regexp_like('²', '\p{Word}');
 --> boolean, boolean, boolean | [[true, true, false]]
+SELECT regexp_like(s, '\b(\w+\s*)+:'), regexp_extract(s || '! size: big', '\b(\w+\s*)+:')
+FROM (VALUES 'the flat is bright and quiet and close to the station 50 m²') t(s);
+--> extension boolean, varchar | [[false, "size:"]]

@@ -34,6 +34,8 @@ const CARRIERS: &[&str] = &[
 ];
 /// They compare their second argument with what is in the first, but nothing within that.
 const LOOKUPS: &[&str] = &["$subscript", "array_position", "contains", "element_at"];
+/// Their result is no `varbinary`, and yet stands for the bytes of a text.
+const OF_BYTES: &[&str] = &["codepoint", "encode", "md5", "url_encode"];
 const EQUALITIES: &[&str] = &["$equal", "$in", "$not_equal", "$nullif", "nullif"];
 
 /// Columns of tables, each by the name of its scan and its position.
@@ -173,8 +175,9 @@ impl Lineage {
         if sources.is_empty() {
             return Ok(sources);
         }
+        let shows_bytes = matches!(expr, Expr::ScalarFunction(call) if OF_BYTES.contains(&call.name()));
         match expr.get_type(&input.schema) {
-            Ok(result) if !result.is_binary() && !compares_texts(expr, &operands, &input.schema) => {
+            Ok(result) if !result.is_binary() && !shows_bytes && !compares_texts(expr, &operands, &input.schema) => {
                 sources.retain(|_| may_have_text(&result));
             }
             _ => self.exact.append(&mut sources),

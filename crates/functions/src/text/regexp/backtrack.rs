@@ -1,5 +1,7 @@
 //! Searches for a pattern that looks around or refers back, by trying each way in turn. It can be stopped at any step.
 
+use std::collections::HashSet;
+
 use fancy_regex::{Expr, LookAround};
 use regex_automata::util::look::Look;
 use regex_syntax::hir::{Class, ClassUnicode, ClassUnicodeRange, HirKind};
@@ -9,6 +11,8 @@ use super::long_search::Slots;
 /// A search may go back so often, and as often as one that reads the rest of the text a few times from each start.
 const FREE_BACKTRACKS: usize = 1_000_000;
 const BACKTRACKS_PER_PAIR: usize = 16;
+/// Most searches end sooner than remembering their states would pay.
+const UNREMEMBERED_BACKTRACKS: usize = if cfg!(test) { 0 } else { 10_000 };
 const MAX_FRAMES: usize = 1 << 21;
 
 /// The first and last character of each range, in order.
@@ -178,7 +182,10 @@ impl Backtracker {
         let backtracks =
             text.len().saturating_pow(2).saturating_mul(BACKTRACKS_PER_PAIR).saturating_add(FREE_BACKTRACKS);
         let (slots, frames) = (vec![None; self.slots], Vec::new());
-        let mut search = Search { steps: &self.steps, text, from, slots, frames, backtracks };
+        let is_regular = !self.steps.iter().any(|it| matches!(it, Step::Inner { .. } | Step::Backreference { .. }));
+        let remembers_below = if is_regular { backtracks - UNREMEMBERED_BACKTRACKS } else { 0 };
+        let (steps, tried) = (&self.steps, HashSet::new());
+        let mut search = Search { steps, text, from, slots, frames, backtracks, remembers_below, tried };
         for start in (from..=text.len()).filter(|start| text.is_char_boundary(*start)) {
             if search.run(0, start)?.is_some() {
                 return Ok(Some(search.slots[..2 * self.groups].into()));
@@ -292,6 +299,9 @@ struct Search<'a> {
     frames: Vec<Frame>,
     /// How many are left.
     backtracks: usize,
+    /// With fewer `backtracks` left, the states that it goes back to are kept in `tried`.
+    remembers_below: usize,
+    tried: HashSet<Box<[usize]>>,
 }
 
 impl Search<'_> {
@@ -305,10 +315,7 @@ impl Search<'_> {
             }
             (step, at) = match self.take(step, at)? {
                 Some(next) => next,
-                None if let Some(other) = self.go_back(base) => {
-                    self.backtracks = self.backtracks.checked_sub(1).ok_or(TooCostly)?;
-                    other
-                }
+                None if let Some(other) = self.next_untried(base)? => other,
                 None => return Ok(None),
             };
         }
@@ -392,6 +399,33 @@ impl Search<'_> {
     fn offer_earlier(&mut self, step: usize, at: usize, least: usize) {
         if at > least {
             self.frames.push(Frame::Resume { step, at: self.text.floor_char_boundary(at - 1), least });
+        }
+    }
+
+    fn next_untried(&mut self, base: usize) -> Result<Option<(usize, usize)>, TooCostly> {
+        while let Some((step, at)) = self.go_back(base) {
+            holdfast_interrupt::check();
+            self.backtracks = self.backtracks.checked_sub(1).ok_or(TooCostly)?;
+            if self.backtracks >= self.remembers_below || self.is_new_state(step, at) {
+                return Ok(Some((step, at)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// In a regular pattern, what follows depends only on the step, the position and the rounds. So a state that comes
+    /// again has failed.
+    fn is_new_state(&mut self, step: usize, at: usize) -> bool {
+        let rounds = self.steps.iter().filter_map(|it| {
+            let Step::Repeat { slot, least, most, .. } = *it else { return None };
+            let count = self.slots[slot].unwrap_or(0).min(if most == usize::MAX { least } else { most });
+            Some(2 * count + usize::from(self.slots[slot + 1] == Some(at)))
+        });
+        let state: Box<[usize]> = [step, at].into_iter().chain(rounds).collect();
+        if self.tried.len() * state.len() < MAX_FRAMES {
+            self.tried.insert(state)
+        } else {
+            !self.tried.contains(&state)
         }
     }
 

@@ -1,0 +1,14 @@
+# Grouping by a sound part of a text is refused if another part of it is not UTF-8
+Kind: promise. State: open.
+
+**Found by** an independent test of [the refusal of such texts](tables-texts-that-differ-in-invalid-bytes.md).
+
+**Showed.** `GROUP BY json_extract_scalar(j, '$.kind')` gives `NOT_SUPPORTED`. So does a correlated `NOT IN` whose condition may fail, and only measures such a text. `8a86cb85` answered both rightly.
+
+**Cause.** A key is traced to whole columns, whose scans then refuse any invalid value.
+
+**Fix.** Not tried. The key itself would have to be checked for a replaced byte.
+
+**Workaround.** Write `from_utf8(to_utf8(c))` in place of the column.
+
+**Test.** `tests/known_issues/test_invalid_text.py`
