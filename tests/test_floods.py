@@ -9,7 +9,7 @@ from urllib.parse import urlsplit
 from harness.known_issues import Submission
 from harness.services.gateway import Answer, Gateway
 
-CONNECTIONS, SUBMISSIONS_EACH = 100, 50
+CONNECTIONS, SUBMISSIONS_EACH = 100, 100
 BODY = '{"sql": "SELECT value FROM range(10)"}'
 
 

@@ -58,7 +58,7 @@ def test_a_change_of_rows_reads_no_more_manifests_for_having_waited_in_a_queue(n
             "CREATE TABLE local.default.t WITH (partitioning = ARRAY['p'])"
             f" AS SELECT value / 2 AS p, value % 2 AS v FROM range({2 * updates})"
         )
-        bucket.on(r"^PUT \S*metadata\.json", lambda request: may_commit.wait(120) and request.forward())
+        bucket.on(r"^PUT \S*metadata\.json", lambda request: may_commit.wait(120) and request.forward(), float("inf"))
         queries = [
             client.submit(f"UPDATE local.default.t SET v = 9 WHERE p = {p} AND v = 1")["id"] for p in range(updates)
         ]

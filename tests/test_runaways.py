@@ -223,4 +223,4 @@ def test_a_cancel_stops_a_like_on_one_huge_text_that_a_join_repeats(new_cluster,
     assert outcome(cluster.client(), sql.format(1)) == [(0,)]
     cpu_seconds = 2 + 2 * cluster.workers[0].cpu_seconds()
     cluster.client().cancel(start_burning(cluster, sql.format(100_000_000), cpu_seconds))
-    wait_until(lambda: threads_stand_still(cluster), "the LIKE to stop", timeout=60)
+    wait_until(lambda: threads_stand_still(cluster), "the LIKE to stop", timeout=20)

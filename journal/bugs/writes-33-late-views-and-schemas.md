@@ -17,7 +17,7 @@ after their creation, and keeps other engines from ever dropping them, so it is 
 with a request unaccounted for, it ends with `COMMIT_UNKNOWN`.
 
 **Fix.** In part. Each is logged first and [sent once](../rest-commit.md). On Apache's server a view's request [now has a condition](../late-requests.md#views-have-a-condition-after-all), so no late or replayed one
-undoes a change by Holdfast. After `COMMIT_UNKNOWN` for a schema, or for a view on SeaweedFS, the cluster refuses for ten minutes what the request could undo. What remains is another engine's change,
+undoes a change by Holdfast. After `COMMIT_UNKNOWN` for a schema, or for a view on SeaweedFS, the cluster refuses for ten minutes what the request could undo. What remains is another engine's change, the comment on a whole view, which takes no version,
 a view on any other server that lacks the Java library's checks, and a request for a schema that is later still, or that a gateway replays after it was answered.
 
 **Workaround.** Turn off retries of `POST` and `DELETE` in gateways. After `COMMIT_UNKNOWN`, check the view or schema again later.

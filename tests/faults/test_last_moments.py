@@ -32,7 +32,7 @@ def test_a_coordinator_with_a_long_notice_finishes_sending_a_page_and_waits_for_
 @pytest.mark.parametrize("is_short", [False, True])
 def test_only_owners_that_were_short_of_memory_count_against_a_query(new_cluster, tables, is_short):
     """Without a worker the query stays live, while each coordinator that has taken it over is killed."""
-    cluster = new_cluster(tables)
+    cluster = new_cluster(tables, coordinator={"takeover_after_ms": 60_000})
     owner = cluster.add_coordinator()
     query = cluster.client().submit("SELECT sum(value) FROM range(10)")["id"]
     states = []

@@ -28,6 +28,7 @@ def iceberg_rest(tmp_path_factory):
 
 @pytest.fixture
 def lake(tmp_path, iceberg_rest):
+    iceberg_rest.clear()
     with lake_cluster(tmp_path / "cluster", iceberg_rest.url) as own:
         yield Lake(*own, iceberg_rest.pyiceberg())
 
@@ -258,3 +259,11 @@ def test_a_failed_create_does_not_keep_its_schema_from_being_dropped(lake, icebe
     assert lake.leftovers()
     age(matches(iceberg_rest.warehouse / lake.schema, "**/snap-*.avro"), hours=1)
     lake.wait_until_tidy()
+
+
+def test_a_view_can_be_replaced_by_ones_with_other_columns(lake):
+    lake.direct(replacement(1))
+    for n, columns in enumerate(["2 AS n, 1 AS c", "BIGINT '3' AS n", "4 AS n", "5 AS n, 'a' AS c"], 2):
+        assert lake.run(f"CREATE OR REPLACE VIEW t AS SELECT {columns}") == "complete"
+        assert lake.run(f"COMMENT ON COLUMN t.n IS '{n}'") == "complete"
+        assert lake.direct("SELECT n FROM t") == [(n,)]

@@ -81,7 +81,7 @@ def test_a_flood_of_refusals_shares_its_requests_to_etcd_and_no_429_is_false(clu
 
     accepted = client.submit(SQL)["id"]
     assert 429 in [put(f"filler-{number}").status for number in range(20)]
-    relay.delay, before = 0.02, transactions(own_etcd)
+    relay.delay, before = 0.1, transactions(own_etcd)
     with ThreadPoolExecutor(64) as pool:
         for response in pool.map(put, [f"flood-{number}" for number in range(2000)]):
             assert response.status == 429 and int(response.headers["Retry-After"]) > 0

@@ -135,6 +135,7 @@ def test_the_shape_survives(name, lost, detectors, new_cluster, tpch_on_s3, serv
 
 
 @pytest.mark.parametrize("name", [name for name in SHAPES if name != "one task"])
+@pytest.mark.repeats_work
 def test_the_shape_survives_with_early_readers(name, new_cluster, tpch_on_s3, services, proxy, history, tpch_oracle):
     shape = SHAPES[name]
     settings = DISTRIBUTE | {"overlap_after_ms": 0, "durability": "lineage"} | shape.settings

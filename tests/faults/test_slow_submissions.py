@@ -13,7 +13,7 @@ from harness.services.gateway import Answer, Gateway
 from harness.system.process import free_port
 from harness.workloads.lake import ALWAYS, Lake, lake_cluster
 
-VIEWS = 18
+VIEWS = 30
 REPLACE = "CREATE OR REPLACE TABLE t (n) AS VALUES 5, 6"
 EXPIRE = "ALTER TABLE t EXECUTE expire_snapshots(retention_threshold => '0s')"
 

@@ -40,8 +40,8 @@ def test_one_that_an_expiry_took_for_gone_accepts_no_query_of_the_old_files(ledg
         assert pinned.wait(60)
         peer.freeze()
         firewall.close()
-        released.set()
         client.query(f"CREATE OR REPLACE TABLE {table} AS SELECT 5 AS n")
+        released.set()
         client.query(f"ALTER TABLE {table} EXECUTE expire_snapshots(retention_threshold => '0s')")
         peer.thaw()
 

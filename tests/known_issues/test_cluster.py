@@ -39,4 +39,4 @@ def test_an_id_stays_taken_for_a_coordinator_of_an_earlier_release_that_is_pause
         set_ledgers_clock(cluster, minutes=120)
         cluster.add_coordinator()
 
-    assert not happens(lambda: not key.exists(), 60)
+    assert not happens(lambda: not key.exists(), 180)

@@ -104,13 +104,18 @@ fn add_view_version(view: &ViewMetadata, old: &ViewMetadata, current: i32) -> Ve
     // Apache's server does not count a schema that it has already as the last one added.
     let known = old.schemas.iter().find(|known| known.as_struct() == schema.as_struct());
     version.schema_id = known.map_or(LAST_ADDED, |known| known.schema_id());
+    let guard = old.guard();
+    // Apache's server fails to renumber a version with a new schema, so one that follows the guard asks for a higher id.
+    if let Some((_, guard)) = guard.as_ref().filter(|_| current == LAST_ADDED) {
+        version.version_id = guard.version_id + 1;
+    }
     let add = |version| json!({"action": "add-view-version", "view-version": version});
     let choose = |id| json!({"action": "set-current-view-version", "view-version-id": id});
     let own = vec![
         json!({"action": "add-schema", "schema": schema, "last-column-id": schema.highest_field_id()}),
         add(version),
     ];
-    let guard = old.guard().map_or_else(Vec::new, |(id, guard)| vec![choose(id), add(guard), choose(LAST_ADDED)]);
+    let guard = guard.map_or_else(Vec::new, |(id, guard)| vec![choose(id), add(guard), choose(LAST_ADDED)]);
     // A version that is chosen by its id must be added first, or the guard would take that id.
     let (first, second) = if current == LAST_ADDED { (guard, own) } else { (own, guard) };
     [first, second, vec![choose(current)]].concat()
