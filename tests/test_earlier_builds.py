@@ -11,7 +11,16 @@ from collections import Counter
 import pytest
 
 from harness import Client, Cluster, QueryFailed, paths, wait_until
-from harness.earlier_builds import ARCHIVES, FOLDER, exclusive_folder, json_pages, json_rows, start, unpack
+from harness.earlier_builds import (
+    ARCHIVES,
+    FOLDER,
+    exclusive_folder,
+    json_pages,
+    json_rows,
+    let_hours_pass,
+    start,
+    unpack,
+)
 from harness.services.etcd import Etcd
 
 # All cases need the same folder, so more processes would only wait for its lock.
@@ -98,9 +107,13 @@ def test_what_an_earlier_build_has_stored_opens_whole(release, ledger, tmp_path)
                 assert json_rows(client, f"INSERT INTO {table} SELECT * FROM {table}") == [[rows.total()]]
             (stray := FOLDER / "store/pages/read-0/s9-t9-e1-a9").write_text("a page that no log names")
             wait_until(lambda: not stray.exists(), "the collector to sweep the old pages")
+
+        # The archive waits an hour for the silent coordinators of a release that had none.
+        let_hours_pass(etcd, 2)
+        with start(paths.BINARY, etcd, coordinators=2, **SETTINGS):
             wait_until(lambda: not retired_keys(etcd), "every ended query to move to the archive")
 
-        # The second start reads whatever the first has migrated, and misses whatever it has wrongly collected.
+        # The last start reads whatever the others have migrated, and misses whatever they have wrongly collected.
         with start(paths.BINARY, etcd, coordinators=1, **SETTINGS) as up:
             client = up.client()
             check_ended_queries(client, answers)

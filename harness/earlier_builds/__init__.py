@@ -4,6 +4,7 @@ An archive holds the `--dir` of a killed `holdfast up`, and in `answers.json` wh
 ledger was in etcd, its keys are in `etcd.json`. `python -m harness.earlier_builds` makes the archives of one build.
 """
 
+import base64
 import contextlib
 import fcntl
 import json
@@ -88,6 +89,18 @@ def unpack(archive: Path, etcd: Etcd | None) -> dict[str, Any]:
             _call(etcd, "put", pair)
     answers: dict[str, Any] = json.loads(ANSWERS.read_text())
     return answers
+
+
+def let_hours_pass(etcd: Etcd | None, hours: int) -> None:
+    """Moves the ledger's clock on, while no coordinator runs. In a folder, a number is its file's size."""
+    seconds = hours * 3600
+    if not etcd:
+        with (FOLDER / "ledger/cluster/time").open("ab") as file:
+            file.write(bytes(seconds))
+        return
+    key = base64.b64encode(b"/upgrade/cluster/time").decode()
+    now = int.from_bytes(base64.b64decode(_call(etcd, "range", {"key": key})["kvs"][0]["value"]))
+    _call(etcd, "put", {"key": key, "value": base64.b64encode((now + seconds).to_bytes(8)).decode()})
 
 
 def _anonymous(member: tarfile.TarInfo) -> tarfile.TarInfo:

@@ -7,6 +7,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
+import pytest
 
 from harness import Client, Cluster, wait_until
 from harness.services.gateway import Answer, Gateway
@@ -98,7 +99,17 @@ def test_a_warehouse_that_was_copied_while_it_was_written_is_readable_once_the_l
         assert client.query("TABLE w.default.t").rows == [(1,)]
 
 
-def test_an_expiry_that_the_storage_denies_to_one_coordinator_is_made_by_another(new_cluster, services, s3):
+@pytest.mark.parametrize("after_commit", [False, True])
+def test_an_expiry_that_the_storage_denies_to_one_coordinator_is_made_by_another(
+    after_commit, new_cluster, services, s3
+):
+    def deny() -> None:
+        gateway.on(
+            r"^GET \S+/other-|^(DELETE|POST \S+delete)",
+            lambda _: Answer(403, b"<Error><Code>AccessDenied</Code></Error>"),
+            ALWAYS,
+        )
+
     with Gateway(s3.endpoint) as gateway:
         cluster = new_cluster(None, **services, coordinator={"catalog": f"w=warehouse:{s3.new_url()}"}).start(1, 1)
         for sql in ("CREATE TABLE t AS SELECT 1 n", "DELETE FROM t", "CREATE TABLE other AS SELECT 2 n"):
@@ -106,7 +117,10 @@ def test_an_expiry_that_the_storage_denies_to_one_coordinator_is_made_by_another
         cluster.env["coordinator"] = s3.env | {"AWS_ENDPOINT_URL": gateway.url}
         denied = Client([cluster.add_coordinator().url])
         cluster.wait_ready()
-        gateway.on(r"^GET \S+/other-", lambda _: Answer(403, b"<Error><Code>AccessDenied</Code></Error>"), ALWAYS)
+        if after_commit:
+            gateway.on(r"^PUT \S+metadata\.json", lambda request: deny() or request.forward())
+        else:
+            deny()
         query = denied.submit("ALTER TABLE w.default.t EXECUTE expire_snapshots(retention_threshold => '0s')")
         status = denied.wait_ended(query["id"])
         assert (status["state"], status["stats"]["takeovers"] > 0) == ("complete", True), status

@@ -54,6 +54,7 @@ impl Catalog {
             Err(error) if error.code == ErrorCode::TableNotFound => {
                 self.check_went_with_table(commit, write, expiry).await
             }
+            Err(error) if !commit.is_overdue => Err(commit.unless_only_ours(error).await),
             purged => purged,
         };
         match purged {
