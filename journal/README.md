@@ -68,6 +68,11 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [Many commits to one table](many-commits.md)
 - [Compaction, expiry, orphan files and rollback](upkeep.md)
 - [One gate for every deletion of a table's file](deletion-gate.md)
+- [Deleting outdated metadata files](outdated-metadata.md)
+- [Statements that are being planned while files are deleted](submissions-and-deletions.md)
+- [Requests that outlive their statements](late-requests.md)
+- [Recognizing a write whose id the ledger has forgotten](fingerprints-of-requests.md)
+- [Leads that the tests of writes, specifications and public reports left](leads-of-writes.md)
 - [One check of a table's transition](transitions.md)
 
 ## Scale
@@ -179,6 +184,9 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [Keeping a busy machine out of the tests' verdicts](tests-and-luck.md)
 - [Checking changes of rows, reuse, masks and the archive under faults](checking-changes-of-rows.md)
 - [Proof of absence](proof-of-absence.md)
+- [Suspected wrong values, and what became of each](suspected-wrong-values.md)
+- [Tightening the independent check](tighter-check.md)
+- [A soak, and what grew in it](soak.md)
 
 ## Users and operators
 - [Trino's protocol over durable pages](trino-protocol.md)
@@ -200,6 +208,9 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [A running cluster of 0.2 was upgraded under load](upgrade-to-0.3.md)
 - [What proves that a ledger has gone back in time](proof-of-a-rewind.md)
 - [Keeping two lives of one id apart](timelines.md)
+- [Keeping an old disk of etcd from voting](old-disks.md)
+- [Acting on a closed port](vetoes.md)
+- [Suspicions about the ledger and restores](leads-of-the-ledger.md)
 - [Tying access rules to tables and columns](bindings-of-rules.md)
 
 ## Words

@@ -5,18 +5,20 @@ One that names no finder came up among the first fixes, from the outside checks'
 a test that is [expected to fail](../../tests/known_issues/README.md), or says why not. `make docs` writes this page from their first lines.
 
 ## Lost or damaged data
-- **Open:** [A member of etcd that is started on an old copy of its disk can vote, and confirmed queries can then be lost](cluster-old-disk-votes.md)
+- **Open:** [An old disk of etcd passes `holdfast check-disk` if `--store` is empty, or if the disk lacks only changes that the store has no number for](cluster-old-disk-passes-its-check.md)
 - **Open:** [A ledger that goes back in time together with its store, or by about a second, is not refused and forgets accepted queries](faults-rewind-without-a-witness.md)
 - **Open:** [With `allow-unsafe-ddl=true`, SeaweedFS's catalog can lose tables when a rename or a schema's drop is raced or late](writes-15-seaweedfs-renames-race.md)
-- **Open:** [A clone of a cluster that was started without `holdfast adopt` can delete files that the original commits](writes-commit-outlasts-its-lease.md)
-- **Open:** [A metadata file is deleted after 100 later commits, though a table was registered from it or a running backup still needs it](writes-metadata-files-go-by-count.md)
+- **Open:** [A clone of a cluster that was started without `holdfast adopt` can delete the files of a table that the original creates](writes-commit-outlasts-its-lease.md)
+- **Open:** [A table that imports or registers files just as they are being deleted is left without them](writes-import-races-a-deletion.md)
+- **Open:** [Through REST, a tag that another engine makes during an expiry's commit loses its files if a second expiry runs at that moment](writes-restored-tag-lacks-its-files.md)
 - **Open:** [A new ledger confirms writes to a warehouse that has gone back to an older backup](writes-restored-warehouse-forks.md)
-- **Open:** [Trino 476's `expire_snapshots` can delete live files once a tag is dropped, whether Holdfast or Trino ran the expiry before it](writes-trino-expires-a-former-tag.md)
+- **Open:** [A table in a folder of tables loses its imported files if it was moved there, or is damaged or denied](writes-unreadable-importer-in-a-folder.md)
 - [While a coordinator of 0.2 was left, the new fleet's statements got no row in the history](archive-upgrade-loses-history.md)
 - [The Python client could fail over to a copy of its cluster that was made since it last asked, and write there](clients-python-fails-over-to-a-copy.md)
 - [The Python client failed over to an earlier copy of its cluster, and wrote there](clients-python-fails-over-to-an-earlier-copy.md)
 - [The Python client failed over to another cluster, read its rows and wrote to its tables](clients-python-fails-over-to-another-cluster.md)
 - [The shell dropped statements that were typed or pasted while a query ran](clients-shell-drops-lines-typed-ahead.md)
+- [A member of etcd that was started on an old copy of its disk could vote, and confirmed queries could then be lost](cluster-old-disk-votes.md)
 - [`holdfast adopt --move` and coordinators accepted a store that was older than the ledger](cluster-older-store-is-accepted.md)
 - [One false 404 erased the current hour's history](cluster-one-404-erases-history.md)
 - [A running cluster's backup lost the whole history, and the ids of queries of any age](cluster-slow-backup-loses-old-queries.md)
@@ -25,6 +27,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A coordinator that slept through a restore condemned the restored ledger, or let its results expire](cluster-woken-coordinator-writes.md)
 - [A worker that outlived a move of the store linked with the old store, and its results could not be read](cluster-worker-keeps-the-old-store.md)
 - [With the first line of a `DELETE` selected, the console's Run deleted every row](console-run-takes-half-a-delete.md)
+- [The console runs half a `DELETE` unasked if the selection ends with a comment's semicolon](console-semicolon-in-a-comment.md)
 - [`up`, a worker and the embedded ledger deleted files that they had not made](faults-17-nodes-delete-strangers-files.md)
 - [The collector deleted a stranger's `statements/acme/20240131` from the store's bucket](faults-collector-deletes-statements.md)
 - [A copy of a running cluster handed its first statements to the original](faults-copy-forwards-to-its-original.md)
@@ -75,9 +78,15 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A write to a warehouse that a gateway had refused failed, landed later, and left its table unreadable](writes-gateway-before-a-warehouse.md)
 - [An `INSERT` that a gateway had refused failed, landed later, and left its table unreadable](writes-gateways-refusal.md)
 - [A table that a `DROP` had hidden lost the files that it had imported](writes-hidden-importer-is-overlooked.md)
+- [A Hive table lost the files of a partition over which an Iceberg table had been made](writes-hive-table-around-the-files.md)
+- [A table in a namespace of over eight levels lost the files that it had imported](writes-importer-in-a-deep-namespace.md)
+- [An Iceberg table in a folder of tables lost the files that it had imported](writes-importer-in-a-folder-of-tables.md)
+- [Files were deleted that a table had imported whose disk the coordinator could not see](writes-importer-on-an-unmounted-disk.md)
 - [Deleted rows returned if a commit that merged manifests lost a round to an upgrade from version 1](writes-merged-manifest-outlives-an-upgrade.md)
+- [A metadata file is deleted after 100 later commits, though a table was registered from it or a running backup still needs it](writes-metadata-files-go-by-count.md)
 - [Names that collide in a write moved values, or put one in two columns](writes-names-that-collide.md)
 - [If a ledger's first coordinator lacks a warehouse's mount, it begins a new warehouse on its own disk](writes-new-ledger-without-the-mount.md)
+- [During an upgrade, the collector of 0.3 purged a table that the new release had dropped, though another table had its files](writes-old-collector-purges-a-new-drop.md)
 - [`remove_orphan_files` deleted the files of a table that its catalog denied or failed to load](writes-orphans-of-an-unloadable-table.md)
 - [Text that is not UTF-8 lost its bytes once its column was a partition](writes-partition-replaces-bytes-of-text.md)
 - [A warehouse's purge took `gc.enabled` from another catalog's version of the table](writes-purge-reads-anothers-gc-property.md)
@@ -93,6 +102,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [Through REST an `INSERT` was `complete` without its rows, if its table kept swapping names with another](writes-swap-hides-a-table.md)
 - [A swap of names hid an importing table from a `DROP`, which deleted its files](writes-swap-of-names-hides-an-importer.md)
 - [Through REST an `INSERT` whose request is lost is `complete` without its rows, if its table swaps names with another before every look](writes-table-dodges-every-look.md)
+- [Trino 476's `expire_snapshots` can delete live files once a tag is dropped, whether Holdfast or Trino ran the expiry before it](writes-trino-expires-a-former-tag.md)
 - [Two histories of a warehouse's log were joined in silence if a checkpoint lay beyond the seam](writes-two-histories-across-a-checkpoint.md)
 - [If a warehouse's lost records were put back among later ones, a ledger that had seen neither missed a write](writes-two-histories-and-a-new-ledger.md)
 - [If a warehouse's lost records are put back, a cluster that had seen them can miss what another cluster wrote meanwhile](writes-two-histories-and-two-ledgers.md)
@@ -110,14 +120,15 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - **Open:** [A coordinator of 0.2 that wakes after an hour of an upgrade can overwrite a query's pages, or run an `INSERT` again](archive-old-coordinator-wakes.md)
 - **Open:** [On a REST catalog, a `RENAME` or `DROP` that arrives late or twice can move the next table of that name](writes-07-late-rename.md)
 - **Open:** [On a REST catalog, a `CREATE OR REPLACE VIEW`, `CREATE SCHEMA` or `DROP SCHEMA` that arrives late or twice can undo a later statement](writes-33-late-views-and-schemas.md)
-- **Open:** [After a restore, an `INSERT` that the backup lacks runs twice if it is sent again under its id](writes-backup-forgets-an-id.md)
-- **Open:** [After a restart of every coordinator, cancelling a write gives `COMMIT_UNKNOWN` or 503 while its catalog is down](writes-cancel-after-a-restart.md)
+- **Open:** [After a restart of every coordinator, cancelling a write gives `COMMIT_UNKNOWN` if its table is gone](writes-cancel-after-a-restart.md)
 - **Open:** [A clone of a cluster that was started without `holdfast adopt` can call a write cancelled or failed that the original makes](writes-clone-gives-another-outcome.md)
 - **Open:** [On a REST catalog, a `RENAME` or `DROP SCHEMA` that races another engine can be `complete` though it did not make its change](writes-complete-for-anothers-change.md)
-- **Open:** [Through REST, a late request of a `CREATE TABLE` brings a dropped schema back, and a `CREATE SCHEMA IF NOT EXISTS` is then undone](writes-late-create-revives-a-schema.md)
+- **Open:** [After a restore, a `DROP` that the backup lacks is made again if it is sent again, on whichever table has the name by then](writes-forgotten-drop-is-made-again.md)
+- **Open:** [A late comment on a view's column brings back an older definition for other engines, if one of them has replaced the view twice meanwhile](writes-late-comment-for-other-engines.md)
+- **Open:** [Through REST, a late request of a `CREATE TABLE` brings a dropped schema back until the next sweep](writes-late-create-revives-a-schema.md)
 - **Open:** [A write ends with `COMMIT_UNKNOWN` if its catalog cannot tell what became of it](writes-outcome-cannot-be-told.md)
-- **Open:** [On a REST catalog, a `RENAME` that a gateway repeats can be made twice, or reported as failed, if another engine then changes the name](writes-refusal-of-a-second-copy.md)
-- **Open:** [On a REST catalog, an `INSERT` that was refused can still take effect if a gateway resends its commit later](writes-refused-commit-is-replayed.md)
+- **Open:** [On a REST catalog, a `RENAME` that a gateway repeats can be reported as failed, if another engine at once undoes it and takes the new name](writes-refusal-of-a-second-copy.md)
+- **Open:** [On a REST catalog, an `INSERT` that was denied can still take effect if the right is granted and a gateway then resends its commit](writes-refused-commit-is-replayed.md)
 - **Open:** [On a REST catalog, restoring etcd and the store from a backup without `holdfast adopt` can run a statement a second time](writes-undone-before-a-restore.md)
 - [Trino's clients timed out while a statement was planned, and its write was made afterwards](clients-slow-planning-outlasts-trinos-clients.md)
 - [A repeated write whose body stalled got a final 400, and then took effect](clients-stalled-repeat-gets-400.md)
@@ -133,6 +144,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [Ctrl-C said that a write was stopped before it was accepted, and it took effect](writes-30-cancel-says-stopped.md)
 - [Trino's cancel answered 204, and the `DROP` took effect](writes-31-trino-cancel-answers-204.md)
 - [Python's `attach` called its error `retryable`, though the query was a write that could commit](writes-attach-invites-a-second-run.md)
+- [After a restore, an `INSERT` that the backup lacked ran twice if it was sent again under its id](writes-backup-forgets-an-id.md)
 - [After a ledger and its store were restored together, a write that was committed since could be cancelled, though its rows stayed](writes-cancelled-in-a-restored-ledger.md)
 - [Ctrl-C with `--detach` left a write to take effect unnamed, and between two statements it was ignored](writes-ctrl-c-is-lost.md)
 - [Through REST a 403 for a view was taken for its absence, so `DROP VIEW IF EXISTS` was complete and dropped nothing](writes-denied-view-counts-as-gone.md)
@@ -151,20 +163,17 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [Through REST no query found a view whose namespace or name had a capital](writes-views-and-capitals.md)
 
 ## Wrong answers
-- **Open:** [A cast to a bare `numeric` rounds to an integer, unlike PostgreSQL's](sql-bare-numeric-drops-the-fraction.md)
-- **Open:** [JSON functions turn the escape of half an emoji into `?`, so different values become equal](sql-json-replaces-a-lone-surrogate.md)
-- **Open:** [In a regular expression, `\b` finds a boundary inside `m²` and `1½`, where Trino has none](sql-word-boundary-differs.md)
 - **Open:** [An Iceberg manifest list that is cut exactly between two blocks can lose rows without an error, if its snapshot lacks right totals](tables-cut-list-without-signs.md)
 - **Open:** [A Parquet file with wrong statistics, or with a damaged value and no checksums, gives a wrong answer and no error](tables-damage-that-looks-sound.md)
 - **Open:** [An Iceberg table that is read by location can show the rows of a commit that failed](tables-failed-commit-by-location.md)
 - **Open:** [A partitioned or external Hive table in a bucket gives a part of its rows while another engine moves its folder](tables-hive-table-that-is-being-moved.md)
 - **Open:** [An Iceberg file that is overwritten with one of the same size is read as if it were unchanged](tables-overwrite-that-fits-the-manifest.md)
-- **Open:** [In a plain folder, the partition `zip=007` is read as the number 7](tables-partition-loses-its-zeros.md)
-- **Open:** [Texts that differ only in bytes that are not UTF-8 are equal, and a copy stores U+FFFD for those](tables-texts-that-differ-in-invalid-bytes.md)
 - [`holdfast attach` after a Trino client had died skipped rows that nobody had seen](clients-attach-skips-rows-of-a-trino-reader.md)
 - [The language of a Trino client was ignored: names of months and separators in numbers were always American](clients-language-is-ignored.md)
+- [A submission with `timezone` for `time_zone` ran in UTC](clients-misspelt-field-is-ignored.md)
 - [`--format parquet` wrote a `uuid` as bytes, and some timestamps with a zone as a struct](clients-parquet-export-changes-types.md)
 - [After a fork, the Python client gave one process the rows of another's query](clients-python-after-a-fork.md)
+- [A client without `PARAMETRIC_DATETIME` got one key for two times of a map](clients-rounded-keys-of-a-map.md)
 - [`--detach` ran a script's statements side by side, and `--format json` gave a column another's value](clients-shell-scripts-and-keys.md)
 - [`to_pandas` dropped a row's field, gave numbers for timestamps, and failed for arrays of text](clients-to-pandas-changes-nested-values.md)
 - [`to_pandas` cast a column to the type of another of the same name](clients-to-pandas-twin-names.md)
@@ -207,13 +216,16 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [`min` and `max` of a random row, array or UUID gave any value](sql-aggregate-draws-twice.md)
 - [`t ANTI JOIN u USING (k)` was an inner join in statements that Trino rejects, and an anti join once its rows were stored](sql-anti-join-beside-an-extension.md)
 - [`t ANTI JOIN u` was still Trino's inner join if Trino would reject the statement only for a value](sql-anti-join-beside-an-odd-value.md)
+- [A cast to a bare `numeric` rounds to an integer, unlike PostgreSQL's](sql-bare-numeric-drops-the-fraction.md)
 - [`d BETWEEN` a zoned time `AND DATE 'x'` lost the day x if the clocks went forward on it](sql-between-loses-its-last-day.md)
 - [A `qdigest` stored as bytes was a t-digest, which ended a Trino that read it](sql-bytes-of-a-qdigest.md)
 - [`(?i)(a)\1` did not match `aA`](sql-case-of-back-references.md)
 - [`CAST(json_parse(text) AS ...)` lost the digits of decimals](sql-cast-of-parsed-json.md)
 - [`checksum` was not Trino's for a boolean or a long decimal in a row, a `uuid` or an `ipaddress`](sql-checksum-of-rows.md)
 - [A group of only -0.0 showed 0.0, and an aggregate's `DISTINCT` compared converted arguments](sql-group-shows-its-key.md)
+- [A `JOIN` whose `ON` was forgotten gave every pair of rows](sql-join-without-a-condition.md)
 - [A page of JSON wrote a summer after 2099 with winter's offset](sql-json-offset-after-2099.md)
+- [JSON functions turn the escape of half an emoji into `?`, so different values become equal](sql-json-replaces-a-lone-surrogate.md)
 - [Patterns with two fields for one thing, and floats halfway between two shortest texts, differed from Trino](sql-rare-patterns-and-digits.md)
 - [A repeated group that can match nothing captured another text than in Trino](sql-regex-empty-rounds.md)
 - [A flag within a capturing group held for the rest of the pattern](sql-regex-flags-leave-their-group.md)
@@ -223,6 +235,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [`TRY_CAST` of odd text failed the query, or differed from Trino in what is NULL](sql-try-cast-of-odd-text.md)
 - [`TRY_CAST` of a time in the zone `Etc/Zulu` gave that time, where Trino gives NULL](sql-try-cast-takes-etc-zulu.md)
 - [A chain of `UNION`s over three types had other values than in Trino](sql-union-chain-converts-once.md)
+- [In a regular expression, `\b` finds a boundary inside `m²` and `1½`, where Trino has none](sql-word-boundary-differs.md)
 - [Two constants of one instant in different zones were taken for one expression](sql-zoned-constants-merged.md)
 - [A table that was dropped and made again gave the dropped table's rows](tables-01-dropped-tables-rows.md)
 - [Rows in a manifest of version 1 were deleted by an older equality delete](tables-05-v1-manifest-and-older-deletes.md)
@@ -241,6 +254,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [NULLs in Parquet's encoding `BIT_PACKED` landed on other rows](tables-bit-packed-levels.md)
 - [A cut manifest list without totals was read, carried on by an `INSERT`, and its lost files expired](tables-cut-list-of-an-overwrite.md)
 - [An Iceberg table's `data/` folder, named as a table of its own, gave deleted rows](tables-data-folder-as-a-table.md)
+- [`md5` gives one digest for texts that differ only in bytes that are not UTF-8](tables-digest-of-a-replaced-text.md)
 - [Rows that DuckDB had deleted came back if the table's partitioning had changed since they were written](tables-duckdbs-deletes-after-a-new-spec.md)
 - [A DuckLake table's folder gave deleted rows, and rows of NULLs](tables-ducklake-read-as-parquet.md)
 - [An error with the status 200 ended a bucket's listing, and rows went missing](tables-error-with-200-ends-a-listing.md)
@@ -258,6 +272,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A condition on a time lost the rows of an imported file whose nanoseconds all lie within 107 days of 1970](tables-imported-nanoseconds-of-1970.md)
 - [A REST catalog's refusal of a later page ended its listing](tables-later-page-of-a-rest-listing.md)
 - [After Trino's `migrate` or `add_files`, a column whose name in the files has a capital was NULL](tables-migrated-names-with-capitals.md)
+- [In a plain folder, the partition `zip=007` is read as the number 7](tables-partition-loses-its-zeros.md)
 - [A partition that was set aside as `_day=..` or staged as `_tmp_day=..` was read too](tables-partition-that-is-set-aside.md)
 - [The partition folders `zip=00501` and `zip=501` were one value, and `k=1e-7` was text](tables-partition-values.md)
 - [An index that pandas stored as a range was NULL beside other files' values](tables-range-index-of-pandas.md)
@@ -268,6 +283,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [The wrong statistics of an old pyarrow still lost rows in a file without an Arrow schema, and in an imported one](tables-statistics-of-old-categories-elsewhere.md)
 - [Conditions lost rows in categories of text that pyarrow wrote before version 11](tables-statistics-of-old-categories.md)
 - [A row whose fields lacked ids, in a file whose columns had them, read as NULLs](tables-subfields-without-ids.md)
+- [Texts that differ only in bytes that are not UTF-8 are equal, and a copy stores U+FFFD for those](tables-texts-that-differ-in-invalid-bytes.md)
 - [A listing that was cut short without a token was taken for complete](tables-truncated-listing.md)
 - [After `integer` was widened to `bigint`, conditions missed the least integers in a `truncate` partition](tables-widened-truncate-partition.md)
 - [Spark's `min` and `max` gave strings that were in no row](writes-20-cut-bounds.md)
@@ -282,11 +298,12 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [Spark's changelog showed no deletes for a `TRUNCATE` in format version 1](writes-truncate-of-version-1.md)
 
 ## Security
-- **Open:** [Each write without rows keeps a key in etcd for a day, outside its user's share, so one user can fill etcd](growth-verdicts-fill-etcd.md)
 - **Open:** [A query's duration and paging can reveal the range of values in rows that a view or a row filter hides](security-pruning-shows-in-metrics.md)
 - **Open:** [A rule does not reach another table of the same catalog server that has some of the same files](security-shared-files-in-one-server.md)
+- **Open:** [An edit of the access or users file is not applied if only its modification time is set just afterwards](security-touched-file-seems-open.md)
 - **Open:** [A table that no rule names becomes readable when it is renamed into an allowed schema](security-unlisted-table-is-published-by-a-rename.md)
 - [The next user of a console's tab saw the last one's statement](console-draft-outlives-sign-out.md)
+- [Each write without rows keeps a key in etcd for a day, outside its user's share, so one user can fill etcd](growth-verdicts-fill-etcd.md)
 - [A web page could be the admin of a cluster without users](known-10-dns-rebinding.md)
 - [One REST catalog's credential went to every other](known-secrets-go-to-every-catalog.md)
 - [The reader of a view could print the rows that it leaves out](security-01-view-leaks-rows.md)
@@ -301,6 +318,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A page of Arrow had the booleans of rows beyond a view's `LIMIT`](security-bits-beyond-a-limit.md)
 - [`CONSTRAINT_VIOLATION` named a hidden column](security-constraint-names-hidden-column.md)
 - [A denied table could be read by its folder once it was dropped](security-dropped-table-is-open.md)
+- [A renamed hidden column shows once its table gets an earlier name back](security-earlier-name-has-a-stale-lineage.md)
 - [A value that an error quoted reached the terminal with its escape sequences](security-error-drives-the-terminal.md)
 - [Under a second name, errors and listings told of a denied table](security-errors-under-a-second-name.md)
 - [A denied table could be read under its second name if its server did not give it](security-failed-load-lifts-a-rule.md)
@@ -312,6 +330,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A reader's condition took a view's computed key of grouping sets down to the hidden rows](security-grouping-sets-cross-the-barrier.md)
 - [A file of rules was applied half written if its writer stalled](security-half-written-rules.md)
 - [The error of a broken view named tables and columns that its reader is denied](security-hints-within-views.md)
+- [A hidden column shows after a rename, a rebuild and another rename](security-inherited-rule-is-shed-by-a-rename.md)
 - [The reader's own error gave the greatest key among a view's hidden rows](security-key-ranges-leave-the-barrier.md)
 - [A late comment on a view's column undid a replacement, and ran the old text as the new owner](security-late-comment-restores-a-view.md)
 - [A link into a denied table was not seen if it led on from there](security-link-into-a-table-of-links.md)
@@ -323,7 +342,10 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A `NATURAL JOIN` named a hidden column in its error](security-natural-join-names-a-hidden-column.md)
 - [During an upgrade, an old coordinator showed a barrier's errors](security-old-coordinator-shows-errors.md)
 - [`"$path"` showed the values of a hidden partition column once that was dropped](security-path-shows-a-dropped-column.md)
+- [A hidden column shows after a rebuild that renames all columns and adds one](security-rebuild-with-all-new-names.md)
 - [A statement whose body was too large or malformed had no line in the audit log](security-refused-body-without-audit-line.md)
+- [A schema's rule does not follow a table that another engine has made anew and then renamed](security-remade-table-is-not-surveyed.md)
+- [A renamed table leaves the rule for its former name when its catalog is renamed](security-renamed-catalog-sheds-former-names.md)
 - [Renaming a hidden or read-only column made it readable or writable](security-renamed-column-is-not-hidden.md)
 - [Renaming a table lifted its mask, its filter or its denial](security-renamed-table-sheds-its-rule.md)
 - [A view ran as an admin who shared its owner's name, and a token could leave its groups untold](security-rights-of-a-name.md)
@@ -344,8 +366,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [`current_groups()` was always empty, and `current_schema` within a view was the view's](sql-current-groups-is-empty.md)
 
 ## A node ends
-- **Open:** [In a binary from a plain `cargo install`, one huge allocation can end a node](security-build-without-the-allocation-guard.md)
-- **Open:** [A query that gets its coordinator killed by the kernel for memory does the same to each coordinator that takes it over](security-query-has-its-owners-killed.md)
+- **Open:** [A query that gets its coordinator killed before that can report a shortage of memory does the same to each coordinator that takes it over](security-query-has-its-owners-killed.md)
 - **Open:** [One user can run a coordinator out of memory by requesting pages of over a thousand queries at once, each with megabytes of SQL](security-waiting-requests-hold-logs.md)
 - [In an upgrade, the archive began while a coordinator of 0.2 was alive](archive-begins-beside-an-old-coordinator.md)
 - [A copy that was given its original's store condemned the original](cluster-copy-condemns-its-original.md)
@@ -355,6 +376,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [Each task that had waited 60 s for a shared build made its own copy, beyond the memory limit](exec-waiters-copy-a-blocked-build.md)
 - [Results that nobody read took a worker far beyond its memory](faults-08-paused-results-outgrow-a-worker.md)
 - [Each small commit grew a coordinator by 16 KiB for each column of text](growth-bounds-keep-their-blocks.md)
+- [Under steady writes a coordinator grew until all its caches were full of what nobody could use](growth-caches-keep-what-is-superseded.md)
 - [Several scans of many files at once end a coordinator](known-09-wide-scans-add-up.md)
 - [One statement of long chains in brackets ends a coordinator](security-08-chains-overflow-the-stack.md)
 - [A condition on `information_schema` can end a coordinator, or keep its planning threads for ever](security-09-conditions-on-listings.md)
@@ -363,9 +385,11 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [Unfinished bodies, statements under one id and unread pages each filled a coordinator's memory](security-15-requests-pile-up.md)
 - [A few hundred live queries with long comments end their owner, and then its successors](security-18-texts-of-live-queries.md)
 - [A short query that names many large views ends a coordinator](security-23-each-view-has-a-budget.md)
+- [In a binary from a plain `cargo install`, one huge allocation can end a node](security-build-without-the-allocation-guard.md)
 - [Small writes to tables with large metadata end their owner, and each successor](security-commits-have-no-budget.md)
 - [A huge metadata file on a disk, or a maze of links, ended each coordinator that looked at its table](security-disk-is-read-outside-any-budget.md)
 - [`CREATE TABLE`s of 45 KB ended their owner and each successor](security-long-name-over-many-fields.md)
+- [A query whose coordinators ran out of memory was taken over without end](security-owners-run-out-of-memory-in-turn.md)
 - [A query that made its owner abort, or overflow a stack, ended every coordinator that took it over](security-query-aborts-its-owners.md)
 - [A query that makes the scheduler panic ends every coordinator that takes it over](security-query-crashes-its-owners.md)
 - [1 KB of `EXPLAIN` by Trino's protocol ended a coordinator](security-session-parse-has-no-budget.md)
@@ -381,12 +405,10 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [The memory that commits share was counted in pages, whatever their size](writes-commits-are-counted-in-pages.md)
 
 ## A query or a node is stuck
-- **Open:** [Under heavy churn, on a store with a low rate, a query's last readers can stand still for minutes](faults-last-readers-outlast-their-workers.md)
+- **Open:** [After a power cut, a lagging member of etcd cannot start if another has passed `holdfast check-disk` and never came up](cluster-stale-member-keeps-its-slot.md)
+- **Open:** [A query cannot finish if restoring a stage's inputs takes the store, or the links, much longer than a worker lasts](faults-last-readers-outlast-their-workers.md)
 - **Open:** [Under heavy overload a coordinator accepts more queries than it can finish before their clients give up](promises-overload-is-refused-late.md)
-- **Open:** [A statement built to do harm can hold a worker's memory, or a planning thread, long after it was cancelled](security-loops-of-libraries.md)
 - **Open:** [While one user attacks a cluster, another's statements and reads of the audit log can take over half a minute](security-siege-slows-other-users.md)
-- **Open:** [About 8,000 idle, unauthenticated connections to a node keep everybody else from connecting](security-strangers-fill-the-backlog.md)
-- **Open:** [`(a, b) IN` a long list tries every pair for every row, and can run to the time limit](sql-in-list-of-pairs-is-not-hashed.md)
 - **Open:** [An outer join or `EXISTS` on either of two keys tries every pair of rows, and can run to the time limit](sql-outer-join-on-either-key.md)
 - [Failed writes by Trino's protocol locked their user out for an hour](clients-failed-writes-lock-their-user-out.md)
 - [A Python cursor that was used again waited behind its own unread results](clients-reused-cursor-waits-behind-itself.md)
@@ -411,14 +433,18 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [Going back to an earlier release stalled a paused result](faults-going-back-stalls-a-result.md)
 - [A worker whose inventory was over 256 MiB could not link to the owner of its outputs](faults-inventory-too-large-for-link.md)
 - [Under steady losses a finished stage was never read, and its query rebuilt for ever](faults-readers-are-never-let-go.md)
+- [Under heavy churn, a query's last readers stood still although the store and the links could have served them](faults-readers-starve-beside-restores.md)
 - [A shuffle of thousands of saved outputs can swamp a small store, and stand still while part of that store is down](faults-readers-swamp-the-store.md)
 - [The test of the winner rule now and then waited in vain for a zombie's pages](faults-sabotaged-zombie-says-nothing.md)
 - [A query gave up thousands of intact saved outputs, made them again, and never ended](faults-saved-outputs-are-rebuilt-for-ever.md)
 - [A result never ended for a reader that asked seldom, on a worker that was short of memory](faults-seldom-reader.md)
 - [One answer of S3 that stopped after its headers held up a table's writes for ever](faults-stalled-answer-to-a-write.md)
 - [A statement that should have ended after 30 s ran for 411, because each of its owners began to wait afresh](faults-waits-begin-afresh-with-each-owner.md)
+- [The longer a table's queue of changes, the more each of them had to read](growth-a-queue-of-changes-slows-itself.md)
 - [Commits to one table held up those to one table in 32](growth-crowded-table-holds-up-others.md)
+- [Each statement on a warehouse on a disk read the names of all the records of its log](growth-disk-lists-the-whole-log.md)
 - [Each statement listed every record that its warehouse had ever had](growth-each-statement-lists-the-log.md)
+- [One user's statements kept everybody else's waiting for a slow catalog or bucket](growth-one-user-fills-a-catalogs-queue.md)
 - [After a cascade had ended, a query rebuilt one task every 32 s on an idle fleet](known-01-backoff-outlasts-a-cascade.md)
 - [Cancelled searches with look-around kept a worker's memory, or a coordinator's core](known-02-unstoppable-searches.md)
 - [One user, within the share, can fill the ledger with tombstones](known-14-tombstones-fill-the-ledger.md)
@@ -437,10 +463,13 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A statement with 60,000 sort keys is planned for minutes, past the limit of 30 s](security-22-lowering-has-no-deadline.md)
 - [A manifest list of 300 KB kept a coordinator's core for many minutes](security-avro-values-of-no-size.md)
 - [One user's requests for a Trino query's last document stopped a coordinator for everybody](security-last-document-is-unbounded.md)
+- [A `LIKE` on a huge, repeated text holds a worker's memory long after it was cancelled](security-loops-of-libraries.md)
 - [JSON paths, a cast from JSON, and the planning of 36,000 `OR`s could not be stopped](security-more-loops-cannot-be-stopped.md)
 - [One user's requests for the profile of a long statement stopped a coordinator for everybody](security-profile-is-made-in-place.md)
 - [330 bytes of `SELECT *, *` kept a planning thread for many minutes](security-stars-double-columns.md)
+- [About 8,000 idle, unauthenticated connections to a node keep everybody else from connecting](security-strangers-fill-the-backlog.md)
 - [`trim` of a long text by many characters could not be stopped](security-trim-cannot-be-stopped.md)
+- [`(a, b) IN` a long list tries every pair for every row, and can run to the time limit](sql-in-list-of-pairs-is-not-hashed.md)
 - [`ON a.tenant = b.tenant AND a.id IS NOT DISTINCT FROM b.id` tried every pair of a tenant's rows](sql-null-safe-key-beside-equality.md)
 - [A cast or arithmetic in a correlated subquery's select list made a join try every pair, or fail for a dropped outer row](sql-risky-item-costs-a-key.md)
 - [A table with 1,400 data files and 1,400 equality delete files broke its worker's link again and again](tables-00-many-delete-files.md)
@@ -452,68 +481,51 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A write with a request that is unaccounted for waits without end while its catalog takes no change](writes-wait-without-end.md)
 
 ## Other promises
-- **Open:** [A coordinator with a notice can exit in the middle of a large page, which fails Trino's Python client on a slow link](clients-drain-cuts-a-page.md)
-- **Open:** [A `PREPARE` with over about 10,000 parameters breaks the connection of Trino's clients](clients-long-prepared-statement.md)
-- **Open:** [`EXPLAIN (TYPE VALIDATE)` refuses some statements that run, and passes some that are refused](clients-validate-disagrees-with-running.md)
 - **Open:** [A query of `system.runtime.history` that is live while the store is moved fails](cluster-move-fails-a-query-of-the-history.md)
-- **Open:** [A `FULL JOIN` whose keys are mostly NULL runs out of memory](exec-full-join-of-null-keys.md)
-- **Open:** [A file of many long texts that compress well gives `MEMORY_LIMIT_EXCEEDED`, even for `LIMIT 1`](exec-long-texts-cannot-be-read-back.md)
 - **Open:** [More than eight `count(DISTINCT)` in one grouping can run out of memory if the planner underestimates their values](exec-many-underestimated-distinct-counts.md)
-- **Open:** [A query on a missing, damaged or forbidden file can take minutes to fail while coordinators keep being lost](faults-bad-file-fails-late-under-takeovers.md)
 - **Open:** [A task that crashes can be tried more than three times if its query's coordinator is lost meanwhile](faults-crash-that-nobody-hears-of.md)
 - **Open:** [A query fails with `PERMISSION_DENIED`, instead of waiting, if the only workers with access to its table are briefly unhealthy](faults-denial-while-the-only-writer-is-sick.md)
 - **Open:** [Workers whose endpoint has other versions of a table's files fail a query with `SNAPSHOT_GONE` while the sound worker is away](faults-misled-workers-fail-a-query.md)
 - **Open:** [A task can be run again though its output still exists, mostly under heavy drains, which costs time](faults-rare-needless-reruns.md)
-- **Open:** [A worker whose reads of tables hang keeps getting tasks if the queries time out or are cancelled within 2 s](faults-short-hangs-go-unexamined.md)
 - **Open:** [Concurrent queries do not share their scans of row groups of only a few thousand rows, which costs time](faults-small-row-groups-not-shared.md)
-- **Open:** [Each coordinator that takes over the collection of garbage visits every write of the last day again](growth-new-collector-visits-every-write.md)
-- **Open:** [A read that got 503 while its catalog was down can get 429 when it is sent again](promises-429-after-503.md)
-- **Open:** [A flood of submissions is refused with 503 in place of 429](promises-flood-gets-503.md)
-- **Open:** [A query's profile and timeline show a killed worker's tasks as running for ten more seconds](promises-killed-worker-works-on.md)
-- **Open:** [A quick read by Trino's protocol becomes two queries, with two bills, if etcd answers late](promises-quick-read-accepted-twice.md)
+- **Open:** [After thousands of writes, a new collector on a slow store is late to remove a lost file](growth-first-sweep-is-slow.md)
+- **Open:** [An owner whose catalog hangs, or that has lost the store, passes its commit on only after 20 to 45 s](promises-hanging-commit-is-passed-on-late.md)
+- **Open:** [A flood's refusal is 503 in place of 429 if it has waited 10 s for the ledger, or behind 4,096 others](promises-long-flood-gets-503.md)
 - **Open:** [A query's scanned bytes and CPU time can be undercounted if it loses its coordinator and its workers at once](promises-takeover-misses-recent-usage.md)
 - **Open:** [A user can exceed `queries_at_once` if a running query has had no coordinator for 10 s](promises-unclaimed-query-is-not-counted.md)
-- **Open:** [A rebuild that adds, restores or takes back a column just before a filtered one of its type locks filtered readers out](security-false-alarms-of-rebuilds.md)
+- **Open:** [A rebuild that adds a column just before a filtered one of its type locks filtered readers out, even if the next takes it back](security-false-alarms-of-rebuilds.md)
 - **Open:** [The audit lines of retryable refusals, and of statements such as `USE`, can be lost with their coordinator](security-line-of-a-use-is-lost.md)
 - **Open:** [`SHOW TABLES` can list a table that the user may not read, if the rule denies it by a former name or in another catalog](security-listed-though-denied-by-a-link.md)
 - **Open:** [Session properties that limit scanned bytes and CPU time are ignored for a query on another user's view](security-session-limits-beneath-a-view.md)
-- **Open:** [A window partitioned by a float or a map can raise an error, such as a division by zero, for a partition that an outer `WHERE` excludes](sql-condition-on-a-partition-of-floats.md)
-- **Open:** [A correlated subquery's select list can raise an error for a row that matches no outer row](sql-correlation-does-not-guard-every-item.md)
-- **Open:** [A correlated subquery's `WHERE` can raise an error for a row that matches no outer row](sql-correlation-does-not-guard.md)
-- **Open:** [A division by a constant, or a cast of an infinite date, can fail for a row that a join drops](sql-division-fails-for-a-dropped-row.md)
-- **Open:** [`x IN ((SELECT ...), NULL) OR x > ...` is refused if `x` needs a cast](sql-in-list-with-subquery-and-null.md)
-- **Open:** [Far-apart `integer`s that DuckDB wrote with `PARQUET_VERSION v2` give `CORRUPT_FILE`](tables-duckdbs-wide-deltas.md)
-- **Open:** [A Parquet footer with Dremio's own field gives `CORRUPT_FILE`](tables-footer-with-a-forks-field.md)
+- **Open:** [A correlated subquery's select list, or a condition beneath its aggregate, can raise an error for a row that matches no outer row](sql-correlation-does-not-guard-every-item.md)
 - **Open:** [A valid Iceberg table fails with `CORRUPT_FILE` if Spark left its file totals too high, PyIceberg appended, and Spark's snapshots expired](tables-high-totals-after-expiry.md)
-- **Open:** [One `Int128` column of Polars' makes its whole table `CORRUPT_FILE`](tables-int128-makes-a-table-corrupt.md)
 - **Open:** [A grouping or join by the key that orders many small files runs in very few tasks, which costs time](tables-key-ranges-of-small-files.md)
-- **Open:** [An Iceberg table that lists an unknown transform gives `CORRUPT_FILE`](tables-unknown-transform-is-corrupt.md)
-- **Open:** [An erased row's partition value stays in a manifest if `optimize` changes the partitioning or applies equality deletes](writes-compaction-keeps-an-erased-partition.md)
-- **Open:** [In SeaweedFS's catalog, several `CREATE TABLE`s at once can fail with `SCHEMA_NOT_FOUND`](writes-creates-at-once-miss-their-schema.md)
-- **Open:** [A `timestamptz` default from before 1970, with a fraction of a second, fails every write to its table](writes-default-before-1970.md)
-- **Open:** [`expire_snapshots` waits up to a minute for slow submissions, even of statements on other tables](writes-expiry-awaits-every-submission.md)
-- **Open:** [Through REST, `expire_snapshots` removes a tag or branch that another engine makes during its commit](writes-expiry-removes-a-new-tag.md)
-- **Open:** [A write's unused files are not deleted if their table cannot be read, or was dropped from a REST catalog and left metadata files behind](writes-garbage-beside-stray-metadata.md)
-- **Open:** [Through REST, a `CREATE TABLE` that was taken over and failed keeps its schema from being dropped for an hour or two](writes-hidden-table-blocks-a-drop.md)
-- **Open:** [Writes do not renew vended credentials that the store refuses](writes-keep-refused-credentials.md)
-- **Open:** [A NULL array from `IF` or `CASE` can be refused for a column whose elements are required](writes-null-array-with-null-elements.md)
-- **Open:** [A write fails if one of its files stays open for longer than its vended credentials last](writes-open-file-outlives-its-credentials.md)
+- **Open:** [A version 1 table is called corrupt if any snapshot names its manifests without a list](tables-snapshot-without-a-manifest-list.md)
+- **Open:** [Grouping by a sound part of a text is refused if another part of it is not UTF-8](tables-sound-part-of-a-text-is-refused.md)
+- **Open:** [A catalog that is down or denies a table fails the expiries of other catalogs, and slows their `DROP`s](writes-down-catalog-stops-upkeep.md)
+- **Open:** [An expiry is complete, and its data files stay, if the coordinator lacks the disk of the table's `write.data.path`](writes-expiry-without-the-disk-of-the-data.md)
+- **Open:** [A write's unused files are not deleted if their table was dropped from a REST catalog and left metadata files behind](writes-garbage-beside-stray-metadata.md)
+- **Open:** [A coordinator that is paused for over a minute while it plans can accept a query whose files an expiry has deleted](writes-long-pause-loses-a-snapshot.md)
 - **Open:** [`optimize` fails with `COMMIT_CONFLICT` if a `MERGE`, `UPDATE` or `DELETE` changes one of its files meanwhile](writes-optimize-beside-merge.md)
-- **Open:** [Writers of different partitions conflict if the partition is a `time`, a `double`, or a bucket of a `uuid` or a decimal](writes-other-partitions-conflict.md)
 - **Open:** [On a REST catalog, an interrupted `RENAME` ends with `COMMIT_UNKNOWN` if another engine renames or drops the table meanwhile](writes-overtaken-rename-is-unknown.md)
 - **Open:** [A write that is taken over as it commits, and then fails, leaves its files and its table's private name for an hour or two](writes-private-name-awaits-a-lease.md)
-- **Open:** [In SeaweedFS's catalog, `DROP SCHEMA ... CASCADE` fails while a query reads one of its tables, or some other table cannot be checked](writes-seaweedfs-cascade-and-a-reader.md)
-- **Open:** [In SeaweedFS's catalog, changing rows of a version 3 table gives `PERMISSION_DENIED`](writes-seaweedfs-refuses-deletion-vectors.md)
-- **Open:** [Through REST, a write to a version 1 table without a UUID is tried in vain, and fails as retryable](writes-table-without-a-uuid.md)
 - **Open:** [Trino cannot read a view that Holdfast created with a `char(n)`, a time with over six digits, or syntax that Trino lacks](writes-views-that-trino-cannot-read.md)
 - [After a restore, queries whose archived results were missing told the operator to run `holdfast adopt` again](archive-adopt-is-advised-in-vain.md)
 - [A script stopped at a byte order mark that only comments or a semicolon followed](clients-byte-order-mark-is-a-statement.md)
 - [Ctrl-C on a blocked pipeline left its query running](clients-ctrl-c-in-a-pipeline.md)
 - [`holdfast demo` left its cluster running after SIGTERM](clients-demo-outlives-sigterm.md)
+- [A coordinator with a notice can exit in the middle of a large page, which fails Trino's Python client on a slow link](clients-drain-cuts-a-page.md)
 - [In JSON an infinite key of a map was `"inf"`](clients-infinite-key-of-a-map.md)
 - [`to_sql(method="multi")` and dbt's seeds were refused at 50,000 integers](clients-integer-parameters-pass-the-limit.md)
+- [A `PREPARE` with over about 10,000 parameters breaks the connection of Trino's clients](clients-long-prepared-statement.md)
 - [A JDBC connection with 85 open prepared statements got HTTP 431 for every query](clients-many-open-statements.md)
+- [`to_pandas` fails for an `interval year to month`](clients-months-do-not-reach-pandas.md)
 - [A new Python connection gave up on a paused coordinator, despite `retry_seconds`](clients-new-connection-gives-up-early.md)
+- [The shell drops pasted statements that follow one of its own commands](clients-paste-after-a-command.md)
+- [`EXPLAIN (TYPE VALIDATE)` refuses some statements that run, and passes some that are refused](clients-validate-disagrees-with-running.md)
+- [A coordinator whose port refused connections during a short pause was taken to have exited](cluster-closed-port-passes-for-an-exit.md)
+- [A coordinator whose first reading of the ledger's clock came late dated its queries up to 5 s early](cluster-late-clock-dates-early.md)
+- [The status of a write that ended before it was planned said `writes: false`](cluster-unplanned-write-passes-for-a-read.md)
 - [A login by browser that failed showed raw JSON, with no way back](console-failed-login-shows-json.md)
 - [The chart dropped `reuse: off`](deploy-chart-drops-reuse-off.md)
 - [An expression failed on a part of a group that a join was about to drop](exec-02-filter-leaves-half-a-group.md)
@@ -522,6 +534,8 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A grouping above a window failed for memory under a small `--spill-bytes`, on an idle worker](exec-10-grouping-of-sorted-rows.md)
 - [A `CUBE` of many columns failed for memory instead of spilling](exec-11-cube-holds-all-its-sets.md)
 - [`HAVING sum(n) <> 0` did not guard a division by `sum(n)`](exec-12-select-list-is-computed-before-its-filter.md)
+- [A `FULL JOIN` whose keys are mostly NULL runs out of memory](exec-full-join-of-null-keys.md)
+- [A file of many long texts that compress well gives `MEMORY_LIMIT_EXCEEDED`, even for `LIMIT 1`](exec-long-texts-cannot-be-read-back.md)
 - [A spill file that could not be created gave `INTERNAL`](exec-no-spill-file-is-internal.md)
 - [Two `count(DISTINCT) OVER ()` in one query failed for memory](exec-two-distinct-windows-do-not-spill.md)
 - [Two `count(DISTINCT)` in one grouping failed for memory if the planner expected few values](exec-underestimated-distinct-counts.md)
@@ -532,6 +546,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [One coordinator that the store refused stopped all collection, and the audit log](faults-13-one-coordinator-stops-the-sweeps.md)
 - [`up`, run again right after SIGKILL, exited with "Address already in use"](faults-14-up-finds-its-port-taken.md)
 - [While the store was full, a query with a log of over 3 KiB never expired, and its pages stayed](faults-19-full-store-keeps-results.md)
+- [A query on a missing, damaged or forbidden file took minutes to fail while coordinators kept being lost](faults-bad-file-fails-late-under-takeovers.md)
 - [The chart's notices did not fit the cloud, and its pods could not use IPv6](faults-chart-does-not-fit-the-cloud.md)
 - [A crash was not counted if its query had no owner at that moment](faults-crash-without-owner.md)
 - [A query that others had crowded out of memory could fail with the final `MEMORY_LIMIT_EXCEEDED`](faults-crowded-out-is-final.md)
@@ -557,6 +572,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A coordinator whose clock was ahead failed writes to a folder ledger, and a killed one left a file there for ten minutes](faults-scratch-files-age-by-the-wall-clock.md)
 - [On Azure, an eviction that followed the notice of a reboot was not heard](faults-second-notice-is-not-heard.md)
 - [On a busy machine, a lane with short steps got less than its share of the cores](faults-shares-on-a-busy-machine.md)
+- [A worker whose reads of tables hung kept getting tasks if the queries timed out or were cancelled within 2 s](faults-short-hangs-go-unexamined.md)
 - [A worker that could not read the tables was set aside late, and several such were not at all](faults-sick-tables-not-set-aside.md)
 - [A write took up to a minute to find the one worker that had its warehouse's mount](faults-slow-search-for-a-sound-worker.md)
 - [A slow worker that had been set aside was given tasks again while it was still slow](faults-slow-worker-taken-back.md)
@@ -567,6 +583,8 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [Two coordinators that started at once on two copies of the store were both let in](faults-two-starts-on-two-copies.md)
 - [Two coordinators that started at once, on two copies of a store with one URL, could both pass](faults-two-starts-with-one-url.md)
 - [A query that waits five minutes for a core fails with `NO_PROGRESS` if it loses a worker before and after](faults-wait-for-a-core-counts-as-a-stall.md)
+- [Each sweep listed the notes of all the writes of the last day](growth-each-sweep-lists-a-days-writes.md)
+- [Each coordinator that takes over the collection of garbage visits every write of the last day again](growth-new-collector-visits-every-write.md)
 - [A condition failed on a dropped row in a join without keys, in an outer join's `ON`, or by an overflow](known-04-guarded-condition-fails.md)
 - [One worker's absurd CPU clock failed queries for good, and filled their bills](known-06-absurd-cpu-time.md)
 - [Each takeover gave a query its whole `query_max_execution_time` again](known-13-takeover-resets-execution-time.md)
@@ -587,13 +605,16 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A write's files that lost stayed for ever if its query expired before a sweep got there](promises-27-expiry-strands-files.md)
 - [Audit lines, expiry and the removal of files waited behind the deletion of every expired page](promises-28-audit-waits-behind-the-sweep.md)
 - [With `AWS_SKIP_SIGNATURE`, the collector asked the cloud's metadata service for credentials](promises-29-unsigned-store-asks-for-credentials.md)
+- [A read that got 503 while its catalog was down can get 429 when it is sent again](promises-429-after-503.md)
 - [A statement failed for good if a catalog's bucket refused only the coordinator that it reached](promises-bucket-refuses-one-coordinator.md)
 - [A write that a Trino client cancels just as it starts could have two lines in the audit log](promises-cancelled-write-has-two-lines.md)
 - [A page that was collected while it was read got `OUTPUT_LOST`, and not its query's own error](promises-collected-page-is-called-lost.md)
 - [A new coordinator that reached neither its peers nor the catalog answered a cancel with `COMMIT_UNKNOWN`](promises-cut-off-newcomer-cancels.md)
 - [Statements for a catalog that hung filled the queue for planning, and others' `SELECT 1` got 429](promises-down-catalog-fills-the-queue.md)
+- [A flood of submissions is refused with 503 in place of 429](promises-flood-gets-503.md)
 - [On a slow ledger a cut-off owner kept its write from the peer that it had offered it to](promises-handover-on-slow-ledger.md)
 - [A write by Trino's protocol failed at its catalog's first error if one request for its link was hung up](promises-hang-up-fails-held-write.md)
+- [A query's profile and timeline showed a killed worker's tasks as running for ten more seconds](promises-killed-worker-works-on.md)
 - [An output that is saved after its query has ended can stay in the store for minutes](promises-late-outputs-stay.md)
 - [While one orphan had no room, what its lost owner had run stopped all of the account's queries](promises-lost-owners-count-blocks-orphans.md)
 - [A complete write whose record the store had lost answered 410 at once](promises-lost-record-of-a-write-is-410.md)
@@ -601,6 +622,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [An accepted query fails with `OUT_OF_MEMORY` if its coordinator is lost and no other has the memory to take it over](promises-orphan-without-room-is-shed.md)
 - [With pages of one row and long names, a result wrote gigabytes past its limits](promises-pages-of-one-batch.md)
 - [After a takeover, a query's `tasks_finished` stood still while tasks were finishing](promises-progress-stands-after-a-takeover.md)
+- [A quick read by Trino's protocol becomes two queries, with two bills, if etcd answers late](promises-quick-read-accepted-twice.md)
 - [A write failed for good if the store refused its owner alone, or only once](promises-refused-owner-fails-rest-write.md)
 - [An ended query had no audit line for as long as its owner alone was without the store](promises-storeless-owner-keeps-ended-queries.md)
 - [A flood of joins with a catalog that hangs holds up the joins of other catalogs](promises-stuck-joins-hold-up-other-joins.md)
@@ -620,11 +642,15 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A grouped `sum` of decimals failed although its total fits](sql-22-sum-overflows-on-the-way.md)
 - [An `ASOF` join on a key of doubles failed with a message about DataFusion's operator](sql-asof-on-a-float.md)
 - [A condition on the key of an outer join failed for a value that only the other table has](sql-condition-meets-the-other-table.md)
+- [A window partitioned by a float or a map can raise an error, such as a division by zero, for a partition that an outer `WHERE` excludes](sql-condition-on-a-partition-of-floats.md)
 - [A condition on a key of floats or maps did not keep an aggregate from failing for a group that it drops](sql-condition-on-a-shown-key.md)
+- [A correlated subquery's `WHERE` can raise an error for a row that matches no outer row](sql-correlation-does-not-guard.md)
 - [`array_agg(DISTINCT)` and `max(DISTINCT)` refused times whose zone varies by row](sql-distinct-of-zoned-times.md)
+- [A division by a constant, or a cast of an infinite date, can fail for a row that a join drops](sql-division-fails-for-a-dropped-row.md)
 - [An aggregate over a window failed for a row that its `FILTER` drops](sql-filter-of-a-window.md)
 - [A guard with arithmetic in it, such as `n - 1 <> 0`, stopped guarding](sql-guard-with-arithmetic.md)
 - [The bound of a range that joins fails for a row that a comparison to its left drops](sql-guarded-bound-fails.md)
+- [`x IN ((SELECT ...), NULL) OR x > ...` is refused if `x` needs a cast](sql-in-list-with-subquery-and-null.md)
 - [A cast to `timestamp(9)` of a date after 2261 failed the query, though a join drops its row](sql-limit-fails-for-a-dropped-row.md)
 - [`JOIN ... USING ("$path")` failed with `COLUMN_NOT_FOUND`](sql-path-in-using.md)
 - [The regular expression `(?:(?i)$)+` was called invalid](sql-regex-repeats-flags-and-an-anchor.md)
@@ -637,8 +663,11 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [After a `chmod` or a backup by hard links, queries of an Iceberg table on a disk failed with `SNAPSHOT_GONE`](tables-chmod-fails-later-queries.md)
 - [A table of version 3 failed with `CORRUPT_FILE` once DuckDB had deleted twice from one file](tables-duckdb-counts-replaced-vectors.md)
 - [A table of version 3 from which DuckDB had deleted twice failed with `CORRUPT_FILE` once it had some 70 manifests](tables-duckdbs-long-lists.md)
+- [Far-apart `integer`s that DuckDB wrote with `PARQUET_VERSION v2` give `CORRUPT_FILE`](tables-duckdbs-wide-deltas.md)
 - [A missing table was an outage, with Apache's REST server over a Hadoop catalog](tables-empty-answer-for-views.md)
 - [In a bucket, a folder named like `2024.parquet` or `source=a.csv` kept its table from being read](tables-folder-marker-taken-for-a-file.md)
+- [A Parquet footer with Dremio's own field gives `CORRUPT_FILE`](tables-footer-with-a-forks-field.md)
+- [One `Int128` column of Polars' makes its whole table `CORRUPT_FILE`](tables-int128-makes-a-table-corrupt.md)
 - [A valid file with an array of maps in Parquet's old two-level layout failed with `CORRUPT_FILE`](tables-legacy-array-of-maps.md)
 - [No Iceberg table into which DuckDB 1.4 had inserted could be read](tables-manifest-header-of-duckdb.md)
 - [An equality delete on a field of a struct was refused](tables-nested-equality-keys.md)
@@ -649,27 +678,54 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A table from which Spark had deleted a file that was listed twice failed with `CORRUPT_FILE` for good](tables-totals-that-are-too-high.md)
 - [A key with two slashes in a row stopped its table](tables-two-slashes-in-a-key.md)
 - [One bound that did not decode stopped an Iceberg table](tables-undecodable-bound.md)
+- [An Iceberg table that lists an unknown transform gives `CORRUPT_FILE`](tables-unknown-transform-is-corrupt.md)
 - [An unreadable value in a dropped row failed the query or not, by timing](tables-unreadable-value-in-a-dropped-row.md)
 - [An Iceberg table whose totals Spark has left too high failed with `CORRUPT_FILE` after PyIceberg adds to it](tables-whole-list-taken-for-cut.md)
 - [A file whose size in its manifest was wrong gave `SNAPSHOT_GONE` for ever](tables-wrong-size-in-a-manifest.md)
+- [Two tests pass only if the caller's environment has cloud keys](tests-depend-on-the-callers-cloud-keys.md)
 - [Ten valid statements that write failed](writes-18-valid-writes-fail.md)
 - [With vended credentials a `CREATE TABLE AS` that lost its name stalled, and then got `COMMIT_CONFLICT`](writes-32-vended-create-loses-its-name.md)
 - [On SeaweedFS, `DROP SCHEMA ... CASCADE` dropped the tables and then ended with `COMMIT_UNKNOWN`](writes-cascade-trips-over-a-kept-table.md)
+- [Two collectors can delete each other's probe of the storage's clock](writes-collectors-share-a-probe.md)
+- [A `MERGE` that is sent just as a column is added gives `COMMIT_CONFLICT`](writes-column-added-while-planning.md)
+- [An erased row's partition value stays in a manifest if `optimize` changes the partitioning or applies equality deletes](writes-compaction-keeps-an-erased-partition.md)
+- [In SeaweedFS's catalog, several `CREATE TABLE`s at once can fail with `SCHEMA_NOT_FOUND`](writes-creates-at-once-miss-their-schema.md)
+- [A `timestamptz` default from before 1970, with a fraction of a second, fails every write to its table](writes-default-before-1970.md)
+- [A `DROP` through REST left outdated metadata files for good](writes-drop-leaves-outdated-metadata.md)
 - [Dropping the key of live equality deletes left a table that Trino and Spark could not read](writes-dropped-key-of-equality-deletes.md)
 - [Dropping the last field that old files have of a row left a column that Trino and Spark could not read](writes-dropped-last-stored-field.md)
+- [An erased partition value stayed in the live manifest of a table that had been compacted](writes-earlier-compaction-keeps-a-partition.md)
 - [Another engine's append of no rows made a replacement fail with `COMMIT_CONFLICT`](writes-empty-append-fails-a-replacement.md)
 - [Erased values stayed in the bounds and partitions of live manifests](writes-erased-values-stay-in-manifests.md)
+- [`expire_snapshots` waits up to a minute for slow submissions, even of statements on other tables](writes-expiry-awaits-every-submission.md)
 - [`expire_snapshots` said `complete` though the storage had refused its deletes, or stood still for minutes](writes-expiry-hides-refused-deletes.md)
+- [`expire_snapshots` without arguments removed snapshots that the table's own retention keeps](writes-expiry-ignores-the-tables-retention.md)
+- [An expiry was complete without having deleted its files, if its table was renamed and could not be loaded](writes-expiry-loses-sight-of-its-table.md)
 - [An expiry did not wait for the submissions of a coordinator that was cut off or draining](writes-expiry-passes-over-a-cut-off-peer.md)
+- [Through REST, `expire_snapshots` removes a tag or branch that another engine makes during its commit](writes-expiry-removes-a-new-tag.md)
+- [Through REST, `CREATE OR REPLACE VIEW` with other columns gives `NOT_SUPPORTED`](writes-guard-refuses-new-columns.md)
+- [Through REST, a `CREATE TABLE` that was taken over and failed keeps its schema from being dropped for an hour or two](writes-hidden-table-blocks-a-drop.md)
+- [Writes do not renew vended credentials that the store refuses](writes-keep-refused-credentials.md)
+- [An expiry fails for good if the storage refuses only its coordinator](writes-local-denial-fails-an-expiry.md)
 - [Through REST, one worker that lacked the mount failed a third of all `CREATE TABLE AS`](writes-new-table-without-the-mount.md)
+- [A NULL array from `IF` or `CASE` can be refused for a column whose elements are required](writes-null-array-with-null-elements.md)
+- [A write fails if one of its files stays open for longer than its vended credentials last](writes-open-file-outlives-its-credentials.md)
+- [Writers of different partitions conflict if the partition is a `time`, a `double`, or a bucket of a `uuid` or a decimal](writes-other-partitions-conflict.md)
 - [Through REST a `RENAME` in doubt ended with `COMMIT_UNKNOWN` if the cluster's own next statement moved or dropped its table](writes-own-statement-overtakes-a-rename.md)
 - [A write can fail early with `CATALOG_UNAVAILABLE` if its coordinator was paused during the commit](writes-owners-pause-counts-against-the-catalog.md)
 - [`CREATE OR REPLACE` ignored `format_version`](writes-replace-ignores-format-version.md)
 - [After `CREATE OR REPLACE TABLE`, Spark could not set a table's properties](writes-replace-leaves-a-metrics-mode.md)
+- [In version 3, an `UPDATE` of a table with a column `_row_id` wrote files that had the name twice](writes-row-id-twice-in-a-file.md)
 - [Through REST an `INSERT` whose table had gone took minutes to end while other tables kept moving](writes-search-in-a-busy-catalog.md)
+- [In SeaweedFS's catalog, `DROP SCHEMA ... CASCADE` failed while a query read one of its tables](writes-seaweedfs-cascade-and-a-reader.md)
 - [On SeaweedFS `CREATE TABLE "a b"` ran for `--stall-seconds`, and held up other statements](writes-seaweedfs-odd-name.md)
+- [In SeaweedFS's catalog, changing rows of a version 3 table gives `PERMISSION_DENIED`](writes-seaweedfs-refuses-deletion-vectors.md)
 - [With SeaweedFS's catalog a `CREATE VIEW` that lost its connection failed with `ALREADY_EXISTS`, for its own private name](writes-seaweedfs-view-meets-its-own-half.md)
 - [An expiry deleted the files of a live query whose snapshot had already left the table](writes-second-expiry-takes-a-readers-files.md)
 - [`expire_snapshots` kept the latest snapshots if its coordinator's clock was behind, and said nothing](writes-slow-clock-expires-nothing.md)
 - [After an outage of the catalog, a write can wait for minutes if only some coordinators reach it again](writes-slow-round-after-an-outage.md)
+- [A statement that took over a minute to be accepted lost its snapshot to an expiry](writes-slow-submission-loses-its-snapshot.md)
+- [A file with a Latin-1 name in a folder of tables stopped expiry in every catalog](writes-stray-name-stops-expiry.md)
+- [Through REST, a write to a version 1 table without a UUID is tried in vain, and fails as retryable](writes-table-without-a-uuid.md)
 - [After an outage of a REST catalog, a write's private tag or name stayed for good, and its rows could not be erased](writes-unknown-commit-keeps-its-tag.md)
+- [A table that had broken long ago stopped the deletion of files that it could not have](writes-unreadable-table-stops-deletion.md)

@@ -1,5 +1,5 @@
 # One user can run a coordinator out of memory by requesting pages of over a thousand queries at once, each with megabytes of SQL
-Kind: crash. State: fixed.
+Kind: crash. State: open.
 
 **Found by** an attacker.
 
@@ -9,8 +9,10 @@ fill the user's allowance, so that the requests wait. One after the other, the s
 **Cause.** A request reads its query's log, and holds it while it waits for room or for its turn to encode. Requests for one query share a copy, but nothing bounds the sum over
 different queries: `--log-cache-bytes` counts only the cache.
 
-**Fix.** A request's user is charged for the log of an ended query (`hold_log`). If there is no room, the request lets go of the log, waits, and reads it again.
+**Fix.** In part. A request's user is charged for the log of an ended query (`hold_log`). If there is no room, the request lets go of the log, waits, and reads it again.
 The logs of live queries are bounded by `--live-query-memory` already, so polls are not charged. A page that was fetched ahead no longer keeps its log for 20 s.
 To keep only part of the log would not do: its columns and its inline pages can be large too.
 
-**Test.** `tests/test_bounds.py::test_requests_that_wait_for_room_do_not_fill_the_memory_with_their_logs`
+A log is still read before it is charged, and nothing bounds how many are read at once. On a release build the test's coordinator passed its 1 GiB in two runs of two.
+
+**Test.** `tests/known_issues/test_waiting_requests.py::test_requests_that_wait_for_room_do_not_fill_the_memory_with_their_logs`

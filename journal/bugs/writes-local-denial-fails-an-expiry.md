@@ -3,7 +3,7 @@ Kind: promise. State: fixed.
 
 **Found by** the harsh check.
 
-**Showed.** After 3 s of refusals, `expire_snapshots` and `remove_orphan_files` ended with `PERMISSION_DENIED`.
+**Showed.** After 3 s of refusals, `expire_snapshots` and `remove_orphan_files` ended with `PERMISSION_DENIED`, or after the commit with `COMMIT_UNKNOWN`.
 
 **Cause.** Unlike a commit, the check of other tables never asked whether a denial was its coordinator's alone.
 
