@@ -505,6 +505,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - **Open:** [A catalog that is down or denies a table fails the expiries of other catalogs, and slows their `DROP`s](writes-down-catalog-stops-upkeep.md)
 - **Open:** [An expiry is complete, and its data files stay, if the coordinator lacks the disk of the table's `write.data.path`](writes-expiry-without-the-disk-of-the-data.md)
 - **Open:** [A write's unused files are not deleted if their table was dropped from a REST catalog and left metadata files behind](writes-garbage-beside-stray-metadata.md)
+- **Open:** [Through REST, a `DROP SCHEMA ... CASCADE` within ten minutes of a `COMMIT_UNKNOWN` in that schema can stop half way](writes-held-back-cascade-is-half-made.md)
 - **Open:** [A coordinator that is paused for over a minute while it plans can accept a query whose files an expiry has deleted](writes-long-pause-loses-a-snapshot.md)
 - **Open:** [`optimize` fails with `COMMIT_CONFLICT` if a `MERGE`, `UPDATE` or `DELETE` changes one of its files meanwhile](writes-optimize-beside-merge.md)
 - **Open:** [On a REST catalog, an interrupted `RENAME` ends with `COMMIT_UNKNOWN` if another engine renames or drops the table meanwhile](writes-overtaken-rename-is-unknown.md)

@@ -25,6 +25,8 @@ again. Without the right to create a namespace its destination cannot be taken a
 [refuses what that request could undo](../late-requests.md#renames-and-schemas). What remains is a request that is later still, another engine's or cluster's use of the name, a gateway's replay of a request that was
 answered, and a `DROP` that moves another table for a moment. To guard against the replay would mean refusing dbt's second rename after every first one.
 
+An independent test showed that the guard also ends if another engine makes the same rename, which passes for the lost request.
+
 **Workaround.** Turn off retries of `POST` in gateways. After `COMMIT_UNKNOWN`, let no other engine reuse the name while the request may still arrive.
 
 **Test.** `tests/known_issues/test_rest_protocol.py::test_a_late_rename_leaves_the_next_table_of_its_name_alone`, and the next there. For what is fixed:

@@ -16,8 +16,8 @@ expired, so each replacement would have to erase the view's history, and other e
 after their creation, and keeps other engines from ever dropping them, so it is done only where rows are at stake. `CREATE SCHEMA` no longer takes another engine's schema for its own, and where the catalog keeps refusing one of these
 with a request unaccounted for, it ends with `COMMIT_UNKNOWN`.
 
-**Fix.** In part. Each is logged first and [sent once](../rest-commit.md). On Apache's server a view's request [now has a condition](../late-requests.md#views-have-a-condition-after-all), so no late or replayed one
-undoes a change by Holdfast. After `COMMIT_UNKNOWN` for a schema, or for a view on SeaweedFS, the cluster refuses for ten minutes what the request could undo. What remains is another engine's change, the comment on a whole view, which takes no version,
+**Fix.** In part. Each is logged first and [sent once](../rest-commit.md). On Apache's server a view's request [now has a condition](../late-requests.md#views-have-a-condition-after-all), so a late or replayed one
+undoes no replacement by Holdfast, unless another engine replaced a new view in between. After `COMMIT_UNKNOWN` for a schema, or for a view on SeaweedFS, the cluster refuses for ten minutes what the request could undo. What remains is another engine's change, the comment on a whole view, which takes no version,
 a view on any other server that lacks the Java library's checks, and a request for a schema that is later still, or that a gateway replays after it was answered.
 
 **Workaround.** Turn off retries of `POST` and `DELETE` in gateways. After `COMMIT_UNKNOWN`, check the view or schema again later.

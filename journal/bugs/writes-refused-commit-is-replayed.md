@@ -14,6 +14,8 @@ a request's condition, so the only other ending is `COMMIT_UNKNOWN` for every pl
 
 **Cost.** A write that fails after a refused request adds a snapshot without rows.
 
+An independent test showed the same for a write that the catalog throttles with 429 until it fails, since its fence is throttled too.
+
 **Workaround.** Turn off retries of `POST` in gateways in front of the catalog.
 
 **Test.** `tests/known_issues/test_writes.py::test_a_refused_commit_that_a_gateway_replays_has_no_effect`. For what is fixed:
