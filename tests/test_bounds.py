@@ -211,8 +211,9 @@ def test_one_users_unread_pages_hold_only_a_share_of_the_memory(without_tls, sec
 
 def test_no_header_of_an_answer_is_longer_than_a_client_could_send_back(without_tls):
     _, ann, _ = without_tls()
-    long = "%" * 1_000_000
-    for sql in (f"PREPARE p FROM SELECT '{long}'", f'DEALLOCATE PREPARE "{long}"', f'RESET SESSION "{long}"'):
+    # A prepared statement is compressed.
+    long, random = "%" * 1_000_000, secrets.token_hex(1_500_000)
+    for sql in (f"PREPARE p FROM SELECT '{random}'", f'DEALLOCATE PREPARE "{long}"', f'RESET SESSION "{long}"'):
         outcome = urlsplit(ann.request("POST", "/v1/statement", sql.encode()).json()["nextUri"]).path
         assert "in headers" in ann.request("GET", outcome).json()["error"]["message"]
 

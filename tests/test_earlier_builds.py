@@ -15,6 +15,7 @@ from harness.earlier_builds import (
     ARCHIVES,
     FOLDER,
     exclusive_folder,
+    has_swept_for_archive,
     json_pages,
     json_rows,
     let_hours_pass,
@@ -107,6 +108,7 @@ def test_what_an_earlier_build_has_stored_opens_whole(release, ledger, tmp_path)
                 assert json_rows(client, f"INSERT INTO {table} SELECT * FROM {table}") == [[rows.total()]]
             (stray := FOLDER / "store/pages/read-0/s9-t9-e1-a9").write_text("a page that no log names")
             wait_until(lambda: not stray.exists(), "the collector to sweep the old pages")
+            wait_until(lambda: has_swept_for_archive(etcd), "the collector to look for earlier coordinators")
 
         # The archive waits an hour for the silent coordinators of a release that had none.
         let_hours_pass(etcd, 2)

@@ -146,11 +146,22 @@ def test_the_tag_and_the_private_name_of_writes_that_ended_unknown_are_removed(t
     with lake_cluster(tmp_path, iceberg_rest.url, stall_seconds=3) as own:
         lake = Lake(*own, iceberg_rest.pyiceberg())
         lake.other.create_table((lake.schema, "t"), pa.schema({"n": pa.int32()}))
-        for sql in ("ALTER TABLE t ADD COLUMN m int", "CREATE TABLE u (n int)"):
-            lake.lose_answer("^POST .*add-snapshot", lambda: lake.gateway.on("", lambda _: None, ALWAYS))
-            assert lake.run(sql) == "COMMIT_UNKNOWN" and lake.leftovers()
+
+        def go_down(*_) -> None:
+            lake.gateway.on("", lambda _: None, ALWAYS)
+
+        def check(sql: str, code: str) -> None:
+            assert lake.run(sql) == code and lake.leftovers()
             lake.gateway.clear()
             lake.wait_until_tidy()
+
+        lake.lose_answer("^POST .*add-snapshot", go_down)
+        check("ALTER TABLE t ADD COLUMN m int", "COMMIT_UNKNOWN")
+        # A new table is in doubt only once it has asked for its name.
+        lake.lose_answer("^POST .*add-snapshot", go_down)
+        check("CREATE TABLE u (n int)", "CATALOG_UNAVAILABLE")
+        lake.gateway.on(r'^POST \S+/rename .*"name": ?"v"', go_down)
+        check("CREATE TABLE v (n int)", "COMMIT_UNKNOWN")
 
 
 def test_an_expiry_removes_a_tag_that_a_write_left_behind_long_ago(lake):

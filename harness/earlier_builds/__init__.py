@@ -26,6 +26,7 @@ ARCHIVES = paths.ROOT / "tests/earlier_builds"
 # Iceberg's metadata holds absolute paths, so an archive must be unpacked where it was made.
 FOLDER = Path("/tmp/holdfast-upgrade")
 ANSWERS, ETCD_KEYS = FOLDER / "answers.json", FOLDER / "etcd.json"
+LAST_SWEEP = "cluster/swept.archive"
 # A later build dials the nodes that an archive's ledger names. No other test listens on this loopback address.
 HOST = "127.0.85.1"
 
@@ -91,16 +92,23 @@ def unpack(archive: Path, etcd: Etcd | None) -> dict[str, Any]:
     return answers
 
 
+def has_swept_for_archive(etcd: Etcd | None) -> bool:
+    return f"/upgrade/{LAST_SWEEP}" in etcd.list_keys() if etcd else (FOLDER / "ledger" / LAST_SWEEP).exists()
+
+
 def let_hours_pass(etcd: Etcd | None, hours: int) -> None:
-    """Moves the ledger's clock on, while no coordinator runs. In a folder, a number is its file's size."""
+    """Moves the ledger's clock on, as if a collector had kept watch all that time. No coordinator may be running."""
     seconds = hours * 3600
-    if not etcd:
-        with (FOLDER / "ledger/cluster/time").open("ab") as file:
-            file.write(bytes(seconds))
+    if etcd:
+        for name, more in (("cluster/time", seconds), (LAST_SWEEP, seconds * 10**6)):
+            key = base64.b64encode(f"/upgrade/{name}".encode()).decode()
+            old = int.from_bytes(base64.b64decode(_call(etcd, "range", {"key": key})["kvs"][0]["value"]))
+            _call(etcd, "put", {"key": key, "value": base64.b64encode((old + more).to_bytes(8)).decode()})
         return
-    key = base64.b64encode(b"/upgrade/cluster/time").decode()
-    now = int.from_bytes(base64.b64decode(_call(etcd, "range", {"key": key})["kvs"][0]["value"]))
-    _call(etcd, "put", {"key": key, "value": base64.b64encode((now + seconds).to_bytes(8)).decode()})
+    clock, sweep = FOLDER / "ledger/cluster/time", FOLDER / "ledger" / LAST_SWEEP
+    # In a folder, the clock's reading is the size of its file.
+    clock.write_bytes(clock.read_bytes() + bytes(seconds))
+    sweep.write_bytes((int.from_bytes(sweep.read_bytes()) + seconds * 10**6).to_bytes(8))
 
 
 def _anonymous(member: tarfile.TarInfo) -> tarfile.TarInfo:
