@@ -49,6 +49,8 @@ def test_an_expiry_waits_for_the_submission_of_a_coordinator_that_it_cannot_reac
     with lake_cluster(tmp_path, iceberg_rest.url) as own, Gateway(f"http://127.0.0.1:{port}") as front:
         lake = Lake(*own, iceberg_rest.pyiceberg())
         lake.direct("CREATE TABLE t AS SELECT 1 AS n")
+        # The expiry must not go to the peer itself.
+        lake.client = Client(lake.cluster.urls())
         peer = lake.cluster.add_coordinator(advertise=front.url, port=port)
         wait_until(lambda: peer.id in lake.client.nodes(), "the peer to be seen")
         front.on("await-submissions", lambda request: calls.append(request) or Answer(502), ALWAYS)
@@ -61,8 +63,9 @@ def test_an_expiry_waits_for_the_submission_of_a_coordinator_that_it_cannot_reac
         expiry = lake.submit("ALTER TABLE t EXECUTE expire_snapshots(retention_threshold => '0s')", "direct")
         wait_until(lambda: len(calls) > 2 or lake.client.status(expiry)["state"] == "complete", "the expiry to ask")
         released.set()
+        assert reader.result().rows == [(2,)]
         front.clear()
-        assert (reader.result().rows, lake.ending(expiry)) == ([(2,)], "complete")
+        assert lake.ending(expiry) == "complete"
 
 
 def test_a_commit_keeps_its_manifest_list_though_the_catalog_respells_it(tmp_path, iceberg_rest):
