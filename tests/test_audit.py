@@ -212,3 +212,16 @@ def test_a_write_that_trinos_client_cancels_as_it_starts_has_one_line(new_cluste
         wait_until(lambda: any("elapsed_ms" in line for line in lines()), "the query's line")
 
     assert len({line["at"] for line in lines()}) == 1
+
+
+@pytest.mark.parametrize("is_store_full", [False, True])
+def test_a_use_keeps_its_line_when_its_coordinator_is_killed(new_cluster, tpch, s3, proxy, is_store_full):
+    cluster = new_cluster(tpch, store=s3.new_url(), env=proxy.env, coordinator={"sweep_seconds": 1}).start(1, 0)
+    proxy.set(full=is_store_full)
+    trino.dbapi.connect(cluster.coordinators[0].url, user="ann").cursor().execute("USE holdfast.default").fetchall()
+    cluster.coordinators[0].kill()
+    proxy.set(full=False)
+
+    cluster.add_coordinator()
+    [line] = wait_until(lambda: audit_log(cluster.client()), "its line", timeout=30)
+    assert (line["sql"], line["state"]) == ("USE holdfast.default", "complete")

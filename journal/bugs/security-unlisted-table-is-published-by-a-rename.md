@@ -1,15 +1,18 @@
-# A table that no rule names becomes readable when it is renamed into an allowed schema
+# A table that no rule allows becomes readable when it is renamed to a name that a rule's `table` allows
 Kind: hole. State: open.
 
 **Found by** an independent test of [bindings](../bindings-of-rules.md).
 
-**Showed.** The rules allow a user one schema, and end with `allow = []` or with nothing. A table that is moved into that schema is readable by the user.
+**Showed.** The rules allow a user one schema or table, and end with `allow = []` or with nothing. A table that is moved there is readable by the user.
 
-**Cause.** Only a rule for some schemas or tables follows a table.
+**Cause.** Only a rule for some schemas or tables followed a table.
 
-**Fix.** Not made. If the lack of a rule followed too, an operator who renames a table and moves its rule to the new name would close it, since no rule fits the old name any more.
-The binding would have to say who could read the table at the time, and a provider's groups make that unknown.
+**Fix.** Made for schemas: the lack of a rule now follows a table into a schema that is allowed as a whole, unless `renamed_from` accepts it. For that, a table is bound
+whenever a statement meets it while some other schema is allowed.
+
+It cannot follow to a rule with a `table`. With only `orders` allowed, renaming `pay` to `orders` is the very statement by which `orders_new` is swapped in each night,
+and nothing in the rules or the tables tells the two apart.
 
 **Workaround.** Deny the table or its schema by name.
 
-**Test.** `tests/known_issues/test_other_names.py::test_a_table_that_no_rule_allows_stays_closed_when_it_is_moved`
+**Test.** `tests/test_moves_and_rules.py`; `tests/known_issues/test_other_names.py::test_a_table_that_no_rule_allows_stays_closed_when_it_is_moved`

@@ -15,18 +15,6 @@ def clients(cluster_with_users, security, iceberg_rest, tmp_path):
     return [cluster.client(token=security.tokens[name]) for name in ("root", "bob")]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/security-listed-though-denied-by-a-link.md")
-def test_a_table_that_is_denied_by_its_former_name_is_not_listed(clients):
-    with scene():
-        (root, bob), schema = clients, "lake.other_names_listed"
-        root.query(f"CREATE SCHEMA {schema}")
-        root.query(f"CREATE TABLE {schema}.pay AS SELECT 1 id")
-        root.query(f"ALTER TABLE {schema}.pay RENAME TO wages")
-        assert outcome(bob, f"TABLE {schema}.wages") == "PERMISSION_DENIED"
-
-    assert bob.query(f"SHOW TABLES FROM {schema}").rows == []
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/security-shared-files-in-one-server.md")
 def test_an_imported_file_stays_under_the_rule_for_its_table(clients, iceberg_rest):
     with scene():
@@ -54,3 +42,21 @@ def test_a_table_that_no_rule_allows_stays_closed_when_it_is_moved(cluster_with_
         root.query("ALTER TABLE w.default.pay RENAME TO open")
 
     assert outcome(bob, "TABLE w.default.open") != [(1,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/security-listed-though-denied-by-a-link.md")
+def test_a_table_that_is_denied_in_a_folder_is_not_listed_by_its_server(
+    cluster_with_users, security, iceberg_rest, tmp_path
+):
+    with scene():
+        other, schema = iceberg_rest.pyiceberg(), "other_names_listed"
+        other.create_namespace(schema)
+        other.create_table(f"{schema}.pay", pa.schema({"salary": pa.int64()}))
+        rules = "rule = [{ catalog = 'raw', allow = [] }, { allow = ['read'] }]"
+        (access := tmp_path / "access.toml").write_text(rules)
+        catalogs = [f"lake={iceberg_rest.url}", f"raw={iceberg_rest.warehouse / schema}"]
+        cluster = cluster_with_users(coordinator={"access": access, "catalog": catalogs})
+        bob = cluster.client(token=security.tokens["bob"])
+        assert outcome(bob, f"TABLE lake.{schema}.pay") == "PERMISSION_DENIED"
+
+    assert bob.query(f"SHOW TABLES FROM lake.{schema}").rows == []

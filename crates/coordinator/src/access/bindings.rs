@@ -58,6 +58,8 @@ pub struct Past {
 #[derive(Debug)]
 pub struct FormerName {
     pub name: TableName,
+    /// That name in each catalog of its metastore.
+    pub twins: Vec<TableName>,
     /// Whether only a table that this one is a rebuild of has had it. Then only the rules on columns and rows follow.
     pub is_inherited: bool,
 }
@@ -130,7 +132,8 @@ impl Bindings<'_> {
         let mut names = others.iter().flat_map(|other| self.as_named_now(&other.name, &name.catalog)).collect_vec();
         names.extend(aliases.iter().cloned().chain(self.with_twins(name.clone())));
         let is_known = before.is_some() || !others.is_empty() || last.is_some();
-        if !is_known && occasion == Occasion::Use && !names.iter().any(|name| self.rules.restrict(name)) {
+        let matters = |name| self.rules.restrict(name) || self.rules.open_another_schema(name);
+        if !is_known && occasion == Occasion::Use && !names.iter().any(matters) {
             return Ok(Past::default());
         }
 
@@ -196,7 +199,8 @@ impl Bindings<'_> {
         let inherited = own.came_from.iter().filter(|name| others.iter().all(|other| other.name != **name));
         let names = others.iter().map(|other| (&other.name, false));
         let former = names.chain(inherited.map(|name| (name, true))).flat_map(|(name, is_inherited)| {
-            self.as_named_now(name, &own.name[0]).into_iter().map(move |name| FormerName { name, is_inherited })
+            let twins = self.as_named_now(name, &own.name[0]);
+            twins.iter().map(|name| FormerName { name: name.clone(), twins: twins.clone(), is_inherited }).collect_vec()
         });
         Past {
             former_names: former.collect(),

@@ -31,10 +31,7 @@ async fn bind_new_names(service: &Arc<QueryService>) {
     loop {
         let Ok(name) = names.recv().await else { continue };
         let rules = service.access.borrow().clone();
-        let bindings = Bindings { service, rules: &rules };
-        if bindings.with_twins(name.clone()).iter().any(|name| rules.restrict(name)) {
-            let _ = bind_name(service, &rules, &name).await;
-        }
+        let _ = bind_name(service, &rules, &name).await;
     }
 }
 

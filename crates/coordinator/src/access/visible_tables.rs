@@ -6,6 +6,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use datafusion::catalog::TableProvider;
+use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_catalog::{
     Alias, Catalogs, Fingerprint, Lineage, Location, Plan, Procedure, Request, Selection, TableName, View,
 };
@@ -20,6 +21,9 @@ use super::rules::{Right, Rights, Rules, Verdict};
 use crate::history::{self, History};
 use crate::planning::Seat;
 use crate::service::QueryService;
+
+/// At the pasts of the tables of one listing.
+const LOOKS_AT_ONCE: usize = 32;
 
 pub struct VisibleTables<'a> {
     service: &'a QueryService,
@@ -147,6 +151,42 @@ impl<'a> VisibleTables<'a> {
         self.rights.shows_table(name, &[&self.service.catalogs.twins(name), aliases].concat())
     }
 
+    /// Leaves out what the rules for a former name close.
+    async fn open_by_their_past(
+        &self,
+        catalog: &str,
+        schema: &str,
+        names: Vec<String>,
+    ) -> Result<Vec<String>, QueryError> {
+        if self.reader.admin || !self.rules.restrict_tables() {
+            return Ok(names);
+        }
+        let if_open = |table: String| async move {
+            let name = TableName::new(catalog, schema, &table.to_lowercase());
+            Ok::<_, QueryError>(self.is_open_by_its_past(&name).await?.then_some(table))
+        };
+        let open: Vec<_> = stream::iter(names).map(if_open).buffered(LOOKS_AT_ONCE).try_collect().await?;
+        Ok(open.into_iter().flatten().collect())
+    }
+
+    /// The table is loaded only if the last one that was seen under its name is closed, since it may be another.
+    async fn is_open_by_its_past(&self, name: &TableName) -> Result<bool, QueryError> {
+        let is_open = |past: &Past| {
+            past.former_names.is_empty()
+                || [Right::Read, Right::Write].into_iter().any(|right| {
+                    let verdict = self.rights.on_table(right, name, &[]);
+                    verdict.is_some_and(|it| self.rights.with_former_names(it, name, past).allows(right))
+                })
+        };
+        if is_open(&self.bindings().last_known(name).await?) {
+            return Ok(true);
+        }
+        match self.bindings().look(name, &[], Occasion::Use).await {
+            Err(error) if !error.code.retryable() => Ok(false),
+            past => Ok(is_open(&past?)),
+        }
+    }
+
     /// Whether no other spelling of the name could come under another rule.
     fn is_sure(&self, name: &TableName) -> bool {
         let mut catalogs = self.service.catalogs.twins(name).into_iter().map(|twin| twin.name.catalog);
@@ -212,7 +252,11 @@ impl Tables for VisibleTables<'_> {
             return Ok(Vec::new());
         }
         let mut names = self.reach(catalog)?.schemas(catalog).await?;
-        names.retain(|schema| self.rights.shows_schema(catalog, schema));
+        names.retain(|schema| {
+            let any = TableName::new(catalog, schema, "");
+            let is_closed = |twin: &Alias| self.rights.closes_schema(&any, &twin.name);
+            self.rights.shows_schema(catalog, schema) && !self.service.catalogs.twins(&any).iter().any(is_closed)
+        });
         Ok(names)
     }
 
@@ -230,7 +274,7 @@ impl Tables for VisibleTables<'_> {
             let name = TableName::new(catalog, schema, table);
             self.shows_table(&name, aliases.get(&name).map_or(&[], Vec::as_slice))
         });
-        Ok(names)
+        self.open_by_their_past(catalog, schema, names).await
     }
 
     async fn view_names(&self, catalog: &str, schema: &str) -> Result<Vec<String>, QueryError> {
@@ -239,7 +283,7 @@ impl Tables for VisibleTables<'_> {
         }
         let mut names = self.reach(catalog)?.view_names(catalog, schema).await?;
         names.retain(|view| self.shows_table(&TableName::new(catalog, schema, view), &[]));
-        Ok(names)
+        self.open_by_their_past(catalog, schema, names).await
     }
 
     async fn plan_write(&self, name: &TableName, request: Request) -> Result<Plan, QueryError> {

@@ -2,8 +2,8 @@
 //!
 //! An accepted query gets its line before it leaves the ledger for the archive, so no loss can drop it. A statement that
 //! never became a query has nothing in the ledger, and a flood of them must not fill it: its line goes straight to the
-//! store, together with all others that are waiting. Only a final refusal that the store does not take in time goes by way of
-//! the ledger. A line may be written twice, and is read once.
+//! store, together with all others that are waiting. Only one with a final answer that the store does not take in time goes by
+//! way of the ledger. A line may be written twice, and is read once.
 
 mod files;
 mod line;
@@ -36,7 +36,7 @@ const LONGEST_WAIT: Duration = Duration::from_secs(1);
 const BACKOFF: Backoff = Backoff::steady(1000);
 /// With this much waiting, it is written at once, and every statement waits for that.
 const HURRY_BYTES: usize = 4 << 20;
-/// Final refusals have as much again, which nothing else can take.
+/// Statements with a final answer have as much again, which nothing else can take.
 const MAX_WAITING_BYTES: usize = 32 << 20;
 /// Beyond this in one period a principal's lines are short, so that a flood fills neither the memory nor the store.
 const LONG_LINES_BYTES: usize = 8 << 20;
@@ -82,12 +82,26 @@ impl AuditLog {
         statement: Statement<'_>,
         error: &QueryError,
     ) -> Result<(), QueryError> {
-        if self.record(statement, Some(error)).await || error.code.retryable() {
+        self.keep(ledger, statement, Some(error)).await
+    }
+
+    /// A statement such as `USE` or `PREPARE`, which reads no rows. It is as durable as a final refusal.
+    pub async fn changed_session(&self, ledger: &Ledger, statement: Statement<'_>) -> Result<(), QueryError> {
+        self.keep(ledger, statement, None).await
+    }
+
+    async fn keep(
+        &self,
+        ledger: &Ledger,
+        statement: Statement<'_>,
+        refusal: Option<&QueryError>,
+    ) -> Result<(), QueryError> {
+        if self.record(statement, refusal).await || !is_final(refusal) {
             return Ok(());
         }
-        let line = Some(Line::without_query(statement, Some(error), false))
+        let line = Some(Line::without_query(statement, refusal, false))
             .filter(|line| line.json.len() <= LONGEST_LINE_IN_LEDGER_BYTES)
-            .unwrap_or_else(|| Line::without_query(statement, Some(error), true));
+            .unwrap_or_else(|| Line::without_query(statement, refusal, true));
         match ledger.keep_refusal(&line.day.to_string(), line.json.into()).await? {
             true => Ok(()),
             false => {
@@ -106,11 +120,6 @@ impl AuditLog {
         self.refused(ledger, statement, &refusal.error).await.map_or_else(ApiError::from, |()| refusal)
     }
 
-    /// A statement such as `USE` or `PREPARE`, which reads no rows.
-    pub async fn changed_session(&self, statement: Statement<'_>) {
-        self.record(statement, None).await;
-    }
-
     /// For a statement that nobody waits for, and of which the last trace is about to go.
     pub async fn abandoned(&self, statement: Statement<'_>, error: &QueryError) -> object_store::Result<()> {
         self.files.write(&[self.line(statement, Some(error))]).await
@@ -118,7 +127,7 @@ impl AuditLog {
 
     /// Returns whether the line is known to be in the store.
     async fn record(&self, statement: Statement<'_>, refusal: Option<&QueryError>) -> bool {
-        let is_final = refusal.is_some_and(|error| !error.code.retryable());
+        let is_final = is_final(refusal);
         let room_bytes = if is_final { 2 * MAX_WAITING_BYTES } else { MAX_WAITING_BYTES };
         let (is_added, waiting_bytes) = self.add(self.line(statement, refusal), room_bytes);
         (waiting_bytes > HURRY_BYTES || is_final) && self.flush().await && is_added
@@ -179,6 +188,11 @@ impl AuditLog {
     }
 }
 
+/// Whether the client has no reason to send the statement again, and so to leave another line.
+fn is_final(refusal: Option<&QueryError>) -> bool {
+    refusal.is_none_or(|error| !error.code.retryable())
+}
+
 #[cfg(test)]
 mod tests {
     use futures::TryStreamExt;
@@ -204,8 +218,9 @@ mod tests {
             schema: None,
         };
         let (filler, denied) = ("\x01".repeat(65_000), QueryError::new(ErrorCode::PermissionDenied, "no"));
+        let busy = QueryError::new(ErrorCode::Overloaded, "later");
         let flood =
-            (0..100 * senders).map(|it| log.changed_session(statement(&origins[it % senders], it as i64, &filler)));
+            (0..100 * senders).map(|it| log.record(statement(&origins[it % senders], it as i64, &filler), Some(&busy)));
         tokio::join!(join_all(flood), log.record(statement(&origins[0], 999_999, "TABLE secret"), Some(&denied)));
         tokio::spawn(log.clone().run());
         log.written.subscribe().changed().await.unwrap();

@@ -67,7 +67,9 @@ pub async fn start(service: &Service, session: &Session, id: &QueryId, text: Str
         let statement = Statement { user, origin, rights, sent_at_us, id: id.as_str(), sql, catalog, schema };
         match &outcome {
             Ok(Started::Query(_) | Started::Held) => {}
-            Ok(Started::Use { .. } | Started::Update { .. }) => service.audit.changed_session(statement).await,
+            Ok(Started::Use { .. } | Started::Update { .. }) => {
+                service.audit.changed_session(&service.ledger, statement).await?
+            }
             Ok(Started::TurnedAway(error)) | Err(error) => {
                 service.audit.refused(&service.ledger, statement, error).await?
             }

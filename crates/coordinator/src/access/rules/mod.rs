@@ -308,6 +308,15 @@ impl Rights {
         self.allows_any(|rule| rule.fits_schema(catalog, schema), |rule| rule.table.fits_all())
     }
 
+    /// Whether the rules for a twin of the schema take all from each of its tables.
+    pub fn closes_schema(&self, own: &TableName, twin: &TableName) -> bool {
+        let fits = |rule: &Rule, name: &TableName| rule.fits_schema(&name.catalog, &name.schema);
+        self.0.iter().any(|candidates| {
+            let first = candidates.iter().find(|it| it.is_certain && fits(&it.rule, twin));
+            first.is_some_and(|it| it.rule.allow.is_empty() && it.rule.table.fits_all() && !fits(&it.rule, own))
+        })
+    }
+
     pub fn shows_catalog(&self, catalog: &str) -> bool {
         self.allows_any(|rule| rule.catalog.fits(catalog), |rule| rule.schema.fits_all() && rule.table.fits_all())
     }

@@ -1,6 +1,7 @@
 //! How the rules follow a table or a column to another name. A former name only takes away.
 
 use std::collections::HashSet;
+use std::sync::LazyLock;
 
 use holdfast_catalog::{ColumnLineage, Shift, TableName};
 use itertools::Itertools;
@@ -10,6 +11,9 @@ use crate::access::bindings::{FormerName, Past};
 
 /// dbt builds each model under its name with this added, and then renames it.
 const DBT_SUFFIX: &str = "__dbt_tmp";
+
+/// Stands for the lack of a rule.
+static DENIES_ALL: LazyLock<Rule> = LazyLock::new(Rule::default);
 
 impl Rule {
     fn depends_on_columns(&self) -> bool {
@@ -64,7 +68,7 @@ impl Rules {
 
     /// If not, no change of names gives anybody anything.
     pub fn restrict_tables(&self) -> bool {
-        self.restricting().next().is_some()
+        self.restricting().next().is_some() || self.rule.iter().any(|rule| !rule.schema.fits_all())
     }
 
     pub fn restrict_within(&self, catalog: &str, schema: Option<&str>) -> bool {
@@ -73,6 +77,12 @@ impl Rules {
 
     pub fn restrict(&self, name: &TableName) -> bool {
         self.restricting().any(|rule| rule.fits_table(name))
+    }
+
+    /// Whether a move to another schema could open a table that no rule names.
+    pub fn open_another_schema(&self, name: &TableName) -> bool {
+        let opens = |rule: &Rule| !rule.allow.is_empty() && rule.table.fits_all() && !rule.schema.fits(&name.schema);
+        self.rule.iter().any(|rule| rule.catalog.fits(&name.catalog) && opens(rule))
     }
 
     /// The positions of the rules that fit one of the names and depend on the table's columns.
@@ -136,6 +146,17 @@ impl Rights {
             let own = deciding(name).last();
             if !own.is_some_and(|rule| rule.accepts(&former.name)) {
                 rules.extend(deciding(&former.name).filter(|rule| rule.follows(former, name, own)));
+            }
+            // What no rule opened stays closed in a schema that is open as a whole. A rule that names a table is for
+            // whichever has that name, as after each swap of a rebuilt one.
+            let is_closed = |twin| {
+                let first = candidates.iter().find(|it| it.is_certain && it.rule.fits_table(twin));
+                first.is_none_or(|it| it.rule.allow.is_empty() && !it.rule.restricts_tables())
+            };
+            let is_moved = former.name.catalog == name.catalog && former.name.schema != name.schema;
+            let opens_schema = own.is_some_and(|rule| rule.table.fits_all() && !rule.accepts(&former.name));
+            if is_moved && opens_schema && !former.is_inherited && former.twins.iter().all(is_closed) {
+                rules.push(&DENIES_ALL);
             }
         }
         rules

@@ -1,0 +1,74 @@
+"""Rules that allow some schemas and say nothing of the others, while tables move between them."""
+
+import itertools
+
+import pyarrow as pa
+import pytest
+
+from harness.known_issues import outcome
+
+DENIED, ROWS = "PERMISSION_DENIED", [(1,)]
+RULES = """
+    { schema = "*marts", table = "swapped", allow = ["read"] },
+    { schema = "*marts", allow = ["read"] },
+    { catalog = "w", schema = "open", allow = ["read"] },
+    { schema = "published", allow = ["read"], renamed_from = ["staging.*"] },
+    { catalog = "twin", schema = "shut", allow = [] },
+    { catalog = "w", schema = "shut", allow = ["read"] },
+"""
+
+
+@pytest.fixture
+def start(cluster_with_users, security, tmp_path):
+    def start(catalogs: list[str], last_rule: str = ""):
+        (access := tmp_path / "access.toml").write_text(f"rule = [{RULES} {last_rule}]")
+        cluster = cluster_with_users(coordinator={"access": access, "catalog": catalogs})
+        return [cluster.client(token=security.tokens[name]) for name in ("root", "bob")]
+
+    return start
+
+
+@pytest.mark.parametrize("last_rule", ["", "{ allow = [] }"])
+def test_a_move_opens_a_table_only_where_a_rule_says_so(start, tmp_path, last_rule):
+    root, bob = start([f"{name}=warehouse:{tmp_path}/w" for name in ("w", "twin")], last_rule)
+    for schema in ("staging", "marts", "open", "published", "shut"):
+        root.query(f"CREATE SCHEMA w.{schema}")
+    moves = {
+        ("staging.pay", "marts.pay"): DENIED,
+        ("staging.far", "open.far", "marts.far"): DENIED,
+        ("staging.accepted", "published.accepted"): ROWS,
+        ("staging.next", "marts.swapped"): ROWS,
+        ("open.moved", "marts.moved"): ROWS,
+        ("marts.model__dbt_tmp", "marts.model"): ROWS,
+    }
+    for names, expected in moves.items():
+        root.query(f"CREATE TABLE w.{names[0]} AS SELECT 1 id")
+        for old, new in itertools.pairwise(names):
+            root.query(f"ALTER TABLE w.{old} RENAME TO w.{new}")
+        assert outcome(bob, f"TABLE w.{names[-1]}") == expected, names
+
+    assert bob.query("SHOW TABLES FROM w.marts").rows == [("model",), ("moved",), ("swapped",)]
+    assert len(root.query("SHOW TABLES FROM w.marts").rows) == 5
+    assert ("shut",) not in bob.query("SHOW SCHEMAS FROM w").rows
+    assert ("open",) in bob.query("SHOW SCHEMAS FROM w").rows
+
+    root.query("DROP TABLE w.marts.pay")
+    root.query("CREATE TABLE w.marts.pay AS SELECT 1 id")
+    assert outcome(bob, "TABLE w.marts.pay") == ROWS
+
+
+def test_another_engine_moves_a_table_and_then_makes_another_under_its_name(start, iceberg_rest):
+    other, rows = iceberg_rest.pyiceberg(), pa.table({"id": [1]})
+    for schema in ("moves_staging", "moves_marts"):
+        other.create_namespace(schema)
+    other.create_table("moves_staging.pay", rows.schema).append(rows)
+    root, bob = start([f"lake={iceberg_rest.url}"])
+    assert root.query("TABLE lake.moves_staging.pay").rows == ROWS
+    other.rename_table("moves_staging.pay", "moves_marts.pay")
+    assert outcome(bob, "TABLE lake.moves_marts.pay") == DENIED
+    assert bob.query("SHOW TABLES FROM lake.moves_marts").rows == []
+
+    other.drop_table("moves_marts.pay")
+    other.create_table("moves_marts.pay", rows.schema).append(rows)
+    assert bob.query("SHOW TABLES FROM lake.moves_marts").rows == [("pay",)]
+    assert outcome(bob, "TABLE lake.moves_marts.pay") == ROWS
