@@ -21,7 +21,8 @@ Nothing in a table says who has imported its files or registered its metadata. O
 | Load every table, and compare UUIDs and folders | Finds twins and nested tables, but no importer. |
 | **Also follow every table's manifests** | Chosen. Lists and manifests never change, so a coordinator remembers up to 250,000 that lead only to their own table's folders. After that a check costs two listings of each catalog and one load of each table. |
 
-An expiry checks twice, so that it can still fail without a change. A `DROP` through REST gives the check ten seconds, and leaves a slower one to the collector. No catalog of thousands of tables was timed.
+An expiry checks twice, so that it can still fail without a change. In a busy catalog that came to nine loads of each table, one catalog after another, and to 40 s in the harsh check. The first check is now one load,
+the second at most three, and all catalogs are asked at once. A `DROP` through REST gives the check ten seconds, and leaves a slower one to the collector. No catalog of thousands of tables was timed.
 
 ## A table that cannot be checked
 Passing over a denied table deleted its files. No rule can tell garbage from the files of a table that we may not see, since that table's `write.data.path` may be any folder. So one unreadable table
@@ -29,6 +30,9 @@ stops all deletion but that of unpublished files, the error names it, and the op
 The one exception is a table that [was last changed before the files were made](bugs/writes-unreadable-table-stops-deletion.md).
 
 A manifest that is *missing* is such an obstacle [only if it may come back](bugs/writes-importer-on-an-unmounted-disk.md).
+
+That rule stopped too much: a stale entry in a catalog, a damaged table in a warehouse. Exempting each kind lost files instead, as it did for folders of tables. So each exemption now rests on evidence in the storage,
+which `gate/claim.rs` lists. The most useful is that a table's manifests lie in one folder, and that a commit lists the files which it removes. All those manifests together name a superset of what a lost part named.
 
 ## One file, several spellings
 Files were known by their last name alone, so that `s3a://` could not make a live file look like garbage. A deleted `part-0.parquet` then stayed while any partition had one. They are now compared by a normalized path.

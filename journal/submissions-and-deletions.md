@@ -14,6 +14,6 @@ Each coordinator gives its submissions a second. It then hands the ids to those 
 A plan that has one of those snapshots is made again. After three plans the statement is refused with `SNAPSHOT_GONE`, which is retryable.
 
 A coordinator that does not answer is awaited for 3 s before the expiry's commit, and for 18 s before files are deleted. The deleter remembers whom it gave up on. A submission that has taken over 9 s
-asks its peers about that, and is planned again if one says yes. If one is silent, it is planned again once.
+asks its peers about that, and is planned again if one says yes. If one is silent, it is planned again once. So it is after a gap of 9 s in its own coordinator's heartbeats, since its peers may have forgotten it.
 
 What remains: a coordinator that no deleter can reach, and whose write to the ledger takes over 9 s and then succeeds, as when it is frozen at that moment. Its query can fail with `SNAPSHOT_GONE`.

@@ -411,15 +411,18 @@ def test_an_import_during_a_slow_check_of_the_other_tables_is_seen(tmp_path, ice
         assert load(lake, "u").snapshots() and not missing(needed_files([load(lake, "u")]))
 
 
-@pytest.mark.parametrize("damaged", ["list", "metadata"])
-def test_a_table_that_broke_long_ago_stops_deletion_only_where_it_may_have_files(tmp_path, iceberg_rest, damaged):
+@pytest.mark.parametrize("damaged", ["snap-*.avro", "*-m0.avro"])
+def test_a_table_that_broke_long_ago_stops_deletion_only_where_it_may_have_files(
+    tmp_path, tables, iceberg_rest, damaged
+):
     iceberg_rest.clear()
-    with lake_cluster(tmp_path, iceberg_rest.url, more_catalogs=[f"local=warehouse:{tmp_path}/local"]) as own:
+    with lake_cluster(tmp_path / "cluster", iceberg_rest.url, more_catalogs=[f"files={tables}"]) as own:
         lake, then = Lake(*own, iceberg_rest.pyiceberg()), int(time.time()) - 3 * 86_400
-        _, broken = create_in_warehouse(lake)
+        (broken := create(lake, "broken", location=f"file://{tables}/broken")).append(ONE)
+        lake.other.drop_table(broken.name())
         file = on_disk(broken.metadata_location)
-        file.write_text(re.sub(r'-ms":\d+', f'-ms":{1000 * then}', file.read_text()))
-        (file if damaged == "metadata" else on_disk(broken.current_snapshot().manifest_list)).write_text("damaged")
+        file.write_text(re.sub(r'-ms" ?: ?\d+', f'-ms":{1000 * then}', file.read_text()))
+        next(tables.rglob(damaged)).write_text("damaged")
         os.utime(file, (then, then))
         lake.direct("CREATE TABLE t AS SELECT 1 AS n")
         first = needed_files([lake.table()])
@@ -510,3 +513,37 @@ def test_a_stray_file_in_a_folder_of_parquet_files_stops_no_expiry_elsewhere(
     client.query("CREATE TABLE w.default.t AS SELECT 1 AS n")
     client.query("INSERT INTO w.default.t VALUES 2")
     assert outcome(client, f"ALTER TABLE w.default.t {EXPIRE}") == [(0,)]
+
+
+@pytest.mark.parametrize("deleter", [EXPIRE, ORPHANS])
+def test_a_tag_that_is_given_back_beside_another_deleter_has_its_files(lake, deleter):
+    def tag(request):
+        lake.table().manage_snapshots().create_tag(first, "audit").commit()
+        return request.forward()
+
+    def delete_meanwhile(request):
+        make_old(on_disk(lake.table().location()))
+        endings.append(lake.ending(lake.submit(f"ALTER TABLE t {deleter}", "direct")))
+        return request.forward()
+
+    lake.direct("CREATE TABLE t AS SELECT 1 AS n")
+    first, files, endings = lake.table().current_snapshot().snapshot_id, needed_files([lake.table()]), []
+    lake.direct("INSERT INTO t VALUES 3", "TRUNCATE TABLE t", "INSERT INTO t VALUES 4")
+    lake.wait_until_tidy()
+    lake.gateway.on("^POST .*remove-snapshots", tag)
+    lake.gateway.on("^POST .*first-committed-ms", delete_meanwhile)
+    assert lake.run(f"ALTER TABLE t {EXPIRE[:-1]}, retain_last => 3)") == "complete"
+    wait_until(lambda: endings, "the other deleter")
+    assert (endings, missing(files)) == (["complete"], set())
+    assert lake.direct("SELECT n FROM t FOR VERSION AS OF 'audit'") == [(1,)]
+
+
+def test_the_server_no_longer_deletes_the_metadata_of_a_table_that_an_earlier_release_created(lake):
+    lake.direct("CREATE TABLE t WITH (max_previous_versions = 1, delete_after_commit_enabled = true) AS SELECT 1 AS n")
+    lake.table().transaction().remove_properties("holdfast.collects-metadata").commit_transaction()
+    properties = {"write.metadata.delete-after-commit.enabled": "true"}
+    create(lake, "of_another_engine", properties=properties)
+    lake.other.register_table((lake.schema, "twin"), lake.table().metadata_location)
+    lake.direct(*["INSERT INTO t VALUES 2"] * 3, "INSERT INTO of_another_engine VALUES 2")
+    assert lake.direct("TABLE twin") == [(1,)]
+    assert load(lake, "of_another_engine").properties.items() >= properties.items()

@@ -1,5 +1,5 @@
 # An expiry is complete, and its data files stay, if the coordinator lacks the disk of the table's `write.data.path`
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Found by** an independent test of [the deletion gate](../deletion-gate.md).
 
@@ -7,8 +7,7 @@ Kind: promise. State: open.
 
 **Cause.** A file that is not found counts as deleted.
 
-**Fix.** Not tried yet. That the folder is missing proves nothing, since it is also removed with its last file.
+**Fix.** A missing folder proves nothing by itself, since it goes with its last file. It does prove something while a snapshot that is to be expired has a file there.
+The expiry then leaves the commit to a peer, or fails without a change. It looks again before it deletes. An operator who has deleted those files by hand puts any file in the folder, as the error says.
 
-**Workaround.** Mount every disk of a table on every coordinator.
-
-**Test.** `tests/known_issues/test_files.py::test_an_expiry_that_cannot_see_its_data_files_is_not_complete`
+**Test.** `tests/test_unreadable_tables.py::test_an_expiry_that_cannot_see_its_data_files_changes_nothing`

@@ -5,7 +5,7 @@ Kind: loss. State: open.
 
 **Showed.** Another engine reads a table's files, the table is dropped, and the engine commits those files to a second table while the purge is on its way. The second table lacks them.
 
-**Cause.** An importer announces nothing before its commit, and checks nothing after it.
+**Cause.** An importer announces nothing before its commit, and checks nothing after it. It is always another engine: Holdfast has no statement that imports or registers a file.
 
 **Fix.** In part. A check of the other tables that takes over three seconds is repeated, so that reading all their manifests no longer widens the gap. No deleter can close it: up to the deletion, all that it can see is the same
 whether or not an import is about to be committed. Only a delay would help, which a warehouse's `DROP` has. An expiry promises that its files are gone when it ends.

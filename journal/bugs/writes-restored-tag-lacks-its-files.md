@@ -1,5 +1,5 @@
 # Through REST, a tag that another engine makes during an expiry's commit loses its files if a second expiry runs at that moment
-Kind: loss. State: open.
+Kind: loss. State: fixed.
 
 **Found by** an independent test of [restored tags](writes-expiry-removes-a-new-tag.md).
 
@@ -7,8 +7,6 @@ Kind: loss. State: open.
 
 **Cause.** Until the first expiry has given the tag back, nothing tells the second that those files are needed.
 
-**Fix.** Not tried.
+**Fix.** The gate looks in the table's log for the references that any live expiry has cost it, and spares what they lead to. `remove_orphan_files` had the same gap.
 
-**Workaround.** Run one expiry of a table at a time.
-
-**Test.** `tests/known_issues/test_overtaken_by_expiry.py`
+**Test.** `tests/test_shared_files.py::test_a_tag_that_is_given_back_beside_another_deleter_has_its_files`

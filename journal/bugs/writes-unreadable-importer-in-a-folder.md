@@ -1,5 +1,5 @@
 # A table in a folder of tables loses its imported files if it was moved there, or is damaged or denied
-Kind: loss. State: open.
+Kind: loss. State: fixed.
 
 **Found by** a review of the deletion gate.
 
@@ -7,8 +7,7 @@ Kind: loss. State: open.
 
 **Cause.** The gate takes a table whose location is not its folder for a copy, and what it cannot read in a folder for no table.
 
-**Fix.** None yet, and none was tried. To fail instead would let any damaged folder, which no statement can drop, stop all deletions. A moved table needs its paths outside its old location followed.
+**Fix.** A moved table is followed as a query would read it, so a copy still keeps nothing of its original. If the metadata file is damaged, or two could be current, every manifest in the
+table's folder is followed instead, and nothing is held up. A damaged manifest or a denial stops deletion and is named, as in any catalog. `lost+found` is no table.
 
-**Workaround.** Set `gc.enabled = false` on the table whose files are imported.
-
-**Test.** `tests/known_issues/test_importers.py::test_an_importer_in_a_folder_of_tables_keeps_its_files`
+**Test.** `tests/test_unreadable_tables.py::test_an_importer_in_a_folder_of_tables_keeps_its_files_and_stops_nothing`, and the three after it

@@ -91,3 +91,15 @@ def test_a_change_of_rows_is_planned_again_if_a_column_is_added_between_two_load
     submission = Submission(lake.cluster.coordinators[0].url, f"UPDATE lake.{lake.schema}.t SET n = 7 WHERE n = 1")
     assert submission.wait() == 201 and lake.ending(submission.id) == "complete"
     assert lake.client.query(f"SELECT sum(n) FROM direct.{lake.schema}.t").rows == [(9,)]
+
+
+def test_a_submission_is_planned_again_after_a_long_pause(lake):
+    [peer] = lake.cluster.coordinators
+    with slowly(lake, peer.url, "SELECT sum(n * m) FROM t, {u}") as query:
+        lake.client = Client([lake.cluster.add_coordinator().url])
+        lake.cluster.wait_ready()
+        peer.freeze()
+        wait_until(lambda: peer.id not in lake.client.nodes(), "its heartbeat to be removed", 400)
+        lake.direct(REPLACE, EXPIRE)
+        peer.thaw()
+    assert lake.ending(query) == "complete"

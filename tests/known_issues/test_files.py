@@ -1,13 +1,11 @@
 """What a deletion of files cannot know of other tables."""
 
-import json
-
 import pytest
 
 from harness.known_issues import scene
 from harness.workloads.lake import ALWAYS, Lake, lake_cluster
-from harness.workloads.shared_files import import_files, needed_files, on_disk
-from tests.test_shared_files import EXPIRE, ONE, create, create_in_warehouse, deny, load, missing
+from harness.workloads.shared_files import import_files, needed_files
+from tests.test_shared_files import EXPIRE, create, create_in_warehouse, deny, load, missing
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-import-races-a-deletion.md")
@@ -38,31 +36,3 @@ def test_a_catalog_that_cannot_be_listed_stops_no_expiry_in_another(tmp_path, ic
         lake.gateway.on("^GET ", deny, ALWAYS)
         ending = lake.run(f"ALTER TABLE {name} {EXPIRE}")
     assert ending == "complete"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/tables-snapshot-without-a-manifest-list.md")
-def test_a_table_with_a_snapshot_without_a_manifest_list_is_read_and_dropped(tmp_path, iceberg_rest):
-    with scene(), lake_cluster(tmp_path, iceberg_rest.url) as own:
-        table = create(lake := Lake(*own, iceberg_rest.pyiceberg()), "t", properties={"format-version": "1"})
-        table.append(ONE), table.append(ONE)
-        metadata = json.loads((file := on_disk(table.metadata_location)).read_text())
-        metadata["snapshots"][0]["manifests"] = [it.manifest_path for it in table.snapshots()[0].manifests(table.io)]
-        del metadata["snapshots"][0]["manifest-list"]
-        file.write_text(json.dumps(metadata))
-        file.with_name(f".{file.name}.crc").unlink()
-        endings = [lake.run("TABLE t"), lake.run("DROP TABLE t")]
-    assert endings == ["complete"] * 2
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/writes-expiry-without-the-disk-of-the-data.md"
-)
-def test_an_expiry_that_cannot_see_its_data_files_is_not_complete(tmp_path, iceberg_rest):
-    iceberg_rest.clear()
-    with scene(), lake_cluster(tmp_path, iceberg_rest.url) as own:
-        lake = Lake(*own, iceberg_rest.pyiceberg())
-        create(lake, "t", properties={"write.data.path": f"file://{tmp_path}/disk/t"}).append(ONE)
-        lake.direct("TRUNCATE TABLE t")
-        (tmp_path / "disk").rename(tmp_path / "away")
-        ending = lake.run(f"ALTER TABLE t {EXPIRE}")
-    assert ending != "complete"

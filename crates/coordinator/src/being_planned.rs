@@ -15,7 +15,7 @@ use holdfast_protocol::{ErrorCode, QueryError, QueryId};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
-use crate::in_use::Unreached;
+use crate::in_use::{Silences, Unreached};
 
 /// Of waiting for a thread, and of computing without a break. Waiting for a catalog does not count, and nor do the short
 /// steps between its answers.
@@ -33,6 +33,7 @@ pub struct BeingPlanned {
     jobs: Arc<Mutex<HashMap<QueryId, Vec<Arc<Job>>>>>,
     memory: Arc<Memory>,
     pub unreached: Unreached,
+    pub silences: Silences,
 }
 
 /// Of all submissions.
@@ -94,7 +95,12 @@ pub struct Listed {
 impl BeingPlanned {
     pub fn new(limit_bytes: usize) -> Self {
         let memory = Memory { limit_bytes, submissions: AtomicU64::new(0), held_bytes: Mutex::default() };
-        Self { jobs: Arc::default(), memory: Arc::new(memory), unreached: Unreached::default() }
+        Self {
+            jobs: Arc::default(),
+            memory: Arc::new(memory),
+            unreached: Unreached::default(),
+            silences: Silences::default(),
+        }
     }
 
     fn part_of_memory(&self) -> Arc<Budget> {

@@ -83,8 +83,9 @@ impl HeartbeatWriter {
         self.heartbeat.draining = self.service.draining.is_cancelled();
         self.heartbeat.short_of_memory = self.high_water.is_passed();
         self.heartbeat.ledger_time_us = self.service.ledger.clock().earliest_us();
-        if let Err(error) = self.service.ledger.write_heartbeat(&self.heartbeat).await {
-            tracing::warn!(%error, "could not write a heartbeat");
+        match self.service.ledger.write_heartbeat(&self.heartbeat).await {
+            Ok(_) => self.service.being_planned.silences.note_heartbeat(),
+            Err(error) => tracing::warn!(%error, "could not write a heartbeat"),
         }
     }
 

@@ -14,6 +14,7 @@ use holdfast_catalog::{Deletion, InUse, Intent, LiveWrite, Queries};
 use holdfast_ledger::{Found, Ledger};
 use holdfast_protocol::{ErrorCode, NodeId, QueryError};
 use moka::sync::Cache;
+use parking_lot::Mutex;
 
 use crate::being_planned::BeingPlanned;
 use crate::driver::Commits;
@@ -41,6 +42,36 @@ impl Default for Unreached {
 impl Unreached {
     pub fn includes(&self, node: NodeId, within: Duration) -> bool {
         self.0.get(&node).is_some_and(|at| at.elapsed() <= within)
+    }
+}
+
+/// The gaps in this coordinator's heartbeats. During a long one its peers may forget it, and delete files without asking it.
+#[derive(Clone)]
+pub struct Silences(Arc<Mutex<LatestBeats>>);
+
+struct LatestBeats {
+    any: Instant,
+    after_a_gap: Option<Instant>,
+}
+
+impl Default for Silences {
+    fn default() -> Self {
+        Self(Arc::new(Mutex::new(LatestBeats { any: Instant::now(), after_a_gap: None })))
+    }
+}
+
+impl Silences {
+    const GAP: Duration = WAIT_BEFORE_DELETING.checked_div(2).unwrap();
+
+    pub fn note_heartbeat(&self) {
+        let (mut latest, now) = (self.0.lock(), Instant::now());
+        latest.after_a_gap = (now - latest.any > Self::GAP).then_some(now).or(latest.after_a_gap);
+        latest.any = now;
+    }
+
+    pub fn had_one(&self, within: Duration) -> bool {
+        let latest = self.0.lock();
+        latest.any.elapsed() > Self::GAP || latest.after_a_gap.is_some_and(|at| at.elapsed() <= within)
     }
 }
 

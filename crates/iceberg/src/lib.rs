@@ -31,7 +31,7 @@ pub use manifest::{
     DELETED_PATH, DELETED_POSITION, Entry, Manifest, Manifests, Original, Partition, Rewrite, count_entries,
     for_each_path, manifest_id,
 };
-pub use manifest_list::{ManifestList, Unverified};
+pub use manifest_list::{ListSource, ManifestList, Unverified};
 pub use metadata::{FIRST_PARTITION_FIELD_ID, Reference, Snapshot, TableMetadata};
 pub use scan::Scan;
 pub use schema_json::{schema_json, serialize_schema};

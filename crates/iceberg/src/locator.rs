@@ -8,7 +8,7 @@ use holdfast_tables::storage::parse_address;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::TableMetadata;
+use crate::{ListSource, TableMetadata};
 
 /// Turns the absolute paths in a table's metadata into places to read.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,7 +25,10 @@ impl Locator {
     pub fn found_at(folder: &Address, metadata: &TableMetadata) -> Self {
         let written = format!("{}/", metadata.location().trim_end_matches('/'));
         let own_metadata = format!("{written}metadata/");
-        let whole = metadata.current_snapshot().is_some_and(|current| current.manifest_list.starts_with(&own_metadata));
+        let whole = metadata.current_snapshot().is_some_and(|current| match current.list() {
+            ListSource::File(path) => path.starts_with(&own_metadata),
+            ListSource::Inline(paths) => paths.iter().all(|path| path.starts_with(&own_metadata)),
+        });
         Self {
             moved: whole.then(|| (written, format!("{folder}/"))),
             on_disk: folder.volume == Volume::Disk,

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize, Serializer};
 use serde_json::value::RawValue;
 use serde_json::{Map, Value, json};
 
-use super::parse;
+use super::{ListSource, parse};
 use holdfast_tables::error::Parsed;
 
 pub const FIRST_PARTITION_FIELD_ID: i32 = 1000;
@@ -81,7 +81,12 @@ pub struct Snapshot {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sequence_number: Option<i64>,
     pub timestamp_ms: i64,
+    /// Empty if it has `manifests` instead.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
     pub manifest_list: String,
+    /// Version 1 may name them here.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub manifests: Option<Vec<String>>,
     #[serde(default)]
     pub summary: BTreeMap<String, String>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -112,6 +117,14 @@ impl Reference {
 }
 
 impl Snapshot {
+    pub fn list(&self) -> ListSource {
+        ListSource::of(&self.manifest_list, self.manifests.as_deref())
+    }
+
+    pub fn list_file(&self) -> Option<&str> {
+        Some(self.manifest_list.as_str()).filter(|path| !path.is_empty())
+    }
+
     /// One of the summary's figures.
     pub fn count(&self, name: &str) -> Option<u64> {
         self.summary.get(name)?.parse().ok()
@@ -190,6 +203,10 @@ impl TableMetadata {
             (!self.specs.contains_key(&self.default_spec_id), "its default partition spec is not in it"),
             (current.is_some_and(|id| !self.snapshots.contains_key(&id)), "its current snapshot is not in it"),
             (self.reference(MAIN_BRANCH).is_some_and(|it| Some(it.snapshot_id) != current), "main is not current"),
+            (
+                self.snapshots().any(|it| it.list_file().is_none() && it.manifests.is_none()),
+                "a snapshot names no manifests",
+            ),
             (lacks_counter, "it lacks its last sequence number or its next row id"),
             (self.snapshots().any(is_ahead), "a snapshot is ahead of its last sequence number"),
         ];

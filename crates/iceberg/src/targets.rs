@@ -15,7 +15,7 @@ use itertools::Itertools;
 use serde_json::json;
 use tokio::sync::Semaphore;
 
-use crate::{DeleteFiles, Entry, Manifest, ManifestList, Manifests, Metadata, Snapshot, manifest_id};
+use crate::{DeleteFiles, Entry, ListSource, Manifest, ManifestList, Manifests, Metadata, Snapshot, manifest_id};
 
 const MANIFESTS_AT_ONCE: usize = 8;
 const PARSERS: usize = 2;
@@ -37,6 +37,11 @@ impl Metadata {
     pub async fn of_target(target: Arc<TargetSnapshot>, storage: &Storage) -> Result<Self> {
         let Self { file, iceberg, schema, locator, .. } = Self::decode(&target.table, &[])?;
         let snapshot: Snapshot = serde_json::from_str(&target.snapshot).map_err(internal)?;
+        if let ListSource::Inline(paths) = snapshot.list() {
+            let list =
+                ManifestList::of_inline(storage, paths, snapshot.snapshot_id, &|path| locator.address(path)).await?;
+            return Self::new(file, iceberg, schema, locator, list.manifests);
+        }
         let list = storage.read(&locator.address(&snapshot.manifest_list)?).await?;
         off_thread(move || {
             let listed = decoding(&snapshot.manifest_list, || ManifestList::decode(&list, &snapshot))?.manifests;

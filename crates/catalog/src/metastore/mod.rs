@@ -73,6 +73,11 @@ pub trait Metastore: Debug + Send + Sync {
         Ok(Vec::new())
     }
 
+    /// Its root, if only Holdfast writes its tables. Holdfast imports no file, so each has only what lies in its own location.
+    fn closed_root(&self) -> Option<&Address> {
+        None
+    }
+
     /// A server cannot answer `tables_at`.
     fn is_server(&self) -> bool {
         true

@@ -1,11 +1,12 @@
 //! A table's metadata files, reached with the credentials that go with the table.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
-use holdfast_store::Address;
+use holdfast_store::{Address, Volume};
 use holdfast_tables::error::{Result, from_store};
 use holdfast_tables::storage::{Storage, parse_address};
 use object_store::ObjectStoreExt;
@@ -57,6 +58,13 @@ impl Files<'_> {
         let now_ms = self.time_ms(&probe, began).await;
         self.remove(&probe).await;
         now_ms
+    }
+
+    /// Whether the folder is on a disk, and is missing or empty, as it is if that disk is not mounted here.
+    pub async fn lacks_folder(self, folder: &str) -> bool {
+        let Some(folder) = self.address(folder).ok().filter(|it| it.volume == Volume::Disk) else { return false };
+        let first = async { tokio::fs::read_dir(format!("/{}", folder.path)).await?.next_entry().await };
+        first.await.map_or_else(|error| error.kind() == ErrorKind::NotFound, |entry| entry.is_none())
     }
 
     /// Fails if the table's storage refuses to delete.

@@ -129,9 +129,9 @@ impl TableWrite {
         table: &TableMetadata,
         ready_at: DateTime<Utc>,
     ) -> Result<bool> {
-        match table.current_snapshot() {
+        match table.current_snapshot().and_then(|it| it.list_file()) {
             _ if matches!(self.base, Base::New(_)) => Ok(false),
-            Some(current) => Ok(files.written_at(&current.manifest_list).await? <= ready_at),
+            Some(list) => Ok(files.written_at(list).await? <= ready_at),
             None => Ok(true),
         }
     }

@@ -22,6 +22,7 @@ use super::removal::{Remover, may_show_deleted_rows};
 use super::rows::RowCommitter;
 use super::summary::{QUERY_ID, Summary};
 use super::traces::TOKENS;
+use super::upkeep::outdated::take_over_from_server;
 use super::upkeep::{Compactor, Upkeep};
 use super::{Base, Commit, Files, Intent, TableWrite, manifest_list, manifests};
 use crate::iceberg::{ManifestList, Snapshot, TableMetadata, Update, count_entries};
@@ -125,6 +126,8 @@ impl<'a> TableCommitter<'a> {
         let mut updates = self.write.transition(self.storage, self.commit.intent, current).await?;
         let shaped =
             if updates.is_empty() { Cow::Borrowed(current) } else { Cow::Owned(current.updated(&updates, None)?) };
+        // They come first, since the statement may itself set one of those properties.
+        updates.splice(..0, take_over_from_server(current));
         updates.extend(self.write.base.history_updates(self.storage, self.commit.intent, current).await?);
         let receipt = record_tokens(current, [self.commit.intent]);
         if !self.write.base.adds_snapshot() {
@@ -218,6 +221,7 @@ impl<'a> TableCommitter<'a> {
             sequence_number,
             timestamp_ms: 0,
             manifest_list,
+            manifests: None,
             summary,
             schema_id: Some(table.current_schema_id()),
             first_row_id: row_id,

@@ -48,11 +48,14 @@ impl QueryService {
         ))
     }
 
-    /// Whether a peer has lately deleted files without having reached this coordinator. `None` if one does not say.
+    /// Whether a peer may lately have deleted files without having reached this coordinator. `None` if one does not say.
     async fn has_missed_a_deletion(&self, within: Duration) -> Option<bool> {
         // The other half is for the write to the ledger.
         if within < WAIT_BEFORE_DELETING / 2 {
             return Some(false);
+        }
+        if self.being_planned.silences.had_one(within) {
+            return Some(true);
         }
         let (members, question) = (self.membership.members(), (self.id, within + BRIEFLY));
         let ask =

@@ -25,7 +25,7 @@ use holdfast_tables::off_thread::off_thread_for_a_while;
 use holdfast_tables::storage::Storage;
 use iceberg::spec::ManifestFile;
 
-use super::ManifestList;
+use super::{ListSource, ManifestList};
 use crate::avro::Container;
 use crate::{Snapshot, TableMetadata};
 
@@ -94,11 +94,11 @@ impl ManifestList {
 
     async fn verified(history: History<'_, impl Fn(&str) -> Result<Address>>, unverified: Unverified) -> Result<Self> {
         let snapshot = history.snapshot;
-        let url = (history.locate)(&snapshot.manifest_list)?.to_string();
         let list = history.list_of(snapshot).await?;
         if list.ends_in_final_block {
             return Ok(list);
         }
+        let url = (history.locate)(&snapshot.manifest_list)?.to_string();
         for counter in [DATA, DELETES] {
             if let Err(error) = list.require(counter, snapshot.count(counter.total).unwrap_or(0), &url)
                 && !history.explains_shortfall(&list, counter).await?
@@ -201,6 +201,9 @@ impl<'a, Locate: Fn(&str) -> Result<Address>> History<'a, Locate> {
     }
 
     async fn list_of(&self, snapshot: &Snapshot) -> Result<ManifestList> {
+        if let ListSource::Inline(paths) = snapshot.list() {
+            return ManifestList::of_inline(self.storage, paths, snapshot.snapshot_id, &self.locate).await;
+        }
         let (address, owned) = ((self.locate)(&snapshot.manifest_list)?, snapshot.clone());
         let file = self.storage.read(&address).await?;
         let (list, charge) =

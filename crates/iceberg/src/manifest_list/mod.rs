@@ -1,12 +1,14 @@
 //! Reads the list of a snapshot's manifests, for a scan and for the commit that carries it on.
 
 mod completeness;
+mod inline;
 
 use bytes::Bytes;
 use holdfast_tables::error::Parsed;
 use iceberg::spec::{FieldSummary, ManifestContentType, ManifestFile};
 
 pub use self::completeness::Unverified;
+pub use self::inline::ListSource;
 use crate::Snapshot;
 use crate::avro::{Container, Cursor, Shape};
 

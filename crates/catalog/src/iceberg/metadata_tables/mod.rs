@@ -56,7 +56,7 @@ fn snapshots(table: &TableMetadata) -> Result<Columns> {
         ("snapshot_id", bigints(all.iter().map(|it| Some(it.snapshot_id)))),
         ("parent_id", bigints(all.iter().map(|it| it.parent_snapshot_id))),
         ("operation", texts(all.iter().map(|it| it.summary.get(OPERATION).map_or("append", String::as_str)))),
-        ("manifest_list", texts(all.iter().map(|it| &it.manifest_list))),
+        ("manifest_list", Arc::new(arrow::array::StringViewArray::from_iter(all.iter().map(|it| it.list_file())))),
         ("summary", Arc::new(summaries.finish())),
     ])
 }

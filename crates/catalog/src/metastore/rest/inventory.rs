@@ -11,6 +11,7 @@ use holdfast_tables::error::Result;
 
 use super::place::route;
 use super::{LEVEL_SEPARATOR, LoadedTable, RestCatalog};
+use crate::iceberg::IcebergTable;
 use crate::metastore::{Definition, Listed};
 use crate::write::{Intent, Kind};
 
@@ -50,9 +51,18 @@ impl RestCatalog {
 
     pub(super) async fn load_any(&self, namespace: &str, name: &str) -> Result<Listed> {
         let place = Place { namespace: namespace.to_owned(), name: name.to_owned() };
-        let loaded: Option<LoadedTable> = match self.client.get(&route(Kind::Table, &place), &[]).await {
+        let route = route(Kind::Table, &place);
+        let loaded: Option<LoadedTable> = match self.client.get_unless_file_is_missing(&route).await {
             denied if self.is_out_of_scope(namespace, &denied) => return Ok(Listed::OutOfScope),
-            loaded => loaded?,
+            Ok(Err(metadata_location)) => {
+                return Ok(Listed::Table(Definition::Iceberg(IcebergTable {
+                    metadata_location,
+                    metadata: None,
+                    grant: None,
+                })));
+            }
+            Ok(Ok(loaded)) => loaded,
+            Err(error) => return Err(error),
         };
         let schema = namespace.replace(LEVEL_SEPARATOR, ".");
         Ok(match loaded {

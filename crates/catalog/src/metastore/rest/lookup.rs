@@ -18,6 +18,7 @@ use holdfast_protocol::QueryError;
 use holdfast_tables::error::Result;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Deserializer};
+use serde_json::Value;
 
 use super::client::{BACKOFF, Client, OwnError, Query, RETRIES, Reply};
 use super::{Identifier, LEVEL_SEPARATOR, Namespace};
@@ -60,10 +61,34 @@ enum Finding<T> {
 /// The inner error is a denial of views, which a catalog may withhold from those who can use its tables.
 type UnlessDenied<T> = Result<Result<T>>;
 
+/// Iceberg's Java library has one type of error for a file that is not there, and ends its message with the path.
+fn missing_metadata_file(reply: &Reply) -> Option<String> {
+    let body: Value =
+        matches!(reply.status.as_u16(), 404 | 500).then(|| serde_json::from_slice(&reply.body).ok())??;
+    let error = Some(&body["error"]).filter(|it| it["type"] == "NotFoundException")?;
+    let (_, path) = error["message"].as_str()?.split_once(": ")?;
+    (path.ends_with(".metadata.json") && !path.contains(": ")).then(|| path.to_owned())
+}
+
 impl Client {
     /// `None` if the catalog has no such thing.
     pub async fn get<T: DeserializeOwned>(&self, route: &[&str], query: Query<'_>) -> Result<Option<T>> {
         self.look_up(route, query).await?
+    }
+
+    /// Like [`Self::get`], for a table. The inner error is the path of its metadata file, if the server cannot find that.
+    pub async fn get_unless_file_is_missing<T: DeserializeOwned>(
+        &self,
+        route: &[&str],
+    ) -> Result<Result<Option<T>, String>> {
+        let decode = |reply: &Reply| {
+            let missing = missing_metadata_file(reply);
+            Ok(missing.map(Err).or_else(|| self.decode(reply).ok().map(|table| Ok(Some(table)))))
+        };
+        match self.keep_trying(route, &[], decode).await? {
+            Some(answer) => Ok(answer),
+            None => self.get(route, &[]).await.map(Ok),
+        }
     }
 
     /// Like [`Self::get`], but a view that we may not see counts as absent.

@@ -37,6 +37,11 @@ impl FileId {
         folders.iter().any(|folder| self.is_in(folder))
     }
 
+    /// Whether it lies within one of `folders`, or around one.
+    pub fn overlaps(&self, folders: &[Self]) -> bool {
+        folders.iter().any(|folder| self.is_in(folder) || folder.is_in(self))
+    }
+
     /// Whether it lies within `folder`, but not in a folder of that whose name is like `year=2030`.
     pub fn is_outside_partitions_of(&self, folder: &Self) -> bool {
         let way = self.0.strip_prefix(&folder.0).and_then(|rest| rest.strip_prefix('/'));

@@ -9,33 +9,39 @@
 //! | It lies outside its table's folders | It was imported |
 //! | A snapshot of its table leads to it | Tags and branches are snapshots too |
 //! | A snapshot that a live query has pinned leads to it, or a live write has made it | A task may read it, or a commit name it |
+//! | A tag or branch leads to it that a live expiry has yet to give back | A REST server has removed it by mistake |
 //! | Another table of any catalog leads to it, or has a folder of its own around it | It is shared, or was never ours |
 //!
 //! **What cannot be found out is an error, never an absence.** A statement then fails, and a collector tries again later.
 //! See journal/deletion-gate.md.
 
+mod claim;
 mod file_id;
 mod garbage;
 mod neighbours;
 mod reachable;
+mod walk;
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use holdfast_commit::is_private;
+use holdfast_iceberg::ListSource;
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_store::Address;
 use holdfast_tables::error::Result;
 
+use self::claim::{Claim, Doubt};
 pub(crate) use self::file_id::FileId;
 pub(crate) use self::garbage::{Garbage, Purge};
 pub(crate) use self::neighbours::Neighbours;
-use self::neighbours::{Claim, Doubt, unchecked};
-use self::reachable::{Reachable, named_by_metadata};
+use self::neighbours::unchecked;
+use self::reachable::{Purpose, Reachable, leads_into, named_by_metadata};
 pub(crate) use self::reachable::{despite_expiry, lists_of};
-use super::{Files, Intent, manifests};
+use super::upkeep::LostReferences;
+use super::{Commit, Files, Intent, Settled, Unsettled, Verdict, manifests};
 use crate::iceberg::TableMetadata;
 
 /// The properties by which a table keeps files outside its location.
@@ -44,8 +50,7 @@ const PATH_PROPERTIES: [&str; 4] =
 
 /// By how much the clocks of other engines and of the storage may differ.
 const CLOCK_SLACK_MS: i64 = 24 * 3_600_000;
-/// Of a check of all other tables.
-const SLOW_PASS: Duration = Duration::from_secs(3);
+const WAIT_FOR_OTHER_CATALOG: Duration = Duration::from_secs(5);
 
 /// The cluster's queries that have not ended.
 #[async_trait]
@@ -96,6 +101,9 @@ pub(crate) struct Survey<'a> {
     reachable: Reachable,
 }
 
+/// A survey that has not asked the other tables yet, and so makes no garbage.
+pub(crate) struct OwnSurvey<'a>(Survey<'a>);
+
 /// How a catalog is to drop a table.
 pub(crate) enum Disposal {
     /// With the outdated metadata files, of which the catalog knows nothing.
@@ -108,6 +116,21 @@ pub(crate) enum Disposal {
 fn folders_of(location: &str, table: Option<&TableMetadata>) -> Vec<String> {
     let own = ["", "/data", "/metadata"].map(|name| format!("{}{name}", location.trim_end_matches('/')));
     own.into_iter().chain(PATH_PROPERTIES.iter().filter_map(|name| table?.property(name)).map(str::to_owned)).collect()
+}
+
+/// Fails if these lists lead to a folder outside the table's location whose disk this coordinator seems to lack. A file
+/// that is not found counts as deleted, so those files would stay for good. A peer may have the disk.
+pub(crate) async fn check_disks(files: Files<'_>, table: &TableMetadata, lists: Vec<ListSource>) -> Result<()> {
+    for folder in PATH_PROPERTIES.iter().filter_map(|name| table.property(name)) {
+        if files.lacks_folder(folder).await && leads_into(files, lists.clone(), &FileId::parse(folder)).await? {
+            let message = format!(
+                "this coordinator sees nothing in {folder}, where the table has files; \
+                 mount its disk, or put any file there if they are gone for good"
+            );
+            return Err(QueryError::new(ErrorCode::StoreUnavailable, message));
+        }
+    }
+    Ok(())
 }
 
 /// The times of the commits that a table's metadata still shows.
@@ -152,8 +175,22 @@ impl Subject {
 impl Gate<'_> {
     /// Fails if a survey would, for a table that cannot be checked. A statement asks this before it changes anything.
     pub async fn check_neighbours(self, files: Files<'_>, table: Arc<TableMetadata>) -> Result<()> {
-        let claims = self.neighbours.claims(&Reachable::new(Vec::new())).await?;
-        Survey { claims, ..Survey::new(files, Subject::Live(table), InUse::default()) }.settle_doubts().await
+        let mut survey = Survey::new(files, Subject::Live(table), InUse::default());
+        survey.reachable.purpose = Purpose::Trial;
+        survey.claims = self.neighbours.claims(&survey.reachable).await?;
+        survey.settle_doubts().await
+    }
+
+    /// Like [`Commit::retry_or_refuse`], but it hardly waits for a catalog that the statement does not name.
+    pub async fn retry_or_refuse(self, commit: &Commit<'_>, error: QueryError) -> Result<Settled, Unsettled> {
+        let is_anothers_outage = commit.lasted > WAIT_FOR_OTHER_CATALOG
+            && error.code == ErrorCode::CatalogUnavailable
+            && self.neighbours.check_none_is_down(&commit.intent.catalog).await.is_err();
+        // A peer may reach that catalog.
+        match is_anothers_outage && !commit.fence.doubts_denial().await {
+            true => Ok(Verdict::Refused(error).into()),
+            false => commit.retry_or_refuse(error).await,
+        }
     }
 
     /// Candidates must exist before the call. It looks for live queries first and runs `load` then, so a write that has
@@ -166,16 +203,30 @@ impl Gate<'_> {
         files: Files<'a>,
         load: impl Future<Output = Result<Subject>>,
     ) -> Result<Survey<'a>> {
+        self.complete(self.survey_own(intent, files, load).await?).await
+    }
+
+    /// The first half of [`Self::survey`]: what the table itself and the live queries need.
+    pub async fn survey_own<'a>(
+        self,
+        intent: &Intent,
+        files: Files<'a>,
+        load: impl Future<Output = Result<Subject>>,
+    ) -> Result<OwnSurvey<'a>> {
         let in_use = self.queries.in_use(intent).await?;
         let mut survey = Survey::new(files, load.await?, in_use);
         if !survey.allows_deletion() {
-            return Ok(survey);
+            return Ok(OwnSurvey(survey));
         }
         let pinned = survey.pinned_lists().await?;
         match &survey.subject {
             Subject::Live(table) => {
                 survey.reachable.add_table(files, table).await?;
                 survey.reachable.add_lists(files, pinned).await?;
+                let writes = Vec::from_iter(survey.in_use.writes.iter().map(|write| &write.intent));
+                if let Some(lost) = LostReferences::find(&writes, files, table).await? {
+                    survey.reachable.add_lists(files, lost.lists()).await?;
+                }
             }
             // No write can commit to it any more.
             Subject::Dropped { .. } if pinned.is_empty() => survey.in_use.writes.clear(),
@@ -183,7 +234,17 @@ impl Gate<'_> {
                 return Err(QueryError::new(ErrorCode::CatalogUnavailable, format!("a query still reads '{intent}'")));
             }
         }
-        self.ask_neighbours(&mut survey).await?;
+        Ok(OwnSurvey(survey))
+    }
+
+    /// The second half: what other tables need.
+    pub async fn complete(self, OwnSurvey(mut survey): OwnSurvey<'_>) -> Result<Survey<'_>> {
+        if survey.allows_deletion() {
+            survey.claims = self.neighbours.claims(&survey.reachable).await?;
+            survey.claims.retain(|claim| !survey.subject.is_hidden_as(claim));
+            survey.claims.iter().for_each(|claim| survey.reachable.add_hashes(&claim.files));
+            survey.settle_doubts().await?;
+        }
         Ok(survey)
     }
 
@@ -195,22 +256,24 @@ impl Gate<'_> {
         candidates: Vec<Address>,
     ) -> Result<Garbage> {
         let mut survey = Survey::new(files, Subject::Live(table.clone()), InUse::default());
-        survey.reachable.is_of_metadata = true;
+        survey.reachable.purpose = Purpose::MetadataFiles;
         survey.reachable.add_metadata(&table);
-        self.ask_neighbours(&mut survey).await?;
-        Ok(survey.sift(candidates).await)
+        Ok(self.complete(OwnSurvey(survey)).await?.sift(candidates).await)
+    }
+}
+
+impl OwnSurvey<'_> {
+    pub fn in_use(&self) -> &InUse {
+        &self.0.in_use
     }
 
-    /// A table may import files after it was checked. So a slow pass is followed by another, which finds most manifests known.
-    async fn ask_neighbours(self, survey: &mut Survey<'_>) -> Result<()> {
-        let began = Instant::now();
-        survey.claims = self.neighbours.claims(&survey.reachable).await?;
-        if began.elapsed() > SLOW_PASS {
-            survey.claims.extend(self.neighbours.claims(&survey.reachable).await?);
-        }
-        survey.claims.retain(|claim| !survey.subject.is_hidden_as(claim));
-        survey.claims.iter().for_each(|claim| survey.reachable.add_hashes(&claim.files));
-        survey.settle_doubts().await
+    pub fn reachable(&mut self) -> &mut Reachable {
+        &mut self.0.reachable
+    }
+
+    /// Whether all these files stay in any case, so that no other table need be asked.
+    pub async fn spares_all(&self, candidates: &[Address]) -> bool {
+        self.0.sift(candidates.to_vec()).await.0.is_empty()
     }
 }
 
@@ -229,12 +292,11 @@ impl<'a> Survey<'a> {
         let is_gone =
             |it: &Doubt| !it.missing.is_empty() && it.missing.iter().all(|it| it.is_in_any(&self.reachable.folders));
         let doubts = doubts.filter(|(_, doubt)| !is_gone(doubt));
-        let is_related = |claim: &Claim| !claim.folders.is_empty() || !claim.files.is_empty();
-        let Some((claim, doubt)) = doubts.max_by_key(|(claim, it)| (is_related(claim), it.written_ms)) else {
+        let Some((claim, doubt)) = doubts.max_by_key(|(claim, it)| (claim.is_related(), it.written_ms)) else {
             return Ok(());
         };
         let is_later = |ms: i64| ms.saturating_sub(doubt.written_ms) > CLOCK_SLACK_MS;
-        let mut is_settled = !is_related(claim) && self.table().is_some_and(|table| times_of(table).all(is_later));
+        let mut is_settled = !claim.is_related() && self.table().is_some_and(|table| times_of(table).all(is_later));
         for folder in &self.folders {
             is_settled = is_settled
                 && self
@@ -252,10 +314,6 @@ impl<'a> Survey<'a> {
         self.subject.metadata()
     }
 
-    pub fn in_use(&self) -> &InUse {
-        &self.in_use
-    }
-
     /// Those of a live table include its own.
     pub fn claims(&self) -> &[Claim] {
         &self.claims
@@ -270,16 +328,16 @@ impl<'a> Survey<'a> {
     }
 
     /// The manifest lists of the snapshots that queries have pinned, also of those that have since left the table.
-    async fn pinned_lists(&self) -> Result<Vec<String>> {
+    async fn pinned_lists(&self) -> Result<Vec<ListSource>> {
         let pinned = &self.in_use.snapshots;
         let in_table = pinned.iter().filter_map(|id| self.table()?.snapshot_by_id(*id));
-        let mut lists = Vec::from_iter(in_table.map(|snapshot| snapshot.manifest_list.clone()));
+        let mut lists = Vec::from_iter(in_table.map(|snapshot| snapshot.list()));
         if lists.len() < pinned.len() {
             let usual = || format!("{}/metadata", self.subject.location());
             let folder = self.files.address(&self.table().map_or_else(usual, |table| manifests::folder(table)))?;
             for file in self.files.storage.descendants(&folder).await? {
                 if file.location.filename().and_then(snapshot_of_list).is_some_and(|id| pinned.contains(&id)) {
-                    lists.push(folder.at(file.location).to_string());
+                    lists.push(ListSource::File(folder.at(file.location).to_string()));
                 }
             }
         }

@@ -5,6 +5,7 @@
 use std::collections::HashSet;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
+use holdfast_iceberg::ListSource;
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_tables::error::{Result, decoding, unsupported};
 use iceberg::spec::ManifestFile;
@@ -24,8 +25,17 @@ pub struct Reachable {
     hashes: HashSet<u64>,
     /// The paths of the lists and manifests whose files have been added.
     followed: HashSet<String>,
-    /// Whether only metadata files are in question, to which no manifest leads.
-    pub(super) is_of_metadata: bool,
+    pub(super) purpose: Purpose,
+}
+
+/// What the other tables are asked for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Purpose {
+    AnyFiles,
+    /// No manifest leads to those.
+    MetadataFiles,
+    /// Only to learn whether some table cannot be checked, for which one load of each is enough.
+    Trial,
 }
 
 /// A file that a manifest names.
@@ -48,7 +58,7 @@ pub struct Beyond {
 
 impl Reachable {
     pub(super) fn new(folders: Vec<FileId>) -> Self {
-        Self { folders, hashes: HashSet::new(), followed: HashSet::new(), is_of_metadata: false }
+        Self { folders, hashes: HashSet::new(), followed: HashSet::new(), purpose: Purpose::AnyFiles }
     }
 
     pub fn contains(&self, file: &FileId) -> bool {
@@ -74,7 +84,7 @@ impl Reachable {
             return Err(unsupported("deleting the files of an encrypted table is not supported"));
         }
         self.add_metadata(table);
-        self.followed.extend(lists_of(table));
+        self.followed.extend(table.snapshots().filter_map(|it| Some(it.list_file()?.to_owned())));
         let locate = |file: &str| files.address(file);
         let reads = table.snapshots().map(|it| ManifestList::read_briefly(files.storage, table, it, locate));
         let (mut lists, mut manifests) = (stream::iter(Vec::from_iter(reads)).buffered(LISTS_AT_ONCE), Vec::new());
@@ -90,11 +100,11 @@ impl Reachable {
     }
 
     /// Adds all that these lists lead to. Their snapshots are not in the table, so some of their files may be gone already.
-    pub async fn add_lists(&mut self, files: Files<'_>, mut lists: Vec<String>) -> Result<()> {
-        lists.retain(|list| is_new(&mut self.followed, list));
-        lists.iter().for_each(|list| self.add(&FileId::parse(list)));
+    pub async fn add_lists(&mut self, files: Files<'_>, mut lists: Vec<ListSource>) -> Result<()> {
+        lists.retain(|list| list.file().is_none_or(|path| is_new(&mut self.followed, path)));
+        lists.iter().filter_map(ListSource::file).for_each(|path| self.add(&FileId::parse(path)));
         let (mut reads, mut manifests) = (read_lists(files, lists), Vec::new());
-        while let Some((_, read)) = reads.next().await {
+        while let Some(read) = reads.next().await {
             let listed = empty_if_missing(read)?.into_iter();
             manifests.extend(listed.filter(|it| is_new(&mut self.followed, &it.manifest_path)));
         }
@@ -117,10 +127,10 @@ impl Reachable {
 
     /// The manifests of these lists that it has not followed, and all that those name. This finds candidates for deletion,
     /// so it is safe to go on past a damaged file.
-    pub async fn beyond(&self, files: Files<'_>, lists: Vec<String>) -> Result<Beyond> {
+    pub async fn beyond(&self, files: Files<'_>, lists: Vec<ListSource>) -> Result<Beyond> {
         let (mut beyond, mut seen) = (Beyond::default(), HashSet::new());
         let (mut reads, mut manifests) = (read_lists(files, lists), Vec::new());
-        while let Some((_, read)) = reads.next().await {
+        while let Some(read) = reads.next().await {
             let listed = beyond.despite_damage(read)?.into_iter().filter(|it| !self.has_followed(&it.manifest_path));
             manifests.extend(listed.filter(|it| is_new(&mut seen, &it.manifest_path)));
         }
@@ -147,31 +157,51 @@ impl Beyond {
     }
 }
 
+/// Whether a snapshot with one of these lists has a file in `folder`.
+pub(super) async fn leads_into(files: Files<'_>, lists: Vec<ListSource>, folder: &FileId) -> Result<bool> {
+    let (mut reads, mut manifests, mut seen) = (read_lists(files, lists), Vec::new(), HashSet::new());
+    while let Some(read) = reads.next().await {
+        manifests.extend(empty_if_missing(read)?.into_iter().filter(|it| is_new(&mut seen, &it.manifest_path)));
+    }
+    let mut reads = read_manifests(files, manifests);
+    while let Some((_, read)) = reads.next().await {
+        if empty_if_missing(read)?.iter().any(|file| file.is_live && file.id.is_in(folder)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 fn is_new(seen: &mut HashSet<String>, path: &str) -> bool {
     !seen.contains(path) && seen.insert(path.to_owned())
 }
 
-pub fn lists_of(table: &TableMetadata) -> Vec<String> {
-    table.snapshots().map(|snapshot| snapshot.manifest_list.clone()).collect()
+pub fn lists_of(table: &TableMetadata) -> Vec<ListSource> {
+    table.snapshots().map(|snapshot| snapshot.list()).collect()
 }
 
 /// The manifest lists, the files of statistics, and the earlier metadata files.
 pub fn named_by_metadata(table: &TableMetadata) -> impl Iterator<Item = &str> {
-    let lists = table.snapshots().map(|snapshot| snapshot.manifest_list.as_str());
+    let lists = table.snapshots().filter_map(|snapshot| snapshot.list_file());
     let earlier = table.metadata_log().iter().map(|entry| entry.metadata_file.as_str());
     lists.chain(table.statistics_files().map(|it| it.1)).chain(earlier)
 }
 
-/// Gives each list's path with its manifests.
+/// Gives the manifests of each list, in order.
 pub(super) fn read_lists(
     files: Files<'_>,
-    lists: Vec<String>,
-) -> impl Stream<Item = (String, Result<Vec<ManifestFile>>)> + Unpin {
-    let read = move |path: String| async move { (path.clone(), read_list(files, path).await) };
-    stream::iter(lists).map(read).buffered(LISTS_AT_ONCE).boxed()
+    lists: Vec<ListSource>,
+) -> impl Stream<Item = Result<Vec<ManifestFile>>> + Unpin {
+    stream::iter(lists).map(move |list| read_list(files, list)).buffered(LISTS_AT_ONCE).boxed()
 }
 
-async fn read_list(files: Files<'_>, path: String) -> Result<Vec<ManifestFile>> {
+async fn read_list(files: Files<'_>, list: ListSource) -> Result<Vec<ManifestFile>> {
+    let path = match list {
+        ListSource::File(path) => path,
+        ListSource::Inline(paths) => {
+            return Ok(paths.into_iter().map(|path| ManifestList::unlisted(path, 0)).collect());
+        }
+    };
     let bytes = files.read(&path).await?;
     Ok(off_thread_for_a_while(move || ManifestList::parse(&bytes, &Snapshot::default(), &path)).await?.0.manifests)
 }
@@ -199,7 +229,7 @@ pub(super) fn is_missing<T>(read: &Result<T>) -> bool {
     matches!(read, Err(QueryError { code: ErrorCode::SnapshotGone, .. }))
 }
 
-fn empty_if_missing<T>(read: Result<Vec<T>>) -> Result<Vec<T>> {
+pub(super) fn empty_if_missing<T>(read: Result<Vec<T>>) -> Result<Vec<T>> {
     if is_missing(&read) { Ok(Vec::new()) } else { read }
 }
 

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use holdfast_commit::is_private;
+use holdfast_iceberg::ListSource;
 use holdfast_protocol::ErrorCode;
 use holdfast_tables::error::Result;
 use itertools::Itertools;
@@ -37,8 +38,16 @@ pub(crate) struct Expiry {
 pub(super) struct Candidate {
     pub id: i64,
     pub manifest_list: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub manifests: Option<Vec<String>>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub statistics: Vec<String>,
+}
+
+impl Candidate {
+    pub fn list(&self) -> ListSource {
+        ListSource::of(&self.manifest_list, self.manifests.as_deref())
+    }
 }
 
 impl Expiry {
@@ -50,7 +59,7 @@ impl Expiry {
         for snapshot in table.snapshots().filter(|it| !retained.contains(&it.snapshot_id)) {
             let (id, manifest_list) = (snapshot.snapshot_id, snapshot.manifest_list.clone());
             let statistics = table.statistics_files().filter(|it| it.0 == id).map(|it| it.1.to_owned()).collect();
-            expiry.candidates.push(Candidate { id, manifest_list, statistics });
+            expiry.candidates.push(Candidate { id, manifest_list, manifests: snapshot.manifests.clone(), statistics });
         }
         (!expiry.candidates.is_empty()).then_some(expiry)
     }
@@ -153,7 +162,7 @@ mod tests {
 
     /// One line of the snapshots 1 to 9, each made at the time of its number.
     fn table(refs: Value) -> TableMetadata {
-        let snapshot = |id: i64| json!({"snapshot-id": id, "parent-snapshot-id": id - 1, "sequence-number": id, "timestamp-ms": id, "manifest-list": ""});
+        let snapshot = |id: i64| json!({"snapshot-id": id, "parent-snapshot-id": id - 1, "sequence-number": id, "timestamp-ms": id, "manifest-list": "list"});
         let table = json!({
             "format-version": 2, "table-uuid": "t", "location": "/t", "last-updated-ms": 9,
             "last-sequence-number": 9, "last-column-id": 0, "current-schema-id": 0, "default-spec-id": 0,

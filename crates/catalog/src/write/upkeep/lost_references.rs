@@ -4,42 +4,59 @@
 //! of the table before that commit shows it. No file has been deleted by then, so its snapshot is added again, with its id
 //! and its manifest list. Servers demand a new sequence number and time, which change no row: the list has the files' own.
 
+use std::collections::HashSet;
+
 use holdfast_commit::is_private;
-use holdfast_iceberg::Reference;
+use holdfast_iceberg::{ListSource, Reference};
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_tables::error::Result;
 
 use super::gaps::{FIRST_COMMITTED, GAP_TAG, mark_gap};
 use crate::iceberg::{ManifestList, Snapshot, TableMetadata, Update, read_metadata_for_a_while};
-use crate::write::{Files, Intent};
+use crate::write::{Files, Intent, Operation, latest_writes};
 
-pub(super) struct LostReferences {
+pub struct LostReferences {
     references: Vec<(String, Reference, Snapshot)>,
-    /// The last that has them.
+    /// The last that has the first of them.
     metadata_file: String,
 }
 
 impl LostReferences {
-    /// `table` has the commit of the expiry `intent`.
-    pub async fn find(intent: &Intent, files: Files<'_>, table: &TableMetadata) -> Result<Option<Self>> {
-        let mut later = table.all_references();
-        for entry in table.metadata_log().iter().rev() {
-            let metadata_file = entry.metadata_file.clone();
-            let (earlier, _charge) = read_metadata_for_a_while(files.storage, &files.address(&metadata_file)?).await?;
-            if intent.is_in(&earlier) {
-                later = earlier.all_references();
-                continue;
-            }
-            let mut lost = earlier.all_references();
-            lost.retain(|name, _| !is_private(name) && name != GAP_TAG);
-            lost.retain(|name, _| !later.contains_key(name) && table.reference(name).is_none());
-            let with_snapshot = |(name, it): (String, Reference)| {
-                earlier.snapshot_by_id(it.snapshot_id).map(|snapshot| (name, it, Snapshot::clone(snapshot)))
-            };
-            let references = Vec::from_iter(lost.into_iter().filter_map(with_snapshot));
-            return Ok((!references.is_empty()).then_some(Self { references, metadata_file }));
+    /// Those that the expiries among `writes`, and any later expiry, have cost `table`.
+    pub async fn find(writes: &[&Intent], files: Files<'_>, table: &TableMetadata) -> Result<Option<Self>> {
+        let is_through_rest = |it: &Intent| matches!(&it.operation, Operation::Write(write) if write.base.expires_snapshots() && write.base.adds_snapshot());
+        let has_an_expiry = |version: &TableMetadata| writes.iter().any(|it| is_through_rest(it) && it.is_in(version));
+        if !has_an_expiry(table) {
+            return Ok(None);
         }
-        Ok(None)
+        let (mut later, mut found) = (table.clone(), None::<Self>);
+        // A name that a later version has was given back, whatever has become of it since.
+        let mut names: HashSet<_> = table.all_references().into_keys().chain([GAP_TAG.to_owned()]).collect();
+        for entry in table.metadata_log().iter().rev() {
+            let (earlier, _charge) =
+                read_metadata_for_a_while(files.storage, &files.address(&entry.metadata_file)?).await?;
+            // Other engines remove references on purpose, and no commit of ours does.
+            let is_ours = latest_writes(&earlier).next() != latest_writes(&later).next();
+            for (name, reference) in earlier.all_references() {
+                let is_lost = names.insert(name.clone())
+                    && is_ours
+                    && !is_private(&name)
+                    && later.snapshot_by_id(reference.snapshot_id).is_none();
+                if let Some(snapshot) = earlier.snapshot_by_id(reference.snapshot_id).filter(|_| is_lost) {
+                    let new = || Self { references: Vec::new(), metadata_file: entry.metadata_file.clone() };
+                    found.get_or_insert_with(new).references.push((name, reference, Snapshot::clone(snapshot)));
+                }
+            }
+            if !has_an_expiry(&earlier) {
+                break;
+            }
+            later = earlier;
+        }
+        Ok(found)
+    }
+
+    pub fn lists(&self) -> Vec<ListSource> {
+        self.references.iter().map(|(.., snapshot)| snapshot.list()).collect()
     }
 
     /// The updates that give them back to `table`.

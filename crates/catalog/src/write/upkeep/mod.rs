@@ -27,6 +27,7 @@ use serde::{Deserialize, Serialize};
 pub(super) use self::compaction::{Compaction, Compactor};
 pub use self::deletion::Deletion;
 use self::expiry::Expiry;
+pub(super) use self::lost_references::LostReferences;
 pub(crate) use self::orphans::OrphanRemoval;
 pub use self::source::CompactionSource;
 use super::gate::allows_deletion;

@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use holdfast_commit::LEASE;
+use holdfast_iceberg::ListSource;
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_store::Address;
 use holdfast_tables::error::{Result, unsupported};
@@ -26,7 +27,7 @@ use super::check_owns_files;
 use crate::Catalog;
 use crate::iceberg::{TableMetadata, read_metadata_for_a_while};
 use crate::metastore::{Definition, refuse_overlap};
-use crate::write::gate::{FileId, Subject, Survey, despite_expiry, lists_of, snapshot_of_list};
+use crate::write::gate::{FileId, OwnSurvey, Subject, Survey, despite_expiry, lists_of, snapshot_of_list};
 use crate::write::intent::snapshot_id_of;
 use crate::write::{Commit, Files, Intent, Operation, Relation, Settled, Unsettled, Verdict, latest_writes};
 
@@ -105,7 +106,7 @@ impl Catalog {
                 tracing::info!(target = %commit.intent, files, "orphan files were deleted");
                 Ok(Verdict::Applied.into())
             }
-            Err(error) => commit.retry_or_refuse(error).await,
+            Err(error) => self.gate(commit).retry_or_refuse(commit, error).await,
         }
     }
 
@@ -118,13 +119,14 @@ impl Catalog {
         let of_lists = listed.iter().filter_map(|file| snapshot_of_list(file.name()));
         let snapshots = of_lists.filter(|id| before.snapshot_by_id(*id).is_none()).collect();
         let operation = Operation::RemoveOrphans(OrphanRemoval { snapshots, ..removal.clone() });
-        let (intent, mut table) = (&Intent { operation, ..intent.clone() }, before);
+        let (intent, mut table) = (&Intent { operation, ..intent.clone() }, before.clone());
         let load = async {
             (table, metadata_file) = self.load_table(intent, removal).await?;
             check_owns_files(intent, &table).map(|()| Subject::Live(table.clone()))
         };
-        let mut survey = self.gate(commit).survey(intent, files, load).await?;
-        check_not_shared(intent, &table, &folders, &survey)?;
+        let mut survey = self.gate(commit).survey_own(intent, files, load).await?;
+        // An expiry that has begun since the look for live queries may yet have to give one of these snapshots back.
+        survey.reachable().add_lists(files, lists_of(&before)).await?;
         survey.reachable().add(&FileId::parse(&metadata_file));
         survey.reachable().add_lists(files, leases(&listed, &table)).await?;
         self.spare_recent_metadata(intent, files, &table, &listed, &mut survey).await?;
@@ -133,7 +135,12 @@ impl Catalog {
         let least_age = ages.fold(removal.retention, Duration::max);
         let old = listed.into_iter().filter(|it| it.age >= least_age && !it.is_bookkeeping()).map(|it| it.address);
         // A symbolic link may lead out of the two folders.
-        let candidates = old.filter(|file| folders.iter().any(|own| file.below(own).is_some())).collect();
+        let candidates = Vec::from_iter(old.filter(|file| folders.iter().any(|own| file.below(own).is_some())));
+        if survey.spares_all(&candidates).await {
+            return Ok(0);
+        }
+        let survey = self.gate(commit).complete(survey).await?;
+        check_not_shared(intent, &table, &folders, &survey)?;
         survey.sift(candidates).await.delete(files.storage).await
     }
 
@@ -144,7 +151,7 @@ impl Catalog {
         files: Files<'_>,
         table: &TableMetadata,
         listed: &[Listed],
-        survey: &mut Survey<'_>,
+        survey: &mut OwnSurvey<'_>,
     ) -> Result<()> {
         let (reachable, has_other_writers) = (survey.reachable(), self.writable(&intent.catalog)?.has_other_writers());
         let strays = listed.iter().filter(|file| file.is_metadata() && !reachable.contains(&FileId::of(&file.address)));
@@ -207,10 +214,10 @@ impl Catalog {
 }
 
 /// The manifest lists of snapshots that the table lacks, and that a commit may still add.
-fn leases(listed: &[Listed], table: &TableMetadata) -> Vec<String> {
+fn leases(listed: &[Listed], table: &TableMetadata) -> Vec<ListSource> {
     let was_made = |id| latest_writes(table).any(|token| snapshot_id_of(token) == id);
     let is_held = |file: &&Listed| file.age < LEASE && snapshot_of_list(file.name()).is_some_and(|id| !was_made(id));
-    listed.iter().filter(is_held).map(|file| file.address.to_string()).collect()
+    listed.iter().filter(is_held).map(|file| ListSource::File(file.address.to_string())).collect()
 }
 
 /// Fails if another table writes to one of the folders. Each catalog may show the table itself once.

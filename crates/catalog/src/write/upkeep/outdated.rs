@@ -7,13 +7,14 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
+use holdfast_commit::is_private;
 use holdfast_protocol::ErrorCode;
 use holdfast_store::Address;
 use holdfast_tables::error::Result;
 
 use super::OrphanRemoval;
 use crate::Catalog;
-use crate::iceberg::{TableMetadata, metadata_version, read_metadata_for_a_while};
+use crate::iceberg::{TableMetadata, Update, metadata_version, read_metadata_for_a_while};
 use crate::write::gate::{Queries, allows_deletion};
 use crate::write::properties::DELETES_OLD_METADATA;
 use crate::write::{Files, Intent, Operation, manifests, will_pass};
@@ -30,6 +31,19 @@ pub(crate) struct Outdated {
     /// Oldest first.
     pub due: Vec<Address>,
     pub waiting: usize,
+}
+
+/// Release 0.3 had the server of each table that it created through REST delete outdated metadata files, which asks nobody.
+/// These updates leave that to the collector. Such a table is known by its location, which is named after its private name.
+pub(crate) fn take_over_from_server(table: &TableMetadata) -> Vec<Update> {
+    let is_left_to_server = table.property(DELETES_OLD_METADATA).is_some_and(|it| it.eq_ignore_ascii_case("true"));
+    if !is_left_to_server || table.property(COLLECTS_METADATA).is_some() || !is_private(table.location()) {
+        return Vec::new();
+    }
+    vec![
+        Update::RemoveProperties { removals: vec![DELETES_OLD_METADATA.to_owned()] },
+        Update::SetProperties { updates: [(COLLECTS_METADATA.to_owned(), true.to_string())].into() },
+    ]
 }
 
 impl Intent {

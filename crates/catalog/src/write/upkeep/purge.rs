@@ -6,22 +6,25 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use holdfast_iceberg::ListSource;
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_tables::error::Result;
 use itertools::Itertools;
 
-use super::expiry::Expiry;
+use super::expiry::{Candidate, Expiry};
 use super::lost_references::LostReferences;
 use super::{HistoryChange, Upkeep, check_owns_files};
 use crate::Catalog;
 use crate::iceberg::TableMetadata;
-use crate::write::gate::{Subject, despite_expiry};
+use crate::write::gate::{Subject, check_disks, despite_expiry};
 use crate::write::{Base, Commit, Intent, Operation, Settled, TableWrite, Unsettled, Verdict, Whereabouts, will_pass};
 
 /// Of commits that give lost references back. Each may lose a race with another writer.
 const MOST_RESTORATIONS: usize = 8;
 /// For a table that has lost its name since the commit.
 const LONGEST_SEARCH: Duration = Duration::from_secs(20);
+/// Of another table, after the commit.
+const LONGEST_DENIAL: Duration = Duration::from_secs(60);
 
 impl Catalog {
     pub(super) async fn expire_and_purge(
@@ -31,9 +34,9 @@ impl Catalog {
         expiry: &Expiry,
     ) -> Result<Settled, Unsettled> {
         if commit.is_unsent()
-            && let Err(error) = self.check_can_purge(commit, write).await
+            && let Err(error) = self.check_can_purge(commit, write, expiry).await
         {
-            return commit.retry_or_refuse(error).await;
+            return self.gate(commit).retry_or_refuse(commit, error).await;
         }
         let mut intent = commit.intent.clone();
         if let Operation::Write(write) = &mut intent.operation
@@ -79,8 +82,10 @@ impl Catalog {
         if let Whereabouts::Nowhere = self.writable(&intent.catalog)?.whereabouts(intent, write, files.storage).await? {
             return Ok(0);
         }
-        for candidate in &expiry.candidates {
-            if files.storage.is_file(&files.address(&candidate.manifest_list)?).await? {
+        for list in expiry.candidates.iter().map(Candidate::list) {
+            if let Some(file) = list.file()
+                && files.storage.is_file(&files.address(file)?).await?
+            {
                 let code = if commit.lasted < LONGEST_SEARCH {
                     ErrorCode::CatalogUnavailable
                 } else {
@@ -93,25 +98,37 @@ impl Catalog {
     }
 
     /// Looks for what would stop the purge, while the statement can still fail without having changed anything.
-    async fn check_can_purge(&self, commit: &Commit<'_>, write: &TableWrite) -> Result<()> {
+    async fn check_can_purge(&self, commit: &Commit<'_>, write: &TableWrite, expiry: &Expiry) -> Result<()> {
         let (intent, storage) = (commit.intent, &self.readers.storage);
         commit.files.clone()?;
         if let Whereabouts::Here(table) = self.writable(&intent.catalog)?.whereabouts(intent, write, storage).await? {
             let table = Arc::<TableMetadata>::from(table);
             self.gate(commit).check_neighbours(write.files(storage), table.clone()).await?;
             write.files(storage).check_deletable(&table).await?;
+            check_disks(write.files(storage), &table, expiry.candidates.iter().map(Candidate::list).collect()).await?;
         }
         Ok(())
     }
 
     async fn purge_expired(&self, commit: &Commit<'_>, write: &TableWrite, expiry: &Expiry) -> Result<usize> {
         let (intent, files) = (commit.intent, write.files(&self.readers.storage));
-        let mut survey = self.gate(commit).survey(intent, files, self.load_with_references(intent, write)).await?;
+        let own = self.gate(commit).survey_own(intent, files, self.load_with_references(intent, write)).await?;
+        // Every table could be read before the commit, so a denial is likely to pass.
+        let mut survey = self.gate(commit).complete(own).await.map_err(|error| match error.code {
+            ErrorCode::PermissionDenied if commit.lasted < LONGEST_DENIAL => {
+                QueryError { code: ErrorCode::StoreUnavailable, ..error }
+            }
+            _ => error,
+        })?;
         let is_removed = |id| survey.table().is_some_and(|table| table.snapshot_by_id(id).is_none());
         let expired = expiry.candidates.iter().filter(|it| is_removed(it.id)).collect_vec();
-        let lists = expired.iter().map(|it| it.manifest_list.clone()).collect_vec();
+        let lists = expired.iter().map(|it| it.list()).collect_vec();
         let statistics = expired.iter().flat_map(|it| it.statistics.clone()).collect_vec();
+        if let Some(table) = survey.table() {
+            check_disks(files, table, lists.clone()).await?;
+        }
         let (beyond, mut count) = (survey.reachable().beyond(files, lists.clone()).await?, 0);
+        let lists = lists.iter().filter_map(ListSource::file).map(str::to_owned).collect();
         for paths in [beyond.contents, beyond.manifests, statistics, lists] {
             count += survey.sift_paths(&paths).await.delete(files.storage).await?;
         }
@@ -123,7 +140,7 @@ impl Catalog {
         let (metastore, files) = (self.writable(&intent.catalog)?, write.files(&self.readers.storage));
         let (mut table, mut restorations) = (self.load_expired(intent, write).await?, 0);
         while metastore.has_other_writers()
-            && let Some(lost) = LostReferences::find(intent, files, &table).await?
+            && let Some(lost) = LostReferences::find(&[intent], files, &table).await?
         {
             if restorations == MOST_RESTORATIONS {
                 return Err(lost.error());

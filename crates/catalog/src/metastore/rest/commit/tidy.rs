@@ -239,6 +239,8 @@ impl Tidier<'_> {
             }
             (Kind::View, _) => Some(Disposal::Forget(Garbage::default())),
             (Kind::Table, Patience::Until(deadline)) => {
+                let others = self.gate.neighbours.check_none_is_down(&self.intent.catalog).await;
+                others.map_err(|error| QueryError { code: ErrorCode::CatalogUnavailable, ..error })?;
                 let too_slow = |_| self.catalog.client.unavailable("it takes long to check whether files are shared");
                 timeout_at(deadline, self.disposal(place, found)).await.map_err(too_slow)??
             }

@@ -1,0 +1,255 @@
+//! Finds what one table has in another's folders, also if some of its metadata cannot be read.
+//!
+//! | what it lacks | what is concluded |
+//! |---|---|
+//! | Its whole folder, on storage that is there | It has been deleted, and has no files |
+//! | A list or manifest of an earlier snapshot, on storage that is there | It has whatever any manifest in its folder names |
+//! | In a folder of tables: a readable metadata file, or a way to tell which is current | The same |
+//! | Anything else | It may have any file: a [`Doubt`] |
+
+use std::collections::HashSet;
+
+use holdfast_commit::is_private;
+use holdfast_iceberg::Locator;
+use holdfast_protocol::{ErrorCode, QueryError};
+use holdfast_store::{Address, Volume};
+use holdfast_tables::error::Result;
+use holdfast_tables::storage::Storage;
+use itertools::Itertools;
+use moka::sync::Cache;
+use object_store::ListResult;
+
+use super::reachable::{Purpose, Reachable, empty_if_missing, is_missing, named_by_metadata};
+use super::walk::Walk;
+use super::{FileId, folders_of, times_of};
+use crate::TableName;
+use crate::iceberg::{IcebergTable, MetadataFiles, Snapshot, TableMetadata};
+use crate::metastore::{Definition, Listed, Metastore};
+use crate::write::{Files, manifests};
+
+/// Of a table that lacks some of its files, as it does if it was loaded just before an expiry.
+const MOST_LOADS: usize = 6;
+const MOST_REMEMBERED: u64 = 250_000;
+/// At the top of a file system, where only root may list it.
+const LOST_AND_FOUND: &str = "lost+found";
+
+/// What one table has in the folders that were asked about.
+pub struct Claim {
+    pub table: TableName,
+    /// `None` for a Hive table, which has whatever lies in its folder.
+    pub uuid: Option<String>,
+    /// Those of its own folders that lie there, and that of a Hive table which lies around them.
+    pub folders: Vec<FileId>,
+    /// Hashes of the [`FileId`]s that it leads to there.
+    pub(super) files: HashSet<u64>,
+    pub(super) doubt: Option<Doubt>,
+}
+
+/// Some of a table's metadata cannot be read, so it may lead to any file that there was when it was written.
+pub(super) struct Doubt {
+    pub written_ms: i64,
+    pub cause: QueryError,
+    /// The files that it lacks, if that is all that is wrong.
+    pub missing: Vec<FileId>,
+}
+
+impl Doubt {
+    /// The files may come back: their disk may not be mounted here, or a restore may be under way.
+    fn of_missing(paths: &[String], written_ms: i64) -> Option<Self> {
+        let cause = QueryError::new(ErrorCode::CorruptFile, format!("{} is missing", paths.first()?));
+        Some(Self { written_ms, cause, missing: paths.iter().map(|path| FileId::parse(path)).collect() })
+    }
+}
+
+impl Claim {
+    pub fn is_hidden(&self) -> bool {
+        is_hidden(&self.table)
+    }
+
+    pub(super) fn is_related(&self) -> bool {
+        !self.folders.is_empty() || !self.files.is_empty()
+    }
+}
+
+/// Whether a table is being created or dropped. One that is being dropped may still be read, or be put back, so it counts.
+/// It is passed over if it cannot be read, or else dropping a damaged table would not get it out of the way.
+pub(super) fn is_hidden(name: &TableName) -> bool {
+    is_private(&name.schema) || is_private(&name.table)
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Claims {
+    storage: Storage,
+    /// See [`Walk`].
+    self_contained: Cache<u128, ()>,
+}
+
+impl Claims {
+    pub fn new(storage: Storage) -> Self {
+        Self { storage, self_contained: Cache::new(MOST_REMEMBERED) }
+    }
+
+    /// `None` if no table has that name any more. A version that lacks files may just have been expired, so the table is loaded again.
+    pub async fn of(&self, metastore: &dyn Metastore, name: &TableName, known: &Reachable) -> Result<Option<Claim>> {
+        let mut claim =
+            Claim { table: name.clone(), uuid: None, folders: Vec::new(), files: HashSet::new(), doubt: None };
+        let mut last_version = None;
+        for _ in 0..MOST_LOADS {
+            claim.doubt = None;
+            let iceberg = match metastore.load_listed(&name.schema, &name.table).await? {
+                Listed::Gone => return Ok(None),
+                Listed::Table(Definition::Iceberg(pointer)) => Some((pointer, None)),
+                Listed::Table(Definition::Folder(folder)) => {
+                    self.look_into(&folder, known, &mut claim).await?.map(|pointer| (pointer, Some(folder)))
+                }
+                Listed::Table(Definition::Hive(table)) => {
+                    let folder = FileId::parse(table.description.root());
+                    claim.folders.extend(folder.overlaps(&known.folders).then_some(folder));
+                    return Ok(Some(claim));
+                }
+                Listed::OutOfScope => None,
+            };
+            if let Some((pointer, folder)) = iceberg {
+                let is_new =
+                    last_version.replace(pointer.metadata_location.clone()) != Some(pointer.metadata_location.clone());
+                if !self.follow(&pointer, folder.as_ref(), known, &mut claim).await? && is_new {
+                    continue;
+                }
+            }
+            claim.folders.retain(|folder| folder.is_in_any(&known.folders));
+            return Ok(Some(claim));
+        }
+        Err(QueryError::new(ErrorCode::CatalogUnavailable, "it keeps changing, and each version lacks some files"))
+    }
+
+    /// The Iceberg table in a folder of tables. `None` also if that only shows the table that was asked about.
+    async fn look_into(&self, folder: &Address, known: &Reachable, claim: &mut Claim) -> Result<Option<IcebergTable>> {
+        if known.folders.contains(&FileId::of(folder)) || folder.path.filename() == Some(LOST_AND_FOUND) {
+            return Ok(None);
+        }
+        let common_prefixes = match self.storage.folders(folder).await {
+            // It is a link that leads nowhere, or has just been removed.
+            Err(error) if !matches!(error.code, ErrorCode::StoreUnavailable | ErrorCode::PermissionDenied) => {
+                Vec::new()
+            }
+            folders => folders?,
+        };
+        let children = ListResult { common_prefixes, objects: Vec::new(), extensions: Default::default() };
+        match MetadataFiles::list(&self.storage, folder, &children).await {
+            Ok(files) => Ok(files.map(|it| IcebergTable {
+                metadata_location: it.current().to_string(),
+                metadata: None,
+                grant: None,
+            })),
+            Err(error) if error.code == ErrorCode::NotSupported => {
+                self.salvage(folder, known, claim).await.map(|()| None)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// For a table in a folder of tables whose metadata file cannot be used. No statement could drop it.
+    async fn salvage(&self, folder: &Address, known: &Reachable, claim: &mut Claim) -> Result<()> {
+        let files = Files { storage: &self.storage, grant: None };
+        let mut walk = Walk::new(&self.self_contained, files, known, vec![FileId::of(folder)], None);
+        let followed = walk.follow_folder(&format!("{folder}/metadata")).await;
+        claim.files.extend(walk.found);
+        followed
+    }
+
+    /// Adds to `claim` what the table leads to. `folder` is where it was found, if no catalog has it. Returns false if some
+    /// of its metadata is missing.
+    async fn follow(
+        &self,
+        pointer: &IcebergTable,
+        folder: Option<&Address>,
+        known: &Reachable,
+        claim: &mut Claim,
+    ) -> Result<bool> {
+        let files = Files { storage: &self.storage, grant: pointer.grant.as_ref() };
+        let (table, _charge) = match (pointer.read_for_a_while(&self.storage).await, folder) {
+            (Ok(read), _) => read,
+            (read, _) if is_missing(&read) => {
+                let missing = unless_deleted(files, vec![pointer.metadata_location.clone()]).await?;
+                claim.doubt = Doubt::of_missing(&missing, i64::MAX);
+                return Ok(false);
+            }
+            (Err(cause), Some(folder)) if matches!(cause.code, ErrorCode::CorruptFile | ErrorCode::NotSupported) => {
+                return self.salvage(folder, known, claim).await.map(|()| true);
+            }
+            (Err(cause), _) => {
+                let written_at = files.written_at(&pointer.metadata_location).await.map_err(|_| cause.clone())?;
+                claim.doubt = Some(Doubt { written_ms: written_at.timestamp_millis(), cause, missing: Vec::new() });
+                return Ok(true);
+            }
+        };
+        // In a table that was moved or copied, the paths within its old location stand for its own files.
+        let moved_to = folder.filter(|it| FileId::of(it) != FileId::parse(table.location()));
+        let own =
+            moved_to.map_or_else(|| folders_of(table.location(), Some(&table)), |it| folders_of(&it.to_string(), None));
+        claim.uuid = Some(table.uuid().to_owned());
+        claim.folders = own.iter().map(|it| FileId::parse(it)).collect();
+        let locator = moved_to.map(|folder| Locator::found_at(folder, &table));
+        let mut walk = Walk::new(&self.self_contained, files, known, claim.folders.clone(), locator);
+        named_by_metadata(&table).chain([pointer.metadata_location.as_str()]).for_each(|path| _ = walk.visit(path));
+        if known.purpose != Purpose::MetadataFiles {
+            let written_ms = times_of(&table).fold(i64::MIN, i64::max);
+            claim.doubt = match follow_snapshots(&mut walk, files, &table).await {
+                Ok(missing) => Doubt::of_missing(&missing, written_ms),
+                Err(cause) => Some(Doubt { written_ms, cause, missing: Vec::new() }),
+            };
+        }
+        claim.files.extend(walk.found);
+        Ok(walk.missing.is_empty())
+    }
+}
+
+/// Returns the missing files that leave it open what the table has.
+async fn follow_snapshots(walk: &mut Walk<'_>, files: Files<'_>, table: &TableMetadata) -> Result<Vec<String>> {
+    let heads: HashSet<_> = table.references().map(|it| it.1.snapshot_id).chain(table.current_snapshot_id()).collect();
+    let (of_heads, earlier) =
+        table.snapshots().map(AsRef::as_ref).partition(|it: &&Snapshot| heads.contains(&it.snapshot_id));
+    walk.follow_snapshots(of_heads).await?;
+    let mut open = walk.missing.clone();
+    walk.follow_snapshots(earlier).await?;
+    // Earlier snapshots often lose files for good, to a bucket's lifecycle rule or another engine's expiry of a twin.
+    let of_earlier = walk.missing[open.len()..].to_vec();
+    if !of_earlier.is_empty() {
+        walk.follow_folder(&manifests::folder(table)).await?;
+    }
+    for file in of_earlier {
+        if files.lacks_folder(parent_of(&file)).await {
+            open.push(file);
+        }
+    }
+    unless_deleted(files, open).await
+}
+
+fn parent_of(path: &str) -> &str {
+    path.rsplit_once('/').map_or(path, |(parent, _)| parent)
+}
+
+/// Those of the missing metadata files, lists and manifests that have not been deleted with their table's whole folder.
+async fn unless_deleted(files: Files<'_>, missing: Vec<String>) -> Result<Vec<String>> {
+    let mut open = Vec::new();
+    for (folder, within) in missing.iter().into_group_map_by(|file| parent_of(file)) {
+        if !is_deleted(files, folder.strip_suffix("/metadata").unwrap_or(folder)).await? {
+            open.extend(within.into_iter().cloned());
+        }
+    }
+    Ok(open)
+}
+
+/// A bucket that answers is there. A disk that is not mounted leaves an empty folder or none, so it is there only if the
+/// folder's parent has others.
+async fn is_deleted(files: Files<'_>, folder: &str) -> Result<bool> {
+    let address = files.address(folder)?;
+    if address.volume == Volume::Disk {
+        let beside = empty_if_missing(files.storage.folders(&files.address(parent_of(folder))?).await)?;
+        return Ok(!beside.is_empty() && beside.iter().all(|it| it.filename() != address.path.filename()));
+    }
+    match files.storage.all_children(&address).await {
+        listing if is_missing(&listing) => Ok(true),
+        listing => listing.map(|it| it.objects.is_empty() && it.common_prefixes.is_empty()),
+    }
+}

@@ -1,0 +1,205 @@
+"""What a table that cannot be read in full keeps from being deleted, and what it does not hold up."""
+
+import json
+import re
+import shutil
+
+import pyarrow as pa
+import pytest
+
+from harness import wait_until
+from harness.services.gateway import Answer, Gateway
+from harness.services.s3 import s3_env
+from harness.workloads.lake import ALWAYS, Lake, lake_cluster
+from harness.workloads.shared_files import files_below, import_files, needed_files, on_disk
+from tests.test_shared_files import EXPIRE, ONE, ORPHANS, create, create_in_warehouse, deny, missing, plant_orphan
+
+pytestmark = pytest.mark.xdist_group("unreadable_tables")
+
+
+@pytest.fixture(scope="module")
+def folder_of_tables(tmp_path_factory):
+    return tmp_path_factory.mktemp("folder-of-tables")
+
+
+@pytest.fixture(scope="module")
+def own(tmp_path_factory, iceberg_rest, folder_of_tables):
+    folder = tmp_path_factory.mktemp("unreadable-tables")
+    more = [f"local=warehouse:{folder}/warehouse", f"files={folder_of_tables}"]
+    with lake_cluster(folder / "cluster", iceberg_rest.url, more_catalogs=more, reuse="off") as own:
+        yield own
+
+
+@pytest.fixture
+def lake(own, iceberg_rest, folder_of_tables):
+    iceberg_rest.clear()
+    yield Lake(*own, iceberg_rest.pyiceberg())
+    for table in folder_of_tables.iterdir():
+        shutil.rmtree(table)
+
+
+def data_files(table):
+    return {file for file in needed_files([table]) if file.suffix == ".parquet"}
+
+
+def source_with_an_importer(lake: Lake, **options):
+    """`u` has imported the first of the two files that `t` has had."""
+    lake.direct("CREATE TABLE t AS SELECT 1 AS n")
+    import_files(importer := create(lake, "u", **options), lake.table())
+    lake.direct("INSERT INTO t VALUES 2", "TRUNCATE TABLE t")
+    return importer, data_files(importer), data_files(lake.table())
+
+
+def rewrite_metadata(table, change) -> None:
+    change(metadata := json.loads((file := on_disk(table.metadata_location)).read_text()))
+    file.write_text(json.dumps(metadata))
+    file.with_name(f".{file.name}.crc").unlink(missing_ok=True)
+
+
+@pytest.mark.parametrize("fault", ["moved", "damaged", "ambiguous"])
+def test_an_importer_in_a_folder_of_tables_keeps_its_files_and_stops_nothing(lake, fault, tmp_path, folder_of_tables):
+    folder = (tmp_path if fault == "moved" else folder_of_tables) / "u"
+    importer, imported, all_files = source_with_an_importer(lake, location=f"file://{folder}")
+    lake.other.drop_table(importer.name())
+    file = on_disk(importer.metadata_location)
+    match fault:
+        case "moved":
+            folder.rename(folder_of_tables / "u")
+        case "damaged":
+            file.write_text("{")
+        case "ambiguous":
+            shutil.copy(file, file.with_name(f"{file.name[:5]}-rival.metadata.json"))
+    lake.direct(f"ALTER TABLE t {EXPIRE}")
+    assert missing(all_files) == all_files - imported
+
+
+def test_a_copy_in_a_folder_of_tables_keeps_no_file_of_its_original(lake, folder_of_tables):
+    lake.direct("CREATE TABLE t AS SELECT 1 AS n")
+    shutil.copytree(on_disk(lake.table().location()), folder_of_tables / "copy")
+    files = data_files(lake.table())
+    lake.direct("TRUNCATE TABLE t", f"ALTER TABLE t {EXPIRE}")
+    assert (missing(files), lake.direct("TABLE files.default.copy")) == (files, [(1,)])
+
+
+def test_an_importer_in_a_folder_of_tables_whose_manifest_is_damaged_is_named(lake, folder_of_tables):
+    importer, _, all_files = source_with_an_importer(lake, location=f"file://{folder_of_tables}/u")
+    lake.other.drop_table(importer.name())
+    next(folder_of_tables.rglob("*-m0.avro")).write_text("damaged")
+    error = lake.client.wait_ended(lake.submit(f"ALTER TABLE t {EXPIRE}"))["error"]
+    assert "'files.default.u'" in error["message"] and not missing(all_files)
+
+
+def test_a_denied_table_in_a_folder_of_tables_is_named(new_cluster, s3, iceberg_rest):
+    iceberg_rest.clear()
+    bucket, prefix = (root := s3.new_url()).removeprefix("s3://").split("/", 1)
+    s3.client.put_object(Bucket=bucket, Key=f"{prefix}/u/metadata/v1.metadata.json", Body=b"{}")
+    with Gateway(s3.endpoint) as gateway:
+        gateway.on(
+            r"^GET \S*prefix=\S*(/|%2F)u(/|%2F)",
+            lambda _: Answer(403, b"<Error><Code>AccessDenied</Code></Error>"),
+            ALWAYS,
+        )
+        settings = {"catalog": [f"files={root}", f"lake={iceberg_rest.url}"]}
+        client = new_cluster(None, env=s3_env(gateway.url), coordinator=settings).start(1, 1).client()
+        for sql in ("CREATE SCHEMA lake.s", "CREATE TABLE lake.s.t AS SELECT 1 AS n", "TRUNCATE TABLE lake.s.t"):
+            client.query(sql)
+        error = client.wait_ended(client.submit(f"ALTER TABLE lake.s.t {EXPIRE}")["id"])["error"]
+    assert error["code"] == "PERMISSION_DENIED" and "'files.default.u'" in error["message"]
+
+
+@pytest.mark.parametrize("lost", ["list", "manifest"])
+def test_an_earlier_snapshot_that_lacks_a_file_keeps_what_it_has_imported_and_stops_nothing(lake, lost):
+    importer, imported, all_files = source_with_an_importer(lake)
+    first = importer.current_snapshot()
+    importer.delete()
+    on_disk(first.manifest_list if lost == "list" else first.manifests(importer.io)[0].manifest_path).unlink()
+    lake.direct(f"ALTER TABLE t {EXPIRE}")
+    assert missing(all_files) == all_files - imported
+
+
+def test_an_earlier_snapshot_on_a_disk_that_is_not_mounted_stops_deletion(lake, tmp_path):
+    importer, _, all_files = source_with_an_importer(lake, properties={"write.metadata.path": f"{tmp_path}/disk/u"})
+    importer.transaction().remove_properties("write.metadata.path").commit_transaction()
+    lake.direct("CREATE OR REPLACE TABLE u AS SELECT 3 AS n")
+    (tmp_path / "disk").rename(tmp_path / "away")
+    ending = lake.run(f"ALTER TABLE t {EXPIRE}")
+    (tmp_path / "away").rename(tmp_path / "disk")
+    assert (ending, missing(all_files)) == ("CORRUPT_FILE", set())
+
+
+@pytest.mark.parametrize("is_mounted", [True, False])
+def test_a_table_whose_folder_has_been_deleted_stops_nothing_if_its_disk_is_there(lake, tmp_path, is_mounted):
+    _, _, all_files = source_with_an_importer(lake, location=f"file://{tmp_path}/disk/u")
+    (tmp_path / "disk/u").rename(tmp_path / ("disk/another" if is_mounted else "away"))
+    ending = lake.run(f"ALTER TABLE t {EXPIRE}")
+    lake.other.drop_table((lake.schema, "t"))
+    (tmp_path / ("disk/another" if is_mounted else "away")).rename(tmp_path / "disk/u")
+    assert (ending, missing(all_files)) == (("complete", all_files) if is_mounted else ("CORRUPT_FILE", set()))
+
+
+def test_a_denial_of_another_table_that_passes_after_the_commit_fails_no_expiry(lake):
+    def commit(request):
+        lake.gateway.on(r"^GET \S+/tables/u ", deny, 2)
+        return request.forward()
+
+    _, imported, all_files = source_with_an_importer(lake)
+    lake.gateway.on("^POST .*remove-snapshots", commit)
+    assert (lake.run(f"ALTER TABLE t {EXPIRE}"), missing(all_files)) == ("complete", all_files - imported)
+
+
+def test_a_catalog_that_is_down_is_not_waited_for(tmp_path, iceberg_rest):
+    iceberg_rest.clear()
+    with lake_cluster(tmp_path, iceberg_rest.url, more_catalogs=[f"local=warehouse:{tmp_path}/local"]) as own:
+        lake = Lake(*own, iceberg_rest.pyiceberg())
+        name, table = create_in_warehouse(lake)
+        lake.direct(f"DELETE FROM {name}")
+        lake.gateway.on("^GET ", lambda _: Answer.of_catalog(503, "ServiceUnavailableException"), ALWAYS)
+        assert lake.run(f"ALTER TABLE {name} {ORPHANS}") == "complete"
+        query = lake.submit(f"ALTER TABLE {name} {EXPIRE}")
+        assert "'lake'" in lake.client.wait_ended(query)["error"]["message"] and not missing(data_files(table))
+        # A minute would be a dozen tries.
+        assert (
+            len(re.findall(f"could not commit yet.*{query}", lake.cluster.coordinators[0].process.log.read_text())) < 8
+        )
+
+
+@pytest.mark.parametrize("inline", [1, 2], ids=["earlier", "current"])
+def test_a_table_whose_snapshots_have_no_manifest_list_is_like_any_other(lake, inline):
+    def drop_lists(metadata):
+        for snapshot, written in zip(table.snapshots()[:inline], metadata["snapshots"], strict=False):
+            written["manifests"] = [it.manifest_path for it in snapshot.manifests(table.io)]
+            on_disk(written.pop("manifest-list")).unlink()
+
+    lake.direct("CREATE TABLE u WITH (partitioning = ARRAY['n']) AS SELECT 7 AS n")
+    table = create(lake, "t", properties={"format-version": "1"})
+    table.append(ONE)
+    table.update_spec().add_identity("n").commit()
+    table.append(pa.table({"n": [2, 3]}, ONE.schema))
+    first, files, folder = table.history()[0].snapshot_id, data_files(table), on_disk(table.location())
+    rewrite_metadata(table, drop_lists)
+    assert lake.direct(f"SELECT n FROM t FOR VERSION AS OF {first}") == [(1,)]
+    assert lake.direct("SELECT n FROM t WHERE n > 1 ORDER BY n") == [(2,), (3,)]
+    orphan = plant_orphan(table)
+    lake.direct(f"ALTER TABLE t {ORPHANS}", "TRUNCATE TABLE u", f"ALTER TABLE u {EXPIRE}")
+    assert missing(files | {orphan}) == {orphan}
+    lake.direct("INSERT INTO t VALUES 4", f"ALTER TABLE t {EXPIRE}")
+    assert lake.contents()["t"] == [1, 2, 3, 4]
+    assert files_below(folder) <= needed_files([lake.table()])
+    lake.direct("DROP TABLE t")
+    wait_until(lambda: missing(files) == files, "the dropped table's files to go")
+
+
+def test_an_expiry_that_cannot_see_its_data_files_changes_nothing(tmp_path, iceberg_rest):
+    iceberg_rest.clear()
+    with lake_cluster(tmp_path, iceberg_rest.url, stall_seconds=4) as own:
+        lake = Lake(*own, iceberg_rest.pyiceberg())
+        create(lake, "t", properties={"write.data.path": f"file://{tmp_path}/disk/t"}).append(ONE)
+        lake.direct("TRUNCATE TABLE t")
+        files = data_files(lake.table())
+        (tmp_path / "disk").rename(tmp_path / "away")
+        assert lake.run(f"ALTER TABLE t {EXPIRE}") == "STORE_UNAVAILABLE"
+        (tmp_path / "away").rename(tmp_path / "disk")
+        lake.direct(f"ALTER TABLE t {EXPIRE}")
+        assert missing(files) == files
+        # The folder has gone with its last file, and no snapshot leads there.
+        lake.direct(f"ALTER TABLE t {EXPIRE}")
