@@ -24,13 +24,29 @@ The ledger lists such a statement in the step that frees its locks, so a stateme
 
 ## Views have a condition after all
 The protocol's only requirement on a view is its UUID. But Iceberg's Java library applies a request's updates all or not at all, and two of them can fail: choosing a version that the view lacks, and
-choosing "the last added" when the view already had that very version. Together they make a compare-and-swap. A request chooses the version X that it saw, adds a copy of X that is the same whoever
-makes it, and chooses the last added. Only the first request on X gets past that, and X leaves the history before its copy does.
+choosing "the last added" when the view already had that very version. Together they make a compare-and-swap. A request chooses a version X, adds a copy of X that is the same whoever
+makes it, and chooses the last added. Only the first request on X gets past that, and X leaves the history before its copy, the *guard*, does. The price is one more version for each change, so a history of ten holds five.
 
-The price is one more version for each change, so a history of ten holds five. Another engine's replacement adds no copy, so it stops nothing. Keeping a history of one version would need
-no copy, but would erase what users may want to roll back to.
+X was at first Holdfast's latest version. But a server makes up the summary of a new view's, so after another engine's replacement two requests chose different versions, and both succeeded. X is now the oldest version that has no guard,
+which no later version changes. That also stops a request after another engine's replacement, once the history is full: X is then the version that this expires.
+
+| to stop a request before the history is full | why not |
+|---|---|
+| Keep a history of one version, or fill it with copies | It erases what users may want to roll back to. |
+| Ask for the next id, and fail if it is taken | The server takes the next free one instead, and the version that has the id is a valid choice. |
+| **Add the guard alone, before the statement ends** | |
+
+That request changes no view, so it may be late itself. It is sent only if the current version stays in the history, as some servers expire the oldest whichever it is. The statement still ends with `COMMIT_UNKNOWN`:
+a server that lacks the checks takes the guard just the same.
+
+### Comments on a whole view
+Such a comment is a property, and each check above has to make some version current. A comment that did so would, when late, bring back an older query on every server that lacks the checks, where now it brings back only an older comment.
+The one check that chooses no version needs a new schema for each request, and schemas never expire. So a lost comment holds back a different one for ten minutes, and a comment after a lost replacement first adds that one's guard.
 
 ## What the simulator found
 It now replays the requests that make each kind of change, also refused ones, and its rivals go on after a repeat. It no longer excuses a rename that moved another table, or `COMMIT_UNKNOWN` where
 neither a request was sent nor an owner was lost that was ready to send one. With the fence for rows and `CREATE` in place, 4 of 1,000 seeds still broke a promise. The two that were read were refused `DROP`s whose rename
 was replayed: one before its namespace was removed, and one that had been denied a namespace. A `DROP` now closes its holding before it fails. The checker names the cases that stay open, and leaves out only those.
+
+A review found that it left out more: every check once a rename had been replayed, and a replayed commit after any denial. It now leaves out only what the replay of a request without a condition has done itself,
+and a replay after the denial of the very request that would have stopped it. Half of its servers ignore a view's guard.

@@ -7,6 +7,7 @@ import contextlib
 import json
 import os
 import random
+import re
 import socket
 import struct
 import threading
@@ -88,6 +89,19 @@ def exchange(url: str, data: bytes, after_upgrade: bytes = b"") -> bytes:
     return answer
 
 
+def lacks_some_of_its_body(request: bytes) -> bool:
+    """Whether its body is shorter than its length says, or is in chunks that break off."""
+    head, body = re.split(rb"\r?\n\r?\n", request.lstrip(), maxsplit=1)
+    if not re.search(rb"(?im)^transfer-encoding:", head):
+        length = re.search(rb"(?im)^content-length:\s*(\d+)", head)
+        return bool(length) and len(body) < int(length[1])
+    while (line := re.match(rb"([0-9a-fA-F]+)\r\n", body)) and (size := int(line[1], 16)):
+        if not body[line.end() + size :].startswith(b"\r\n"):
+            return True
+        body = body[line.end() + size + 2 :]
+    return not re.match(rb"0+\r\n\r\n", body)
+
+
 def assert_clear(response: Response, sent: object) -> None:
     assert response.status < 500, (sent, response.body)
     if response.status >= 400:
@@ -111,7 +125,7 @@ def test_mangled_http(cluster):
         answer = exchange(node.url, sent)
         is_sent_on = node.role == "worker" and answer.startswith(b"HTTP/1.1 503") and b"ask a coordinator" in answer
         is_unread = answer.startswith(b"HTTP/1.1 503") and b"the body was cut short" in answer
-        assert is_sent_on or is_unread or not answer.startswith(b"HTTP/1.1 5"), sent
+        assert is_sent_on or (is_unread and lacks_some_of_its_body(sent)) or not answer.startswith(b"HTTP/1.1 5"), sent
 
 
 def test_mangled_bodies(cluster):

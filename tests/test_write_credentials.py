@@ -4,6 +4,7 @@ import itertools
 import json
 import secrets
 import time
+from urllib.parse import parse_qs, urlsplit
 
 import pyarrow as pa
 import pytest
@@ -51,10 +52,13 @@ def test_a_file_outlives_the_credentials_that_it_began_with(new_cluster, tmp_pat
         return answer
 
     def check(request: Request) -> Answer:
+        written_to.add(parse_qs(urlsplit(request.path).query)["uploadId"][0])
         is_valid = int(request.headers["x-amz-security-token"]) > uploads[0]
         return request.forward() if is_valid else Answer(403, b"<Error><Code>InvalidAccessKeyId</Code></Error>")
 
     life, tokens, uploads, schema = 2 if end == "expired" else 3600, itertools.count(), [], f"s{secrets.token_hex(6)}"
+    # A request to begin may be repeated if its answer is slow, and then nothing is written to its first upload.
+    written_to: set[str] = set()
     rows = """SELECT sha512(to_big_endian_64(1000 * a + b))
         FROM UNNEST(sequence(1, 300)) t(a), UNNEST(sequence(a, a + 999)) u(b)"""
     with emulators.moto(tmp_path) as moto, Gateway(moto) as bucket, Gateway(iceberg_rest.url) as catalog:
@@ -66,4 +70,4 @@ def test_a_file_outlives_the_credentials_that_it_began_with(new_cluster, tmp_pat
         bucket.on(r"^(PUT|POST) \S*uploadId=", check, ALWAYS)
         cluster = new_cluster(None, coordinator={"catalog": f"lake={catalog.url}?vended-credentials=true"})
         assert outcome(cluster.start(1, 1).client(), f"INSERT INTO lake.{schema}.t {rows}") == [(300_000,)]
-    assert len(uploads) == (1 if end == "expired" else 2)
+    assert len(written_to) == (1 if end == "expired" else 2)

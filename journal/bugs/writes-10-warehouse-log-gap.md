@@ -16,5 +16,5 @@ earlier releases ignore.
 
 Its first reproduction gives one catalog's name to three warehouses in turn, which [is now refused](writes-absent-warehouse.md). With a name for each it passes, as an independent run found.
 
-**Test.** `crates/catalog/src/metastore/warehouse/tests.rs::a_missing_record_is_never_taken_for_the_end_of_the_log`,
+**Test.** `crates/catalog/src/metastore/warehouse/tests/damage.rs::a_missing_record_is_never_taken_for_the_end_of_the_log`,
 `::a_log_that_is_rewound_is_refused_by_who_knew_more_even_once_it_has_grown_again`

@@ -16,4 +16,4 @@ keeps dropped fields as `void`. Bytes of a fixed length are cast in two steps, n
 **Test.** `tests/catalogs/test_shared_tables.py::test_a_table_is_replaced_with_one_set_of_columns_after_another` and its neighbours;
 `tests/test_writes.py::test_bytes_of_a_fixed_length_are_written`, `::test_a_partition_value_that_outgrows_its_type_is_refused`,
 `::test_a_warehouses_table_is_replaced_with_any_columns_and_partitioning`;
-`crates/catalog/src/metastore/warehouse/tests.rs::a_table_that_has_lost_its_metadata_can_be_dropped`
+`crates/catalog/src/metastore/warehouse/tests/damage.rs::a_table_that_has_lost_its_metadata_can_be_dropped`

@@ -10,4 +10,4 @@ Kind: loss. State: fixed.
 **Fix.** A table or view outside the root is neither read nor written, and the error says how to copy it. It can be dropped, which
 removes no file. A commit checks too, in case coordinators have different folders under one name.
 
-**Test.** `crates/catalog/src/metastore/warehouse/tests.rs::a_copy_of_a_warehouse_neither_reads_nor_writes_the_originals_tables`
+**Test.** `crates/catalog/src/metastore/warehouse/tests/damage.rs::a_copy_of_a_warehouse_neither_reads_nor_writes_the_originals_tables`

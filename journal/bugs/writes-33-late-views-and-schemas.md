@@ -16,13 +16,18 @@ expired, so each replacement would have to erase the view's history, and other e
 after their creation, and keeps other engines from ever dropping them, so it is done only where rows are at stake. `CREATE SCHEMA` no longer takes another engine's schema for its own, and where the catalog keeps refusing one of these
 with a request unaccounted for, it ends with `COMMIT_UNKNOWN`.
 
-**Fix.** In part. Each is logged first and [sent once](../rest-commit.md). On Apache's server a view's request [now has a condition](../late-requests.md#views-have-a-condition-after-all), so a late or replayed one
-undoes no replacement by Holdfast, unless another engine replaced a new view in between. After `COMMIT_UNKNOWN` for a schema, or for a view on SeaweedFS, the cluster refuses for ten minutes what the request could undo. What remains is another engine's change, the comment on a whole view, which takes no version,
-a view on any other server that lacks the Java library's checks, and a request for a schema that is later still, or that a gateway replays after it was answered.
+**Fix.** In part. Each is logged first and [sent once](../rest-commit.md). On servers built on Iceberg's Java library a view's request [has a condition](../late-requests.md#views-have-a-condition-after-all), so a late or replayed one
+undoes no replacement by Holdfast, and a statement that does not succeed stops its request before it ends. After `COMMIT_UNKNOWN` for a schema, for the comment on a whole view, or for a view on SeaweedFS, the cluster refuses for
+ten minutes what the request could undo. What remains:
+
+- Another engine's replacement of a view whose history is not full yet, if the catalog did not get the request that stops ours.
+- A view on a server that lacks the Java library's checks.
+- A request for a schema or for the comment on a whole view that is later still, or that a gateway replays after it was answered. [A condition for that comment](../late-requests.md#comments-on-a-whole-view) would put the view's query at stake.
 
 **Workaround.** Turn off retries of `POST` and `DELETE` in gateways. After `COMMIT_UNKNOWN`, check the view or schema again later.
 
-**Test.** `tests/known_issues/test_rest_protocol.py::test_a_late_request_for_a_schema_undoes_no_later_statement` and
-`tests/known_issues/test_rest_protocol.py::test_a_late_replacement_of_a_view_undoes_none_of_another_engine`. For what is fixed:
-`tests/faults/test_late_requests.py::test_a_late_change_of_a_view_undoes_no_newer_one` and
+**Test.** `tests/known_issues/test_rest_protocol.py::test_a_late_request_for_a_schema_undoes_no_later_statement`,
+`tests/known_issues/test_rest_protocol.py::test_a_late_replacement_of_a_view_undoes_none_of_another_engine` and
+`tests/known_issues/test_rest_protocol.py::test_a_replayed_comment_on_a_whole_view_undoes_no_newer_one`. For what is fixed:
+`tests/faults/test_late_requests.py::test_a_late_change_of_a_view_undoes_no_newer_one`, the next seven there, and
 `tests/faults/test_late_requests.py::test_a_late_request_for_a_schema_has_nothing_to_undo`

@@ -12,4 +12,4 @@ coordinators, and ends with `COMMIT_UNKNOWN` if none has its warehouse within `-
 
 **Found by** a tester of operations.
 
-**Test.** `crates/catalog/src/metastore/warehouse/tests.rs::another_warehouse_of_the_same_name_gives_no_verdict_on_a_commit_in_doubt`
+**Test.** `crates/catalog/src/metastore/warehouse/tests/damage.rs::another_warehouse_of_the_same_name_gives_no_verdict_on_a_commit_in_doubt`

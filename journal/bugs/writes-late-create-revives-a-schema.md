@@ -9,6 +9,8 @@ Kind: outcome. State: open.
 
 **Fix.** In part. A `CREATE SCHEMA` that finds a namespace with no properties and only private names in it gives it a property, so it stays. Listings still show the schema until the next sweep.
 The request has no condition on its namespace. And a real schema without properties, in which only a private name is left, gives the same answers, so hiding the one would hide the other.
+That needs no fault: a writer that may not set a schema's properties passes through this state in each first `CREATE`. It would also cost every listing a request for each schema.
+To create the table in a private namespace would make up only that, but servers which tie a table's location to its namespace would refuse every `CREATE`.
 
 **Test.** `tests/known_issues/test_refused_writes.py::test_a_late_request_of_a_create_brings_back_no_dropped_schema`. For what is fixed:
 `tests/faults/test_late_requests.py::test_a_schema_that_is_created_over_what_a_late_request_has_left_stays`

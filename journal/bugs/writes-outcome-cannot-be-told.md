@@ -18,7 +18,11 @@ It still breaks W2, as the state is `failed` though the change may be made. It i
 would change a final state, and would find nothing where the request was lost or the table is gone. A statement whose log shows that it never asked for its change now fails with
 `CATALOG_UNAVAILABLE`, though it was taken over or lost the answer to an earlier step.
 
+A write whose table is dropped just as its commit is sent fails with `COMMIT_CONFLICT` again, if the drop has left the table's last metadata file and that lacks the write. This does not help while a request is
+unanswered, since a table that has left the catalog can be registered again before that arrives.
+
 **Workaround.** Look at the table before you send the statement again. Each snapshot has its query's id as `holdfast.query-id`.
 
 **Test.** `tests/known_issues/test_rest_protocol.py::test_a_write_that_a_gateway_turns_away_has_a_certain_outcome`, and the next there. For what is fixed:
-`tests/faults/test_rest_commits.py::test_after_a_lost_answer_and_another_statement`
+`tests/faults/test_rest_commits.py::test_after_a_lost_answer_and_another_statement` and
+`tests/faults/test_late_requests.py::test_an_insert_conflicts_with_a_drop_if_the_tables_last_metadata_lacks_it`

@@ -14,7 +14,8 @@ a request's condition, so the only other ending is `COMMIT_UNKNOWN` for every pl
 
 **Cost.** A write that fails after a refused request adds a snapshot without rows.
 
-An independent test showed the same for a write that the catalog throttles with 429 until it fails, since its fence is throttled too.
+[A write that is throttled until it fails](writes-throttled-write-has-no-fence.md) is in the same position if its fence is throttled too. The collector could send the fence later, but the replay may come first all the same,
+and each sweep would write a manifest list and ask for a commit on behalf of a writer that may change nothing.
 
 **Workaround.** Turn off retries of `POST` in gateways in front of the catalog.
 

@@ -14,4 +14,4 @@ An `INSERT` whose worker has just written beneath the mount fails with `COMMIT_C
 
 **Cost.** On a disk, a look opens one more file twice, and a commit some seven times. `umount` says that the disk is busy during those. A running coordinator needs the first record, as one that starts does.
 
-**Test.** `crates/catalog/src/metastore/warehouse/tests.rs::nothing_beneath_a_warehouses_mount_counts_as_written`
+**Test.** `crates/catalog/src/metastore/warehouse/tests/damage.rs::nothing_beneath_a_warehouses_mount_counts_as_written`

@@ -11,4 +11,4 @@ Kind: wrong. State: fixed.
 
 **Found by** a tester of operations.
 
-**Test.** `crates/catalog/src/metastore/warehouse/tests.rs::a_write_that_was_planned_before_its_log_was_rewound_is_made_once`
+**Test.** `crates/catalog/src/metastore/warehouse/tests/damage.rs::a_write_that_was_planned_before_its_log_was_rewound_is_made_once`

@@ -18,4 +18,4 @@ pays it once too. An old record that is missing or damaged is then refused, thou
 Since [heads](../warehouse-heads.md), only a log without any is read whole, in one go.
 
 **Test.** `tests/faults/test_restored_writes.py::test_a_ledger_that_has_seen_neither_history_of_a_warehouse_does_not_join_them`,
-`crates/catalog/src/metastore/warehouse/tests.rs::each_record_that_the_ledger_has_not_seen_is_checked_once`, `crates/catalog/src/metastore/warehouse/log.rs::those_who_wait_for_a_check_share_its_failure`
+`crates/catalog/src/metastore/warehouse/tests/damage.rs::each_record_that_the_ledger_has_not_seen_is_checked_once`, `crates/catalog/src/metastore/warehouse/log.rs::those_who_wait_for_a_check_share_its_failure`

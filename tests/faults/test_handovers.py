@@ -2,14 +2,15 @@
 
 import datetime as dt
 import secrets
+import threading
 
 import pytest
 
 from harness import Client, wait_until
-from harness.services.gateway import Answer, Gateway
+from harness.services.gateway import Answer, Gateway, Request
 from harness.services.s3 import s3_env
 from harness.services.trap import Trap
-from harness.workloads.lake import ALWAYS
+from harness.workloads.lake import ALWAYS, Lake, lake_cluster
 
 # No late heartbeat on a busy machine may bring the takeover about.
 PATIENT = {"takeover_after_ms": 50_000}
@@ -41,6 +42,45 @@ def test_a_sound_peer_finishes_the_commit_of_an_owner_that_has_lost_the_store(ne
 
         assert client.status(query)["stats"]["takeovers"] == 1
         assert client.query("SELECT a FROM w.default.t ORDER BY a").rows == [(1,), (2,)]
+
+
+def test_a_commit_is_passed_on_while_its_owners_first_look_hangs(tmp_path, iceberg_rest):
+    url, looks, is_over = f"{iceberg_rest.url}?id=lake", [], threading.Event()
+    with lake_cluster(tmp_path / "cluster", url, **PATIENT) as (cluster, gateway):
+        lake, owner = Lake(cluster, gateway, iceberg_rest.pyiceberg()), Client([cluster.coordinators[0].url])
+        lake.direct("CREATE TABLE t AS SELECT 1 AS n")
+        cluster.add_coordinator(catalog=[f"lake={url}", f"direct={url}"])
+        cluster.workers[0].kill()
+        query = owner.submit("INSERT INTO t VALUES 2", catalog="lake", schema=lake.schema)["id"]
+        gateway.on("^GET .*/tables/t ", lambda it: (looks.append(it), is_over.wait(120))[0], ALWAYS)
+        cluster.add_worker()
+        status = owner.wait_ended(query)
+        is_over.set()
+        assert (status["state"], status["stats"]["takeovers"]) == ("complete", 1)
+        assert "it did not answer" in cluster.coordinators[0].process.log.read_text(), "no request has run out of time"
+
+
+def test_a_commit_is_passed_on_while_its_owners_store_hangs(new_cluster, s3):
+    def hang(_: Request) -> None:
+        is_over.wait(120)
+
+    is_over, settings = threading.Event(), {"catalog": f"w=warehouse:{s3.new_url()}", **PATIENT}
+    with Gateway(s3.endpoint) as store:
+        cluster = new_cluster(None, store=s3.new_url(), env=s3.env, coordinator=settings).start(1, 1)
+        client = Client([cluster.coordinators[0].url])
+        cluster.env["coordinator"] = s3_env(store.url)
+        owner = Client([cluster.add_coordinator().url])
+        cluster.wait_ready()
+        client.query("CREATE TABLE w.default.t AS SELECT 1 AS a")
+        cluster.workers[0].kill()
+        query = owner.submit("INSERT INTO w.default.t VALUES 2")["id"]
+        store.on("", hang, ALWAYS)
+        cluster.add_worker()
+        client.wait_for(query, lambda it: it.get("committing") or it["state"] == "complete")
+        # An owner without a peer waits for 30 s.
+        wait_until(lambda: client.status(query)["stats"]["takeovers"], "a takeover", 28)
+        assert client.wait_ended(query)["state"] == "complete"
+        is_over.set()
 
 
 @pytest.mark.parametrize("fault", ["refuse", "down"])

@@ -24,7 +24,8 @@ def test_a_coordinator_with_a_long_notice_finishes_sending_a_page_and_waits_for_
         connection.request("GET", "/v1/queries/q/pages/0")
         assert (length := (answer := connection.getresponse()).length) > 8_000_000, "more than the kernel holds"
         coordinator.notice(120)
-        assert not happens(lambda: not coordinator.alive, 6)
+        # Any connection that takes nothing for a minute is closed, with a notice or without.
+        assert not happens(lambda: not coordinator.alive, 40)
         assert len(answer.read()) == length
         assert coordinator.process.wait(40) == 0
 

@@ -16,6 +16,7 @@ from tests.faults.test_restored_writes import KEPT
 
 pytestmark = pytest.mark.xdist_group("late-requests")
 NEW_VERSION = "^POST .*add-view-version"
+CHANGE_OF_VIEW = "^POST .*/views/t "
 HELD_BACK = "CATALOG_UNAVAILABLE"
 
 
@@ -44,6 +45,9 @@ def replacement(n: int) -> str:
     return f"CREATE OR REPLACE VIEW t AS SELECT {n} AS n"
 
 
+WITH_A_VERSION = pytest.mark.parametrize("sql", [replacement(0), "COMMENT ON COLUMN t.n IS NULL"])
+
+
 def answer_in_its_place(lake: Lake, sql: str, pattern: str, answer: Answer, ending: str) -> Request:
     """Runs the statement, and returns its request, which the catalog has not seen."""
     kept: list[Request] = []
@@ -61,10 +65,35 @@ def deny(lake: Lake, sql: str, pattern: str) -> Request:
     return answer_in_its_place(lake, sql, pattern, Answer.of_catalog(403, "ForbiddenException"), "PERMISSION_DENIED")
 
 
+def complete_and_copy(lake: Lake, sql: str, pattern: str) -> Request:
+    """Runs the statement, and returns the copy of its request that a gateway might send again."""
+    copies: list[Request] = []
+    lake.gateway.on(pattern, lambda request: copies.append(request) or request.forward())
+    assert lake.run(sql) == "complete"
+    return copies[0]
+
+
+def url_of_view(lake: Lake) -> str:
+    return f"{lake.gateway.url}/v1/namespaces/{lake.schema}/views/t"
+
+
 def current_version(lake: Lake) -> dict:
     """The version of the view `t` that other engines read."""
-    metadata = requests.get(f"{lake.gateway.url}/v1/namespaces/{lake.schema}/views/t", timeout=60).json()["metadata"]
+    metadata = requests.get(url_of_view(lake), timeout=60).json()["metadata"]
     return next(it for it in metadata["versions"] if it["version-id"] == metadata["current-version-id"])
+
+
+def current_text(lake: Lake) -> str:
+    return current_version(lake)["representations"][0]["sql"]
+
+
+def replace_as_another_engine(lake: Lake, n: int) -> None:
+    sql = [{"type": "sql", "sql": f"SELECT {n} AS n", "dialect": "trino"}]
+    updates = [
+        {"action": "add-view-version", "view-version": current_version(lake) | {"summary": {}, "representations": sql}},
+        {"action": "set-current-view-version", "view-version-id": -1},
+    ]
+    requests.post(url_of_view(lake), json={"requirements": [], "updates": updates}, timeout=60).raise_for_status()
 
 
 @pytest.mark.parametrize("renamed", ["table", "column"])
@@ -102,6 +131,18 @@ def test_nor_can_one_that_it_has_put_off_in_an_earlier_try(lake):
     assert (kept[0].forward().status, lake.contents()) == (409, {"t": [1]})
 
 
+@pytest.mark.parametrize(
+    ("sql", "pattern"), [("INSERT INTO t VALUES 2", '"added-records":"1"'), (table(2, "u"), '"destination":{[^}]*"u"')]
+)
+def test_nor_can_a_write_that_it_has_put_off_until_it_failed(sql, pattern, tmp_path, iceberg_rest):
+    with lake_cluster(tmp_path / "cluster", iceberg_rest.url, stall_seconds=3, sweep_seconds=3600) as own:
+        lake = Lake(*own, iceberg_rest.pyiceberg())
+        lake.direct(table(1))
+        throttled = Answer.of_catalog(429, "SlowDownException")
+        late = answer_in_its_place(lake, sql, pattern, throttled, "CATALOG_UNAVAILABLE")
+        assert (late.forward().status >= 400, lake.contents()) == (True, {"t": [1]})
+
+
 @pytest.mark.parametrize("is_replayed", [True, False])
 def test_a_denied_insert_keeps_its_files_until_it_cannot_be_replayed(is_replayed, lake, iceberg_rest):
     files = lambda: set(matches(iceberg_rest.warehouse / lake.schema, "*/data/*/s*.parquet"))  # noqa: E731
@@ -119,6 +160,21 @@ def test_a_denied_insert_keeps_its_files_until_it_cannot_be_replayed(is_replayed
         lake.direct("INSERT INTO t VALUES 3")
         wait_until(lambda: not files() & own, "the files to go")
         assert (late.forward().status, lake.contents()) == (409, {"t": [1, 3]})
+
+
+@pytest.mark.parametrize(
+    ("is_repeated", "drop", "ending"),
+    [(False, "drop", "COMMIT_CONFLICT"), (True, "purge", "COMMIT_UNKNOWN")],
+)
+def test_an_insert_conflicts_with_a_drop_if_the_tables_last_metadata_lacks_it(is_repeated, drop, ending, lake):
+    def drop_first(request: Request) -> Answer:
+        assert not is_repeated or request.forward().status == 200
+        getattr(lake.other, f"{drop}_table")((lake.schema, "t"))
+        return request.forward()
+
+    lake.direct(table(1))
+    lake.gateway.on(COMMIT, drop_first)
+    assert lake.run("INSERT INTO t VALUES 2") == ending
 
 
 def test_no_table_gets_a_name_from_which_a_late_rename_would_take_it(lake):
@@ -140,6 +196,52 @@ def test_a_table_is_swapped_after_a_lost_rename_and_only_its_backup_has_to_stay(
     assert lake.run("DROP TABLE backup") == HELD_BACK
     late.forward()
     assert lake.contents() == {"t": [2, 3], "backup": [1]}
+
+
+@pytest.mark.parametrize("lost", ["rename", "schema"])
+def test_a_cascade_that_is_held_back_drops_nothing(lost, lake):
+    if lost == "schema":
+        lake.schema += "_new"
+        leave_unknown(lake, f"CREATE SCHEMA {lake.schema}", "^POST /v1/namespaces ")
+        lake.direct(f"CREATE SCHEMA {lake.schema}")
+    lake.direct(table(0, "a"), table(1))
+    if lost == "rename":
+        leave_unknown(lake, "ALTER TABLE t RENAME TO backup", RENAME)
+    lake.direct("ALTER TABLE t RENAME TO backup", table(2))
+    assert lake.run(f"DROP SCHEMA {lake.schema} CASCADE") == HELD_BACK
+    assert lake.contents() == {"a": [0], "backup": [1], "t": [2]}
+
+
+def test_a_cascade_runs_if_it_drops_the_source_of_a_late_rename_first(lake):
+    lake.direct(table(1))
+    leave_unknown(lake, "ALTER TABLE t RENAME TO u", RENAME)
+    lake.direct("ALTER TABLE t RENAME TO u", table(2))
+    assert lake.run(f"DROP SCHEMA {lake.schema} CASCADE") == "complete"
+
+
+def test_a_cascade_and_another_threatened_statement_do_not_wait_for_each_other(tmp_path, iceberg_rest):
+    def let_another_queue(request: Request) -> Answer:
+        drops.append(other.submit("DROP TABLE c_backup"))
+        wait_until(lambda: list(locks.glob(f"{drops[0]}*threatened*ticket")), "the other drop to queue")
+        return request.forward()
+
+    with lake_cluster(tmp_path / "cluster", iceberg_rest.url, stall_seconds=3600) as own:
+        lake, other = (Lake(*own, iceberg_rest.pyiceberg()) for _ in range(2))
+        drops, locks = [], lake.cluster.folder / "ledger" / "lock"
+        for where, name in [(lake, "a"), (lake, "b"), (other, "c")]:
+            where.direct(table(1, name))
+            leave_unknown(where, f"ALTER TABLE {name} RENAME TO {name}_backup", RENAME)
+            where.direct(f"ALTER TABLE {name} RENAME TO {name}_backup")
+        lake.gateway.on(RENAME, let_another_queue)
+        assert (lake.run(f"DROP SCHEMA {lake.schema} CASCADE"), other.ending(drops[0])) == ("complete",) * 2
+
+
+def test_a_rename_whose_answer_was_lost_holds_nothing_back(lake):
+    lake.direct(table(1, "fresh"))
+    lost = lake.lose_answer(RENAME)
+    swap = [table(2, "fresh"), "ALTER TABLE t RENAME TO backup", "ALTER TABLE fresh RENAME TO t", "DROP TABLE backup"]
+    assert {lake.run(sql) for sql in ["ALTER TABLE fresh RENAME TO t", *swap]} == {"complete"}
+    assert lost and lake.contents() == {"t": [2]}
 
 
 def test_a_late_rename_that_has_arrived_holds_nothing_back(lake):
@@ -173,17 +275,75 @@ def test_on_seaweedfs_a_view_waits_for_its_late_replacement(seaweed):
     assert seaweed.run(replacement(5)) == HELD_BACK
 
 
-@pytest.mark.parametrize("sql", [replacement(0), "COMMENT ON COLUMN t.n IS NULL"])
-@pytest.mark.parametrize("has_arrived", [False, True])
-def test_a_late_change_of_a_view_undoes_no_newer_one(sql, has_arrived, lake):
+@WITH_A_VERSION
+@pytest.mark.parametrize("first_copy", ["lost", "late", "answered"])
+def test_a_late_change_of_a_view_undoes_no_newer_one(sql, first_copy, lake):
     lake.direct(view(1))
-    late = leave_unknown(lake, sql, NEW_VERSION)
-    assert not has_arrived or late.forward().status == 200
+    late = (complete_and_copy if first_copy == "answered" else leave_unknown)(lake, sql, NEW_VERSION)
+    assert first_copy != "late" or late.forward().status == 200
     # The server keeps ten versions.
     for n in range(2, 14):
         assert lake.run(replacement(n)) == "complete"
         late.forward()
-        assert f"SELECT {n} " in current_version(lake)["representations"][0]["sql"]
+        assert current_text(lake) == f"SELECT {n} AS n"
+
+
+def test_nor_does_it_if_another_engine_has_replaced_the_view_in_between(lake):
+    lake.direct(view(1))
+    late = leave_unknown(lake, replacement(2), NEW_VERSION)
+    replace_as_another_engine(lake, 3)
+    assert lake.run(replacement(4)) == "complete"
+    assert (late.forward().status, lake.contents()) == (400, {"t": [4]})
+
+
+@WITH_A_VERSION
+def test_a_change_of_a_view_stops_its_request_before_it_ends_unknown(sql, lake):
+    late: list[Request] = []
+    lake.direct(view(1))
+    lake.gateway.on(NEW_VERSION, lambda request: late.append(request) or Answer(403, b"no"))
+    assert (lake.run(sql), lake.contents()) == ("COMMIT_UNKNOWN", {"t": [1]})
+    replace_as_another_engine(lake, 2), replace_as_another_engine(lake, 3)
+    assert (late[0].forward().status, current_text(lake)) == (400, "SELECT 3 AS n")
+
+
+def test_one_whose_request_arrives_just_before_it_is_stopped_is_complete(lake):
+    def turn_away(request: Request) -> Answer:
+        lake.gateway.on(NEW_VERSION, lambda fence: request.forward() and fence.forward())
+        return Answer(403, b"no")
+
+    lake.direct(view(1))
+    lake.gateway.on(NEW_VERSION, turn_away)
+    assert (lake.run(replacement(2)), lake.contents()) == ("complete", {"t": [2]})
+
+
+def test_a_replacement_that_the_catalog_has_refused_cannot_be_replayed(lake):
+    lake.direct(view(1))
+    late = deny(lake, replacement(2), "^POST .*set-current-view-version")
+    assert (late.forward().status, lake.contents()) == (400, {"t": [1]})
+
+
+def test_in_a_full_history_another_engines_replacement_stops_a_late_one_too(lake):
+    lake.direct(*map(replacement, range(12)))
+    late = leave_unknown(lake, replacement(0), NEW_VERSION)
+    replace_as_another_engine(lake, 20)
+    assert (late.forward().status, current_text(lake)) == (400, "SELECT 20 AS n")
+
+
+def test_a_comment_on_a_view_first_stops_a_late_replacement(lake):
+    lake.direct(view(1))
+    late = leave_unknown(lake, replacement(2), CHANGE_OF_VIEW)
+    assert {lake.run(f"COMMENT ON VIEW t IS '{n}'") for n in range(12)} == {"complete"}
+    assert (late.forward().status, lake.contents()) == (400, {"t": [1]})
+    assert "COMMENT '11'" in lake.direct("SHOW CREATE VIEW t")[0][0]
+
+
+def test_a_view_gets_no_other_comment_while_a_late_one_could_undo_it(lake):
+    lake.direct(view(1))
+    leave_unknown(lake, "COMMENT ON VIEW t IS 'old'", CHANGE_OF_VIEW)
+    for text, ending in [("new", HELD_BACK), ("old", "complete")]:
+        assert lake.run(f"COMMENT ON VIEW t IS '{text}'") == ending
+        assert lake.run(f"CREATE OR REPLACE VIEW t COMMENT '{text}' AS SELECT 2 AS n") == ending
+    assert [lake.run(replacement(3)), lake.run("COMMENT ON COLUMN t.n IS 'new'")] == ["complete"] * 2
 
 
 def test_a_replacement_of_a_view_that_others_overtake_is_sent_again(lake):

@@ -186,6 +186,13 @@ def test_nor_is_one_whose_traces_have_been_erased(keeps_metadata_files, ending, 
         assert (status["error"]["code"] if status["error"] else status["state"]) == ending
 
 
+def test_after_a_restart_a_cancel_wins_if_the_last_metadata_of_a_dropped_table_lacks_the_write(iceberg_rest, tmp_path):
+    waiting = Backup(tmp_path, iceberg_rest.url, "insert")
+    iceberg_rest.pyiceberg().drop_table((waiting.schema, "t"))
+    with waiting.cluster("real") as cluster:
+        assert cluster.start(1, 0).client().cancel("w")["state"] == "cancelled"
+
+
 def test_a_cancel_wins_without_the_catalog_if_a_peer_has_outlived_the_writes_owner(iceberg_rest, tmp_path):
     # The owner is frozen and never replaced, so the write has no owner that answers.
     with lake_cluster(tmp_path, iceberg_rest.url, takeover_after_ms=600_000) as (cluster, gateway):

@@ -51,7 +51,9 @@ def test_a_request_without_a_condition_is_sent_once_and_may_take_effect_after_th
 
     assert [lake.ending(query) for query in [lake.submit(sql) for sql in statements]] == ["COMMIT_UNKNOWN"] * 4
 
-    assert [request.forward().status < 300 for request in late] == [True] * 4
+    # The view's fence, which makes no version current, is lost too.
+    (fence,) = [it for it in late if b"add-view-version" in it.body and b"set-current-view-version" not in it.body]
+    assert [request.forward().status < 300 for request in late if request is not fence] == [True] * 4
     assert lake.contents() == {"u": [1], "t": [2]}
 
 

@@ -2,12 +2,19 @@
 
 import pyarrow as pa
 import pytest
-import requests
 
 from harness.known_issues import scene
 from harness.services.gateway import Answer, Request
 from harness.tables.iceberg import rest_catalog
 from harness.workloads.lake import ALWAYS, CHANGE, Lake, lake_cluster
+from tests.faults.test_late_requests import (
+    CHANGE_OF_VIEW,
+    NEW_VERSION,
+    complete_and_copy,
+    current_text,
+    leave_unknown,
+    replace_as_another_engine,
+)
 
 COMMIT, RENAME = "^POST .*add-snapshot", "^POST .*/rename "
 LATE_RENAME = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-07-late-rename.md")
@@ -21,14 +28,6 @@ UNTOLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/b
 def lake(tmp_path, iceberg_rest):
     with lake_cluster(tmp_path / "cluster", iceberg_rest.url, takeover_after_ms=60_000) as own:
         yield Lake(*own, iceberg_rest.pyiceberg())
-
-
-def complete_and_copy(lake: Lake, sql: str, pattern: str) -> Request:
-    """Runs the statement, and returns the copy of its request that a gateway might send again."""
-    copies: list[Request] = []
-    lake.gateway.on(pattern, lambda request: copies.append(request) or request.forward())
-    assert lake.run(sql) == "complete"
-    return copies[0]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-15-seaweedfs-renames-race.md")
@@ -57,6 +56,17 @@ def test_a_late_rename_leaves_the_next_table_of_its_name_alone(lake):
         contents = lake.contents()
         assert list(contents.values()) == [[2]], "no row may be lost"
     assert contents == {"t": [2]}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/writes-lost-rename-holds-back-its-source.md"
+)
+def test_a_lost_rename_does_not_keep_its_source_from_being_created_again(lake):
+    with scene():
+        lake.direct("CREATE TABLE fresh AS SELECT 1 AS n")
+        leave_unknown(lake, "ALTER TABLE fresh RENAME TO t", RENAME)
+        assert lake.run("DROP TABLE fresh") == "complete"
+    assert lake.run("CREATE TABLE fresh AS SELECT 2 AS n") == "complete"
 
 
 @LATE_RENAME
@@ -136,35 +146,31 @@ def test_a_repeated_rename_is_not_told_as_failed_though_others_have_made_its_ref
     assert ending in ("complete", "COMMIT_UNKNOWN")
 
 
-def replace_as_another_engine(url: str, sql: str) -> None:
-    version = requests.get(url, timeout=60).json()["metadata"]["versions"][0]
-    version |= {"summary": {}, "representations": [{"type": "sql", "sql": sql, "dialect": "trino"}]}
-    updates = [
-        {"action": "add-view-version", "view-version": version},
-        {"action": "set-current-view-version", "view-version-id": -1},
-    ]
-    requests.post(url, json={"requirements": [], "updates": updates}, timeout=60).raise_for_status()
-
-
 def text_after_a_late_change(lake: Lake, sql: str) -> str:
-    """What other engines read, if the statement's request arrives after one of them has replaced the view twice."""
-    url, late = f"{lake.gateway.url}/v1/namespaces/{lake.schema}/views/v", []
+    """What other engines read, if the request arrives after one has replaced the view twice. Its fence is lost."""
     with scene():
-        lake.direct("CREATE VIEW v AS SELECT 1 AS n")
-        lake.gateway.on("^POST .*add-view-version", lambda request: late.append(request) or Answer(403, b"no"))
-        assert lake.run(sql) == "COMMIT_UNKNOWN"
-        replace_as_another_engine(url, "SELECT 2 AS n"), replace_as_another_engine(url, "SELECT 3 AS n")
-        late[0].forward()
-    view = requests.get(url, timeout=60).json()["metadata"]
-    current = next(it for it in view["versions"] if it["version-id"] == view["current-version-id"])
-    return current["representations"][0]["sql"]
+        lake.direct("CREATE VIEW t AS SELECT 1 AS n")
+        late = leave_unknown(lake, sql, NEW_VERSION)
+        replace_as_another_engine(lake, 2), replace_as_another_engine(lake, 3)
+        late.forward()
+    return current_text(lake)
 
 
 @LATE_VIEW_OR_SCHEMA
 def test_a_late_replacement_of_a_view_undoes_none_of_another_engine(lake):
-    assert text_after_a_late_change(lake, "CREATE OR REPLACE VIEW v AS SELECT 0 AS n") == "SELECT 3 AS n"
+    assert text_after_a_late_change(lake, "CREATE OR REPLACE VIEW t AS SELECT 0 AS n") == "SELECT 3 AS n"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-late-comment-for-other-engines.md")
 def test_nor_does_a_late_comment(lake):
-    assert text_after_a_late_change(lake, "COMMENT ON COLUMN v.n IS NULL") == "SELECT 3 AS n"
+    assert text_after_a_late_change(lake, "COMMENT ON COLUMN t.n IS NULL") == "SELECT 3 AS n"
+
+
+@LATE_VIEW_OR_SCHEMA
+def test_a_replayed_comment_on_a_whole_view_undoes_no_newer_one(lake):
+    with scene():
+        lake.direct("CREATE VIEW t AS SELECT 1 AS n")
+        late = complete_and_copy(lake, "COMMENT ON VIEW t IS 'old'", CHANGE_OF_VIEW)
+        assert lake.run("COMMENT ON VIEW t IS 'new'") == "complete"
+        late.forward()
+    assert "COMMENT 'new'" in lake.direct("SHOW CREATE VIEW t")[0][0]

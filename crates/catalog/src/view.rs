@@ -1,6 +1,6 @@
 //! Views, stored as Iceberg specifies them and with the properties that Trino adds, so that either engine reads the other's.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, SchemaRef};
@@ -24,6 +24,8 @@ const DIALECT: &str = "trino";
 pub const OWNER: &str = "trino.run-as-owner";
 pub const COMMENT: &str = "comment";
 const MAY_LOSE_DIALECTS: &str = "replace.drop-dialect.allowed";
+const HISTORY_SIZE: &str = "version.history.num-entries";
+const DEFAULT_HISTORY_SIZE: usize = 10;
 const TOKEN: &str = "holdfast.token";
 /// The property that has the token of the latest `COMMENT ON`.
 pub const COMMENTED_BY: &str = "holdfast.commented-by";
@@ -179,18 +181,28 @@ impl ViewMetadata {
         Ok(Self { current_version_id: version.version_id, version_log, versions: vec![version], ..view })
     }
 
-    /// The id of Holdfast's latest version, or else of anybody's, and its *guard*: a copy that is the same whoever makes it,
-    /// and that the next change adds to the view's history without making it current.
+    /// The id of the oldest version that has no *guard*, and its guard: a copy that is the same whoever makes it, and that
+    /// the next change adds to the view's history without making it current.
+    ///
+    /// Other engines only add later versions, so two changes choose the same unless it has been guarded or has expired in
+    /// between. In a history that is full, it is the version that the next change of any engine expires.
     pub fn guard(&self) -> Option<(i32, Version)> {
-        let is_ours = |it: &Version| [TOKEN, COMMENTED_BY].iter().any(|key| it.summary.contains_key(*key));
-        let latest = self.definitions().max_by_key(|it| (is_ours(it), it.version_id))?;
+        let guarded = HashSet::<_>::from_iter(self.versions.iter().filter_map(|it| it.summary.get(SUPERSEDES)));
+        let unguarded = self.versions.iter().filter(|it| !guarded.contains(&it.version_id.to_string()));
+        let oldest = unguarded.min_by_key(|it| it.version_id)?;
         let guard = Version {
             version_id: self.next_version_id() + 1,
-            summary: [(SUPERSEDES.into(), latest.version_id.to_string())].into(),
-            ..latest.clone()
+            timestamp_ms: chrono::Utc::now().timestamp_millis(),
+            summary: [(SUPERSEDES.into(), oldest.version_id.to_string())].into(),
+            ..oldest.clone()
         };
-        // It is there already if the view was rolled back and its later versions have expired. It would refuse every change.
-        self.versions.iter().all(|it| it.summary != guard.summary).then_some((latest.version_id, guard))
+        Some((oldest.version_id, guard))
+    }
+
+    /// Whether the current version stays in the history if a guard alone is added. Some servers expire the oldest, whichever it is.
+    pub fn has_room_for_guard(&self) -> bool {
+        let size = self.properties.get(HISTORY_SIZE).map_or(DEFAULT_HISTORY_SIZE, |it| it.parse().unwrap_or(0));
+        self.versions.iter().filter(|it| it.version_id >= self.current_version_id).count() < size
     }
 
     /// The versions that are no guards.

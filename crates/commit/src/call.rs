@@ -27,6 +27,9 @@ pub enum Call {
     /// Reads a file of the current table's metadata log, counted from the newest, which is 0: `Earlier`. There is none
     /// if the log is shorter, or if the file is gone.
     ReadEarlier(usize),
+    /// Reads the newest metadata files in the folder of the statement's table, which a drop without a purge leaves:
+    /// `Remains`. There are several if commits have raced, and none if they cannot be read.
+    ReadRemains,
     /// Asks whether the current table's manifests name a file of the write: `Flag`.
     FindFiles,
     /// Asks whether the statement's new relation has a name that SQL can reach: `Flag`.
@@ -74,6 +77,7 @@ pub enum Reply {
     Places(Vec<Place>),
     History(History),
     Earlier(Option<EarlierMetadata>),
+    Remains(Vec<EarlierMetadata>),
     Answer(Answer),
 }
 
@@ -90,6 +94,9 @@ pub enum Request {
     Sign { kind: Kind, place: Place, uuid: String, signature: String },
     /// Makes the statement's version of a view the current one, if the view has the UUID that the statement means.
     ReplaceView(Place),
+    /// Adds to the current view's history what makes a server refuse every `ReplaceView` that was built before, if the
+    /// server makes the checks of Iceberg's Java library. The view stays as it is, so this may arrive at any time.
+    FenceView(Place),
     /// Creates a namespace that has the statement's token as a property.
     CreateNamespace(String),
     /// Gives a namespace a property of the statement's own, which [`Call::Tidy`] removes.

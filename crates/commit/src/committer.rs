@@ -84,7 +84,7 @@ impl<'a> Committer<'a> {
             Change::Create(kind) => self.create(kind).await.map(Settled::from),
             Change::Drop { kind, uuid } => self.drop(kind, &uuid).await.map(Settled::from),
             Change::Rename { kind, uuid, to } => self.rename(kind, &uuid, &to).await,
-            Change::ReplaceView { uuid } => self.replace_view(&uuid).await,
+            Change::ReplaceView { uuid, .. } | Change::CommentOnView { uuid, .. } => self.change_view(&uuid).await,
             Change::CreateSchema => self.create_schema().await,
             Change::DropSchema => self.drop_schema().await,
         };
@@ -162,6 +162,14 @@ impl<'a> Committer<'a> {
         self.send_unchecked(request).await
     }
 
+    /// Sends a request that may be repeated freely, until the catalog takes it or keeps refusing it.
+    pub async fn send_until_answered(&mut self, request: Request) -> Result<()> {
+        while !self.was_accepted() && self.refusal().await?.is_none() {
+            self.send(request.clone()).await?;
+        }
+        Ok(())
+    }
+
     pub fn check_budget(&self) -> Result<()> {
         match self.requests < MOST_REQUESTS {
             true => Ok(()),
@@ -197,7 +205,7 @@ impl<'a> Committer<'a> {
                 self.refusals += 1;
                 Ok((self.refusals >= REFUSALS_BELIEVED).then_some(error))
             }
-            Some(Answer::Broke(error)) if self.given.is_overdue => Ok(Some(error)),
+            Some(Answer::Broke(error) | Answer::Busy(error)) if self.given.is_overdue => Ok(Some(error)),
             Some(Answer::Broke(error) | Answer::Busy(error)) => Err(error),
         }
     }

@@ -9,7 +9,7 @@
 //!    fail only after it has made that request impossible. A gateway may replay even one that was refused, so a commit
 //!    makes those impossible too, if the catalog lets it. If not, their files are kept.
 //! 3. **A request is repeated only if at most one copy can succeed.** Any other is logged first, and sent once.
-//! 4. **A missing receipt proves nothing by itself.** The table must be found, and its history must be complete.
+//! 4. **A missing receipt proves nothing by itself.** The table or its last metadata must be found, and its history must be complete.
 //!    That holds after a refusal too, which may be of a gateway's second copy, and if the ledger may have been restored.
 //! 5. **The verdict is logged before the receipt is removed.**
 //!
@@ -18,7 +18,8 @@
 //! | `INSERT`, replacing a table | `table` | A tag on its snapshot | Moving `main` |
 //! | `CREATE` | `create` | Its private name is empty again | Renaming it to another private name |
 //! | `DROP` | `drop` | The relation is in its private namespace | Dropping that namespace |
-//! | `RENAME`, replacing a view, schemas | `unconditional`, `rename` | The change, with the statement's token | Nothing: see `outstanding` |
+//! | Changing a view | `unconditional`, `view` | The statement's token | On some servers, a guard in its history |
+//! | `RENAME`, schemas | `unconditional`, `rename` | The change, with the statement's token | Nothing: see `outstanding` |
 //!
 //! A [`Machine`] is one try. It hands out one [`Call`] at a time, and is resumed with the [`Reply`]. The `catalog` crate
 //! carries the calls out over HTTP, and the simulator against a model. The scheduler decides when to try again, and
@@ -40,6 +41,7 @@ mod statement;
 mod table;
 mod unconditional;
 pub mod validation;
+mod view;
 
 pub use self::call::{Answer, Call, Content, EarlierMetadata, Namespace, Relation, Reply, Request};
 pub use self::history::{Ancestor, History, Version};

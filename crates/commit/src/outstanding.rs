@@ -8,7 +8,9 @@
 //! | Rename `t` to `u` | Move the next `t` | Whatever would leave another relation at `t` while `u` is free |
 //! | Create a schema | Bring it back | Dropping it |
 //! | Drop a schema | Drop the next of its name | Creating it; in a catalog of folders, also giving a name in it |
-//! | Replace a view, in a catalog of folders | Undo the next version | Replacing it |
+//! | Change a view, in a catalog of folders | Undo the next change | Changing it |
+//! | Comment on a whole view | Undo the next comment | Giving it another |
+//! | Replace a view | Undo the next comment on it | That comment, unless the request can be fenced first |
 //!
 //! Everything else runs, and so does the same rename or statement on a schema again.
 
@@ -17,7 +19,7 @@ use std::time::Duration;
 use holdfast_protocol::QueryError;
 
 use crate::committer::Committer;
-use crate::{Call, Change, Kind, Place, Problem, Relation, Result, Statement};
+use crate::{Answer, Call, Change, Kind, Place, Problem, Relation, Request, Result, Statement};
 
 /// How long after the end of its statement an unanswered request is still expected.
 pub const LONGEST_DELAY: Duration = Duration::from_secs(600);
@@ -28,13 +30,15 @@ pub struct Outstanding {
     pub statement: Statement,
     /// What is left of [`LONGEST_DELAY`].
     pub expected_for: Duration,
+    /// What its request could undo: the present statement, or a later one of the same query.
+    pub threatens: Statement,
 }
 
 /// What an outstanding request means for the present statement.
 enum Risk {
     None,
-    /// It has taken effect, and so is no longer on its way.
-    HasArrived,
+    /// It has taken effect, or no longer can.
+    IsOver,
     MayUndo,
 }
 
@@ -52,8 +56,23 @@ impl Statement {
         matches!(self.change, Change::Drop { .. } | Change::Rename { .. }) && self.home == *place
     }
 
-    /// Whether the request of `earlier` could undo this statement, in some state of the catalog.
-    pub fn is_threatened_by(&self, earlier: &Self, is_catalog_of_folders: bool) -> bool {
+    /// The UUID of the view that it changes.
+    pub(crate) fn view(&self) -> Option<&str> {
+        match &self.change {
+            Change::ReplaceView { uuid, .. } | Change::CommentOnView { uuid, .. } => Some(uuid),
+            _ => None,
+        }
+    }
+
+    /// The first of a query's statements that this one's request could undo, in some state of the catalog.
+    pub fn first_threatened<'a>(&self, steps: &'a [Self], is_catalog_of_folders: bool) -> Option<&'a Self> {
+        let is_threatened = |step: &&Self| step.is_threatened_by(self, is_catalog_of_folders);
+        // Once its source has been dropped, a rename has nothing to move.
+        let disarms = |step: &Self| matches!(self.change, Change::Rename { .. }) && step.frees(&self.home);
+        steps.iter().find(|step| is_threatened(step) || disarms(step)).filter(is_threatened)
+    }
+
+    fn is_threatened_by(&self, earlier: &Self, is_catalog_of_folders: bool) -> bool {
         let given = self.gives().map(|(_, place)| place);
         match (&earlier.change, &self.change) {
             (Change::Rename { to, .. }, _) => given == Some(&earlier.home) || self.frees(to),
@@ -63,9 +82,13 @@ impl Statement {
             (Change::DropSchema, _) => {
                 is_catalog_of_folders && given.is_some_and(|it| it.namespace == earlier.home.namespace)
             }
-            (Change::ReplaceView { uuid: theirs }, Change::ReplaceView { uuid }) => {
-                is_catalog_of_folders && theirs == uuid
-            }
+            _ if self.view().is_none() || self.view() != earlier.view() => false,
+            _ if is_catalog_of_folders => true,
+            (Change::ReplaceView { .. }, Change::CommentOnView { .. }) => true,
+            (
+                Change::CommentOnView { comment: theirs, .. },
+                Change::CommentOnView { comment, .. } | Change::ReplaceView { comment: Some(comment), .. },
+            ) => theirs != comment,
             _ => false,
         }
     }
@@ -74,10 +97,10 @@ impl Statement {
 impl Committer<'_> {
     /// The refusal of a statement that an outstanding request could undo.
     pub(crate) async fn threat(&self) -> Result<Option<QueryError>> {
-        for Outstanding { statement, expected_for } in &self.given.outstanding {
-            match self.risk(statement).await? {
+        for Outstanding { statement, expected_for, threatens } in &self.given.outstanding {
+            match self.risk(statement, threatens).await? {
                 Risk::None => {}
-                Risk::HasArrived => drop(self.port.call(Call::ForgetOutstanding(statement.token.clone())).await?),
+                Risk::IsOver => drop(self.port.call(Call::ForgetOutstanding(statement.token.clone())).await?),
                 Risk::MayUndo => {
                     let why = format!(
                         "an earlier statement on this name ended with COMMIT_UNKNOWN, and its request may yet arrive and \
@@ -91,24 +114,31 @@ impl Committer<'_> {
         Ok(None)
     }
 
-    async fn risk(&self, earlier: &Statement) -> Result<Risk> {
+    async fn risk(&self, earlier: &Statement, own: &Statement) -> Result<Risk> {
         match &earlier.change {
-            Change::Rename { kind, to, .. } => self.risk_of_rename(earlier, *kind, to).await,
+            Change::Rename { kind, to, .. } => self.risk_of_rename(earlier, own, *kind, to).await,
+            Change::ReplaceView { uuid, .. } => {
+                let view = self.load_if_meant(Kind::View, &own.home, uuid).await?;
+                let fence = Call::Send(Request::FenceView(own.home.clone()));
+                let is_fenced = view.is_some_and(|it| !it.is_folder)
+                    && matches!(self.port.answer(fence).await, Ok(Answer::Accepted));
+                Ok(if is_fenced { Risk::IsOver } else { Risk::MayUndo })
+            }
             Change::CreateSchema => {
                 let creator = self.namespace(&earlier.home.namespace).await?.and_then(|it| it.creator);
-                Ok(if creator.as_ref() == Some(&earlier.token) { Risk::HasArrived } else { Risk::MayUndo })
+                Ok(if creator.as_ref() == Some(&earlier.token) { Risk::IsOver } else { Risk::MayUndo })
             }
             _ => Ok(Risk::MayUndo),
         }
     }
 
-    /// Works out whether the rename would succeed once this statement is made, and move something that it did not mean.
-    async fn risk_of_rename(&self, earlier: &Statement, kind: Kind, to: &Place) -> Result<Risk> {
+    /// Works out whether the rename would succeed once `own` is made, and move something that it did not mean.
+    async fn risk_of_rename(&self, earlier: &Statement, own: &Statement, kind: Kind, to: &Place) -> Result<Risk> {
         let is_as_signed = |it: &Relation| it.signature.as_ref().is_some_and(|it| it.ends_with(&earlier.token));
         if self.load(kind, to).await?.is_some_and(|it| is_as_signed(&it)) {
-            return Ok(Risk::HasArrived);
+            return Ok(Risk::IsOver);
         }
-        let (own, from) = (&self.statement, &earlier.home);
+        let from = &earlier.home;
         let has_other_source =
             own.gives() == Some((kind, from)) || self.load(kind, from).await?.is_some_and(|it| !is_as_signed(&it));
         let has_free_destination = own.frees(to) || self.kind_at(to).await?.is_none();

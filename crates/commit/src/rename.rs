@@ -49,10 +49,7 @@ impl Committer<'_> {
     /// Signs the relation, unless the catalog refuses that: a rename needs other rights, and may still succeed.
     async fn sign(&mut self, kind: Kind, uuid: &str, to: &Place) -> Result<()> {
         let (place, signature) = (self.statement.home.clone(), self.signature(to));
-        let request = Request::Sign { kind, place, uuid: uuid.to_owned(), signature };
-        while !self.was_accepted() && self.refusal().await?.is_none() {
-            self.send(request.clone()).await?;
-        }
+        self.send_until_answered(Request::Sign { kind, place, uuid: uuid.to_owned(), signature }).await?;
         self.note.is_signed = self.was_accepted();
         // A late signature renames nothing.
         self.in_doubt = false;

@@ -35,8 +35,18 @@ pub enum Change {
         uuid: String,
         to: Place,
     },
+    /// Gives a view a new version: another query, or a comment on a column.
     ReplaceView {
         uuid: String,
+        /// A digest of the comment on the whole view, if the statement has one.
+        #[serde(default)]
+        comment: Option<u64>,
+    },
+    /// Sets the comment on a whole view, which is a property and takes no version.
+    CommentOnView {
+        uuid: String,
+        /// A digest of its text.
+        comment: u64,
     },
     CreateSchema,
     DropSchema,
@@ -51,7 +61,7 @@ pub struct Try {
     pub in_doubt: bool,
     /// Whether the ledger may have been restored from a backup, and so not know of every try.
     pub may_be_restored: bool,
-    /// The earlier statements by which this one [is threatened](Statement::is_threatened_by).
+    /// The earlier statements whose requests may yet undo this one.
     pub outstanding: Vec<Outstanding>,
     /// Whether the try only finds out if a [`Change::Snapshot`] has been made. Its verdict is then `Applied`, `Skipped`
     /// if the write was never made, or `COMMIT_UNKNOWN`.

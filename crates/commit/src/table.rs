@@ -139,7 +139,7 @@ impl Committer<'_> {
             None if may_be_made => self.search(uuid, place).await?,
             found => found,
         };
-        let Some(table) = found else { return Ok(Look::Settled(self.without_table())) };
+        let Some(table) = found else { return Ok(Look::Settled(self.without_table().await?)) };
         if table.has_receipt && !self.skips(Sabotage::Receipt) {
             return Ok(self.made_at(table.place));
         }
@@ -191,11 +191,21 @@ impl Committer<'_> {
     }
 
     /// The verdict for a table that cannot be found. It may have been dropped with the write, or be out of sight.
-    fn without_table(&self) -> Settled {
-        match self.may_be_made() {
+    async fn without_table(&self) -> Result<Settled> {
+        Ok(match self.may_be_made() {
             true if self.skips(Sabotage::Vanished) => Verdict::Applied.into(),
-            true => self.lost_track(),
-            false => self.refused(MOVED).into(),
+            true if !self.has_gone_without_write().await? => self.lost_track(),
+            _ if self.given.only_looks => Verdict::Skipped.into(),
+            _ => self.refused(MOVED).into(),
+        })
+    }
+
+    /// Whether the table's last metadata proves that it never had the write. An unanswered request could still reach it.
+    async fn has_gone_without_write(&self) -> Result<bool> {
+        if self.in_doubt || self.was_accepted() {
+            return Ok(false);
         }
+        let remains = self.port.remains(Call::ReadRemains).await?;
+        Ok(!remains.is_empty() && remains.iter().all(|last| !last.has_receipt && self.reaches_back(&last.history)))
     }
 }

@@ -1,4 +1,4 @@
-//! The statements whose request has no condition: replacing a view, creating and dropping a schema, and renaming.
+//! The statements whose request has no condition: changing a view, creating and dropping a schema, and renaming.
 //!
 //! Nothing can stop such a request, and a second copy could undo a later statement. So it is logged first, and sent
 //! once. If its answer is lost, later tries only look. They end with `COMMIT_UNKNOWN` unless the change shows up.
@@ -8,7 +8,7 @@ use std::time::Duration;
 use holdfast_protocol::ErrorCode;
 
 use crate::committer::Committer;
-use crate::{Answer, Call, Change, Delivery, Kind, Namespace, Problem, Request, Result, Sabotage, Settled, Verdict};
+use crate::{Answer, Call, Delivery, Namespace, Problem, Request, Result, Sabotage, Settled, Verdict};
 
 /// How long an unanswered request is given to arrive. Other statements on the same names wait for as long.
 const LONGEST_WAIT: Duration = Duration::from_secs(30);
@@ -70,7 +70,7 @@ impl Committer<'_> {
     /// Whether the latest answer is one that a second copy of the request gets, once the first has succeeded.
     fn is_refused_like_a_copy(&self) -> bool {
         let codes = [ErrorCode::AlreadyExists, ErrorCode::TableNotFound, ErrorCode::SchemaNotFound];
-        let keeps_receipt = matches!(self.statement.change, Change::ReplaceView { .. });
+        let keeps_receipt = self.statement.view().is_some();
         !keeps_receipt && matches!(&self.answer, Some(Answer::Refused(error)) if codes.contains(&error.code))
     }
 
@@ -78,25 +78,6 @@ impl Committer<'_> {
         (self.note.delivery, self.note.sent_after) = (delivery, self.given.lasted);
         self.note.outstanding = (delivery == Delivery::Sent).then(|| self.statement.clone());
         if self.skips(Sabotage::Log) { Ok(()) } else { self.record().await }
-    }
-
-    pub(crate) async fn replace_view(&mut self, uuid: &str) -> Result<Settled> {
-        let (home, mut seen_file) = (self.statement.home.clone(), String::new());
-        self.take_doubt_from_log();
-        while !matches!(self.answer, Some(Answer::Confirmed)) {
-            match self.load_if_meant(Kind::View, &home, uuid).await? {
-                Some(view) if view.has_receipt => break,
-                // The request is refused if another replacement has come first.
-                Some(view) if view.metadata_file != seen_file => (seen_file, self.refusals) = (view.metadata_file, 0),
-                Some(_) => {}
-                None if self.may_have_sent() => return Ok(self.lost_track()),
-                None => return Ok(self.refused(Problem::Conflict("was dropped or renamed")).into()),
-            }
-            if let Some(settled) = self.send_once(Ok(Request::ReplaceView(home.clone()))).await? {
-                return Ok(settled);
-            }
-        }
-        Ok(Verdict::Applied.into())
     }
 
     pub(crate) async fn create_schema(&mut self) -> Result<Settled> {

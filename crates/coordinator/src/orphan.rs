@@ -273,8 +273,13 @@ impl Executor<'_> {
             log = self.log.lock().await.clone();
         }
         let files = if change.has_rows { Err(lost) } else { Ok(Default::default()) };
-        let progress =
-            CommitProgress { in_doubt: true, lasted: Duration::ZERO, is_overdue: true, is_last_to_try: true };
+        let progress = CommitProgress {
+            in_doubt: true,
+            lasted: Duration::ZERO,
+            is_overdue: true,
+            is_last_to_try: true,
+            may_pass_on: false,
+        };
         let at = Try { log: &log, intent, files, progress, fence: self };
         let offered = service.commits.offer(at).await;
         let (result, withdrawn) = offered.map_err(Unsettled::into_error)?;

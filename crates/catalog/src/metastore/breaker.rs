@@ -61,6 +61,11 @@ impl Breaker {
         }
     }
 
+    /// Twice what the slowest recent answer took, within bounds.
+    pub fn patience(&self) -> Duration {
+        self.state.lock().patience
+    }
+
     /// Whether a call that has failed may be sent again. If so, that is taken from the budget.
     pub fn may_retry(&self) -> bool {
         self.retries.try_spend(Instant::now())

@@ -64,6 +64,11 @@ pub trait Fence: Sync {
         Err(QueryError::new(ErrorCode::Internal, "only a coordinator knows what is in use"))
     }
 
+    /// Whether a peer is waiting to try, so that a service which is silent is not worth a long wait.
+    fn may_pass_on(&self) -> bool {
+        false
+    }
+
     /// Whether a denial may pass, or be meant for this coordinator alone, as when it has a stale key.
     async fn doubts_denial(&self) -> bool {
         false

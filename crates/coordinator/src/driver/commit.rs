@@ -37,6 +37,9 @@ const LONGEST_WAIT_FOR_NOTE: Duration = Duration::from_secs(30);
 const LONGEST_WAIT_FOR_LOCKS: Duration = Duration::from_secs(5);
 /// A try fails if the store has not taken the ledger's sequence number after this long.
 const LONGEST_WAIT_FOR_WITNESS: Duration = Duration::from_secs(30);
+/// The same, if a peer can have a go, and the ledger answers within [`PROMPT_LEDGER`].
+const BRIEF_WAIT_FOR_WITNESS: Duration = Duration::from_secs(3);
+const PROMPT_LEDGER: Duration = Duration::from_millis(500);
 /// Far longer than the pause between two tries.
 const FORGET_AFTER: Duration = Duration::from_secs(600);
 /// A write with so many files begins with the large allowance, to save it writing its manifests twice.
@@ -71,7 +74,7 @@ struct Turn<'a> {
     effects: &'a Effects,
     query: &'a QueryId,
     epoch: Epoch,
-    is_last_to_try: bool,
+    progress: CommitProgress,
 }
 
 impl Turn<'_> {
@@ -86,9 +89,24 @@ impl Turn<'_> {
         }
     }
 
-    async fn try_once(&self, progress: CommitProgress) -> Result<CommitOutcome, Unsettled> {
-        // A ledger that is restored to before this write must be refused, or the write's repeat would be made again.
-        let witnessed = self.effects.ledger.witness_now(LONGEST_WAIT_FOR_WITNESS).await;
+    /// A ledger that is restored to before this write must be refused, or the write's repeat would be made again.
+    async fn witness(&self) -> Result<(), QueryError> {
+        // A slow ledger holds up the witness too, and would be no faster for a peer.
+        let is_store_silent = async {
+            tokio::time::sleep(BRIEF_WAIT_FOR_WITNESS).await;
+            tokio::time::timeout(PROMPT_LEDGER, self.log()).await.is_ok()
+        };
+        tokio::select! {
+            biased;
+            witnessed = self.effects.ledger.witness_now(LONGEST_WAIT_FOR_WITNESS) => witnessed,
+            true = is_store_silent, if self.may_pass_on() => {
+                Err(QueryError::new(ErrorCode::StoreUnavailable, "the store has not taken the sequence number"))
+            }
+        }
+    }
+
+    async fn try_once(&self) -> Result<CommitOutcome, Unsettled> {
+        let (progress, witnessed) = (self.progress, self.witness().await);
         let (commits, log) = (&self.effects.commits, self.log().await?);
         // An earlier try has seen to that if it got as far as a note or the commit. A full store must not hide those.
         if let Err(error) = witnessed
@@ -147,8 +165,12 @@ impl Fence for Turn<'_> {
         LiveQueries { ledger, logs, membership, being_planned, commits }.in_use(intent).await
     }
 
+    fn may_pass_on(&self) -> bool {
+        self.progress.may_pass_on
+    }
+
     async fn doubts_denial(&self) -> bool {
-        !self.is_last_to_try || self.effects.ledger.is_refused_by_store().await
+        !self.progress.is_last_to_try || self.effects.ledger.is_refused_by_store().await
     }
 
     /// The archive begins when the releases that know of no groups have been shut out.
@@ -185,9 +207,7 @@ impl Effects {
         let turn = async move {
             #[cfg(feature = "sabotage")]
             crash::provoke("committing");
-            Turn { effects: &effects, query: &id, epoch, is_last_to_try: progress.is_last_to_try }
-                .try_once(progress)
-                .await
+            Turn { effects: &effects, query: &id, epoch, progress }.try_once().await
         };
         let turn = crash::poll_for(query.clone(), turn);
         let outcome = match tokio::spawn(turn).await.unwrap_or_else(|panic| Err(Unsettled::InDoubt(internal(panic)))) {

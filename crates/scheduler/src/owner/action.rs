@@ -56,6 +56,8 @@ pub struct CommitProgress {
     pub is_overdue: bool,
     /// Whether this owner has failed at it before, and no other is left that might fare better.
     pub is_last_to_try: bool,
+    /// Whether a peer has yet to try it, and has not been asked. A try then gives up early on a service that is silent.
+    pub may_pass_on: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

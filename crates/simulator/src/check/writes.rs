@@ -15,25 +15,20 @@ pub fn agree(world: &World, query: QueryIndex) -> Result<(), Violation> {
     let (truth, is_complete) = (&query.catalog.truth, state == QueryState::Complete);
     let has_failed = log.error().is_some_and(|error| error.code != ErrorCode::CommitUnknown);
 
-    // This leaves out journal/bugs/writes-07-late-rename.md and writes-33-late-views-and-schemas.md, once they have struck.
-    let change = &query.catalog.statement.change;
-    let has_no_condition = matches!(change, Change::Rename { .. } | Change::CreateSchema | Change::DropSchema);
-    if truth.was_replayed && has_no_condition {
-        return Ok(());
-    }
+    let (change, lacks_condition) = (&query.catalog.statement.change, query.catalog.lacks_condition());
 
     // Never twice.
     ExactlyOnce.requires(truth.effects.len() <= 1, || format!("{id} has taken effect twice"))?;
 
     // Never told wrongly.
     let is_made = !truth.effects.is_empty();
-    let may_be_complete = is_made || truth.was_matched;
+    let may_be_complete = is_made || truth.was_matched || truth.was_replayed;
     ExactlyOnce.requires(may_be_complete || !is_complete, || format!("{id} is complete, but has not taken effect"))?;
     // What is left of journal/bugs/writes-refused-commit-is-replayed.md. Its files must still be there.
     let is_unfenced = truth.was_replayed && truth.was_fence_denied;
     // What is left of journal/bugs/writes-refusal-of-a-second-copy.md: rivals have made the refusal true.
     let is_explained = |code| matches!(code, ErrorCode::AlreadyExists | ErrorCode::SchemaNotEmpty);
-    let is_overtaken = truth.was_repeated && has_no_condition && log.error().is_some_and(|it| is_explained(it.code));
+    let is_overtaken = truth.was_repeated && lacks_condition && log.error().is_some_and(|it| is_explained(it.code));
     let may_be_made = !has_failed || is_unfenced || is_overtaken;
     ExactlyOnce.requires(may_be_made || !is_made, || format!("{id} is {state:?}, but has taken effect"))?;
 
@@ -87,7 +82,9 @@ pub fn cannot_be_told(log: &QueryLog, catalog: &Catalog) -> bool {
         Change::Snapshot { .. } => catalog.meant().is_none() || truth.was_erased || truth.was_barred,
         // The second copy is refused, and neither a dropped schema nor an unsigned relation shows who came first.
         Change::DropSchema if truth.was_repeated || truth.is_forgotten => true,
-        Change::Rename { .. } | Change::DropSchema if truth.was_replayed => true,
+        // The same, if the change was made by the replay of a request that had been refused.
+        Change::DropSchema if truth.was_replayed && truth.effects.is_empty() => true,
+        Change::Rename { .. } if truth.was_replayed && truth.effects.is_empty() && truth.was_denied => true,
         Change::Rename { .. } if truth.was_repeated && truth.was_denied => true,
         _ => is_unaccounted || truth.was_disturbed,
     }

@@ -260,10 +260,11 @@ impl World {
         // A right that was lost is seldom back at once, though the requests that stop earlier ones may still pass.
         let makes_change = match &message.request {
             Request::Rename { from, to, .. } => [from, to].contains(&&catalog.statement.home),
+            Request::ReplaceView(_) => true,
             request => matches!(request, Request::Commit(_)) && message.files.is_some(),
         };
         catalog.truth.was_asked |= catalog.is_asked_by(&message);
-        let stays_denied = catalog.truth.was_denied && makes_change;
+        let (stays_denied, is_fence) = (catalog.truth.was_denied && makes_change, catalog.is_fenced_by(&message));
         let reply = match self.random.within(0..100) {
             0..80 if stays_denied => Ok(Answer::Refused(denial)),
             0..20 => Err(self.outage(turn)),
@@ -276,7 +277,7 @@ impl World {
         let truth = &mut self.queries[turn.query].catalog.truth;
         truth.was_barred |= matches!(reply, Ok(Answer::Barred(_)));
         truth.was_denied |= matches!(reply, Ok(Answer::Barred(_) | Answer::Refused(_)));
-        truth.was_fence_denied |= !makes_change && matches!(reply, Ok(Answer::Barred(_) | Answer::Refused(_)));
+        truth.was_fence_denied |= is_fence && matches!(reply, Ok(Answer::Barred(_) | Answer::Refused(_)));
         if matches!(reply, Ok(Answer::Refused(_) | Answer::Busy(_))) {
             self.perhaps_replay(turn, &message, 0.3);
         }
@@ -357,7 +358,8 @@ fn look(catalog: &mut Catalog, this_try: &mut Try, call: Call) -> Reply {
         Call::ReadEarlier(age) => {
             Reply::Earlier(current.as_ref().and_then(|table| table.metadata_log.iter().nth_back(age).cloned()))
         }
-        // Every drop purges here.
+        Call::ReadRemains => Reply::Remains(Vec::from_iter(catalog.remains.clone())),
+        // Every drop of a new table purges here.
         Call::FindCreated | Call::IsFolderIntact => Reply::Flag(catalog.shows_created()),
         // No disk is missing here, and renames are atomic.
         Call::FindTableAt(_) | Call::IsOnAnotherDisk => Reply::Flag(false),

@@ -155,6 +155,11 @@ impl Client {
         &self.name
     }
 
+    /// How long a call may take before that is unusual for this catalog.
+    pub fn patience(&self) -> Duration {
+        self.breaker.patience()
+    }
+
     /// `None` unless the server may be SeaweedFS. Empty for its default bucket.
     pub async fn seaweed_bucket(&self) -> Result<Option<String>> {
         let routes = self.routes().await?;

@@ -153,8 +153,10 @@ impl Query {
             let (query, epoch) = (self.orders.query().clone(), self.orders.epoch());
             let (in_doubt, lasted) = (commit.tries.in_doubt, commit.tries(shared.now).lasted);
             let is_overdue = lasted.saturating_sub(commit.owner_paused_for) >= shared.settings.stall_timeout;
-            let is_last_to_try = commit.has_failed && self.round.is_over(shared, shared.now - commit.since);
-            let progress = CommitProgress { in_doubt, lasted, is_overdue, is_last_to_try };
+            let is_round_over = self.round.is_over(shared, shared.now - commit.since);
+            let is_last_to_try = commit.has_failed && is_round_over;
+            let may_pass_on = commit.offers == 0 && !is_round_over && !is_overdue;
+            let progress = CommitProgress { in_doubt, lasted, is_overdue, is_last_to_try, may_pass_on };
             shared.act(Action::Commit { query, epoch, progress });
         }
     }

@@ -30,6 +30,10 @@ pub struct Catalog {
     relations: BTreeMap<Place, Entry>,
     /// The source of UUIDs and snapshot ids.
     serial: i64,
+    /// Whether it refuses a view's version for its guard, as servers built on Iceberg's Java library do.
+    heeds_guards: bool,
+    /// The last metadata of the relation that the statement means, if that was dropped without a purge.
+    pub remains: Option<EarlierMetadata>,
     pub truth: Truth,
 }
 
@@ -38,7 +42,7 @@ pub struct Catalog {
 pub struct Truth {
     /// How often a coordinator that is not cut off has begun a try or sent a request.
     pub tries: usize,
-    /// The files of each request that has made the statement's change.
+    /// The files of each request that has made the statement's change, except for replays that nothing could have stopped.
     pub effects: Vec<Vec<Segment>>,
     pub was_made_before_last_try: bool,
     pub requests_on_their_way: usize,
@@ -57,15 +61,15 @@ pub struct Truth {
     /// Whether a request that makes the change has been sent.
     pub was_asked: bool,
     pub was_denied: bool,
-    /// Whether some other request was denied, such as one that is to stop those.
+    /// Whether a request was denied that [serves to stop those](Catalog::is_fenced_by).
     pub was_fence_denied: bool,
-    /// Whether a gateway's replay of an answered request has changed the catalog.
+    /// Whether a gateway's replay of an answered request has made the statement's change.
     pub was_replayed: bool,
     /// Whether a gateway has refused a request in its own words.
     pub was_barred: bool,
     /// Whether a gateway has sent a request twice, and passed on only the second answer.
     pub was_repeated: bool,
-    /// The UUIDs of others' relations that the statement's requests have renamed, and not put back.
+    /// The UUIDs of others' relations that the statement's requests have renamed, and not put back. The same exception holds.
     pub displaced: Vec<String>,
 }
 
@@ -92,6 +96,8 @@ pub struct Entry {
     pub metadata_log: Vec<EarlierMetadata>,
     /// Whether it has the statement's tag or, if it is new or a view, its token.
     has_mark: bool,
+    /// Whether a view's history has the guard that the statement's request adds.
+    has_guard: bool,
     /// Whether its manifests name the write's files.
     pub has_files: bool,
     signature: Option<String>,
@@ -101,13 +107,24 @@ pub struct Entry {
 
 impl Entry {
     fn new(kind: Kind, uuid: &str) -> Self {
-        let (version, history, metadata_log, has_mark, has_files, signature) = Default::default();
-        Self { kind, uuid: uuid.to_owned(), version, history, metadata_log, has_mark, has_files, signature, rows: None }
+        let (version, history, metadata_log, has_mark, has_guard, has_files, signature, rows) = Default::default();
+        Self {
+            kind,
+            uuid: uuid.to_owned(),
+            version,
+            history,
+            metadata_log,
+            has_mark,
+            has_guard,
+            has_files,
+            signature,
+            rows,
+        }
     }
 
     /// `token` is that of one of Holdfast's writes.
     fn add_snapshot(&mut self, id: i64, token: Option<String>) {
-        self.metadata_log.push(EarlierMetadata { has_receipt: self.has_receipt(), history: self.history.clone() });
+        self.metadata_log.push(self.metadata_file());
         let History { main, next_sequence_number, snapshots, writes } = &mut self.history;
         snapshots.insert(id, Ancestor { previous: main.replace(id), sequence_number: *next_sequence_number });
         *next_sequence_number = next_sequence_number.map(|number| number + 1);
@@ -118,6 +135,10 @@ impl Entry {
             Some(rows) => rows.commit_as_rival(id),
             None => {}
         }
+    }
+
+    fn metadata_file(&self) -> EarlierMetadata {
+        EarlierMetadata { has_receipt: self.has_receipt(), history: self.history.clone() }
     }
 
     fn has_receipt(&self) -> bool {
@@ -155,6 +176,8 @@ impl Default for Catalog {
             namespaces: [(SCHEMA.to_owned(), false)].into(),
             relations: [(place("t"), Entry::new(Kind::Table, MEANT))].into(),
             serial: 0,
+            heeds_guards: true,
+            remains: None,
             truth: Truth::default(),
         }
     }
@@ -168,7 +191,10 @@ impl Catalog {
             0 | 1 => (Change::Create(kind), None),
             2 | 3 => (Change::Drop { kind, uuid }, Some(Entry::new(kind, MEANT))),
             4 => (Change::Rename { kind, uuid, to: place("u") }, Some(Entry::new(kind, MEANT))),
-            5 => (Change::ReplaceView { uuid }, Some(Entry::new(Kind::View, MEANT))),
+            5 => {
+                catalog.heeds_guards = random.chance(0.5);
+                (Change::ReplaceView { uuid, comment: None }, Some(Entry::new(Kind::View, MEANT)))
+            }
             6 if random.chance(0.5) => (Change::DropSchema, None),
             6 => {
                 catalog.namespaces.clear();
@@ -269,18 +295,47 @@ impl Catalog {
             Request::Rename { from, .. } => *from == self.statement.home,
             Request::CreateNamespace(name) | Request::DropNamespace(name) => name == SCHEMA,
             Request::ReplaceView(_) => true,
-            Request::Create(_) | Request::Sign { .. } | Request::MarkNamespace(_) | Request::ClaimNamespace(_) => false,
+            Request::Create(_)
+            | Request::Sign { .. }
+            | Request::FenceView(_)
+            | Request::MarkNamespace(_)
+            | Request::ClaimNamespace(_) => false,
+        }
+    }
+
+    /// Whether the request stops the one that makes the change, or makes the private namespace whose drop would.
+    pub fn is_fenced_by(&self, message: &Message) -> bool {
+        match (&self.statement.change, &message.request) {
+            (_, Request::Commit(_)) => message.files.is_none(),
+            (_, Request::FenceView(_)) => true,
+            (Change::Create(_), Request::Rename { from, to, .. }) => to.name.strip_suffix('0') == Some(&from.name),
+            (Change::Drop { .. }, Request::CreateNamespace(_) | Request::DropNamespace(_)) => true,
+            _ => false,
+        }
+    }
+
+    /// Whether nothing can stop the request that makes the change.
+    pub fn lacks_condition(&self) -> bool {
+        match self.statement.change {
+            Change::Rename { .. } | Change::CreateSchema | Change::DropSchema | Change::CommentOnView { .. } => true,
+            Change::ReplaceView { .. } => !self.heeds_guards,
+            Change::Snapshot { .. } | Change::Create(_) | Change::Drop { .. } => false,
         }
     }
 
     /// Carries out one of the statement's requests.
     pub fn receive(&mut self, message: &Message) -> Answer {
+        let displaced = self.truth.displaced.clone();
         let (answer, is_the_change) = match self.apply(message) {
             Ok(outcome) => outcome,
             Err(refusal) => return refusal,
         };
-        self.truth.was_replayed |= message.is_replay;
-        if is_the_change {
+        self.truth.was_replayed |= message.is_replay && is_the_change;
+        // This leaves out journal/bugs/writes-07-late-rename.md and writes-33-late-views-and-schemas.md: what the replay
+        // itself has done, and no more.
+        if message.is_replay && self.lacks_condition() {
+            self.truth.displaced = displaced;
+        } else if is_the_change {
             self.truth.effects.extend(message.files.clone());
         }
         answer
@@ -309,14 +364,15 @@ impl Catalog {
             Request::Rename { kind, from, to } => return Ok((Answer::Accepted, self.rename(*kind, from, to)?)),
             Request::Sign { place, signature, .. } => self.meant_at(place)?.signature = Some(signature.clone()),
             Request::ReplaceView(place) => {
-                // A view's versions are modelled as snapshots. The request's guard stops a second copy, as on Apache's server.
-                let view = self.meant_at(place)?;
-                if std::mem::replace(&mut view.has_mark, true) {
+                let (heeds_guards, view) = (self.heeds_guards, self.meant_at(place)?);
+                if view.has_guard && heeds_guards {
                     return Err(refused(ErrorCode::NotSupported));
                 }
-                view.history.main = Some(OWN_SNAPSHOT);
-                return Ok((Answer::Confirmed, true));
+                (view.has_mark, view.has_guard) = (true, true);
+                // A view's versions are modelled as snapshots.
+                return Ok((Answer::Confirmed, view.history.main.replace(OWN_SNAPSHOT) != Some(OWN_SNAPSHOT)));
             }
+            Request::FenceView(place) => self.meant_at(place)?.has_guard = true,
             Request::CreateNamespace(name) if self.namespaces.contains_key(name) => {
                 return Err(refused(ErrorCode::AlreadyExists));
             }

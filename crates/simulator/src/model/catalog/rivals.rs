@@ -33,14 +33,22 @@ impl Catalog {
             Change::Rename { .. } => self.meant().is_some_and(|(at, _)| *at == self.statement.home),
             Change::CreateSchema => self.namespaces.get(SCHEMA) != Some(&true),
             Change::DropSchema => self.namespaces.contains_key(SCHEMA),
-            Change::Snapshot { .. } | Change::Drop { .. } | Change::ReplaceView { .. } => false,
+            Change::Snapshot { .. }
+            | Change::Drop { .. }
+            | Change::ReplaceView { .. }
+            | Change::CommentOnView { .. } => false,
         }
     }
 
     fn take_rival_step(&mut self, random: &mut Random) {
         let (from, to) = (place(random.one_of(NAMES)), place(random.one_of(NAMES)));
         match random.within(0..10) {
-            0 => self.truth.was_moved |= self.relations.remove(&from).is_some_and(|entry| entry.uuid == MEANT),
+            0 => {
+                if let Some(meant) = self.relations.remove(&from).filter(|entry| entry.uuid == MEANT) {
+                    self.truth.was_moved = true;
+                    self.remains = random.chance(0.5).then(|| meant.metadata_file());
+                }
+            }
             1 | 2 if self.check_free(&to).is_ok() => {
                 let Some(entry) = self.relations.remove(&from) else { return };
                 let is_asked_for = matches!(&self.statement.change, Change::Rename { to: asked, .. } if *asked == to);

@@ -4,7 +4,8 @@
 //! that was planned, and then the drop of the schema. They share the query's note, which says whose it is. So a
 //! successor goes on with that step, and repeats none of the earlier ones.
 //!
-//! A query that has failed must have changed nothing. So any failure after the first step is `COMMIT_UNKNOWN`.
+//! A query that has failed must have changed nothing. So any failure after the first step is `COMMIT_UNKNOWN`, and the
+//! first step is held back if an outstanding request could undo any of them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -67,11 +68,13 @@ pub async fn run(
         return whole.retry_or_refuse(error).await;
     }
     let first = Note::decode(&whole.note).map_err(Unsettled::InDoubt)?.step;
-    for (step, intent) in steps(whole.intent, members).iter().enumerate().skip(first) {
+    let steps = steps(whole.intent, members);
+    for (step, intent) in steps.iter().enumerate().skip(first) {
         let note = if step == first { whole.note.clone() } else { Bytes::new() };
-        let fence = &StepFence { query: whole.fence, step };
+        let fence = &StepFence { query: whole.fence, token: &whole.intent.token, step };
         let commit = Commit { intent, note, fence, files: whole.files.clone(), ..*whole };
-        match super::run_one(catalog, storage, gate, &commit).await {
+        let later = if step == 0 { &steps[1..] } else { &[] };
+        match super::run_one(catalog, storage, gate, &commit, later).await {
             Ok(Settled { verdict: Verdict::Applied | Verdict::Skipped, .. }) => {}
             failure if step == 0 => return failure,
             Ok(Settled { verdict: Verdict::Refused(error), .. }) => {
@@ -135,6 +138,8 @@ pub async fn sweep(
 /// The query's fence, which marks each note with the number of its step.
 struct StepFence<'a> {
     query: &'a dyn Fence,
+    /// That of the whole statement.
+    token: &'a str,
     step: usize,
 }
 
@@ -148,8 +153,9 @@ impl Fence for StepFence<'_> {
         self.query.note(Note { step: self.step, ..Note::decode(&note)? }.encode()?.into()).await
     }
 
-    async fn lock(&self, token: &str, locks: &[Lock]) -> Result<()> {
-        self.query.lock(token, locks).await
+    /// All steps share one place in the queue. With one each, a step would wait for a rival that waits for the step before.
+    async fn lock(&self, _: &str, locks: &[Lock]) -> Result<()> {
+        self.query.lock(&format!("{}-steps", self.token), locks).await
     }
 
     async fn unknown_commits(&self, within: Duration) -> Result<Vec<(Bytes, Duration)>> {
@@ -158,6 +164,10 @@ impl Fence for StepFence<'_> {
 
     async fn forget_unknown_commit(&self, token: &str) -> Result<()> {
         self.query.forget_unknown_commit(token).await
+    }
+
+    fn may_pass_on(&self) -> bool {
+        self.query.may_pass_on()
     }
 
     async fn doubts_denial(&self) -> bool {

@@ -16,7 +16,7 @@ use holdfast_tables::storage::{Storage, parse_address};
 use itertools::Itertools;
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::super::place::{Found, levels_of};
 use super::super::search::Sought;
@@ -74,7 +74,18 @@ impl<'a> Driver<'a> {
         }
     }
 
+    /// A catalog that is silent may be so for this coordinator alone. A look then ends the try, if a peer can have a go.
     pub async fn carry_out(&mut self, call: Call) -> Result<Reply> {
+        let is_plain_look = matches!(call, Call::Load(..) | Call::KindAt(_) | Call::LoadNamespace(_));
+        if !is_plain_look || !self.commit.fence.may_pass_on() {
+            return self.carry_out_patiently(call).await;
+        }
+        let client = &self.catalog.client;
+        let reply = timeout(client.patience(), self.carry_out_patiently(call)).await;
+        reply.unwrap_or_else(|_| Err(client.unavailable("it did not answer")))
+    }
+
+    async fn carry_out_patiently(&mut self, call: Call) -> Result<Reply> {
         let (catalog, Commit { intent, fence, .. }) = (self.catalog, self.commit);
         let done = |()| Reply::Done;
         match call {
@@ -92,6 +103,10 @@ impl<'a> Driver<'a> {
                 Ok(Reply::History(history(self.current()?.table()?)))
             }
             Call::ReadEarlier(age) => self.read_earlier(age).await.map(Reply::Earlier),
+            Call::ReadRemains => {
+                let last = self.write()?.last_metadata(self.storage).await.unwrap_or_default();
+                Ok(Reply::Remains(last.iter().map(|it| self.describe_earlier(it)).collect()))
+            }
             Call::FindFiles => self.find_files().await.map(Reply::Flag),
             Call::FindCreated => self.find_created().await.map(Reply::Flag),
             Call::IsFolderIntact => match self.write() {
@@ -193,7 +208,11 @@ impl<'a> Driver<'a> {
             Err(error) if will_pass(&error) && error.code != ErrorCode::SnapshotGone => return Err(error),
             read => read.ok().filter(|earlier| earlier.uuid() == table.uuid()),
         };
-        Ok(earlier.map(|it| EarlierMetadata { has_receipt: self.commit.intent.is_in(&it), history: history(&it) }))
+        Ok(earlier.map(|it| self.describe_earlier(&it)))
+    }
+
+    fn describe_earlier(&self, table: &TableMetadata) -> EarlierMetadata {
+        EarlierMetadata { has_receipt: self.commit.intent.is_in(table), history: history(table) }
     }
 
     /// Only a file that is found proves anything, so manifests that cannot be read count as having none.
@@ -321,6 +340,7 @@ impl<'a> Driver<'a> {
                 let old: ViewMetadata = self.current()?.parse()?;
                 requests::comment_on_view(place, comment, &old.commented(comment, token)?, &old)
             }
+            (Request::FenceView(place), _) => requests::fence_view(place, &self.current()?.parse()?)?,
             (Request::Rename { kind, from, to }, _) => requests::rename(*kind, from, to),
             (Request::Sign { kind, place, uuid, signature }, _) => requests::sign(*kind, place, uuid, signature),
             (Request::CreateNamespace(name), _) => requests::create_namespace(name, token),

@@ -7,13 +7,18 @@ pub mod locks;
 mod requests;
 pub mod tidy;
 
+use std::iter::once;
+
 use holdfast_commit::{Change, Delivery, LONGEST_DELAY, Machine, Note, Outstanding, Problem, Statement, Step, Try};
 use holdfast_protocol::QueryError;
 use holdfast_tables::error::{Result, internal};
 use holdfast_tables::storage::Storage;
+use itertools::Itertools;
+use xxhash_rust::xxh3::xxh3_64;
 
 use self::driver::Driver;
 use super::RestCatalog;
+use crate::view::{COMMENT, ViewComment};
 use crate::write::gate::Gate;
 use crate::write::{Base, Commit, Identity, Intent, Kind, Operation, Settled, Unsettled, Verdict};
 
@@ -33,15 +38,17 @@ pub async fn run(
 ) -> Result<Settled, Unsettled> {
     match &commit.intent.operation {
         Operation::DropSchemaCascade(members) => cascade::run(catalog, storage, gate, commit, members).await,
-        _ => run_one(catalog, storage, gate, commit).await,
+        _ => run_one(catalog, storage, gate, commit, &[]).await,
     }
 }
 
+/// If one of the `later` statements of the query would be held back, this one is too.
 async fn run_one(
     catalog: &RestCatalog,
     storage: &Storage,
     gate: Gate<'_>,
     commit: &Commit<'_>,
+    later: &[Intent],
 ) -> Result<Settled, Unsettled> {
     let (intent, mut note) = (commit.intent, Note::decode(&commit.note).map_err(Unsettled::InDoubt)?);
     // Several receipts are an absence, which any other catalog shows too. The scheduler offers the commit to peers.
@@ -62,28 +69,34 @@ async fn run_one(
         return Ok(if is_made { Verdict::Applied.into() } else { intent.unknown("its requests have left no receipt") });
     }
     let Commit { in_doubt, may_be_restored, lasted, is_overdue, .. } = *commit;
-    let (outstanding, seed) = (outstanding(catalog, commit, &statement).await?, rand::random());
+    let (outstanding, seed) = (outstanding(catalog, commit, &statement, later).await?, rand::random());
     let this_try = Try { note, in_doubt, may_be_restored, outstanding, lasted, is_overdue, seed, ..Try::default() };
     drive(catalog, intent, driver, statement, this_try).await
 }
 
-/// The earlier statements whose requests may yet undo this one.
-async fn outstanding(catalog: &RestCatalog, commit: &Commit<'_>, statement: &Statement) -> Result<Vec<Outstanding>> {
+/// The earlier statements whose requests may yet undo this one, or one of the `later`.
+async fn outstanding(
+    catalog: &RestCatalog,
+    commit: &Commit<'_>,
+    own: &Statement,
+    later: &[Intent],
+) -> Result<Vec<Outstanding>> {
     let mut found = Vec::new();
-    if matches!(statement.change, Change::Snapshot { .. }) {
+    if matches!(own.change, Change::Snapshot { .. }) {
         return Ok(found);
     }
+    let steps: Vec<_> = once(Ok(own.clone())).chain(later.iter().map(|it| statement(catalog, it))).try_collect()?;
     // Those of every catalog count, as one server may be known by several names and addresses.
     for (note, expected_for) in commit.fence.unknown_commits(LONGEST_DELAY).await? {
         let is_seaweed = catalog.client.seaweed_bucket().await?.is_some();
-        let earlier = Note::decode(&note)?.outstanding.filter(|it| statement.is_threatened_by(it, is_seaweed));
-        found.extend(earlier.map(|statement| Outstanding { statement, expected_for }));
+        if let Some(statement) = Note::decode(&note)?.outstanding
+            && let Some(threatens) = statement.first_threatened(&steps, is_seaweed).cloned()
+        {
+            found.push(Outstanding { statement, expected_for, threatens });
+        }
     }
     if !found.is_empty() {
-        commit
-            .fence
-            .lock(&format!("{}-threatened", commit.intent.token), &[locks::of_threatened(commit.query)])
-            .await?;
+        commit.fence.lock(&format!("{}-threatened", own.token), &[locks::of_threatened(commit.query)]).await?;
     }
     Ok(found)
 }
@@ -105,6 +118,7 @@ async fn drive(
 }
 
 fn statement(catalog: &RestCatalog, intent: &Intent) -> Result<Statement> {
+    let digest = |comment: &str| xxh3_64(comment.as_bytes());
     let change = match &intent.operation {
         Operation::Nothing | Operation::RemoveOrphans(_) => {
             return Err(internal("a statement that changes no catalog has no commit"));
@@ -112,11 +126,17 @@ fn statement(catalog: &RestCatalog, intent: &Intent) -> Result<Statement> {
         Operation::CreateSchema => Change::CreateSchema,
         Operation::DropSchema => Change::DropSchema,
         Operation::DropSchemaCascade(_) => return Err(internal("a cascade is committed step by step")),
-        Operation::CommentOnView { uuid, .. } => Change::ReplaceView { uuid: uuid.clone() },
+        Operation::CommentOnView { uuid, comment: ViewComment { column: None, text } } => {
+            Change::CommentOnView { uuid: uuid.clone(), comment: text.as_deref().map_or(0, digest) }
+        }
+        Operation::CommentOnView { uuid, .. } => Change::ReplaceView { uuid: uuid.clone(), comment: None },
         Operation::Write(write) if matches!(write.base, Base::New(_)) => Change::Create(Kind::Table),
         Operation::Write(write) => Change::Snapshot { uuid: write.uuid.clone(), planned_on: write.planned_on() },
         Operation::PutView { replaces: false, .. } => Change::Create(Kind::View),
-        Operation::PutView { view, .. } => Change::ReplaceView { uuid: view.view_uuid.clone() },
+        Operation::PutView { view, .. } => Change::ReplaceView {
+            uuid: view.view_uuid.clone(),
+            comment: view.properties.get(COMMENT).map(|it| digest(it)),
+        },
         Operation::Drop(Identity { kind, uuid, .. }) => Change::Drop { kind: *kind, uuid: uuid.clone() },
         Operation::Rename { relation: Identity { kind, uuid, .. }, to_schema, to_name } => {
             Change::Rename { kind: *kind, uuid: uuid.clone(), to: catalog.place(to_schema, to_name)? }

@@ -1,6 +1,7 @@
 //! The requests that change a catalog, as the REST protocol spells them.
 
 use holdfast_commit::{Place, is_private};
+use holdfast_tables::error::{Result, unsupported};
 use iceberg::spec::MAIN_BRANCH;
 use serde_json::{Value, json};
 
@@ -91,6 +92,13 @@ pub fn comment_on_view(place: &Place, comment: &ViewComment, view: &ViewMetadata
     };
     updates.push(json!({"action": "set-properties", "updates": {COMMENTED_BY: view.properties[COMMENTED_BY]}}));
     update(Kind::View, place, &view.view_uuid, updates.into())
+}
+
+/// Adds the [guard](ViewMetadata::guard) alone, which stops the requests that would add it too.
+pub fn fence_view(place: &Place, view: &ViewMetadata) -> Result<Request> {
+    let guard = view.guard().filter(|_| view.has_room_for_guard());
+    let (_, guard) = guard.ok_or_else(|| unsupported("the view's history has no room for another version"))?;
+    Ok(update(Kind::View, place, &view.view_uuid, json!([{"action": "add-view-version", "view-version": guard}])))
 }
 
 /// The updates that add the only version of `view`, and make the one with the id `current` current.
