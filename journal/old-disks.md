@@ -18,11 +18,17 @@ The rule is at the top of `crates/ledger/src/kv/etcd/disk_check.rs`.
 | Its database has the number | The database lags behind the log after a kill, so a sound majority could look old. |
 | It has the number, or sees a peer run | Two that lack it would start together beside that peer, and outvote it. The peer may also be the one that lags. |
 | It has the number, or a peer says that it has it | A member that has restarted answers no client until it has a quorum. Hence the notes in the store. |
+| It holds a slot, which is its own for good | This was built first. [A holder that never came up kept a sound majority down](bugs/cluster-stale-member-keeps-its-slot.md). |
+| It holds a slot, which it renews at each check | One that keeps crashing would do the same. |
+| It holds a slot, which ends after a time even while it runs | A peer that is frozen accepts connections too. If that is the current one, the two that lack the number would elect a leader. |
 
 ## What it rests on
 - The number follows a query by about a second. A copy of a disk from the last second before the quorum was lost passes for current. It does harm only if another member fell behind in that second too.
+  If the cluster is quiet, that second lasts until the next change or sweep.
 - While the store takes no writes, its number stands still, and disks from that time all pass.
 - A member that lacks the number starts once one that has it runs. If that one fails before the two have met, and a third that lags is running unseen, the latter two can still elect a leader.
+- A member that lacks the number starts within 15 s of its check, or else not in the very second or two in which the next one catches up.
+- `--store` is not an old copy of the store, whose number stands still.
 - A copy of a running machine, with its memory, is never checked.
 
 In each case coordinators still [refuse a ledger that is behind](proof-of-a-rewind.md).

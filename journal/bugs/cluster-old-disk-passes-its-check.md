@@ -1,15 +1,19 @@
-# An old disk of etcd passes `holdfast check-disk` if `--store` is empty, or if the disk lacks only changes that the store has no number for
+# An old disk of etcd passes `holdfast check-disk` if it lacks only the last second before every coordinator stopped
 Kind: loss. State: open.
 
 **Found by** an independent test of [the check of etcd's disks](../old-disks.md).
 
 **Showed.** With an empty prefix for `--store`, an old disk and a lagging member elected a leader that lacked a confirmed query. With the right store, they lost an acknowledgement whose coordinator was killed just after it, 8 s before a power cut.
-[Three more cases](../old-disks.md#what-it-rests-on) follow from the design.
+Both are mended. What is left is a power cut that takes every coordinator within a second of that acknowledgement, and [three more cases](../old-disks.md#what-it-rests-on).
 
-**Cause.** A store without a number counts as new before the disk is read. And only a coordinator's memory knows that its last change has no number yet, so in a quiet cluster that gets one only at the next sweep.
+**Cause.** A store without a number counted as new before the disk was read. And only a coordinator's memory knew that its last change had no number yet, so in a quiet cluster that got one only at the next sweep.
 
-**Fix.** Not tried. A disk that has a number shows that the store is not new. A peer could raise the number when a coordinator goes.
+**Fix.** In part. A disk that has a number must also have the store's marker, which rules out an empty store and another ledger's. And each coordinator raises the number when a peer's heartbeat stops.
 
-**Workaround.** Give the check the store's present URL, also after a move. Do not start a member on a restored or copied disk.
+The rest has no fix that keeps the other promises. Take two histories that end in a power cut, after which the third member stays down. In one nothing was confirmed after the store's last number. In the other a change was,
+and one of its two disks is then exchanged for a copy from before it. The two disks and the store are the same in both, and in the first etcd must start. Only a store that is written before each confirmation could
+part them, and then [nothing is confirmed while the store takes no writes](faults-rewind-without-a-witness.md).
 
-**Test.** `tests/known_issues/test_disk_check.py`
+**Workaround.** Do not start a member on a restored or copied disk.
+
+**Test.** `tests/known_issues/test_disk_check.py`. For what is fixed, in `tests/faults/test_old_disks.py`: `test_a_store_that_is_not_the_ledgers_lets_no_used_disk_pass` and `test_a_peer_gives_a_number_to_the_last_change_of_a_killed_coordinator`

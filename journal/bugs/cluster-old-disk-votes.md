@@ -8,7 +8,7 @@ Coordinators noticed, and refused the ledger.
 
 **Cause.** Nothing on a disk says that it is old. The chart's `check-disk` stopped only an empty one.
 
-**Fix.** [`holdfast check-disk`](../old-disks.md) compares the disk with the store before etcd starts. The chart and the manual's command run it. The store's number is about a second late, which is
-[an open bug of its own](faults-rewind-without-a-witness.md).
+**Fix.** [`holdfast check-disk`](../old-disks.md) compares the disk with the store before etcd starts. The chart and the manual's command run it. The cases that it still misses are
+[an open bug of their own](cluster-old-disk-passes-its-check.md).
 
 **Test.** `tests/faults/test_old_disks.py`, and `tests/test_deploy.py::test_a_member_of_etcd_that_is_older_than_the_store_waits_unless_that_is_accepted`

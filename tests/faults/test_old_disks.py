@@ -1,37 +1,53 @@
 """`holdfast check-disk` keeps an old disk from electing a leader, and lets any majority of sound disks start."""
 
+import base64
+import json
 import shutil
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
-from harness import Cluster, paths, wait_until
+from harness import Client, Cluster, paths, wait_until
 from harness.cluster import flags
+from harness.known_issues import happens
 from harness.services.etcd import Etcd, Member
 from harness.system.process import Process
 
 NOBODY_HAS_IT = "no member that has it is running"
 ANOTHER_IS_FIRST = "another member that lacks it must catch up first"
+# A sweep raises the sequence number too.
+NO_SWEEPS = {"sweep_seconds": 3600}
+
+
+def number_in_ledger(etcd: Etcd, cluster: Cluster) -> int:
+    key = f"/{cluster.ledger.rpartition('/')[2]}/cluster/sequence"
+    [pair] = json.loads(wait_until(lambda: etcd.control("get", key, "--write-out=json")))["kvs"]
+    return int.from_bytes(base64.b64decode(pair["value"]))
+
+
+def number_in_store(s3, cluster: Cluster) -> int:
+    return max(int(key.rpartition("/")[2].split(".")[0]) for key in s3.objects(f"{cluster.store}/cluster/sequences"))
 
 
 class Outage:
-    """`current` and `restored` have confirmed a query that `lagging` and `old_disk` lack. No node is running."""
+    """`current` and `restored` have confirmed a query that `lagging` and `old_disk` lack. No member is running.
 
-    def __init__(self, etcd: Etcd, cluster: Cluster, old_disk: Path):
+    The coordinator and the worker run on.
+    """
+
+    def __init__(self, etcd: Etcd, s3, cluster: Cluster, old_disk: Path):
         self.etcd, self.cluster, self.old_disk, self.checks = etcd, cluster, old_disk, []
-        client = cluster.start(1, 0).client()
+        client = cluster.start(1, 1).client()
         self.current = etcd.leader()
         self.restored, self.lagging = (member for member in etcd.members if member is not self.current)
         self.lagging.kill()
         self.restored.freeze()
         shutil.copytree(self.restored.data_dir, old_disk)
         self.restored.thaw()
-        client.submit("SELECT value FROM range(1)", id="confirmed")
-        # A start raises the sequence number, and a worker links only once the store has it.
-        cluster.start(1, 1)
-        for node in cluster.nodes:
-            node.kill()
+        copied = number_in_ledger(etcd, cluster)
+        assert client.query("SELECT value FROM range(1)", id="confirmed").rows == [(0,)]
+        wait_until(lambda: number_in_store(s3, cluster) > copied, "the query to get a number")
         self.current.kill(), self.restored.kill()
 
     def put_back_old_disk(self) -> None:
@@ -51,14 +67,15 @@ class Outage:
         self.etcd.restart(member)
 
     def assert_nothing_is_lost(self) -> None:
-        assert self.cluster.start(1, 1).client().result("confirmed").rows == [(0,)]
+        for coordinator in self.cluster.coordinators[0], self.cluster.add_coordinator():
+            assert Client([coordinator.url]).result("confirmed").rows == [(0,)]
 
 
 @pytest.fixture
 def outage(new_cluster, tables, s3, tmp_path) -> Iterator[Outage]:
     with Etcd(tmp_path) as etcd:
-        cluster = new_cluster(tables, ledger=etcd.new_url(), store=s3.new_url(), env=s3.env)
-        yield (outage := Outage(etcd, cluster, tmp_path / "old"))
+        cluster = new_cluster(tables, ledger=etcd.new_url(), store=s3.new_url(), env=s3.env, coordinator=NO_SWEEPS)
+        yield (outage := Outage(etcd, s3, cluster, tmp_path / "old"))
         for check in outage.checks:
             check.kill()
         shutil.rmtree(outage.old_disk, ignore_errors=True)
@@ -85,6 +102,7 @@ def test_an_old_disk_elects_no_leader_that_lacks_a_confirmed_query(outage):
 
 def test_an_old_disk_waits_beside_a_running_member_that_lags(outage):
     outage.put_back_old_disk()
+    outage.lagging.process.log.unlink()
     outage.etcd.restart(outage.lagging)
     outage.lagging.process.wait_for(lambda: "election" in outage.lagging.process.tail(), "it sought votes")
     assert_waits(outage.check(outage.restored), NOBODY_HAS_IT)
@@ -113,3 +131,48 @@ def test_a_sound_disk_starts_though_its_log_no_longer_has_the_number(outage):
     check = outage.check(outage.current)
     assert check.wait() == 0
     assert "its disk has the store's sequence number" in check.tail()
+
+
+def test_two_sound_disks_start_though_an_old_one_has_passed_and_stays_down(outage):
+    outage.put_back_old_disk()
+    outage.start(outage.current)
+    assert outage.check(outage.restored).wait() == 0
+    check = outage.check(outage.lagging)
+    assert_waits(check, f"{ANOTHER_IS_FIRST} ({outage.restored.endpoint})")
+
+    # Like a member that crashes and is restarted. It must not get its slot again.
+    again = outage.check(outage.restored)
+    assert_waits(again, ANOTHER_IS_FIRST)
+    again.kill()
+    outage.start(outage.lagging, check)
+    outage.assert_nothing_is_lost()
+
+
+def test_a_store_that_is_not_the_ledgers_lets_no_used_disk_pass(outage, s3, new_cluster, tables):
+    outage.put_back_old_disk()
+    other = new_cluster(tables).start(1, 0)
+    for store in s3.new_url(), other.store:
+        for member in outage.restored, outage.lagging:
+            assert_waits(outage.check(member, store=store), "--store is not the store of the ledger")
+
+
+def test_a_disk_passes_before_the_first_coordinator_has_run(outage, s3):
+    assert outage.check(outage.current, ledger=outage.etcd.new_url(), store=s3.new_url()).wait() == 0
+
+
+def test_a_peer_gives_a_number_to_the_last_change_of_a_killed_coordinator(new_cluster, tables, s3, etcd):
+    cluster = new_cluster(tables, ledger=etcd.new_url(), store=s3.new_url(), env=s3.env, coordinator=NO_SWEEPS)
+    client = cluster.start(1, 1).client()
+    client.query("SELECT value FROM range(1)", id="q")
+    last = cluster.add_coordinator()
+    wait_until(lambda: not any("/live/" in key for key in etcd.list_keys(cluster.ledger)), "the query to be retired")
+
+    def has_settled() -> bool:
+        number = number_in_ledger(etcd, cluster)
+        return not happens(lambda: number_in_ledger(etcd, cluster) > number, 2)
+
+    wait_until(has_settled)
+    before = number_in_ledger(etcd, cluster)
+    assert client.request("POST", "/v1/queries/q/ack", {"page": 0}, url=last.url).status == 200
+    last.kill()
+    wait_until(lambda: number_in_store(s3, cluster) > before, "a number", 30)

@@ -129,6 +129,8 @@ impl FailureDetector {
         let now = Instant::now();
         let alive: HashSet<NodeId> = self.peers.alive().map(|heartbeat| heartbeat.id).collect();
         self.versions.extend(self.peers.alive().map(|heartbeat| (heartbeat.engine_version, now)));
+        let is_up = |member: &Member| member.has_a_pulse && member.state != NodeState::Gone;
+        let were_up = Vec::from_iter(self.members.values().filter(|(it, _)| is_up(it)).map(|(it, _)| it.id));
         self.members.retain(|_, (member, seen)| {
             (member.state, member.has_a_pulse) = (NodeState::Gone, false);
             now - *seen < REMEMBERED_FOR
@@ -144,6 +146,9 @@ impl FailureDetector {
             let (url, has_a_pulse) = (heartbeat.url.as_str().into(), still < SUSPECT_AFTER);
             let member = Member { id, url, stable, engine_version, workers, state, has_a_pulse };
             self.members.insert(id, (member, now));
+        }
+        if were_up.iter().any(|id| self.members.get(id).is_none_or(|(member, _)| !is_up(member))) {
+            self.service.ledger.witness_soon();
         }
         self.service.membership.replace(self.members.values().map(|(member, _)| member.clone()));
     }

@@ -37,7 +37,7 @@ pub async fn run(Settings { etcd_data_dir, member, ledger, store }: Settings) ->
         etcd_data_dir.display()
     );
     let store = holdfast_store::open(&store).context("--store")?;
-    let check = DiskCheck::new(&ledger, &member, etcd_data_dir, store).map_err(anyhow::Error::msg)?;
+    let mut check = DiskCheck::new(&ledger, &member, etcd_data_dir, store).map_err(anyhow::Error::msg)?;
     let mut last_reason = String::new();
     loop {
         match check.judge().await.unwrap_or_else(|error| DiskVerdict::Wait(error.to_string())) {

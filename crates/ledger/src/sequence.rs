@@ -76,6 +76,12 @@ impl Ledger {
         self.sequence.overtook_at.lock().is_some_and(|at| at.elapsed() < CONTESTED_FOR)
     }
 
+    /// Has the number rise as after a change by this node. For a peer that has fallen silent, since only its own memory
+    /// knows whether its last changes have a number.
+    pub fn witness_soon(&self) {
+        self.gate.unwitnessed.store(true, Relaxed);
+    }
+
     /// Raises the number and copies it to the store. Once this succeeds, a ledger that lacks anything which was written
     /// before the call is refused. After `patience` it fails, and the write goes on in the background.
     pub async fn witness_now(&self, patience: Duration) -> Result<(), QueryError> {

@@ -5,13 +5,14 @@
 
 use std::fs::File;
 use std::io::{self, Read};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use bytes::{Buf, Bytes};
 use prost::Message;
 
 use super::wire::{KeyValue, Op, TxnRequest};
 
+const DATABASE: &str = "member/snap/db";
 const CHUNK_BYTES: u64 = 4 << 20;
 /// What follows the key in the database's record of a mark: three numbers and the value, each with its tag.
 const MOST_BYTES_AFTER_KEY: usize = 43;
@@ -43,17 +44,41 @@ struct RaftRequest {
 
 /// The highest value that the member's disk has of the mark with this key, or 0.
 pub fn highest_mark(data_dir: &Path, key: &[u8]) -> io::Result<u64> {
-    let files = std::fs::read_dir(data_dir.join("member/wal"))?.map(|file| Ok(file?.path()));
-    let mut segments = files.collect::<io::Result<Vec<_>>>()?;
-    segments.retain(|path| path.extension().is_some_and(|it| it == "wal"));
-    segments.sort();
-    for segment in segments.iter().rev() {
+    for segment in segments(data_dir)?.iter().rev() {
         let transactions = records(std::fs::read(segment)?.into()).filter_map(transaction_in);
         if let Some(mark) = transactions.filter_map(|it| highest_put(&it, key)).max() {
             return Ok(mark);
         }
     }
-    search_database(File::open(data_dir.join("member/snap/db"))?, key)
+    search_database(File::open(data_dir.join(DATABASE))?, key)
+}
+
+/// Whether the member has ever stored these bytes, and still has them.
+pub fn contains(data_dir: &Path, value: &[u8]) -> io::Result<bool> {
+    for file in [data_dir.join(DATABASE)].into_iter().chain(segments(data_dir)?) {
+        let (mut file, mut window) = (File::open(file)?, Vec::new());
+        while read_on(&mut file, &mut window, value.len())? {
+            if memchr::memmem::find(&window, value).is_some() {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
+}
+
+/// The files of the write-ahead log, oldest first.
+fn segments(data_dir: &Path) -> io::Result<Vec<PathBuf>> {
+    let files = std::fs::read_dir(data_dir.join("member/wal"))?.map(|file| Ok(file?.path()));
+    let mut segments = files.collect::<io::Result<Vec<_>>>()?;
+    segments.retain(|path| path.extension().is_some_and(|it| it == "wal"));
+    segments.sort();
+    Ok(segments)
+}
+
+/// Moves the window to the file's next chunk, and keeps the `overlap` before that. False at the end.
+fn read_on(file: impl Read, window: &mut Vec<u8>, overlap: usize) -> io::Result<bool> {
+    window.drain(..window.len().saturating_sub(overlap));
+    Ok(file.take(CHUNK_BYTES).read_to_end(window)? > 0)
 }
 
 /// Each record follows a word with its length in the low seven bytes, and that of its padding in the highest.
@@ -86,13 +111,12 @@ fn mark_in(value: &[u8]) -> Option<u64> {
 /// The pages need not be followed, since a free one has only older values and a mark never falls.
 fn search_database(mut database: impl Read, key: &[u8]) -> io::Result<u64> {
     let (mut highest, mut window) = (0, Vec::new());
-    while database.by_ref().take(CHUNK_BYTES).read_to_end(&mut window)? > 0 {
+    while read_on(&mut database, &mut window, key.len() + MOST_BYTES_AFTER_KEY)? {
         for start in memchr::memmem::find_iter(&window, key) {
             let fields = &window[start + key.len()..];
             let mark = |length| mark_in(&KeyValue::decode(fields.get(..length)?).ok()?.value);
             highest = highest.max((1..=MOST_BYTES_AFTER_KEY).find_map(mark).unwrap_or(0));
         }
-        window.drain(..window.len().saturating_sub(key.len() + MOST_BYTES_AFTER_KEY));
     }
     Ok(highest)
 }

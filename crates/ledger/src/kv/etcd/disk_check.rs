@@ -15,15 +15,19 @@
 //! | in `cluster/members/` | says |
 //! |---|---|
 //! | `<number>.disk.<member>` | This member has started with this number on its disk. |
-//! | `<number>.stale.<slot>` | The member that is named inside may start without this number. There are slots for a minority. |
+//! | `<number>.stale.<slot>.<turn>` | The member that is named inside may start without this number. There are slots for a minority. |
 //!
-//! Most disks took each number before the store did. So there are too few slots only if some disk is old.
+//! Most disks took each number before the store did. So there are too few slots only if some disk is old. That one may
+//! never come up, so a slot is a lease: the next turn is free once its holder has been down for [`SLOT_LEASE`].
 
+use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use futures::future::join_all;
+use holdfast_protocol::keys::PAIRING;
 use holdfast_store::SequenceNumbers;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload};
@@ -38,6 +42,8 @@ use crate::{LedgerError, keys};
 const NOTES: &str = "cluster/members";
 const WAIT_FOR_PEER: Duration = Duration::from_secs(2);
 const WAIT_FOR_STORE: Duration = Duration::from_secs(10);
+/// The time that a member has between its check and its start. Nobody can renew it, so one that keeps crashing yields.
+const SLOT_LEASE: Duration = Duration::from_secs(15);
 
 pub struct DiskCheck {
     etcd: Etcd,
@@ -45,6 +51,8 @@ pub struct DiskCheck {
     member: usize,
     data_dir: PathBuf,
     store: Arc<dyn ObjectStore>,
+    /// For the note of each slot whose holder was down at the last look, since when it has been down at every look.
+    unused_since: HashMap<Path, Instant>,
 }
 
 /// Each has its reason, for the operator.
@@ -59,27 +67,33 @@ impl DiskCheck {
         let etcd = Etcd::from_url(ledger).map_err(|error| error.to_string())?;
         let place = etcd.members.addresses.iter().position(|address| address == member);
         let member = place.ok_or_else(|| format!("{member} is not among the members of {ledger}"))?;
-        Ok(Self { etcd, member, data_dir, store })
+        Ok(Self { etcd, member, data_dir, store, unused_since: HashMap::new() })
     }
 
     /// Looks once. After an error the member must wait too.
-    pub async fn judge(&self) -> Result<DiskVerdict, LedgerError> {
+    pub async fn judge(&mut self) -> Result<DiskVerdict, LedgerError> {
+        let unused_since = std::mem::take(&mut self.unused_since);
         let serving = join_all(self.peers().map(|peer| self.number_at(peer, false))).await.iter().flatten().count();
         if serving * 2 > self.addresses().len() {
             return Ok(DiskVerdict::Start("most members serve without this one".into()));
         }
         let latest = within_time(SequenceNumbers::list(&self.store)).await?.highest();
-        if latest == 0 {
-            return Ok(DiskVerdict::Start("the store has no sequence number, so it is new or --store is wrong".into()));
+        let key = self.etcd.key(keys::SEQUENCE);
+        let on_disk = self.read_disk(move |folder| data_dir::highest_mark(folder, &key)).await?;
+        // A ledger gets its first number after it has been paired with its store.
+        if on_disk > 0 && !self.disk_has_marker_of_store().await? {
+            return Ok(DiskVerdict::Wait("--store is not the store of the ledger on its disk".into()));
         }
-        let on_disk = self.number_on_disk().await?;
+        if latest == 0 {
+            return Ok(DiskVerdict::Start("the store has no sequence number yet".into()));
+        }
         if on_disk >= latest {
             // Without the note a stale member waits longer, which is no reason for this one to wait.
             let _ = within_time(self.note_start(on_disk, latest)).await;
             return Ok(DiskVerdict::Start(format!("its disk has the store's sequence number, {latest}")));
         }
         let lack = format!("its disk has the sequence number {on_disk} and the store has {latest}");
-        Ok(match self.obstacle_for_stale(latest).await? {
+        Ok(match self.obstacle_for_stale(latest, &unused_since).await? {
             Some(obstacle) => DiskVerdict::Wait(format!("{lack}, and {obstacle}")),
             None => DiskVerdict::Start(format!("{lack}, but only a member that has it can be elected")),
         })
@@ -101,43 +115,80 @@ impl DiskCheck {
         self.etcd.pairs(response).pop().map_or(Ok(0), mark).ok()
     }
 
-    async fn number_on_disk(&self) -> Result<u64, LedgerError> {
-        let (folder, key) = (self.data_dir.clone(), self.etcd.key(keys::SEQUENCE));
-        let reading = async { tokio::task::spawn_blocking(move || data_dir::highest_mark(&folder, &key)).await? };
+    async fn read_disk<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&std::path::Path) -> std::io::Result<T> + Send + 'static,
+    ) -> Result<T, LedgerError> {
+        let folder = self.data_dir.clone();
+        let reading = async { tokio::task::spawn_blocking(move || read(&folder)).await? };
         let unreadable = |error| LedgerError::Unavailable(format!("cannot read {}: {error}", self.data_dir.display()));
         reading.await.map_err(unreadable)
     }
 
+    async fn disk_has_marker_of_store(&self) -> Result<bool, LedgerError> {
+        match within_time(self.read_object(&PAIRING.into())).await? {
+            Some(marker) => self.read_disk(move |folder| data_dir::contains(folder, &marker)).await,
+            None => Ok(false),
+        }
+    }
+
+    async fn read_object(&self, key: &Path) -> object_store::Result<Option<Bytes>> {
+        match self.store.get(key).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            object => object?.bytes().await.map(Some),
+        }
+    }
+
     /// What keeps this member from starting without the `latest` number. If nothing does, it has taken a slot.
-    async fn obstacle_for_stale(&self, latest: u64) -> Result<Option<&'static str>, LedgerError> {
+    async fn obstacle_for_stale(
+        &mut self,
+        latest: u64,
+        unused_since: &HashMap<Path, Instant>,
+    ) -> Result<Option<String>, LedgerError> {
         let notes = within_time(self.notes()).await?;
         let numbers = join_all(self.peers().map(|peer| self.number_of_running(peer, &notes, latest))).await;
         let (current, stale): (Vec<u64>, _) = numbers.into_iter().flatten().partition(|number| *number >= latest);
         if current.is_empty() {
-            return Ok(Some("no member that has it is running"));
+            return Ok(Some("no member that has it is running".into()));
         }
+        let mut obstacle = String::from("another member that lacks it must catch up first");
         for slot in stale.len()..self.addresses().len() / 2 {
-            if within_time(self.take_slot(latest, slot)).await? {
+            let note = |turn| Path::from(format!("{NOTES}/{latest}.stale.{slot}.{turn}"));
+            let next_turn = (0..).take_while(|turn| notes.contains(&(latest, note(*turn)))).count();
+            if let Some(held) = next_turn.checked_sub(1).map(note) {
+                let holder = within_time(self.read_object(&held)).await?.unwrap_or_default();
+                let holder = String::from_utf8_lossy(&holder);
+                obstacle += &format!(" ({holder})");
+                if is_listening(&holder).await {
+                    continue;
+                }
+                let since = unused_since.get(&held).copied().unwrap_or_else(Instant::now);
+                self.unused_since.insert(held, since);
+                if since.elapsed() < SLOT_LEASE {
+                    continue;
+                }
+            }
+            if within_time(self.take_slot(&note(next_turn))).await? {
                 return Ok(None);
             }
         }
-        Ok(Some("another member that lacks it must catch up first"))
+        Ok(Some(obstacle))
     }
 
     /// `None` if the peer is down, or it neither answers nor has started with the `latest` number.
     async fn number_of_running(&self, peer: usize, notes: &[(u64, Path)], latest: u64) -> Option<u64> {
-        timeout(WAIT_FOR_PEER, TcpStream::connect(&self.addresses()[peer])).await.ok()?.ok()?;
+        is_listening(&self.addresses()[peer]).await.then_some(())?;
         match notes.iter().find(|(number, note)| *number >= latest && *note == self.note_of_disk(peer, *number)) {
             Some((number, _)) => Some(*number),
             None => self.number_at(peer, true).await,
         }
     }
 
-    /// Whether the slot is this member's afterwards.
-    async fn take_slot(&self, latest: u64, slot: usize) -> object_store::Result<bool> {
-        let (note, name) = (Path::from(format!("{NOTES}/{latest}.stale.{slot}")), &self.addresses()[self.member]);
-        match self.store.put_opts(&note, name.clone().into(), PutMode::Create.into()).await {
-            Err(object_store::Error::AlreadyExists { .. }) => Ok(self.store.get(&note).await?.bytes().await? == *name),
+    /// False if another member was first.
+    async fn take_slot(&self, note: &Path) -> object_store::Result<bool> {
+        let name = self.addresses()[self.member].clone();
+        match self.store.put_opts(note, name.into(), PutMode::Create.into()).await {
+            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
             created => created.map(|_| true),
         }
     }
@@ -161,6 +212,10 @@ impl DiskCheck {
         let numbered = |note: Path| Some((note.filename()?.split_once('.')?.0.parse().ok()?, note));
         Ok(objects.into_iter().filter_map(|object| numbered(object.location)).collect())
     }
+}
+
+async fn is_listening(address: &str) -> bool {
+    matches!(timeout(WAIT_FOR_PEER, TcpStream::connect(address)).await, Ok(Ok(_)))
 }
 
 /// A store that is down must not keep the check from seeing that the other members have come back.
