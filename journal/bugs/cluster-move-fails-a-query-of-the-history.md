@@ -1,5 +1,5 @@
 # A query of `system.runtime.history` that is live while the store is moved fails
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Found by** an independent test of moves.
 
@@ -7,9 +7,7 @@ Kind: promise. State: open.
 
 **Cause.** Its plan names the history's files by the store's absolute URL.
 
-**Fix.** None is built. The plan would have to name them relative to the store. A reserved URL for the store will not do by itself: any table could then name the store's objects, past the
-check that tables do not overlap it. The mark must be one that only the engine can set on a pinned file, and every reader and cache of files must heed it.
+**Fix.** A pinned file of the history also has its key in the store, and a worker reads that below its own `--store`. The key takes the place of the file's grant, which no table's metadata can set,
+and every reader gets its address from one function. A reserved URL would have let any table name the store's objects.
 
-**Workaround.** Run the query again under a new id, or keep the old copy until the queries that were live have ended.
-
-**Test.** `tests/known_issues/test_cluster.py::test_a_live_query_of_the_history_outlives_a_move_of_the_store`
+**Test.** `tests/faults/test_adopt.py::test_a_live_query_of_the_history_outlives_a_move_of_the_store`

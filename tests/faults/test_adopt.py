@@ -171,3 +171,17 @@ def test_no_sequence_number_is_written_twice_and_no_commit_goes_ahead_without_it
         assert ("late",) not in client.query("SHOW SCHEMAS FROM w").rows
         gateway.clear()
         assert ending(client) == "complete"
+
+
+def test_a_live_query_of_the_history_outlives_a_move_of_the_store(new_cluster, tables, tmp_path):
+    sql = "SELECT query FROM system.runtime.history WHERE query_id = 'first'"
+    old = new_cluster(tables, coordinator={"sweep_seconds": 1, "reuse": "off"}).start(1, 1)
+    old.client().query("SELECT 6", id="first")
+    wait_until(lambda: old.client().query(sql).rows, "its row", interval=0.5)
+    old.workers[0].kill()
+    old.client().submit(sql, id="live")
+    old.coordinators[0].kill()
+    store = (old.folder / "store").rename(tmp_path / "moved")
+    new = new_cluster(tables, ledger=old.ledger, store=f"file://{store}").adopt(move=True).start(1, 1)
+
+    assert new.client().wait_ended("live")["error"] is None

@@ -10,11 +10,13 @@ use datafusion::common::{ColumnStatistics, Statistics};
 use holdfast_plan::files::{ManifestScan, ManifestSource};
 use holdfast_plan::listing::{FILES_IN_MANIFEST, pack};
 use holdfast_plan::split::{Extent, Split};
+use holdfast_store::Address;
 use holdfast_tables::error::Result;
 use holdfast_tables::file::{DataFile, Format, Metrics, PinnedFile, Version};
 use holdfast_tables::prune::Bounds;
 use holdfast_tables::schema::{TableColumn, canonical};
 use itertools::Itertools;
+use object_store::path::Path;
 
 use crate::snapshot::{Found, Origin, Pruned, Search, Snapshot, Unlisted};
 use crate::statistics;
@@ -22,7 +24,8 @@ use crate::table::Table;
 
 /// A file whose name is never used for other contents.
 pub struct ImmutableFile {
-    pub url: String,
+    /// In the cluster's store.
+    pub key: Path,
     pub bytes: u64,
     pub rows: u64,
 }
@@ -31,15 +34,16 @@ pub struct ImmutableFile {
 pub fn table_of_files(
     name: &str,
     schema: &Schema,
+    store: &Address,
     files: Vec<ImmutableFile>,
     bounds: Vec<(&'static str, Bounds)>,
 ) -> Arc<dyn TableProvider> {
     let fields = schema.fields().iter().map(|field| Field::new(field.name(), canonical(field.data_type()), true));
     let columns = (0..).zip(fields).map(|(key, field)| TableColumn::by_name(key, field)).collect_vec();
-    let split = |ImmutableFile { url, bytes, rows }| {
+    let split = |ImmutableFile { key, bytes, rows }| {
         // An ETag would not outlast the restoring of a backup.
         let version = Version::Commit(0, Metrics { rows, ..Metrics::default() });
-        let file = DataFile::new(PinnedFile { url, size: bytes, version, grant: None }, Format::Parquet);
+        let file = DataFile::new(PinnedFile::in_store(store, &key, bytes, version), Format::Parquet);
         Split { file: Arc::new(file), extents: vec![Extent { bytes: 0..bytes, rows }] }
     };
     let splits = files.into_iter().map(split).collect_vec();

@@ -2,15 +2,23 @@
 
 use std::fmt;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use datafusion::scalar::ScalarValue;
 use holdfast_store::Address;
+use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 
 use crate::error::Result;
 use crate::schema::TableColumn;
 use crate::storage::parse_address;
+
+static STORE: OnceLock<Address> = OnceLock::new();
+
+/// Says where this process finds the cluster's store, which may have moved since one of its files was pinned.
+pub fn locate_store(store: Address) {
+    STORE.get_or_init(|| store);
+}
 
 /// What tells the pinned contents of a file from any others under the same name.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -48,14 +56,27 @@ pub struct PinnedFile {
     pub url: String,
     pub size: u64,
     pub version: Version,
-    /// As in its [`Address`].
+    /// As in its [`Address`], or a slash and its key if it is in the cluster's store. No table's metadata can set this.
     pub grant: Option<Arc<str>>,
 }
 
 impl PinnedFile {
-    pub fn address(&self) -> Result<Address> {
-        Ok(Address { grant: self.grant.clone(), ..parse_address(&self.url)? })
+    /// One of the engine's own files, which has this key in the store.
+    pub fn in_store(store: &Address, key: &Path, size: u64, version: Version) -> Self {
+        Self { url: below(store, key).to_string(), size, version, grant: Some(format!("/{key}").into()) }
     }
+
+    pub fn address(&self) -> Result<Address> {
+        match (self.grant.as_deref().and_then(|grant| grant.strip_prefix('/')), STORE.get()) {
+            (Some(key), Some(store)) => Ok(below(store, &key.into())),
+            (Some(_), None) => parse_address(&self.url),
+            (None, _) => Ok(Address { grant: self.grant.clone(), ..parse_address(&self.url)? }),
+        }
+    }
+}
+
+fn below(store: &Address, key: &Path) -> Address {
+    store.at(key.parts().fold(store.path.clone(), Path::join))
 }
 
 impl fmt::Display for PinnedFile {

@@ -85,6 +85,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     let sending = Throttle::new(settings.bandwidth);
     let coordinators = Coordinators::default();
     let store = settings.node.secret().is_none().then(|| holdfast_store::open(&settings.store)).transpose()?;
+    holdfast_tables::file::locate_store(holdfast_store::Address::parse(&settings.store)?);
     let vendor = Arc::new(CoordinatorVendor { client: listener.client(), coordinators: coordinators.clone(), store });
     let partials_bytes = Budget::new(&settings).partials_bytes;
     let partials =

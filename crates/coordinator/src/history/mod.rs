@@ -29,7 +29,6 @@ use holdfast_catalog::{ImmutableFile, table_of_files};
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_store::Address;
 use object_store::ObjectStore;
-use object_store::path::Path;
 pub use row::Rights;
 pub use view::view_for;
 
@@ -50,13 +49,10 @@ impl History {
             let message = "the history of statements was copied without its manifest, which the next sweep makes again";
             return Err(QueryError::new(ErrorCode::StoreUnavailable, message));
         }
-        let files = manifest.files.iter().map(|file| ImmutableFile {
-            url: store.at(file.path().parts().fold(store.path.clone(), Path::join)).to_string(),
-            bytes: file.bytes,
-            rows: file.rows,
-        });
+        let files =
+            manifest.files.iter().map(|file| ImmutableFile { key: file.path(), bytes: file.bytes, rows: file.rows });
         let bounds = vec![("created", manifest.bounds(|it| it.created)), ("end", manifest.bounds(|it| it.end))];
-        Ok(table_of_files("history", &row::schema(), files.collect(), bounds))
+        Ok(table_of_files("history", &row::schema(), &store, files.collect(), bounds))
     }
 }
 
