@@ -11,8 +11,7 @@ that the query was not accepted (L7).
 **Fix.** The proofs take turns, 24 at a time, and a flood waits for its answers. That bounds the load on etcd as the budget did: their reads are joined,
 and fill about one request. They go on while etcd is behind.
 
-**Cost.** A refusal in a flood can take 10 s. After that, or with 4,096 waiting, the answer is still 503. No true 429 is possible then: the id may have been accepted
-elsewhere, only the ledger knows, and it has not been reached in time.
+**Cost.** A refusal in a flood is slow, and [the largest floods still get 503](promises-long-flood-gets-503.md).
 
 **Test.** `tests/test_floods.py::test_a_flood_is_refused_with_429`, and
 `tests/faults/test_ledger_overload.py::test_a_flood_of_refusals_shares_its_requests_to_etcd_and_no_429_is_false`.

@@ -90,6 +90,25 @@ def test_a_flood_of_refusals_shares_its_requests_to_etcd_and_no_429_is_false(clu
     assert put(accepted).status == 200
 
 
+def begin_long_flood(cluster, relay) -> list[Submission]:
+    """Its last refusal waits for over 12 s: 25 turns of two round trips each."""
+    url = cluster.add_coordinator(max_running_adhoc=0, max_queued=1).url
+    assert 429 in [Submission(url, SQL).wait() for _ in range(20)]
+    relay.delay = 0.25
+    return [Submission(url, SQL) for _ in range(600)]
+
+
+def test_a_flood_gets_429_however_long_a_slow_ledger_takes_over_it(cluster, relay):
+    assert {submission.wait() for submission in begin_long_flood(cluster, relay)} == {429}
+
+
+def test_a_flood_gets_503_once_the_ledger_is_down(cluster, own_etcd, relay):
+    flood = begin_long_flood(cluster, relay)
+    for member in own_etcd.members:
+        member.freeze()
+    assert flood[-1].wait(60) == 503
+
+
 def test_trinos_polls_seldom_read_the_ledger_and_still_learn_of_a_takeover(cluster, relay):
     owner, other = cluster.start(2, 0).coordinators
     connections = Connections()

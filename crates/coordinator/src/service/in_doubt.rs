@@ -4,8 +4,9 @@
 //! tell each other of them, in case they are lost, and ask each other before a 429. A write does not depend on that: see `forestall`.
 //!
 //! Proving a 429 true thus takes the ledger and every peer, which a flood of refusals would overload. So those proofs
-//! take turns, and a flood waits for its answers. Only one that would wait too long gets 503, which needs no proof.
+//! take turns, and a flood waits for its answers. Only when no proof succeeds any more does it get 503, which needs none.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,8 +15,9 @@ use futures::stream::FuturesUnordered;
 use holdfast_protocol::{ErrorCode, QueryError, QueryId};
 use moka::policy::EvictionPolicy;
 use moka::sync::Cache;
+use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 
 use super::submit::unsettled;
 use super::{QueryService, Request, Submitted};
@@ -25,8 +27,8 @@ const REMEMBERED_FOR: Duration = Duration::from_secs(120);
 const MOST_REMEMBERED: u64 = 100_000;
 /// Their reads fill about one request to etcd, so that is the most by which they delay an accepted query's.
 const PROOFS_AT_ONCE: usize = 24;
-const MOST_WAITING: usize = 4096;
-const LONGEST_WAIT: Duration = Duration::from_secs(10);
+/// A refusal waits for its turn until no proof has succeeded for this long.
+const LONGEST_STALL: Duration = Duration::from_secs(10);
 
 /// Who chose a query's id, and so whether another coordinator can have been sent the same query.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,8 +43,9 @@ pub struct InDoubt {
     aliases: Cache<QueryId, QueryId>,
     /// The reads that got a 503, for whatever reason. They are kept apart, so that a flood of them evicts no real doubt.
     unanswered: Cache<QueryId, ()>,
+    /// Those that wait are bounded by the port's allowance for bodies, which each keeps until it is answered.
     proofs: Semaphore,
-    waiting: Semaphore,
+    proved_at: Mutex<Instant>,
 }
 
 impl Default for InDoubt {
@@ -52,8 +55,8 @@ impl Default for InDoubt {
             cache.time_to_live(REMEMBERED_FOR).build()
         }
 
-        let (proofs, waiting) = (Semaphore::new(PROOFS_AT_ONCE), Semaphore::new(MOST_WAITING));
-        Self { sent_on: cache(), aliases: cache(), unanswered: cache(), proofs, waiting }
+        let (proofs, proved_at) = (Semaphore::new(PROOFS_AT_ONCE), Mutex::new(Instant::now()));
+        Self { sent_on: cache(), aliases: cache(), unanswered: cache(), proofs, proved_at }
     }
 }
 
@@ -67,8 +70,14 @@ impl InDoubt {
     }
 
     async fn turn_to_prove(&self) -> Option<SemaphorePermit<'_>> {
-        let _place = self.waiting.try_acquire().ok()?;
-        timeout(LONGEST_WAIT, self.proofs.acquire()).await.ok()?.ok()
+        let (mut turn, mut deadline) = (pin!(self.proofs.acquire()), Instant::now() + LONGEST_STALL);
+        while Instant::now() < deadline {
+            if let Ok(turn) = timeout_at(deadline, &mut turn).await {
+                return turn.ok();
+            }
+            deadline = *self.proved_at.lock() + LONGEST_STALL;
+        }
+        None
     }
 }
 
@@ -120,7 +129,11 @@ impl QueryService {
         let may_be_accepted =
             self.in_doubt.unanswered.contains_key(&request.query) || answers.any(std::future::ready).await;
         // A peer that has just accepted it has no doubt any more.
-        self.find(request, if may_be_accepted { unsettled() } else { refusal }).await
+        let answer = self.find(request, if may_be_accepted { unsettled() } else { refusal }).await;
+        if !answer.as_ref().is_err_and(|error| error.code == ErrorCode::LedgerUnavailable) {
+            *self.in_doubt.proved_at.lock() = Instant::now();
+        }
+        answer
     }
 
     /// Whether this node is accepting the query, or has said that it cannot tell what came of it.
