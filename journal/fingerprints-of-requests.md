@@ -17,8 +17,23 @@ This is always on, so it also covers a restore that nobody declared, and a copy 
 | Refuse the repeat | A refused write counts as failed, and its client would send it under a new id. |
 | Derive the write's token from the request | A run that failed before the restore would share its folder and its receipt with the next. |
 
+## In a warehouse
+A `DROP`, a rename or a view leaves no snapshot, and a table may be renamed. So before each commit a warehouse gets `_requests/DIGEST.json`, with the statement's token, its count and a position in the log.
+Planning reads that beside its look at the catalog. If it is there, the log says whether the statement was made.
+
+A statement that found nothing to do has an entry too. Otherwise a job that sends `DROP TABLE IF EXISTS` and `CREATE TABLE` again would drop its table, and skip the creation.
+
+| idea | why not |
+|---|---|
+| Search the records after the last that the restored ledger has seen | A running backup also forgets the queries that were archived between its two copies, and their records are earlier. |
+| Keep the digests in the log's checkpoints | Each new coordinator would read a month of them before its first write. |
+| Index only statements without a snapshot | A job that fills a table and then renames it would fail at its `INSERT`, which was made. |
+| Write the entry after the record | A cluster that is lost between the two is just the one that gets restored. |
+
 ## What it rests on
-The table still has the name and the snapshot. Snapshots of 0.3.0 have no fingerprint. [A statement without a snapshot is made again](bugs/writes-forgotten-drop-is-made-again.md).
+Through REST, the table still has the name and the snapshot, and [any other statement is made again](bugs/writes-forgotten-drop-is-made-again.md). Writes by 0.3.0 have no fingerprint.
+A warehouse whose storage denies `_requests/` has only its snapshots too.
 
 ## The cost
-About 70 bytes in each snapshot, and one pass over a table's snapshots when a write is planned. It takes no request.
+About 70 bytes in each snapshot, and one pass over a table's snapshots when a write is planned. In a warehouse each statement also takes a read, beside others, and a write before its commit.
+The entry stays for good, like the statement's record.

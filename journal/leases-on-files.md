@@ -37,8 +37,17 @@ they also stay until `main` has moved, since the catalog would take a late commi
 
 Less code was expected, and that was wrong again. The guess went, but the wait, the check of private names and the collection after a restore are new.
 
+## In a warehouse
+Its log is the object that says "commit" or "abort", and is never removed anyway. So a cluster that ends a write without committing it records a refusal there, and then needs neither a marker nor a wait.
+Leases remain for when it cannot, as on a disk that is full of the very files that are to go.
+
+| who ends the write | records the refusal | why then |
+|---|---|---|
+| A cancel, at a coordinator that has inherited the write | before the ledger, for up to 5 s | This may be the clone. If the log has the commit, the write is `complete`. |
+| Any other cancel | after the ledger, for up to 1 s before it answers | In the other order the write's own owner could prepare it meanwhile, and the cancel would be too late for a write that it had stopped. |
+| A limit or a failure | at the next sweep | The scheduler decides without I/O, and must also while the catalog is down. |
+
 ## What it rests on
-- A request that creates a table does not arrive more than half an hour after it was sent, or after its sender last looked at the clock. This matters only if a clone has also given that write up.
 - The two clusters have different coordinators. A clone of a machine's *memory* has the same ones.
 - Both see the same catalog. A copy of the catalog's own database, over the same files, defeats any engine's collector.
 - Storage takes an empty file. While it does not, a failed write's files stay.

@@ -5,11 +5,13 @@ A copy that is adopted as a move stands for a machine that was cloned with the s
 
 import contextlib
 import os
+import time
+from email.utils import formatdate
 from pathlib import Path
 
 import pytest
 
-from harness import wait_until
+from harness import Client, wait_until
 from harness.services.gateway import Answer, Gateway, Request
 from harness.services.s3 import BUCKET, s3_env
 from harness.system.files import matches
@@ -19,6 +21,12 @@ from tests.faults.test_restored_writes import KEPT, REST_COMMIT, WRITES, Backup,
 SAME_CATALOG = "?id=lake"
 # The request that gives a new table its name.
 PUBLISH = r'^POST .*/rename .*"destination":\{[^}]*"name":"t"'
+# The record by which a cluster that has ended a write keeps others from committing it.
+REFUSAL = r"(?s)^PUT \S*/_catalog/\d.*has been given up"
+
+
+def deny(_: Request) -> Answer:
+    return Answer(403, b"<Error><Code>AccessDenied</Code></Error>")
 
 
 def forbid(_: Request) -> Answer:
@@ -48,6 +56,8 @@ def test_a_copy_keeps_the_files_that_the_original_is_committing(kind, copy, s3, 
         scene, commit = Backup(tmp_path, url, kind, env), REST_COMMIT if is_rest else r"^PUT [^ ]*/_catalog/\d"
         with scene.cluster("real") as real:
             with held_up(real, 1, gateway, commit) as request:
+                # With its refusal in the warehouse's log, the copy would not need to keep them.
+                gateway.on(REFUSAL, deny, ALWAYS)
                 its_url = read_only.url + SAME_CATALOG if is_refused else None
                 with scene.restored(int(is_refused), its_url, may_defer=True) as client:
                     is_refused or client.cancel("w")
@@ -84,6 +94,7 @@ def test_the_second_history_to_create_a_table_leaves_it_its_files(may_rename, ic
 def test_the_original_commits_no_file_that_a_copy_is_deleting(kind, s3, tmp_path):
     with Gateway(s3.endpoint) as gateway:
         scene = Backup(tmp_path, f"warehouse:{(root := s3.new_url())}", kind, s3_env(gateway.url))
+        gateway.on(REFUSAL, deny, ALWAYS)
         with scene.cluster("real") as real, scene.cluster("backup") as copy, contextlib.ExitStack() as deleting:
             with held_up(real, 1, gateway, "^PUT [^ ]*/metadata/manifest-"):
                 deletion = deleting.enter_context(held_up(copy, 0, gateway, r"(?s)^(POST|DELETE) .*_\d+\.parquet"))
@@ -169,12 +180,12 @@ def test_what_a_lease_has_kept_goes_when_it_ends_and_the_original_does_not_claim
 
 def test_a_collector_that_is_refused_its_marker_deletes_nothing_until_it_has_one(new_cluster, s3):
     root, denied = s3.new_url(), []
-    denial = Answer(403, b"<Error><Code>AccessDenied</Code></Error>")
     with Gateway(s3.endpoint) as bucket:
         settings = {"catalog": f"local=warehouse:{root}", "sweep_seconds": 1}
         client = new_cluster(None, env=s3_env(bucket.url), coordinator=settings).start(1, 1).client()
         client.query("CREATE TABLE local.default.t (n bigint)")
-        bucket.on(r"^PUT \S*/_collecting", lambda it: denied.append(it) or denial, ALWAYS)
+        bucket.on(r"^PUT \S*/_collecting", lambda it: denied.append(it) or deny(it), ALWAYS)
+        bucket.on(REFUSAL, deny, ALWAYS)
         bucket.on(r"^PUT \S*/data/\w+/s", lambda it: (it.forward(), client.cancel("w"))[0])
         client.submit("INSERT INTO local.default.t VALUES 1", id="w")
         has_files = lambda: any(key.endswith(".parquet") for key in s3.objects(root))  # noqa: E731
@@ -217,3 +228,77 @@ def test_a_lease_lasts_for_as_long_as_the_table_would_take_the_commit(is_overtak
                 assert clone.cancel("w")["state"] == "cancelled"
             has_files = bool(matches(folder, f"**/{note.name}/s*.parquet"))
             assert (late.forward().status, has_files) == ((409, False) if is_overtaken else (200, True))
+
+
+@pytest.mark.parametrize("may_refuse", [True, False])
+def test_a_new_table_that_arrives_after_its_lease_names_no_file_that_a_clone_has_deleted(may_refuse, s3, tmp_path):
+    def two_hours_on(request: Request) -> Answer:
+        answer = request.forward()
+        later = formatdate(time.time() + 7200, usegmt=True)
+        answer.headers = [(name, later if name == "Last-Modified" else value) for name, value in answer.headers]
+        return answer
+
+    with Gateway(s3.endpoint) as gateway:
+        scene = Backup(tmp_path, f"warehouse:{(root := s3.new_url())}", "create", s3_env(gateway.url))
+        with scene.cluster("real") as real:
+            with held_up(real, 1, gateway, r"^PUT [^ ]*/_catalog/\d") as late:
+                gateway.on(r"^HEAD \S*/_clock", two_hours_on, ALWAYS)
+                if not may_refuse:
+                    gateway.on(REFUSAL, deny, ALWAYS)
+                with scene.restored(workers=0, may_defer=not may_refuse) as clone:
+                    assert take_over_and_cancel(clone) == "cancelled"
+                has_files = any("/data/" in key and key.endswith(".parquet") for key in s3.objects(root))
+                assert (late.forward().status, has_files) == ((412, False) if may_refuse else (200, True))
+            status = real.client().wait_ended("w")
+            if may_refuse:
+                assert (status["error"]["code"], scene.query(real.client(), "SHOW TABLES")) == ("COMMIT_CONFLICT", [])
+            else:
+                assert (status["state"], len(scene.query(real.client(), "TABLE t"))) == ("complete", 3)
+
+
+def take_over_and_cancel(client: Client) -> str:
+    """The final state of the write `w`. Before its takeover, a cancel would give the catalog only seconds to answer."""
+    wait_until(lambda: client.status("w")["stats"]["takeovers"], "the takeover")
+    client.cancel("w")
+    return client.wait_ended("w")["state"]
+
+
+@pytest.mark.parametrize("ending", ["a cancel", "a limit"])
+def test_a_write_that_a_clone_has_ended_is_not_made_by_the_original(ending, tmp_path):
+    scene = Backup(tmp_path, f"warehouse:{tmp_path}/warehouse", "insert")
+    with scene.cluster("backup") as clone:
+        if ending == "a cancel":
+            clone.add_coordinator(sweep_seconds=3600)
+            assert take_over_and_cancel(clone.client()) == "cancelled"
+        else:
+            clone.add_coordinator(stall_seconds=1)
+            assert clone.client().wait_ended("w")["state"] == "failed"
+            for key in "live/w", "verdict/w.*":
+                wait_until(lambda key=key: not matches(clone.folder / "ledger", key), "a sweep")
+    with scene.cluster("real") as real:
+        client = real.start(1, 1).client()
+        assert client.wait_ended("w")["error"]["code"] == "COMMIT_CONFLICT"
+        assert scene.query(client, "TABLE t") == [("first",)]
+
+
+def test_a_write_that_the_original_has_cancelled_is_not_made_by_a_clone(tmp_path):
+    scene = Backup(tmp_path, f"warehouse:{tmp_path}/warehouse", "insert")
+    with scene.cluster("real") as real:
+        real.add_coordinator(sweep_seconds=3600)
+        real.client().submit(WRITES["insert"], id="own", catalog="lake", schema=scene.schema)
+        real.coordinators[0].freeze(), scene.back_up(), real.coordinators[0].thaw()
+        assert real.client().cancel("own")["state"] == "cancelled"
+        real.client().cancel("w")
+    with scene.cluster("backup") as clone:
+        client = clone.start(1, 1).client()
+        assert client.wait_ended("own")["error"]["code"] == "COMMIT_CONFLICT"
+
+
+def test_a_clone_does_not_cancel_a_write_that_the_original_has_made_since_the_takeover(tmp_path):
+    scene = Backup(tmp_path, f"warehouse:{tmp_path}/warehouse", "insert")
+    with scene.cluster("backup") as clone, scene.cluster("real") as real:
+        client = clone.start(1, 0).client()
+        wait_until(lambda: client.status("w")["stats"]["takeovers"], "the takeover")
+        assert real.start(1, 1).client().wait_ended("w")["state"] == "complete"
+        assert take_over_and_cancel(client) == "complete"
+        assert client.result("w").rows == [(3,)]

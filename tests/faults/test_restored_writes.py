@@ -265,13 +265,14 @@ def test_a_write_is_known_again_once_its_table_has_been_renamed(kind, url, tmp_p
         assert client.result("w").rows == [(3,)]
 
 
-def test_a_create_that_was_cancelled_since_the_backup_runs_again(iceberg_rest, tmp_path):
+def test_a_create_that_was_cancelled_since_the_backup_is_not_made(iceberg_rest, tmp_path):
     scene = Backup(tmp_path, iceberg_rest.url, "create")
     with scene.cluster("real") as cluster:
         cluster.start(1, 0).client().cancel("w")
         wait_until(lambda: not matches(iceberg_rest.warehouse / scene.schema, "*"), "its folder to go")
     with scene.restored(workers=1) as client:
-        assert client.wait_ended("w")["state"] == "complete"
+        assert client.wait_ended("w")["error"]["code"] == "COMMIT_UNKNOWN"
+        assert scene.query(client, "SHOW TABLES") == []
 
 
 def test_a_renamed_table_that_does_not_answer_is_waited_for(iceberg_rest, tmp_path):

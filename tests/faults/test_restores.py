@@ -249,3 +249,63 @@ def test_adopt_finds_the_queries_that_the_store_lacked_the_first_time(new_cluste
     shutil.copytree(tmp_path / "late", archive, dirs_exist_ok=True)
 
     assert cluster.adopt().start(1, 0).client().result("old").rows == [(6,)]
+
+
+SWAP = {
+    "CREATE SCHEMA staging": 0,
+    "DROP TABLE IF EXISTS staging.next": 0,
+    "CREATE TABLE staging.next AS SELECT 2 AS n": 1,
+    "INSERT INTO staging.next VALUES 3, 4": 2,
+    "DROP TABLE t": 0,
+    "ALTER TABLE staging.next RENAME TO default.t": 0,
+    "CREATE VIEW v AS TABLE t": 0,
+    "DROP VIEW v": 0,
+    "CREATE TABLE staging.next AS SELECT 5 AS n": 1,
+}
+
+
+def test_no_statement_that_the_backup_lacks_is_made_again_in_a_warehouse(new_cluster, tmp_path):
+    cluster = new_cluster(None, coordinator={"catalog": f"w=warehouse:{tmp_path}/warehouse"}).start(1, 1)
+    query = functools.partial(cluster.client().query, catalog="w", schema="default")
+    query("CREATE TABLE t AS SELECT 1 AS n")
+    stop_and_back_up(cluster, tmp_path / "backup")
+
+    def send_all() -> list[Path]:
+        cluster.start(1, 1)
+        assert {sql: query(sql, id=f"w{n}").rows[0][0] for n, sql in enumerate(SWAP)} == SWAP
+        assert (sorted(query("TABLE t").rows), query("TABLE staging.next").rows) == ([(2,), (3,), (4,)], [(5,)])
+        return sorted(tmp_path.glob("warehouse/_catalog/*.json"))
+
+    records = send_all()
+    kill_all(cluster)
+    restore_and_adopt(cluster, tmp_path / "backup")
+    assert send_all() == records
+
+
+@pytest.mark.parametrize("first_run", ["refused", "never offered"])
+def test_a_forgotten_statement_that_was_not_made_runs_when_it_is_sent_again(first_run, new_cluster, s3, tmp_path):
+    with Gateway(s3.endpoint) as bucket:
+        settings = {"catalog": f"w=warehouse:{s3.new_url()}"}
+        cluster = new_cluster(None, env=s3_env(bucket.url), coordinator=settings).start(1, 1)
+        query = functools.partial(cluster.client().query, catalog="w", schema="default")
+        query("CREATE SCHEMA s"), query("CREATE VIEW s.v AS SELECT 1 AS n")
+        stop_and_back_up(cluster, tmp_path / "backup")
+        cluster.start(1, 1)
+        if first_run == "never offered":
+            bucket.on(r"^PUT \S*/_catalog/", lambda _: Answer(403, b"<Code>AccessDenied</Code>"), ALWAYS)
+        assert cluster.client().wait_ended(cluster.client().submit("DROP SCHEMA w.s", id="w")["id"])["error"]
+        bucket.clear()
+        query("DROP VIEW s.v")
+        kill_all(cluster)
+        restore_and_adopt(cluster, tmp_path / "backup")
+        cluster.start(1, 1).client().query("DROP SCHEMA w.s", id="w")
+        assert ("s",) not in query("SHOW SCHEMAS").rows
+
+
+def test_a_warehouse_whose_bucket_denies_the_index_of_requests_is_written(new_cluster, s3):
+    with Gateway(s3.endpoint) as bucket:
+        bucket.on(r"^\w+ \S*/_requests/", lambda _: Answer(403, b"<Code>AccessDenied</Code>"), ALWAYS)
+        settings = {"catalog": f"w=warehouse:{s3.new_url()}"}
+        client = new_cluster(None, env=s3_env(bucket.url), coordinator=settings).start(1, 1).client()
+        assert client.query("CREATE TABLE w.default.t AS SELECT 1 AS n").rows == [(1,)]
+        assert {it.method for it in list(bucket.seen) if "/_requests/" in it.path} == {"GET", "PUT"}

@@ -163,6 +163,7 @@ def test_a_collector_that_may_not_delete_leaves_one_marker(new_cluster, s3, buck
     client = new_cluster(None, env=s3_env(bucket.url), coordinator=settings).start(1, 1).client()
     client.query("CREATE TABLE local.default.t (n bigint)")
     bucket.on(r"^DELETE |^POST \S*\?delete", lambda it: denied.append(it) or error_of_s3(403, "AccessDenied"), math.inf)
+    bucket.on(r"^PUT \S*/_catalog/\d", lambda _: error_of_s3(403, "AccessDenied"), math.inf)
     bucket.on(r"^PUT \S*/data/", lambda it: (it.forward(), client.cancel("w"))[0])
     client.submit("INSERT INTO local.default.t VALUES 1", id="w")
     wait_until(lambda: len(denied) >= 3, "three sweeps")

@@ -1,19 +1,17 @@
 """Restores and clones that a cluster cannot see, and what its guards against them cost a cluster that has none."""
 
 import shutil
-import time
-from email.utils import formatdate
 from pathlib import Path
 
 import pytest
 
-from harness import Client, Cluster, wait_until
+from harness import Cluster, wait_until
 from harness.known_issues import outcome, scene
-from harness.services.gateway import Answer, Gateway, Request
-from harness.services.s3 import s3_env
+from harness.services.gateway import Answer, Gateway
 from harness.workloads.lake import ALWAYS, Lake, lake_cluster
+from tests.faults.test_clones import take_over_and_cancel
 from tests.faults.test_rest_commits import PUBLISH, kill_owner_at, replace_owner
-from tests.faults.test_restored_writes import KEPT, Backup, held_up
+from tests.faults.test_restored_writes import KEPT, Backup, Scene
 
 CREATE, INSERT = "CREATE TABLE w.default.t AS SELECT 1 AS n", "INSERT INTO w.default.t VALUES 2"
 READ = "SELECT n FROM w.default.t ORDER BY n"
@@ -27,13 +25,6 @@ def on_warehouse(folder: Path) -> Cluster:
 def restore(backup: Path, folder: Path) -> None:
     shutil.rmtree(folder)
     shutil.copytree(backup, folder)
-
-
-def take_over_and_cancel(client: Client) -> str:
-    """The final state of the write `w`. Before its takeover, a cancel would give the catalog only seconds to answer."""
-    wait_until(lambda: client.status("w")["stats"]["takeovers"], "the takeover")
-    client.cancel("w")
-    return client.wait_ended("w")["state"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-restored-warehouse-forks.md")
@@ -72,58 +63,6 @@ def test_a_ledger_that_went_back_with_its_store_denies_no_accepted_query(tmp_pat
     assert status == 200
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-commit-outlasts-its-lease.md")
-def test_a_new_table_that_arrives_after_its_lease_names_no_file_that_a_clone_has_deleted(s3, tmp_path):
-    def two_hours_on(request: Request) -> Answer:
-        answer = request.forward()
-        later = formatdate(time.time() + 7200, usegmt=True)
-        answer.headers = [(name, later if name == "Last-Modified" else value) for name, value in answer.headers]
-        return answer
-
-    with scene(), Gateway(s3.endpoint) as gateway:
-        made = Backup(tmp_path, f"warehouse:{s3.new_url()}", "create", s3_env(gateway.url))
-        with made.cluster("real") as real:
-            with held_up(real, 1, gateway, r"^PUT [^ ]*/_catalog/\d") as late:
-                gateway.on(r"^HEAD \S*/_clock", two_hours_on, ALWAYS)
-                with made.restored(workers=0, may_defer=True) as clone:
-                    take_over_and_cancel(clone)
-                late.forward()
-            assert real.client().wait_ended("w")["state"] == "complete"
-            rows = outcome(real.client(), "TABLE t", catalog="lake", schema=made.schema)
-    assert rows != "SNAPSHOT_GONE"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-clone-gives-another-outcome.md")
-def test_a_write_that_a_clone_has_cancelled_is_not_made_by_the_original(tmp_path):
-    with scene():
-        made = Backup(tmp_path, f"warehouse:{tmp_path}/warehouse", "insert")
-        with made.cluster("backup") as clone:
-            clone.add_coordinator(sweep_seconds=3600)
-            state = take_over_and_cancel(clone.client())
-        with made.cluster("real") as real:
-            client = real.start(1, 1).client()
-            client.wait_ended("w")
-            rows = made.query(client, "TABLE t")
-    assert state != "cancelled" or rows == [("first",)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-forgotten-drop-is-made-again.md")
-def test_a_drop_that_a_backup_lacks_is_not_made_again_under_its_id(tmp_path):
-    with scene():
-        with on_warehouse(tmp_path / "real") as cluster:
-            cluster.start(1, 1).client().query(CREATE)
-        shutil.copytree(tmp_path / "real", tmp_path / "backup")
-        with on_warehouse(tmp_path / "real") as cluster:
-            cluster.start(1, 1).client().query(drop := "DROP TABLE w.default.t", id="w")
-            cluster.client().query(CREATE)
-        with on_warehouse(tmp_path / "backup").adopt() as cluster:
-            client = cluster.start(1, 1).client()
-            assert outcome(client, READ) == [(1,)]
-            outcome(client, drop, id="w")
-            rows = outcome(client, READ)
-    assert rows == [(1,)]
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-private-name-awaits-a-lease.md")
 def test_a_create_that_is_taken_over_and_fails_leaves_no_private_name(iceberg_rest, tmp_path):
     with scene(), lake_cluster(tmp_path / "cluster", iceberg_rest.url) as own:
@@ -136,3 +75,54 @@ def test_a_create_that_is_taken_over_and_fails_leaves_no_private_name(iceberg_re
         log = lake.cluster.coordinators[0].process.log
         wait_until(lambda: not lake.leftovers() or KEPT in log.read_text(), "a sweep")
     assert lake.leftovers() == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-forgotten-drop-is-made-again.md")
+def test_a_drop_that_a_backup_lacks_is_not_made_again_through_rest(iceberg_rest, tmp_path):
+    with scene():
+        made = Scene(tmp_path, iceberg_rest.url, "create")
+        made.back_up()
+        session = {"catalog": "lake", "schema": made.schema}
+        with made.cluster("real") as real:
+            real.start(1, 1).client().query("DROP TABLE t", id="drop", **session)
+            made.query(real.client(), "CREATE TABLE t (n int)")
+        made.adopt_copy()
+        with made.cluster("backup") as restored:
+            client = restored.start(1, 1).client()
+            outcome(client, "DROP TABLE t", id="drop", **session)
+            tables = made.query(client, "SHOW TABLES")
+    assert tables == [("t",)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-undone-before-a-restore.md")
+def test_a_restored_ledger_does_not_create_a_view_again_that_has_been_dropped(iceberg_rest, tmp_path):
+    with scene(), Gateway(iceberg_rest.url) as gateway:
+        made = Scene(tmp_path, gateway.url, "create")
+        with made.cluster("real") as real:
+            client = real.start(1, 1).client()
+            gateway.on("^POST .*/views ", lambda _: Answer(503), ALWAYS)
+            client.submit("CREATE VIEW v AS SELECT 1 AS n", id="view", catalog="lake", schema=made.schema)
+        gateway.clear()
+        made.back_up()
+        with made.cluster("real") as real:
+            assert real.start(1, 1).client().wait_ended("view")["state"] == "complete"
+            made.query(real.client(), "DROP VIEW v")
+        with made.cluster("backup") as restored:
+            client = restored.start(1, 1).client()
+            client.wait_ended("view")
+            tables = made.query(client, "SHOW TABLES")
+    assert tables == [("t",)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-clone-gives-another-outcome.md")
+def test_a_write_that_a_clone_has_cancelled_is_not_made_by_the_original_through_rest(iceberg_rest, tmp_path):
+    with scene():
+        made = Backup(tmp_path, iceberg_rest.url, "insert")
+        with made.cluster("backup") as clone:
+            clone.add_coordinator(sweep_seconds=3600)
+            state = take_over_and_cancel(clone.client())
+        with made.cluster("real") as real:
+            client = real.start(1, 1).client()
+            client.wait_ended("w")
+            rows = made.query(client, "TABLE t")
+    assert state != "cancelled" or rows == [("first",)]

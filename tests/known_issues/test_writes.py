@@ -8,7 +8,7 @@ from harness.services.gateway import Answer, Request
 from harness.trino.answers import Endpoint
 from harness.trino.server import small_trino
 from harness.workloads.lake import ALWAYS, Lake, lake_cluster
-from tests.faults.test_restored_writes import Backup, Scene
+from tests.faults.test_restored_writes import Backup
 
 COMMIT, RENAME = "^POST .*add-snapshot", "^POST .*/rename "
 
@@ -30,18 +30,6 @@ def test_a_refused_commit_that_a_gateway_replays_has_no_effect(lake):
         ending = lake.run("INSERT INTO t VALUES 2")
         kept[0].forward()
     assert ending == "COMMIT_UNKNOWN" or len(lake.table().snapshots()) == 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-undone-before-a-restore.md")
-def test_a_restored_ledger_does_not_create_a_table_again_that_has_been_purged(iceberg_rest, tmp_path):
-    with scene():
-        made = Scene(tmp_path, iceberg_rest.url, "create")
-        made.run("DROP TABLE t")
-        with made.cluster("backup") as cluster:
-            client = cluster.start(1, 1).client()
-            client.wait_ended("w")
-            tables = made.query(client, "SHOW TABLES")
-    assert tables == []
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-overtaken-rename-is-unknown.md")

@@ -62,10 +62,11 @@ impl Leftovers {
             let note = keys::write(query, &change.token).into();
             self.store.put(&note, encode_note(&intent, &change.intent).into()).await.map_err(unavailable)?;
         }
-        match catalogs.get(&intent.catalog) {
-            Some(catalog) if change.has_rows => catalog.make_landmark(&intent).await,
-            _ => Ok(()),
+        let Some(catalog) = catalogs.get(&intent.catalog) else { return Ok(()) };
+        if change.has_rows {
+            catalog.make_landmark(&intent).await?;
         }
+        catalog.issue_ticket(&intent).await
     }
 
     /// A note that is older than `stray_before`, by the store's clock, and that no query owns, will never have one.
@@ -143,9 +144,22 @@ impl Leftovers {
                 });
             }
             Found::Nothing if SystemTime::from(note.last_modified) >= stray_before => return Ok(None),
-            _ => self.store.delete(&note.location).await.map_err(unavailable)?,
+            Found::Expired { .. } => {}
+            // It was never accepted.
+            Found::Nothing | Found::Query(_) => {
+                let _room = self.schema_room.take(note.size as usize).await;
+                if let Ok(intent) = self.read(note).await
+                    && let Some(catalog) = service.catalogs.get(&intent.catalog)
+                {
+                    catalog.remove_ticket(&intent).await;
+                }
+            }
         }
-        Ok(None)
+        self.remove(note).await.map(|_| None)
+    }
+
+    async fn read(&self, note: &ObjectMeta) -> Result<Intent, QueryError> {
+        decode_note(&async { self.store.get(&note.location).await?.bytes().await }.await.map_err(unavailable)?)
     }
 
     async fn collect(
@@ -165,8 +179,7 @@ impl Leftovers {
             return Ok(Next::Deferred(again_us));
         }
         let _room = self.schema_room.take(note.size as usize).await;
-        let bytes = async { self.store.get(&note.location).await?.bytes().await }.await.map_err(unavailable)?;
-        let intent = decode_note(&bytes)?;
+        let intent = self.read(note).await?;
         // Only the original's ledger can tell what became of a statement that leaves no snapshot.
         if is_foreign && !intent.writes_table() {
             return self.remove(note).await;
@@ -183,7 +196,15 @@ impl Leftovers {
         let is_unknown = !is_foreign && log.error().is_some_and(|it| it.code == ErrorCode::CommitUnknown);
         // A drop that ended unknown may have hidden a relation. Its own is then purged, and any other is put back.
         let counts_as_applied = is_applied || (is_unknown && intent.drops());
-        let ended = Ended { is_applied: counts_as_applied, is_unknown, by, note: &log.note, is_foreign, is_overdue };
+        let ended = Ended {
+            query: &log.id,
+            is_applied: counts_as_applied,
+            is_unknown,
+            by,
+            note: &log.note,
+            is_foreign,
+            is_overdue,
+        };
         let mut next = Next::Collected(Some(again_us));
         if (is_settled || is_unknown)
             && let Err(error) = memory.run_repeatable(|| catalog.tidy(&intent, ended, queries)).await

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use holdfast_commit::Note;
-use holdfast_protocol::{AttemptId, ErrorCode, NodeId, keys};
+use holdfast_protocol::{AttemptId, ErrorCode, NodeId, QueryId, keys};
 use holdfast_store::Address;
 use holdfast_tables::error::Result;
 use holdfast_tables::storage::parse_address;
@@ -13,13 +13,15 @@ use object_store::path::Path;
 
 use super::gate::{Garbage, Gate, Queries, Subject, despite_expiry};
 use super::lease::{is_marker, list_stem};
-use super::{Base, Files, Intent, Leases, Operation, TableWrite, Whereabouts, will_pass};
+use super::ticket::is_ticket;
+use super::{Base, Files, Intent, Leases, Operation, TableWrite, Verdict, Whereabouts, will_pass};
 use crate::Catalog;
 use crate::iceberg::{TableMetadata, metadata_version, read_metadata};
 
 /// What the ledger says of a write that has ended.
 #[derive(Clone, Copy)]
 pub struct Ended<'a> {
+    pub query: &'a QueryId,
     pub is_applied: bool,
     /// Whether it ended with `COMMIT_UNKNOWN`, so that a request of it may have arrived, or may yet.
     pub is_unknown: bool,
@@ -59,14 +61,19 @@ impl Catalog {
         let folder = write.files(&self.readers.storage).address(&write.folder)?;
         let files = self.readers.storage.descendants(&folder).await?.into_iter().map(|file| file.location);
         let (mut markers, mut garbage): (Vec<_>, Vec<_>) = files.partition(is_marker);
+        if garbage.iter().any(is_ticket) {
+            self.remove_ticket(intent).await;
+        }
         garbage.retain(|path| writer_of(path).is_some_and(&is_garbage));
         let count = garbage.len();
         let unnamed = async {
-            if count > 0
-                && !ended.is_applied
-                && self.may_be_committed(intent, write, ended, &mut garbage, &mut markers).await?
-            {
-                return Ok(None);
+            if !ended.is_applied && (count > 0 || !ended.is_foreign) {
+                // It is ruled out even without files, since a clone could write some of its own.
+                let verdict = self.writable(&intent.catalog)?.rule_out(intent, ended.query).await;
+                if count > 0 && self.may_be_committed(intent, write, ended, verdict, &mut garbage, &mut markers).await?
+                {
+                    return Ok(None);
+                }
             }
             let files = Vec::from_iter(garbage.into_iter().map(|path| folder.at(path)));
             despite_expiry(|| self.unnamed(intent, write, ended, files.clone(), self.gate(queries))).await.map(Some)
@@ -95,13 +102,22 @@ impl Catalog {
         Ok(Collected::Files(removed))
     }
 
+    /// Keeps every cluster from committing the intent, if its catalog can. Returns whether it has been made already.
+    pub async fn rule_out(&self, intent: &Intent, query: &QueryId) -> Result<bool> {
+        Ok(self.writable(&intent.catalog)?.rule_out(intent, query).await? == Some(Verdict::Applied))
+    }
+
     /// Whether another cluster may be about to commit the write, or a gateway may replay its request. If not, none can
     /// commit what remains in `garbage` while the marker stands, which is added to `markers`.
+    ///
+    /// `verdict` is what ruling the write out has given. If that has failed, leases decide, since a warehouse whose disk is
+    /// full may take an empty marker, but no record.
     async fn may_be_committed(
         &self,
         intent: &Intent,
         write: &TableWrite,
         ended: Ended<'_>,
+        verdict: Result<Option<Verdict>>,
         garbage: &mut Vec<Path>,
         markers: &mut Vec<Path>,
     ) -> Result<bool> {
@@ -112,7 +128,7 @@ impl Catalog {
                 garbage.clear();
                 return Ok(false);
             }
-            _ if metastore.has_verdict(intent).await? => return Ok(false),
+            _ if matches!(verdict, Ok(Some(_))) => return Ok(false),
             (_, Base::New(staged)) => staged.clone(),
             (Whereabouts::Here(table), _) if !intent.is_in(&table) => table,
             _ => return Ok(false),
@@ -134,6 +150,8 @@ impl Catalog {
                 tracing::warn!(%error, folder = write.folder, "cannot rule out that a clone commits these files");
                 Ok(true)
             }
+            // No `main` stops a late commit of a new table, so it waits for its refusal if it can have one.
+            Ok(Leases::Expired) => Ok(verdict.is_err() && matches!(write.base, Base::New(_))),
             leases => Ok(leases? == Leases::Held),
         }
     }

@@ -1,9 +1,14 @@
 //! Recognizes a write that is sent again after a restore has made the ledger forget its id.
 //!
 //! The table is newer than any backup of the ledger. So each snapshot bears the fingerprint of the request that added it,
-//! and a request whose fingerprint its table already has is complete without being run.
+//! and a request whose fingerprint its table already has is complete without being run. A warehouse also has an index
+//! of requests, which covers every statement.
+
+use holdfast_tables::error::Result;
 
 use super::summary::changed_rows;
+use super::{Commit, Intent, will_pass};
+use crate::Catalog;
 use crate::iceberg::TableMetadata;
 
 /// In a snapshot's summary: the digest, an `@`, and the time of the acceptance.
@@ -26,9 +31,38 @@ impl Fingerprint {
     /// The count of the same request, if it has changed the table before.
     pub(super) fn earlier_count(&self, table: &TableMetadata) -> Option<u64> {
         table.snapshots().find_map(|snapshot| {
-            let (digest, accepted_us) = snapshot.summary.get(FINGERPRINT)?.split_once('@')?;
-            let is_same = digest == self.digest && accepted_us.parse::<i64>().ok()? >= self.free_before_us;
+            let (digest, accepted_us) = parse(snapshot.summary.get(FINGERPRINT)?)?;
+            let is_same = digest == self.digest && accepted_us >= self.free_before_us;
             is_same.then(|| changed_rows(snapshot).unwrap_or(0))
         })
     }
+}
+
+impl Intent {
+    /// The digest of its request, and the time of the acceptance.
+    pub(crate) fn request(&self) -> Option<(&str, i64)> {
+        parse(self.fingerprint.as_ref()?)
+    }
+}
+
+impl Catalog {
+    /// Before each try at a commit. Only the first waits for it: a later one must get to look for its receipt, though the
+    /// storage takes no writes.
+    pub async fn note_request(&self, commit: &Commit<'_>) -> Result<()> {
+        let intent = commit.intent;
+        let Some(metastore) = self.metastore.writable().filter(|_| intent.earlier_count.is_none()) else {
+            return Ok(());
+        };
+        match metastore.note_request(commit).await {
+            Err(error) if will_pass(&error) && commit.is_unsent() && intent.changes_anything() => return Err(error),
+            Err(error) => tracing::warn!(%error, query = %commit.query, "after a restore, a repeat may be made again"),
+            Ok(()) => {}
+        }
+        Ok(())
+    }
+}
+
+fn parse(fingerprint: &str) -> Option<(&str, i64)> {
+    let (digest, accepted_us) = fingerprint.split_once('@')?;
+    Some((digest, accepted_us.parse().ok()?))
 }

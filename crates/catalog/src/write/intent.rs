@@ -107,6 +107,9 @@ pub(crate) struct TableWrite {
     /// The token of the table's latest write at that time.
     #[serde(default)]
     pub latest_write: Option<String>,
+    /// See `write::ticket`. A stored intent may lack this.
+    #[serde(default)]
+    pub has_ticket: bool,
 }
 
 impl TableWrite {

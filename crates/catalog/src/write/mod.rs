@@ -32,6 +32,7 @@ mod replace;
 mod rows;
 mod summary;
 mod table;
+mod ticket;
 mod traces;
 mod transition;
 pub(crate) mod types;
@@ -40,7 +41,7 @@ pub(crate) mod upkeep;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use holdfast_protocol::{Lock, QueryError};
+use holdfast_protocol::{Lock, QueryError, QueryId};
 use holdfast_store::Address;
 use holdfast_tables::error::{Result, unsupported};
 use holdfast_tables::storage::Storage;
@@ -183,9 +184,20 @@ pub(crate) trait Writable: Send + Sync {
     /// Whether it shows that the write has been made. Fails with `COMMIT_UNKNOWN` if it cannot tell. It changes nothing.
     async fn has_made(&self, intent: &Intent, write: &TableWrite, storage: &Storage) -> Result<bool>;
 
-    /// Whether it has recorded the intent's outcome, so that no cluster can commit it any more.
-    async fn has_verdict(&self, _intent: &Intent) -> Result<bool> {
-        Ok(false)
+    /// Records a refusal of the intent, unless it has its outcome already, and returns the outcome. No cluster can commit
+    /// it after that. `None` if it keeps no such records.
+    async fn rule_out(&self, _intent: &Intent, _query: &QueryId) -> Result<Option<Verdict>> {
+        Ok(None)
+    }
+
+    /// The count of the same request, if it knows that to have been completed.
+    async fn earlier_count(&self, _request: &Fingerprint) -> Result<Option<u64>> {
+        Ok(None)
+    }
+
+    /// Before a commit, so that [`Self::earlier_count`] will find it.
+    async fn note_request(&self, _commit: &Commit<'_>) -> Result<()> {
+        Ok(())
     }
 
     /// Removes what the commit of a statement that has ended may have left in the metastore itself.

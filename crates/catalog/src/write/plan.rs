@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use futures::future::OptionFuture;
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_store::Address;
 use holdfast_tables::error::{Result, unsupported};
@@ -106,7 +107,8 @@ impl Catalog {
         fingerprint: Option<&Fingerprint>,
     ) -> Result<Plan> {
         let metastore = self.writable(&name.catalog)?;
-        let (found, position) = tokio::join!(self.look_up(metastore, name), metastore.position());
+        let indexed = OptionFuture::from(fingerprint.map(|it| metastore.earlier_count(it)));
+        let (found, position, indexed) = tokio::join!(self.look_up(metastore, name), metastore.position(), indexed);
         let ((schema, table, found), (position, previous)) = (found?, position?);
         if let Request::Rename { to_schema, to_name, .. } = &mut request {
             (*to_schema, *to_name) = self.spelled(metastore, to_schema, to_name).await?;
@@ -130,7 +132,8 @@ impl Catalog {
             earlier_count: match (fingerprint, &found) {
                 (Some(fingerprint), Some(Relation::Table(table))) => fingerprint.earlier_count(table),
                 _ => None,
-            },
+            }
+            .or(indexed.transpose()?.flatten()),
         };
         if intent.earlier_count.is_some() {
             return Ok(Plan { intent, layout: None });
@@ -148,6 +151,9 @@ impl Catalog {
             (redefined, &planner.plan.intent)
         {
             Box::pin(write.transition(write.files(&self.readers.storage), intent, &table)).await?;
+        }
+        if let Operation::Write(write) = &mut planner.plan.intent.operation {
+            write.has_ticket = write.needs_ticket(metastore).await?;
         }
         if cascades && planner.plan.intent.changes_anything() {
             planner.plan.intent.operation = self.plan_cascade(metastore, &planner.plan.intent).await?;
@@ -380,6 +386,7 @@ impl Planner<'_> {
             sequence_number: table.next_sequence_number(),
             main: table.current_snapshot_id(),
             latest_write: super::latest_writes(table).next().map(str::to_owned),
+            has_ticket: false,
         })))
     }
 

@@ -267,7 +267,15 @@ impl Commits {
             note: log.note.clone(),
             fence,
         };
-        let Settled { verdict, is_certain } = self.commit_within_memory(catalog, &commit).await?;
+        catalog.note_request(&commit).await?;
+        let Settled { verdict, is_certain } = match self.memory.run_repeatable(|| catalog.check_ticket(&commit)).await {
+            Ok(()) => self.commit_within_memory(catalog, &commit).await?,
+            Err(error) if error.code == ErrorCode::CommitUnknown => Verdict::Refused(error).into(),
+            Err(error) => return Err(Unsettled::InDoubt(error)),
+        };
+        if verdict == Verdict::Applied {
+            catalog.remove_ticket(&intent).await;
+        }
         tracing::info!(query = %log.id, target = %intent, ?verdict, "committed");
         if let Some(name) = intent.new_name().filter(|_| verdict == Verdict::Applied) {
             let _ = self.new_names.send(name);

@@ -6,6 +6,7 @@ use holdfast_ledger::{Appended, Found, Reading};
 use holdfast_net::User;
 use holdfast_protocol::{Ending, Entry, ErrorCode, Outcome, QueryError, QueryId, QueryLog, Record};
 
+use super::inherited::BRIEF_LOOK;
 use super::{QueryService, Status};
 use crate::membership::calls;
 
@@ -13,6 +14,8 @@ use crate::membership::calls;
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 /// A commit is usually a moment away, and its outcome is the better answer.
 const WAIT_FOR_COMMIT: Duration = Duration::from_secs(2);
+/// The write has ended by then, and only the answer waits for its catalog.
+const WAIT_FOR_REFUSAL: Duration = Duration::from_secs(1);
 
 impl QueryService {
     /// Cancels the query, unless it has ended or is committing.
@@ -44,7 +47,7 @@ impl QueryService {
         outcome: Outcome,
     ) -> Result<Reading, QueryError> {
         let stats = self.view(&reading.log).await.map(|view| view.stats);
-        let completion = match stats {
+        let mut completion = match stats {
             _ if reading.log.can_be_cancelled() && self.ledger.is_foreign_write(&reading.log)? => {
                 Some(self.prompt_end_of_foreign_write(&reading.log).await)
             }
@@ -57,6 +60,12 @@ impl QueryService {
                 }
             },
         };
+        // A cluster that has inherited the write may be a clone, whose original is at work on it. Any other rules it out
+        // only once it has ended, so that its own owner never meets the refusal.
+        let is_inherited = self.commits.inherited.may_contain(&reading.log.id);
+        if is_inherited && completion.is_none() && reading.log.can_be_cancelled() {
+            completion = self.rule_out(&reading.log, BRIEF_LOOK).await;
+        }
         let (started, query) = (Instant::now(), &reading.log.id.clone());
         while reading.log.can_be_cancelled() {
             if started.elapsed() > GIVE_UP_AFTER {
@@ -75,10 +84,26 @@ impl QueryService {
                     // The owner may be gone, or unable to read the log.
                     self.driver.stop_everywhere(query).await;
                 }
+                if !is_inherited && completion.is_none() {
+                    self.rule_out(log, WAIT_FOR_REFUSAL).await;
+                }
             }
             reading = self.read_at_least_outline(user, query).await?;
         }
         Ok(reading)
+    }
+
+    /// Keeps a clone from committing the write, or gives the entries that complete it if one has. A write must end though
+    /// its catalog is down, so after `patience` this is left to the collector.
+    async fn rule_out(&self, log: &QueryLog, patience: Duration) -> Option<Vec<Entry>> {
+        let count_if_made = async {
+            let intent = self.commits.intent(&log.id, log.acceptance.change.as_ref()?).await.ok()??;
+            let catalog = self.catalogs.get(&intent.catalog)?;
+            let is_made = self.commits.memory.run_repeatable(|| catalog.rule_out(&intent, &log.id)).await.ok()?;
+            if is_made { self.commits.find(log).await.ok()? } else { None }
+        };
+        let count = tokio::time::timeout(patience, count_if_made).await.ok()??;
+        Some(vec![Entry::Published(vec![count]), Entry::Ended(self.ending(log, Outcome::Complete))])
     }
 
     /// A query that is not in the ledger may be being planned, on any coordinator.

@@ -6,7 +6,6 @@ use futures::future::join_all;
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_retry::Backoff;
 use holdfast_tables::error::{Result, internal};
-use holdfast_tables::storage::parse_address;
 use serde::Serialize;
 
 use super::Warehouse;
@@ -104,7 +103,7 @@ impl<'a> Committer<'a> {
                     }
                 };
             }
-            if let Some(root) = self.other_root() {
+            if let Some(root) = self.warehouse.other_root(self.intent) {
                 return self.leave_to(root);
             }
             match offered.take() {
@@ -149,12 +148,6 @@ impl<'a> Committer<'a> {
             tokio::time::sleep(PAUSE_AFTER_DENIAL).await;
         }
         is_first
-    }
-
-    /// That of a REST catalog is no address.
-    fn other_root(&self) -> Option<&'a str> {
-        let way = |root| parse_address(root).ok()?.below(&self.warehouse.root);
-        self.intent.root.as_deref().filter(|root| way(root).is_none_or(|way| !way.as_ref().is_empty()))
     }
 
     /// Only the warehouse that the statement means can say what became of an earlier try. A peer may have that one.

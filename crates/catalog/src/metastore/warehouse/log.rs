@@ -92,7 +92,7 @@ impl Log {
 
     /// The same, for a caller that goes on to use the warehouse.
     pub async fn held_state(&self) -> Result<(Arc<State>, Hold)> {
-        let hold = Hold::take(&self.root, self.objects.record(1)).await?;
+        let hold = self.hold().await?;
         let known = self.latest.lock().clone();
         let state = if known.position == 0 { self.look_first(&hold).await } else { self.look(known, &hold).await };
         if let Err(error) = &state {
@@ -102,6 +102,10 @@ impl Log {
             }
         }
         Ok((state?, hold))
+    }
+
+    pub async fn hold(&self) -> Result<Hold> {
+        Hold::take(&self.root, self.objects.record(1)).await
     }
 
     /// If it fails, the receipts that were read may be another folder's.
@@ -295,12 +299,17 @@ impl Log {
 
     /// How many records cannot be the intent's: those that it has seen, unless the log has since been rewound.
     pub async fn before(&self, intent: &Intent, state: &State) -> Result<u64> {
-        let is_same = match &intent.previous {
-            _ if state.position < intent.position => false,
-            Some(token) => self.receipt_at(intent.position).await?.token == *token,
+        self.seen(intent.position, intent.previous.as_ref(), state).await
+    }
+
+    /// The position, if this history has that token there, and otherwise 0.
+    pub async fn seen(&self, position: u64, token: Option<&String>, state: &State) -> Result<u64> {
+        let is_same = match token {
+            _ if state.position < position => false,
+            Some(token) => self.receipt_at(position).await?.token == *token,
             None => true,
         };
-        Ok(if is_same { intent.position } else { 0 })
+        Ok(if is_same { position } else { 0 })
     }
 
     /// Of the intent with this token, if that is at one of these positions, all of which are taken.

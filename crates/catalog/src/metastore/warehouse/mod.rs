@@ -4,6 +4,7 @@
 //! _catalog/00000000000000000001.json ...
 //! _catalog/head-POSITION-TOKEN ...
 //! _catalog.probe
+//! _requests/DIGEST.json ...
 //! SCHEMA/NAME-TOKEN/metadata/, data/
 //! ```
 //!
@@ -17,32 +18,35 @@ mod log;
 mod objects;
 mod record;
 mod repair;
+mod requests;
 #[cfg(test)]
 mod tests;
 
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use holdfast_protocol::{ErrorCode, QueryError};
+use holdfast_protocol::{ErrorCode, QueryError, QueryId};
 use holdfast_store::Address;
 use holdfast_tables::error::{Result, decoding, unsupported};
 use holdfast_tables::storage::{Storage, parse_address};
 
 pub use self::init::WarehouseSetup;
 use self::log::Log;
-use self::record::{Pointer, State};
+use self::record::{Pointer, Receipt, State};
 use super::{Definition, Metastore, refuse_overlap};
 use crate::aliases::{Alias, Location, Matters, Place};
 use crate::iceberg::{IcebergTable, TableMetadata, Update, read_metadata};
 use crate::write::gate::Gate;
 use crate::write::{
-    Commit, Identity, Intent, Kind, Relation, SHORT_TOKEN_DIGITS, Settled, TableWrite, Unsettled, Verdict,
+    Commit, Fingerprint, Identity, Intent, Kind, Relation, SHORT_TOKEN_DIGITS, Settled, TableWrite, Unsettled, Verdict,
     WaitingAppends, Whereabouts, Writable,
 };
 use crate::{Positions, TableName, View};
 
 /// What a URL starts with to be a warehouse's.
 pub const SCHEME: &str = "warehouse:";
+/// How many positions a refusal tries for, while other writers take them.
+const OFFERS_OF_REFUSAL: usize = 10;
 
 #[derive(Debug)]
 pub struct Warehouse {
@@ -92,13 +96,33 @@ impl Warehouse {
         })
     }
 
+    /// The root of the catalog that the intent means, if that is not this one. That of a REST catalog is no address.
+    fn other_root<'a>(&self, intent: &'a Intent) -> Option<&'a str> {
+        let way = |root| parse_address(root).ok()?.below(&self.root);
+        intent.root.as_deref().filter(|root| way(root).is_none_or(|way| !way.as_ref().is_empty()))
+    }
+
     /// The latest state, and the verdict that the log has for the intent by then.
     async fn verdict(&self, intent: &Intent) -> Result<(Arc<State>, Option<Verdict>)> {
+        self.verdict_after(intent.position, intent.previous.as_ref(), &intent.token).await
+    }
+
+    async fn verdict_after(
+        &self,
+        position: u64,
+        previous: Option<&String>,
+        token: &str,
+    ) -> Result<(Arc<State>, Option<Verdict>)> {
         let (state, hold) = self.log.held_state().await?;
-        let positions = self.log.before(intent, &state).await? + 1..=state.position;
-        let receipt = self.log.receipt(&intent.token, positions).await;
+        let positions = self.log.seen(position, previous, &state).await? + 1..=state.position;
+        let receipt = self.log.receipt(token, positions).await;
         self.log.check_hold(&hold).await?;
         Ok((state, receipt?.map(|receipt| receipt.verdict())))
+    }
+
+    /// Before a change in this state is acknowledged. Whoever has made it may not have got as far as its head.
+    async fn confirm(&self, state: &State) -> Result<()> {
+        self.log.advance_head(state).await.map_err(|error| QueryError { code: ErrorCode::CatalogUnavailable, ..error })
     }
 
     async fn follow(&self, pointer: &Pointer) -> Result<Relation> {
@@ -255,16 +279,39 @@ impl Writable for Warehouse {
     async fn has_made(&self, intent: &Intent, _: &TableWrite, _: &Storage) -> Result<bool> {
         let (state, verdict) = self.verdict(intent).await?;
         let is_made = verdict == Some(Verdict::Applied);
-        // The caller acknowledges the write, and whoever has made it may not have got as far as its head.
         if is_made {
-            let unavailable = |error| QueryError { code: ErrorCode::CatalogUnavailable, ..error };
-            self.log.advance_head(&state).await.map_err(unavailable)?;
+            self.confirm(&state).await?;
         }
         Ok(is_made)
     }
 
-    async fn has_verdict(&self, intent: &Intent) -> Result<bool> {
-        Ok(self.verdict(intent).await?.1.is_some())
+    async fn rule_out(&self, intent: &Intent, query: &QueryId) -> Result<Option<Verdict>> {
+        if self.other_root(intent).is_some() {
+            return Ok(None);
+        }
+        let refusal = QueryError::new(
+            ErrorCode::CommitConflict,
+            format!(
+                "the write to '{intent}' has been given up, here or in a copy of this cluster; nothing was written"
+            ),
+        );
+        for _ in 0..OFFERS_OF_REFUSAL {
+            let (state, verdict) = self.verdict(intent).await?;
+            if verdict.is_some() {
+                return Ok(verdict);
+            }
+            let receipt = Receipt::new(&intent.token, query.to_string(), Err(refusal.clone()));
+            self.log.offer(&state, receipt).await.map_err(Unsettled::into_error)?;
+        }
+        Err(QueryError::new(ErrorCode::CatalogUnavailable, "other writers have kept a refusal out of the log"))
+    }
+
+    async fn earlier_count(&self, request: &Fingerprint) -> Result<Option<u64>> {
+        self.count_of_request(request).await
+    }
+
+    async fn note_request(&self, commit: &Commit<'_>) -> Result<()> {
+        self.index_request(commit).await
     }
 
     fn waiting_appends(&self) -> Option<&WaitingAppends> {

@@ -188,7 +188,7 @@ async fn create(storage: &Storage, address: &Address, bytes: Vec<u8>) -> Result<
     }
 }
 
-fn unavailable(error: QueryError) -> QueryError {
+pub fn unavailable(error: QueryError) -> QueryError {
     match error.code {
         ErrorCode::PermissionDenied => error,
         _ => QueryError { code: ErrorCode::CatalogUnavailable, ..error },

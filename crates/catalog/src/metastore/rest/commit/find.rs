@@ -15,10 +15,11 @@ use crate::write::{Base, Commit, Fence, Intent, TableWrite, Unsettled, Verdict, 
 /// Returns false only if the write was never made. Fails with `COMMIT_UNKNOWN` if nothing is left to tell by.
 pub async fn has_made(catalog: &RestCatalog, storage: &Storage, intent: &Intent, write: &TableWrite) -> Result<bool> {
     catalog.check_id(intent)?;
-    match write.base {
-        Base::New(_) => has_created(catalog, storage, intent, write).await,
-        _ => has_added_snapshot(catalog, storage, intent).await,
-    }
+    let is_shown = match write.base {
+        Base::New(_) => has_created(catalog, storage, intent, write).await?,
+        _ => has_added_snapshot(catalog, storage, intent).await?,
+    };
+    if is_shown { Ok(true) } else { write.check_ticket(storage, intent).await.map(|()| false) }
 }
 
 async fn has_created(catalog: &RestCatalog, storage: &Storage, intent: &Intent, write: &TableWrite) -> Result<bool> {

@@ -1,0 +1,67 @@
+"""A write that was made and undone since a backup is not made again, though its REST catalog keeps no trace of it."""
+
+import pytest
+
+from harness import wait_until
+from harness.services.gateway import Gateway
+from harness.system.files import matches
+from harness.workloads.lake import ALWAYS
+from tests.faults.test_restored_writes import WRITES, Backup, Scene
+
+
+def test_a_table_that_has_been_purged_is_not_created_again(iceberg_rest, tmp_path):
+    scene = Scene(tmp_path, iceberg_rest.url, "create")
+    scene.run("DROP TABLE t")
+    with scene.restored(workers=1) as client:
+        assert client.wait_ended("w")["error"]["code"] == "COMMIT_UNKNOWN"
+        assert scene.query(client, "SHOW TABLES") == []
+
+
+@pytest.mark.parametrize("at_backup", ["running", "prepared"])
+@pytest.mark.parametrize("since", ["undone", "nothing"])
+def test_nor_is_an_insert_that_format_version_1_has_forgotten(since, at_backup, iceberg_rest, tmp_path):
+    with Gateway(iceberg_rest.url) as gateway:
+        scene = Backup(tmp_path, gateway.url, "insert")
+        with scene.cluster("real") as real:
+            client, offers = real.start(1, 1).client(), []
+            client.wait_ended("w")
+            scene.query(client, "CREATE TABLE old WITH (format_version = 1) AS SELECT 'first' AS v")
+            if at_backup == "running":
+                real.workers[0].kill()
+            gateway.on("^POST .*/tables/old", lambda it: offers.append(it) or real.coordinators[0].kill(), ALWAYS)
+            client.submit(WRITES["insert"].replace(" t ", " old "), id="v1", catalog="lake", schema=scene.schema)
+            wait_until(lambda: at_backup == "running" or offers, "the commit")
+        gateway.clear()
+        scene.back_up()
+        table = iceberg_rest.pyiceberg().load_table((scene.schema, "old"))
+        if since == "undone":
+            first = table.current_snapshot().snapshot_id
+            with scene.cluster("real") as real:
+                assert real.start(1, 1).client().wait_ended("v1")["state"] == "complete"
+            made = table.refresh().current_snapshot().snapshot_id
+            table.manage_snapshots().rollback_to_snapshot(first).commit()
+            table.transaction().remove_properties("holdfast.latest-writes").commit_transaction()
+            table.maintenance.expire_snapshots().by_ids([made]).commit()
+        with scene.cluster("backup") as restored:
+            client = restored.start(1, 1).client()
+            error = client.wait_ended("v1")["error"]
+            found = (error and error["code"], len(scene.query(client, "TABLE old")))
+    assert found == (("COMMIT_UNKNOWN", 1) if since == "undone" else (None, 4))
+
+
+def test_no_ticket_stays_of_a_write_that_is_made_cancelled_or_submitted_twice(iceberg_rest, tmp_path):
+    scene = Backup(tmp_path, iceberg_rest.url, "create")
+    folder = iceberg_rest.warehouse / scene.schema
+    assert len(matches(folder, "**/_pending")) == 1
+    with scene.cluster("real") as real:
+        client, session = real.start(1, 0).client(), {"catalog": "lake", "schema": scene.schema}
+        client.submit(WRITES["create"], id="cancelled", **session)
+        client.cancel("cancelled")
+        client.submit(WRITES["create"], id="twice", **session)
+    with scene.cluster("real") as real:
+        client = real.start(1, 0).client()
+        client.submit(WRITES["create"], id="twice", **session)
+        client.cancel("twice")
+        real.add_worker()
+        assert client.wait_ended("w")["state"] == "complete"
+        wait_until(lambda: not matches(folder, "**/_pending*"), "the tickets to go")
