@@ -1,5 +1,7 @@
 """Where a rule does not reach a table's other names."""
 
+from pathlib import Path
+
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -60,3 +62,18 @@ def test_a_table_that_is_denied_in_a_folder_is_not_listed_by_its_server(
         assert outcome(bob, f"TABLE lake.{schema}.pay") == "PERMISSION_DENIED"
 
     assert bob.query(f"SHOW TABLES FROM lake.{schema}").rows == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/security-rename-opens-a-second-name.md")
+def test_a_folder_stays_under_the_rule_for_a_servers_table_that_was_renamed(clients, iceberg_rest, tables):
+    with scene():
+        (root, bob), schema = clients, "lake.other_names_renamed"
+        root.query(f"CREATE SCHEMA {schema}")
+        root.query(f"CREATE TABLE {schema}.pay AS SELECT 9 salary")
+        [(file,)] = root.query(f'SELECT "$path" FROM {schema}.pay').rows
+        root.query(f"ALTER TABLE {schema}.pay RENAME TO wages")
+        (tables / "raw").symlink_to(Path(file.removeprefix("file:").removeprefix("//")).parent)
+        assert outcome(bob, f"TABLE {schema}.wages") == "PERMISSION_DENIED"
+        assert root.query("TABLE raw").rows == [(9,)]
+
+    assert outcome(bob, "TABLE raw") == "PERMISSION_DENIED"

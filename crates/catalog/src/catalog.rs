@@ -16,6 +16,7 @@ use itertools::Itertools;
 use object_store::ObjectStore;
 
 use crate::folder::Folders;
+use crate::found::Found;
 use crate::hive::Hive;
 use crate::iceberg::{Iceberg, Wanted, metadata_tables};
 use crate::metastore::{Definition, Metastore, refuse_overlap};
@@ -110,7 +111,7 @@ impl Catalog {
     /// The table as it is now: every file and commit that was there before this call is in it. If no schema, table or
     /// view has exactly this name, but just one differs from it only in case, that one is meant. No other schema is tried.
     pub async fn pin(&self, schema: &str, name: &str, selection: &Selection) -> Result<Option<Arc<dyn TableProvider>>> {
-        self.pin_and_locate(schema, name, selection, &mut None).await
+        self.pin_and_locate(schema, name, selection, &mut Found::default()).await
     }
 
     /// Like [`Self::pin`]. It sets `location` even if it then fails to read the table. A view has none.
@@ -119,14 +120,16 @@ impl Catalog {
         schema: &str,
         name: &str,
         selection: &Selection,
-        location: &mut Option<Location>,
+        Found { location, uuid }: &mut Found,
     ) -> Result<Option<Arc<dyn TableProvider>>> {
+        let uuid_of = |table: &dyn Snapshot| Some(table.as_iceberg()?.metadata().iceberg.uuid().to_owned());
         let mut pauses = PIN_BACKOFF.pauses().take(PIN_RETRIES);
         let wanted = match selection {
             Selection::Current => Wanted::Current,
             Selection::Metadata(kind) if kind.reads_manifests() => Wanted::Current,
             Selection::AsOf(_) | Selection::Metadata(_) => Wanted::History,
         };
+        let is_damage = |code: &ErrorCode| matches!(code, ErrorCode::SnapshotGone | ErrorCode::CorruptFile);
         let current = loop {
             let mut found = self.snapshot(schema, name, false, wanted, location).await;
             if let Ok(None) = found {
@@ -141,18 +144,25 @@ impl Catalog {
                     }
                 }
                 if let Some(view) = view {
+                    uuid.clone_from(&view.uuid);
                     let refusal = || unsupported(format!("{name} is a view, and so has no snapshots"));
                     return (*selection == Selection::Current).then(|| Some(Arc::new(view) as _)).ok_or_else(refusal);
                 }
             }
             match (found, pauses.next()) {
-                (Err(error), Some(pause)) if matches!(error.code, ErrorCode::SnapshotGone | ErrorCode::CorruptFile) => {
+                (Err(error), Some(pause)) if is_damage(&error.code) => {
                     tokio::time::sleep(pause).await;
+                }
+                (Err(error), _) if location.is_some() && wanted == Wanted::Current && is_damage(&error.code) => {
+                    let history = self.snapshot(schema, name, false, Wanted::History, &mut None).await;
+                    *uuid = history.ok().flatten().and_then(|table| uuid_of(table.as_ref()));
+                    return Err(error);
                 }
                 (found, _) => break found?,
             }
         };
         let Some(current) = current else { return Ok(None) };
+        *uuid = uuid_of(current.as_ref());
         let in_memory = |rows: RecordBatch| {
             Ok(Some(Arc::new(MemTable::try_new(rows.schema(), vec![vec![rows]]).map_err(internal)?) as _))
         };

@@ -12,40 +12,31 @@
 //! ```
 //!
 //! Values are never looked at, so a column that is filled with a copy of another is a new one.
+//!
+//! A table that is rebuilt with ever new names would gather them without end. So of names that the rules treat alike
+//! only a few are kept: any one of them has the same effect as all.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
-use std::os::unix::fs::MetadataExt;
-use std::time::UNIX_EPOCH;
 
-use arrow::datatypes::FieldRef;
+use arrow::datatypes::{DataType, FieldRef};
 use datafusion::catalog::TableProvider;
 use holdfast_functions::Type;
+use holdfast_iceberg::TableMetadata;
 use holdfast_tables::schema::children;
 use iceberg::spec::{NestedFieldRef, Schema};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::aliases::path_of;
 use crate::table::{iceberg_metadata_of, oldest_file_of, partition_columns_of};
 use crate::write::fields_within;
 use crate::write::types::to_sql;
-use crate::{Location, View};
 
-/// What identifies a pinned table or view under any name: its UUID, or else its folder.
-pub async fn lasting_id(pinned: &dyn TableProvider, location: Option<&Location>) -> Option<String> {
-    let of_view = pinned.downcast_ref::<View>().and_then(|view| view.uuid.as_deref());
-    let uuid = of_view.or_else(|| Some(iceberg_metadata_of(pinned)?.uuid()));
-    if let Some(uuid) = uuid.filter(|uuid| uuid.contains(|digit| !matches!(digit, '0' | '-'))) {
-        return Some(uuid.to_lowercase());
-    }
-    let (Location::Folder(folder) | Location::Iceberg(folder)) = location?;
-    // A folder keeps its inode when it is moved. Inodes are used again, so its time of birth is needed too.
-    let inode = async {
-        let entry = tokio::fs::symlink_metadata(path_of(folder)?).await.ok()?;
-        Some(format!("{} {}", entry.ino(), entry.created().ok()?.duration_since(UNIX_EPOCH).ok()?.as_nanos()))
-    };
-    Some(inode.await.unwrap_or_else(|| folder.real().to_string()))
-}
+/// Of those that the rules treat alike, a column keeps this many former names, and a table this many dropped columns.
+const MOST_FORMER_NAMES: usize = 4;
+const MOST_DROPPED: usize = 256;
+
+/// Which parts of the rules concern a column of this name. Names with equal answers are treated alike.
+pub type Concerns<'a> = &'a (dyn Fn(&str) -> Vec<usize> + Sync);
 
 /// A table's columns, each with what is known of its past. It is stored, so its form must stay readable.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,7 +91,7 @@ pub enum Shift<'a> {
 
 /// How one list of columns is compared with the next.
 #[derive(Clone, Copy)]
-struct Evidence {
+struct Evidence<'a> {
     /// Both have the field ids of one table.
     ids: bool,
     /// Whether to infer descent from positions.
@@ -108,30 +99,35 @@ struct Evidence {
     /// Whether two columns that have changed places may have changed names. In a folder that has only gained or lost
     /// files they have not: its columns are in the order of whichever file sorts first.
     swaps: bool,
+    concerns: Concerns<'a>,
 }
 
 impl Lineage {
     /// Of a table that is seen for the first time. Only what its earlier schemas prove counts.
-    pub fn of(pinned: &dyn TableProvider) -> Self {
-        Self::default().through_schemas(pinned, false)
+    pub fn of(pinned: &dyn TableProvider, concerns: Concerns) -> Self {
+        Self::default().through_schemas(pinned, false, concerns)
     }
 
     /// Of the same table, as it has now been pinned.
-    pub fn altered(&self, pinned: &dyn TableProvider) -> Self {
-        self.through_schemas(pinned, true)
+    pub fn altered(&self, pinned: &dyn TableProvider, concerns: Concerns) -> Self {
+        self.through_schemas(pinned, true, concerns)
     }
 
     /// Adds what follows if this table is a rebuild of `predecessor`.
-    pub fn succeed(&mut self, predecessor: &Self) {
-        inherit(&predecessor.columns, &mut self.columns, Evidence { ids: false, positions: true, swaps: true });
+    pub fn succeed(&mut self, predecessor: &Self, concerns: Concerns) {
+        inherit(
+            &predecessor.columns,
+            &mut self.columns,
+            Evidence { ids: false, positions: true, swaps: true, concerns },
+        );
     }
 
     /// Adds what another lineage of the same columns knows.
-    pub fn merged(mut self, other: &Self) -> Self {
+    pub fn merged(mut self, other: &Self, concerns: Concerns) -> Self {
         inherit(
             &other.columns,
             &mut self.columns,
-            Evidence { ids: self.schema_id.is_some(), positions: false, swaps: false },
+            Evidence { ids: self.schema_id.is_some(), positions: false, swaps: false, concerns },
         );
         self
     }
@@ -148,17 +144,21 @@ impl Lineage {
         shifts
     }
 
-    fn through_schemas(&self, pinned: &dyn TableProvider, positions: bool) -> Self {
+    fn through_schemas(&self, pinned: &dyn TableProvider, positions: bool, concerns: Concerns) -> Self {
         let step = |old: &Self, mut new: Self| {
             let ids = old.schema_id.and(new.schema_id).is_some();
             let swaps = !ids && (new.oldest_file.is_none() || new.oldest_file != old.oldest_file);
-            inherit(&old.columns, &mut new.columns, Evidence { ids, positions, swaps });
+            inherit(&old.columns, &mut new.columns, Evidence { ids, positions, swaps, concerns });
             new
         };
         let Some(table) = iceberg_metadata_of(pinned) else { return step(self, Self::without_ids(pinned)) };
         let is_between = |id| self.schema_id < Some(id) && id < table.current_schema_id();
         let schemas = table.schemas().filter(|it| is_between(it.schema_id())).chain([table.current_schema()]);
-        schemas.fold(self.clone(), |old, schema| step(&old, Self::with_ids(schema)))
+        let mut lineage = schemas.fold(self.clone(), |old, schema| step(&old, Self::with_ids(schema)));
+        if let Some(schema) = schema_of_replacement(table) {
+            forget_earlier_selves(&mut lineage.columns, schema);
+        }
+        lineage
     }
 
     fn with_ids(schema: &Schema) -> Self {
@@ -176,7 +176,17 @@ impl Lineage {
 
     fn without_ids(pinned: &dyn TableProvider) -> Self {
         fn column(field: &FieldRef) -> ColumnLineage {
-            let fields = children(field.data_type()).iter().map(column).collect();
+            // Named and nested as in Iceberg, since a view may become a table.
+            let renamed = |field, name: &str| ColumnLineage { name: name.to_owned(), ..column(field) };
+            let fields = match field.data_type() {
+                DataType::List(element) => vec![renamed(element, "element")],
+                DataType::Map(entry, _) => children(entry.data_type())
+                    .iter()
+                    .zip(["key", "value"])
+                    .map(|(it, name)| renamed(it, name))
+                    .collect(),
+                other => children(other).iter().map(column).collect(),
+            };
             ColumnLineage::new(field.name(), Type::from_arrow(field.data_type()), fields)
         }
         let mut columns = pinned.schema().fields().iter().map(column).collect_vec();
@@ -206,6 +216,29 @@ fn present(columns: &[ColumnLineage]) -> impl Iterator<Item = &ColumnLineage> {
     columns.iter().filter(|column| !column.is_dropped)
 }
 
+/// The schema with which all rows were last written anew, as by `CREATE OR REPLACE`, if the table still shows that.
+fn schema_of_replacement(table: &TableMetadata) -> Option<&Schema> {
+    let first = table.ancestors(table.current_snapshot_id()?).last().filter(|it| it.parent_snapshot_id.is_none())?;
+    let is_compaction = first.summary.get("operation").is_none_or(|operation| operation == "replace");
+    let is_all_new = first.count("added-data-files").unwrap_or(0) == first.count("total-data-files")?;
+    table.schema_by_id(first.schema_id?).filter(|_| is_all_new && !is_compaction).map(AsRef::as_ref)
+}
+
+/// A column that is dropped and added again is empty in older rows, so its name has changed its meaning. One that a
+/// replacement has `written` has its values, as in a table that was made anew.
+fn forget_earlier_selves(columns: &mut Vec<ColumnLineage>, written: &Schema) {
+    let is_written = |column: &&ColumnLineage| column.id.is_some_and(|id| written.field_by_id(id).is_some());
+    let names: HashSet<_> = present(columns).filter(is_written).map(|it| it.name.clone()).collect();
+    columns.retain(|column| !(column.is_dropped && names.contains(&column.name)));
+    columns.iter_mut().for_each(|column| forget_earlier_selves(&mut column.fields, written));
+}
+
+/// Lets `most` names pass of each kind that the rules tell apart.
+fn quota(most: usize, concerns: Concerns<'_>) -> impl FnMut(&str) -> bool {
+    let mut counts = HashMap::new();
+    move |name| *counts.entry(concerns(name)).and_modify(|count| *count += 1).or_insert(1) <= most
+}
+
 /// Passes the past of `old` on to `new`. In both, dropped columns come last.
 fn inherit(old: &[ColumnLineage], new: &mut Vec<ColumnLineage>, evidence: Evidence) {
     let key = |it: &ColumnLineage| if evidence.ids { (it.id, String::new()) } else { (None, it.name.clone()) };
@@ -213,12 +246,28 @@ fn inherit(old: &[ColumnLineage], new: &mut Vec<ColumnLineage>, evidence: Eviden
     let candidates = if evidence.ids { old } else { &old[..old_count] };
     let positions: HashMap<_, _> = candidates.iter().map(key).zip(0..).collect();
     let origins = new[..new_count].iter().map(|column| positions.get(&key(column)).copied()).collect_vec();
-    let kept: HashSet<_> = origins.iter().flatten().collect();
+    let kept: BTreeSet<usize> = origins.iter().flatten().copied().collect();
     let gone = old.iter().zip(0..).filter(|(_, position)| !kept.contains(position));
     let gone: HashMap<_, _> = gone.map(|(it, position)| (&it.name, position)).into_group_map();
     // A column whose type is changed gets a new id, and takes nobody's place but its own.
     let namesake = |column: &ColumnLineage| gone.get(&column.name).map(|all| all[0]).filter(|it| *it < old_count);
     let places = new.iter().zip(&origins).map(|(column, origin)| origin.or_else(|| namesake(column))).collect_vec();
+    let taken: BTreeSet<usize> = places.iter().flatten().copied().collect();
+
+    // A name that a column has now is always kept, to show that it is reused.
+    let in_use: HashSet<_> = present(new).map(|it| it.name.clone()).collect();
+    let thin = |names: &mut BTreeSet<String>| {
+        if names.len() > MOST_FORMER_NAMES {
+            let mut has_room = quota(MOST_FORMER_NAMES, evidence.concerns);
+            names.retain(|name| in_use.contains(name) || has_room(name));
+        }
+    };
+    // A new column may be any of its family that has left its place.
+    let mut left: HashMap<&str, ColumnLineage> = HashMap::new();
+    for column in (0..old_count).filter(|it| evidence.positions && !taken.contains(it)).map(|it| &old[it]) {
+        left.entry(&column.family).or_default().descend_from(column);
+    }
+    left.values_mut().for_each(|any| thin(&mut any.former_names));
 
     for (position, (column, origin)) in new.iter_mut().zip(&origins).enumerate() {
         column.has_moved |= position < old_count && *origin != Some(position);
@@ -231,39 +280,47 @@ fn inherit(old: &[ColumnLineage], new: &mut Vec<ColumnLineage>, evidence: Eviden
         if evidence.positions {
             let earlier_selves = gone.get(&column.name).into_iter().flatten().map(|it| &old[*it]);
             let stood_before = earlier_selves.filter_map(|it| it.stood_before.as_ref()).collect_vec();
-            for other in displaced(position, &places, &old[..old_count], &stood_before, evidence) {
-                if other.family == column.family {
-                    column.descend_from(other);
-                }
+            let other = displaced(position, &places, &taken, &old[..old_count], &stood_before, evidence);
+            if let Some(other) = other.filter(|other| other.family == column.family) {
+                column.descend_from(other);
+            }
+            if let Some(any) = left.get(column.family.as_str()).filter(|_| places[position].is_none()) {
+                column.former_names.extend(any.former_names.iter().cloned());
             }
         }
+        thin(&mut column.former_names);
     }
+    let mut has_room = quota(MOST_DROPPED, evidence.concerns);
     let mut known: HashSet<_> = new.iter().map(|it| (it.id, it.name.clone())).collect();
     known.extend(present(new).map(|it| (None, it.name.clone())));
     for (position, column) in gone.values().flatten().sorted().map(|position| (*position, &old[*position])) {
         let id = column.id.filter(|_| evidence.ids);
-        let next_kept = (position..old_count).find(|it| kept.contains(it)).map(|it| old[it].name.clone());
+        let next_kept = kept.range(position..).next().filter(|it| **it < old_count).map(|it| old[*it].name.clone());
         let stood_before = next_kept.or_else(|| column.stood_before.clone());
         let matters = id.is_some() || !column.former_names.is_empty() || stood_before.is_some();
-        if matters && known.insert((id, column.name.clone())) {
+        if matters
+            && known.insert((id, column.name.clone()))
+            && (in_use.contains(&column.name) || has_room(&column.name))
+        {
             new.push(ColumnLineage { id, is_dropped: true, stood_before, fields: Vec::new(), ..column.clone() });
         }
     }
 }
 
-/// The old columns whose place the new one at `position` has taken. `origins` has the old position of each new column.
+/// The old column that stays, and whose place the new one at `position` has taken. `origins` has the old position of
+/// each new column, and `kept` all of those.
 fn displaced<'a>(
     position: usize,
     origins: &[Option<usize>],
+    kept: &BTreeSet<usize>,
     old: &'a [ColumnLineage],
     stood_before: &[&String],
     evidence: Evidence,
-) -> Vec<&'a ColumnLineage> {
+) -> Option<&'a ColumnLineage> {
     if let Some(origin) = origins[position] {
         let is_swapped = evidence.swaps && origin != position && origins.get(origin) == Some(&Some(position));
-        return Vec::from_iter(is_swapped.then(|| &old[position]));
+        return is_swapped.then(|| &old[position]);
     }
-    let kept: BTreeSet<usize> = origins.iter().flatten().copied().collect();
     let gap = origins[..position].iter().flatten().next_back().map_or(0, |before| before + 1);
     // Only if more columns stand in the gap than did before has the next one been pushed from its place.
     let is_new = |origin: &&Option<usize>| origin.is_none();
@@ -274,8 +331,7 @@ fn displaced<'a>(
         .chain(origins[position..].iter().take_while(is_new))
         .count();
     let pushed = kept.range(gap..gap + added).next().and_then(|next| old.get(*next));
-    let pushed = pushed.filter(|next| !next.stays_last && !stood_before.contains(&&next.name));
-    (0..old.len()).filter(|it| !kept.contains(it)).map(|gone| &old[gone]).chain(pushed).collect()
+    pushed.filter(|next| !next.stays_last && !stood_before.contains(&&next.name))
 }
 
 /// Returns whether any of the columns has moved, at any depth.
@@ -309,7 +365,7 @@ mod tests {
             };
             Lineage { columns: names.split(' ').map(column).collect(), ..Lineage::default() }
         });
-        after.succeed(&before);
+        after.succeed(&before, &|name| Vec::from_iter(name.starts_with("secret").then_some(0)));
         after
     }
 
@@ -332,6 +388,16 @@ mod tests {
             let lineage = rebuilt(before, after);
             let pairs = lineage.columns().flat_map(|it| it.former_names.iter().map(|old| format!("{}<{old}", it.name)));
             assert_eq!(pairs.collect_vec().join(" "), expected, "{before} -> {after}");
+        }
+    }
+
+    #[test]
+    fn of_many_former_names_a_few_of_each_kind_are_kept() {
+        let names = |prefix: &str| (0..1000).map(|it| format!("{prefix}{it}")).join(" ");
+        let lineage = rebuilt(&format!("{} secret id", names("a")), &format!("{} id", names("b")));
+        assert_eq!(lineage.columns.len(), 1001 + MOST_DROPPED + 1);
+        for column in lineage.columns().take(1000) {
+            assert!(column.former_names.contains("secret") && column.former_names.len() == MOST_FORMER_NAMES + 1);
         }
     }
 

@@ -6,11 +6,14 @@ use bytes::Bytes;
 use sha2::{Digest, Sha256};
 
 use crate::kv::{Pair, Read, Write};
+use crate::stored::{compress, decompress};
 use crate::{Ledger, LedgerError};
 
 const BINDING: &str = "binding/";
 const BOUND_NAME: &str = "bound-name/";
 const PAGE: usize = 64;
+/// A larger binding is compressed, so that one of thousands of columns fits a value of etcd.
+const MOST_PLAIN_BYTES: usize = 16 << 10;
 
 fn hashed(text: &str) -> String {
     hex::encode(&Sha256::digest(text)[..16])
@@ -28,6 +31,18 @@ fn table_in(found: &[Pair]) -> Option<String> {
     found.first().map(|pair| String::from_utf8_lossy(&pair.value).into_owned())
 }
 
+fn pack(json: Bytes) -> Result<Bytes, LedgerError> {
+    if json.len() > MOST_PLAIN_BYTES { compress(&json).map(Bytes::from).map_err(unpackable) } else { Ok(json) }
+}
+
+fn unpack(Pair { value, .. }: Pair) -> Result<Bytes, LedgerError> {
+    if value.starts_with(b"{") { Ok(value) } else { decompress(&value).map(Bytes::from).map_err(unpackable) }
+}
+
+fn unpackable(error: std::io::Error) -> LedgerError {
+    LedgerError::Damaged(format!("a binding of the access rules: {error}"))
+}
+
 impl Ledger {
     /// The table that was last bound to the name.
     pub async fn table_bound_to(&self, name: &str) -> Result<Option<String>, LedgerError> {
@@ -38,7 +53,7 @@ impl Ledger {
     /// One for each name that the table has been bound to.
     pub async fn bindings_of(&self, table: &str) -> Result<Vec<Bytes>, LedgerError> {
         let [found] = self.kv.read_each([Read::all(&prefix_of(table))]).await?;
-        Ok(found.into_iter().map(|pair| pair.value).collect())
+        found.into_iter().map(unpack).collect()
     }
 
     /// Both in one call. The name is read first and written last, so a table that has the name also has its binding.
@@ -48,12 +63,12 @@ impl Ledger {
         table: &str,
     ) -> Result<(Option<String>, Vec<Bytes>), LedgerError> {
         let [last, found] = self.kv.read_each([Read::Get(key_of(name)), Read::all(&prefix_of(table))]).await?;
-        Ok((table_in(&last), found.into_iter().map(|pair| pair.value).collect()))
+        Ok((table_in(&last), found.into_iter().map(unpack).collect::<Result<_, _>>()?))
     }
 
-    /// Stores the binding. With `has_name`, the table also becomes the last one that was bound to the name.
+    /// Stores the binding, an object of JSON. With `has_name`, the table also becomes the last one that was bound to the name.
     pub async fn bind(&self, table: &str, name: &str, binding: Bytes, has_name: bool) -> Result<(), LedgerError> {
-        let own = Write::Put(prefix_of(table) + &hashed(name), binding);
+        let own = Write::Put(prefix_of(table) + &hashed(name), pack(binding)?);
         let of_name = has_name.then(|| Write::Put(key_of(name), table.to_owned().into()));
         self.kv.write([own].into_iter().chain(of_name).collect()).await
     }
@@ -71,7 +86,7 @@ impl Ledger {
             let [page] = self.kv.read_each([Read::Range { prefix: BINDING.into(), from, limit: PAGE }]).await?;
             let Some(last) = page.last() else { return Ok(chosen) };
             from = format!("{}.", last.key);
-            chosen.extend(page.iter().filter_map(|pair| choose(&pair.value)));
+            chosen.extend(page.into_iter().filter_map(|pair| choose(&unpack(pair).ok()?)));
         }
     }
 }

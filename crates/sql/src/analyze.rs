@@ -231,7 +231,7 @@ async fn analyze_write(
         let target = write.target(&context).map_err(render)?;
         Ok((request, pinned, context, target, asked))
     })?;
-    let planned = plan_change(&request, &target, asked, tables).await;
+    let planned = plan_change(&request, &target, asked, tables, &context).await;
     let planned = async { choose_files(planned?, &request, &pinned, &context, memory).await }.await;
     memory.run(move || {
         let ((mut plan, compacted), write) = (planned?, request.write.as_ref().expect("the caller has checked"));
@@ -276,9 +276,12 @@ async fn plan_change(
     target: &TableName,
     asked: holdfast_catalog::Request,
     tables: &dyn Tables,
+    context: &Context,
 ) -> Result<Plan, QueryError> {
     metadata::check_catalog(&target.catalog, tables)?;
     let plan = tables.plan_write(target, asked).await?;
+    // Only now is it certain which table the name means.
+    request.write.iter().try_for_each(|write| write.check_access(tables, context, &request.sql))?;
     check_cascade(&plan.intent, tables).await?;
     if request.write.as_ref().is_some_and(|write| write.inserts()) {
         check_unfilled_columns(target, &plan, tables)?;

@@ -115,7 +115,7 @@ pub trait Tables: Send + Sync {
 
     /// The past of the columns of a pinned table or view on which a rule depends.
     async fn lineage(&self, _table: &TableName, pinned: &dyn TableProvider) -> Result<Lineage, QueryError> {
-        Ok(Lineage::of(pinned))
+        Ok(Lineage::of(pinned, &|_| Vec::new()))
     }
 
     /// Each of `SELECT`, `INSERT`, `UPDATE` and `DELETE` that is allowed on the table, after the name of the user who has it.

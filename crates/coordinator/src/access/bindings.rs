@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use datafusion::catalog::TableProvider;
-use holdfast_catalog::{Lineage, Location, Selection, TableName, lasting_id};
+use holdfast_catalog::{Found, Lineage, Location, Selection, TableName};
 use holdfast_protocol::{ErrorCode, QueryError};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -86,24 +86,47 @@ impl Bindings<'_> {
         let Some(catalog) = self.service.catalogs.get(&name.catalog).filter(|_| self.rules.restrict_tables()) else {
             return Ok(Past::default());
         };
-        let mut location = None;
-        match catalog.pin_and_locate(&name.schema, &name.table, &Selection::Current, &mut location).await {
-            Ok(Some(pinned)) => self.bind(name, aliases, pinned.as_ref(), location.as_ref(), occasion).await,
+        let mut found = Found::default();
+        match catalog.pin_and_locate(&name.schema, &name.table, &Selection::Current, &mut found).await {
+            Ok(Some(pinned)) => self.bind(name, aliases, pinned.as_ref(), &found, occasion).await,
             Ok(None) => Ok(Past::default()),
-            Err(error) if is_broken(&error) => self.last_known(name).await,
+            Err(error) if is_broken(&error) => self.of_broken(name, &found).await,
             Err(error) => Err(error),
         }
     }
 
     /// For a table that cannot be read, and may yet be dropped.
+    pub async fn of_broken(self, name: &TableName, found: &Found) -> Result<Past, QueryError> {
+        match found.uuid {
+            Some(_) => self.of_found(name, found).await,
+            None => self.last_known(name).await,
+        }
+    }
+
+    /// Of the table that was last seen under the name.
     pub async fn last_known(self, name: &TableName) -> Result<Past, QueryError> {
         if !self.rules.restrict_tables() {
             return Ok(Past::default());
         }
-        let name = self.least_twin(name);
-        let Some(table) = self.service.ledger.table_bound_to(&key(&name)).await? else { return Ok(Past::default()) };
-        let (mut own, others): (Vec<_>, _) = self.stored(&table).await?.into_iter().partition(|it| it.name == name);
-        Ok(self.past(own.pop().unwrap_or_default(), &others))
+        match self.service.ledger.table_bound_to(&key(&self.least_twin(name))).await? {
+            Some(table) => self.of_table(name, &table).await,
+            None => Ok(Past::default()),
+        }
+    }
+
+    /// Of the very table that a statement has found under the name, whichever has that by now. Nothing is noted.
+    pub async fn of_found(self, name: &TableName, found: &Found) -> Result<Past, QueryError> {
+        match found.lasting_id().await.filter(|_| self.rules.restrict_tables()) {
+            Some(table) => self.of_table(name, &table).await,
+            None => Ok(Past::default()),
+        }
+    }
+
+    async fn of_table(self, name: &TableName, table: &str) -> Result<Past, QueryError> {
+        let (name, mut others) = (self.least_twin(name), self.stored(table).await?);
+        let latest = others.iter().max_by_key(|it| (it.revision, it.name == name)).cloned().unwrap_or_default();
+        others.retain(|it| it.name != name);
+        Ok(self.past(Binding { name, ..latest }, &others))
     }
 
     /// Brings the ledger up to date with a table or a view that has been pinned as it is now.
@@ -112,18 +135,18 @@ impl Bindings<'_> {
         name: &TableName,
         aliases: &[TableName],
         pinned: &dyn TableProvider,
-        location: Option<&Location>,
+        found: &Found,
         occasion: Occasion,
     ) -> Result<Past, QueryError> {
         if !self.rules.restrict_tables() {
             return Ok(Past::default());
         }
         // A folder has no columns while it is being written anew. Its next ones must be compared with its last.
-        if matches!(location, Some(Location::Folder(_))) && pinned.schema().fields().is_empty() {
+        if matches!(found.location, Some(Location::Folder(_))) && pinned.schema().fields().is_empty() {
             return self.last_known(name).await;
         }
         let (ledger, own_name) = (&self.service.ledger, self.least_twin(name));
-        let table = lasting_id(pinned, location).await.unwrap_or_else(|| key(&own_name));
+        let table = found.lasting_id().await.unwrap_or_else(|| key(&own_name));
         let (last, stored) = ledger.name_and_bindings(&key(&own_name), &table).await?;
         let stored: Vec<_> = stored.iter().map(|bytes| Binding::decode(bytes)).try_collect()?;
         let (mut own, others): (Vec<_>, Vec<_>) = stored.into_iter().partition(|it| it.name == own_name);
@@ -145,13 +168,15 @@ impl Bindings<'_> {
         }
         // A lineage that is older than this name's could only add false descents.
         let fresh = before.iter().chain(&others).filter(|it| it.revision >= binding.revision);
-        let known = fresh.filter_map(|it| Some(it.columns.as_ref()?.altered(pinned))).reduce(|a, b| a.merged(&b));
+        let concerns = &|column: &str| self.rules.concerning(column);
+        let known = fresh.filter_map(|it| Some(it.columns.as_ref()?.altered(pinned, concerns)));
+        let known = known.reduce(|a, b| a.merged(&b, concerns));
         let needs_columns =
             occasion == Occasion::ReadByRule || predecessor.is_some() || !self.rules.on_columns_of(&names).is_empty();
-        binding.columns = known.or_else(|| needs_columns.then(|| Lineage::of(pinned)));
+        binding.columns = known.or_else(|| needs_columns.then(|| Lineage::of(pinned, concerns)));
         if let Some(columns) = &mut binding.columns {
             if let Some(Binding { columns: Some(earlier), came_from, vacant_names, .. }) = predecessor {
-                columns.succeed(&earlier);
+                columns.succeed(&earlier, concerns);
                 (binding.came_from, binding.vacant_names) = (came_from, vacant_names);
             }
             binding.vacant_names.extend(others.iter().flat_map(|other| other.vacant_names.iter().cloned()));

@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use datafusion::catalog::TableProvider;
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_catalog::{
-    Alias, Catalogs, Fingerprint, Lineage, Location, Plan, Procedure, Request, Selection, TableName, View,
+    Alias, Catalogs, Fingerprint, Found, Lineage, Plan, Procedure, Request, Selection, TableName, View,
 };
 use holdfast_net::User;
 use holdfast_protocol::{ErrorCode, QueryError};
@@ -48,7 +48,9 @@ pub struct VisibleTables<'a> {
 
 struct Sighting {
     past: Past,
-    location: Option<Location>,
+    found: Found,
+    /// Of the other tables that have its files.
+    of_aliases: Vec<(TableName, Past)>,
 }
 
 impl<'a> VisibleTables<'a> {
@@ -116,6 +118,9 @@ impl<'a> VisibleTables<'a> {
         let mut verdict = rights.on_table(right, name, &self.aliases_of(name))?;
         for sighting in self.sightings.lock().get(name).into_iter().flatten() {
             verdict = rights.with_former_names(verdict, name, &sighting.past);
+            for (alias, past) in &sighting.of_aliases {
+                verdict = rights.with_former_names(verdict, alias, past);
+            }
         }
         verdict.allows(right).then_some(verdict)
     }
@@ -128,11 +133,16 @@ impl<'a> VisibleTables<'a> {
         self.aliases_of(name).into_iter().map(|alias| alias.name).collect()
     }
 
-    fn add_sighting(&self, name: &TableName, past: Past, location: Option<Location>) {
+    async fn add_sighting(&self, name: &TableName, past: Past, found: Found) -> Result<(), QueryError> {
+        let (twins, mut of_aliases) = (self.bindings().with_twins(name.clone()), Vec::new());
+        for alias in self.other_names(name).into_iter().filter(|it| !it.table.is_empty() && !twins.contains(it)) {
+            let past = self.bindings().look(&alias, &[], Occasion::Use).await?;
+            of_aliases.push((alias, past));
+        }
         for loss in self.rights.losses(name, &past) {
             tracing::warn!(table = %name, user = self.name, loss, "an access rule has followed a change of names");
         }
-        self.sightings.lock().entry(name.clone()).or_default().push(Sighting { past, location });
+        self.sightings.lock().entry(name.clone()).or_default().push(Sighting { past, found, of_aliases });
         for right in [Right::Read, Right::Write, Right::Update] {
             let Some(verdict) = self.on_table(right, name) else { continue };
             for Sighting { past, .. } in &self.sightings.lock()[name] {
@@ -140,6 +150,7 @@ impl<'a> VisibleTables<'a> {
                 self.withheld.lock().extend(columns.map(|(column, _)| (name.clone(), column.clone(), right)));
             }
         }
+        Ok(())
     }
 
     fn is_withheld(&self, table: &TableName, column: &str, right: Right) -> bool {
@@ -304,7 +315,12 @@ impl Tables for VisibleTables<'_> {
             }
             _ => {}
         }
-        catalog_to_write(catalogs, name)?.plan_write(name, request, self.fingerprint).await
+        let plan = catalog_to_write(catalogs, name)?.plan_write(name, request, self.fingerprint).await?;
+        // A name may have passed to another table since its rights were checked.
+        for (name, found) in plan.intent.subjects().into_iter().filter(|_| !self.reader.admin) {
+            self.add_sighting(&name, self.bindings().of_found(&name, &found).await?, found).await?;
+        }
+        Ok(plan)
     }
 
     async fn pin(&self, name: &TableName, selection: &Selection) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {
@@ -313,9 +329,9 @@ impl Tables for VisibleTables<'_> {
         let (true, Some(catalog)) = (self.is_spelled_as_listed(name).await?, catalogs.get(&name.catalog)) else {
             return Ok(None);
         };
-        let (readers, mut location) = (self.rules.of(self.reader), None);
-        let pinned = catalog.pin_and_locate(&name.schema, &name.table, selection, &mut location).await;
-        if let Some(location) = location.clone().filter(|_| !matches!(pinned, Ok(None))) {
+        let (readers, mut found) = (self.rules.of(self.reader), Found::default());
+        let pinned = catalog.pin_and_locate(&name.schema, &name.table, selection, &mut found).await;
+        if let Some(location) = found.location.clone().filter(|_| !matches!(pinned, Ok(None))) {
             // The reader's rights decide whether a view is a barrier.
             let matters =
                 |alias: &Alias| [&self.rights, &readers].iter().any(|rights| rights.may_lose(Right::Read, name, alias));
@@ -328,12 +344,12 @@ impl Tables for VisibleTables<'_> {
         let past = match (&pinned, selection) {
             (Ok(None), _) => return Ok(None),
             (Ok(Some(table)), Selection::Current) => {
-                bindings.bind(name, &others, table.as_ref(), location.as_ref(), self.occasion).await?
+                bindings.bind(name, &others, table.as_ref(), &found, self.occasion).await?
             }
-            (Err(_), Selection::Current) => bindings.last_known(name).await?,
-            (_, Selection::AsOf(_) | Selection::Metadata(_)) => bindings.look(name, &others, Occasion::Use).await?,
+            (Ok(Some(_)), Selection::AsOf(_) | Selection::Metadata(_)) => bindings.of_found(name, &found).await?,
+            (Err(_), _) => bindings.of_broken(name, &found).await?,
         };
-        self.add_sighting(name, past, location);
+        self.add_sighting(name, past, found).await?;
         self.check_read(name, selection).map_err(|denied| {
             QueryError::new(denied.code, format!("{}, by the rules for a name that it has had", denied.message))
         })?;
@@ -346,8 +362,7 @@ impl Tables for VisibleTables<'_> {
         let matters = |alias: &Alias| self.rights.may_lose(Right::Write, table, alias);
         self.add_aliases(table, self.reach(&table.catalog)?.aliases_by_name(table, &matters).await?);
         let past = self.bindings().look(table, &self.other_names(table), Occasion::Use).await?;
-        self.add_sighting(table, past, None);
-        Ok(())
+        self.add_sighting(table, past, Found::default()).await
     }
 
     fn hides_part_of(&self, table: &TableName) -> bool {
@@ -360,17 +375,22 @@ impl Tables for VisibleTables<'_> {
 
     async fn lineage(&self, table: &TableName, pinned: &dyn TableProvider) -> Result<Lineage, QueryError> {
         // A table about a table, such as `t$files`, is not sighted under that name.
-        let Some((known, location)) = self.sightings.lock().get(table).and_then(|all| match &all[..] {
-            [only] if only.past.columns != Lineage::default() => Some((Some(only.past.columns.clone()), None)),
-            _ => Some((None, all.last()?.location.clone())),
+        let Some((known, found)) = self.sightings.lock().get(table).and_then(|all| {
+            let found = all.iter().rfind(|it| it.found.location.is_some()).or(all.last())?.found.clone();
+            match &all[..] {
+                [only] if only.past.columns != Lineage::default() => Some((Some(only.past.columns.clone()), found)),
+                _ => Some((None, found)),
+            }
         }) else {
             return Ok(Lineage::default());
         };
         match known {
             Some(lineage) => Ok(lineage),
-            None => {
-                Ok(self.bindings().bind(table, &[], pinned, location.as_ref(), Occasion::ReadByRule).await?.columns)
-            }
+            None => Ok(self
+                .bindings()
+                .bind(table, &[], pinned, &found.for_pinned(pinned), Occasion::ReadByRule)
+                .await?
+                .columns),
         }
     }
 

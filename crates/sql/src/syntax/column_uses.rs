@@ -42,13 +42,30 @@ pub fn has_star(query: &Query) -> bool {
 
 /// Whether a table's columns may get other names by their positions: from a list of aliases, or in a set operation.
 pub fn renames_by_position(query: &Query) -> bool {
-    let has_star = has_star(query);
     nodes(query).into_iter().any(|node| match node {
+        Node::Query(query) => query.ctes.iter().any(|cte| !cte.alias.columns.is_empty() && gives_star(&cte.query.body)),
+        Node::Body(body @ QueryBody::SetOperation(_)) => gives_star(body),
         Node::Relation(Relation { kind: RelationKind::Aliased(input, alias), .. }) if !alias.columns.is_empty() => {
-            has_star || !matches!(input.kind, RelationKind::Subquery(_) | RelationKind::Unnest { .. })
+            match &input.kind {
+                RelationKind::Subquery(query) => gives_star(&query.body),
+                RelationKind::Unnest { .. } => false,
+                _ => true,
+            }
         }
-        node => has_star && relabels(node),
+        Node::Expr(Expr { kind: ExprKind::Exists(_), .. }) => false,
+        Node::Expr(expr) => expr.subquery().is_some_and(|query| gives_star(&query.body)),
+        node => relabels(node),
     })
+}
+
+/// Whether a `*` decides which columns come out.
+fn gives_star(body: &QueryBody) -> bool {
+    match body {
+        QueryBody::Select(select) => select.items.iter().any(|item| matches!(item, SelectItem::Wildcard(_))),
+        QueryBody::Values(_) => false,
+        QueryBody::SetOperation(operation) => gives_star(&operation.left) || gives_star(&operation.right),
+        QueryBody::Nested(query) => gives_star(&query.body),
+    }
 }
 
 /// Whether the columns that come out of the node may have other names than those that were selected within it.

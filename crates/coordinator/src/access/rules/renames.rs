@@ -98,6 +98,19 @@ impl Rules {
             && !self.rule.iter().any(|rule| (rule.has_policy() || !rule.allows(Right::Read)) && fits(rule, to))
     }
 
+    /// The places of the patterns that fit such a column, and of the words that may mean it in a filter or a mask.
+    pub fn concerning(&self, column: &str) -> Vec<usize> {
+        let patterns = self.rule.iter().flat_map(|rule| {
+            rule.only_columns.iter().flatten().chain(&rule.hidden_columns).chain(&rule.read_only_columns)
+        });
+        let texts = self
+            .rule
+            .iter()
+            .flat_map(|rule| rule.filter.iter().chain(rule.masks.iter().flat_map(|(masked, sql)| [masked, sql])));
+        let words = texts.map(|text| text.to_lowercase().find(column).map_or(0, |at| at + 1));
+        patterns.map(|pattern| usize::from(pattern.fits(column))).chain(words).collect()
+    }
+
     /// The texts of all filters and masks.
     pub fn expressions(&self) -> Vec<&String> {
         self.rule.iter().flat_map(|rule| rule.filter.iter().chain(rule.masks.values())).unique().collect()
