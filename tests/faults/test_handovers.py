@@ -1,6 +1,7 @@
 """An owner that alone has lost the store or a catalog hands its queries to a sound peer."""
 
 import datetime as dt
+import re
 import secrets
 import threading
 
@@ -76,11 +77,11 @@ def test_a_commit_is_passed_on_while_its_owners_store_hangs(new_cluster, s3):
         query = owner.submit("INSERT INTO w.default.t VALUES 2")["id"]
         store.on("", hang, ALWAYS)
         cluster.add_worker()
-        client.wait_for(query, lambda it: it.get("committing") or it["state"] == "complete")
-        # An owner without a peer waits for 30 s.
-        wait_until(lambda: client.status(query)["stats"]["takeovers"], "a takeover", 28)
-        assert client.wait_ended(query)["state"] == "complete"
+        status = client.wait_ended(query)
         is_over.set()
+        assert (status["state"], status["stats"]["takeovers"]) == ("complete", 1)
+        # It has cut short its wait for the witness, or for the archive, which a ledger in a folder may have to read.
+        assert re.search("the store is silent|slow to be read", cluster.coordinators[1].process.log.read_text())
 
 
 @pytest.mark.parametrize("fault", ["refuse", "down"])

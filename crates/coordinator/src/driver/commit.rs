@@ -89,24 +89,25 @@ impl Turn<'_> {
         }
     }
 
-    /// A ledger that is restored to before this write must be refused, or the write's repeat would be made again.
-    async fn witness(&self) -> Result<(), QueryError> {
-        // A slow ledger holds up the witness too, and would be no faster for a peer.
-        let is_store_silent = async {
+    /// Returns once the store has had its time to take the witness. A slow ledger holds that up too, and would be no faster
+    /// for a peer, so a small read must show that it is not to blame.
+    async fn await_silence_of_store(&self) -> QueryError {
+        loop {
             tokio::time::sleep(BRIEF_WAIT_FOR_WITNESS).await;
-            tokio::time::timeout(PROMPT_LEDGER, self.log()).await.is_ok()
-        };
-        tokio::select! {
-            biased;
-            witnessed = self.effects.ledger.witness_now(LONGEST_WAIT_FOR_WITNESS) => witnessed,
-            true = is_store_silent, if self.may_pass_on() => {
-                Err(QueryError::new(ErrorCode::StoreUnavailable, "the store has not taken the sequence number"))
+            if let Ok(Ok(_)) = tokio::time::timeout(PROMPT_LEDGER, self.effects.ledger.sweeps()).await {
+                return QueryError::new(ErrorCode::StoreUnavailable, "the store is silent");
             }
         }
     }
 
     async fn try_once(&self) -> Result<CommitOutcome, Unsettled> {
-        let (progress, witnessed) = (self.progress, self.witness().await);
+        let progress = self.progress;
+        // A ledger that is restored to before this write must be refused, or the write's repeat would be made again.
+        let witnessed = tokio::select! {
+            biased;
+            witnessed = self.effects.ledger.witness_now(LONGEST_WAIT_FOR_WITNESS) => witnessed,
+            error = self.await_silence_of_store(), if progress.may_pass_on => return Err(error.into()),
+        };
         let (commits, log) = (&self.effects.commits, self.log().await?);
         // An earlier try has seen to that if it got as far as a note or the commit. A full store must not hide those.
         if let Err(error) = witnessed
