@@ -13,6 +13,8 @@ RULES = """
     { schema = "*marts", allow = ["read"] },
     { catalog = "w", schema = "open", allow = ["read"] },
     { schema = "published", allow = ["read"], renamed_from = ["staging.*"] },
+    { schema = "hr_public", allow = ["read"] },
+    { schema = "hr*", allow = [] },
     { catalog = "twin", schema = "shut", allow = [] },
     { catalog = "w", schema = "shut", allow = ["read"] },
 """
@@ -31,11 +33,12 @@ def start(cluster_with_users, security, tmp_path):
 @pytest.mark.parametrize("last_rule", ["", "{ allow = [] }"])
 def test_a_move_opens_a_table_only_where_a_rule_says_so(start, tmp_path, last_rule):
     root, bob = start([f"{name}=warehouse:{tmp_path}/w" for name in ("w", "twin")], last_rule)
-    for schema in ("staging", "marts", "open", "published", "shut"):
+    for schema in ("staging", "marts", "open", "published", "shut", "hr", "hr_public"):
         root.query(f"CREATE SCHEMA w.{schema}")
     moves = {
         ("staging.pay", "marts.pay"): DENIED,
         ("staging.far", "open.far", "marts.far"): DENIED,
+        ("hr.salaries", "hr_public.pay"): DENIED,
         ("staging.accepted", "published.accepted"): ROWS,
         ("staging.next", "marts.swapped"): ROWS,
         ("open.moved", "marts.moved"): ROWS,

@@ -1,12 +1,15 @@
 """The rule for a former name goes by the table that a statement meets, whatever has its name a moment later."""
 
 import itertools
+import json
 from pathlib import Path
 
 import pytest
 
 from harness.known_issues import outcome
-from harness.services.gateway import Gateway
+from harness.services.gateway import Answer, Gateway
+from harness.services.s3 import s3_env
+from harness.workloads.lake import ALWAYS
 
 RULES = 'rule = [{ table = "salaries", allow = [] }, { allow = ["read", "write"] }]'
 DENIED, SECRET = "PERMISSION_DENIED", [("secret",)]
@@ -104,3 +107,31 @@ def test_a_second_name_stays_under_the_rule_when_the_first_changes(start, tmp_pa
     (tables / "raw").symlink_to(on_disk(root('SELECT "$path" FROM salaries')[0][0]).parent)
     root("ALTER TABLE salaries RENAME TO salaries_2026")
     assert bob("TABLE holdfast.default.raw") == DENIED
+
+
+@pytest.mark.parametrize(("status", "code"), [(403, "AccessDenied"), (404, "NoSuchBucket")])
+def test_an_admin_drops_a_table_whose_bucket_is_gone_or_closed(
+    cluster_with_users, security, tmp_path, iceberg_rest, status, code
+):
+    iceberg_rest.clear()
+    (tmp_path / "access.toml").write_text(RULES)
+    with Gateway("http://127.0.0.1:9") as bucket:
+        bucket.on(
+            ".", lambda _: Answer(status, f"<Error><Code>{code}</Code><Message>no</Message></Error>".encode()), ALWAYS
+        )
+        settings = {"access": tmp_path / "access.toml", "catalog": f"w={iceberg_rest.url}"}
+        root = cluster_with_users(env=s3_env(bucket.url), coordinator=settings).client(
+            token=security.tokens["root"], patience=15
+        )
+        root.query("CREATE SCHEMA w.s")
+        root.query("CREATE TABLE w.s.model AS SELECT 1 a")
+        # The test's catalog has no S3, so only the table's manifest list is said to be in the bucket.
+        other = iceberg_rest.pyiceberg()
+        file = on_disk(other.load_table("s.model").metadata_location)
+        metadata = json.loads(file.read_text())
+        for snapshot in metadata["snapshots"]:
+            snapshot["manifest-list"] = "s3://gone/snap.avro"
+        (file := file.with_name("00009-x.metadata.json")).write_text(json.dumps(metadata))
+        other.register_table("s.old", f"file://{file}")
+        other.drop_table("s.model")
+        assert outcome(root, "DROP TABLE w.s.old") == [(0,)]

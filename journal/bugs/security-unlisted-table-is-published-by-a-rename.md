@@ -11,8 +11,8 @@ Kind: hole. State: open.
 whenever a statement meets it while some other schema is allowed.
 
 It cannot follow to a rule with a `table`. With only `orders` allowed, renaming `pay` to `orders` is the very statement by which `orders_new` is swapped in each night,
-and nothing in the rules or the tables tells the two apart.
+and nothing in the rules or the tables tells the two apart. For that reason the denial of a whole schema does not follow a rename within it either.
 
-**Workaround.** Deny the table or its schema by name.
+**Workaround.** Deny the table by name.
 
 **Test.** `tests/test_moves_and_rules.py`; `tests/known_issues/test_other_names.py::test_a_table_that_no_rule_allows_stays_closed_when_it_is_moved`

@@ -1,12 +1,13 @@
 """Where a rule does not reach a table's other names."""
 
+import shutil
 from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from harness.known_issues import outcome, scene
+from harness.known_issues import happens, outcome, scene
 
 
 @pytest.fixture
@@ -77,3 +78,37 @@ def test_a_folder_stays_under_the_rule_for_a_servers_table_that_was_renamed(clie
         assert root.query("TABLE raw").rows == [(9,)]
 
     assert outcome(bob, "TABLE raw") == "PERMISSION_DENIED"
+
+
+@pytest.fixture
+def hiding(cluster_with_users, security, tmp_path):
+    (access := tmp_path / "access.toml").write_text("rule = [{ allow = ['read'], hidden_columns = ['ssn'] }]")
+    cluster = cluster_with_users(coordinator={"access": access})
+    return cluster, cluster.client(token=security.tokens["bob"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/security-column-is-renamed-file-by-file.md")
+def test_a_column_that_is_renamed_file_by_file_stays_hidden(hiding, tables):
+    with scene():
+        (_, bob), people = hiding, tables / "people"
+        people.mkdir()
+        for file, column in enumerate(("ssn", "tax_id")):
+            pq.write_table(pa.table({"id": [1], column: ["secret"], "city": ["Oslo"]}), people / f"{file}.parquet")
+            assert bob.query("SELECT city FROM people").rows
+        (people / "0.parquet").unlink()
+
+    assert outcome(bob, "TABLE people") == [(1, "Oslo")]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/growth-bindings-of-vanished-tables.md")
+def test_the_bindings_of_a_folder_that_is_overwritten_do_not_pile_up(hiding, tables):
+    with scene():
+        (cluster, bob), export = hiding, tables / "export"
+        for _ in range(8):
+            shutil.rmtree(export, ignore_errors=True)
+            export.mkdir()
+            pq.write_table(pa.table({"id": [1]}), export / "0.parquet")
+            assert bob.query("TABLE export").rows == [(1,)]
+        cluster.add_coordinator()
+
+    assert happens(lambda: len(list(cluster.folder.glob("ledger/binding/[0-9a-f]*"))) < 8, 3)

@@ -120,15 +120,36 @@ impl Catalog {
         schema: &str,
         name: &str,
         selection: &Selection,
-        Found { location, uuid }: &mut Found,
+        found: &mut Found,
     ) -> Result<Option<Arc<dyn TableProvider>>> {
-        let uuid_of = |table: &dyn Snapshot| Some(table.as_iceberg()?.metadata().iceberg.uuid().to_owned());
-        let mut pauses = PIN_BACKOFF.pauses().take(PIN_RETRIES);
         let wanted = match selection {
             Selection::Current => Wanted::Current,
             Selection::Metadata(kind) if kind.reads_manifests() => Wanted::Current,
             Selection::AsOf(_) | Selection::Metadata(_) => Wanted::History,
         };
+        self.pin_as(schema, name, selection, wanted, found).await
+    }
+
+    /// Only for its identity and its columns. Of an Iceberg table it reads no file but the metadata, and has no rows.
+    pub async fn describe(
+        &self,
+        schema: &str,
+        name: &str,
+        found: &mut Found,
+    ) -> Result<Option<Arc<dyn TableProvider>>> {
+        self.pin_as(schema, name, &Selection::Current, Wanted::History, found).await
+    }
+
+    async fn pin_as(
+        &self,
+        schema: &str,
+        name: &str,
+        selection: &Selection,
+        wanted: Wanted,
+        Found { location, uuid }: &mut Found,
+    ) -> Result<Option<Arc<dyn TableProvider>>> {
+        let uuid_of = |table: &dyn Snapshot| Some(table.as_iceberg()?.metadata().iceberg.uuid().to_owned());
+        let mut pauses = PIN_BACKOFF.pauses().take(PIN_RETRIES);
         let is_damage = |code: &ErrorCode| matches!(code, ErrorCode::SnapshotGone | ErrorCode::CorruptFile);
         let current = loop {
             let mut found = self.snapshot(schema, name, false, wanted, location).await;

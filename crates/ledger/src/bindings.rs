@@ -12,8 +12,8 @@ use crate::{Ledger, LedgerError};
 const BINDING: &str = "binding/";
 const BOUND_NAME: &str = "bound-name/";
 const PAGE: usize = 64;
-/// A larger binding is compressed, so that one of thousands of columns fits a value of etcd.
-const MOST_PLAIN_BYTES: usize = 16 << 10;
+/// A larger binding is compressed, to spare etcd, and so that one of thousands of columns fits a value there.
+const MOST_PLAIN_BYTES: usize = 1 << 10;
 
 fn hashed(text: &str) -> String {
     hex::encode(&Sha256::digest(text)[..16])

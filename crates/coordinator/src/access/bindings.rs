@@ -6,20 +6,25 @@
 //!
 //! A binding has no rule in it. So an edit of the file takes effect at once, and makes no rename forgotten.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
 use datafusion::catalog::TableProvider;
-use holdfast_catalog::{Found, Lineage, Location, Selection, TableName};
+use holdfast_catalog::{Found, Lineage, Location, TableName};
 use holdfast_protocol::{ErrorCode, QueryError};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use super::rules::Rules;
 use crate::service::QueryService;
 
 /// For so long a table that is made under a dropped one's name is compared with that.
 const DROPPED_IS_KEPT: Duration = Duration::from_secs(7 * 86_400);
+/// Of the earlier names that the same rules fit. Otherwise each rebuild could add one.
+const MOST_NAMES_ALIKE: usize = 4;
+/// A name whose catalog does not answer in this time is taken for a former one.
+const PATIENCE_WITH_OTHER_NAMES: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -30,6 +35,9 @@ struct Binding {
     /// Its other names when it last had this one, and those that it has from the table which it is a rebuild of. A mask
     /// that has followed a table to this name so also holds for the next rebuild.
     came_from: Vec<[String; 3]>,
+    /// The names that it still had when it was first seen under this one. They are second names, and may show other columns.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    beside: Vec<[String; 3]>,
     /// Absent until a rule depends on the columns.
     columns: Option<Lineage>,
     /// Rises with each change of `columns`, under whichever of the table's names.
@@ -41,6 +49,10 @@ struct Binding {
 }
 
 impl Binding {
+    fn is_beside(&self, other: &Self) -> bool {
+        self.beside.contains(&other.name) || other.beside.contains(&self.name)
+    }
+
     fn decode(bytes: &[u8]) -> Result<Self, QueryError> {
         let unreadable = |error| format!("the ledger has a binding of the access rules that cannot be read: {error}");
         serde_json::from_slice(bytes).map_err(|error| QueryError::new(ErrorCode::Internal, unreadable(error)))
@@ -62,6 +74,8 @@ pub struct FormerName {
     pub twins: Vec<TableName>,
     /// Whether only a table that this one is a rebuild of has had it. Then only the rules on columns and rows follow.
     pub is_inherited: bool,
+    /// Whether the table has had it at the same time as its present one, and so was not renamed.
+    pub is_second: bool,
 }
 
 /// Why a table is looked at. For all but the first, it is bound even if no rule restricts its name.
@@ -81,13 +95,13 @@ pub struct Bindings<'a> {
 }
 
 impl Bindings<'_> {
-    /// Pins whatever has the name now, and binds it.
+    /// Binds whatever has the name now.
     pub async fn look(self, name: &TableName, aliases: &[TableName], occasion: Occasion) -> Result<Past, QueryError> {
         let Some(catalog) = self.service.catalogs.get(&name.catalog).filter(|_| self.rules.restrict_tables()) else {
             return Ok(Past::default());
         };
         let mut found = Found::default();
-        match catalog.pin_and_locate(&name.schema, &name.table, &Selection::Current, &mut found).await {
+        match catalog.describe(&name.schema, &name.table, &mut found).await {
             Ok(Some(pinned)) => self.bind(name, aliases, pinned.as_ref(), &found, occasion).await,
             Ok(None) => Ok(Past::default()),
             Err(error) if is_broken(&error) => self.of_broken(name, &found).await,
@@ -124,9 +138,17 @@ impl Bindings<'_> {
 
     async fn of_table(self, name: &TableName, table: &str) -> Result<Past, QueryError> {
         let (name, mut others) = (self.least_twin(name), self.stored(table).await?);
-        let latest = others.iter().max_by_key(|it| (it.revision, it.name == name)).cloned().unwrap_or_default();
-        others.retain(|it| it.name != name);
-        Ok(self.past(Binding { name, ..latest }, &others))
+        let own = others.extract_if(.., |it| it.name == name).last().unwrap_or(Binding { name, ..Binding::default() });
+        let latest = others.iter().filter(|it| !own.is_beside(it)).chain([&own]).max_by_key(|it| it.revision);
+        let Binding { came_from, columns, vacant_names, .. } = latest.unwrap_or(&own).clone();
+        Ok(self.past(Binding { came_from, columns, vacant_names, ..own }, &others))
+    }
+
+    async fn still_has_its_name(self, binding: &Binding) -> bool {
+        let ([catalog, schema, table], mut found) = (&binding.name, Found::default());
+        let Some(catalog) = self.service.catalogs.get(catalog) else { return false };
+        let described = timeout(PATIENCE_WITH_OTHER_NAMES, catalog.describe(schema, table, &mut found)).await;
+        matches!(described, Ok(Ok(Some(_)))) && found.lasting_id().await.as_ref() == Some(&binding.table)
     }
 
     /// Brings the ledger up to date with a table or a view that has been pinned as it is now.
@@ -161,13 +183,19 @@ impl Bindings<'_> {
         }
 
         let mut binding = before.clone().unwrap_or(Binding { table, name: own_name, ..Binding::default() });
+        for other in others.iter().filter(|_| before.is_none()) {
+            if self.still_has_its_name(other).await && self.still_has_its_name(&binding).await {
+                binding.beside.push(other.name.clone());
+            }
+        }
+        let earlier = before.iter().chain(others.iter().filter(|other| !binding.is_beside(other))).collect_vec();
         let mut predecessor = None;
         if let Some(last) = last.as_ref().filter(|last| **last != binding.table) {
             let stored = self.stored(last).await?.into_iter().find(|it| it.name == binding.name);
             predecessor = stored.filter(|it| it.columns.is_some() && before.is_none());
         }
         // A lineage that is older than this name's could only add false descents.
-        let fresh = before.iter().chain(&others).filter(|it| it.revision >= binding.revision);
+        let fresh = earlier.iter().filter(|it| it.revision >= binding.revision);
         let concerns = &|column: &str| self.rules.concerning(column);
         let known = fresh.filter_map(|it| Some(it.columns.as_ref()?.altered(pinned, concerns)));
         let known = known.reduce(|a, b| a.merged(&b, concerns));
@@ -185,14 +213,17 @@ impl Bindings<'_> {
                 columns.columns().flat_map(|it| it.former_names.iter().chain([&it.name])).collect();
             binding.vacant_names.extend(listed.map(str::to_owned).filter(|name| !taken.contains(name)));
         }
-        if let Some(latest) = before.iter().chain(&others).max_by_key(|it| (it.revision, it.name == binding.name)) {
+        if let Some(latest) = earlier.iter().max_by_key(|it| (it.revision, it.name == binding.name)) {
             binding.revision = latest.revision + u64::from(latest.columns != binding.columns);
         }
-        // One of those under the same rules is enough, or each rebuild could add a name.
-        let rules_for = |former: &[String; 3]| self.rules.on_columns_of(&self.as_named_now(former, &name.catalog));
         let of_others = others.iter().flat_map(|other| other.came_from.iter().chain([&other.name]));
-        let came_from = binding.came_from.drain(..).chain(of_others.cloned());
-        binding.came_from = came_from.filter(|name| !rules_for(name).is_empty()).unique_by(rules_for).collect();
+        let mut counts = HashMap::new();
+        let has_room = |former: &[String; 3]| {
+            let count = counts.entry(self.rules.fitting(&self.as_named_now(former, &name.catalog)));
+            *count.and_modify(|count| *count += 1).or_insert(1) <= MOST_NAMES_ALIKE
+        };
+        let came_from = binding.came_from.drain(..).chain(of_others.cloned()).filter(|it| *it != binding.name);
+        binding.came_from = came_from.unique().filter(has_room).collect();
         binding.dropped_at_us = (occasion == Occasion::Drop).then(|| ledger.clock().now_us());
 
         for alive in others.iter().filter(|other| other.dropped_at_us.is_some()) {
@@ -204,28 +235,46 @@ impl Bindings<'_> {
         Ok(self.past(binding, &others))
     }
 
-    /// Deletes the bindings of tables that were dropped long ago.
+    /// Deletes the bindings of dropped tables, once no next table needs them to be compared with.
     pub async fn forget_dropped(self) -> Result<(), QueryError> {
         let ledger = &self.service.ledger;
         let cutoff_us = ledger.clock().us_before(DROPPED_IS_KEPT);
-        let is_due = |binding: &Binding| binding.dropped_at_us.is_some_and(|at_us| at_us < cutoff_us);
-        for dropped in ledger.find_bindings(|bytes| Binding::decode(bytes).ok().filter(is_due)).await? {
+        let marked = |bytes: &[u8]| {
+            Binding::decode(bytes).ok().and_then(|it| Some((it.dropped_at_us?, it.table, table_name(&it.name))))
+        };
+        for (dropped_at_us, table, name) in ledger.find_bindings(marked).await? {
+            if dropped_at_us >= cutoff_us && self.is_last_under_any_name(&table).await? {
+                continue;
+            }
             // If the `DROP` failed, this finds the table and takes the mark off.
-            self.look(&table_name(&dropped.name), &[], Occasion::Use).await?;
-            let all = self.stored(&dropped.table).await?;
-            for binding in all.iter().filter(|_| all.iter().any(is_due)).sorted_by_key(|it| is_due(it)) {
+            self.look(&name, &[], Occasion::Use).await?;
+            let all = self.stored(&table).await?;
+            let is_dropped = |binding: &Binding| binding.dropped_at_us == Some(dropped_at_us);
+            for binding in all.iter().filter(|_| all.iter().any(is_dropped)).sorted_by_key(|it| is_dropped(it)) {
                 ledger.unbind(&binding.table, &key(&binding.name)).await?;
             }
         }
         Ok(())
     }
 
+    async fn is_last_under_any_name(self, table: &str) -> Result<bool, QueryError> {
+        for binding in self.stored(table).await? {
+            if self.service.ledger.table_bound_to(&key(&binding.name)).await?.is_some_and(|last| last == table) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     fn past(self, own: Binding, others: &[Binding]) -> Past {
         let inherited = own.came_from.iter().filter(|name| others.iter().all(|other| other.name != **name));
-        let names = others.iter().map(|other| (&other.name, false));
-        let former = names.chain(inherited.map(|name| (name, true))).flat_map(|(name, is_inherited)| {
+        let names = others.iter().map(|other| (&other.name, false, own.is_beside(other)));
+        let names = names.chain(inherited.map(|name| (name, true, false)));
+        let former = names.flat_map(|(name, is_inherited, is_second)| {
             let twins = self.as_named_now(name, &own.name[0]);
-            twins.iter().map(|name| FormerName { name: name.clone(), twins: twins.clone(), is_inherited }).collect_vec()
+            let former =
+                |name: &TableName| FormerName { name: name.clone(), twins: twins.clone(), is_inherited, is_second };
+            twins.iter().map(former).collect_vec()
         });
         Past {
             former_names: former.collect(),

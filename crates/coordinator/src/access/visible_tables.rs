@@ -316,6 +316,9 @@ impl Tables for VisibleTables<'_> {
             _ => {}
         }
         let plan = catalog_to_write(catalogs, name)?.plan_write(name, request, self.fingerprint).await?;
+        for member in plan.intent.cascades_to() {
+            self.bindings().look(&member, &[], Occasion::Drop).await?;
+        }
         // A name may have passed to another table since its rights were checked.
         for (name, found) in plan.intent.subjects().into_iter().filter(|_| !self.reader.admin) {
             self.add_sighting(&name, self.bindings().of_found(&name, &found).await?, found).await?;

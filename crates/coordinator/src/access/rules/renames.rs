@@ -28,6 +28,9 @@ impl Rule {
 
     /// Whether this rule, which decides on the former name, still holds under the present one, on which `own` decides.
     fn follows(&self, former: &FormerName, name: &TableName, own: Option<&Rule>) -> bool {
+        if former.is_second {
+            return self.restricts_tables() && !self.fits_table(name);
+        }
         let is_model = former.name.schema == name.schema && former.name.table == format!("{}{DBT_SUFFIX}", name.table);
         if self.depends_on_columns() {
             return !(is_model && self.fits_table(name));
@@ -35,7 +38,8 @@ impl Rule {
         // A rule for a whole schema was not written for one table. It has had its turn if the table is still there, and
         // yields to a rule that names the table, as when `staging.customers` becomes `crm.customers`.
         let is_named = former.name.table == name.table && own.is_some_and(|own| !own.table.fits_all());
-        let yields = self.table.fits_all() && (self.fits_table(name) || is_named);
+        let is_still_there = former.name.schema == name.schema && self.fits_table(name);
+        let yields = self.table.fits_all() && (is_still_there || is_named);
         self.restricts_tables() && !(is_model || former.is_inherited || yields)
     }
 
@@ -83,6 +87,11 @@ impl Rules {
     pub fn open_another_schema(&self, name: &TableName) -> bool {
         let opens = |rule: &Rule| !rule.allow.is_empty() && rule.table.fits_all() && !rule.schema.fits(&name.schema);
         self.rule.iter().any(|rule| rule.catalog.fits(&name.catalog) && opens(rule))
+    }
+
+    /// The positions of the rules that fit one of the names.
+    pub fn fitting(&self, names: &[TableName]) -> Vec<usize> {
+        self.rule.iter().positions(|rule| names.iter().any(|name| rule.fits_table(name))).collect()
     }
 
     /// The positions of the rules that fit one of the names and depend on the table's columns.
@@ -166,7 +175,8 @@ impl Rights {
                 let first = candidates.iter().find(|it| it.is_certain && it.rule.fits_table(twin));
                 first.is_none_or(|it| it.rule.allow.is_empty() && !it.rule.restricts_tables())
             };
-            let is_moved = former.name.catalog == name.catalog && former.name.schema != name.schema;
+            let is_moved =
+                !former.is_second && former.name.catalog == name.catalog && former.name.schema != name.schema;
             let opens_schema = own.is_some_and(|rule| rule.table.fits_all() && !rule.accepts(&former.name));
             if is_moved && opens_schema && !former.is_inherited && former.twins.iter().all(is_closed) {
                 rules.push(&DENIES_ALL);
