@@ -3,11 +3,13 @@
 import os
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from harness import wait_until
-from harness.services.gateway import Gateway
+from harness.services.gateway import Answer, Gateway, Request
 from harness.services.s3 import s3_env
 from harness.system.files import matches
+from harness.workloads.lake import ALWAYS
 
 
 def test_the_verdict_of_a_write_leaves_the_ledger_unless_a_dropped_table_waits_for_it(new_cluster, tmp_path):
@@ -47,6 +49,34 @@ def test_a_new_collector_does_not_visit_the_old_writes(new_cluster, s3):
         tokens += [insert(f"new-{number}") for number in range(2)]
         listings = " ".join(request.path for request in list(bucket.seen) if "list-type" in request.path)
     assert [token in listings for token in tokens] == [False, False, True, True]
+
+
+def test_a_backlog_of_ended_writes_does_not_hold_up_the_garbage_of_a_new_one(new_cluster, s3):
+    """Each look at an old write takes two sweeps, and they go 32 at a time."""
+    backlog, looks = 256, []
+
+    def look_slowly(request: Request) -> Answer:
+        looks.append(request)
+        time.sleep(2)
+        return request.forward()
+
+    with Gateway(s3.endpoint) as bucket, ThreadPoolExecutor(32) as pool:
+        settings = {"catalog": f"local=warehouse:{s3.new_url()}", "sweep_seconds": 3600}
+        cluster = new_cluster(None, env=s3.env, coordinator=settings).start(1, 1)
+        for table in "old", "new":
+            cluster.client().query(f"CREATE TABLE local.default.{table} (n integer)")
+        list(pool.map(cluster.client().query, ["INSERT INTO local.default.old VALUES 1"] * backlog))
+        (first := cluster.coordinators[0]).kill()
+
+        bucket.on(r"^GET \S*\?(?=\S*list-type)(?=\S*old-\w+(/|%2F)data)", look_slowly, ALWAYS)
+        cluster.env["coordinator"] = s3_env(bucket.url)
+        cluster.add_coordinator(port=int(first.url.rpartition(":")[2]), sweep_seconds=1)
+        wait_until(lambda: looks, "the first sweep")
+        cluster.client().query("INSERT INTO local.default.new VALUES 1", id="late")
+        wait_until(lambda: not matches(cluster.folder, "ledger/live/late"), "the write to be retired")
+        before = len(looks)
+        wait_until(lambda: not matches(cluster.folder, "ledger/verdict/late.*"), "the write to be collected")
+        assert len(looks) - before <= 4 * 32
 
 
 def test_a_change_of_rows_reads_no_more_manifests_for_having_waited_in_a_queue(new_cluster, s3):

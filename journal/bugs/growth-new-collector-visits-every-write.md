@@ -9,7 +9,7 @@ Kind: promise. State: fixed.
 
 **Fix.** For a collected write that it has not seen, a collector goes by the age of the note: it is due when that passes a power of 1.5 (`collector/visits.rs`).
 That is not enough after a burst, whose writes all have about one age. So a sweep also spends no more than one period on repeated looks, and leaves the rest to the next.
-A time for each write in etcd would fill etcd. The visits are gone, but [the lost file is still late](growth-first-sweep-is-slow.md).
+A time for each write in etcd would fill etcd. The lost file was late for [a second reason](growth-first-sweep-is-slow.md) too.
 
 **Cost.** If no coordinator collects for over three sweeps, a repeated look can be missed. A file that a paused worker wrote late then stays until the next.
 

@@ -217,6 +217,24 @@ def test_a_write_that_the_backup_lacks_is_not_made_again_under_its_id(kind, new_
     assert send_all() == snapshots
 
 
+def test_an_id_that_was_freed_stays_free_for_a_write_when_ids_are_then_kept_for_longer(new_cluster, tmp_path):
+    settings = {"catalog": f"w=warehouse:{tmp_path}/w", "retention_seconds": 60, "sweep_seconds": 1}
+    cluster, sql = new_cluster(None, coordinator=settings | {"tombstone_days": 1}), "INSERT INTO w.default.t VALUES 1"
+    client = cluster.start(1, 1).client()
+    client.query("CREATE TABLE w.default.t (n int)")
+    client.query(sql, id="monday")
+    wait_until_archived(cluster)
+    kill_all(cluster)
+    set_ledgers_clock(cluster, minutes=48 * 60)
+    cluster.start(1, 0)
+    wait_until(lambda: client.request("GET", "/v1/queries/monday").status == 404, "the id to be free")
+    kill_all(cluster)
+
+    cluster.settings["coordinator"]["tombstone_days"] = 30
+    cluster.start(1, 1).client().query(sql, id="monday")
+    assert client.query("SELECT count(*) FROM w.default.t").rows == [(2,)]
+
+
 def test_a_write_is_no_repeat_with_other_sql_on_another_ledger_or_once_its_id_is_free(new_cluster, tmp_path):
     settings = {"catalog": f"w=warehouse:{tmp_path}/warehouse", "retention_seconds": 60, "tombstone_days": 1}
     cluster, other = (new_cluster(None, coordinator=settings) for _ in range(2))

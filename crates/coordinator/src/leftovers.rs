@@ -89,7 +89,7 @@ impl Leftovers {
             let Some(write) = write_of(&note) else { return Ok(()) };
             let has_verdict = verdicts.contains(&write);
             // The next sweep, and so the garbage of new writes, waits for this one.
-            if !has_verdict && began.elapsed() > period {
+            if began.elapsed() > period {
                 self.visits.put_off(&note, now);
                 return Ok(());
             }

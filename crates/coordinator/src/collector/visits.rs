@@ -4,6 +4,7 @@
 //! that is. For a write that it has not seen yet it goes by the age of the note, so that a new collector carries on at
 //! its predecessor's pace, and does not begin with all the writes of the last day.
 
+use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
 use std::time::{Duration, SystemTime};
 
@@ -27,40 +28,56 @@ pub struct Moment {
 }
 
 #[derive(Default)]
-pub struct Visits {
+pub struct Visits(Mutex<HashMap<Path, Visit>>);
+
+#[derive(Clone, Copy)]
+struct Visit {
     /// On the ledger's clock.
-    due_us: Mutex<HashMap<Path, i64>>,
+    due_us: i64,
+    /// Whether this collector has not looked at the write yet.
+    is_first: bool,
+}
+
+impl Visit {
+    fn first(now: &Moment) -> Self {
+        Self { due_us: now.ledger_us, is_first: true }
+    }
 }
 
 impl Visits {
-    /// Takes all notes. Those with a verdict have not been collected, and come first. Then come the longest overdue.
+    /// Takes all notes. Those with a verdict have not been collected, and come first. First looks at these go latest
+    /// first, so that the backlog of a burst holds up no later write. All others go longest overdue first.
     pub fn due(
         &self,
         mut notes: Vec<ObjectMeta>,
         now: &Moment,
         has_verdict: impl Fn(&ObjectMeta) -> bool,
     ) -> Vec<ObjectMeta> {
-        let (mut due_us, listed) = (self.due_us.lock(), HashSet::<_>::from_iter(notes.iter().map(|it| &it.location)));
-        due_us.retain(|note, _| listed.contains(note));
-        notes.retain(|note| match due_us.get(&note.location) {
-            Some(due_us) => *due_us <= now.ledger_us,
+        let (mut visits, listed) = (self.0.lock(), HashSet::<_>::from_iter(notes.iter().map(|it| &it.location)));
+        visits.retain(|note, _| listed.contains(note));
+        notes.retain(|note| match visits.get(&note.location) {
+            Some(visit) => visit.due_us <= now.ledger_us,
             None => has_verdict(note) || is_due_by_age(note, now),
         });
-        notes.sort_by_cached_key(|note| (!has_verdict(note), *due_us.get(&note.location).unwrap_or(&now.ledger_us)));
+        notes.sort_by_cached_key(|note| {
+            let Visit { due_us, is_first } = visits.get(&note.location).copied().unwrap_or(Visit::first(now));
+            let has_verdict = has_verdict(note);
+            (Reverse((has_verdict && is_first).then_some((due_us, note.last_modified))), !has_verdict, due_us)
+        });
         notes
     }
 
     /// For a note that has been looked at. Without a time, it is treated like one that has not been seen.
     pub fn plan(&self, note: &ObjectMeta, due_us: Option<i64>) {
         match due_us {
-            Some(due_us) => self.due_us.lock().insert(note.location.clone(), due_us),
-            None => self.due_us.lock().remove(&note.location),
+            Some(due_us) => self.0.lock().insert(note.location.clone(), Visit { due_us, is_first: false }),
+            None => self.0.lock().remove(&note.location),
         };
     }
 
     /// For one that a sweep had no time for. It keeps its place in the order.
     pub fn put_off(&self, note: &ObjectMeta, now: &Moment) {
-        self.due_us.lock().entry(note.location.clone()).or_insert(now.ledger_us);
+        self.0.lock().entry(note.location.clone()).or_insert(Visit::first(now));
     }
 }
 
@@ -99,6 +116,15 @@ mod tests {
         let looks = Vec::from_iter((150..=DAY + 150).step_by(150).filter(is_due));
         assert!(looks.windows(2).all(|pair| pair[1] <= 2 * pair[0]) && looks.len() < 25, "{looks:?}");
         assert_eq!(looks.last(), Some(&(DAY + 150)));
+    }
+
+    #[test]
+    fn a_write_that_has_just_ended_goes_before_a_backlog_and_that_before_a_look_that_has_failed() {
+        let visits = Visits::default();
+        visits.put_off(&note(1), &at(100));
+        visits.put_off(&note(2), &at(100));
+        visits.plan(&note(3), Some(at(130).ledger_us));
+        assert_eq!(visits.due((0..4).map(note).collect(), &at(160), |_| true), [0, 2, 1, 3].map(note));
     }
 
     #[test]

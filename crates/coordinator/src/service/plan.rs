@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::future::OptionFuture;
 use holdfast_catalog::Fingerprint;
 use holdfast_functions::Locale;
 use holdfast_net::User;
@@ -96,7 +97,8 @@ impl QueryService {
         fleet: Fleet,
     ) -> Result<Planned, QueryError> {
         let tables = VisibleTables::new(self, &user).planned_at(seat).guarded_by(Guards(&limits))?;
-        let fingerprint = may_write(&sql).then(|| self.fingerprint(&query, &sql, &context)).transpose()?;
+        let fingerprint =
+            OptionFuture::from(may_write(&sql).then(|| self.fingerprint(&query, &sql, &context))).await.transpose()?;
         let tables = tables.for_request(fingerprint.as_ref());
         let locale = Locale(language.unwrap_or_default());
         let pinned = holdfast_sql::pin_statement(&sql, &tables, &context, locale).await?;
@@ -134,16 +136,18 @@ impl QueryService {
     }
 
     /// Tables keep it, so the way that it is made must never change. The pairing is the same in a restored ledger.
-    fn fingerprint(&self, query: &QueryId, sql: &str, context: &QueryContext) -> Result<Fingerprint, QueryError> {
+    async fn fingerprint(&self, query: &QueryId, sql: &str, context: &QueryContext) -> Result<Fingerprint, QueryError> {
         let QueryContext { user, catalog, schema, time_zone, .. } = context;
         let mut digest = Sha256::new();
         for part in [self.ledger.pairing()?, query.as_str(), user, catalog, schema, time_zone, sql] {
             digest.update(Sha256::digest(part));
         }
+        // The setting may have been raised since the id was freed.
+        let forgotten_by_us = self.ledger.forgotten_by_us().await?;
         Ok(Fingerprint {
             digest: hex::encode(&digest.finalize()[..16]),
             accepted_us: context.ledger_time_us,
-            free_before_us: self.ledger.clock().us_before(self.settings.id_lifetime()),
+            free_before_us: self.ledger.clock().us_before(self.settings.id_lifetime()).max(forgotten_by_us + 1),
         })
     }
 

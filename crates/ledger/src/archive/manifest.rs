@@ -89,6 +89,11 @@ impl Ledger {
         Ok(())
     }
 
+    /// The ids of the queries that ended by this time have been freed, under whatever settings.
+    pub async fn forgotten_by_us(&self) -> Result<i64, LedgerError> {
+        Ok(self.read_view().await?.manifest.forgotten_by_us)
+    }
+
     /// Has every manifest that was published before the call.
     pub(crate) async fn latest_view(&self) -> Result<Arc<View>, LedgerError> {
         let view = self.read_view().await?;
