@@ -3,10 +3,10 @@
 import pytest
 
 from harness import wait_until
-from harness.services.gateway import Gateway
+from harness.services.gateway import Answer, Gateway, Request
 from harness.system.files import matches
 from harness.workloads.lake import ALWAYS
-from tests.faults.test_restored_writes import WRITES, Backup, Scene
+from tests.faults.test_restored_writes import REST_COMMIT, WRITES, Backup, Scene
 
 
 def test_a_table_that_has_been_purged_is_not_created_again(iceberg_rest, tmp_path):
@@ -65,3 +65,16 @@ def test_no_ticket_stays_of_a_write_that_is_made_cancelled_or_submitted_twice(ic
         real.add_worker()
         assert client.wait_ended("w")["state"] == "complete"
         wait_until(lambda: not matches(folder, "**/_pending*"), "the tickets to go")
+
+
+def test_a_commit_that_has_begun_goes_on_though_a_clone_has_removed_the_ticket(iceberg_rest, tmp_path):
+    def remove_ticket_and_fail(request: Request) -> Answer:
+        [ticket] = matches(iceberg_rest.warehouse / scene.schema, "**/_pending")
+        ticket.unlink(), request.forward()
+        return Answer(503)
+
+    with Gateway(iceberg_rest.url) as gateway:
+        scene = Backup(tmp_path, gateway.url, "create")
+        gateway.on(REST_COMMIT, remove_ticket_and_fail)
+        with scene.cluster("real") as real:
+            assert real.start(1, 1).client().wait_ended("w")["state"] == "complete"

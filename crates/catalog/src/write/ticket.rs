@@ -70,10 +70,10 @@ impl Catalog {
         }
     }
 
-    /// Fails with `COMMIT_UNKNOWN` if the commit must not be tried, since another history may have made and undone it.
+    /// For a ledger that may have been restored. Fails with `COMMIT_UNKNOWN` if another history may have made and undone the write.
     pub async fn check_ticket(&self, commit: &Commit<'_>) -> Result<()> {
         let Operation::Write(write) = &commit.intent.operation else { return Ok(()) };
-        if commit.may_be_restored && commit.note.is_empty() && write.lacks_ticket(&self.readers.storage).await? {
+        if commit.note.is_empty() && write.lacks_ticket(&self.readers.storage).await? {
             self.has_made(commit.intent).await?;
         }
         Ok(())

@@ -57,6 +57,8 @@ pub struct Commits {
     pub memory: Arc<CommitMemory>,
     /// The largest allowance that a try has outgrown, by its write's token.
     outgrown: Cache<String, Allowance>,
+    /// The tokens of the inherited writes whose tickets have been checked.
+    with_ticket: Cache<String, ()>,
     /// Tells of each name that a commit here has given to a table or a view.
     pub new_names: broadcast::Sender<TableName>,
 }
@@ -235,6 +237,7 @@ impl Commits {
             schema_room: SchemaRoom::default(),
             inherited: Arc::default(),
             memory: Arc::new(CommitMemory::new(memory_bytes)),
+            with_ticket: Cache::builder().time_to_idle(FORGET_AFTER).build(),
             outgrown: Cache::builder().time_to_idle(FORGET_AFTER).build(),
             new_names: broadcast::Sender::new(NEW_NAMES_KEPT),
         }
@@ -269,7 +272,7 @@ impl Commits {
             fence,
         };
         catalog.note_request(&commit).await?;
-        let Settled { verdict, is_certain } = match self.memory.run_repeatable(|| catalog.check_ticket(&commit)).await {
+        let Settled { verdict, is_certain } = match self.check_ticket(catalog, &commit).await {
             Ok(()) => self.commit_within_memory(catalog, &commit).await?,
             Err(error) if error.code == ErrorCode::CommitUnknown => Verdict::Refused(error).into(),
             Err(error) => return Err(Unsettled::InDoubt(error)),
@@ -299,6 +302,15 @@ impl Commits {
         };
         let count = self.count(log, rows.map(|rows| rows as i64)).await.map_err(Unsettled::InDoubt)?;
         Ok((Ok(count), withdrawn))
+    }
+
+    /// Only until it has passed. This coordinator's own tries leave traces that the check would take for another history's.
+    async fn check_ticket(&self, catalog: &Catalog, commit: &Commit<'_>) -> Result<(), QueryError> {
+        if commit.may_be_restored && self.with_ticket.get(&commit.intent.token).is_none() {
+            self.memory.run_repeatable(|| catalog.check_ticket(commit)).await?;
+            self.with_ticket.insert(commit.intent.token.clone(), ());
+        }
+        Ok(())
     }
 
     /// Makes one try. One that outgrows its allowance may have sent anything, so it ends in doubt, and the next gets more.
