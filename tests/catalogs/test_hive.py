@@ -280,3 +280,11 @@ def test_int96_with_both_nanoseconds_and_a_far_year_does_not_wrap_round(lakehous
     file.write_bytes(file.read_bytes().replace((1000).to_bytes(8, "little"), (1001).to_bytes(8, "little")))
     external(lakehouse, "far_and_fine", "v timestamp", tmp_path, {})
     assert "both nanoseconds and years" in str(lakehouse.failure("TABLE milliseconds.db.far_and_fine"))
+
+
+def test_a_file_is_read_whatever_its_name_ends_in(lakehouse, tmp_path):
+    for n, name in enumerate(["a.parquet", "b.log", "c.json", "d.tmp", "_e.txt", "f.parquet._COPYING_"]):
+        pq.write_table(pa.table({"n": [n]}), tmp_path / name)
+    lakehouse.spark(f"CREATE EXTERNAL TABLE db.endings (n bigint) STORED AS PARQUET LOCATION 'file://{tmp_path}'")
+    rows = lakehouse.holdfast("SELECT n FROM metastore.db.endings")
+    assert rows == lakehouse.spark("SELECT n FROM db.endings") == [[0], [1], [2], [3]]

@@ -148,7 +148,8 @@ mod tests {
         for name in ["added", "rewritten"] {
             write(odd, record_batch!(("id", Int64, [1]), (name, Boolean, [true])).unwrap());
             let children = storage.children(&location).await.unwrap();
-            let files = data_files(&storage, &location, children, true).await.unwrap();
+            let files =
+                data_files(&storage, &location, children, true, crate::folder::Strays::PassedOver).await.unwrap();
             let large = folders.pin_with_sample(&location, files.clone()).await.unwrap();
             assert_eq!(large.columns(), folders.pin_with_footers(&location, files).await.unwrap().columns());
             assert_eq!(large.columns()[1].field.name(), name);

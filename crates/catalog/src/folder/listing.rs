@@ -51,6 +51,14 @@ const PARQUET_EXTENSIONS: &[&str] = &["parq", "parquet", "pq"];
 /// Some writers put the compression within a file at the end of its name.
 const CODEC_EXTENSIONS: &[&str] = &["br", "brotli", "gz", "gzip", "lz4", "snappy", "sz", "zst", "zstd"];
 
+/// What becomes of a file whose name ends like a note's or an unfinished file's.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Strays {
+    PassedOver,
+    /// As Hive, Spark and Trino do in a table of a metastore. Only an unfinished copy by Hadoop is passed over.
+    Read,
+}
+
 pub struct Listing {
     /// In order of their names.
     pub files: Vec<PinnedFile>,
@@ -59,7 +67,7 @@ pub struct Listing {
 }
 
 /// A file is data unless it is known not to be. If it then is not Parquet, reading its footer fails and names it.
-pub fn sort_out(location: &Address, objects: Vec<ObjectMeta>) -> Result<Listing> {
+pub fn sort_out(location: &Address, objects: Vec<ObjectMeta>, strays: Strays) -> Result<Listing> {
     let (mut files, mut marks, mut other_file) = (Vec::new(), Vec::new(), None);
     let markers = markers(&objects);
     let partition_levels =
@@ -88,7 +96,8 @@ pub fn sort_out(location: &Address, objects: Vec<ObjectMeta>) -> Result<Listing>
             // A folder.
         } else if FOREIGN_EXTENSIONS.contains(&extension) {
             return Err(unsupported(format!("{url} is not a Parquet file, and no other format is supported")));
-        } else if IGNORED_EXTENSIONS.contains(&extension) {
+        } else if IGNORED_EXTENSIONS.contains(&extension) && (strays == Strays::PassedOver || extension == "_copying_")
+        {
             other_file = Some(url);
         } else if follows_parquet
             && ![PARQUET_EXTENSIONS, CODEC_EXTENSIONS].iter().any(|known| known.contains(&extension))
@@ -206,7 +215,7 @@ fn the_marker_of_a_folder_is_no_file_whatever_its_name_ends_in() {
     };
     let objects = [("a.parquet", 0), ("a.parquet/k=x.csv", 0), ("a.parquet/k=x.csv/0.parquet", 9), ("cut.parquet", 0)];
     let objects = objects.into_iter().chain([("a.parquet", 7)]).map(object).collect();
-    let listing = sort_out(&Address::parse("s3://bucket/t").unwrap(), objects).unwrap();
+    let listing = sort_out(&Address::parse("s3://bucket/t").unwrap(), objects, Strays::PassedOver).unwrap();
     let names = Vec::from_iter(listing.files.iter().map(|it| it.url.trim_start_matches("s3://bucket/t/")));
     assert_eq!(names, ["a.parquet", "a.parquet/k=x.csv/0.parquet", "cut.parquet"]);
 }

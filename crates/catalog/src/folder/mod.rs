@@ -29,6 +29,7 @@ use tokio::sync::{Mutex, Semaphore};
 
 use self::large::{LargeFolder, Layout};
 use self::listing::Listing;
+pub use self::listing::Strays;
 pub use self::listing::is_hidden;
 use self::pack::Pack;
 pub use self::snapshot::FolderSnapshot;
@@ -114,7 +115,7 @@ impl Folders {
 
     /// `children` is a fresh listing of what is directly in the folder.
     pub async fn pin(&self, location: &Address, children: ListResult) -> Result<Arc<dyn Snapshot>> {
-        let files = data_files(&self.storage, location, children, true).await?;
+        let files = data_files(&self.storage, location, children, true, Strays::PassedOver).await?;
         Ok(match files.len() {
             ..=MOST_FOOTERS => self.pin_with_footers(location, files).await?,
             _ => Arc::new(self.pin_with_sample(location, files).await?),
@@ -238,6 +239,7 @@ pub async fn data_files(
     location: &Address,
     children: ListResult,
     is_recursive: bool,
+    strays: Strays,
 ) -> Result<Vec<PinnedFile>> {
     refuse_data_of_iceberg(storage, location).await?;
     // The log comes first, so that a listing of the folders within has all that it commits.
@@ -248,7 +250,7 @@ pub async fn data_files(
     if location.volume == Volume::Disk && !is_flat && objects.is_empty() {
         return Err(QueryError::new(ErrorCode::SnapshotGone, format!("{location} went away while it was listed")));
     }
-    let Listing { mut files, marks } = listing::sort_out(location, objects)?;
+    let Listing { mut files, marks } = listing::sort_out(location, objects, strays)?;
     if let Some(log) = log {
         files = log.committed(location, files)?;
     }

@@ -233,8 +233,8 @@ impl HiveSnapshot {
             );
             return Err(QueryError::new(ErrorCode::SnapshotGone, message));
         }
-        let mut files =
-            folder::data_files(storage, &location, children, self.table.options.recursive != Some(false)).await?;
+        let is_recursive = self.table.options.recursive != Some(false);
+        let mut files = folder::data_files(storage, &location, children, is_recursive, folder::Strays::Read).await?;
         if let Some(log) = log {
             files = log.committed(&location, files)?;
         }
