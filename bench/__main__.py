@@ -27,7 +27,7 @@ from . import (
     write,
 )
 from .cliffs import hunt
-from .cold import many_machines, meter, one_machine, reclaimed
+from .cold import many_machines, meter, one_machine, outlive, reclaimed
 from .cold_mix import many_machines as cold_mix_on_many
 from .cold_mix import one_machine as cold_mix
 from .race import race
@@ -38,6 +38,7 @@ MODULES = (
     one_machine,
     many_machines,
     reclaimed,
+    outlive,
     meter,
     suites,
     race,

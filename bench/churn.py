@@ -106,6 +106,11 @@ def _storm(span: Span, draw: Draw) -> Iterator[Fault]:
         yield Fault("notice", 30, refill=draw.uniform(45, 240), at=span.duration / 4 + draw.uniform(0, 60), slot=slot)
 
 
+def large_fleet_storm(span: Span, draw: Draw, within: float | None = None) -> Iterator[Fault]:
+    """The storm comes a quarter of the way into `within` seconds, or else into the span."""
+    return _large_fleet(span, draw, _storm(replace(span, duration=within or span.duration), draw))
+
+
 def _dry_pool(span: Span, draw: Draw) -> Iterator[Fault]:
     for slot in range(span.workers):
         if pool_of(slot) == "a":
@@ -124,7 +129,7 @@ PROFILES = {
     "harsh": _harsh,
     "large-fleet": _large_fleet,
     "storm": _storm,
-    "large-fleet-storm": lambda span, draw: _large_fleet(span, draw, _storm(span, draw)),
+    "large-fleet-storm": large_fleet_storm,
     "dry-pool": _dry_pool,
     # Its victims depend on where a query's outputs are, so cascade.py chooses them as the query runs.
     "cascade": _nothing,

@@ -43,6 +43,7 @@ class StoreProxy:
         refuse: bool = False,
         stall_every: int = 0,
         bytes_per_s: float = 0,
+        requests_per_s: float = 0,
         full: bool = False,
     ) -> None:
         """`throttle` is the share of requests that get a 503. While `down`, a request ends its connection.
@@ -50,9 +51,11 @@ class StoreProxy:
         With `refuse` it gets a 403, as it would for a stale key or a wrong clock.
         With `stall_every`, one in so many reads of Parquet files stops for good half way through its body.
         `bytes_per_s` is for all connections together. While `full`, a write gets a 507.
+        Requests beyond `requests_per_s` queue, but for a `HEAD` and those for Parquet files.
         """
         conditions = {"median_ms": median_ms, "p99_ms": p99_ms, "throttle": throttle, "down": int(down)}
         conditions |= {"refuse": int(refuse), "stall_every": stall_every, "bytes_per_s": bytes_per_s, "full": int(full)}
+        conditions |= {"requests_per_s": requests_per_s}
         Connections().request("GET", self.endpoint, f"/_proxy?{urlencode(conditions)}")
 
     def hold(self, *texts: str) -> None:

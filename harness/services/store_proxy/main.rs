@@ -3,6 +3,7 @@
 //! Usage: `store-proxy LISTEN UPSTREAM`. `GET /_proxy?median_ms=25&p99_ms=200&throttle=0.01&down=0` replaces the
 //! conditions, among which `stall_every=N` stops every Nth read of a Parquet file half way through its body.
 //! `bytes_per_s=N` shares that much evenly among all connections, both ways together, and `full=1` refuses writes.
+//! `requests_per_s=N` queues all requests but `HEAD`s and those for Parquet files, and serves that many a second.
 //! `GET /_proxy/hold?A,B` keeps requests waiting while their path contains one of the texts.
 //! `GET /_proxy/mirror?PATH,ETAG,FILE` has ranged reads of that object answered from a local file.
 //! Any `/_proxy` request is answered with the counters. Other requests pass unchanged, so signatures hold.
@@ -91,6 +92,10 @@ fn relay_requests(client: &TcpStream, mut server: &TcpStream, upstream: &str) ->
             count(if target.contains("list-type=") { "LIST" } else { method }, 1);
             count("bytes_written", body.limit());
             wait_while_held(target);
+            if method != "HEAD" && !target.ends_with(".parquet") && !take_turn(method, client)? {
+                count("abandoned", 1);
+                break;
+            }
             thread::sleep(latency());
             if method == "GET" && target.ends_with(".parquet") && is_due_to_stall() {
                 answer_half(client, upstream, &head)?;
@@ -105,6 +110,34 @@ fn relay_requests(client: &TcpStream, mut server: &TcpStream, upstream: &str) ->
         }
     }
     Ok(())
+}
+
+/// Waits for the request's turn under `requests_per_s`. False if its sender has gone by then, which costs no turn.
+fn take_turn(method: &str, client: &TcpStream) -> io::Result<bool> {
+    static TICKETS: AtomicU64 = AtomicU64::new(0);
+    static SERVING: Mutex<u64> = Mutex::new(0);
+    static SERVED: Condvar = Condvar::new();
+    let requests_per_s = condition("requests_per_s");
+    if requests_per_s == 0.0 {
+        return Ok(true);
+    }
+    let ticket = TICKETS.fetch_add(1, Relaxed);
+    let mut serving = SERVED.wait_while(SERVING.lock().unwrap(), |serving| *serving != ticket).unwrap();
+    let is_awaited = is_open(client);
+    if matches!(is_awaited, Ok(true)) {
+        count(&format!("queued {method}"), 1);
+        thread::sleep(Duration::from_secs_f64(1.0 / requests_per_s));
+    }
+    *serving += 1;
+    SERVED.notify_all();
+    is_awaited
+}
+
+fn is_open(client: &TcpStream) -> io::Result<bool> {
+    client.set_read_timeout(Some(Duration::from_micros(1)))?;
+    let peeked = client.peek(&mut [0]);
+    client.set_read_timeout(None)?;
+    Ok(peeked.map_or_else(|error| error.kind() == io::ErrorKind::WouldBlock, |bytes| bytes > 0))
 }
 
 /// Each connection takes a turn at the link for every few kilobytes.
