@@ -60,7 +60,7 @@ In the last row, restores alone would take all of every link.
 | One reader on every worker | 0 to 3 finished. |
 
 ## What is left
-A restore is one request for each output, also within a bundle. So a store must serve as many requests in a worker's life as the stage has outputs ([open](bugs/faults-last-readers-outlast-their-workers.md)).
+[Neighbours in a bundle share a restore's request](bugs/faults-last-readers-outlast-their-workers.md). For outputs that were saved one by one, a store must still serve as many requests in a worker's life as the stage has outputs.
 
 ## The largest query on one machine
 TPC-H at scale 1, on 16 workers with disks of 192 MB, no caches and links of 1.4 or 2 MiB/s, and a store that serves 50 requests a second for outputs.

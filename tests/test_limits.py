@@ -180,3 +180,21 @@ def test_a_result_that_may_leave_nothing_unread_goes_on_for_a_reader_at_any_coor
     client.wait_for(query, lambda status: status["waiting_for"] == "reader")
 
     assert client.result(query).table.num_rows == 100_386
+
+
+def test_a_broadcast_counts_once_however_many_workers_build_its_table(new_cluster, tables, write_table):
+    """Each worker that replaces another builds it again."""
+    write_table("dim", "SELECT (hash(range) >> 1)::bigint AS k FROM range(500000)")
+    write_table("fact", "SELECT (hash(range * 50) >> 1)::bigint AS k FROM range(2000000)", 50_000)
+    settings = {"split_bytes": "256KiB", "filter_bytes": 0, "single_task_bytes": 0}
+    client = new_cluster(tables, coordinator=settings, worker={"cores": 1}).start(1, 4).client()
+
+    result = client.query("SELECT count(*) FROM fact JOIN dim USING (k)")
+
+    assert result.rows == [(10_000,)]
+    client.wait_ended(result.id)
+    profile = client.profile(result.id)
+    join = max(profile.stages, key=lambda stage: stage["metrics"]["shared_cpu_us"])
+    assert len({attempt.worker for attempt in profile.where(stage=join["id"], end="won")}) > 1
+    all_us, builds_us = sum(stage["metrics"]["cpu_us"] for stage in profile.stages), join["metrics"]["shared_cpu_us"]
+    assert all_us - builds_us < 1000 * (profile.stats["cpu_ms"] + 1) < all_us - builds_us / 20

@@ -188,3 +188,23 @@ def test_the_namespace_in_a_catalogs_url_is_the_default_schema_and_the_only_one(
         with pytest.raises(QueryFailed) as failure:
             client.query(f"SELECT * FROM {name}")
         assert failure.value.code == "TABLE_NOT_FOUND", name
+
+
+def test_workers_whose_endpoint_has_other_versions_wait_for_a_sound_one(folder, new_cluster, s3, tmp_path):
+    """They have never been wrong before, and no other worker is known."""
+    url, put = folder
+    with S3(tmp_path / "other") as other:
+        pq.write_table(numbers(5, 10), stale := io.BytesIO())
+        for name in (f"city=Rome/{n}.parquet" for n in range(8)):
+            put(name, numbers(0, 1000))
+            other.client.put_object(Bucket=BUCKET, Key=f"{url.split('/', 3)[3]}/t/{name}", Body=stale.getvalue())
+        settings = DISTRIBUTE | {"split_bytes": 1000}
+        cluster = new_cluster(url, env=s3.env, worker_env=other.env, coordinator=settings).start(workers=2)
+        client, log = cluster.client(), cluster.coordinators[0].process.log
+        query = client.submit(f"{TOTAL} WHERE city = 'Rome'")["id"]
+        client.wait_for(query, lambda _: log.read_text().count("tried the files") >= 3, "three verdicts to be put off")
+
+        cluster.env["worker"] = s3.env
+        cluster.add_worker()
+
+        assert client.result(query).rows == [(8000, 8 * sum(range(1000)))]

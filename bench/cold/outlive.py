@@ -5,7 +5,6 @@ Besides the churn, the query loses its owner, and the store two of its three vol
 Every setting is the default, but that the caches are off, as the query's scans stand for scans of different files.
 """
 
-import argparse
 import contextlib
 import json
 import random
@@ -17,7 +16,7 @@ from collections import Counter
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from harness import Cluster, Node, Oracle, tpc
+from harness import Cluster, Node, Oracle, paths, tpc
 from harness.clients.history import ENDED
 from harness.services.s3 import S3
 from harness.services.store_proxy import StoreProxy
@@ -36,9 +35,9 @@ OUTAGE_SECONDS = 45
 
 
 def add_commands(commands: Commands) -> None:
-    parser: argparse.ArgumentParser = add_command(commands, "outlive", run)
+    parser = add_command(commands, "outlive", run)
     add = parser.add_argument
-    add("--binary", type=absolute, default=Path("target/release/holdfast").resolve(), help="the build to measure")
+    add("--binary", type=absolute, default=paths.BINARY, help="the build to measure")
     add("--seed", type=int, help="of the faults; without it the run is calm")
     add("--query", default="largest:32")
     add("--workers", type=int, default=16)

@@ -8,8 +8,7 @@ Kind: promise. State: fixed.
 **Cause.** A worker told only the query's owner, and then it was gone.
 
 **Fix.** It also puts an empty object, `outputs/QUERY/ATTEMPT.crashed`, in the store. A new owner lists that folder anyway, and
-counts each attempt once. A crash is [still missed](faults-crash-that-nobody-hears-of.md) if neither an owner nor the store hears of it within a second. A plain panic, which
-costs no worker and no thread, is counted by each owner anew.
+counts each attempt once. A crash is [still missed](faults-crash-that-nobody-hears-of.md) if neither an owner nor the store hears of it within a second. [Plain panics](faults-panics-are-counted-by-each-owner.md) are counted in another way.
 
 **Cost.** A new kind of object, which goes with the query's outputs. A crashing worker ends up to a second later.
 

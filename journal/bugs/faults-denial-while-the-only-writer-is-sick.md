@@ -1,5 +1,5 @@
 # A query fails with `PERMISSION_DENIED`, instead of waiting, if the only workers with access to its table are briefly unhealthy
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Found by** a tester of the core, and a reviewer of the documents.
 
@@ -7,9 +7,10 @@ Kind: promise. State: open.
 
 **Cause.** To the owner this is a table that nobody may use, beside [a sick worker](faults-full-disk-blocks-a-verdict.md).
 
-**Fix.** In part: [it waits](faults-file-blamed-by-part-of-the-fleet.md) if it has lately seen the others be wrong. Tried: 10 s for the sick worker to get well, which each new owner
-began afresh. To wait always would hold every denial up for `--stall-seconds` while any worker is sick.
+**Fix.** While a worker is too sick to answer, the owner tries the task's files itself (`scheduler/owner/query/appeal.rs`). If it is refused too, the denial stands at once.
+If it can read them, or the task was denied a write, the query waits. The log says since when, so no new owner begins afresh, as each did with the 10 s that we tried first.
 
-**Workaround.** Give every worker the same access to the tables.
+**Cost.** If all workers really lack an access that the coordinator has, and one of them stays sick, the error comes after `--stall-seconds`, and is the retryable `STORE_UNAVAILABLE` with the denial's message.
 
-**Test.** `crates/simulator/tests/known_issues.rs::a_write_waits_for_the_only_worker_that_may_make_it`
+**Test.** `crates/simulator/scenarios/only-writer-is-sick-from-the-start.txt`, `crates/simulator/scenarios/only-reader-loses-the-store-from-the-start.txt`,
+`crates/simulator/scenarios/denial-beside-a-worker-that-stays-sick.txt`

@@ -16,7 +16,7 @@ grew to 3.2 s. A task that has been refused a file now pauses 0.8 s at most, and
 
 **Cost.** If the only workers that may write a table have full disks for that long, the write fails with the others' `PERMISSION_DENIED`,
 where it used to wait. It [still waits](faults-file-blamed-by-part-of-the-fleet.md) if its owner has lately seen them do what the others were refused.
-Without that, [nothing tells this](faults-denial-while-the-only-writer-is-sick.md) from a table that nobody may write.
+By now [it waits without that too](faults-denial-while-the-only-writer-is-sick.md).
 
 **Test.** `crates/simulator/scenarios/bad-file-beside-a-full-disk.txt`, `crates/simulator/scenarios/bad-file-beside-a-full-disk-in-large-fleet.txt`,
 `crates/simulator/scenarios/only-reader-has-a-full-disk.txt`, `crates/simulator/scenarios/only-writer-has-a-full-disk.txt`

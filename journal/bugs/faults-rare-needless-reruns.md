@@ -1,5 +1,5 @@
 # A task can be run again though its output still exists, mostly under heavy drains, which costs time
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Found by** the simulator.
 
@@ -8,8 +8,10 @@ Kind: promise. State: open.
 **Cause.** The first is a false alarm. The output's upload ended just after the log had released its stage, so no successor was allowed to use it, and the store then lost an output that had been made from it. `check/rebuilds.rs` excuses that, and `check/rework.rs` does not. The others are not established. In the second, the task ran before any listing. In the third, a draining worker had said that it could not save it, though it had 4 s for 12 MB. A script with a small budget for uploads shows the same: the check takes every drain to have 5 MB/s.
 So does `sim play crates/simulator/experiments/wide-terabyte.txt churn=large-fleet --seed 4` at `b14c1d34`: a worker had said that it might not save a piece of 26 MB, and was still uploading it when it was made again, 6 s before the deadline.
 
-**Fix.** Not tried. A change to the scheduler may move these seeds without mending anything, and none of them fails any more. The script does.
+**Fix.** Those under heavy drains were false alarms, and the check is mended in three ways. It took every drain to have 5 MB/s, whatever its share of the budget. It took pieces for whole tasks
+when it worked out how long a task takes. And it took a task for done once one piece was. The last two made an output's readers seem nearly finished, so that its rebuild seemed too early.
 
-Under heavy drains it is not rare: a script of 16 workers with large outputs tripped the checker on 24 of 61 seeds. The one that was traced was of this kind.
+We first suspected the owner of keeping to a forecast that had changed, and had it take a rebuild back that had not begun. That changed nothing: the same 9 of 16 seeds failed, at the same attempts. It was undone.
+With the mended check none of the 16 fails. The first two of the three old seeds no longer fail, and were not traced further.
 
-**Test.** `crates/simulator/tests/known_issues.rs::no_task_runs_again_while_its_output_would_do`
+**Test.** `crates/simulator/scenarios/doomed-by-a-small-budget.txt`, `crates/simulator/scenarios/heavy-drains.txt`

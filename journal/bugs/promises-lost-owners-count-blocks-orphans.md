@@ -8,8 +8,8 @@ after `--stall-seconds` of 40 four accepted queries failed with `OUT_OF_MEMORY`.
 
 **Cause.** A lost coordinator's last count held for as long as any query named it as owner. So none ran, and no room became free.
 
-**Fix.** It holds for 10 s at most after the coordinator has been given up.
+**Fix.** It holds for 40 s at most.
 
-**Cost.** A running query that nobody has claimed by then is not counted until it is, so [the limit can be passed](promises-unclaimed-query-is-not-counted.md) by those.
+**Cost.** At first that was 10 s, and [the limit could be passed](promises-unclaimed-query-is-not-counted.md).
 
 **Test.** `crates/scheduler/src/peers.rs::what_a_lost_owner_ran_counts_only_for_a_while_if_one_of_its_queries_is_never_claimed`

@@ -9,7 +9,7 @@ Kind: promise. State: fixed.
 the published ones, and those of stages that were no longer needed. So it was for CPU time too.
 
 **Fix.** The log has what each finished stage has used, and the published tasks together. A successor adds those, and does not count such
-a stage if it has to run it again. A stage that has finished since the last checkpoint, and that the successor finds no more, is [still missed](promises-takeover-misses-recent-usage.md).
+a stage if it has to run it again. A stage that has finished since the last checkpoint, and that the successor finds no more, was [still missed](promises-takeover-misses-recent-usage.md).
 
 **Cost.** A new kind of log entry, of some 20 bytes for each stage and each early publication, in records that are written anyway.
 

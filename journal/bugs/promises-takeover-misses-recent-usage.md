@@ -1,5 +1,5 @@
 # A query's scanned bytes and CPU time can be undercounted if it loses its coordinator and its workers at once
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Found by** a reviewer of the documents.
 
@@ -9,7 +9,10 @@ So a query can pass its limit on scans or CPU by that much.
 **Cause.** [The log has what each finished stage has used](promises-takeover-forgets-usage.md), but only from the next checkpoint on. That comes within a second,
 or a fiftieth of the query's age. Until then a successor learns it only from the stage's outputs, or by running it again. Here a later stage's output was saved, so it did neither.
 
-**Fix.** Not tried. A record at each stage's end would only narrow the gap. To close it, no stage may start until its inputs' usage is in the log,
-which adds a write to the ledger to every stage. Or each output must carry the usage of all that it rests on, which changes its format.
+**Fix.** Until the log has a finished stage's sums, the launches of later stages carry them, and so do their outputs. A successor that finds such an output has the sums with it.
+No stage waits for a write, with one exception. Readers that started before their input had finished carry nothing of it, so they get its last outputs only once the sums are in the log.
 
-**Test.** `crates/simulator/tests/known_issues.rs::a_stage_that_finished_just_before_its_owner_and_its_workers_went_is_counted`
+**Cost.** Launches and outputs have one more field, which is empty after the next checkpoint. Earlier versions skip it in the ledger. Only a query with a limit on scans or CPU pays for
+the exception, with one write for each stage that is read early. Without a limit, the status of such a query can still lack that stage.
+
+**Test.** `crates/simulator/scenarios/usage-just-before-a-takeover.txt`, `crates/simulator/scenarios/usage-of-a-stage-that-was-read-early.txt`

@@ -1,5 +1,5 @@
 # A user can exceed `queries_at_once` if a running query has had no coordinator for 10 s
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Found by** a reviewer of the documents.
 
@@ -8,9 +8,12 @@ Workers stop an orphan's tasks 30 s after they have lost its owner, so the two c
 
 **Cause.** Peers know only the lost coordinator's last count, and believe it for 10 s (`scheduler/peers.rs`).
 
-**Fix.** We tried believing it for as long as any of its queries is unclaimed. Then nothing ran, no room became free, and
-[accepted queries failed](promises-lost-owners-count-blocks-orphans.md), which is worse. A fix needs to know which of the unclaimed queries were running, and a heartbeat has only their number.
-To note the start in the log would tell, at the price of a write for each query. That was not built, since it is not enough: the account's queued queries can hold the room
-that the orphan needs, and counting it then stops both for good. One of them would have to give its room up.
+**Fix.** The count is believed for 40 s, by when the workers have stopped the orphan's tasks. From then on the orphan runs nothing. If it is claimed later, it waits
+for a place like a queued query, ahead of the newer ones.
 
-**Test.** `tests/known_issues/test_orphans.py::test_a_running_query_that_nobody_has_claimed_counts_against_the_limit`
+We had tried believing the count for as long as any query is unclaimed. Then nothing ran, no room became free, and [accepted queries failed](promises-lost-owners-count-blocks-orphans.md).
+Noting each start in the log would not have helped: the account's queued queries can hold the room that the orphan needs.
+
+**Cost.** While an orphan finds no room, its account's other queries wait 40 s, not 10. The stopped orphan's `state` still reads `running`, as the ledger knows no other for a live query.
+
+**Test.** `tests/faults/test_orphans.py`

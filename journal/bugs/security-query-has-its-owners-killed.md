@@ -1,5 +1,5 @@
 # A query that gets its coordinator killed before that can report a shortage of memory does the same to each coordinator that takes it over
-Kind: crash. State: open.
+Kind: crash. State: fixed.
 
 **Showed.** With a silent exit built in for one query, it ends all five coordinators in turn. No real statement is known to do this: it would have to pass every budget,
 and fill the last fifth of a machine in the tenth of a second and the one write to etcd that a report takes.
@@ -9,9 +9,11 @@ and fill the last fifth of a machine in the tenth of a second and the one write 
 
 **Cause.** The owner says nothing. It looks like a reclaimed machine, and those are never held against a query.
 
-**Fix.** None is possible while reclaims use up no retries. Such a query leaves the same log and the same heartbeats as a sound one whose owners are each reclaimed
-just after their claim, so any rule that stops the one stops the other. A pause between takeovers would slow the losses, and end none.
+**Fix.** We had argued that none is possible, since such a query leaves the same log as one whose owners are reclaimed. But the owners can [make an experiment](../probation.md):
+after three such losses the next one holds the query before it runs it, for longer each time, and the last coordinator alive does not run it at all. It ends with the retryable `NO_PROGRESS`.
 
-**Workaround.** Cancel the query at a coordinator that has not taken it over. A write that is committing cannot be cancelled.
+**Cost.** The query still takes four coordinators with it, and up to three more within six minutes if replacements come. A sound query waits 2 s after its third quick loss of an owner.
+A new kind of log entry, which earlier versions skip. A kill that comes before the claim is written leaves no trace, and is not counted.
 
-**Test.** `tests/known_issues/test_faults.py::test_a_query_that_has_its_owners_killed_does_not_end_them_all`
+**Test.** `tests/faults/test_poison.py::test_a_query_that_has_its_owners_killed_does_not_end_them_all`, `crates/simulator/scenarios/owners-vanish-as-they-begin.txt`,
+`crates/simulator/scenarios/owners-vanish-whatever-the-query-does.txt`

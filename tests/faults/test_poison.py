@@ -4,7 +4,7 @@ import pytest
 
 from harness import Cluster, paths, wait_until
 from harness.cluster import DISTRIBUTE
-from harness.known_issues import outcome
+from harness.known_issues import Submission, outcome
 
 ENDLESS = "SELECT count(*) FROM generate_series(1, 1000000000000) WHERE value % 7 = 9"
 IN_STEPS = "SELECT o_custkey, count(*) FROM orders GROUP BY 1 ORDER BY 2"
@@ -78,3 +78,16 @@ def test_no_number_of_lost_owners_is_blamed_on_a_query(new_cluster, tables):
     cluster.add_worker()
 
     assert client.result("q").rows == [(1,)]
+
+
+def test_a_query_that_has_its_owners_killed_does_not_end_them_all(new_cluster, tables):
+    """In this build a coordinator ends without a word when it runs a query of that name."""
+    settings = {"stall_seconds": 6, "takeover_after_ms": 60_000}
+    cluster = new_cluster(tables, coordinator=settings, binary=paths.SABOTAGE_BINARY).start(5, 1)
+    Submission(cluster.urls()[0], ENDLESS, id="kill-running-owner").wait()
+    wait_until(lambda: len(cluster.coordinators) <= 1, "four coordinators to have died")
+
+    error = cluster.client(patience=60).wait_ended("kill-running-owner")["error"]
+
+    assert (error["code"], error["retryable"]) == ("NO_PROGRESS", True) and "vanished" in error["message"]
+    assert outcome(cluster.client(), "SELECT 1") == [(1,)]

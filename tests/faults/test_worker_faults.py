@@ -167,3 +167,16 @@ def test_the_attempt_of_a_killed_worker_ends_with_its_worker(new_cluster, tables
     running, *_ = client.profile(query).where(end="running")
     *_, lost = wait_until(lambda: client.profile(query).where(end="lost"), "the attempt to be lost")
     assert lost.started_ms <= lost.ended_ms < running.ended_ms + 3000
+
+
+def test_an_unread_result_gives_up_its_room_on_the_disk(new_cluster, tables, write_table):
+    write_table("t", "SELECT range AS n, md5(range::text) || md5((-range)::text) AS s FROM range(400000)", 20_000)
+    sql = "SELECT n, s FROM t WHERE n % 100 <> {} ORDER BY s"
+    cluster = new_cluster(tables, coordinator={"stall_seconds": 40, "single_task_bytes": "1GiB"}).start(1, 0)
+    add_worker_with_a_tiny_disk(cluster, "48m", spill_bytes="8MiB", cache_disk=0, output_memory=None, compression=None)
+    client = cluster.client()
+    unread = client.submit(sql.format(1), limits={"result_max_unread_size": "1MB"})["id"]
+    client.wait_for(unread, lambda status: status["waiting_for"] == "reader")
+
+    assert client.query(sql.format(2)).table.num_rows == 396_000
+    assert client.result(unread).table.num_rows == 396_000

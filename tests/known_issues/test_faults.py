@@ -1,14 +1,13 @@
 """Some scans are not shared, and some faults are blamed on the wrong party or on none."""
 
-import contextlib
 import random
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from harness import Oracle, paths, wait_until
-from harness.known_issues import Submission, happens, scene
+from harness import Oracle
+from harness.known_issues import happens, scene
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bugs/faults-small-row-groups-not-shared.md")
@@ -44,24 +43,3 @@ def test_scans_of_small_row_groups_are_shared_when_the_store_is_the_limit(new_cl
         proxy.set(bytes_per_s=4e6)
 
     assert happens(has_riders_after_a_crowd, 15)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/security-query-has-its-owners-killed.md")
-def test_a_query_that_has_its_owners_killed_does_not_end_them_all(new_cluster, tables):
-    """In this build a coordinator ends without a word when it runs a query of that name.
-
-    The query is endless, or a task that one owner had launched could complete it under the next.
-    """
-    sql = "SELECT count(*) FROM generate_series(1, 1000000000000) WHERE value % 7 = 9"
-    with scene():
-        cluster = new_cluster(tables, binary=paths.SABOTAGE_BINARY).start(5, 1)
-        query = Submission(cluster.urls()[0], sql, id="kill-running-owner")
-        query.wait()
-
-    def has_ended() -> bool:
-        with contextlib.suppress(Exception):
-            return cluster.client(patience=1).status(query.id)["error"] is not None
-        return False
-
-    wait_until(lambda: not cluster.coordinators or has_ended(), "the query or the last coordinator to end")
-    assert cluster.coordinators

@@ -1,41 +1,14 @@
 """What goes wrong with a query, its profile or the audit log while a node is lost or away."""
 
-import io
-
-import pyarrow as pa
-import pyarrow.parquet as pq
 import pytest
 
 from harness import wait_until
-from harness.cluster import DISTRIBUTE
-from harness.known_issues import happens, outcome, scene
+from harness.known_issues import scene
 from harness.services.gateway import Answer, Gateway
-from harness.services.s3 import BUCKET, S3, s3_env
+from harness.services.s3 import s3_env
 from harness.system.process import free_port
 from harness.workloads.lake import ALWAYS
 from tests.test_audit import audit_log
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/faults-misled-workers-fail-a-query.md")
-def test_workers_whose_endpoint_has_other_versions_wait_for_the_sound_one(new_cluster, s3, tmp_path):
-    url, sql = s3.new_url(), "SELECT sum(n) FROM t"
-    with scene(), S3(tmp_path / "other") as other:
-        for service, rows in (s3, 1000), (other, 5):
-            pq.write_table(pa.table({"n": range(rows)}), file := io.BytesIO())
-            for n in range(8):
-                key = f"{url.split('/', 3)[3]}/t/{n}.parquet"
-                service.client.put_object(Bucket=BUCKET, Key=key, Body=file.getvalue())
-        cluster = new_cluster(url, env=s3.env, coordinator=DISTRIBUTE | {"split_bytes": 1000}).start(1, 1)
-        client, (sound,) = cluster.client(), cluster.workers
-        cluster.env["worker"] = other.env
-        cluster.add_worker(), cluster.add_worker()
-        cluster.wait_ready()
-        sound.freeze()
-        client.submit(sql, id="q")
-        happens(lambda: client.status("q")["error"], 120)
-        sound.thaw()
-        answer = outcome(client, sql, id="q")
-    assert answer == [(8 * sum(range(1000)),)]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/security-line-of-a-use-is-lost.md")

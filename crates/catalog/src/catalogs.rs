@@ -66,6 +66,7 @@ pub struct Catalogs {
     by_name: BTreeMap<String, Catalog>,
     pub(crate) sources: BTreeMap<String, Source>,
     metastores: Arc<Metastores>,
+    storage: Storage,
 }
 
 #[derive(Debug)]
@@ -101,7 +102,12 @@ impl Catalogs {
         let catalog = |metastore| Catalog::new(metastore, readers.clone(), neighbours.clone());
         let by_name = metastores.0.iter().map(|(name, it)| (name.clone(), catalog(it.clone())));
         let sources = urls.iter().map(|given| (given.name.clone(), metastore::source(&given.url))).collect();
-        Ok(Self { by_name: by_name.collect(), sources, metastores })
+        Ok(Self { by_name: by_name.collect(), sources, metastores, storage: readers.storage })
+    }
+
+    /// Reads the files of any catalog's tables, with the credentials that it vends.
+    pub fn storage(&self) -> &Storage {
+        &self.storage
     }
 
     /// Lets queries of these catalogs read an Iceberg snapshot whose manifest list cannot be verified.

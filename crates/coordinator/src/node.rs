@@ -140,6 +140,7 @@ fn effects_of(service: &QueryService) -> Result<Effects, StartError> {
         deferred: service.deferred.clone(),
         being_planned: service.being_planned.clone(),
         search: StoreSearch::new(service.store.clone()),
+        catalogs: service.catalogs.clone(),
         commits: service.commits.clone(),
     })
 }

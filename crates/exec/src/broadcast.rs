@@ -1,7 +1,10 @@
 //! What the tasks of one query on one worker make once, and all use: broadcast rows, hash tables and key sets.
 
 use std::any::Any;
+use std::cell::Cell;
 use std::collections::HashMap;
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -14,6 +17,7 @@ use holdfast_plan::body::KeySource;
 use holdfast_plan::graph::NodeIndex;
 use holdfast_plan::template::Exec;
 use holdfast_protocol::{Generation, StageId};
+use nix::time::ClockId;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -151,10 +155,32 @@ impl SharedBuilds {
         };
         let made = match &*slot {
             Some(made) => Arc::clone(made),
-            None => Arc::clone(slot.insert(make.await?)),
+            None => Arc::clone(slot.insert(timed(make).await?)),
         };
         made.downcast().map_err(|_| internal_datafusion_err!("two shared builds have one name"))
     }
+}
+
+thread_local! {
+    static BUILD_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+/// Returns the CPU time that this thread has spent on shared builds since it last asked.
+pub fn take_shared_build_time() -> Duration {
+    BUILD_TIME.take()
+}
+
+/// Adds the build's CPU time to this thread's. One build within another counts once.
+async fn timed<T>(build: impl Future<Output = T>) -> T {
+    let cpu_time = || ClockId::CLOCK_THREAD_CPUTIME_ID.now().map_or(Duration::ZERO, Duration::from);
+    let mut build = pin!(build);
+    poll_fn(|context| {
+        let (before, started) = (BUILD_TIME.get(), cpu_time());
+        let step = build.as_mut().poll(context);
+        BUILD_TIME.set(before + cpu_time().saturating_sub(started));
+        step
+    })
+    .await
 }
 
 /// `None` if memory was refused.
@@ -185,7 +211,6 @@ impl Slot {
 #[cfg(test)]
 mod tests {
     use std::future::{pending, ready};
-    use std::pin::pin;
 
     use datafusion::execution::memory_pool::UnboundedMemoryPool;
     use futures::FutureExt;

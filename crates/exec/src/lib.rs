@@ -48,7 +48,7 @@ use holdfast_shuffle::{Route, Routed};
 use parking_lot::Mutex;
 
 pub use batches::Batches;
-pub use broadcast::SharedBuilds;
+pub use broadcast::{SharedBuilds, take_shared_build_time};
 pub use profiler::Profiler;
 pub use spill::spill_to;
 

@@ -220,6 +220,14 @@ pub struct Assignment {
     pub divided_scan: Option<Port>,
 }
 
+impl Assignment {
+    /// Returns the files that the task is known to read. One may come several times.
+    pub fn files(&self) -> impl Iterator<Item = &PinnedFile> {
+        let of_splits = self.splits.iter().flat_map(|(_, splits)| splits.iter()).map(|split| &split.file.pinned);
+        of_splits.chain(self.manifests.iter().map(|manifest| &manifest.file)).chain(&self.probed_file)
+    }
+}
+
 /// Of the rows that [`Action::Text`] makes.
 pub fn text_schema() -> SchemaRef {
     Arc::new(Schema::new(vec![Field::new("Query Plan", DataType::Utf8, true)]))

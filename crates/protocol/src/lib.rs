@@ -31,8 +31,8 @@ pub use ids::{Attempt, AttemptId, Epoch, InvalidId, NodeId, QueryId, Role, Stage
 pub use limits::{Concurrency, Limits};
 pub use lock::Lock;
 pub use log::{
-    Acceptance, Access, Change, Choice, Clearance, Ending, Entry, Origin, Outcome, PageAddress, PageLookup, QueryLog,
-    Record, Release, Reprieve, Segment, Usage, Waited,
+    Acceptance, Access, Change, Choice, Clearance, Ending, Entry, Origin, Outcome, PageAddress, PageLookup, Probation,
+    QueryLog, Record, Release, Reprieve, Segment, Usage, Waited,
 };
 pub use message::{
     Envelope, Failure, Hold, Holder, Holding, Launch, Load, Miss, MissReason, OutputLocation, Risk, Saving,

@@ -41,9 +41,13 @@ pub enum Entry {
     Released(Vec<Release>),
     /// This attempt has crashed a worker.
     Crashed(AttemptId),
+    /// This attempt has panicked, which did its worker no harm.
+    Panicked(AttemptId),
     /// The last words of the record's writer, which has crashed while it dealt with this query. After a claim, it
     /// says that the previous owner ran out of memory.
     CrashedOwner,
+    /// It replaces any earlier one.
+    Probation(Probation),
     Reprieved(Reprieve),
     /// The task that was reprieved has succeeded.
     Acquitted,
@@ -196,6 +200,17 @@ pub struct Reprieve {
     pub age_ms: u64,
 }
 
+/// What speaks for a query's being the reason why its owners vanish.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Probation {
+    /// How many owners in a row have vanished before they had run it for long.
+    pub strikes: u32,
+    /// The query's age when the first of them was noticed.
+    pub first_strike_ms: u64,
+    /// The present owner has not begun to run it.
+    pub is_held: bool,
+}
+
 /// How much of its limited waits a query has used up, so that a new owner does not begin them afresh.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Waited {
@@ -260,8 +275,10 @@ pub struct QueryLog {
     pub released: BTreeMap<StageId, Attempt>,
     /// The attempts that have crashed workers, in order.
     pub crashes: Vec<AttemptId>,
+    pub panics: Vec<AttemptId>,
     pub used: BTreeMap<StageId, Usage>,
     pub crashed_owners: u32,
+    pub probation: Probation,
     pub reprieve: Option<Reprieve>,
     pub waited: Waited,
     /// Each with the number of its first page.
@@ -312,7 +329,9 @@ impl QueryLog {
             released: BTreeMap::new(),
             crashes: Vec::new(),
             used: BTreeMap::new(),
+            panics: Vec::new(),
             crashed_owners: 0,
+            probation: Probation::default(),
             reprieve: None,
             waited: Waited::default(),
             segments: Vec::new(),
@@ -358,6 +377,8 @@ impl QueryLog {
                 self.saved = saved.into_iter().filter(|output| !self.has_released(output.id)).collect();
             }
             Entry::Crashed(attempt) => self.crashes.push(*attempt),
+            Entry::Panicked(attempt) => self.panics.push(*attempt),
+            Entry::Probation(probation) => self.probation = *probation,
             Entry::Used(usages) => self.used.extend(usages.iter().map(|usage| (usage.stage, *usage))),
             Entry::Reprieved(reprieve) => self.reprieve = Some(*reprieve),
             Entry::Acquitted => self.reprieve = None,

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Attempt, AttemptId, Bundled, Epoch, Examination, Findings, Forecast, Generation, NodeId, Output, Piece,
-    QueryContext, QueryError, QueryId, Repeatability, Save, Sink, StageId, Standing, Task, TaskMetrics,
+    QueryContext, QueryError, QueryId, Repeatability, Save, Sink, StageId, Standing, Task, TaskMetrics, Usage,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -266,11 +266,12 @@ pub enum ToWorker {
         epoch: Epoch,
         outputs: Vec<AttemptId>,
     },
-    /// Download this saved output, whose holder has gone or is going, and serve it.
+    /// Download these saved outputs, whose holders have gone or are going, and serve them. They are of one stage, and
+    /// several lie close together in one bundle.
     Restore {
         query: QueryId,
         epoch: Epoch,
-        output: Output,
+        outputs: Vec<Output>,
         partitions: u32,
     },
     Hold {
@@ -327,6 +328,9 @@ pub struct Launch {
     pub time_left_ms: u64,
     /// The URLs of other workers whose caches are the likeliest to hold the task's table data.
     pub cache_peers: Vec<Arc<str>>,
+    /// What earlier stages have used, as far as the log does not have it yet. The output repeats it, since a successor
+    /// that finds the output may never see those stages.
+    pub unlogged_usage: Vec<Usage>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

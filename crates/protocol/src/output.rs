@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{AttemptId, OperatorProfile, Piece, work_us};
+use crate::{AttemptId, OperatorProfile, Piece, Usage, work_us};
 
 /// An output's place in a *bundle*, which is one object of the store with several outputs of one query and worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +65,8 @@ pub struct TaskMetrics {
     /// From its start. What the next five leave of this, it waited for the outputs of other stages.
     pub run_us: u64,
     pub cpu_us: u64,
+    /// The part of `cpu_us` in which it built what all tasks of its stage on the worker use, such as a broadcast's hash table.
+    pub shared_cpu_us: u64,
     pub core_wait_us: u64,
     pub store_wait_us: u64,
     /// Time spent waiting for a lost input to be rebuilt.
@@ -113,6 +115,7 @@ impl TaskMetrics {
             queued_us: self.queued_us.min(most_us),
             run_us: self.run_us.min(most_us),
             cpu_us: self.cpu_us.min(most_us),
+            shared_cpu_us: self.shared_cpu_us.min(self.cpu_us).min(most_us),
             core_wait_us: self.core_wait_us.min(most_us),
             store_wait_us: self.store_wait_us.min(most_us),
             blocked_us: self.blocked_us.min(most_us),
@@ -130,6 +133,7 @@ impl TaskMetrics {
             queued_us: combine(self.queued_us, other.queued_us),
             run_us: combine(self.run_us, other.run_us),
             cpu_us: combine(self.cpu_us, other.cpu_us),
+            shared_cpu_us: combine(self.shared_cpu_us, other.shared_cpu_us),
             core_wait_us: combine(self.core_wait_us, other.core_wait_us),
             store_wait_us: combine(self.store_wait_us, other.store_wait_us),
             blocked_us: combine(self.blocked_us, other.blocked_us),
@@ -170,4 +174,6 @@ pub struct Output {
     pub bundled: Option<Bundled>,
     pub metrics: TaskMetrics,
     pub operators: Vec<OperatorProfile>,
+    /// As in its launch.
+    pub unlogged_usage: Vec<Usage>,
 }

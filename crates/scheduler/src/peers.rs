@@ -18,7 +18,8 @@ const SLOW_ROUNDS: u32 = 4;
 /// After a peer's last query has been claimed, its new owner's heartbeat tells of it within so many rounds.
 const HANDOVER_ROUNDS: u32 = 4;
 /// Orphans that are left after this long wait for room, which a count of what their owner ran may keep from becoming free.
-const LONGEST_HANDOVER: Duration = Duration::from_secs(10);
+/// By then the workers have given up their owner's link and stopped their tasks, so they run no more.
+const LONGEST_HANDOVER: Duration = Duration::from_secs(40);
 
 /// The queries that their owners, though alive, ask others to take: by query and owner, who has tried already.
 pub type Offered = BTreeMap<(QueryId, NodeId), Round>;
@@ -111,10 +112,13 @@ impl Peers {
     }
 
     pub fn company(&self) -> Company {
+        // A node that has just started has not seen for how long a heartbeat has stood still.
+        let ledger_time_us = self.alive().map(|it| it.ledger_time_us).max().unwrap_or_default();
         let gone = self.peers.values().filter(|it| {
             !self.is_alive(it)
                 && it.rounds_without_queries < HANDOVER_ROUNDS
                 && self.stillness(it) < self.silence + LONGEST_HANDOVER
+                && ledger_time_us - it.heartbeat.ledger_time_us < LONGEST_HANDOVER.as_micros() as i64
         });
         let ran_out = |it: &&Peer| !self.is_alive(it) && it.heartbeat.short_of_memory && !it.heartbeat.draining;
         Company {
@@ -264,7 +268,7 @@ mod tests {
             peers.orphans(now, [("q".parse().unwrap(), lost)], &Offered::new());
             !peers.company().leaving_orphans.is_empty()
         });
-        assert_eq!(Vec::from_iter(counted), Vec::from_iter(2..12));
+        assert_eq!(Vec::from_iter(counted), Vec::from_iter(2..42));
     }
 
     #[test]

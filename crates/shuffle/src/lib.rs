@@ -32,6 +32,7 @@ pub use hash::hash_rows;
 pub use held::{HeldOutput, Outputs};
 pub use pages::{Page, PageLimits, PageObject, PageWriter, WrittenPages};
 pub use read::{Fetcher, Input, Locations, Observer, Reply, Transport};
+pub use restore::SharedSpan;
 pub use route::{Route, Routed};
 pub use saved::{list_saved, read_report};
 pub use throttle::Throttle;

@@ -1,14 +1,16 @@
 //! Brings a saved output back from the store, so that its many readers can have it from a peer again.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use futures::stream::BoxStream;
-use futures::{FutureExt, TryStreamExt};
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use holdfast_protocol::{Output, QueryId, Save};
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStoreExt};
+use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
 use crate::format::Name;
@@ -21,16 +23,74 @@ const LONGEST_SILENCE: Duration = Duration::from_secs(20);
 /// Blocks are put away in batches of this size, since that may mean the disk.
 const STEP_BYTES: usize = 4 << 20;
 
+/// The bytes of a bundle in which several small outputs lie. The first of their restores to need them fetches them for all.
+pub struct SharedSpan {
+    /// `None` for a single output, which may be large and is not held in memory.
+    range: Option<Range<u64>>,
+    bytes: OnceCell<Result<Bytes, Arc<ShuffleError>>>,
+}
+
+impl SharedSpan {
+    /// Several saves must be of one bundle.
+    pub fn of(saves: &[Save]) -> Self {
+        let places = saves.iter().filter_map(|save| save.bundled).map(|it| it.start..it.end);
+        let range = places.reduce(|all, it| all.start.min(it.start)..all.end.max(it.end));
+        Self { range: range.filter(|_| saves.len() > 1), bytes: OnceCell::new() }
+    }
+}
+
 impl Fetcher {
+    /// Like [`Self::restore`], for one of the saves that the span was made of.
+    pub async fn restore_from(
+        &self,
+        span: &SharedSpan,
+        query: &QueryId,
+        save: Save,
+        partitions: u32,
+    ) -> Result<HeldOutput, ShuffleError> {
+        let (path, within) = saved::place(query, save);
+        let Some((range, own)) = span.range.clone().zip(within) else {
+            return self.restore(query, save, partitions).await;
+        };
+        let fetch = async || {
+            let (body, length) = (self.request(&path, Some(range.clone())).await?, (range.end - range.start) as usize);
+            Download { body, buffer: BytesMut::new(), receiving: Some(&self.receiving) }.take(length).await
+        };
+        match span.bytes.get_or_init(async || fetch().await.map_err(Arc::new)).await {
+            Ok(bytes) => {
+                let own = bytes.slice((own.start - range.start) as usize..(own.end - range.start) as usize);
+                let body = stream::iter([Ok(own)]).boxed();
+                self.unpack(Download { body, buffer: BytesMut::new(), receiving: None }, query, save, partitions).await
+            }
+            // A bundle that is cut short may still have this output.
+            Err(error) if error.is_loss() => self.restore(query, save, partitions).await,
+            Err(error) => Err(object_store::Error::Generic { store: "store", source: Box::new(error.clone()) }.into()),
+        }
+    }
+
     /// One request, checked as it comes. [`ShuffleError::is_loss`] tells whether the store has no good copy.
     pub async fn restore(&self, query: &QueryId, save: Save, partitions: u32) -> Result<HeldOutput, ShuffleError> {
-        let (name, (path, within)) = (Name::new(query, save.id), saved::place(query, save));
-        let body =
-            match patiently(self.store.get_opts(&path, GetOptions::new().with_range(within.clone())).map(Ok)).await? {
-                Ok(reply) => reply.into_stream(),
-                Err(error) => return Err(self.explain(&path, within, error).await),
-            };
-        let mut download = Download { body, buffer: BytesMut::new(), receiving: &self.receiving };
+        let (path, within) = saved::place(query, save);
+        let body = self.request(&path, within).await?;
+        let download = Download { body, buffer: BytesMut::new(), receiving: Some(&self.receiving) };
+        self.unpack(download, query, save, partitions).await
+    }
+
+    async fn request(&self, path: &Path, within: Option<Range<u64>>) -> Result<Body, ShuffleError> {
+        match patiently(self.store.get_opts(path, GetOptions::new().with_range(within.clone())).map(Ok)).await? {
+            Ok(reply) => Ok(reply.into_stream()),
+            Err(error) => Err(self.explain(path, within, error).await),
+        }
+    }
+
+    async fn unpack(
+        &self,
+        mut download: Download<'_>,
+        query: &QueryId,
+        save: Save,
+        partitions: u32,
+    ) -> Result<HeldOutput, ShuffleError> {
+        let name = Name::new(query, save.id);
         let index = index::decode(name, 0, &download.take(partitions as usize * ENTRY_BYTES).await?)?;
         let mut blocks = self.outputs.new_blocks(query, save.id);
         let (mut step, mut step_bytes) = (Vec::new(), 0);
@@ -66,10 +126,13 @@ impl Fetcher {
     }
 }
 
+type Body = BoxStream<'static, object_store::Result<Bytes>>;
+
 struct Download<'a> {
-    body: BoxStream<'static, object_store::Result<Bytes>>,
+    body: Body,
     buffer: BytesMut,
-    receiving: &'a Throttle,
+    /// `None` if the bytes have come over the link already.
+    receiving: Option<&'a Throttle>,
 }
 
 impl Download<'_> {
@@ -97,7 +160,9 @@ impl Download<'_> {
     async fn fill(&mut self, length: usize) -> Result<(), ShuffleError> {
         while self.buffer.len() < length {
             let chunk = patiently(self.body.try_next()).await?.ok_or(Corrupt("an output is cut short"))?;
-            self.receiving.pass(chunk.len()).await;
+            if let Some(link) = self.receiving {
+                link.pass(chunk.len()).await;
+            }
             self.buffer.extend_from_slice(&chunk);
         }
         Ok(())

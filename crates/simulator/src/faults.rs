@@ -223,7 +223,10 @@ impl World {
                 self.mischief.confuse(now, now + lasts);
                 let is_on_all =
                     self.live_workers().all(|index| self.bout(index).is_some_and(|it| it.illness == illness));
-                if illness == Illness::HungTables && is_on_all && lasts >= self.settings.owner.stall_timeout {
+                if matches!(illness, Illness::HungTables | Illness::RefusedWrites)
+                    && is_on_all
+                    && lasts >= self.settings.owner.stall_timeout
+                {
                     self.note_long_outage();
                 }
             }

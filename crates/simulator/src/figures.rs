@@ -71,6 +71,8 @@ impl World {
             ("reruns", reruns),
             ("launched_again", launches - tasks),
             ("workers_killed", self.queries.iter().map(|query| f64::from(query.history.workers_killed)).sum()),
+            ("panics", self.queries.iter().flat_map(|query| query.history.crashes.values()).sum::<u32>().into()),
+            ("reported_reruns", logs().map(|log| log.stats.tasks_rerun).sum::<u64>() as f64),
             ("reported_recoveries", logs().map(|log| log.stats.recovery_attempts).sum::<u64>() as f64),
             ("reported_scan_mib", logs().map(|log| log.stats.scanned_bytes).sum::<u64>() as f64 / f64::from(1 << 20)),
             ("reported_finished", logs().map(|log| log.stats.tasks_finished).sum::<u64>() as f64),

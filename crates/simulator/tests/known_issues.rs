@@ -3,13 +3,6 @@
 
 use holdfast_simulator::script;
 
-/// `journal/bugs/promises-takeover-misses-recent-usage.md`
-#[test]
-#[should_panic(expected = "'expect reported_scan_mib = 2'")]
-fn a_stage_that_finished_just_before_its_owner_and_its_workers_went_is_counted() {
-    play(include_str!("../known_issues/usage-just-before-a-takeover.txt"));
-}
-
 /// `journal/bugs/faults-crash-that-nobody-hears-of.md`
 #[test]
 #[should_panic(expected = "'expect workers_killed = 3'")]
@@ -17,25 +10,18 @@ fn a_crash_counts_while_there_is_neither_a_coordinator_nor_a_store() {
     play(include_str!("../known_issues/crash-without-coordinator-or-store.txt"));
 }
 
-/// `journal/bugs/faults-denial-while-the-only-writer-is-sick.md`
+/// `journal/bugs/promises-unrecorded-launches.md`
 #[test]
-#[should_panic(expected = "PERMISSION_DENIED")]
-fn a_write_waits_for_the_only_worker_that_may_make_it() {
-    play(include_str!("../known_issues/only-writer-is-sick-from-the-start.txt"));
+#[should_panic(expected = "'expect reported_reruns = 4'")]
+fn launches_that_were_lost_with_their_owner_count_as_reruns() {
+    play(include_str!("../known_issues/launches-lost-with-their-owner.txt"));
 }
 
-/// `journal/bugs/faults-rare-needless-reruns.md`
+/// `journal/bugs/promises-queries-that-start-together.md`
 #[test]
-#[should_panic(expected = "in spite of")]
-fn no_task_runs_again_while_its_output_would_do() {
-    play(include_str!("../known_issues/doomed-by-a-small-budget.txt"));
-}
-
-/// `journal/bugs/faults-last-readers-outlast-their-workers.md`
-#[test]
-#[should_panic(expected = "'until ended limit=5min'")]
-fn a_reader_finishes_though_the_store_is_slower_than_the_churn() {
-    play(include_str!("../known_issues/store-slower-than-the-churn.txt"));
+#[should_panic(expected = "'expect most_at_once = 1'")]
+fn queries_that_start_together_keep_to_their_limit() {
+    play(include_str!("../known_issues/queries-that-start-together.txt"));
 }
 
 /// A change to the scheduler may spare one seed by luck.

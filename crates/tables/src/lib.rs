@@ -20,6 +20,7 @@ pub mod only_values;
 mod pace;
 pub mod page_index;
 mod pandas;
+mod probe;
 pub mod prune;
 mod renewing;
 pub mod resized;

@@ -371,6 +371,7 @@ fn report(launch: &Launch, rows: u64) -> Output {
         bundled: None,
         metrics: TaskMetrics::default(),
         operators: Vec::new(),
+        unlogged_usage: launch.unlogged_usage.clone(),
     }
 }
 

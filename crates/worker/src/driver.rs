@@ -338,7 +338,7 @@ impl Driver {
             Action::Locations { query, locations } => self.queries.patch(&query, &locations),
             Action::Save { query, outputs } => self.queries.save(&query, outputs),
             Action::RecordCrash { query, attempt } => self.record_crash(&query, attempt),
-            Action::Restore { query, output, partitions } => self.queries.restore(&query, output, partitions),
+            Action::Restore { query, outputs, partitions } => self.queries.restore(&query, outputs, partitions),
             Action::Cool { query, stage } => self.queries.cool(&query, stage),
             Action::Forget { query } => self.queries.forget(&query),
             Action::Examine { coordinator, examination } => self.health.examine(coordinator, examination),

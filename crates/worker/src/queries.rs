@@ -14,7 +14,7 @@ use holdfast_protocol::{
 use holdfast_scan::{ReadAhead, Stash};
 use holdfast_scheduler::MAX_SPILL_LEVEL;
 use holdfast_sharing::{Priority, Ticket};
-use holdfast_shuffle::{HeldOutput, Input, Locations, Observer, SaveError, ShuffleError, save_together};
+use holdfast_shuffle::{HeldOutput, Input, Locations, Observer, SaveError, SharedSpan, ShuffleError, save_together};
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -277,12 +277,16 @@ impl Queries {
         self.query(id).transfers.extend(attempts.into_iter().map(|attempt| (attempt, task.clone())));
     }
 
-    pub fn restore(&mut self, id: &QueryId, save: Save, partitions: u32) {
-        let (fetcher, reporter) = (self.runner.fetcher.clone(), self.reporter(id));
-        let task = tokio::spawn(async move {
-            reporter.report(EventKind::Restored(save.id, fetcher.restore(&reporter.query, save, partitions).await));
-        });
-        self.query(id).transfers.insert(save.id, Arc::new(AbortOnDropHandle::new(task)));
+    pub fn restore(&mut self, id: &QueryId, saves: Vec<Save>, partitions: u32) {
+        let span = Arc::new(SharedSpan::of(&saves));
+        for save in saves {
+            let (fetcher, reporter, span) = (self.runner.fetcher.clone(), self.reporter(id), span.clone());
+            let task = tokio::spawn(async move {
+                let outcome = fetcher.restore_from(&span, &reporter.query, save, partitions).await;
+                reporter.report(EventKind::Restored(save.id, outcome));
+            });
+            self.query(id).transfers.insert(save.id, Arc::new(AbortOnDropHandle::new(task)));
+        }
     }
 
     pub fn hold(&self, id: &QueryId, attempt: AttemptId, output: HeldOutput) {

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::TryFutureExt;
 use futures::future::OptionFuture;
+use holdfast_catalog::Catalogs;
 use holdfast_ledger::{Appended, Found, Ledger, LedgerError};
 use holdfast_planner::Fleet;
 use holdfast_protocol::keys::is_statement_id;
@@ -40,6 +41,7 @@ pub struct Effects {
     pub step_memory: StepMemory,
     pub being_planned: BeingPlanned,
     pub search: StoreSearch,
+    pub catalogs: Catalogs,
     pub commits: Commits,
 }
 

@@ -8,6 +8,7 @@ mod commit;
 mod crash;
 mod effects;
 mod encoding;
+mod files;
 mod links;
 mod search;
 
@@ -62,6 +63,7 @@ enum Event {
     Listed { query: QueryId, listing: Listing },
     Read { query: QueryId, reports: Vec<(AttemptId, Option<Output>)> },
     SearchFailed(QueryId),
+    FilesTried { query: QueryId, attempt: AttemptId, are_readable: bool },
     Appended { query: QueryId, position: u32, outcome: AppendOutcome },
     Planned { query: QueryId, step: u32, result: Result<PlanStep, QueryError> },
     Noted { query: QueryId, epoch: Epoch, note: Bytes },
@@ -259,6 +261,9 @@ impl Engine {
             Event::EndedByAnother(query) => scheduler.handle_ended_by_another(now, &query),
             Event::Listed { query, listing } => scheduler.handle_listed(now, &query, listing),
             Event::Read { query, reports } => scheduler.handle_read(now, &query, reports),
+            Event::FilesTried { query, attempt, are_readable } => {
+                scheduler.handle_files_tried(now, &query, attempt, are_readable)
+            }
             Event::SearchFailed(query) => scheduler.handle_search_failed(now, &query),
             Event::Appended { query, position, outcome } => scheduler.handle_appended(now, &query, position, outcome),
             Event::Planned { query, step, result } => {
@@ -285,6 +290,9 @@ impl Engine {
             Action::ReadLog { query } => drop(tokio::spawn(effects().read_log(query))),
             Action::ListSaved { query } => drop(tokio::spawn(effects().list_saved(query))),
             Action::ReadSaved { query, outputs } => drop(tokio::spawn(effects().read_saved(query, outputs))),
+            Action::TryFiles { query, attempt, splits } => {
+                drop(tokio::spawn(effects().try_files(query, attempt, splits)))
+            }
             Action::Plan { query, step, plan, progress, finished } => {
                 let fleet = self.fleet();
                 tokio::spawn(effects().plan(query, step, plan, progress, finished, fleet));

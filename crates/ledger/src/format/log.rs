@@ -39,7 +39,7 @@ impl Field<Record> for live::Record {
 
 #[derive(Clone, PartialEq, Message)]
 struct Entry {
-    #[prost(oneof = "Kind", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 20, 25, 31, 32, 33, 40")]
+    #[prost(oneof = "Kind", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 20, 25, 31, 32, 33, 40, 51, 52")]
     kind: Option<Kind>,
 }
 
@@ -82,6 +82,10 @@ enum Kind {
     Acquitted(()),
     #[prost(message, tag = "40")]
     Waited(Waited),
+    #[prost(message, tag = "51")]
+    Panicked(AttemptId),
+    #[prost(message, tag = "52")]
+    Probation(Probation),
 }
 
 impl Field<Kind> for live::Entry {
@@ -102,6 +106,8 @@ impl Field<Kind> for live::Entry {
             Self::Reprieved(reprieve) => Kind::Reprieved(reprieve.store()),
             Self::Acquitted => Kind::Acquitted(()),
             Self::Waited(waited) => Kind::Waited(waited.store()),
+            Self::Panicked(attempt) => Kind::Panicked(attempt.store()),
+            Self::Probation(probation) => Kind::Probation(probation.store()),
             Self::CrashedOwner => Kind::CrashedOwner(()),
             Self::Progress(stats) => Kind::Progress(stats.store()),
             Self::Ended(ending) => Kind::Ended(ending.store()),
@@ -125,6 +131,8 @@ impl Field<Kind> for live::Entry {
             Kind::Reprieved(reprieve) => Self::Reprieved(Field::load(reprieve)?),
             Kind::Acquitted(()) => Self::Acquitted,
             Kind::Waited(waited) => Self::Waited(Field::load(waited)?),
+            Kind::Panicked(attempt) => Self::Panicked(Field::load(attempt)?),
+            Kind::Probation(probation) => Self::Probation(Field::load(probation)?),
             Kind::CrashedOwner(()) => Self::CrashedOwner,
             Kind::Progress(stats) => Self::Progress(Field::load(stats)?),
             Kind::Ended(ending) => Self::Ended(Field::load(ending)?),
@@ -253,6 +261,12 @@ struct Usages {
 message!(Reprieve for live::Reprieve {
     attempt: AttemptId = (message, required, tag = "1"),
     age_ms: u64 = (uint64, tag = "2"),
+});
+
+message!(Probation for live::Probation {
+    strikes: u32 = (uint32, tag = "1"),
+    is_held: bool = (bool, tag = "2"),
+    first_strike_ms: u64 = (uint64, tag = "3"),
 });
 
 message!(Waited for live::Waited {
@@ -395,7 +409,9 @@ impl Field<RetiredLog> for live::QueryLog {
             released: BTreeMap::new(),
             crashes: Vec::new(),
             used: BTreeMap::new(),
+            panics: Vec::new(),
             crashed_owners: 0,
+            probation: live::Probation::default(),
             reprieve: None,
             waited: live::Waited::default(),
             segments: numbered.collect(),

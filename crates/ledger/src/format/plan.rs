@@ -109,6 +109,7 @@ message!(Output for live::Output {
     operators: Vec<super::profile::OperatorProfile> = (message, repeated, tag = "15"),
     piece: Option<u32> = (uint32, optional, tag = "14"),
     bundled: Option<Bundled> = (message, optional, tag = "24"),
+    unlogged_usage: Vec<super::log::Usage> = (message, repeated, tag = "51"),
 });
 
 message!(Bundled for live::Bundled {
@@ -140,4 +141,5 @@ message!(TaskMetrics for live::TaskMetrics {
     store_puts: u64 = (uint64, tag = "21"),
     cross_zone_bytes: u64 = (uint64, tag = "30"),
     peak_memory_bytes: u64 = (uint64, tag = "50"),
+    shared_cpu_us: u64 = (uint64, tag = "51"),
 });

@@ -144,11 +144,14 @@ fn records_read_as_they_were_written() {
         bundled: None,
         metrics: metrics(),
         operators: Vec::new(),
+        unlogged_usage: Vec::new(),
     };
     check("accepted", accepted());
     check("planned", record(Entry::Planned(step.into())));
     check("claimed", record(Entry::Claimed { epoch: Epoch(2), serial: 3 }));
     check("chosen", record(Entry::Chosen(choice)));
+    let usage = Usage { stage: StageId(0), cpu_us: 1, scanned_bytes: 2, reused_bytes: 3, fetched_bytes: 4 };
+    check("saved-usage", record(Entry::Saved(vec![Output { unlogged_usage: vec![usage], ..output.clone() }])));
     check("saved-piece", record(Entry::Saved(vec![Output { piece: Some(0), ..output.clone() }])));
     check("saved", record(Entry::Saved(vec![output])));
     let division = holdfast_protocol::Division { pieces: 2, units: 3, reads: 4, by_producers: true };
@@ -183,6 +186,11 @@ fn records_of_progress_and_endings_read_as_they_were_written() {
     check(
         "waited",
         record(Entry::Waited(Waited { stalled_ms: 1, without_workers_ms: 2, committing_ms: 3, put_off_ms: 4 })),
+    );
+    check("panicked", record(Entry::Panicked(attempt())));
+    check(
+        "probation",
+        record(Entry::Probation(holdfast_protocol::Probation { strikes: 3, first_strike_ms: 4, is_held: true })),
     );
     check("acquitted", record(Entry::Acquitted));
     check("crashed_owner", record(Entry::CrashedOwner));

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use holdfast_protocol::{
-    Envelope, Epoch, Lane, NodeId, Profile, QueryError, QueryId, QueryState, QueryStats, Record, Save, Segment,
-    Sickness, StageSizes, ToWorker, Wait, Waits, WorkerInfo,
+    AttemptId, Envelope, Epoch, Lane, NodeId, Profile, QueryError, QueryId, QueryState, QueryStats, Record, Save,
+    Segment, Sickness, StageSizes, ToWorker, Wait, Waits, WorkerInfo,
 };
 use serde::Serialize;
 
@@ -24,6 +24,8 @@ pub enum Action {
     ListSaved { query: QueryId },
     /// Read the reports of these saved outputs, and answer with `handle_read` or `handle_search_failed`.
     ReadSaved { query: QueryId, outputs: Vec<Save> },
+    /// Read a byte of each of these splits' files as it was pinned, and answer with `handle_files_tried` within seconds.
+    TryFiles { query: QueryId, attempt: AttemptId, splits: Bytes },
     /// Ask the planner for the next step, and answer with `handle_planned`, passing `step` back.
     /// `finished` covers every open stage that has finished, and may have estimates of some that are nearly done.
     Plan { query: QueryId, step: u32, plan: Bytes, progress: Bytes, finished: Vec<StageSizes> },

@@ -81,7 +81,7 @@ fn fill<'a>(queries: &mut Owned, shared: &mut Shared, in_order: impl Iterator<It
         }
         let query = queries.get_mut(id).expect("only owned queries are listed");
         // The attempts that fill the room may be waiting for the very rebuild.
-        while (query.attempts() < room || query.is_rebuilding()) && query.launch_one(shared) {}
-        room = room.saturating_sub(query.attempts());
+        while (query.attempts(shared) < room || query.is_rebuilding()) && query.launch_one(shared) {}
+        room = room.saturating_sub(query.attempts(shared));
     }
 }

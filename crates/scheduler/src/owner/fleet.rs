@@ -65,6 +65,8 @@ pub(super) enum Arrival {
 pub(super) struct Fleet {
     members: BTreeMap<NodeId, Member>,
     suspects: BTreeSet<NodeId>,
+    /// The members that take no tasks, and may still have some.
+    inactive: BTreeSet<NodeId>,
     /// This coordinator's, by lane.
     attempts: [usize; 3],
     pub placement: Placement,
@@ -76,6 +78,7 @@ impl Fleet {
         Self {
             members: BTreeMap::new(),
             suspects: BTreeSet::new(),
+            inactive: BTreeSet::new(),
             attempts: [0; 3],
             placement: Placement::new(me),
             outbox: Vec::new(),
@@ -208,6 +211,11 @@ impl Fleet {
 
     pub fn set_sickness(&mut self, id: NodeId, sickness: Option<Sickness>) {
         self.update(id, |member| member.sickness = sickness);
+    }
+
+    /// Returns those that are silent, set aside or draining.
+    pub fn inactive(&self) -> impl Iterator<Item = NodeId> {
+        self.inactive.iter().copied()
     }
 
     /// Whether it takes tasks.
@@ -455,6 +463,10 @@ impl Fleet {
     }
 
     fn reindex(&mut self, id: NodeId) {
+        match self.members.get(&id).map(|member| self.state(member)) {
+            Some(NodeState::Draining | NodeState::Suspect) => self.inactive.insert(id),
+            _ => self.inactive.remove(&id),
+        };
         match self.members.get(&id).filter(|member| self.state(member) == NodeState::Active) {
             Some(member) => self.placement.set(&member.info, member.occupancy),
             None => self.placement.remove(id),

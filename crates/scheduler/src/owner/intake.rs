@@ -92,8 +92,12 @@ impl Scheduler {
         for (id, page) in peers.iter_mut().flat_map(|peer| std::mem::take(&mut peer.readers)) {
             self.queries.get_mut(&id).into_iter().for_each(|query| query.handle_reader(&self.shared, page));
         }
-        self.shared.pressure.peers = peers;
-        self.shared.pressure.peers_out_of_memory.clone_from(out_of_memory);
+        let (pressure, noticed) = (&mut self.shared.pressure, leaving_orphans.iter().filter(|it| it.draining));
+        pressure.peers = peers;
+        pressure.peers_out_of_memory.clone_from(out_of_memory);
+        pressure.counted = alive.iter().chain(leaving_orphans).map(|it| it.id).collect();
+        pressure.accounted_for = alive.iter().chain(noticed).map(|it| it.id).collect();
+        pressure.has_live_peer = alive.iter().any(|it| it.id != me);
     }
 
     /// If so, a claim of one of that coordinator's queries counts it as a crashed owner.

@@ -280,6 +280,12 @@ impl Scheduler {
         self.with_query(id, |query, shared| query.handle_search_failed(shared));
     }
 
+    /// Files that gave no answer in time are not readable.
+    pub fn handle_files_tried(&mut self, now: Time, id: &QueryId, attempt: AttemptId, are_readable: bool) {
+        self.set_time(now);
+        self.with_query(id, |query, shared| query.handle_files_tried(shared, attempt, are_readable));
+    }
+
     /// A client has asked for this page, on any coordinator. If the query is another's, that hears of it by [`Self::demand`].
     pub fn handle_reader(&mut self, now: Time, id: &QueryId, page: u64) {
         self.set_time(now);
@@ -331,7 +337,7 @@ impl Scheduler {
         self.call_roll();
         for id in std::mem::take(&mut self.stirred) {
             let Some(query) = self.queries.get_mut(&id) else { continue };
-            if query.jumps_the_queue() {
+            if query.jumps_the_queue(|| self.accounts.has_places(query.context(), &self.shared.pressure.peers)) {
                 let context = query.context();
                 self.admissions[context.class as usize].admit_at_once(id, context, &mut self.accounts);
                 query.admit(&self.shared);

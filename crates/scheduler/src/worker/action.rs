@@ -34,9 +34,9 @@ pub enum Action {
     Save { query: QueryId, outputs: Vec<Output> },
     /// Put word in the store that the attempt has crashed, if need be before the process ends. No answer is needed.
     RecordCrash { query: QueryId, attempt: AttemptId },
-    /// Download the saved output and hold it, and answer with `handle_restored` or `handle_restore_failed`. A `Discard`
-    /// or `Forget` calls that off.
-    Restore { query: QueryId, output: Save, partitions: u32 },
+    /// Download the saved outputs with one request and hold them, and answer for each with `handle_restored` or
+    /// `handle_restore_failed`. A `Discard` or `Forget` calls that off.
+    Restore { query: QueryId, outputs: Vec<Save>, partitions: u32 },
     /// The stage's outputs are unlikely to be read again, so they should be the first to leave memory.
     Cool { query: QueryId, stage: StageId },
     /// Stop and drop everything of the query, its shuffle locations too. The query may be launched here again later.

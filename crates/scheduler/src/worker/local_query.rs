@@ -1,9 +1,10 @@
 //! What a worker has of one query, and whom it obeys about it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use holdfast_protocol::{
-    AttemptId, Durability, Epoch, Generation, Holding, NodeId, Output, Piece, QueryId, StageId, Standing, TaskMetrics,
+    AttemptId, Durability, Epoch, Failure, Generation, Holding, NodeId, Output, Piece, QueryId, StageId, Standing,
+    TaskMetrics,
 };
 use holdfast_sharing::Priority;
 
@@ -100,6 +101,8 @@ pub(super) struct LocalQuery {
     pub restoring: BTreeMap<AttemptId, Output>,
     /// Stages whose consumers have all finished.
     pub spare: BTreeSet<StageId>,
+    /// The latest first. The owner that was told of them may have gone before it logged them.
+    pub panics: VecDeque<(AttemptId, Failure)>,
 }
 
 impl LocalQuery {
@@ -113,6 +116,7 @@ impl LocalQuery {
             outputs: BTreeMap::new(),
             restoring: BTreeMap::new(),
             spare: BTreeSet::new(),
+            panics: VecDeque::new(),
         }
     }
 

@@ -54,8 +54,8 @@ impl Worker {
             ToWorker::SaveAgain { query, epoch, output } => {
                 self.if_owner(from, query, epoch, |worker, query| worker.save_again(&query, output));
             }
-            ToWorker::Restore { query, epoch, output, partitions } => {
-                self.if_owner(from, query, epoch, |worker, query| worker.restore(query, output, partitions));
+            ToWorker::Restore { query, epoch, outputs, partitions } => {
+                self.if_owner(from, query, epoch, |worker, query| worker.restore(query, outputs, partitions));
             }
             ToWorker::Hold { query, epoch, stage, hold } => {
                 self.if_owner(from, query, epoch, |worker, query| worker.hold(query, stage, hold));
@@ -91,10 +91,12 @@ impl Worker {
     }
 
     fn send_inventory(&mut self, from: NodeId, round: u64, queries: Vec<(QueryId, Epoch)>) {
-        let (now, mut holdings) = (self.now, Vec::new());
+        let (now, mut holdings, mut panics) = (self.now, Vec::new(), Vec::new());
         for (query, epoch) in queries {
             let Some(local) = self.recognize(from, &query, epoch) else { continue };
             local.spare.clear();
+            let report = |(attempt, failure)| ToCoordinator::Failed { query: query.clone(), attempt, failure };
+            panics.extend(local.panics.iter().cloned().map(report));
             // An owner tells only the workers that have something when the query ends.
             local.orphaned_since = local.is_empty().then_some(now);
             if !local.is_empty() {
@@ -105,6 +107,7 @@ impl Worker {
         let mut parts = cut_into_parts(holdings, self.settings.inventory_part_bytes);
         let holdings = parts.pop().unwrap_or_default();
         parts.into_iter().for_each(|part| self.send(from, ToCoordinator::InventoryPart(part)));
+        panics.into_iter().for_each(|report| self.send(from, report));
         self.send(from, ToCoordinator::Inventory { round, holdings });
     }
 

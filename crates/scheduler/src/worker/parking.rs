@@ -1,7 +1,7 @@
 //! Attempts whose pages are far ahead of their reader. They hold memory for as long as that likes, so there is a limit.
 //!
 //! A short pause is only the wait for the owner's next grant, and the attempt keeps its place. After a longer one it is
-//! *parked*: it has no place, and is handed back when its memory is wanted. Its owner runs it again for a reader.
+//! *parked*: it has no place, and is handed back when its memory or its room on the disk is wanted. Its owner runs it again for a reader.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -18,14 +18,20 @@ pub enum RestoreFailure {
 }
 
 impl Worker {
-    pub(super) fn restore(&mut self, query: QueryId, output: Output, partitions: u32) {
-        let Some(local) = self.queries.get_mut(&query) else { return };
-        let Output { id, bundled, .. } = output;
-        local.spare.remove(&id.task.stage);
-        if local.outputs.contains_key(&id) {
-            self.report(&query, |query| ToCoordinator::Restored { query, output: id });
-        } else if local.restoring.insert(id, output).is_none() {
-            self.actions.push(Action::Restore { query, output: Save { id, bundled }, partitions });
+    pub(super) fn restore(&mut self, query: QueryId, outputs: Vec<Output>, partitions: u32) {
+        let mut saves = Vec::new();
+        for output in outputs {
+            let Some(local) = self.queries.get_mut(&query) else { return };
+            let Output { id, bundled, .. } = output;
+            local.spare.remove(&id.task.stage);
+            if local.outputs.contains_key(&id) {
+                self.report(&query, |query| ToCoordinator::Restored { query, output: id });
+            } else if local.restoring.insert(id, output).is_none() {
+                saves.push(Save { id, bundled });
+            }
+        }
+        if !saves.is_empty() {
+            self.actions.push(Action::Restore { query, outputs: saves, partitions });
         }
     }
 

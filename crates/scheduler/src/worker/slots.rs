@@ -17,6 +17,9 @@ use crate::policy::MAX_SPILL_LEVEL;
 const PROGRESS_PARTS_OF_AGE: u32 = 4;
 const RAREST_PROGRESS: Duration = Duration::from_millis(900);
 
+/// Of one query, the latest so many are kept for its next owner.
+const MOST_PANICS: usize = 16;
+
 impl Worker {
     pub(super) fn enqueue(&mut self, query: QueryId, launch: Launch) {
         let (id, context) = (launch.id, &launch.context);
@@ -123,16 +126,21 @@ impl Worker {
 
     pub fn handle_failed(&mut self, now: Time, query: &QueryId, attempt: AttemptId, failure: Failure) {
         self.set_time(now);
-        // Its next attempt should not find the memory taken by results that nobody reads.
-        if let Failure::OutOfMemory(_) = failure {
+        let is_disk_full = matches!(&failure, Failure::Transient(error) if error.code == ErrorCode::DiskFull);
+        // Its next attempt should not find the memory or the disk taken by results that nobody reads.
+        if is_disk_full || matches!(failure, Failure::OutOfMemory(_)) {
             self.shed_parked();
         }
         if let Some(job) = self.take_job(query, attempt) {
-            if matches!(&failure, Failure::Transient(error) if error.code == ErrorCode::DiskFull) {
+            if is_disk_full {
                 self.make_room_for(query, job.started.unwrap_or(now));
             }
             if let Failure::KilledWorker(_) = failure {
                 self.actions.push(Action::RecordCrash { query: query.clone(), attempt });
+            }
+            if let Some(local) = self.queries.get_mut(query).filter(|_| matches!(failure, Failure::Crashed(_))) {
+                local.panics.truncate(MOST_PANICS - 1);
+                local.panics.push_front((attempt, failure.clone()));
             }
             self.report(query, |query| ToCoordinator::Failed { query, attempt, failure });
         }

@@ -29,6 +29,7 @@ pub fn launch(id: AttemptId) -> Launch {
         waits_for_store: false,
         time_left_ms: 1000,
         cache_peers: Vec::new(),
+        unlogged_usage: Vec::new(),
     }
 }
 
@@ -58,5 +59,6 @@ pub fn output(id: AttemptId, report_bytes: usize) -> Output {
         bundled: None,
         metrics,
         operators: vec![operator],
+        unlogged_usage: Vec::new(),
     }
 }

@@ -445,6 +445,7 @@ fn report(task: u32) -> Output {
         bundled,
         metrics,
         operators,
+        unlogged_usage: Vec::new(),
     }
 }
 

@@ -35,7 +35,7 @@ pub struct History {
     /// A part of the store was down for longer than a query waits for it.
     pub long_partial_outage: bool,
     pub workers_killed: u32,
-    crashes: BTreeMap<TaskId, u32>,
+    pub crashes: BTreeMap<TaskId, u32>,
     out_of_memory: BTreeMap<TaskId, u32>,
 }
 

@@ -12,6 +12,7 @@ use holdfast_scheduler::Time;
 use super::Promise::NoNeedlessRebuilds;
 use super::Violation;
 use crate::model::data::Execution;
+use crate::node::worker::Worker;
 use crate::world::{QueryIndex, World};
 
 /// Enough for late messages to arrive and silent links to be dialled again.
@@ -20,8 +21,10 @@ const CONFUSION_LINGERS: Duration = Duration::from_secs(30);
 const STRAGGLER_SLACK: Duration = Duration::from_secs(5);
 /// Before a deadline, an output may be made again for this long, or for twice as long as it took.
 const LEAD: Duration = Duration::from_millis(6500);
-/// No drain is taken to be slower than this.
+/// No drain is taken to be slower than this, unless its share of the budget for recovery is less.
 const SLOWEST_DRAIN_BYTES_PER_S: f64 = 5e6;
+/// Of that budget, for all drains together.
+const DRAINS_SHARE: f64 = 0.75;
 /// What a worker keeps of its notice for saying goodbye.
 const GOODBYE: Duration = Duration::from_millis(250);
 
@@ -69,9 +72,12 @@ fn was_doomed(world: &World, (query, stage): (QueryIndex, StageId), output: &Exe
     let all = world.queries.iter().flat_map(|query| query.executions.all());
     let unsaved_bytes: u64 = all.filter(is_unsaved).map(|it| it.bytes).sum();
     let took = Duration::from_micros(output.report.as_ref().map_or(0, |report| report.metrics.run_us));
+    let is_draining = |worker: &&Worker| worker.deadlines.iter().any(|&(since, deadline)| since <= at && at < deadline);
+    let share = world.settings.owner.recovery_bytes_per_s as f64 * DRAINS_SHARE
+        / world.workers.iter().filter(is_draining).count() as f64;
     is_unsaved(&output)
         && left <= LEAD.max(2 * took + GOODBYE).max(wanted_for(world, query, stage, at))
-        && unsaved_bytes as f64 > left.saturating_sub(GOODBYE).as_secs_f64() * SLOWEST_DRAIN_BYTES_PER_S
+        && unsaved_bytes as f64 > left.saturating_sub(GOODBYE).as_secs_f64() * SLOWEST_DRAIN_BYTES_PER_S.min(share)
 }
 
 /// Returns how long half of the staying workers would need for what the stage and its readers had left to do at that time.
@@ -85,8 +91,13 @@ fn wanted_for(world: &World, query: QueryIndex, stage: StageId, at: Time) -> Dur
     for (index, shape) in query.shape.stages.iter().enumerate() {
         if index == stage.index() || shape.inputs.iter().any(|(input, _)| *input == stage) {
             let tasks = || query.executions.by_task(index);
-            let times: Vec<_> = tasks().flatten().filter_map(|it| Some(it.finished? - it.launched)).collect();
-            let left = shape.tasks - tasks().filter(|all| all.iter().any(is_safe)).count() as u32;
+            let wholes = tasks().flatten().filter(|it| it.piece.is_none());
+            let times: Vec<_> = wholes.filter_map(|it| Some(it.finished? - it.launched)).collect();
+            let has = |all: &[Execution], piece| all.iter().any(|it| it.piece == piece && is_safe(it));
+            let is_done = |all: &&[Execution]| {
+                has(all, None) || (all[0].pieces > 0 && (0..all[0].pieces).all(|piece| has(all, Some(piece))))
+            };
+            let left = shape.tasks - tasks().filter(is_done).count() as u32;
             work += times.iter().sum::<Duration>() / times.len().max(1) as u32 * left;
         }
     }

@@ -93,6 +93,8 @@ pub enum Flaw {
     DividesByZero,
     /// The stage's first task crashes whichever worker runs it.
     KillsWorker,
+    /// The stage's first task panics, which does its worker no harm.
+    Panics,
     /// The stage's first task reads a file that nobody may.
     Forbidden,
     /// The stage's first task runs out of memory unless it spills sooner than usual.

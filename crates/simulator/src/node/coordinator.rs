@@ -49,6 +49,7 @@ pub enum Event {
     Listed(QueryIndex, Listing),
     Read(QueryIndex, Vec<(AttemptId, Option<Output>)>),
     SearchFailed(QueryIndex),
+    FilesTried(QueryIndex, AttemptId, bool),
     Commit(Turn, commit::Event),
     Beat,
     /// One that is not `regular` was asked for by a peer with a notice.
@@ -156,6 +157,9 @@ impl World {
             Event::Listed(query, listing) => scheduler.handle_listed(now, &query.id(), listing),
             Event::Read(query, reports) => scheduler.handle_read(now, &query.id(), reports),
             Event::SearchFailed(query) => scheduler.handle_search_failed(now, &query.id()),
+            Event::FilesTried(query, attempt, are_readable) => {
+                scheduler.handle_files_tried(now, &query.id(), attempt, are_readable)
+            }
             Event::Commit(turn, event) => self.at_committer(turn, event),
             Event::Beat => self.beat(index),
             Event::ReadPeers { regular } => self.start_reading_peers(index, regular),
@@ -208,6 +212,7 @@ impl World {
             Action::ReadLog { query } => self.read_log(index, QueryIndex::of(&query), Event::Log),
             Action::ListSaved { query } => self.list_saved(index, QueryIndex::of(&query)),
             Action::ReadSaved { query, outputs } => self.read_saved(index, QueryIndex::of(&query), outputs),
+            Action::TryFiles { query, attempt, .. } => self.try_files(index, QueryIndex::of(&query), attempt),
             Action::Plan { query, step, progress, finished, .. } => {
                 let query = QueryIndex::of(&query);
                 let result = self.queries[query].shape.next_step(&progress, &finished, &mut self.random);

@@ -1,9 +1,12 @@
-//! A coordinator's requests to the store, for outputs that were saved without its hearing of it.
+//! A coordinator's requests to the store: for outputs that were saved without its hearing of it, and for a task's files.
 
-use holdfast_protocol::{Listing, Output, Save};
+use std::time::Duration;
+
+use holdfast_protocol::{AttemptId, Listing, Output, Save};
 
 use super::coordinator::Event;
 use crate::model::network::Endpoint;
+use crate::model::planner::Flaw;
 use crate::model::store::Gets;
 use crate::moments::Moment;
 use crate::world::{QueryIndex, World};
@@ -37,6 +40,14 @@ impl World {
             (id, report.map(|report| Output { bundled, ..report.clone() }))
         };
         self.answer_search(index, query, gets, Event::Read(query, outputs.into_iter().map(read).collect()));
+    }
+
+    pub(super) fn try_files(&mut self, index: usize, query: QueryIndex, attempt: AttemptId) {
+        let work = &self.queries[query].shape.stages[attempt.task.stage.index()].work;
+        let is_forbidden = work.flaw == Some(Flaw::Forbidden) && attempt.task.index == 0;
+        let gets_answer = work.scan_bytes == 0 || (self.store.down_until <= self.now && !self.is_cut_off(index));
+        let delay = Duration::from_millis(if gets_answer { 30 } else { 10_000 });
+        self.tell_coordinator(index, delay, Event::FilesTried(query, attempt, gets_answer && !is_forbidden));
     }
 
     fn answer_search(&mut self, index: usize, query: QueryIndex, gets: Gets, answer: Event) {

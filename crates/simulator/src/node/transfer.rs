@@ -32,7 +32,8 @@ pub struct Transfer {
 enum Cargo {
     /// These outputs become one object.
     Up(Vec<AttemptId>),
-    Down(Save),
+    /// These come with one request.
+    Down(Vec<Save>),
 }
 
 impl World {
@@ -41,7 +42,7 @@ impl World {
         let Transfer { query, bytes, left, .. } = transfer;
         let passed = match transfer.cargo {
             Cargo::Up(outputs) if left <= step => return self.end_upload(index, query, outputs, bytes, left),
-            Cargo::Down(save) if left <= step => return self.end_download(index, query, save, left),
+            Cargo::Down(saves) if left <= step => return self.end_download(index, query, &saves, left),
             Cargo::Up(_) => host.upload(self.now, step),
             Cargo::Down(_) => {
                 self.store.usage.got_bytes += step;
@@ -75,8 +76,13 @@ impl World {
         self.reach(Moment::Uploaded, Endpoint::Worker(index));
         let bundle =
             (outputs.len() > 1).then(|| mix(outputs[0].attempt.epoch.0.into(), outputs[0].attempt.number.into()));
-        let place = |(start, &id)| Save { id, bundled: bundle.map(|bundle| Bundled { bundle, start, end: start + 1 }) };
-        let saves: Vec<_> = (0..).zip(outputs).map(place).collect();
+        let mut end = 0;
+        let place = |&id: &AttemptId| {
+            let start = end;
+            end += self.queries[query].executions.get(id).map_or(0, |it| it.bytes).max(1);
+            Save { id, bundled: bundle.map(|bundle| Bundled { bundle, start, end }) }
+        };
+        let saves: Vec<_> = outputs.iter().map(place).collect();
         // A real worker breaks off an upload once it has discarded all of it. The machine is still told, as it can be in a race.
         let (node, state) = (&self.workers[index], &mut self.queries[query]);
         let went_on =
@@ -95,10 +101,10 @@ impl World {
         }
     }
 
-    pub(super) fn download(&mut self, index: usize, query: QueryIndex, save: Save) {
-        let bytes = self.saved_bytes(index, query, save).unwrap_or(0);
-        self.workers[index].downloads.insert((query, save.id));
-        self.carry(index, Transfer { query, cargo: Cargo::Down(save), bytes, left: bytes });
+    pub(super) fn download(&mut self, index: usize, query: QueryIndex, saves: Vec<Save>) {
+        let bytes = saves.iter().filter_map(|&save| self.saved_bytes(index, query, save)).sum();
+        self.workers[index].downloads.extend(saves.iter().map(|save| (query, save.id)));
+        self.carry(index, Transfer { query, cargo: Cargo::Down(saves), bytes, left: bytes });
     }
 
     /// `None` if this worker cannot get the output from that place in the store.
@@ -107,23 +113,25 @@ impl World {
         (self.reaches_store(index) && execution.stored.is_some()).then_some(execution.bytes)
     }
 
-    fn end_download(&mut self, index: usize, query: QueryIndex, save: Save, bytes: u64) {
-        let (reachable, is_there) = (self.reaches_store(index), self.saved_bytes(index, query, save).is_some());
-        let state = &mut self.queries[query];
-        let execution = state.executions.get(save.id).expect("only what has run is restored");
-        let (turn, is_spoiled) = (self.store.turn_of(self.now, execution, 1, RESTORE_PATIENCE), execution.spoiled);
+    fn end_download(&mut self, index: usize, query: QueryIndex, saves: &[Save], bytes: u64) {
+        let (reachable, state) = (self.reaches_store(index), &mut self.queries[query]);
+        let first = state.executions.get(saves[0].id).expect("only what has run is restored");
+        let turn = self.store.turn_of(self.now, first, 1, RESTORE_PATIENCE);
         let received = self.workers[index].host.download(self.now, bytes);
         let got =
             self.store.get(self.now, &mut self.random, &mut state.prefix, Gets { requests: 2, bytes, at_once: 1 });
         let answered = turn.map(|turn| got.max(received) + (turn - self.now));
-        let (at, outcome) = match answered {
-            _ if !reachable => (self.now + self.random.seconds(0.01..40.0), Err(RestoreFailure::Refused)),
-            None => (self.now + RESTORE_PATIENCE, Err(RestoreFailure::Refused)),
-            Some(at) if is_there => (at, Ok(())),
-            Some(at) if is_spoiled => (at, Err(RestoreFailure::Refused)),
-            Some(at) => (at, Err(RestoreFailure::Lost)),
-        };
-        self.tell_worker(index, at, Event::Downloaded { query, output: save.id, outcome });
+        for &save in saves {
+            let is_spoiled = self.queries[query].executions.get(save.id).is_some_and(|it| it.spoiled);
+            let (at, outcome) = match answered {
+                _ if !reachable => (self.now + self.random.seconds(0.01..40.0), Err(RestoreFailure::Refused)),
+                None => (self.now + RESTORE_PATIENCE, Err(RestoreFailure::Refused)),
+                Some(at) if self.saved_bytes(index, query, save).is_some() => (at, Ok(())),
+                Some(at) if is_spoiled => (at, Err(RestoreFailure::Refused)),
+                Some(at) => (at, Err(RestoreFailure::Lost)),
+            };
+            self.tell_worker(index, at, Event::Downloaded { query, output: save.id, outcome });
+        }
     }
 
     pub(super) fn downloaded(&mut self, index: usize, id @ (query, output): RunId, outcome: Download) {

@@ -271,7 +271,7 @@ impl World {
                 let is_recorded = self.reaches_store(index);
                 self.queries[QueryIndex::of(&query)].recorded_crashes.extend(is_recorded.then_some(attempt));
             }
-            Action::Restore { query, output, .. } => self.download(index, QueryIndex::of(&query), output),
+            Action::Restore { query, outputs, .. } => self.download(index, QueryIndex::of(&query), outputs),
             Action::Demote { query } => {
                 let runs = self.workers[index].runs.iter().filter(|((its, _), _)| self.queries[*its].id == query);
                 runs.for_each(|(_, run)| run.ticket.demote());

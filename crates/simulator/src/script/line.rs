@@ -87,7 +87,7 @@ macro_rules! by_name {
 
 by_name!(Class { "dashboard" => Self::Dashboard, "adhoc" => Self::Adhoc });
 by_name!(Repeatability { "exact" => Self::Exact, "equivalent" => Self::Equivalent, "volatile" => Self::Volatile });
-by_name!(Flaw { "divides-by-zero" => Self::DividesByZero, "secretly-volatile" => Self::SecretlyVolatile, "kills-worker" => Self::KillsWorker, "forbidden" => Self::Forbidden, "hungry" => Self::Hungry, "huge" => Self::Huge });
+by_name!(Flaw { "divides-by-zero" => Self::DividesByZero, "secretly-volatile" => Self::SecretlyVolatile, "kills-worker" => Self::KillsWorker, "panics" => Self::Panics, "forbidden" => Self::Forbidden, "hungry" => Self::Hungry, "huge" => Self::Huge });
 by_name!(Pattern { "partitioned" => Self::Partitioned, "broadcast" => Self::Broadcast, "forwarded" => Self::Forwarded });
 by_name!(Illness {
     "refused-by-store" => Self::RefusedByStore,
@@ -97,7 +97,7 @@ by_name!(Illness {
     "refused-small-tables" => Self::RefusedSmallTables,
     "refused-large-tables" => Self::RefusedLargeTables,
     "refused-writes" => Self::RefusedWrites,
-    "hung-tables" => Self::HungTables,
+    "hung-disk" => Self::HungDisk, "hung-tables" => Self::HungTables,
     "hung-within-files" => Self::HungWithinFiles,
     "small-disk" => Self::SmallDisk,
     "wrong-clock" => Self::WrongClock,

@@ -254,6 +254,7 @@ fn configure(mut settings: Settings, line: &mut Line) -> Result<Settings, Error>
     line.update("writes", &mut settings.writes)?;
     line.update("slots", &mut settings.slots)?;
     line.update("disk", &mut settings.disk_bytes)?;
+    line.update("dead-after", &mut settings.owner.dead_after)?;
     line.update("stall", &mut settings.owner.stall_timeout)?;
     line.update("endless-tasks", &mut settings.endless_tasks)?;
     line.update("pools", &mut settings.pools)?;

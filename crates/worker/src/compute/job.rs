@@ -33,6 +33,8 @@ struct Timeline {
     /// Ready or stepping.
     wanting_core: Duration,
     store_wait: Duration,
+    /// CPU time.
+    shared_builds: Duration,
 }
 
 impl Timeline {
@@ -50,7 +52,13 @@ impl Job {
     /// The cores hold on to it only while it is ready or in a step.
     pub fn start(cores: &Arc<Cores>, ticket: Ticket, work: BoxFuture<'static, ()>) -> Arc<Self> {
         let (since, state) = (Instant::now(), State::Waiting { for_store: false });
-        let timeline = Timeline { state, since, wanting_core: Duration::ZERO, store_wait: Duration::ZERO };
+        let timeline = Timeline {
+            state,
+            since,
+            wanting_core: Duration::ZERO,
+            store_wait: Duration::ZERO,
+            shared_builds: Duration::ZERO,
+        };
         let job = Arc::new_cyclic(|job| Self {
             ticket,
             timeline: Mutex::new(timeline),
@@ -73,7 +81,10 @@ impl Job {
 
     pub fn step(&self) -> Poll<()> {
         let mut work = self.work.lock();
-        work.as_mut().map_or(Poll::Ready(()), |work| work.as_mut().poll(&mut Context::from_waker(&self.waker)))
+        let step =
+            work.as_mut().map_or(Poll::Ready(()), |work| work.as_mut().poll(&mut Context::from_waker(&self.waker)));
+        self.timeline.lock().shared_builds += holdfast_exec::take_shared_build_time();
+        step
     }
 
     pub fn free(&self) {
@@ -124,6 +135,7 @@ impl Computation {
         TaskMetrics {
             run_us: self.started.elapsed().as_micros() as u64,
             cpu_us: ticket.cpu_us(),
+            shared_cpu_us: timeline.shared_builds.as_micros() as u64,
             core_wait_us: (timeline.wanting_core.as_micros() as u64).saturating_sub(ticket.cpu_us()),
             store_wait_us: timeline.store_wait.as_micros() as u64,
             scanned_bytes: ticket.scanned_bytes(),

@@ -10,7 +10,7 @@ use futures::future::{BoxFuture, Shared, try_join_all};
 use holdfast_plan::body::Assignment;
 use holdfast_protocol::{Reading, codec};
 use holdfast_store::Address;
-use holdfast_tables::file::Version;
+use holdfast_tables::file::PinnedFile;
 use holdfast_tables::storage::Storage;
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -20,7 +20,7 @@ const MOST_FILES: usize = 3;
 /// A read of a mount that hangs keeps its thread, so it is not given up and begun again, and only so many are begun.
 const MOST_UNDER_WAY: usize = 16;
 
-type File = (Address, Version);
+type File = (Address, PinnedFile);
 type Read = Shared<BoxFuture<'static, Reading>>;
 
 pub struct TableProbe {
@@ -62,19 +62,14 @@ impl TableProbe {
 
 fn choose_files(sample: &Bytes) -> Option<Vec<File>> {
     let assignment: Assignment = codec::decode(sample).ok()?;
-    let of_splits = assignment.splits.iter().flat_map(|(_, splits)| splits.iter()).map(|split| &split.file.pinned);
-    let manifests = assignment.manifests.iter().map(|manifest| &manifest.file);
-    let files: Vec<_> = of_splits.chain(manifests).chain(&assignment.probed_file).collect();
+    let files: Vec<_> = assignment.files().collect();
     let chosen = files.iter().step_by(files.len().div_ceil(MOST_FILES).max(1));
-    chosen.map(|file| Some((file.address().ok()?, file.version.clone()))).collect()
+    chosen.map(|&file| Some((file.address().ok()?, file.clone()))).collect()
 }
 
 async fn read_first_bytes(storage: Storage, files: Vec<File>) -> Reading {
-    let read = async |(address, version): &File| {
-        let e_tag = if let Version::ETag(e_tag, _) = version { Some(e_tag.as_str()) } else { None };
-        storage.read_range(address, e_tag, 0..1).await
-    };
-    let Err(error) = try_join_all(files.iter().map(read)).await else { return Reading::Done };
+    let reads = files.iter().map(|(_, file)| file.read_first_byte(&storage));
+    let Err(error) = try_join_all(reads).await else { return Reading::Done };
     // Whoever may see the fleet may not know of every table, so the file is named only in the log.
     tracing::warn!(%error, "a probe cannot read a table's file");
     Reading::Failed(format!("it gets {} for a table's file; its log says which", error.code.name()))

@@ -38,6 +38,15 @@ pub(super) struct Running {
 }
 
 impl Running {
+    /// Returns its metrics as they count towards the query's. An attempt that has been blocked has given its place to another,
+    /// so their memory adds up only because of a loss.
+    fn counted(&self) -> TaskMetrics {
+        match self.metrics.blocked_us {
+            0 => self.metrics,
+            _ => TaskMetrics { peak_memory_bytes: 0, ..self.metrics },
+        }
+    }
+
     pub fn is_reliable(&self, fleet: &Fleet) -> bool {
         !self.straggler && !fleet.is_suspect(self.worker)
     }
@@ -80,9 +89,11 @@ impl Attempts {
         self.running.len()
     }
 
-    /// Those that take up room in their lane's window.
-    pub fn in_turn(&self) -> usize {
-        self.running.len() - self.riders
+    /// Those that take up room in their lane's window. That is made of the slots of the workers that take tasks, so attempts on
+    /// the others are left out: they may never end, and would keep their own rivals from starting.
+    pub fn in_turn(&self, fleet: &Fleet) -> usize {
+        let elsewhere: u32 = fleet.inactive().map(|worker| self.count_on(worker, StageId(u32::MAX))).sum();
+        (self.running.len() - self.riders).saturating_sub(elsewhere as usize)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -162,12 +173,12 @@ impl Attempts {
     /// The memory that those tasks hold on one worker.
     pub fn memory_on(&self, worker: NodeId) -> u64 {
         let first_runs = self.running.values().filter(|attempt| attempt.worker == worker && !attempt.is_counted);
-        first_runs.map(|attempt| attempt.metrics.peak_memory_bytes).sum()
+        first_runs.map(|attempt| attempt.counted().peak_memory_bytes).sum()
     }
 
     fn counted_for(&self, task: TaskId) -> TaskMetrics {
         let first_runs = self.of(task).filter(|(_, attempt)| !attempt.is_counted);
-        first_runs.map(|(_, attempt)| attempt.metrics).fold(TaskMetrics::default(), TaskMetrics::max)
+        first_runs.map(|(_, attempt)| attempt.counted()).fold(TaskMetrics::default(), TaskMetrics::max)
     }
 
     /// For whatever changes the metrics of the task's attempts.
@@ -343,5 +354,27 @@ impl Attempts {
             let running = self.iter().filter(|(id, it)| (it.worker, id.task.stage) == (worker, stage)).count();
             assert_eq!(running, count as usize, "the attempts on {worker} are miscounted");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use holdfast_protocol::Role;
+
+    use super::*;
+    use crate::owner::{Scheduler, Settings};
+
+    #[test]
+    fn the_memory_of_a_reader_that_has_been_blocked_is_not_added_to_that_of_the_next() {
+        let shared =
+            &mut Scheduler::new(NodeId::new(Role::Coordinator, 1), Settings::default(), Time::default()).shared;
+        let (mut attempts, worker) = (Attempts::new(Lane::Adhoc, 0), NodeId::new(Role::Worker, 1));
+        for (index, blocked_us) in [(0, 5), (1, 0), (2, 0)] {
+            let id = attempts.name(TaskId { stage: StageId(1), index }, Epoch::FIRST);
+            attempts.start(&mut shared.fleet, (id, None), worker, shared.now, false, false);
+            let metrics = TaskMetrics { blocked_us, peak_memory_bytes: 10, ..TaskMetrics::default() };
+            attempts.note_metrics(shared, id, worker, metrics);
+        }
+        assert_eq!((attempts.memory_on(worker), attempts.counted().peak_memory_bytes), (20, 20));
     }
 }

@@ -13,9 +13,13 @@ use crate::owner::Shared;
 
 impl Query {
     /// Returns the error to fail with, unless the verdict is put off.
-    pub(super) fn judge_file(&mut self, shared: &Shared, attempt: AttemptId, error: QueryError) -> Option<QueryError> {
-        let (TaskId { stage, index }, age_ms) = (attempt.task, self.recorder.age_ms(shared.now));
-        let waited = Duration::from_millis(self.reprieve.map_or(0, |it| age_ms.saturating_sub(it.age_ms)));
+    pub(super) fn judge_file(
+        &mut self,
+        shared: &mut Shared,
+        attempt: AttemptId,
+        error: QueryError,
+    ) -> Option<QueryError> {
+        let TaskId { stage, index } = attempt.task;
         // A cluster may keep changing for ever, so that is reason enough only for a while.
         let is_changing = shared.expects_replacements() || self.adoption.may_lack_inventories(shared);
         let is_denial = error.code == ErrorCode::PermissionDenied;
@@ -26,17 +30,31 @@ impl Query {
             || (is_denial && self.graph[stage].retries(index).lacks_credible_witnesses(shared))
             || (is_changing
                 && (!error.is_superseded() || may_be_misled)
-                && waited < shared.patience_with_replacements());
-        if !is_in_doubt {
-            return Some(error);
-        } else if waited >= shared.settings.stall_timeout {
-            return Some(unconfirmed(&error));
+                && self.reprieved_for(shared) < shared.patience_with_replacements());
+        if is_in_doubt { self.put_off_verdict(shared, attempt, &error) } else { self.appeal(shared, attempt, error) }
+    }
+
+    /// Returns the error to fail with, if it has been put off for as long as a query may stall.
+    pub(super) fn put_off_verdict(
+        &mut self,
+        shared: &Shared,
+        attempt: AttemptId,
+        error: &QueryError,
+    ) -> Option<QueryError> {
+        if self.reprieved_for(shared) >= shared.settings.stall_timeout {
+            return Some(unconfirmed(error));
         }
         if self.reprieve.is_none() && self.phase != Phase::Ending {
+            let age_ms = self.recorder.age_ms(shared.now);
             self.writer.push(Entry::Reprieved(*self.reprieve.insert(Reprieve { attempt, age_ms })));
         }
-        self.graph[stage].end_canvass(index);
+        self.graph[attempt.task.stage].end_canvass(attempt.task.index);
         None
+    }
+
+    fn reprieved_for(&self, shared: &Shared) -> Duration {
+        let age_ms = self.recorder.age_ms(shared.now);
+        Duration::from_millis(self.reprieve.map_or(0, |it| age_ms.saturating_sub(it.age_ms)))
     }
 
     /// Returns a pending task that has been refused a file, and the workers that it is to go to together. Witnesses are
@@ -48,6 +66,7 @@ impl Query {
     }
 
     pub(super) fn acquit(&mut self, task: TaskId) {
+        self.appeal.take_if(|it| it.attempt.task == task);
         if self.reprieve.take_if(|it| it.attempt.task == task).is_some() && self.phase != Phase::Ending {
             self.writer.push(Entry::Acquitted);
         }

@@ -5,6 +5,7 @@
 //!
 //! So a stage is *congested* once it has lost as many attempts in a row as it has running, each of which mostly waited for its
 //! fetches. Only half of the workers then run it, with one attempt each, and the others do the restores.
+//! Several such stages share that half, and the earliest goes first.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -54,9 +55,11 @@ impl Query {
         }
     }
 
-    /// Returns the workers that run this stage, if it is congested.
+    /// If this stage is congested, returns the workers that run it or an earlier one that is. A later one may be waiting for it.
     pub(super) fn congested_readers_of(&self, shared: &Shared, stage: StageId) -> BTreeSet<NodeId> {
-        self.congested_readers(shared).filter(|(id, _)| id.task.stage == stage).map(|(_, it)| it.worker).collect()
+        let is_congested = matches!(self.congestion.get(&stage), Some(State::Congested { .. }));
+        let readers = self.congested_readers(shared).filter(|(id, _)| is_congested && id.task.stage <= stage);
+        readers.map(|(_, it)| it.worker).collect()
     }
 
     /// Returns the workers that should start no restore. A reader that is blocked has no use for its link.

@@ -39,6 +39,7 @@ impl Query {
         let is_readable = |input: &StageState| input.is_readable() || self.may_read_early(stage, input);
         is_written(stage.defined_at())
             && !self.postponed.contains(&stage.id())
+            && self.appeal.as_ref().is_none_or(|it| it.attempt.task.stage != stage.id())
             && self.graph.is_basis_written(stage, is_written)
             && self.graph.inputs(stage.id()).all(|input| is_chosen(input) && is_readable(input))
     }
@@ -144,6 +145,7 @@ impl Query {
         let id = self.attempts.name(task, self.epoch());
         self.poison.note_launch(shared.now, self.has_finished(task));
         self.stealing.note_launch(task, piece);
+        self.note_reader(task.stage);
         self.send_locations(shared, task.stage, worker);
         self.flow.note_launch(id, allowed_result_bytes);
         let mut launch = Launch { allowed_result_bytes, ..self.describe(shared, id, piece, worker, rebuild) };
@@ -231,6 +233,7 @@ impl Query {
             standing: self.workload.standing(shared, stage),
             waits_for_store: self.workload.waits_for_store(stage.id()),
             time_left_ms: self.time_left(shared).as_millis() as u64,
+            unlogged_usage: self.unlogged_usage_before(stage.id()),
         }
     }
 }

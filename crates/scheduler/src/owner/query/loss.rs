@@ -12,8 +12,12 @@ use crate::Event;
 use crate::owner::Shared;
 use crate::owner::triage::Concern;
 
-/// How long a live holder that some reader cannot reach has to put its output in the store.
-const DOUBT_LIMIT: Duration = Duration::from_secs(5);
+/// A live holder that some reader cannot reach is asked to save its output. It may go this long without saving anything:
+/// most often its link is only full, and a rebuild would fill more.
+const DOUBT_LIMIT: Duration = Duration::from_secs(30);
+const DOUBT_PARTS_OF_STALL: u32 = 3;
+/// Unless it has been set aside.
+const DOUBT_LIMIT_IF_SICK: Duration = Duration::from_secs(5);
 
 /// What has become of a worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -114,6 +118,7 @@ impl Query {
         self.graph.forget_reader(worker);
         self.orders.forget_worker(worker);
         self.adoption.forget(worker);
+        self.last_saves.remove(&worker);
     }
 
     pub(super) fn lose_attempt(&mut self, shared: &mut Shared, id: AttemptId) {
@@ -200,12 +205,18 @@ impl Query {
         if winner.is_saved() {
             return self.graph[id.task.stage].repeat_location(id);
         }
+        let holder = winner.holder().expect("it is live");
+        let limit = match shared.fleet.sickness(holder) {
+            Some(_) => DOUBT_LIMIT_IF_SICK,
+            None => (shared.settings.stall_timeout / DOUBT_PARTS_OF_STALL).clamp(DOUBT_LIMIT_IF_SICK, DOUBT_LIMIT),
+        };
+        let is_saving = self.last_saves.get(&holder).is_some_and(|&at| shared.now - at < limit);
         match self.graph[id.task.stage].doubt_holder(shared.now, id) {
             None => {
                 shared.counters.count(Event::HolderDoubted);
                 self.orders.save(&mut shared.fleet, self.graph.winner(id));
             }
-            Some(doubted_for) if doubted_for >= DOUBT_LIMIT => self.lose_output(shared, id),
+            Some(doubted_for) if doubted_for >= limit && !is_saving => self.lose_output(shared, id),
             Some(_) => {}
         }
     }

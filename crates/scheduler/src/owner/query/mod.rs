@@ -25,6 +25,7 @@
 //! | `writer`, `checkpoints`, `waits` | How anything reaches the ledger, and what goes there for a successor |
 //! | `orders` | Which workers have something, and how to address them |
 //! | `stall`, `poison` | Whether the query is getting nowhere, or is itself what kills the workers |
+//! | `probation` | Whether it may be what kills its owners |
 //! | `workload` | How much work it is, and so where it stands among the others |
 //! | `recorder`, `latency` | What people get to see of all this, and where the time went |
 //!
@@ -32,6 +33,7 @@
 //!
 //! | file | question |
 //! |---|---|
+//! | `settling` | In what order do the parts take their turns? |
 //! | `tracing` | What follows from a pass of lineage? |
 //! | `launch`, `placing` | Which task starts next, and where? |
 //! | `overlap` | Which stages start before their inputs have finished? |
@@ -39,6 +41,7 @@
 //! | `riding` | Which tasks start out of turn, beside another query's that fetches the same bytes? |
 //! | `outcomes` | What happens when an attempt ends? |
 //! | `blame` | May a file be blamed, or may there be workers that have not tried it? |
+//! | `appeal` | Can the owner itself read the files that the workers cannot? |
 //! | `limits` | Has it used more than it may? |
 //! | `stealing` | Which tasks are taken from a slow worker, or run a second time beside it? |
 //! | `stragglers` | Which attempts may never end, and need a speculative one? |
@@ -48,8 +51,11 @@
 //! | `volatile` | How do stages that cannot be repeated keep to one history? |
 //! | `handover` | When does its owner offer it to the other coordinators? |
 //! | `takeover` | How does a new owner carry on? |
+//! | `standing` | In which lane is it, and with what priority? |
+//! | `ending` | How does it end, or leave this owner? |
 //! | `view`, `invariants` | What does it show, and what must always hold? |
 
+mod appeal;
 mod attempts;
 mod blame;
 mod branches;
@@ -58,6 +64,7 @@ mod checkpoints;
 mod commit;
 mod congestion;
 mod doomed;
+mod ending;
 mod flow;
 mod graph;
 mod handover;
@@ -75,15 +82,18 @@ mod pieces;
 mod placing;
 mod planning;
 mod poison;
+mod probation;
 mod recorder;
 mod refusals;
 mod releases;
 mod restores;
 mod riding;
 mod search;
+mod settling;
 mod spares;
 mod speeds;
 mod stall;
+mod standing;
 mod stealing;
 mod stragglers;
 mod takeover;
@@ -96,17 +106,16 @@ mod workload;
 mod writer;
 mod zone;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use holdfast_protocol::{
-    Acceptance, AttemptEnd, Ending, Entry, Epoch, ErrorCode, Forecast, Lane, NodeId, Outcome, PlanStep, QueryContext,
-    QueryError, QueryId, QueryLog, Reprieve, StageId, Wait,
+    Acceptance, Entry, Epoch, Forecast, Lane, NodeId, PlanStep, QueryContext, QueryError, QueryId, QueryLog, Reprieve,
+    StageId, Wait,
 };
-use holdfast_sharing::Priority;
 
-use self::attempts::{Attempts, Running};
+use self::attempts::Attempts;
 use self::breadth::Breadths;
 use self::checkpoints::Checkpoints;
 use self::commit::Commit;
@@ -119,7 +128,7 @@ pub(super) use self::graph::Mishap;
 pub(super) use self::handover::Offer;
 pub use self::handover::Round;
 use self::homes::Homes;
-use self::latency::{Activity, Latency};
+use self::latency::Latency;
 pub(super) use self::loss::Churn;
 use self::orders::Orders;
 use self::pages::Publication;
@@ -130,7 +139,7 @@ use self::refusals::Refusals;
 use self::restores::Restores;
 use self::search::Search;
 use self::speeds::Speeds;
-use self::stall::{Circumstance, Stall};
+use self::stall::Stall;
 use self::stealing::Stealing;
 use self::takeover::Adoption;
 use self::usage::Usages;
@@ -140,7 +149,7 @@ pub(super) use self::writer::Standing;
 use self::writer::Writer;
 use self::zone::Spread;
 use super::placement::ZoneId;
-use super::{Action, AppendOutcome, Shared};
+use super::{AppendOutcome, Shared};
 use crate::Time;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -176,6 +185,8 @@ pub(super) struct Query {
     refusals: Refusals,
     congestion: Congestion,
     doomed: Doomed,
+    /// When each worker last saved an output that it held.
+    last_saves: BTreeMap<NodeId, Time>,
     search: Search,
     planning: Planning,
     publication: Publication,
@@ -190,7 +201,9 @@ pub(super) struct Query {
     stall: Stall,
     recorded_waits: RecordedWaits,
     reprieve: Option<Reprieve>,
+    appeal: Option<appeal::Appeal>,
     poison: PoisonBackoff,
+    probation: probation::State,
     workload: Workload,
     /// The slots that the fleet had when this owner got the query.
     first_slots: u32,
@@ -226,6 +239,7 @@ impl Query {
             refusals: Refusals::default(),
             congestion: Congestion::default(),
             doomed: Doomed::default(),
+            last_saves: BTreeMap::new(),
             search: Search::default(),
             homes: Homes::default(),
             speeds: Speeds::default(),
@@ -243,7 +257,9 @@ impl Query {
             stall: Stall::inherited(shared, log.waited),
             recorded_waits: RecordedWaits { waited: log.waited, owned_since: shared.now },
             reprieve: log.reprieve,
-            poison: PoisonBackoff::new(&log.crashes),
+            appeal: None,
+            poison: PoisonBackoff::new(log),
+            probation: probation::State::default(),
             workload: Workload::new(&log.acceptance),
             postponed: BTreeSet::new(),
             first_slots: shared.fleet.placement.slots(),
@@ -272,30 +288,13 @@ impl Query {
         self.orders.epoch()
     }
 
-    /// But for the riders.
-    pub fn attempts(&self) -> usize {
-        self.attempts.in_turn()
+    /// Returns how many take up room in its lane's window.
+    pub fn attempts(&self, shared: &Shared) -> usize {
+        self.attempts.in_turn(&shared.fleet)
     }
 
     pub fn lane(&self) -> Lane {
         self.attempts.lane()
-    }
-
-    /// `None` unless it competes for workers.
-    pub fn priority(&self, shared: &Shared) -> Option<Priority> {
-        (self.is_admitted && !self.is_paused(shared))
-            .then(|| Priority::of_query(self.context(), self.lane(), self.workload.ranked_work_us()))
-    }
-
-    /// What it has yet to do, unless it is paused, and what it has done since this was last asked.
-    pub fn take_work_us(&mut self, shared: &Shared) -> (u64, u64) {
-        let left_us = if self.is_paused(shared) { 0 } else { self.work_left_us() };
-        (left_us, self.workload.take_served_us())
-    }
-
-    fn work_left_us(&self) -> u64 {
-        let done_us = self.sum(|stage| stage.metrics.work_us()) + self.attempts.counted().work_us();
-        self.workload.work_us().saturating_sub(done_us)
     }
 
     pub fn has_used(&self, worker: NodeId) -> bool {
@@ -321,7 +320,8 @@ impl Query {
     }
 
     pub fn handle_appended(&mut self, shared: &mut Shared, position: u32, outcome: AppendOutcome) -> Standing {
-        self.writer.handle_appended(shared, position, outcome)
+        let standing = self.writer.handle_appended(shared, position, outcome);
+        self.after_hold(shared.now, standing)
     }
 
     /// Only a write proves ownership, so this makes one.
@@ -334,189 +334,5 @@ impl Query {
     /// Whether this read of the log shows a record that is not ours where ours should go.
     pub fn is_superseded_by(&self, log: &QueryLog) -> bool {
         self.writer.is_overtaken_in(log) || log.epoch > self.epoch()
-    }
-
-    pub fn handle_tick(&mut self, shared: &mut Shared) {
-        if self.phase == Phase::Running {
-            self.graph.handle_tick(shared.now);
-            self.search.handle_tick(shared.now, self.adoption.time_at_stake(self.recorder.age(shared.now)));
-            self.race_late_pieces(shared);
-            self.grant_allowances(shared);
-            self.check_progress(shared);
-        }
-    }
-
-    /// Once a second, for what takes a pass over everything that is under way.
-    pub fn review(&mut self, shared: &mut Shared) {
-        if self.phase == Phase::Running {
-            self.find_stuck_attempts(shared);
-            self.find_hung_attempts(shared);
-            self.repeat_grants(shared);
-            self.insure_choices(shared);
-            self.replace_doomed(shared);
-            self.race_late_restores(shared);
-        }
-    }
-
-    /// Does whatever follows from the events since the last call, except launching.
-    pub fn settle(&mut self, shared: &mut Shared) {
-        #[cfg(feature = "sabotage")]
-        self.provoke_panic();
-        self.finish_adoption(shared);
-        self.reconcile_reruns();
-        if self.phase == Phase::Running
-            && let Some(error) = self.passed_limit(shared)
-        {
-            self.fail(shared, error);
-        }
-        if self.phase == Phase::Running {
-            self.steal_tasks(shared);
-        }
-        if self.phase == Phase::Running && self.is_stale() {
-            self.trace_lineage(shared);
-        }
-        if self.phase == Phase::Running {
-            self.search.advance(shared, self.orders.query(), &self.graph);
-            self.inform_adopted(shared);
-            self.start_restores(shared);
-            self.send_patches(shared);
-            self.ask_planner(shared);
-            self.review_standing(shared);
-            self.offer_scans(shared);
-            self.publish(shared);
-        }
-        if self.phase == Phase::Committing {
-            self.try_to_commit(shared);
-        }
-        self.write(shared);
-        self.note_wait(shared);
-    }
-
-    /// In the build for tests, a query's id can ask for a panic in one phase, an abort, or an end without a word.
-    #[cfg(feature = "sabotage")]
-    fn provoke_panic(&self) {
-        let is_asked = match self.id().as_str() {
-            "crash-running-owner" => self.phase == Phase::Running,
-            "crash-committing-owner" => {
-                self.phase == Phase::Committing && self.writer.is_idle() && !self.writer.is_due()
-            }
-            "abort-running-owner" if self.phase == Phase::Running => std::process::abort(),
-            "kill-running-owner" if self.phase == Phase::Running => std::process::exit(137),
-            "crash-ending-owner" => self.phase == Phase::Ending,
-            _ => false,
-        };
-        assert!(!is_asked, "asked to");
-    }
-
-    fn review_standing(&mut self, shared: &mut Shared) {
-        self.workload.review(shared, &self.graph);
-        if self.workload.lane() == Lane::Long && self.lane() != Lane::Long {
-            let workers: BTreeSet<_> = self.workers_of_attempts().collect();
-            workers.into_iter().for_each(|worker| self.orders.demote(&mut shared.fleet, worker));
-        }
-        self.attempts.move_to(&mut shared.fleet, self.workload.lane());
-    }
-
-    fn write(&mut self, shared: &mut Shared) {
-        self.writer.retry(shared);
-        if !self.writer.is_idle() {
-            return;
-        }
-        if self.phase == Phase::Running {
-            // Thousands may be queued, and would all write at once.
-            if self.is_admitted {
-                self.record_waits(shared.now);
-            }
-            self.checkpoint(shared);
-        }
-        // The planner's answer is a moment away and will need a write too, so the two share one.
-        if !(self.phase == Phase::Running && self.planning.is_under_way()) {
-            self.writer.flush(shared);
-        }
-    }
-
-    fn check_progress(&mut self, shared: &Shared) {
-        if self.search.holds_up_query(shared.now) {
-            self.stall.note_trouble(QueryError::new(ErrorCode::StoreUnavailable, "its saved outputs cannot be listed"));
-        }
-        let circumstance = self.circumstance(shared);
-        if let Some(error) = self.stall.handle_tick(shared.now, circumstance, shared.settings.stall_timeout)
-            && !self.has_long_runner(shared)
-        {
-            self.fail(shared, error);
-        }
-    }
-
-    fn circumstance(&self, shared: &Shared) -> Circumstance {
-        let waits_for_slot = || self.may_launch(shared.now);
-        let is_waiting = || !self.is_admitted || !self.writer.is_idle() || waits_for_slot();
-        let can_run = || self.attempts.iter().any(|(id, _)| self.graph.has_all_inputs(id.task.stage));
-        match () {
-            () if shared.fleet.placement.workers() == 0 => Circumstance::NoWorkers,
-            () if self.is_paused(shared) => Circumstance::Waiting,
-            () if self.is_admitted && self.search.holds_up_query(shared.now) => Circumstance::BeingTried,
-            () if self.attempts.is_empty() && is_waiting() => Circumstance::Waiting,
-            () if !self.attempts.is_empty() && self.attempts.iter().all(|(_, it)| it.awaits_core) => {
-                Circumstance::Waiting
-            }
-            () if can_run() || waits_for_slot() => Circumstance::BeingTried,
-            () => Circumstance::Blocked,
-        }
-    }
-
-    /// An attempt that has all its inputs and has outlived the trouble around it is a long task, not a stall. Unless
-    /// it has been getting nowhere itself.
-    fn has_long_runner(&self, shared: &Shared) -> bool {
-        let is_old = |started| shared.now - started >= shared.settings.stall_timeout / 2;
-        // One that was adopted has run for longer than this owner knows of it.
-        let has_run_long = |it: &Running| {
-            let run = Duration::from_micros(it.metrics.run_us.saturating_sub(it.metrics.blocked_us));
-            run >= shared.settings.stall_timeout / 2 && it.hung_since.is_none()
-        };
-        let is_long = |it: &Running| {
-            (is_old(it.started) || has_run_long(it)) && !it.blocked_since.or(it.hung_since).is_some_and(is_old)
-        };
-        self.attempts.iter().any(|(id, attempt)| is_long(attempt) && self.graph.has_all_inputs(id.task.stage))
-    }
-
-    /// A write that is prepared may be in its table already, so nothing that happens here fails it.
-    fn fail(&mut self, shared: &Shared, error: QueryError) {
-        if self.commit.is_none() {
-            self.conclude(shared, Outcome::Failed(error));
-        }
-    }
-
-    fn conclude(&mut self, shared: &Shared, outcome: Outcome) {
-        if self.phase != Phase::Ending {
-            self.phase = Phase::Ending;
-            self.latency.turn_to(shared.now, Activity::Over);
-            let mut stats = self.stats();
-            if outcome == Outcome::Complete {
-                stats.tasks_finished = stats.tasks;
-            }
-            let ending = Ending::new(&self.acceptance.access, outcome, stats, self.recorder.age_ms(shared.now));
-            self.writer.push(Entry::Ended(ending));
-        }
-    }
-
-    /// The ledger says that the query has ended, so the workers may drop it.
-    pub fn close(mut self, shared: &mut Shared) {
-        self.abandon_attempts(shared);
-        shared.pressure.note_served(self.lane(), self.workload.take_served_us());
-        self.orders.end(&mut shared.fleet);
-        let profile = Box::new(self.profile(shared.now));
-        shared.act(Action::Ended { query: self.id().clone(), profile });
-    }
-
-    /// Somebody else owns the query now. What the workers have of it is theirs to adopt.
-    pub fn disown(mut self, shared: &mut Shared) {
-        self.abandon_attempts(shared);
-        self.orders.disown(&mut shared.fleet);
-    }
-
-    fn abandon_attempts(&mut self, shared: &mut Shared) {
-        for id in self.attempts.select(|_, _| true) {
-            self.dismiss(shared, id, AttemptEnd::Discarded);
-        }
     }
 }

@@ -70,9 +70,9 @@ impl Orders {
         }
     }
 
-    pub fn restore(&mut self, fleet: &mut Fleet, worker: NodeId, output: Output, partitions: u32) {
+    pub fn restore(&mut self, fleet: &mut Fleet, worker: NodeId, outputs: Vec<Output>, partitions: u32) {
         self.workers.insert(worker);
-        fleet.send(worker, ToWorker::Restore { query: self.query.clone(), epoch: self.epoch, output, partitions });
+        fleet.send(worker, ToWorker::Restore { query: self.query.clone(), epoch: self.epoch, outputs, partitions });
     }
 
     pub fn locate(&self, fleet: &mut Fleet, worker: NodeId, locations: Arc<ShuffleLocations>) {

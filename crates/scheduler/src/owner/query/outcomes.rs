@@ -65,7 +65,7 @@ impl Query {
             self.workload.note(id.task.stage, before.metrics, metrics);
             self.speeds.note_progress(shared.now, id.task.stage, worker, metrics.minus(before.metrics));
             self.stealing.note_news();
-            self.note_memory(worker);
+            self.note_report(worker, id.task, metrics);
             self.recorder.bill(metrics.minus(before.metrics));
             self.latency
                 .note(self.as_shown(id.task.stage, before.started, metrics.minus(before.metrics)), before.rerun);
@@ -100,6 +100,8 @@ impl Query {
     pub(super) fn offer(&mut self, shared: &mut Shared, holder: Option<NodeId>, mut output: Output) -> bool {
         let id = output.id;
         output.metrics = self.believable(shared, id, output.metrics);
+        self.inherit_usage(&output.unlogged_usage);
+        self.usages.note_shared_build(id.task.stage, output.metrics);
         let wins = self.graph.lacks(id.task, output.piece, &shared.fleet) && {
             let stage = &self.graph[id.task.stage];
             let well_formed = stage.is_result() == output.pages.is_some();
@@ -158,6 +160,9 @@ impl Query {
         // What a successor adopts or makes again, an earlier owner may have counted.
         if is_complete && !is_rebuild && self.tasks_finished() > self.recorder.base().tasks_finished {
             self.stall.note_progress(shared.now);
+            if self.phase == Phase::Running {
+                self.end_probation();
+            }
         } else if id.attempt.epoch == self.epoch() || (holder.is_some() && self.phase == Phase::Running) {
             self.note_repair(shared, Repair::Made(id.task, piece));
         }
@@ -208,6 +213,7 @@ impl Query {
                 // An upload in parts has to be opened and closed. A bundle is never as large as that.
                 let parts = winner.output().stored_bytes.div_ceil(upload_part_bytes(holder.memory_bytes));
                 store_puts = if parts > 1 { parts + 2 } else { 1 };
+                self.last_saves.insert(holder.id, shared.now);
             }
             if winner.holder().is_some_and(|holder| shared.fleet.is_draining(holder)) {
                 self.checkpoints.note_news();
@@ -218,8 +224,10 @@ impl Query {
     }
 
     pub fn handle_failed(&mut self, shared: &mut Shared, worker: NodeId, id: AttemptId, failure: Failure) {
-        if let Failure::KilledWorker(error) = &failure {
-            self.handle_crash(shared, id, &error.message);
+        match &failure {
+            Failure::KilledWorker(error) => self.handle_crash(shared, id, &error.message),
+            Failure::Crashed(error) => self.handle_panic(shared, id, error),
+            _ => {}
         }
         let Some(&Running { started, .. }) = self.attempts.get(id).filter(|it| it.worker == worker) else { return };
         let returned = failure == Failure::Returned;
@@ -268,6 +276,19 @@ impl Query {
     pub(super) fn doubt_files(&self, shared: &mut Shared, worker: NodeId, task: TaskId) {
         let splits = &self.graph[task.stage].definition().tasks[task.index as usize].splits;
         shared.triage.note_doubted_files(shared.now, worker, splits);
+    }
+
+    /// The attempt may be an earlier owner's.
+    fn handle_panic(&mut self, shared: &Shared, id: AttemptId, error: &QueryError) {
+        let is_under_way = matches!(self.phase, Phase::Adopting { .. } | Phase::Running);
+        if !is_under_way || self.graph.task(id.task).is_none() || !self.poison.note_panic(id) {
+            return;
+        }
+        if self.poison.has_too_many_panics(id.task) && !self.spares.remaking.contains(&id.task.stage) {
+            self.fail(shared, error.clone());
+        } else {
+            self.writer.confirm_by(Entry::Panicked(id));
+        }
     }
 
     /// The stage's other attempts run the same code, so they are stopped before they do the same.

@@ -2,6 +2,7 @@
 //!
 //! A task that crashes is reported by its worker, if need be in its last words, and in the store too, since the query may
 //! have no owner just then. Each report goes into the log, and the third fails the query.
+//! A plain panic harms no worker, so only a task's third fails the query. Those go into the log too, and a worker repeats its own to each new owner.
 //! A worker that is killed outright says nothing, and looks like a machine that vanished, for which
 //! no query may be failed. But one that loses wave after wave of attempts, and gets no further, launches ever more rarely.
 //! That ends when an attempt has shown itself harmless, by finishing or by far outliving the last one that was lost.
@@ -9,7 +10,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use holdfast_protocol::AttemptId;
+use holdfast_protocol::{AttemptId, QueryLog, TaskId};
 use holdfast_retry::Backoff;
 
 use crate::Time;
@@ -25,6 +26,7 @@ const LEAST_TRIAL: Duration = Duration::from_secs(5);
 #[derive(Debug, Default)]
 pub(super) struct PoisonBackoff {
     crashes: BTreeSet<AttemptId>,
+    panics: BTreeSet<AttemptId>,
     strikes: u32,
     last_strike: Time,
     /// The age of the attempt that it cost.
@@ -42,8 +44,9 @@ struct Trial {
 
 impl PoisonBackoff {
     /// With the crashes that earlier owners have recorded.
-    pub fn new(crashes: &[AttemptId]) -> Self {
-        Self { crashes: crashes.iter().copied().collect(), ..Self::default() }
+    pub fn new(log: &QueryLog) -> Self {
+        let [crashes, panics] = [&log.crashes, &log.panics].map(|all| all.iter().copied().collect());
+        Self { crashes, panics, ..Self::default() }
     }
 
     /// A worker went without a notice while it ran an attempt that had been launched at `launched`.
@@ -59,13 +62,23 @@ impl PoisonBackoff {
         self.crashes.insert(id)
     }
 
+    /// Returns whether that is news.
+    pub fn note_panic(&mut self, id: AttemptId) -> bool {
+        self.panics.insert(id)
+    }
+
+    pub fn has_too_many_panics(&self, task: TaskId) -> bool {
+        self.panics.iter().filter(|id| id.task == task).count() >= MAX_CRASHES
+    }
+
     pub fn too_many_crashes(&self) -> Option<usize> {
         Some(self.crashes.len()).filter(|&crashes| crashes >= MAX_CRASHES)
     }
 
     /// A task has finished for the first time.
     pub fn note_progress(&mut self) {
-        *self = Self { crashes: std::mem::take(&mut self.crashes), ..Self::default() };
+        let Self { crashes, panics, .. } = std::mem::take(self);
+        *self = Self { crashes, panics, ..Self::default() };
     }
 
     /// It clears no strike, since each loss brings another rebuild. But the other rebuilds need not wait.

@@ -11,13 +11,15 @@
 //! needs each only for a moment, and lacks those that went before it came to them. So a query has one queue for all its stages,
 //! and the output that has been without a holder longest goes first. In any fixed order, the last would never have their turn.
 //!
+//! Small outputs that lie close together in a bundle go to one worker, which fetches them with one request.
+//!
 //! Every reader waits for the holder that has most to send, so restores go to the workers that hold least for their links.
 //! They wait until the readers are about to start, or a long query would restore each output once for every holder it outlives.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use holdfast_protocol::{AttemptId, NodeId, StageId};
+use holdfast_protocol::{AttemptId, NodeId, Output, StageId};
 
 use super::Query;
 use super::graph::{Graph, StageState};
@@ -44,6 +46,8 @@ const SMALL_AT_ONCE_PER_WORKER: usize = 16;
 const SMALL_BYTES_PER_WORKER: u64 = 32 << 20;
 /// and the query has fewer than this under way.
 const SMALL_AT_ONCE: usize = 256;
+/// Outputs share a request if they lie within so many bytes of a bundle.
+const MOST_SHARED_BYTES: u64 = 1 << 20;
 /// A worker starts no restore for this long after the store has refused it one.
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(1);
 /// A worker is passed over for this long after a restore failed on it. With a full disk it fails at once, and would get them all.
@@ -148,11 +152,41 @@ impl Query {
     pub(super) fn start_restores(&mut self, shared: &mut Shared) {
         let is_due = |&it: &StageId| self.graph[it].next_to_restore().is_some() && self.is_read_soon(shared, it);
         let stages: Vec<_> = self.graph.ids().filter(is_due).collect();
-        while let Some((_, id)) = stages.iter().filter_map(|&stage| self.graph[stage].next_to_restore()).min()
-            && (self.restores.under_way.contains_key(&id) || self.start_restore(shared, id))
-        {
+        let next = |query: &Self| {
+            let firsts = stages.iter().filter_map(|&stage| query.graph[stage].next_to_restore());
+            firsts.map(|(priority, save)| (priority, save.id)).min()
+        };
+        while let Some((_, id)) = next(self) {
+            let Some(output) = self.awaiting_restore(shared, id) else {
+                self.graph[id.task.stage].dequeue_restore();
+                continue;
+            };
+            let Some(worker) = self.next_holder(shared, id) else { return };
             self.graph[id.task.stage].dequeue_restore();
+            let outputs = self.with_neighbours(shared, output);
+            self.start_restore(shared, worker, outputs);
         }
+    }
+
+    /// Returns the output, if it still needs a restore and has none under way.
+    fn awaiting_restore(&self, shared: &Shared, id: AttemptId) -> Option<Output> {
+        let winner = self.graph.winner(id).filter(|it| it.is_left_to_store(&shared.fleet))?;
+        (!self.restores.under_way.contains_key(&id)).then(|| winner.output().clone())
+    }
+
+    /// Takes the outputs that can share this one's request off its stage's queue, and returns them after it.
+    fn with_neighbours(&mut self, shared: &Shared, first: Output) -> Vec<Output> {
+        let (stage, place) = (first.id.task.stage, first.bundled);
+        let mut outputs = vec![first];
+        while let Some((_, next)) = self.graph[stage].next_to_restore()
+            && place.zip(next.bundled).is_some_and(|(first, next)| {
+                first.bundle == next.bundle && first.end <= next.start && next.end - first.start <= MOST_SHARED_BYTES
+            })
+        {
+            self.graph[stage].dequeue_restore();
+            outputs.extend(self.awaiting_restore(shared, next.id));
+        }
+        outputs
     }
 
     /// Asks a second worker for each output that is late, unless others have yet to be asked for at all.
@@ -165,30 +199,31 @@ impl Query {
                 && self.graph[id.task.stage].next_to_restore().is_none()
         });
         for id in Vec::from_iter(late.map(|(&id, _)| id)) {
-            self.start_restore(shared, id);
+            let winner = self.graph.winner(id).filter(|it| it.is_left_to_store(&shared.fleet));
+            if let Some(output) = winner.map(|it| it.output().clone())
+                && let Some(worker) = self.next_holder(shared, id)
+            {
+                self.start_restore(shared, worker, vec![output]);
+            }
         }
     }
 
-    /// Returns `false` if the output still needs a restore, which has to wait.
-    fn start_restore(&mut self, shared: &mut Shared, id: AttemptId) -> bool {
-        let Some(winner) = self.graph.winner(id).filter(|it| it.is_left_to_store(&shared.fleet)) else { return true };
-        if !shared.rebuilds.allows(shared.shares.rebuilds) {
-            return false;
+    /// The outputs are of one stage.
+    fn start_restore(&mut self, shared: &mut Shared, worker: NodeId, outputs: Vec<Output>) {
+        let stage = &self.graph[outputs[0].id.task.stage];
+        for &Output { id, stored_bytes: bytes, .. } in &outputs {
+            *self.restores.holdings(stage).entry(worker).or_default() += bytes;
+            shared.rebuilds.spend(bytes);
+            self.restores.begin(id, worker, Restore { bytes, started: shared.now });
         }
-        let (output, is_awaited) = (winner.output().clone(), !winner.is_read_directly());
-        let bytes = output.stored_bytes;
-        let Some(worker) = self.next_holder(shared, id, bytes, is_awaited) else { return false };
-        let stage = &self.graph[id.task.stage];
-        *self.restores.holdings(stage).entry(worker).or_default() += bytes;
-        shared.rebuilds.spend(bytes);
-        self.restores.begin(id, worker, Restore { bytes, started: shared.now });
-        self.orders.restore(&mut shared.fleet, worker, output, stage.partitions());
-        true
+        self.orders.restore(&mut shared.fleet, worker, outputs, stage.partitions());
     }
 
-    /// Returns the worker that should restore the output, or `None` if it is better to wait for one that is busy with others.
-    /// One on which a restore has just failed is a last resort, for an output that `is_awaited` by its readers.
-    fn next_holder(&mut self, shared: &Shared, id: AttemptId, bytes: u64, is_awaited: bool) -> Option<NodeId> {
+    /// Returns the worker that should restore the output, or `None` if the restore has to wait: for the budget, or for a busy worker.
+    /// One on which a restore has just failed is a last resort, for an output that its readers wait for.
+    fn next_holder(&mut self, shared: &Shared, id: AttemptId) -> Option<NodeId> {
+        let winner = self.graph.winner(id).filter(|_| shared.rebuilds.allows(shared.shares.rebuilds))?;
+        let (bytes, is_awaited) = (winner.output().stored_bytes, !winner.is_read_directly());
         let (stage, placement) = (&self.graph[id.task.stage], &shared.fleet.placement);
         let key = hash::mix(shared.now.as_micros(), id.task.index.into());
         let mut candidates = placement.safe_homes(key, self.zone, CANDIDATES);

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use holdfast_protocol::{AttemptEnd, AttemptId, ErrorCode, QueryError};
+use holdfast_protocol::{AttemptEnd, AttemptId, ErrorCode, QueryError, Symptom};
 
 use super::Query;
 use super::attempts::Running;
@@ -37,6 +37,15 @@ impl Query {
         };
         for id in self.attempts.select(is_stuck) {
             self.race(shared, id);
+        }
+        // It may have been adopted there, or the worker's sickness may have changed, since that was set aside.
+        let is_with_the_sick = |id: AttemptId, attempt: &Running| {
+            !attempt.straggler
+                && shared.fleet.sickness(attempt.worker).is_some_and(|it| it.symptom != Symptom::Tasks)
+                && !self.graph[id.task.stage].is_canvassing(id.task.index, attempt.worker)
+        };
+        for id in self.attempts.select(is_with_the_sick) {
+            self.attempts.mark_straggler(id);
         }
     }
 

@@ -62,7 +62,9 @@ impl Query {
 
     pub(super) fn send_patches(&mut self, shared: &mut Shared) {
         for stage in self.graph.ids() {
-            if let Some((patch, readers)) = self.graph[stage].take_patch(shared.now, &shared.fleet) {
+            if !self.holds_back_readers(stage)
+                && let Some((patch, readers)) = self.graph[stage].take_patch(shared.now, &shared.fleet)
+            {
                 readers.iter().for_each(|&worker| self.orders.locate(&mut shared.fleet, worker, patch.clone()));
             }
         }

@@ -2,6 +2,9 @@
 //!
 //! A successor counts the tasks that it adopts or runs. But it never sees those whose pages are published, nor those of a
 //! stage that nobody needs any more. So the log has the sum of the former, and of each stage that has finished.
+//!
+//! No stage waits for that record. Until it is written, the launches of later stages carry the sums, and so do their outputs.
+//! A successor thus has them with whatever output spares it the stage.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,8 +18,13 @@ pub(super) struct Usages {
     inherited: BTreeMap<StageId, TaskMetrics>,
     /// The tasks that earlier owners published.
     inherited_published_tasks: u32,
-    /// The finished stages that this owner has put in the log.
-    recorded: BTreeSet<StageId>,
+    /// The finished stages that are in the log or on their way there, each with a position by which it is written.
+    recorded: BTreeMap<StageId, u32>,
+    /// The stages that had readers before they had finished. Those readers' outputs cannot carry their sums.
+    read_early: BTreeSet<StageId>,
+    /// The most CPU time that one attempt of each stage has spent on shared builds. Every worker that comes makes them
+    /// again, so only that much counts.
+    shared_builds_us: BTreeMap<StageId, u64>,
     /// Of the tasks that this owner has published.
     published: TaskMetrics,
     /// The most memory that attempts have been seen to hold at once, in all and on one worker.
@@ -26,14 +34,12 @@ pub(super) struct Usages {
 
 impl Usages {
     pub fn new(log: &QueryLog) -> Self {
-        let metrics = |&Usage { stage, cpu_us, scanned_bytes, reused_bytes, fetched_bytes }| {
-            (stage, TaskMetrics { cpu_us, scanned_bytes, reused_bytes, fetched_bytes, ..TaskMetrics::default() })
-        };
-        let inherited = log.used.values().map(metrics).collect();
         Self {
-            inherited,
+            inherited: log.used.values().map(|usage| (usage.stage, metrics_of(usage))).collect(),
             inherited_published_tasks: log.segments.len() as u32,
-            recorded: BTreeSet::new(),
+            recorded: log.used.keys().map(|&stage| (stage, 0)).collect(),
+            read_early: BTreeSet::new(),
+            shared_builds_us: BTreeMap::new(),
             published: TaskMetrics::default(),
             peak_memory_bytes: 0,
             peak_worker_memory_bytes: 0,
@@ -44,8 +50,34 @@ impl Usages {
         self.published = self.published.plus(metrics);
     }
 
+    pub fn note_shared_build(&mut self, stage: StageId, metrics: TaskMetrics) {
+        let most_us = self.shared_builds_us.entry(stage).or_default();
+        *most_us = metrics.shared_cpu_us.max(*most_us);
+    }
+
+    /// Returns a sum of the stage's tasks with its shared builds counted once.
+    fn with_one_build(&self, stage: &StageState, sum: TaskMetrics) -> TaskMetrics {
+        let once_us = self.shared_builds_us.get(&stage.id()).copied().unwrap_or(0);
+        let sum = without_builds(sum);
+        // Tasks that an earlier owner has published have had theirs.
+        let is_inherited = self.inherited.contains_key(&stage.id());
+        TaskMetrics { cpu_us: sum.cpu_us + if is_inherited { 0 } else { once_us }, ..sum }
+    }
+
+    fn tallied(&self, stage: &StageState) -> TaskMetrics {
+        self.with_one_build(stage, stage.tally().profile().metrics)
+    }
+
     fn is_settled(&self, stage: &StageState) -> bool {
         !stage.is_result() && self.inherited.contains_key(&stage.id())
+    }
+
+    /// Returns the sum of a stage that has finished, under whichever owner. The result has none.
+    fn of_finished(&self, stage: &StageState) -> Option<Usage> {
+        match self.is_settled(stage) {
+            true => Some(usage(stage, self.inherited(stage))),
+            false => (stage.tally().has_finished() && !stage.is_result()).then(|| usage(stage, self.tallied(stage))),
+        }
     }
 
     fn inherited(&self, stage: &StageState) -> TaskMetrics {
@@ -56,9 +88,9 @@ impl Usages {
 impl Query {
     /// Only the figures of a [`Usage`] are whole.
     pub(super) fn used(&self) -> TaskMetrics {
-        self.graph.stages().iter().fold(self.attempts.counted(), |sum, stage| {
+        self.graph.stages().iter().fold(without_builds(self.attempts.counted()), |sum, stage| {
             let sum = sum.plus(self.usages.inherited(stage));
-            if self.usages.is_settled(stage) { sum } else { sum.plus(stage.tally().profile().metrics) }
+            if self.usages.is_settled(stage) { sum } else { sum.plus(self.usages.tallied(stage)) }
         })
     }
 
@@ -72,11 +104,14 @@ impl Query {
     }
 
     /// Call it with each report, since an attempt's memory no longer counts once it has ended.
-    pub(super) fn note_memory(&mut self, worker: NodeId) {
-        self.usages.peak_memory_bytes = self.usages.peak_memory_bytes.max(self.attempts.counted().peak_memory_bytes);
+    pub(super) fn note_report(&mut self, worker: NodeId, task: TaskId, metrics: TaskMetrics) {
+        self.usages.note_shared_build(task.stage, metrics);
+        let alone = if self.is_counted(task) { 0 } else { metrics.peak_memory_bytes };
+        let in_all = self.attempts.counted().peak_memory_bytes.max(alone);
+        self.usages.peak_memory_bytes = self.usages.peak_memory_bytes.max(in_all);
         if self.context().limits.worker_memory_bytes.is_some() {
-            self.usages.peak_worker_memory_bytes =
-                self.usages.peak_worker_memory_bytes.max(self.attempts.memory_on(worker));
+            let on_worker = self.attempts.memory_on(worker).max(alone);
+            self.usages.peak_worker_memory_bytes = self.usages.peak_worker_memory_bytes.max(on_worker);
         }
     }
 
@@ -87,20 +122,69 @@ impl Query {
     }
 
     pub(super) fn record_finished_stages(&mut self) {
-        let usages = &mut self.usages;
-        let finished = self.graph.stages().iter().filter(|stage| stage.tally().has_finished() && !stage.is_result());
-        let new = finished.filter(|stage| !usages.is_settled(stage) && usages.recorded.insert(stage.id()));
-        let used: Vec<_> = new.map(|stage| usage(stage, stage.tally().profile().metrics)).collect();
+        let new = self.graph.stages().iter().filter(|stage| !self.usages.recorded.contains_key(&stage.id()));
+        let used: Vec<_> = new.filter_map(|stage| self.usages.of_finished(stage)).collect();
         if !used.is_empty() {
-            self.writer.push(Entry::Used(used));
+            let position = self.writer.push(Entry::Used(used.clone()));
+            self.usages.recorded.extend(used.iter().map(|usage| (usage.stage, position)));
         }
+    }
+
+    /// Returns the sum of a stage that has finished, unless the log has it.
+    fn unlogged_usage(&self, stage: &StageState) -> Option<Usage> {
+        let is_logged = self.usages.recorded.get(&stage.id()).is_some_and(|&at| self.writer.is_written(at));
+        self.usages.of_finished(stage).filter(|_| !is_logged)
+    }
+
+    pub(super) fn unlogged_usage_before(&self, stage: StageId) -> Vec<Usage> {
+        self.graph.stages()[..stage.index()].iter().filter_map(|it| self.unlogged_usage(it)).collect()
+    }
+
+    /// Takes the sums that an earlier owner's output carries.
+    pub(super) fn inherit_usage(&mut self, used: &[Usage]) {
+        for usage in used {
+            let stage = self.graph.stages().get(usage.stage.index());
+            if stage.is_some_and(|stage| self.usages.of_finished(stage).is_none()) {
+                self.usages.inherited.insert(usage.stage, metrics_of(usage));
+                for id in self.attempts.select(|id, _| id.task.stage == usage.stage) {
+                    self.attempts.mark_counted(id.task);
+                }
+            }
+        }
+    }
+
+    /// An attempt of this stage has been launched or adopted.
+    pub(super) fn note_reader(&mut self, stage: StageId) {
+        let unfinished = self.graph.inputs(stage).filter(|input| !input.tally().has_finished());
+        self.usages.read_early.extend(unfinished.map(StageState::id));
+    }
+
+    /// Returns whether the stage's readers must wait for its sum to be logged, and sees to it that it is. Those that began
+    /// early could otherwise finish without it. Only a query with a limit on what it uses pays that price.
+    pub(super) fn holds_back_readers(&mut self, stage: StageId) -> bool {
+        let limits = &self.context().limits;
+        let holds = (limits.scan_bytes.is_some() || limits.cpu_ms.is_some())
+            && self.usages.read_early.contains(&stage)
+            && self.unlogged_usage(&self.graph[stage]).is_some();
+        if holds {
+            self.record_finished_stages();
+        }
+        holds
     }
 
     pub(super) fn record_published_usage(&mut self) {
         let Some(result) = self.graph.result() else { return };
-        let published = self.usages.inherited(result).plus(self.usages.published);
+        let published = self.usages.inherited(result).plus(self.usages.with_one_build(result, self.usages.published));
         self.writer.push(Entry::Used(vec![usage(result, published)]));
     }
+}
+
+fn without_builds(metrics: TaskMetrics) -> TaskMetrics {
+    TaskMetrics { cpu_us: metrics.cpu_us.saturating_sub(metrics.shared_cpu_us), shared_cpu_us: 0, ..metrics }
+}
+
+fn metrics_of(&Usage { cpu_us, scanned_bytes, reused_bytes, fetched_bytes, .. }: &Usage) -> TaskMetrics {
+    TaskMetrics { cpu_us, scanned_bytes, reused_bytes, fetched_bytes, ..TaskMetrics::default() }
 }
 
 fn usage(

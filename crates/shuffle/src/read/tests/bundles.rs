@@ -3,6 +3,7 @@
 use holdfast_protocol::Bundled;
 
 use super::*;
+use crate::SharedSpan;
 
 impl Fleet {
     /// Makes three outputs on holder 1, saves them together, and leaves them to the store.
@@ -38,6 +39,27 @@ async fn the_outputs_of_a_bundle_are_found_read_and_restored() {
         }
         fleet.assert_complete(fleet.open(0..3, 0..5).try_concat().await.unwrap(), 0..3, 0..5);
     }
+}
+
+#[tokio::test]
+async fn restores_that_share_a_span_read_it_once_and_fail_each_alone() {
+    let fleet = Fleet::new(100, PLENTY);
+    let (saves, store, fetcher) = (fleet.bundle().await, &*fleet.store.store, fleet.fetcher());
+    let restore = async |span: &SharedSpan, save| fetcher.restore_from(span, &query(), save, PARTITIONS + 1).await;
+    let (span, (path, first)) = (SharedSpan::of(&saves), saved::place(&query(), saves[0]));
+    let wrong = Save { bundled: saves[2].bundled, ..saves[0] };
+    assert!(restore(&span, wrong).await.is_err_and(|it| it.is_loss()));
+
+    store.put(&path, store.get_range(&path, first.unwrap()).await.unwrap().into()).await.unwrap();
+    for (task, &save) in (0..).zip(&saves) {
+        fleet.network.holders[2].hold(&query(), save.id, restore(&span, save).await.unwrap());
+        fleet.name(task, 0, Some(2), false);
+    }
+    fleet.assert_complete(fleet.open(0..3, 0..5).try_concat().await.unwrap(), 0..3, 0..5);
+
+    let span = SharedSpan::of(&saves);
+    assert!(restore(&span, saves[1]).await.is_err_and(|it| it.is_loss()));
+    assert!(restore(&span, saves[0]).await.is_ok());
 }
 
 #[tokio::test]

@@ -111,5 +111,6 @@ fn describe(run: &Run, execution: &Execution, now: Time) -> Output {
         saved: execution.stored.is_some(),
         bundled: None,
         metrics: run.metrics(now),
+        unlogged_usage: launch.unlogged_usage.clone(),
     }
 }

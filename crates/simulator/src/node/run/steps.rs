@@ -105,6 +105,7 @@ impl World {
         match run.work.flaw.filter(|_| run.launch.id.task.index == 0) {
             Some(Flaw::DividesByZero) => Step::Fail(Failure::Fatal(error(ErrorCode::DivisionByZero))),
             Some(Flaw::KillsWorker) => Step::Fail(Failure::KilledWorker(error(ErrorCode::QueryCrashesWorkers))),
+            Some(Flaw::Panics) => Step::Fail(Failure::Crashed(error(ErrorCode::Internal))),
             Some(Flaw::Hungry) if run.launch.spill_level == 0 => {
                 Step::Fail(Failure::OutOfMemory(error(ErrorCode::OutOfMemory)))
             }

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use holdfast_protocol::{AttemptId, Hold, NodeId, Piece, StageId, TaskId};
+use holdfast_protocol::{AttemptId, Hold, NodeId, Piece, Save, StageId, TaskId};
 
 use super::locations::BYTES_PER_STORE_READER;
 use super::winner::RestorePriority;
@@ -55,7 +55,7 @@ pub struct Need {
     loses_readers: bool,
     restores: bool,
     /// The next is the last.
-    to_restore: Vec<(RestorePriority, AttemptId)>,
+    to_restore: Vec<(RestorePriority, Save)>,
 }
 
 impl Need {
@@ -326,7 +326,8 @@ impl StageState {
         match self.need.loses_readers {
             // Restores do not stop once few reads are left: on a slow store, even those outlast a worker.
             true => self.need.restores || are_many || (are_small && outputs > FEW_OUTPUTS as u64),
-            false => are_many && are_small,
+            // Nor here, or the readers would each fetch the outputs whose restores are still under way.
+            false => (self.need.restores || are_many) && are_small,
         }
     }
 
@@ -346,13 +347,15 @@ impl StageState {
                 self.readers.note_change(winner.id().task.index);
             }
             if restores && winner.restore_failed.is_none_or(|at| now - at >= RESTORE_AGAIN_AFTER) {
-                self.need.to_restore.push((priority, winner.id()));
+                self.need.to_restore.push((priority, Save { id: winner.id(), bundled: winner.output.bundled }));
             }
         }
-        self.need.to_restore.sort_by_key(|&(priority, _)| Reverse(priority));
+        // Neighbours in a bundle come one after the other, since they can share a request.
+        let place = |save: Save| save.bundled.map(|it| (it.bundle, it.start));
+        self.need.to_restore.sort_by_key(|&(priority, save)| Reverse((priority, place(save))));
     }
 
-    pub fn next_to_restore(&self) -> Option<(RestorePriority, AttemptId)> {
+    pub fn next_to_restore(&self) -> Option<(RestorePriority, Save)> {
         self.need.to_restore.last().copied()
     }
 

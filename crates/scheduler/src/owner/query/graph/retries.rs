@@ -22,8 +22,6 @@ const LONGEST_ROUND: usize = 40;
 const ROUNDS_TO_CONFIRM: u8 = 2;
 /// It remembers its failures on so many.
 const MOST_MISHAPS: usize = 64;
-/// A panic may be the machine's fault once or twice. The third time it is the query's.
-const MAX_CRASHES: u8 = 3;
 /// A failed task waits about three seconds at most: long enough to spare a service in trouble.
 const FAILED_BACKOFF: Backoff = Backoff::from_millis(50, 3200);
 /// But while probes show no trouble, it looks for a sound worker with short pauses,
@@ -51,7 +49,6 @@ pub struct Mishap {
 
 #[derive(Debug, Default)]
 pub struct Retries {
-    crashes: u8,
     spill_level: u8,
     spill_level_raised: Time,
     setbacks: u32,
@@ -131,12 +128,17 @@ impl Retries {
 
     /// Whether a worker is too sick to answer, while those that speak against the file have all lately been wrong about one.
     pub(in crate::owner::query) fn lacks_credible_witnesses(&self, shared: &Shared) -> bool {
+        self.has_only_contradicted_witnesses(shared) && self.lacks_a_sick_witness(shared)
+    }
+
+    /// Whether a worker is too sick to answer.
+    pub(in crate::owner::query) fn lacks_a_sick_witness(&self, shared: &Shared) -> bool {
         let fleet = &shared.fleet;
         let is_too_sick = |worker| {
             let is_unheard = fleet.sickness(worker).is_some() && self.witnesses().all(|it| it != worker);
             fleet.is_staying(worker) && (is_unheard || self.cannot_witness(shared, worker))
         };
-        self.has_only_contradicted_witnesses(shared) && fleet.members().any(is_too_sick)
+        fleet.members().any(is_too_sick)
     }
 
     pub(super) fn take_mishaps(&mut self) -> Vec<Mishap> {
@@ -168,7 +170,7 @@ impl Retries {
             _ => now + FAILED_BACKOFF.ceiling(self.setbacks - 1),
         };
         match failure {
-            Failure::Returned | Failure::Transient(_) | Failure::KilledWorker(_) => {}
+            Failure::Returned | Failure::Transient(_) | Failure::Crashed(_) | Failure::KilledWorker(_) => {}
             Failure::Unreadable(error) if !self.is_confirmed(shared, error) => {}
             Failure::OutOfMemory(_) if self.spill_level < MAX_SPILL_LEVEL => {
                 (self.spill_level, self.spill_level_raised) = (self.spill_level + 1, now);
@@ -176,11 +178,9 @@ impl Retries {
             Failure::OutOfMemory(error) if self.was_crowded_out => {
                 return Err(QueryError { code: ErrorCode::OutOfMemory, ..error.clone() });
             }
-            Failure::Crashed(_) if self.crashes + 1 < MAX_CRASHES => self.crashes += 1,
-            Failure::OutOfMemory(error)
-            | Failure::Crashed(error)
-            | Failure::Unreadable(error)
-            | Failure::Fatal(error) => return Err(error.clone()),
+            Failure::OutOfMemory(error) | Failure::Unreadable(error) | Failure::Fatal(error) => {
+                return Err(error.clone());
+            }
         }
         Ok(())
     }

@@ -1,0 +1,37 @@
+//! Where a query stands among the others: its lane, its priority and the work that it has left.
+
+use std::collections::BTreeSet;
+
+use holdfast_protocol::Lane;
+use holdfast_sharing::Priority;
+
+use super::Query;
+use crate::owner::Shared;
+
+impl Query {
+    /// `None` unless it competes for workers.
+    pub fn priority(&self, shared: &Shared) -> Option<Priority> {
+        (self.is_admitted && !self.is_paused(shared))
+            .then(|| Priority::of_query(self.context(), self.lane(), self.workload.ranked_work_us()))
+    }
+
+    /// What it has yet to do, unless it is paused, and what it has done since this was last asked.
+    pub fn take_work_us(&mut self, shared: &Shared) -> (u64, u64) {
+        let left_us = if self.is_paused(shared) { 0 } else { self.work_left_us() };
+        (left_us, self.workload.take_served_us())
+    }
+
+    pub(super) fn work_left_us(&self) -> u64 {
+        let done_us = self.sum(|stage| stage.metrics.work_us()) + self.attempts.counted().work_us();
+        self.workload.work_us().saturating_sub(done_us)
+    }
+
+    pub(super) fn review_standing(&mut self, shared: &mut Shared) {
+        self.workload.review(shared, &self.graph);
+        if self.workload.lane() == Lane::Long && self.lane() != Lane::Long {
+            let workers: BTreeSet<_> = self.workers_of_attempts().collect();
+            workers.into_iter().for_each(|worker| self.orders.demote(&mut shared.fleet, worker));
+        }
+        self.attempts.move_to(&mut shared.fleet, self.workload.lane());
+    }
+}
