@@ -22,7 +22,7 @@ Nothing in a table says who has imported its files or registered its metadata. O
 | **Also follow every table's manifests** | Chosen. Lists and manifests never change, so a coordinator remembers up to 250,000 that lead only to their own table's folders. After that a check costs two listings of each catalog and one load of each table. |
 
 An expiry checks twice, so that it can still fail without a change. In a busy catalog that came to nine loads of each table, one catalog after another, and to 40 s in the harsh check. The first check is now one load,
-the second at most three, and all catalogs are asked at once. A `DROP` through REST gives the check ten seconds, and leaves a slower one to the collector. No catalog of thousands of tables was timed.
+the second at most three, and all catalogs are asked at once. A load that began after a check's own listing is as good as that check's own, so checks that run side by side share them, each in a random order. A `DROP` through REST gives the check ten seconds, and leaves a slower one to the collector. No catalog of thousands of tables was timed.
 
 ## A table that cannot be checked
 Passing over a denied table deleted its files. No rule can tell garbage from the files of a table that we may not see, since that table's `write.data.path` may be any folder. So one unreadable table

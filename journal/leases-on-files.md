@@ -24,7 +24,7 @@ The first thought was that any owner in the query's log is this cluster's own. T
 Only the owner that *ended* the write is certain to send nothing more. So lists are named for the owner that writes them, and the log no longer keeps the preparer.
 A warehouse's receipt, or the write's snapshot in the table, shuts out every cluster, and ends all leases at once.
 
-A cluster without a clone therefore waits only if a write is taken over while it commits, and then fails without a receipt. Its files, and through REST a new table's private name, stay for an hour. On a table that exists
+A cluster without a clone therefore waits only if a write is taken over while it commits, and then fails without a receipt. Its files, and through REST [sometimes](tombstones-of-tables.md) a new table's private name, stay for an hour. On a table that exists
 they also stay until `main` has moved, since the catalog would take a late commit until then.
 
 ## What else it took

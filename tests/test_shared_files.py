@@ -20,6 +20,7 @@ from harness.services import emulators
 from harness.services.gateway import Answer
 from harness.workloads.lake import ALWAYS, Lake, lake_cluster
 from harness.workloads.shared_files import files_below, import_files, needed_files, on_disk
+from tests.faults.test_rest_commits import kill_owner_at, replace_owner
 
 pytestmark = pytest.mark.xdist_group("shared_files")
 EXPIRE = "EXECUTE expire_snapshots(retention_threshold => '0s')"
@@ -547,3 +548,42 @@ def test_the_server_no_longer_deletes_the_metadata_of_a_table_that_an_earlier_re
     lake.direct(*["INSERT INTO t VALUES 2"] * 3, "INSERT INTO of_another_engine VALUES 2")
     assert lake.direct("TABLE twin") == [(1,)]
     assert load(lake, "of_another_engine").properties.items() >= properties.items()
+
+
+def test_the_files_of_a_table_that_its_catalog_has_forgotten_go_though_the_coordinator_dies(tmp_path, iceberg_rest):
+    """The catalog may not purge it, since it has imported a file."""
+
+    iceberg_rest.clear()
+    with lake_cluster(tmp_path / "cluster", iceberg_rest.url) as own:
+        lake = Lake(*own, iceberg_rest.pyiceberg())
+        pq.write_table(ONE, imported := tmp_path / "imported.parquet")
+        create(lake, "t").add_files([str(imported)])
+        lake.direct("INSERT INTO t VALUES 2")
+        files, folder = needed_files([lake.table()]), on_disk(lake.table().location())
+        kill_owner_at(lake, "DROP TABLE t", r"^DELETE \S*/tables/", arrives=True)
+        replace_owner(lake, lake.gateway.url, iceberg_rest.url)
+        wait_until(lambda: missing(files) == files - {imported} and not list(folder.rglob("_*")), "the files to go")
+
+
+def test_checks_that_run_side_by_side_share_their_loads(tmp_path, iceberg_rest):
+    def hold(request):
+        held.append(request)
+        assert released.wait(60)
+        return request.forward()
+
+    iceberg_rest.clear()
+    with lake_cluster(tmp_path, iceberg_rest.url, assume_unshared="direct") as own:
+        lake, held, released = Lake(*own, iceberg_rest.pyiceberg()), [], threading.Event()
+        orphans = {plant_orphan(create(lake, name)) for name in ("t", "u")}
+        for number in range(20):
+            create(lake, f"other{number}")
+        lake.gateway.on(r"^GET \S+/tables/other", hold, 8)
+        first = lake.submit(f"ALTER TABLE t {ORPHANS}")
+        wait_until(lambda: len(held) == 8, "the first check to wait")
+        lake.direct(f"ALTER TABLE u {ORPHANS}")
+        before = len(lake.gateway.seen)
+        released.set()
+        assert (lake.ending(first), missing(orphans)) == ("complete", orphans)
+        rest_of_pass = itertools.takewhile(lambda it: "/tables/" in it, map(str, lake.gateway.seen[before:]))
+        # The catalog's client may have given up on the held ones, and sent them again.
+        assert {it for it in rest_of_pass if "/tables/other" in it} <= set(map(str, held))

@@ -203,3 +203,12 @@ def test_an_expiry_that_cannot_see_its_data_files_changes_nothing(tmp_path, iceb
         assert missing(files) == files
         # The folder has gone with its last file, and no snapshot leads there.
         lake.direct(f"ALTER TABLE t {EXPIRE}")
+
+
+def test_a_damaged_table_of_a_warehouse_stops_nothing(lake):
+    name, damaged = create_in_warehouse(lake)
+    on_disk(damaged.metadata_location).write_text("{")
+    lake.direct("CREATE TABLE t AS SELECT 1 AS n", "TRUNCATE TABLE t")
+    files = data_files(lake.table())
+    lake.direct(f"ALTER TABLE t {EXPIRE}", f"DROP TABLE {name}")
+    assert missing(files) == files

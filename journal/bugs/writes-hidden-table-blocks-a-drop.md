@@ -7,7 +7,7 @@ Kind: promise. State: fixed.
 
 **Cause.** The private table waits for its dead owner's lease. `check_empty` counts it, and the cascade leaves it out.
 
-**Fix.** The table waits in a private namespace instead. A clone that is still creating it follows it there, so no lease is cut short. This needs the right to create a namespace. It is not done
+**Fix.** The table [is withdrawn](../tombstones-of-tables.md), or waits in a private namespace. A clone that is still creating it follows it there, so no lease is cut short. This needs the right to create a namespace. It is not done
 [on SeaweedFS](writes-private-name-awaits-a-lease.md), which would delete the files with the schema.
 
-**Test.** `tests/faults/test_late_requests.py::test_a_failed_create_does_not_keep_its_schema_from_being_dropped`.
+**Test.** `tests/faults/test_late_requests.py::test_a_failed_create_leaves_no_name_and_after_its_lease_no_file`.

@@ -1,4 +1,4 @@
-# A write that is taken over as it commits, and then fails, leaves its files and its table's private name for an hour or two
+# A write that is taken over as it commits, and then fails, leaves its files for an hour or two, and after a denial its table's private name too
 Kind: promise. State: open.
 
 **Found by** the harsh check.
@@ -8,10 +8,11 @@ W5 allows that since 0.3, and the checker `catalog_is_left_clean` does not.
 
 **Cause.** The first owner's [lease](../leases-on-files.md) has not ended. Its successor cannot tell a dead owner from one that lives on in the original of a clone.
 
-**Fix.** In part. The table is [moved to a private namespace](writes-hidden-table-blocks-a-drop.md), so its schema no longer lists it and can be dropped, except on SeaweedFS. The name cannot go sooner. An empty holding is
-a `CREATE`'s receipt, so the lease's holder would report a table that it never made. And once the name is gone, the files look like those of a table that has moved to another catalog, and would stay for good.
+**Fix.** In part. If the name was taken or the schema is gone, the private name [goes at once](../tombstones-of-tables.md), and the lease keeps only the files. Any other failure may be this cluster's alone, and a clone must
+then be able to complete the write. So that table is [moved to a private namespace](writes-hidden-table-blocks-a-drop.md) to wait. On SeaweedFS, which deletes the files with the name, it waits where it is.
 A shorter lease would make [a loss](writes-commit-outlasts-its-lease.md) likelier.
 
 **Workaround.** Leave them alone. They go when the lease ends.
 
-**Test.** `tests/known_issues/test_undeclared_copies.py::test_a_create_that_is_taken_over_and_fails_leaves_no_private_name`
+**Test.** `tests/known_issues/test_files.py::test_a_create_that_is_taken_over_and_denied_leaves_no_private_name`. For what is fixed: `tests/faults/test_late_requests.py::test_a_failed_create_leaves_no_name_and_after_its_lease_no_file`
+and `tests/faults/test_withdrawn_tables.py`

@@ -409,16 +409,19 @@ def test_a_schema_that_is_created_over_what_a_late_request_has_left_stays(lake):
     assert lake.other.namespace_exists(lake.schema)
 
 
-def test_a_failed_create_does_not_keep_its_schema_from_being_dropped(lake, iceberg_rest):
+def test_a_failed_create_leaves_no_name_and_after_its_lease_no_file(lake, iceberg_rest):
     query = kill_owner_at(lake, table(1), PUBLISH, arrives=False)
     lake.other.create_table((lake.schema, "t"), pa.schema({"n": pa.int32()}))
     replace_owner(lake, lake.gateway.url, iceberg_rest.url)
     assert lake.ending(query) == "ALREADY_EXISTS"
     assert lake.run(f"DROP SCHEMA {lake.schema} CASCADE") == "complete"
     lake.direct(f"CREATE SCHEMA {lake.schema}")
-    assert lake.leftovers()
-    age(matches(iceberg_rest.warehouse / lake.schema, "**/snap-*.avro"), hours=1)
     lake.wait_until_tidy()
+    folder = iceberg_rest.warehouse / lake.schema
+    wait_until(lambda: "files are kept" in lake.cluster.coordinators[0].process.log.read_text(), "a sweep")
+    assert matches(folder, "t_*/**/s*.parquet"), "the first owner's lease keeps the files"
+    age(matches(folder, "**/snap-*.avro"), hours=1)
+    wait_until(lambda: not matches(folder, "t_*/**/[!.]*.*"), "the files to go")
 
 
 def test_a_view_can_be_replaced_by_ones_with_other_columns(lake):

@@ -2,9 +2,11 @@
 
 import pytest
 
+from harness import wait_until
 from harness.known_issues import scene
 from harness.workloads.lake import ALWAYS, Lake, lake_cluster
-from harness.workloads.shared_files import import_files, needed_files
+from harness.workloads.shared_files import import_files, needed_files, on_disk
+from tests.faults.test_rest_commits import PUBLISH, kill_owner_at, replace_owner
 from tests.test_shared_files import EXPIRE, create, create_in_warehouse, deny, load, missing
 
 
@@ -36,3 +38,37 @@ def test_a_catalog_that_cannot_be_listed_stops_no_expiry_in_another(tmp_path, ic
         lake.gateway.on("^GET ", deny, ALWAYS)
         ending = lake.run(f"ALTER TABLE {name} {EXPIRE}")
     assert ending == "complete"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-private-name-awaits-a-lease.md")
+def test_a_create_that_is_taken_over_and_denied_leaves_no_private_name(iceberg_rest, tmp_path):
+    with scene(), lake_cluster(tmp_path / "cluster", iceberg_rest.url) as own:
+        lake = Lake(*own, iceberg_rest.pyiceberg())
+        query = kill_owner_at(lake, "CREATE TABLE t AS SELECT 1 AS n", PUBLISH, arrives=False)
+        lake.gateway.on(PUBLISH, deny, ALWAYS)
+        replace_owner(lake, lake.gateway.url, iceberg_rest.url)
+        assert lake.ending(query) == "PERMISSION_DENIED"
+        log = lake.cluster.coordinators[0].process.log
+        wait_until(lambda: not lake.leftovers() or "files are kept" in log.read_text(), "a sweep")
+        leftovers = lake.leftovers()
+    assert leftovers == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-garbage-beside-stray-metadata.md")
+def test_an_inserts_lost_files_go_though_its_table_has_left_the_catalog(iceberg_rest, tmp_path):
+    def commit_and_unregister(request):
+        [file] = folder.rglob("s*.parquet")
+        file.with_name(lost).touch()
+        answer = request.forward()
+        lake.other.drop_table((lake.schema, "t"))
+        return answer
+
+    with scene(), lake_cluster(tmp_path / "cluster", iceberg_rest.url) as own:
+        lake, lost = Lake(*own, iceberg_rest.pyiceberg()), "s9-t9-e9-a9_0.parquet"
+        folder, ledger = on_disk(create(lake, "t").location()), lake.cluster.folder / "ledger"
+        lake.gateway.on("^POST .*add-snapshot", commit_and_unregister)
+        query = lake.submit("INSERT INTO t VALUES 1")
+        assert lake.ending(query) == "complete"
+        wait_until(lambda: not (ledger / "live" / query).exists(), "the write to be retired")
+        wait_until(lambda: not list(ledger.glob(f"verdict/{query}.*")), "the write to be collected")
+    assert not list(folder.rglob(lost))

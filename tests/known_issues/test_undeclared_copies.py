@@ -5,13 +5,12 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, wait_until
+from harness import Cluster
 from harness.known_issues import outcome, scene
 from harness.services.gateway import Answer, Gateway
-from harness.workloads.lake import ALWAYS, Lake, lake_cluster
+from harness.workloads.lake import ALWAYS
 from tests.faults.test_clones import take_over_and_cancel
-from tests.faults.test_rest_commits import PUBLISH, kill_owner_at, replace_owner
-from tests.faults.test_restored_writes import KEPT, Backup, Scene
+from tests.faults.test_restored_writes import Backup, Scene
 
 CREATE, INSERT = "CREATE TABLE w.default.t AS SELECT 1 AS n", "INSERT INTO w.default.t VALUES 2"
 READ = "SELECT n FROM w.default.t ORDER BY n"
@@ -61,20 +60,6 @@ def test_a_ledger_that_went_back_with_its_store_denies_no_accepted_query(tmp_pat
                 return
             status = cluster.client().request("GET", "/v1/queries/q").status
     assert status == 200
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-private-name-awaits-a-lease.md")
-def test_a_create_that_is_taken_over_and_fails_leaves_no_private_name(iceberg_rest, tmp_path):
-    with scene(), lake_cluster(tmp_path / "cluster", iceberg_rest.url) as own:
-        lake = Lake(*own, iceberg_rest.pyiceberg())
-        lake.direct("CREATE TABLE rival (n int)")
-        query = kill_owner_at(lake, "CREATE TABLE t AS SELECT 1 AS n", PUBLISH, arrives=False)
-        lake.other.rename_table((lake.schema, "rival"), (lake.schema, "t"))
-        replace_owner(lake, lake.gateway.url, iceberg_rest.url)
-        assert lake.ending(query) == "ALREADY_EXISTS"
-        log = lake.cluster.coordinators[0].process.log
-        wait_until(lambda: not lake.leftovers() or KEPT in log.read_text(), "a sweep")
-    assert lake.leftovers() == []
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-forgotten-drop-is-made-again.md")

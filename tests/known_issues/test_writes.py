@@ -2,7 +2,6 @@
 
 import pytest
 
-from harness import wait_until
 from harness.known_issues import scene
 from harness.services.gateway import Answer, Request
 from harness.trino.answers import Endpoint
@@ -41,26 +40,6 @@ def test_a_rename_that_is_overtaken_while_in_doubt_finds_no_table(rival, lake):
         ending = lake.run("ALTER TABLE t RENAME TO u")
         assert ending in ("TABLE_NOT_FOUND", "COMMIT_UNKNOWN") and "u" not in lake.contents()
     assert ending == "TABLE_NOT_FOUND"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-garbage-beside-stray-metadata.md")
-def test_a_purged_tables_lost_files_go_though_strays_are_beside_them(lake, iceberg_rest):
-    def overtake(request: Request) -> Answer:
-        (file,) = folder.rglob("*.parquet")
-        file.with_name("s9-t9-e9-a9_0.parquet").touch()
-        for stray in ("00000-stray.metadata.json", "manifest-stray.avro"):
-            (file.parents[2] / "metadata" / stray).touch()
-        lake.direct("CREATE TABLE t (n int)")
-        return request.forward()
-
-    with scene():
-        folder, ledger = iceberg_rest.warehouse / lake.schema, lake.cluster.folder / "ledger"
-        lake.gateway.on('"destination":{[^}]*"name":"t"', overtake)
-        query = lake.submit("CREATE TABLE t AS SELECT 1 AS n")
-        assert lake.ending(query) == "ALREADY_EXISTS"
-        wait_until(lambda: not (ledger / "live" / query).exists(), "the write to be retired")
-        wait_until(lambda: not list(ledger.glob(f"verdict/{query}.*")), "the write to be collected")
-    assert not list(folder.rglob("*.parquet"))
 
 
 @pytest.fixture(scope="module")

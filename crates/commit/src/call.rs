@@ -36,6 +36,8 @@ pub enum Call {
     FindCreated,
     /// Asks whether the folder of the statement's new table has metadata and manifests, which a purge deletes: `Flag`.
     IsFolderIntact,
+    /// Asks whether a clone whose statement has failed may have dropped the new table's private names: `Flag`.
+    IsWithdrawn,
     /// Asks whether a table that SQL can reach has its files at this location: `Flag`.
     FindTableAt(String),
     /// Asks whether the current table's manifest list is missing from the disk that has its metadata: `Flag`.

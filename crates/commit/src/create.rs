@@ -128,14 +128,18 @@ impl Committer<'_> {
     }
 
     /// The verdict for an empty holding. That is the receipt, unless a try that the log does not know of may have failed
-    /// and purged the relation there: one that a restore has forgotten, or a clone's, which only a lease holds back.
+    /// and purged the relation there: one that a restore has forgotten, or a clone's. A lease holds a clone back from the
+    /// files, but it may withdraw the name.
     async fn without_holding(&self, kind: Kind) -> Result<Verdict> {
+        if self.was_accepted() {
+            return Ok(Verdict::Applied);
+        }
         let has_asked = self.in_doubt || self.answer.is_some();
-        let may_be_purged = !has_asked || self.may_be_restored() || self.given.lasted >= LEASE / 2;
-        let is_made = self.was_accepted()
-            || !may_be_purged
+        let is_withdrawn = kind == Kind::Table && self.port.flag(Call::IsWithdrawn).await?;
+        let may_be_purged = is_withdrawn || !has_asked || self.may_be_restored() || self.given.lasted >= LEASE / 2;
+        let is_made = !may_be_purged
             || self.load(kind, &self.statement.home).await?.is_some_and(|it| it.has_receipt)
-            || self.port.flag(Call::IsFolderIntact).await?
+            || (!is_withdrawn && self.port.flag(Call::IsFolderIntact).await?)
             || self.port.flag(Call::FindCreated).await?;
         Ok(if is_made { Verdict::Applied } else { self.lost_track().verdict })
     }

@@ -363,6 +363,8 @@ fn look(catalog: &mut Catalog, this_try: &mut Try, call: Call) -> Reply {
         Call::FindCreated | Call::IsFolderIntact => Reply::Flag(catalog.shows_created()),
         // No disk is missing here, and renames are atomic.
         Call::FindTableAt(_) | Call::IsOnAnotherDisk => Reply::Flag(false),
+        // No clone runs beside this cluster.
+        Call::IsWithdrawn => Reply::Flag(false),
         // This catalog itself refuses to drop a schema that is not empty.
         Call::CheckEmpty => Reply::Done,
         Call::Tidy { .. } => {

@@ -179,6 +179,10 @@ impl Metastore for Warehouse {
         tables.map(|(name, it)| Ok((name.clone(), Location::Iceberg(parse_address(&it.identity.location)?)))).collect()
     }
 
+    fn closed_root(&self) -> Option<&Address> {
+        Some(&self.root)
+    }
+
     fn is_server(&self) -> bool {
         false
     }

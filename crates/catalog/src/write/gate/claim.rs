@@ -8,6 +8,8 @@
 //! | Anything else | It may have any file: a [`Doubt`] |
 
 use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use holdfast_commit::is_private;
 use holdfast_iceberg::Locator;
@@ -30,6 +32,8 @@ use crate::write::{Files, manifests};
 /// Of a table that lacks some of its files, as it does if it was loaded just before an expiry.
 const MOST_LOADS: usize = 6;
 const MOST_REMEMBERED: u64 = 250_000;
+/// This only frees memory. A load never serves a check that listed its catalog later.
+const LOADS_SHARED_FOR: Duration = Duration::from_secs(60);
 /// At the top of a file system, where only root may list it.
 const LOST_AND_FOUND: &str = "lost+found";
 
@@ -82,18 +86,44 @@ pub(super) struct Claims {
     storage: Storage,
     /// See [`Walk`].
     self_contained: Cache<u128, ()>,
+    /// Checks that run side by side share their loads, or a burst of `DROP`s would swamp the catalog.
+    latest_loads: Cache<TableName, Arc<ContainedTable>>,
+}
+
+/// A table that led only to its own folders.
+#[derive(Debug)]
+struct ContainedTable {
+    /// When its load began.
+    loaded_at: Instant,
+    uuid: String,
+    folders: Vec<FileId>,
 }
 
 impl Claims {
     pub fn new(storage: Storage) -> Self {
-        Self { storage, self_contained: Cache::new(MOST_REMEMBERED) }
+        let latest_loads = Cache::builder().max_capacity(MOST_REMEMBERED).time_to_live(LOADS_SHARED_FOR).build();
+        Self { storage, self_contained: Cache::new(MOST_REMEMBERED), latest_loads }
     }
 
-    /// `None` if no table has that name any more. A version that lacks files may just have been expired, so the table is loaded again.
-    pub async fn of(&self, metastore: &dyn Metastore, name: &TableName, known: &Reachable) -> Result<Option<Claim>> {
+    /// As of some moment after `listed_at`. `None` if no table has that name any more.
+    ///
+    /// A version that lacks files may just have been expired, so the table is loaded again.
+    pub async fn of(
+        &self,
+        metastore: &dyn Metastore,
+        name: &TableName,
+        known: &Reachable,
+        listed_at: Instant,
+    ) -> Result<Option<Claim>> {
         let mut claim =
             Claim { table: name.clone(), uuid: None, folders: Vec::new(), files: HashSet::new(), doubt: None };
-        let mut last_version = None;
+        if let Some(table) = self.latest_loads.get(name)
+            && table.loaded_at > listed_at
+            && !table.folders.iter().any(|it| it.overlaps(&known.folders))
+        {
+            return Ok(Some(Claim { uuid: Some(table.uuid.clone()), ..claim }));
+        }
+        let (mut last_version, loaded_at) = (None, Instant::now());
         for _ in 0..MOST_LOADS {
             claim.doubt = None;
             let iceberg = match metastore.load_listed(&name.schema, &name.table).await? {
@@ -112,7 +142,7 @@ impl Claims {
             if let Some((pointer, folder)) = iceberg {
                 let is_new =
                     last_version.replace(pointer.metadata_location.clone()) != Some(pointer.metadata_location.clone());
-                if !self.follow(&pointer, folder.as_ref(), known, &mut claim).await? && is_new {
+                if !self.follow(&pointer, folder.as_ref(), known, loaded_at, &mut claim).await? && is_new {
                     continue;
                 }
             }
@@ -164,6 +194,7 @@ impl Claims {
         pointer: &IcebergTable,
         folder: Option<&Address>,
         known: &Reachable,
+        loaded_at: Instant,
         claim: &mut Claim,
     ) -> Result<bool> {
         let files = Files { storage: &self.storage, grant: pointer.grant.as_ref() };
@@ -198,6 +229,10 @@ impl Claims {
                 Ok(missing) => Doubt::of_missing(&missing, written_ms),
                 Err(cause) => Some(Doubt { written_ms, cause, missing: Vec::new() }),
             };
+            if walk.is_contained && walk.missing.is_empty() && claim.doubt.is_none() {
+                let table = ContainedTable { loaded_at, uuid: table.uuid().to_owned(), folders: claim.folders.clone() };
+                self.latest_loads.insert(claim.table.clone(), Arc::new(table));
+            }
         }
         claim.files.extend(walk.found);
         Ok(walk.missing.is_empty())

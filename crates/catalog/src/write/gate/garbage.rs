@@ -33,6 +33,14 @@ impl Garbage {
         Self(files.into_iter().collect())
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn paths(&self) -> Vec<String> {
+        self.0.iter().map(Address::to_string).collect()
+    }
+
     /// Returns their number. A file that cannot be deleted fails it, but does not keep the others.
     #[expect(clippy::disallowed_methods, reason = "this is the gate")]
     pub async fn delete(self, storage: &Storage) -> Result<usize> {

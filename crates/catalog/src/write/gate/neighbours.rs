@@ -15,6 +15,7 @@ use holdfast_store::Volume;
 use holdfast_tables::error::Result;
 use holdfast_tables::storage::Storage;
 use moka::sync::Cache;
+use rand::seq::SliceRandom;
 
 use super::FileId;
 use super::claim::{Claim, Claims, is_hidden};
@@ -80,7 +81,8 @@ impl Inventory {
             self.has_moved |= its_names.insert(name.clone()) && its_names.len() > 1;
         }
         // What could not be read in an earlier pass has been read now, or is in this claim's doubt.
-        self.claims.iter_mut().filter(|it| it.table == name && it.uuid == claim.uuid).for_each(|it| it.doubt = None);
+        let is_same = |it: &Claim| it.table == name && (it.uuid.is_none() || it.uuid == claim.uuid);
+        self.claims.iter_mut().filter(|it| is_same(it)).for_each(|it| it.doubt = None);
         self.claims.push(claim);
         self.claims.retain(|it| it.is_related() || it.doubt.is_some());
         self.checked.insert(name);
@@ -162,7 +164,10 @@ impl Neighbours {
         let mut names = self.tables_of(catalog, metastore, known).await?;
         names.retain(|name| !inventory.checked.contains(name) && !inventory.hidden_and_gone.contains(name));
         (inventory.vanished, inventory.has_moved) = (None, false);
-        let look = |name: TableName| async move { (self.claims.of(metastore, &name, known).await, name) };
+        // In one order, checks that run side by side would all load the same table at the same moment.
+        names.shuffle(&mut rand::rng());
+        let listed_at = Instant::now();
+        let look = |name: TableName| async move { (self.claims.of(metastore, &name, known, listed_at).await, name) };
         let mut looks = stream::iter(names).map(look).buffer_unordered(TABLES_AT_ONCE).boxed();
         while let Some((claim, name)) = looks.next().await {
             inventory.add(name, claim)?;

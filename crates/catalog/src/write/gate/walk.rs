@@ -33,6 +33,8 @@ pub(super) struct Walk<'a> {
     /// Hashes of the [`FileId`]s that it has come to in the folders that were asked about.
     pub found: HashSet<u64>,
     pub missing: Vec<String>,
+    /// Whether all that it has come to is known to lie in the table's own folders.
+    pub is_contained: bool,
 }
 
 impl<'a> Walk<'a> {
@@ -44,7 +46,18 @@ impl<'a> Walk<'a> {
         locator: Option<Locator>,
     ) -> Self {
         let (verdicts, found, missing) = Default::default();
-        Self { self_contained, files, known, folders, locator, counts_deleted: false, verdicts, found, missing }
+        Self {
+            self_contained,
+            files,
+            known,
+            folders,
+            locator,
+            counts_deleted: false,
+            verdicts,
+            found,
+            missing,
+            is_contained: true,
+        }
     }
 
     /// Notes a file, as metadata spells it. Returns whether it lies in its own table's folders.
@@ -56,7 +69,9 @@ impl<'a> Walk<'a> {
         if file.is_in_any(&self.known.folders) {
             self.found.insert(file.hash());
         }
-        file.is_in_any(&self.folders)
+        let is_own = file.is_in_any(&self.folders);
+        self.is_contained &= is_own;
+        is_own
     }
 
     fn locate(&self, path: &str) -> String {
@@ -90,6 +105,7 @@ impl<'a> Walk<'a> {
                 }
             }
         }
+        self.is_contained &= !ids.keys().any(|path| self.known.has_followed(path));
         ids.retain(|path, id| !self.known.has_followed(path) && !self.leads_elsewhere(path, *id));
         let lists = Vec::from_iter(ids);
         let mut reads = read_lists(self.files, lists.iter().map(|it| ListSource::File(it.0.clone())).collect());
@@ -130,7 +146,7 @@ impl<'a> Walk<'a> {
                 Some(is_contained) => are_contained &= is_contained,
                 None if self.known.has_followed(&path) => {
                     self.visit_id(&FileId::parse(&path));
-                    are_contained = false;
+                    (are_contained, self.is_contained) = (false, false);
                 }
                 None if self.leads_elsewhere(&path, listed.added_snapshot_id) => {}
                 None => unread.push(ManifestFile { manifest_path: path, ..listed }),

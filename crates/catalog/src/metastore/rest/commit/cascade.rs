@@ -65,7 +65,7 @@ pub async fn run(
     if whole.is_unsent()
         && let Err(error) = Box::pin(check_folder_may_go(catalog, storage, gate, whole.intent, members)).await
     {
-        return whole.retry_or_refuse(error).await;
+        return gate.retry_or_refuse(whole, error).await;
     }
     let first = Note::decode(&whole.note).map_err(Unsettled::InDoubt)?.step;
     let steps = steps(whole.intent, members);

@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::super::place::{Found, levels_of};
 use super::super::search::Sought;
 use super::super::{RestCatalog, client};
+use super::tidy::withdrawal::Tombstone;
 use super::tidy::{Patience, Tidier, private_places};
 use super::{MARK, RENAMED_BY, TOKEN, find, requests};
 use crate::iceberg::{TableMetadata, Update, read_metadata};
@@ -114,6 +115,10 @@ impl<'a> Driver<'a> {
                 Ok(write) if write.lacks_any(self.storage, &[]).await? => Ok(Reply::Flag(false)),
                 Ok(write) => find::is_folder_intact(self.storage, write).await.map(Reply::Flag),
                 Err(_) => Ok(Reply::Flag(false)),
+            },
+            Call::IsWithdrawn => match Tombstone::of(intent, self.storage) {
+                Some(tombstone) => tombstone.exists().await.map(Reply::Flag),
+                None => Ok(Reply::Flag(false)),
             },
             Call::FindTableAt(location) => Ok(Reply::Flag(catalog.public_table_at(&location).await?.is_some())),
             Call::IsOnAnotherDisk => self.is_on_another_disk().await.map(Reply::Flag),

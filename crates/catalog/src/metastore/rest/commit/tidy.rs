@@ -2,6 +2,9 @@
 //!
 //! Each request here names a private name, tag or property, so it may be sent by anybody, and arrive at any time.
 
+mod pending;
+pub mod withdrawal;
+
 use std::sync::Arc;
 
 use holdfast_commit::{Note, Place, private_mark};
@@ -10,6 +13,8 @@ use holdfast_tables::error::Result;
 use holdfast_tables::storage::Storage;
 use tokio::time::{Instant, timeout_at};
 
+use self::pending::PendingDeletion;
+use self::withdrawal::Tombstone;
 use super::super::RestCatalog;
 use super::super::client::Request;
 use super::super::place::Found;
@@ -115,6 +120,11 @@ impl Tidier<'_> {
                 for place in self.strays(&home, has_strays).await? {
                     self.empty(relation, &place, &home).await?;
                 }
+                let is_sweep = !matches!(self.patience, Patience::Until(_));
+                let is_dropped = relation.kind == Kind::Table && self.settled.verdict == Verdict::Applied;
+                if let Some(pending) = self.pending_deletion(&relation.location).filter(|_| is_sweep && is_dropped) {
+                    Box::pin(pending.finish(self.gate)).await?;
+                }
             }
             Operation::Write(write) if !makes_private_names(self.intent) => {
                 if let Some(place) = holding {
@@ -122,30 +132,71 @@ impl Tidier<'_> {
                 }
             }
             _ => {
-                // The names are listed first, so that whoever has made one has taken its lease by now.
-                let (mut places, parking) = (self.strays(&home, has_strays).await?, self.parking().await?);
-                if let Some(namespace) = &parking {
-                    places.extend(self.catalog.places_in(Kind::Table, namespace).await?);
+                let removed = self.remove_private_names(holding, &home, has_strays).await;
+                if has_strays && (removed.is_ok() || self.would_fail_anywhere()) {
+                    self.unmark(&home.namespace).await?;
                 }
-                let is_applied = if places.is_empty() { Ok(false) } else { self.is_created().await };
-                if let Some(holding) = holding.filter(|it| is_applied.is_err() && places.contains(it))
+                removed?;
+            }
+        }
+        Ok(())
+    }
+
+    /// For a `CREATE`. It fails while a lease keeps anything, so that a later sweep comes back.
+    async fn remove_private_names(&self, holding: Option<&Place>, home: &Place, has_strays: bool) -> Result<()> {
+        // The names are listed first, so that whoever has made one has taken its lease by now.
+        let (mut places, parking) = (self.strays(home, has_strays).await?, self.parking().await?);
+        if let Some(namespace) = &parking {
+            places.extend(self.catalog.places_in(Kind::Table, namespace).await?);
+        }
+        let has_failed = self.settled.verdict != Verdict::Applied && self.settled.is_certain;
+        let tombstone = Tombstone::of(self.intent, self.storage).filter(|_| has_failed);
+        let tombstone = match tombstone {
+            Some(_) if self.catalog.client.seaweed_bucket().await?.is_some() => None,
+            Some(it) if places.is_empty() && !it.exists().await? => None,
+            other => other,
+        };
+        let is_applied = if places.is_empty() && tombstone.is_none() { Ok(false) } else { self.is_created().await };
+        match (&is_applied, &tombstone) {
+            (Ok(false), Some(tombstone)) if !places.is_empty() => tombstone.write().await?,
+            (Ok(_), _) => {}
+            (Err(error), Some(tombstone)) if self.would_fail_anywhere() => {
+                tombstone.write().await?;
+                for place in &places {
+                    self.ask(requests::drop(Kind::Table, place, None)).await?;
+                }
+                return Err(error.clone());
+            }
+            (Err(_), _) => {
+                if let Some(holding) = holding.filter(|it| places.contains(it))
                     && let Err(error) = self.park(holding).await
                 {
                     tracing::warn!(%error, target = %self.intent, "a hidden table stays in its schema for now");
                 }
-                let is_applied = is_applied?;
-                for place in places {
-                    self.remove_copy(&place, &home, is_applied).await?;
-                }
-                if let Some(namespace) = parking {
-                    self.ask(requests::drop_namespace(&namespace)).await?;
-                }
-                if has_strays {
-                    self.unmark(&home.namespace).await?;
-                }
             }
         }
+        let is_applied = is_applied?;
+        for place in places {
+            self.remove_copy(&place, home, is_applied).await?;
+        }
+        if let Some(namespace) = parking {
+            self.ask(requests::drop_namespace(&namespace)).await?;
+        }
+        if let (Some(tombstone), Operation::Write(write)) = (tombstone, &self.intent.operation) {
+            if !is_applied && !self.catalog.was_created(self.intent, write, self.storage, false).await? {
+                tombstone.clear_metadata().await?;
+            }
+            tombstone.remove().await;
+        }
         Ok(())
+    }
+
+    /// Whether the catalog's own state has failed the statement. After any other failure, a clone may yet complete it.
+    fn would_fail_anywhere(&self) -> bool {
+        match &self.settled.verdict {
+            Verdict::Refused(error) => matches!(error.code, ErrorCode::AlreadyExists | ErrorCode::SchemaNotFound),
+            verdict => *verdict == Verdict::Skipped,
+        }
     }
 
     /// The namespace of [`Place::parking`], if the statement has failed and there is one.
@@ -255,11 +306,29 @@ impl Tidier<'_> {
             Some(Disposal::Forget(garbage)) => (None, garbage),
             None => return Ok(false),
         };
-        self.ask(requests::drop(kind, place, purge)).await?;
-        if let Err(error) = garbage.delete(self.storage).await {
-            tracing::warn!(%error, found.location, "some files of a dropped table stay for good");
+        let pending = self.pending_deletion(&found.location).filter(|_| !garbage.is_empty());
+        if let Some(pending) = &pending {
+            pending.record(&found.parse()?, &garbage).await?;
         }
-        Ok(true)
+        let dropped = self.ask(requests::drop(kind, place, purge)).await;
+        let is_over = match &dropped {
+            Ok(()) => {
+                let deleted = garbage.delete(self.storage).await;
+                deleted
+                    .inspect_err(|error| tracing::warn!(%error, found.location, "some files of a dropped table stay"))
+                    .is_ok()
+            }
+            Err(error) => error.code == ErrorCode::PermissionDenied,
+        };
+        if let Some(pending) = pending.filter(|_| is_over) {
+            pending.remove().await;
+        }
+        dropped.map(|()| true)
+    }
+
+    /// `None` if the catalog vends the credentials, as it has none for a table that it has forgotten.
+    fn pending_deletion<'a>(&'a self, location: &'a str) -> Option<PendingDeletion<'a>> {
+        self.catalog.vending.is_none().then(|| PendingDeletion::new(self.storage, self.intent, location))
     }
 
     async fn disposal(&self, place: &Place, found: &Found) -> Result<Option<Disposal>> {
