@@ -167,7 +167,7 @@ def _error(url: str, response: urllib3.BaseHTTPResponse) -> errors.Error:
     try:
         error = errors.from_body(response.json()["error"])
         error.is_unsettled = response.status >= 500 or response.status in (401, 429)
-    except (ValueError, KeyError, TypeError):
+    except (ValueError, KeyError, TypeError, AttributeError):
         message = f"{url} answered {response.status}, and not as Holdfast does"
         error = errors.OperationalError(message, retryable=response.status in TRY_ANOTHER)
         error.is_unsettled = True

@@ -49,10 +49,12 @@ export async function request(signal, method, path, body, parse = JSON.parse) {
 /** An answer in any other form is a proxy's, which says nothing of what the coordinator did. */
 function refusalIn({ status, text }) {
   try {
-    return new Refusal(JSON.parse(text).error);
+    const { error } = JSON.parse(text);
+    if (typeof error.code === "string" && typeof error.retryable === "boolean") return new Refusal(error);
   } catch {
-    return new Refusal({ code: `HTTP ${status}`, message: "This answer is not from a coordinator.", retryable: true });
+    // It is no JSON, or has no error.
   }
+  return new Refusal({ code: `HTTP ${status}`, message: "This answer is not from a coordinator.", retryable: true });
 }
 
 /** Calls `refresh` again and again, for as long as it returns true. */
