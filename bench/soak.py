@@ -49,7 +49,7 @@ class Traffic:
             self._counts[name] += count
 
     def take(self) -> dict[str, float]:
-        """The counts for each statement, since the last call. It prints the listed keys by the store's folder."""
+        """The counts for each statement, since the last call. It prints the listed keys by folder."""
         with self._lock:
             counts, self._counts = self._counts, Counter()
         names = [f"{place} {what}" for place in ("warehouse", "store") for what in ("requests", "keys")]
@@ -63,8 +63,9 @@ class Traffic:
         self.add(f"{place} requests")
         if "list-type" in request.path:
             self.add(f"{place} keys", keys := answer.body.count(b"<Key>"))
-            if place == "store" and (folder := re.search(rb"<Key>\w+/(\w+/)", answer.body)):
-                self.add(folder[1].decode(), keys)
+            pattern = rb"<Key>\w+/(\w+/)" if place == "store" else rb"<Key>[^<]*/([a-z_.]+/)"
+            if folder := re.search(pattern, answer.body):
+                self.add(f"{place} {folder[1].decode()}", keys)
         return answer
 
 

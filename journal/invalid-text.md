@@ -29,14 +29,20 @@ unless their constant has U+FFFD, and so is an order against ASCII. Only the oth
 **The price.** `town > '東京'` now prunes only by the ASCII with which an upper bound begins, on valid text too.
 
 ## Keys and copies
-Replacement [made one text of several](bugs/tables-texts-that-differ-in-invalid-bytes.md). These ways were weighed, and only the last was built.
+Replacement [made one text of several](bugs/tables-texts-that-differ-in-invalid-bytes.md). These ways were weighed, and the last two were built.
 
 | option | what is wrong with it |
 |---|---|
 | A code point for each bad byte, which pages, files and `to_utf8` turn back | Valid text with those code points is corrupted, unless every page of every scan is searched for them, as are literals, `chr`, JSON and URLs |
 | U+FFFD with such a code point after it | `length`, `substr` and `LIKE '_'` count two |
 | Refuse the value in every query | `SELECT *` and `LIKE` fail, whose answers are Trino's |
+| A second key with the stored bytes | Every grouping of valid text loses its fast path for one key |
 | **Refuse it where it is a key, is compared with another text, or is stored** | A grouping fails even if nothing collides. No task sees all the values, so none can know |
+| **A tag after the replaced text, which spells the stored bytes** | No function may see it. So it serves only columns whose values stay whole, and the others are refused |
 
 `sql/exact_texts.rs` follows the lineage of columns through the optimized plan, and marks the scans. A function that takes several texts is taken to compare them,
 unless it is listed as one that only carries them. So a function that is added later errs towards a refusal. Valid text never reaches the check.
+
+
+A tag is U+0000, the bytes in hexadecimal, and the noncharacter U+FDD0. The result drops it only if it spells the very text before it, so valid text is changed only if it was made to imitate one,
+and only in a column that is a key. The scan's own filters see no tag. Runtime filters do, since they come from tagged keys.

@@ -15,6 +15,8 @@ pytestmark = pytest.mark.xdist_group("invalid-text")
 
 STORED = [b"Aachen", b"M\xfcnchen, a name too long to be inlined", None, "Köln".encode(), b"\xe6\x9d"]
 SEEN = [it and it.decode(errors="replace") for it in STORED]
+SORTED = [*sorted(filter(None, SEEN)), None]
+CAFE = "caf\ufffd"
 ENCODINGS = ["RLE_DICTIONARY", "PLAIN", "DELTA_BYTE_ARRAY", "DELTA_LENGTH_BYTE_ARRAY"]
 REPLACED = "from_utf8(to_utf8(town))"
 ROWS, BAD_ROW = 300_000, 200_000
@@ -75,32 +77,51 @@ def test_every_encoding_and_depth(client, table):
     assert rows == [(town,) * 3 for town in SEEN]
     for id, column in (0, "town"), (1, REPLACED), (3, "town"), (4, REPLACED):
         assert client.query(f"SELECT id FROM {table} WHERE {column} = '{SEEN[id]}'").rows == [(id,)]
-    for key in "town", "l[1].town", "map_keys(m)":
+    assert client.query(f"SELECT DISTINCT town FROM {table} ORDER BY 1").rows == [(it,) for it in SORTED]
+    for key in "lower(town)", "l[1].town", "map_keys(m)":
         assert_refused(client, f"SELECT DISTINCT {key} FROM {table}")
     assert client.query(f"SELECT count(DISTINCT town) FROM {table} WHERE id IN (0, 3)").rows == [(2,)]
 
 
 @pytest.mark.parametrize(
+    ("sql", "expected"),
+    [
+        ("SELECT count(DISTINCT town) FROM t", [(2,)]),
+        ("SELECT count(DISTINCT town), count(DISTINCT id), approx_distinct(town) FROM t", [(2, 2, 2)]),
+        ("SELECT town, count(*) FROM t GROUP BY 1", [(CAFE, 1)] * 2),
+        ("SELECT town, min(id) FROM t WHERE town LIKE 'caf_' GROUP BY 1 ORDER BY 1 DESC LIMIT 1", [(CAFE, 1)]),
+        ("SELECT coalesce(town, '?'), max(town) FROM t GROUP BY 1 HAVING max(town) > 'c'", [(CAFE, CAFE)] * 2),
+        ("SELECT town FROM t GROUP BY ROLLUP (town) ORDER BY 1", [(CAFE,), (CAFE,), (None,)]),
+        ("SELECT DISTINCT r.a FROM t", [(CAFE,)] * 2),
+        ("SELECT town, b.id FROM t a JOIN t b USING (town) WHERE a.id = 1", [(CAFE, 1)]),
+        ("SELECT a.id, b.id FROM t a LEFT JOIN t b ON a.town <> b.town ORDER BY 1", [(0, 1), (1, 0)]),
+        ("SELECT id FROM t WHERE town NOT IN (SELECT town FROM t WHERE id = 0)", [(1,)]),
+        ("SELECT id FROM t WHERE town = (SELECT max(town) FROM t)", [(1,)]),
+        ("SELECT id FROM t WHERE town IN (SELECT 'caf' || chr(65533 + value) FROM range(1))", []),
+        ("SELECT 'a' UNION SELECT town FROM t ORDER BY 1", [("a",), (CAFE,), (CAFE,)]),
+        ("SELECT town FROM t WHERE id = 0 EXCEPT SELECT town FROM t WHERE id = 1", [(CAFE,)]),
+        ("SELECT town, count(*) OVER (PARTITION BY town) FROM t", [(CAFE, 1)] * 2),
+        ("SELECT id, rank() OVER (ORDER BY town) FROM t ORDER BY 1", [(0, 1), (1, 2)]),
+        ("WITH m AS MATERIALIZED (SELECT id, town FROM t) SELECT town FROM m a JOIN m b USING (town)", [(CAFE,)] * 2),
+    ],
+)
+def test_whole_texts_are_kept_apart_by_their_bytes(client, sql, expected):
+    assert client.query(re.sub(r"\bt\b", "twins", sql)).rows == expected
+
+
+@pytest.mark.parametrize(
     "sql",
     [
-        "SELECT count(DISTINCT town) FROM t",
-        "SELECT count(DISTINCT town), count(DISTINCT id) FROM t",
         "SELECT upper(town), count(*) FROM t GROUP BY 1",
-        "SELECT town FROM t GROUP BY ROLLUP (town, id)",
-        "SELECT DISTINCT r.a FROM t",
+        "SELECT town, length(town) FROM t GROUP BY 1",
+        "SELECT array_agg(DISTINCT town) FROM t",
+        "SELECT ARRAY[k] FROM (SELECT coalesce(town, '?') k FROM t GROUP BY 1)",
+        "SELECT CAST(k AS json) FROM (SELECT town k FROM t GROUP BY ROLLUP (town, id))",
+        "SELECT count(*) FROM t a JOIN t b ON a.town = lower(b.town)",
         "SELECT DISTINCT x FROM t, UNNEST(l) u(x)",
-        "SELECT count(*) FROM t a JOIN t b USING (town)",
-        "SELECT count(*) FROM t a LEFT JOIN t b ON a.town <> b.town",
-        "SELECT id FROM t WHERE town NOT IN (SELECT town FROM t WHERE id = 0)",
-        "SELECT id FROM t WHERE town = (SELECT max(town) FROM t)",
         "SELECT id FROM t WHERE try(town = r.a)",
         "SELECT town = 'caf\ufffd' FROM t",
         "SELECT CASE town WHEN 'caf\ufffd' THEN 1 END FROM t",
-        "SELECT 'a' UNION SELECT town FROM t",
-        "SELECT town FROM t WHERE id = 0 EXCEPT SELECT town FROM t WHERE id = 1",
-        "SELECT count(*) OVER (PARTITION BY town) FROM t",
-        "SELECT rank() OVER (ORDER BY town) FROM t",
-        "SELECT approx_distinct(town) FROM t",
         "SELECT histogram(town) FROM t",
         "SELECT map_agg(town, id) FROM t",
         "SELECT array_distinct(array_agg(town)) FROM t",
@@ -109,7 +130,6 @@ def test_every_encoding_and_depth(client, table):
         "SELECT md5(town) FROM t",
         "SELECT url_encode(town) FROM t",
         "SELECT CAST(town AS varbinary) FROM t",
-        "SELECT * FROM (WITH m AS MATERIALIZED (SELECT id, town FROM t) SELECT 1 FROM m a JOIN m b USING (town))",
     ],
 )
 def test_texts_that_differ_in_invalid_bytes_are_never_taken_for_one(client, sql):
@@ -138,6 +158,18 @@ def test_texts_that_differ_in_invalid_bytes_are_never_taken_for_one(client, sql)
 def test_they_are_shown_searched_and_measured(client, sql, expected):
     assert client.query(sql).rows == expected
     assert len(client.query("TABLE twins").rows) == 2
+
+
+@pytest.mark.parametrize("table", ["whole", "paged", "bloom"])
+def test_a_joins_runtime_filter_finds_a_bad_value(client, table):
+    sql = f"SELECT b.id, town FROM whole a JOIN {table} b USING (town) WHERE a.id IN (7, {BAD_ROW}) ORDER BY 1"
+    assert client.query(sql).rows == [(7, "town 7"), (BAD_ROW, "\ufffd")]
+
+
+def test_bounds_lose_no_bad_value_of_a_join(client):
+    sql = "SELECT town FROM bounded WHERE town IN (SELECT town FROM bounded ORDER BY 1 OFFSET 2 LIMIT 2) ORDER BY 1"
+    assert client.query(sql).rows == [("M\ufffd",), ("N\ufffd",)]
+    assert client.query("SELECT count(*) FROM bounded a JOIN bounded b USING (town)").rows == [(6,)]
 
 
 def test_a_bad_value_after_many_good_ones(client):

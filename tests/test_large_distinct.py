@@ -51,3 +51,20 @@ def test_no_task_gets_all_the_values(sql, engines):
 def test_a_wide_pivot_of_few_rows_stays_one_grouping(engines):
     counts = ", ".join(f"count(DISTINCT CASE WHEN n % 400 = {day} THEN n END)" for day in range(400))
     assert engines[0].query(f"SELECT {counts} FROM UNNEST(sequence(1, 1200)) t(n)").rows == [(3,) * 400]
+
+
+@pytest.mark.parametrize(
+    ("keys", "others", "where"),
+    [("", "", "true"), ("", "", "n < 0"), ("kind, ", ", count(*), sum(DISTINCT n % 5)", "true")],
+    ids=["alone", "no rows", "by keys"],
+)
+def test_many_counts_in_doubt_share_their_groupings(engines, keys, others, where):
+    """No value of the kind 2 is counted."""
+    values = [f"nullif(n, n - n % 3 + 2) % {7 + it}" for it in range(9)]
+    values = [*values, *(f"CAST({it} AS varchar)" for it in values[:3]), "CAST(n % 4 AS double) * 0 * (n - 9)"]
+    counts = ", ".join(f"count(DISTINCT {it}) FILTER (WHERE kind <> 2)" for it in values)
+    rows = "(SELECT kind, id * 2 + x AS n FROM rows, UNNEST(ARRAY[0, 1]) u(x) WHERE id % 100 = 0)"
+    sql = f"SELECT {keys}{counts}{others} FROM {rows} WHERE {where}" + " GROUP BY 1" * bool(keys)
+    client, oracle = engines
+    oracle.check(sql, client.query(sql))
+    assert "position#" in str(client.query(f"EXPLAIN {sql}").rows)

@@ -298,3 +298,12 @@ def test_a_kept_result_is_no_way_around_a_limit(place):
         with pytest.raises(QueryFailed, match=f"EXCEEDED_{code}_LIMIT"):
             place.query("TABLE t", limits={name: "1B"})
     assert not place.is_reused("TABLE t", limits={"result_max_unread_size": "1B"})
+
+
+@pytest.mark.parametrize("name", ["query_max_memory", "query_max_memory_per_node"])
+def test_a_kept_result_serves_no_lower_limit_on_memory_than_its_own(place, name):
+    sql = "SELECT count(DISTINCT n) FROM t"
+    place.twice(sql)
+    assert not place.is_reused(sql, limits={name: "2GB"})
+    assert not place.is_reused(sql, limits={name: "1GB"})
+    assert place.is_reused(sql, limits={name: "1GB"}) and place.is_reused(sql)

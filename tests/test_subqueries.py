@@ -208,3 +208,11 @@ def test_a_list_of_pairs_costs_about_what_it_does_after_values(new_cluster, tabl
     pairs = ", ".join(f"({n}, '{n}')" for n in range(0, 200_000, 80))
     hashed, listed = cpu_seconds(f"VALUES {pairs}"), cpu_seconds(pairs)
     assert listed < 0.5 + 3 * hashed
+
+
+def test_a_subquery_that_gives_a_value_may_be_correlated_by_a_field_of_a_row(new_cluster, tables, write_table):
+    write_table("people", "SELECT {'town': 'Oslo', 'zip': 1} AS address")
+    write_table("orders", "FROM (VALUES (1, 'Oslo'), (2, 'Rome'), (3, NULL)) t(id, town)")
+    rows = "FROM people p WHERE p.address.town = o.town"
+    sql = f"SELECT EXISTS (SELECT 1 {rows}), id IN (SELECT address.zip {rows}) FROM orders o ORDER BY id"
+    assert new_cluster(tables).start(1, 1).client().query(sql).rows == [(True, True), (False, False), (False, False)]

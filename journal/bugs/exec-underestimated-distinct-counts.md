@@ -10,7 +10,7 @@ Kind: promise. State: fixed.
 **Fix.** An estimate also says how many values there would be if every guess about filters, joins and `UNNEST` were wrong. A grouping of up to a thousand
 groups is split if that is a million. One of more groups spills by its keys, as before, so each group's values must fit.
 
-A tester of this fix found that a pivot of 400 such counts over a few rows was refused. So with more than eight, the estimate is [trusted as before](exec-many-underestimated-distinct-counts.md).
+A tester of this fix found that a pivot of 400 such counts over a few rows was refused. So more than eight counts [share their groupings](exec-many-underestimated-distinct-counts.md).
 
 **Cost.** More such groupings take two groupings and a join for each distinct value, though a filter may leave them few rows. Where it leaves more than was expected,
 their input is stored first: a tester found that 3 to 4 times slower.

@@ -21,6 +21,9 @@ A partition of Hive's format even stays marked as accurate, so the same rule wou
 The last idea was to refuse a managed partition that has a count but no folder. We tried it against Spark 4.0 on its embedded metastore, in Spark's format and in Hive's.
 After `INSERT OVERWRITE t PARTITION (p = 1)` of no rows, the folder is gone, and the partition keeps `numFiles=2` and its old `transient_lastDdlTime`. Its right answer is no rows.
 That is exactly what a reader sees of a partition that has been moved, whose right answer is its rows. So no rule can serve both, and this one would refuse a sound table for good.
+A rule for a partition that has some files, but fewer than its count and none newer than it, fails too. With Spark 4.0, `INSERT OVERWRITE` of a partition of four files with one left `numFiles=4` and the old `totalSize`.
+`transient_lastDdlTime` then passed the file's time: at once with Hive's writer, and after `ANALYZE` with Spark's. So a sound partition looks just like one that has lost three files to a move.
+Nor does it help to look for the copies. A backup of the folder and then that overwrite of no rows leave the same objects as a move that is half done.
 The files of an external table change without a word to the metastore, so there any listing may be the right one.
 
 **Workaround.** Publish by `ALTER TABLE ... SET LOCATION` of a finished folder, or use Iceberg.

@@ -7,7 +7,8 @@ Kind: promise. State: open.
 
 **Cause.** A key is traced to whole columns, whose scans then refuse any invalid value.
 
-**Fix.** Not tried. The key itself would have to be checked for a replaced byte.
+**Fix.** In part: [a key that is a whole value](tables-one-bad-byte-fails-a-grouping.md) is now answered. Its tag cannot pass through a function, which would count or cut it.
+A computed key cannot simply be refused for having U+FFFD, since sound text often has that. It needs to know for each row whether the stored value was invalid, which no plan carries.
 
 **Workaround.** Write `from_utf8(to_utf8(c))` in place of the column.
 

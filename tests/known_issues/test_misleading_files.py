@@ -1,10 +1,8 @@
 """Files and folders that look sound, and do not hold what their writer meant."""
 
 import struct
-from pathlib import Path
 
 import pyarrow as pa
-import pyarrow.parquet as pq
 import pytest
 from pyiceberg.catalog.sql import SqlCatalog
 from sqlalchemy import text
@@ -44,23 +42,6 @@ def test_a_table_that_is_read_by_location_has_no_rows_of_a_failed_commit(new_clu
     assert answer in ([(1,)], "NOT_SUPPORTED")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/tables-overwrite-that-fits-the-manifest.md")
-def test_an_iceberg_file_that_is_overwritten_at_its_size_gives_the_old_answer_or_an_error(new_cluster, tmp_path):
-    with scene():
-        catalog, tables = folder_catalog(tmp_path)
-        table = catalog.create_table(f"{NAMESPACE}.t", pa.schema({"n": pa.int64()}))
-        file = Path(table.location().removeprefix("file://")) / "0.parquet"
-        pq.write_table(pa.table({"n": [1, 2, 9]}), file, compression="none")
-        table.add_files([f"file://{file}"])
-        cluster, size = new_cluster(tables).start(1, 0), file.stat().st_size
-        cluster.client().submit("SELECT sum(n) FROM t", id="q")
-        pq.write_table(pa.table({"n": [1, 5, 9]}), file, compression="none")
-        assert file.stat().st_size == size
-        cluster.add_worker()
-        answer = outcome(cluster.client(), "SELECT sum(n) FROM t", id="q")
-    assert answer in ([(12,)], "SNAPSHOT_GONE")
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/tables-cut-list-without-signs.md")
 def test_a_cut_manifest_list_without_totals_or_a_parent_loses_no_row(new_cluster, tmp_path):
     with scene():
@@ -92,11 +73,11 @@ def test_a_maximum_that_is_too_low_loses_no_row(new_cluster, tables):
 
 @UNSEEN_DAMAGE
 def test_a_flipped_bit_in_a_file_without_checksums_is_noticed(new_cluster, tables):
-    """The value leaves the bounds that the footer gives."""
+    """The value stays within the bounds that the footer gives."""
     with scene():
         file = footers.File({"n": [1, 2, 9]}, compression="none")
         assert file.body.count(int64(2)) == 1
-        file.body = file.body.replace(int64(2), int64(2 | 64))
+        file.body = file.body.replace(int64(2), int64(2 | 1))
         (tables / "t").mkdir()
         (tables / "t/0.parquet").write_bytes(bytes(file))
         answer = outcome(new_cluster(tables).start(1, 1).client(), "SELECT sum(n) FROM t")

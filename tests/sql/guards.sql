@@ -262,6 +262,27 @@ WITH a(id) AS (VALUES 3), v(k, s) AS (VALUES (3, '8'), (3, '9'), (3, 'red'))
 SELECT id FROM a WHERE (SELECT count(*) FROM v WHERE v.k = a.id AND CAST(v.s AS integer) > 5) = 2;
 --> fails INVALID_VALUE: red
 
+-- A scalar subquery fails only for a row that an outer row asks for, whatever its correlation.
+SELECT (SELECT max(10 / k) FROM (VALUES 0, 1, 2) b(k) WHERE k = 3 - id) FROM (VALUES 1, 2) a(id) ORDER BY id;
+--> integer | [[5], [10]]
+SELECT (SELECT max(10 / k) FROM (VALUES 0, 1, 2) b(k) WHERE k = 3 - id) FROM (VALUES 1, 3) a(id);
+--> fails DIVISION_BY_ZERO
+SELECT (SELECT 10 / k FROM (VALUES 0, 1, 2) b(k) WHERE k = 3 - id) FROM (VALUES 1, 2, 7) a(id) ORDER BY id;
+--> integer | [[5], [10], [null]]
+SELECT IF(id < 3, (SELECT sum(10 / k) FROM (VALUES 0, 1, 2) b(k) WHERE k = 3 - id)) FROM (VALUES 1, 3) a(id) ORDER BY id;
+--> bigint | [[5], [null]]
+SELECT (SELECT sum(10 / k) FILTER (WHERE k > 0) FROM (VALUES (0, 0), (2, 0)) b(k, g) WHERE g = 3 - id) FROM (VALUES 3) a(id);
+--> bigint | [[5]]
+WITH a(id, g) AS (VALUES (1, 1), (2, 1)), v(k, g, s) AS (VALUES (1, 1, '7'), (1, 1, '2'), (1, 2, 'red'), (3, 1, 'blue'))
+SELECT (SELECT count(*) FROM v WHERE v.k = a.id AND v.g = a.g AND CAST(v.s AS integer) > 5) FROM a ORDER BY id;
+--> bigint | [[1], [0]]
+WITH a(id, g) AS (VALUES (1, 1), (1, 2)), v(k, g, s) AS (VALUES (1, 1, '7'), (1, 1, '2'), (1, 2, 'red'), (3, 1, 'blue'))
+SELECT id FROM a WHERE (SELECT count(*) FROM v WHERE v.k = a.id AND v.g = a.g AND CAST(v.s AS integer) > 5) > 7;
+--> fails INVALID_VALUE: red
+WITH a(id) AS (VALUES 1, 3), v(k, s) AS (VALUES (1, '7'), (3, 'red'))
+SELECT id FROM a JOIN (VALUES 1) c(id) USING (id) WHERE (SELECT sum(CAST(s AS integer)) FROM v WHERE k = id) > 5;
+--> integer | [[1]]
+
 -- A window fails for no partition of floats or maps that a condition drops. One that tells the zeros apart waits.
 SELECT x FROM (SELECT f, sum(6 / k) OVER (PARTITION BY f) x FROM (VALUES (0e0, 0), (2e0, 2)) t(f, k)) WHERE f > 1;
 --> bigint | [[3]]

@@ -34,6 +34,7 @@ pub use catalog::Catalog;
 pub use catalogs::{CatalogUrl, Catalogs};
 pub use exact::ExactStatistic;
 pub use found::Found;
+pub use holdfast_tables::invalid_text::{InvalidText, may_be_replaced};
 use holdfast_tables::off_thread;
 pub use holdfast_tables::prune::Bounds;
 pub use holdfast_tables::schema::MetadataColumn;

@@ -1,6 +1,6 @@
 //! A pinned snapshot as DataFusion sees it, whatever the table's format.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
 use std::sync::Arc;
 
@@ -42,14 +42,8 @@ pub struct Table {
     summarized_by: Option<Vec<Expr>>,
     /// If present, these replace the snapshot's own. See [`with_all_statistics`].
     statistics: Option<Arc<Statistics>>,
-    exact_texts: ExactTexts,
-}
-
-/// The positions of the columns in which text that is not UTF-8 fails a scan.
-#[derive(Clone, Default)]
-struct ExactTexts {
-    in_filters: Vec<usize>,
-    in_output: Vec<usize>,
+    /// By their positions, the columns in which text that is not UTF-8 is not simply replaced.
+    exact_texts: BTreeMap<usize, InvalidText>,
 }
 
 /// A metadata column or a subfield, which a query reads beside the snapshot's own columns.
@@ -71,7 +65,7 @@ impl Table {
             added: Vec::new(),
             summarized_by: None,
             statistics: None,
-            exact_texts: ExactTexts::default(),
+            exact_texts: BTreeMap::new(),
         }
     }
 
@@ -99,13 +93,7 @@ impl Table {
     }
 
     fn scanned_column(&self, position: usize) -> TableColumn {
-        let invalid_text = if self.exact_texts.in_filters.contains(&position) {
-            InvalidText::Refuse
-        } else if self.exact_texts.in_output.contains(&position) {
-            InvalidText::RefuseAfterFilters
-        } else {
-            InvalidText::Replace
-        };
+        let invalid_text = self.exact_texts.get(&position).copied().unwrap_or(InvalidText::Replace);
         TableColumn { invalid_text, ..self.column(position).clone() }
     }
 
@@ -186,16 +174,12 @@ pub fn with_summary_rows(
     fits.then(|| Arc::new(Table { summarized_by: Some(alike), ..table.extended(added) }) as _)
 }
 
-/// The same table, whose scan refuses text that is not UTF-8 in these columns. `None` if it is not a table of files.
+/// The same table, whose scan treats text that is not UTF-8 so in these columns. `None` if it is not a table of files.
 pub fn with_exact_texts(
     pinned: &dyn TableProvider,
-    in_filters: Vec<usize>,
-    in_output: Vec<usize>,
+    exact_texts: BTreeMap<usize, InvalidText>,
 ) -> Option<Arc<dyn TableProvider>> {
-    Some(Arc::new(Table {
-        exact_texts: ExactTexts { in_filters, in_output },
-        ..pinned.downcast_ref::<Table>()?.clone()
-    }))
+    Some(Arc::new(Table { exact_texts, ..pinned.downcast_ref::<Table>()?.clone() }))
 }
 
 /// The same table, with the statistics that `SHOW STATS` gives. `None` if they are those that it has.
@@ -393,6 +377,7 @@ impl TableProvider for Table {
         let mut spec =
             ScanSpec::new(&self.name, columns, estimates, output, &filters)?.with_summary_keys(summary_keys)?;
         spec.schema_check = check.map(Arc::new);
+        spec.store_clock = self.snapshot.as_iceberg().and_then(IcebergSnapshot::store_clock);
         Ok(Arc::new(TableScanExec::new(spec, filters, files, facts)))
     }
 }

@@ -126,6 +126,10 @@ impl Logs {
         }
         let compact = || if log.ending.is_some() { Arc::new(holdfast_ledger::shrink(&log)) } else { log.clone() };
         self.cache.entry_by_ref(&query).or_insert_with_if(compact, |cached| cached.next_position < length);
+        // By itself the cache makes room only after dozens of insertions, however large they are.
+        if log.memory_bytes() >= LARGE_BYTES {
+            self.cache.run_pending_tasks();
+        }
         self.wake(&query, length);
     }
 

@@ -24,6 +24,7 @@ pub mod partition;
 pub mod registry;
 mod session;
 mod sketch;
+pub mod tagged_text;
 pub mod text;
 mod typed;
 pub mod types;
@@ -59,5 +60,6 @@ fn register(registry: &mut Registry) {
     lambda::register(registry);
     json::register(registry);
     only_row::register(registry);
+    tagged_text::register(registry);
     partition::register(registry);
 }

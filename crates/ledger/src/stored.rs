@@ -27,6 +27,9 @@ const BLOCKING_BYTES: usize = 256 << 10;
 const STORE_PATIENCE: Duration = Duration::from_secs(3);
 const PROBE_PATIENCE: Duration = Duration::from_secs(2);
 
+/// For a moment: the buffer that grows as it is decompressed, the decoded value, and a cache's copy.
+const COPIES_OF_A_VALUE: u64 = 4;
+
 /// The large values that are being read, however many ask for them.
 #[derive(Default)]
 pub(crate) struct Unpacking {
@@ -34,7 +37,7 @@ pub(crate) struct Unpacking {
     plain: Room,
 }
 
-/// In whole MiB, so a smaller value never waits. One that is larger than all of it has it to itself.
+/// In whole MiB, so less than that never waits. One that is larger than all of it has it to itself.
 struct Room(Semaphore);
 
 impl Room {
@@ -141,7 +144,7 @@ impl Ledger {
             }
         };
         let plain_bytes = zstd::zstd_safe::get_frame_content_size(&packed).ok().flatten().unwrap_or(0);
-        let _room = self.unpacking.plain.take(plain_bytes).await;
+        let _room = self.unpacking.plain.take(plain_bytes.saturating_mul(COPIES_OF_A_VALUE)).await;
         unpack_inline(packed).await.map(Unpacked::Whole)
     }
 

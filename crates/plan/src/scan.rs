@@ -18,6 +18,7 @@ use datafusion_proto::physical_plan::to_proto::serialize_physical_expr;
 use datafusion_proto::protobuf::PhysicalExprNode;
 use holdfast_functions::Codec;
 use holdfast_tables::clustering::Clustering;
+use holdfast_tables::overwrites::StoreClock;
 use holdfast_tables::schema::{TableColumn, schema_of};
 use holdfast_tables::schema_check::SchemaCheck;
 use prost::Message;
@@ -43,6 +44,8 @@ pub struct ScanSpec {
     summary_keys: Option<Vec<Vec<u8>>>,
     /// Present if the coordinator has not seen the files' footers, and so has not checked them itself.
     pub schema_check: Option<Arc<SchemaCheck>>,
+    /// For an Iceberg table, whose files have no pinned version.
+    pub store_clock: Option<StoreClock>,
 }
 
 /// Guesses about a column over its whole table, which only choose how to fetch it.
@@ -70,6 +73,7 @@ impl ScanSpec {
             filters: encode(filters)?,
             summary_keys: None,
             schema_check: None,
+            store_clock: None,
         })
     }
 
@@ -84,7 +88,7 @@ impl ScanSpec {
     /// The same spec without what cannot change the rows of any split.
     #[must_use]
     pub fn without_advice(&self) -> Self {
-        Self { estimates: Vec::new(), readers: Vec::new(), summary_keys: None, ..self.clone() }
+        Self { estimates: Vec::new(), readers: Vec::new(), summary_keys: None, store_clock: None, ..self.clone() }
     }
 
     pub fn table(&self) -> &str {

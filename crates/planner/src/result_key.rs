@@ -1,6 +1,6 @@
 //! The key of a query's result: its whole graph, with the very files that its scans read.
 //!
-//! Only estimates are left out. They choose between right plans, and change with every commit, also with one whose files
+//! Only estimates and times are left out. They change no result, and change with every commit, also with one whose files
 //! the query does not read. Any other field, also a new one, is part of the key.
 
 use holdfast_plan::files::Files;
@@ -22,7 +22,7 @@ impl ResultKey {
         for node in &mut graph.nodes {
             node.row_bytes = 0;
             if let Kind::Scan(scan) = &mut node.kind {
-                (scan.rows, scan.columns, scan.spec.estimates) = Default::default();
+                (scan.rows, scan.columns, scan.spec.estimates, scan.spec.store_clock) = Default::default();
                 let files = std::mem::replace(&mut scan.files, Files::Listed(Splits(Vec::new())));
                 parts = parts.part("files", codec::encode(&files));
             }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use arrow::row::{Row, Rows};
 use datafusion::common::HashMap;
 use holdfast_tables::file::PinnedFile;
-use holdfast_tables::resized::Resized;
+use holdfast_tables::overwrites::Written;
 
 #[derive(Debug, Default)]
 pub struct DeletedKeys {
@@ -18,8 +18,8 @@ pub struct DeletedKeys {
     /// Keys are in Arrow's row format, in which NULL equals NULL, as Iceberg requires here.
     newest_file: HashMap<Box<[u8]>, u32>,
     bytes: usize,
-    /// Those of the files whose size was not their manifest's when they were read.
-    pub resized: Vec<Arc<Resized>>,
+    /// The files, as their store had them when they were read.
+    pub written: Vec<Arc<Written>>,
 }
 
 impl DeletedKeys {

@@ -14,7 +14,7 @@ use holdfast_tables::file::{DataFile, DeleteKind, Deletes, Format, PinnedFile};
 use holdfast_tables::footer::{Footers, RowGroup};
 use holdfast_tables::invalid_text::bytes_column;
 use holdfast_tables::memory::{ReadMemory, Reading};
-use holdfast_tables::resized::Resized;
+use holdfast_tables::overwrites::{Accepted, Written};
 use holdfast_tables::schema::{TableColumn, schema_of};
 use moka::future::Cache;
 use roaring::RoaringTreemap;
@@ -41,7 +41,7 @@ const LARGEST_VECTOR_BYTES: u64 = 64 << 20;
 struct Positions {
     /// Row numbers by the path of their data file.
     by_path: HashMap<String, Arc<RoaringTreemap>>,
-    resized: Vec<Arc<Resized>>,
+    written: Vec<Arc<Written>>,
 }
 
 /// A table, and its size when it last grew.
@@ -57,8 +57,8 @@ pub struct DeleteFiles {
     vectors: Cache<(Arc<PinnedFile>, u64), Arc<RoaringTreemap>>,
     /// By their newest file, which has other keys once a column's type has been promoted.
     keys: Cache<(Arc<PinnedFile>, Vec<DataType>), Keys>,
-    /// When the query was accepted. The caches are shared by all queries, so each checks what it takes from them.
-    accepted_at_us: i64,
+    /// The caches are shared by all queries, so each checks what it takes from them.
+    accepted: Accepted,
 }
 
 impl DeleteFiles {
@@ -78,12 +78,12 @@ impl DeleteFiles {
             positions: positions.build(),
             vectors: vectors.build(),
             keys: keys.build(),
-            accepted_at_us: i64::MAX,
+            accepted: Accepted::default(),
         }
     }
 
-    pub fn accepted_at(self, accepted_at_us: i64) -> Self {
-        Self { accepted_at_us, ..self }
+    pub fn accepted(self, accepted: Accepted) -> Self {
+        Self { accepted, ..self }
     }
 
     /// `None` if no delete file applies.
@@ -141,7 +141,7 @@ impl DeleteFiles {
             _ => {
                 let positions = self.positions.try_get_with_by_ref(file, self.read_positions(file)).await;
                 positions.and_then(|positions| {
-                    positions.resized.iter().try_for_each(|resized| resized.check(self.accepted_at_us))?;
+                    positions.written.iter().try_for_each(|written| written.check(self.accepted))?;
                     Ok(positions.by_path.get(&*deletes.path).cloned())
                 })
             }
@@ -175,9 +175,9 @@ impl DeleteFiles {
             }
             Ok(())
         };
-        let (positions, resized) = self.fold_files(std::slice::from_ref(file), &columns, HashMap::new(), add).await?;
+        let (positions, written) = self.fold_files(std::slice::from_ref(file), &columns, HashMap::new(), add).await?;
         let by_path = positions.into_iter().map(|(path, rows)| (path, Arc::new(rows))).collect();
-        Ok(Arc::new(Positions { by_path, resized }))
+        Ok(Arc::new(Positions { by_path, written }))
     }
 
     async fn spared_by_equality(
@@ -214,9 +214,9 @@ impl DeleteFiles {
             let table = self.keys(deletes, columns).await?.read_owned().await;
             let covered = table.covers(deletes);
             let (older, held) = deletes.split_at(deletes.len() - covered);
-            for resized in &table.resized {
-                if let Err(error) = resized.check(self.accepted_at_us)
-                    && held.iter().any(|file| **file == resized.file)
+            for written in &table.written {
+                if let Err(error) = written.check(self.accepted)
+                    && held.iter().any(|file| **file == written.file)
                 {
                     return Err(error);
                 }
@@ -244,8 +244,8 @@ impl DeleteFiles {
         let add = move |keys: &mut DeletedKeys, file, batch: &RecordBatch| {
             encode(&key_columns, batch).map(|it| keys.add_keys(file, &it))
         };
-        let (mut keys, resized) = self.fold_files(&older, columns, keys, add).await?;
-        keys.resized.extend(resized);
+        let (mut keys, written) = self.fold_files(&older, columns, keys, add).await?;
+        keys.written.extend(written);
         keys.add_files(older);
         let bytes = keys.bytes();
         *growing = keys;
@@ -255,14 +255,14 @@ impl DeleteFiles {
     }
 
     /// Gives `add` all the rows of some delete files, in any order, each batch with the position of its file.
-    /// Also returns the files whose size is not their manifest's.
+    /// Also returns the files as their store has them.
     async fn fold_files<T: Send + 'static>(
         &self,
         files: &[Arc<PinnedFile>],
         columns: &Arc<[TableColumn]>,
         mut state: T,
         add: impl Fn(&mut T, usize, &RecordBatch) -> Result<()> + Clone + Send + 'static,
-    ) -> Result<(T, Vec<Arc<Resized>>)> {
+    ) -> Result<(T, Vec<Arc<Written>>)> {
         let Some(first) = files.first() else { return Ok((state, Vec::new())) };
         let (reading, room) = (self.memory.reading(first), &Semaphore::new(FETCHED_BYTES as usize));
         let may_keep = files.iter().map(|file| file.size).fold(0, u64::saturating_add) <= FETCHED_BYTES.into();
@@ -285,7 +285,7 @@ impl DeleteFiles {
             state =
                 fold(&reading, &opened[number], reader, state, move |state, batch| add(state, number, batch)).await?;
         }
-        Ok((state, opened.iter().filter_map(|file| file.footer.resized.clone()).collect()))
+        Ok((state, opened.iter().filter_map(|file| file.footer.written.clone()).collect()))
     }
 
     /// `may_keep` says whether there is room for the whole file.

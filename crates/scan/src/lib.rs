@@ -58,6 +58,7 @@ use holdfast_tables::error::{self, internal};
 use holdfast_tables::file::Deletes;
 use holdfast_tables::footer::Footers;
 pub use holdfast_tables::memory::ReadMemory;
+use holdfast_tables::overwrites::Accepted;
 use holdfast_tables::storage::Storage;
 pub use holdfast_tables::storage::resumed_reads;
 pub use holdfast_tables::vended::{Vended, Vendor, Wanted};
@@ -77,8 +78,7 @@ pub struct ScanReader {
     serving: Arc<Semaphore>,
     io: Handle,
     idle_cores: Option<Arc<dyn IdleCores>>,
-    /// When the query was accepted, in microseconds since 1970.
-    accepted_at_us: i64,
+    accepted: Accepted,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -142,7 +142,7 @@ impl ScanReader {
             serving: Arc::new(Semaphore::new(SERVING_BYTES)),
             io: Handle::current(),
             idle_cores: None,
-            accepted_at_us: i64::MAX,
+            accepted: Accepted::default(),
         }
     }
 
@@ -156,9 +156,9 @@ impl ScanReader {
         Self { idle_cores: Some(cores), ..self }
     }
 
-    /// The same reader, for a query that was accepted at this time. It refuses Iceberg files that were resized later.
-    pub fn accepted_at(self, accepted_at_us: i64) -> Self {
-        Self { accepted_at_us, deletes: self.deletes.accepted_at(accepted_at_us), ..self }
+    /// The same reader, for a query that was accepted at this time. It refuses Iceberg files that were written later.
+    pub fn accepted_at(self, at_us: i64) -> Self {
+        Self { accepted: Accepted { at_us, store_clock: None }, ..self }
     }
 
     /// For one query, for as long as that has anything on this worker.
@@ -197,7 +197,10 @@ impl ScanReader {
 
     /// `context` supplies the functions that the spec's filters call.
     pub fn scan(&self, spec: &ScanSpec, splits: Vec<Split>, context: &TaskContext) -> Result<ScanExec> {
-        Ok(ScanExec::new(self.clone(), spec.clone(), splits, spec.decode_filters(context)?))
+        // Reading ahead is for no query's result, so it has no time of acceptance.
+        let accepted = Accepted { store_clock: spec.store_clock.filter(|_| self.accepted.at_us > 0), ..self.accepted };
+        let reader = Self { accepted, deletes: self.deletes.clone().accepted(accepted), ..self.clone() };
+        Ok(ScanExec::new(reader, spec.clone(), splits, spec.decode_filters(context)?))
     }
 
     /// The rows that these position deletes or deletion vectors delete from their data file.

@@ -60,7 +60,7 @@ impl Scan {
         let (dynamic, fixed): (Vec<_>, Vec<_>) = exec.hints.iter().cloned().partition(is_dynamic);
         Arc::new(Self {
             output: exec.spec.schema(),
-            filters: Filters::new(&exec.filters, &exec.may_fail, &dynamic, &read),
+            filters: Filters::new(&exec.filters, &exec.may_fail, exec.added_filters, &dynamic, &read),
             strategist: Strategist::new(&exec, &read, Pruner::new(&read, exec.filters.iter().chain(&fixed))),
             read,
             dynamic,
@@ -116,7 +116,7 @@ impl Scan {
         let known = self.early.lock().footer(&data.pinned).or_else(stashed);
         let is_cached = known.is_some() || footers.has(&data.pinned);
         let waiting = (!is_cached).then(|| self.exec.reader.columns.ticket().awaits_store());
-        let accepted_at_us = self.exec.reader.accepted_at_us;
+        let accepted = self.exec.reader.accepted;
         let open = async move {
             // Head starts and reading ahead also come here, without the choice of a reader in `ScanExec::read`.
             if data.format != Format::Parquet {
@@ -127,7 +127,7 @@ impl Scan {
                 None => footers.open(&data.pinned).await?,
             };
             drop(waiting);
-            footer.resized.iter().try_for_each(|resized| resized.check(accepted_at_us))?;
+            footer.written.iter().try_for_each(|written| written.check(accepted))?;
             spec.schema_check.iter().try_for_each(|check| check.apply(&data, &footer))?;
             OpenFile::keeping(spec.columns.clone(), data, (footer, whole))
         };

@@ -1,33 +1,37 @@
-//! Finds the columns whose text a query needs exactly as it is stored. Their scans refuse a value that is not UTF-8.
+//! Finds the columns whose text a query needs exactly as it is stored, though it may not be UTF-8.
 //!
 //! Any other scan gives U+FFFD for invalid bytes. That is what Trino's clients show too, but it makes one text of
 //! `caf\xE8` and `caf\xE9`. So it must not reach a key, a comparison with another text, a conversion to bytes, or a file.
+//! A column whose values stay whole gets a tag on each invalid one, which the result leaves out. A function would see that
+//! tag, so any other column's scan refuses an invalid value.
 //!
 //! ```text
-//! Aggregate: by lower(town), max(note)       Aggregate: by lower(town), max(note)
-//!   Filter: street LIKE 'A%'            =>     Filter: street LIKE 'A%'
-//!     Scan: town, street, note                   Scan: town (exact), street, note
+//!                                                Project: untagged(town), lower(street), max(note)
+//! Aggregate: by town, lower(street); max(note)     Aggregate: by town, lower(street); max(note)
+//!   Scan: town, street, note                   =>    Scan: town (tag), street (refuse), note
 //! ```
 //!
 //! This is column lineage: from the leaves up, each value is traced to the columns whose text may be in it.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, Result, TableReference};
+use datafusion::common::{Column, DFSchema, Result, TableReference};
 use datafusion::datasource::{provider_as_source, source_as_provider};
-use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, TableScan};
-use holdfast_catalog::with_exact_texts;
+use datafusion::logical_expr::Operator::{Eq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq, NotEq};
+use datafusion::logical_expr::utils::{grouping_set_to_exprlist, merge_schema};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Projection, TableScan};
+use holdfast_catalog::{InvalidText, has_files, may_be_replaced, with_exact_texts};
+use holdfast_functions::tagged_text::untagged;
 use itertools::Itertools;
 
-use crate::plan::{Plans, SharedTable};
+use crate::plan::{Plans, SharedTable, build};
 
 /// The functions that take several texts, or a collection of them, and never ask whether two are equal.
 #[rustfmt::skip]
 const CARRIERS: &[&str] = &[
-    "$array", "$cast", "$coalesce", "$field", "$import", "$or_else", "$row", "$select", "$try_cast",
+    "$array", "$cast", "$coalesce", "$field", "$import", "$or_else", "$row", "$select", "$try_cast", "$unless_failed",
     "any_value", "arbitrary", "array_agg", "array_join", "cardinality", "coalesce", "concat", "concat_ws", "count", "first",
     "first_value", "flatten", "format", "lag", "last", "last_value", "lead", "listagg", "map_entries", "map_keys",
     "map_values", "max", "max_by", "min", "min_by", "nth_value", "slice", "string_agg",
@@ -37,6 +41,14 @@ const LOOKUPS: &[&str] = &["$subscript", "array_position", "contains", "element_
 /// Their result is no `varbinary`, and yet stands for the bytes of a text.
 const OF_BYTES: &[&str] = &["codepoint", "encode", "md5", "url_encode"];
 const EQUALITIES: &[&str] = &["$equal", "$in", "$not_equal", "$nullif", "nullif"];
+
+/// They compare whole texts, or give one of them unchanged.
+#[rustfmt::skip]
+const OF_WHOLE_TEXTS: &[&str] = &[
+    "$coalesce", "$equal", "$in", "$not_equal", "$nullif", "$select", "any_value", "approx_distinct", "arbitrary", "coalesce",
+    "count", "count_distinct", "first_value", "lag", "last_value", "lead", "max", "max_by", "min", "min_by", "nth_value",
+    "nullif", "only_row",
+];
 
 /// Columns of tables, each by the name of its scan and its position.
 type Sources = BTreeSet<(TableReference, usize)>;
@@ -50,30 +62,46 @@ pub fn mark_exact_texts(plans: Plans, is_stored: bool) -> Result<Plans> {
     }
     let result = lineage.of_plan(&plans.root)?;
     if is_stored {
-        lineage.exact.extend(result.into_iter().flatten());
+        lineage.refused.extend(result.iter().flatten().cloned());
     }
-    let exact = [lineage.exact_in_filters, lineage.exact].map(|sources| sources.into_iter().into_group_map());
+    let treatments = lineage.treatments();
     let mark = |mut plan| {
         if let LogicalPlan::TableScan(scan) = &mut plan
-            && let [in_filters, in_output] = exact.each_ref().map(|it| it.get(&scan.table_name).cloned())
-            && (in_filters.is_some() || in_output.is_some())
+            && let of_scan = ((scan.table_name.clone(), 0)..(scan.table_name.clone(), usize::MAX))
+            && let exact = BTreeMap::from_iter(treatments.range(of_scan).map(|((_, position), it)| (*position, *it)))
+            && !exact.is_empty()
             && let Ok(table) = source_as_provider(&scan.source)
-            && let Some(table) =
-                with_exact_texts(&*table, in_filters.unwrap_or_default(), in_output.unwrap_or_default())
+            && let Some(table) = with_exact_texts(&*table, exact)
         {
             scan.source = provider_as_source(table);
             return Ok(Transformed::yes(plan));
         }
         Ok(Transformed::no(plan))
     };
-    plans.rewrite(|plan, _| plan.transform_up_with_subqueries(mark).data())
+    let mut plans = plans.rewrite(|plan, _| plan.transform_up_with_subqueries(mark).data())?;
+
+    let has_tags = |sources: &Sources| sources.iter().any(|it| treatments.get(it) == Some(&InvalidText::Tag));
+    if result.iter().any(has_tags) {
+        let shown = |(column, sources): (Column, &Sources)| match has_tags(sources) {
+            true => build::named(untagged(column.clone().into()), column),
+            false => column.into(),
+        };
+        let columns = plans.root.schema().columns().into_iter().zip(&result).map(shown).collect();
+        plans.root = LogicalPlan::Projection(Projection::try_new(columns, plans.root.into())?);
+    }
+    Ok(plans)
 }
 
 #[derive(Default)]
 struct Lineage {
-    exact: Sources,
+    /// Sets of columns whose texts may meet in a key or a comparison.
+    compared: Vec<Sources>,
+    /// Those that cannot have tags, because a function looks into their texts.
+    looked_into: Sources,
+    /// Those whose stored bytes are needed in a way that no tag serves.
+    refused: Sources,
     /// Those that their own scan's filters need exactly.
-    exact_in_filters: Sources,
+    refused_in_filters: Sources,
     /// Of the materialized subplans, by id and column.
     shared: HashMap<(u32, usize), Sources>,
 }
@@ -81,10 +109,27 @@ struct Lineage {
 /// What the expressions of an operator read.
 struct Input {
     schema: DFSchema,
-    columns: HashMap<datafusion::common::Column, Sources>,
+    columns: HashMap<Column, Sources>,
 }
 
 impl Lineage {
+    /// Texts that meet are all tagged or all refused. A join's runtime filter could otherwise drop a row before its refusal.
+    fn treatments(self) -> BTreeMap<(TableReference, usize), InvalidText> {
+        let Self { mut compared, mut looked_into, mut refused, refused_in_filters, .. } = self;
+        looked_into.extend(refused.iter().chain(&refused_in_filters).cloned());
+        while let untaggable = compared.extract_if(.., |it| !it.is_disjoint(&looked_into)).flatten().collect_vec()
+            && !untaggable.is_empty()
+        {
+            looked_into.extend(untaggable.iter().cloned());
+            refused.extend(untaggable);
+        }
+        let all = |sources: Sources, treatment| sources.into_iter().map(move |source| (source, treatment));
+        let mut treatments = BTreeMap::from_iter(all(compared.into_iter().flatten().collect(), InvalidText::Tag));
+        treatments.extend(all(refused, InvalidText::RefuseAfterFilters));
+        treatments.extend(all(refused_in_filters, InvalidText::Refuse));
+        treatments
+    }
+
     /// The sources of each of its columns.
     fn of_plan(&mut self, plan: &LogicalPlan) -> Result<Vec<Sources>> {
         let inputs: Vec<_> = plan.inputs().into_iter().map(|input| self.of_plan(input)).try_collect()?;
@@ -107,23 +152,30 @@ impl Lineage {
         let passed_on = |column| input.columns.get(&column).cloned().unwrap_or_default();
         let mut output = plan.schema().columns().into_iter().map(passed_on).collect_vec();
 
-        // The values are the operator's last columns.
+        // The keys are the operator's first columns, and the values its last.
         let (keys, conditions, values): (Vec<&Expr>, Vec<&Expr>, &[Expr]) = match plan {
             LogicalPlan::Projection(it) => (vec![], vec![], &it.expr),
             LogicalPlan::Window(it) => (vec![], vec![], &it.window_expr),
-            LogicalPlan::Aggregate(it) => (it.group_expr.iter().collect(), vec![], &it.aggr_expr),
+            LogicalPlan::Aggregate(it) => (grouping_set_to_exprlist(&it.group_expr)?, vec![], &it.aggr_expr),
             LogicalPlan::Filter(it) => (vec![], vec![&it.predicate], &[]),
             LogicalPlan::Sort(it) => (vec![], it.expr.iter().map(|key| &key.expr).collect(), &[]),
             LogicalPlan::Join(it) => {
-                (it.on.iter().flat_map(|(a, b)| [a, b]).collect(), it.filter.iter().collect(), &[])
+                it.on.iter().try_for_each(|(left, right)| self.note_keys(&[left, right], &input).map(drop))?;
+                (vec![], it.filter.iter().collect(), &[])
             }
             // Such as a recursion. It may do anything with what it reads.
             _ => {
-                self.exact.extend(input.columns.values().flatten().cloned());
-                return plan.expressions().iter().try_for_each(|it| self.note_key(it, &input)).map(|()| output);
+                self.refused.extend(input.columns.values().flatten().cloned());
+                for expr in plan.expressions() {
+                    let sources = self.of_expr(&expr, &input)?;
+                    self.refused.extend(sources);
+                }
+                return Ok(output);
             }
         };
-        keys.into_iter().try_for_each(|key| self.note_key(key, &input))?;
+        for (column, key) in output.iter_mut().zip(keys) {
+            *column = self.note_keys(&[key], &input)?;
+        }
         conditions.into_iter().try_for_each(|condition| self.of_expr(condition, &input).map(drop))?;
         for (column, value) in output.iter_mut().rev().zip(values.iter().rev()) {
             *column = self.of_expr(value, &input)?;
@@ -133,54 +185,76 @@ impl Lineage {
 
     fn of_scan(&mut self, scan: &TableScan) -> Result<Vec<Sources>> {
         let schema = DFSchema::try_from_qualified_schema(scan.table_name.clone(), &scan.source.schema())?;
+        let is_stored = source_as_provider(&scan.source).is_ok_and(|table| has_files(&*table));
         let sources = |position| match SharedTable::of_scan(scan) {
             Some(table) => self.shared.get(&(table.id, position)).cloned().unwrap_or_default(),
-            None if may_have_text(schema.field(position).data_type()) => [(scan.table_name.clone(), position)].into(),
+            None if is_stored && may_have_text(schema.field(position).data_type()) => {
+                [(scan.table_name.clone(), position)].into()
+            }
             None => Sources::new(),
         };
         let all = (0..schema.fields().len()).map(sources).collect_vec();
         let output = scan.projection.as_ref().map_or(all.clone(), |it| it.iter().map(|at| all[*at].clone()).collect());
         let input = Input { columns: schema.columns().into_iter().zip(all).collect(), schema };
-        let others = std::mem::take(&mut self.exact);
-        scan.filters.iter().try_for_each(|filter| self.of_expr(filter, &input).map(drop))?;
-        self.exact_in_filters.extend(std::mem::replace(&mut self.exact, others));
+        if !is_stored {
+            return scan.filters.iter().try_for_each(|filter| self.of_expr(filter, &input).map(drop)).map(|()| output);
+        }
+        let nested = input.schema.fields().iter().positions(|field| field.data_type().is_nested());
+        self.looked_into.extend(nested.map(|position| (scan.table_name.clone(), position)));
+        // A scan's own filters see no tags.
+        let mut filters = Self::default();
+        scan.filters.iter().try_for_each(|filter| filters.of_expr(filter, &input).map(drop))?;
+        self.refused_in_filters.extend(filters.compared.into_iter().flatten().chain(filters.refused));
         Ok(output)
     }
 
-    fn note_key(&mut self, key: &Expr, input: &Input) -> Result<()> {
-        self.of_expr(key, input).map(|sources| self.exact.extend(sources))
+    /// Notes that the values of these are compared with each other, and gives their sources.
+    fn note_keys(&mut self, keys: &[&Expr], input: &Input) -> Result<Sources> {
+        let sources: Sources = keys.iter().map(|key| self.of_expr(key, input)).flatten_ok().try_collect()?;
+        self.compared.push(sources.clone());
+        Ok(sources)
     }
 
     /// The columns whose text may be in its value. Those that it needs exactly are noted on the way.
     fn of_expr(&mut self, expr: &Expr, input: &Input) -> Result<Sources> {
+        let mut operands = Vec::new();
         match expr {
             Expr::Column(column) => return Ok(input.columns.get(column).cloned().unwrap_or_default()),
             Expr::ScalarSubquery(query) => return Ok(self.of_plan(&query.subquery)?.into_iter().flatten().collect()),
             Expr::WindowFunction(call) => {
                 let mut keys = call.params.partition_by.iter().chain(call.params.order_by.iter().map(|it| &it.expr));
-                keys.try_for_each(|key| self.note_key(key, input))?;
+                keys.try_for_each(|key| self.note_keys(&[key], input).map(drop))?;
+                operands.extend(call.params.args.iter().chain(call.params.filter.as_deref()));
             }
             // That asks for the replacement, also in Trino.
             _ if let Some(text) = only_argument(expr, "from_utf8").and_then(|it| only_argument(it, "to_utf8")) => {
-                return self.of_expr(text, input).map(|_| Sources::new());
+                let sources = self.of_expr(text, input)?;
+                self.looked_into.extend(sources);
+                return Ok(Sources::new());
             }
-            _ => {}
+            _ => {
+                expr.apply_children(|operand| {
+                    operands.push(operand);
+                    Ok(TreeNodeRecursion::Continue)
+                })?;
+            }
         }
-        let (mut sources, mut operands) = (Sources::new(), Vec::new());
-        expr.apply_children(|operand| {
-            sources.extend(self.of_expr(operand, input)?);
-            operands.push(operand);
-            Ok(TreeNodeRecursion::Continue)
-        })?;
+        let mut sources: Sources = operands.iter().map(|it| self.of_expr(it, input)).flatten_ok().try_collect()?;
         if sources.is_empty() {
             return Ok(sources);
         }
         let shows_bytes = matches!(expr, Expr::ScalarFunction(call) if OF_BYTES.contains(&call.name()));
         match expr.get_type(&input.schema) {
-            Ok(result) if !result.is_binary() && !shows_bytes && !compares_texts(expr, &operands, &input.schema) => {
+            Ok(result) if !result.is_binary() && !shows_bytes => {
+                if compares_texts(expr, &operands, &input.schema) {
+                    self.compared.push(sources.clone());
+                }
+                if !keeps_texts_whole(expr, &operands, &result) {
+                    self.looked_into.extend(sources.iter().cloned());
+                }
                 sources.retain(|_| may_have_text(&result));
             }
-            _ => self.exact.append(&mut sources),
+            _ => self.refused.append(&mut sources),
         }
         Ok(sources)
     }
@@ -195,12 +269,27 @@ fn only_argument<'a>(expr: &'a Expr, function: &str) -> Option<&'a Expr> {
     call.args.iter().exactly_one().ok().filter(|_| call.name() == function)
 }
 
+/// Whether a tag on a text changes nothing of its result, but that it is passed on, and keeps that text apart from others.
+fn keeps_texts_whole(expr: &Expr, operands: &[&Expr], result: &DataType) -> bool {
+    let is_whole = match expr {
+        Expr::Alias(_) | Expr::IsNull(_) | Expr::IsNotNull(_) | Expr::InList(_) | Expr::Case(_) => true,
+        Expr::Cast(_) => result.is_string(),
+        Expr::BinaryExpr(it) => {
+            matches!(it.op, Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom)
+        }
+        Expr::ScalarFunction(call) => OF_WHOLE_TEXTS.contains(&call.name()),
+        Expr::AggregateFunction(call) => OF_WHOLE_TEXTS.contains(&call.func.name()),
+        Expr::WindowFunction(call) => OF_WHOLE_TEXTS.contains(&call.fun.name()),
+        _ => false,
+    };
+    is_whole && !result.is_nested() && !operands.iter().any(|it| it.as_literal().is_some_and(may_be_replaced))
+}
+
 /// Whether it may ask if two texts are equal, both of which may have U+FFFD.
 fn compares_texts(expr: &Expr, operands: &[&Expr], schema: &DFSchema) -> bool {
     let name = match expr {
         Expr::Alias(_) | Expr::Cast(_) | Expr::TryCast(_) | Expr::IsNull(_) | Expr::IsNotNull(_) => return false,
         Expr::Case(case) if case.expr.is_none() => return false,
-        Expr::GroupingSet(_) => return true,
         Expr::AggregateFunction(call) => return call.params.distinct || !CARRIERS.contains(&call.func.name()),
         Expr::WindowFunction(call) => return call.params.distinct || !CARRIERS.contains(&call.fun.name()),
         Expr::BinaryExpr(_) | Expr::InList(_) | Expr::Case(_) => "$equal",

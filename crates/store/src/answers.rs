@@ -4,7 +4,8 @@
 //! listing's empty last page. But a gateway answers 404 while it has no route and 200 with a page of its own, and S3 can
 //! send an error after a 200. Such an answer becomes a failure of the transport here, which the library retries.
 
-use http::header::{ETAG, LAST_MODIFIED};
+use chrono::{DateTime, Utc};
+use http::header::{DATE, ETAG, LAST_MODIFIED};
 use http::{Method, StatusCode};
 use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpResponse};
 use object_store::path::Path;
@@ -26,6 +27,10 @@ pub enum Question {
     Head,
     Deletion,
 }
+
+/// When a bucket answered, by its own clock and in whole seconds. It is among the extensions of a `GetResult`.
+#[derive(Clone, Copy)]
+pub struct AnsweredAt(pub DateTime<Utc>);
 
 /// Reads an object, and has the answer checked.
 pub async fn get(bucket: &impl ObjectStore, path: &Path, mut options: GetOptions) -> object_store::Result<GetResult> {
@@ -55,7 +60,10 @@ impl Question {
 
     /// Passes on the service's own answer. A listing's keys are made acceptable to the library.
     pub async fn check(self, response: HttpResponse) -> Result<HttpResponse, HttpError> {
-        let (head, mut body) = response.into_parts();
+        let (mut head, mut body) = response.into_parts();
+        if let Some(date) = head.headers.get(DATE).and_then(|it| DateTime::parse_from_rfc2822(it.to_str().ok()?).ok()) {
+            head.extensions.insert(AnsweredAt(date.to_utc()));
+        }
         match (self, head.status) {
             (Self::Listing, status) if status.is_success() => {
                 let page = body.bytes().await?;

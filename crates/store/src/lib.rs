@@ -29,6 +29,7 @@ use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 
 pub use address::{Address, Volume};
+pub use answers::AnsweredAt;
 use counted::Counted;
 pub use counted::{Requests, requests};
 use exact_keys::ExactKeys;

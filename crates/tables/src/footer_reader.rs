@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{Result, corrupt, decoding, overwritten, unsupported};
 use crate::file::{PinnedFile, Version};
-use crate::resized::resized;
+use crate::overwrites::resized;
 use crate::storage::{Storage, same_e_tag};
 
 /// Fewer bytes would not make a request any quicker.

@@ -8,9 +8,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, StringViewArray};
-use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Fields, Schema};
-use arrow::error::ArrowError;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::Operator::{Gt, GtEq, Lt, LtEq};
 use datafusion::physical_expr::PhysicalExpr;
@@ -32,29 +30,23 @@ const REPLACEMENT: char = char::REPLACEMENT_CHARACTER;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum InvalidText {
     Replace,
-    /// For a column whose values the query stores, or tells apart. Replacement would make one text of several.
+    /// For a column whose whole values the query tells apart. Replacement alone would make one text of several.
+    Tag,
+    /// For one that the query stores, or tells apart and also computes with.
     Refuse,
     /// The same, but the scan's filters see the value replaced, and so may drop its row first.
     RefuseAfterFilters,
 }
 
 impl InvalidText {
-    pub fn in_filters(self) -> Self {
-        if self == Self::RefuseAfterFilters { Self::Replace } else { self }
+    /// How a filter sees the value. The scan's `own` are conditions of the query, and the others come from its operators.
+    pub fn in_filter(self, is_own: bool) -> Self {
+        match self {
+            Self::RefuseAfterFilters => Self::Replace,
+            Self::Tag if is_own => Self::Replace,
+            same => same,
+        }
     }
-}
-
-/// Makes text of the type `target` from bytes.
-pub fn to_text(bytes: &ArrayRef, target: &DataType, invalid: InvalidText) -> Result<ArrayRef, ArrowError> {
-    const REFUSAL: &str = "a text is not UTF-8, so it cannot be compared or copied as it is; \
-        to have U+FFFD for its invalid bytes, write from_utf8(to_utf8(...)) around the column";
-    let bytes = cast(bytes, &DataType::BinaryView)?;
-    let replaced = || bytes.as_binary_view().iter().map(|value| value.map(String::from_utf8_lossy)).collect();
-    let texts = bytes.as_binary_view().clone().to_string_view().or_else(|_| match invalid {
-        InvalidText::Replace => Ok(replaced()),
-        InvalidText::Refuse | InvalidText::RefuseAfterFilters => Err(ArrowError::CastError(REFUSAL.into())),
-    });
-    cast(&texts?, target)
 }
 
 /// The same reader, but one that decodes text as bytes. `None` if it decodes no part of `field` as text.

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_protocol::{ErrorCode, QueryError};
-use holdfast_store::{Address, Properties, Transport, Volume, disk};
+use holdfast_store::{Address, AnsweredAt, Properties, Transport, Volume, disk};
 use itertools::Itertools;
 use object_store::{
     GetOptions, GetRange, GetResult, GetResultPayload, ListResult, ObjectMeta, ObjectStore, ObjectStoreExt,
@@ -23,6 +23,7 @@ use tokio::time::Instant;
 
 use crate::error::{Result, from_listing, from_store, internal, overwritten, unsupported};
 use crate::hedge::Hedge;
+use crate::overwrites::ClockReading;
 use crate::pace::{PERIOD, Pace};
 use crate::renewing::Renewing;
 use crate::shared_looks::SharedLooks;
@@ -224,6 +225,17 @@ impl Storage {
     /// All of a file that is never changed once it is written.
     pub async fn read(&self, file: &Address) -> Result<Bytes> {
         self.in_turn(file, || async { self.body(file, self.get(file, None, None).await?, false).await }).await
+    }
+
+    /// The same for a manifest list, with what the answer shows of the store's clock.
+    pub async fn read_with_clock(&self, file: &Address) -> Result<(Bytes, Option<ClockReading>)> {
+        let read = || async {
+            let (asked, response) = (Utc::now(), self.get(file, None, None).await?);
+            let answered = response.extensions.get().map(|AnsweredAt(time)| *time);
+            let reading = ClockReading::new(response.meta.last_modified, asked, answered);
+            Ok((self.body(file, response, false).await?, reading))
+        };
+        self.in_turn(file, read).await
     }
 
     /// The last `bytes` of whichever version is there now, and which version that is.

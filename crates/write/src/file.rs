@@ -16,8 +16,10 @@ use holdfast_shuffle::{StoreAccess, Upload};
 use holdfast_store::Address;
 use holdfast_tables::error::{external, from_store, internal};
 use holdfast_tables::invalid_text::bytes_field;
+use holdfast_tables::overwrites::FILE_NAME_PROPERTY;
 use holdfast_tables::storage::parse_address;
 use parquet::basic::Compression as Codec;
+use parquet::file::metadata::KeyValue;
 use parquet::file::properties::WriterProperties;
 
 use crate::checksums::ChecksummedWriter;
@@ -161,9 +163,9 @@ impl Files {
     }
 
     async fn begin(&mut self) -> Result<File> {
-        let spec = &self.destination.spec;
-        let parquet = ChecksummedWriter::new(&self.schema, properties(spec), spec.row_group_bytes as usize)?;
-        Ok(File { parquet, object: self.begin_object(keys::data_file).await? })
+        let (object, spec) = (self.begin_object(keys::data_file).await?, &self.destination.spec);
+        let parquet = ChecksummedWriter::new(&self.schema, properties(spec, &object), spec.row_group_bytes as usize)?;
+        Ok(File { parquet, object })
     }
 
     pub async fn begin_object(&mut self, name: fn(AttemptId, u32) -> String) -> Result<Object> {
@@ -217,7 +219,7 @@ async fn check_mount(landmark: Option<String>) -> Result<(), QueryError> {
     })
 }
 
-pub fn properties(spec: &WriteSpec) -> WriterProperties {
+pub fn properties(spec: &WriteSpec, file: &Object) -> WriterProperties {
     let codec = match spec.compression {
         Compression::None => Codec::UNCOMPRESSED,
         Compression::Snappy => Codec::SNAPPY,
@@ -226,6 +228,7 @@ pub fn properties(spec: &WriteSpec) -> WriterProperties {
     };
     WriterProperties::builder()
         .set_created_by(concat!("holdfast version ", env!("CARGO_PKG_VERSION"), " (build parquet-rs)").to_owned())
+        .set_key_value_metadata(Some(vec![KeyValue::new(FILE_NAME_PROPERTY.to_owned(), file.name.clone())]))
         .set_compression(codec)
         .set_dictionary_page_size_limit(DICTIONARY_BYTES)
         .build()

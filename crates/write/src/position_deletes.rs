@@ -26,10 +26,10 @@ static SCHEMA: LazyLock<SchemaRef> = LazyLock::new(|| {
 });
 
 pub async fn write(deletes: &FileDeletes, files: &mut Files) -> Result<()> {
-    let spec = &files.destination.spec;
-    let properties = properties(spec).into_builder().set_column_dictionary_enabled("pos".into(), false).build();
+    let (mut object, spec) = (files.begin_object(keys::data_file).await?, &files.destination.spec);
+    let properties =
+        properties(spec, &object).into_builder().set_column_dictionary_enabled("pos".into(), false).build();
     let mut parquet = ChecksummedWriter::new(&SCHEMA, properties, spec.row_group_bytes as usize)?;
-    let mut object = files.begin_object(keys::data_file).await?;
     let (count, mut positions) = (deletes.positions.len(), deletes.positions.iter().map(|position| position as i64));
     let paths = ScalarValue::Utf8View(Some(deletes.path.clone())).to_array_of_size(count.min(BATCH_ROWS) as usize)?;
     for _ in 0..count.div_ceil(BATCH_ROWS) {

@@ -10,6 +10,7 @@ use holdfast_iceberg::{DeleteFiles, Locator, Manifest, Manifests, Metadata, Scan
 use holdfast_tables::clustering::Clustering;
 use holdfast_tables::error::{Result, corrupt, unsupported};
 use holdfast_tables::footer::Footers;
+use holdfast_tables::overwrites::{ClockReading, StoreClock};
 use holdfast_tables::schema::TableColumn;
 use iceberg::spec::SchemaRef;
 use itertools::Itertools;
@@ -62,6 +63,7 @@ pub struct IcebergSnapshot {
     statistics: Statistics,
     /// The number of rows, if it is certain.
     rows: Option<i64>,
+    store_clock: Option<ClockReading>,
 }
 
 impl IcebergSnapshot {
@@ -83,7 +85,7 @@ impl IcebergSnapshot {
             None => ManifestList::default(),
         };
         let rows = state.snapshot.as_ref().and_then(|snapshot| list.exact_rows(snapshot));
-        let file = key.metadata_file.clone();
+        let (file, store_clock) = (key.metadata_file.clone(), list.store_clock);
         let table =
             off_thread(move || Metadata::new(file, state.iceberg, state.schema, locator, list.manifests).map(Arc::new))
                 .await?;
@@ -97,6 +99,7 @@ impl IcebergSnapshot {
             footers: readers.footers.clone(),
             statistics,
             rows,
+            store_clock,
         })
     }
 
@@ -117,6 +120,10 @@ impl IcebergSnapshot {
             Wanted::Snapshot(id) => self.table.iceberg.current_snapshot_id() == Some(id),
             wanted => wanted == Wanted::Current,
         }
+    }
+
+    pub fn store_clock(&self) -> Option<StoreClock> {
+        self.store_clock?.clock()
     }
 
     pub fn metadata(&self) -> &Metadata {

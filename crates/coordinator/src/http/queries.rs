@@ -72,7 +72,7 @@ pub async fn cancel(State(service): Service, user: User, Id(query): Id) -> Resul
 }
 
 pub async fn profile(State(service): Service, user: User, Id(query): Id) -> Result<Response, ApiError> {
-    let (log, profile) = (service.log(&user, &query).await?, service.profile(&user, &query).await?);
+    let (log, profile) = (service.hold_log(&user, &query).await?, service.profile(&user, &query).await?);
     let describe = move || {
         let mut profile = json!(profile);
         profile["sql"] = json!(log.acceptance.sql);

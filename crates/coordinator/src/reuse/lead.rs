@@ -78,6 +78,8 @@ impl QueryService {
         } else {
             return None;
         };
-        Some(KeptResult { pages, stats: ending.stats, execution_ms })
+        let limits = &log.acceptance.context.limits;
+        let most_memory_bytes = [limits.memory_bytes, limits.worker_memory_bytes].map(|it| it.unwrap_or(u64::MAX));
+        Some(KeptResult { pages, stats: ending.stats, execution_ms, most_memory_bytes })
     }
 }

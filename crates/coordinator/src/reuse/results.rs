@@ -25,6 +25,8 @@ pub struct KeptResult {
     /// Of the run that made it.
     pub(super) stats: QueryStats,
     pub(super) execution_ms: u64,
+    /// Its limits on memory, in all and on one worker. What it really held is not known, so these stand for that.
+    pub(super) most_memory_bytes: [u64; 2],
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -42,15 +44,14 @@ impl KeptResult {
 
     /// Whether its run kept to these limits. If not, a query that has them must run, and meet them itself.
     pub(super) fn is_within(&self, limits: &Limits) -> bool {
-        // No run's memory is known here, and a reused result takes none.
         let Limits {
             run_ms,
             execution_ms,
             cpu_ms,
             scan_bytes,
             result_bytes,
-            memory_bytes: _,
-            worker_memory_bytes: _,
+            memory_bytes,
+            worker_memory_bytes,
             unread_bytes,
             concurrency: _,
         } = *limits;
@@ -59,6 +60,8 @@ impl KeptResult {
             (self.execution_ms, execution_ms),
             (self.stats.cpu_ms, cpu_ms),
             (self.table_bytes(), scan_bytes),
+            (self.most_memory_bytes[0], memory_bytes),
+            (self.most_memory_bytes[1], worker_memory_bytes),
             (self.stats.published_bytes, result_bytes),
             // A copy is made whole, without waiting for its reader.
             (self.stats.published_bytes, unread_bytes),

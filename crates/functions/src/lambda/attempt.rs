@@ -8,7 +8,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, BooleanArray, new_null_array};
 use datafusion::common::Result;
 use datafusion::logical_expr::Expr;
-use holdfast_protocol::ErrorCode;
+use holdfast_protocol::{ErrorCode, QueryError};
 
 use super::callable::Results;
 use super::{Lambda, call_kernel};
@@ -19,10 +19,13 @@ use crate::{Context, Invocation, Kernel, Type, Typed, classify};
 pub(super) const TRY: Kernel = Kernel::new("try", run).fails(where_try_does).called_on_null();
 pub(super) const TRUE_ON_FAILURE: Kernel = Kernel::new("$true_on_failure", |call| {
     let condition = call.lambda(0)?;
-    // The late check meets a limit of ours again, if the row is kept.
-    let passes = |code| is_caught(code) || code == ErrorCode::NotSupported;
-    let substitute = Arc::new(BooleanArray::from(vec![true]));
-    narrow(call.rows(), call.rows(), substitute, passes, |rows| condition.apply_to_rows(rows))
+    let truth: ArrayRef = Arc::new(BooleanArray::from(vec![true]));
+    narrow(
+        call.rows(),
+        call.rows(),
+        |error| can_wait(error.code).then(|| truth.clone()),
+        |rows| condition.apply_to_rows(rows),
+    )
 })
 .fails(where_try_does)
 .called_on_null();
@@ -54,9 +57,7 @@ fn run(call: &Invocation) -> Result<ArrayRef> {
     let body = call.lambda(0)?;
     // To draw again after a failure would favour the draws that succeed.
     let most_rows = if body.is_volatile() { 1 } else { call.rows() };
-    narrow(call.rows(), most_rows, new_null_array(&call.returns().to_arrow(), 1), is_caught, |rows| {
-        body.apply_to_rows(rows)
-    })
+    narrow(call.rows(), most_rows, null_if_caught(call.returns()), |rows| body.apply_to_rows(rows))
 }
 
 /// What `evaluate` gives for the rows up to `rows`, with NULL for each one on which it fails.
@@ -65,18 +66,22 @@ pub fn null_on_failure(
     ty: &Type,
     evaluate: impl Fn(Range<usize>) -> Result<ArrayRef>,
 ) -> Result<ArrayRef> {
-    if rows == 0 { evaluate(0..0) } else { narrow(rows, rows, new_null_array(&ty.to_arrow(), 1), is_caught, evaluate) }
+    if rows == 0 { evaluate(0..0) } else { narrow(rows, rows, null_if_caught(ty), evaluate) }
 }
 
-/// Gives the one row of `substitute` for each that fails.
+fn null_if_caught(ty: &Type) -> impl Fn(&QueryError) -> Option<ArrayRef> {
+    let null = new_null_array(&ty.to_arrow(), 1);
+    move |error| is_caught(error.code).then(|| null.clone())
+}
+
+/// For each row that fails, gives the one row that `substitute` has for its error. Without that, the error is raised.
 ///
 /// Takes a quarter as many rows after a failure, and twice as many after a success. A few bad rows then cost a few
 /// dozen calls each, and a column that is all bad one call a row.
-fn narrow(
+pub(super) fn narrow(
     rows: usize,
     most_rows: usize,
-    substitute: ArrayRef,
-    is_replaced: fn(ErrorCode) -> bool,
+    substitute: impl Fn(&QueryError) -> Option<ArrayRef>,
     evaluate: impl Fn(Range<usize>) -> Result<ArrayRef>,
 ) -> Result<ArrayRef> {
     let (mut results, mut start, mut step) = (Results::default(), 0, most_rows);
@@ -87,15 +92,22 @@ fn narrow(
                 results.push(values)?;
                 (start, step) = (end, most_rows.min(step * 2));
             }
-            Err(error) if !is_replaced(classify(&error).code) => return Err(error),
-            Err(_) if end - start > 1 => step = (end - start).div_ceil(4),
-            Err(_) => {
-                results.push(substitute.clone())?;
-                start = end;
-            }
+            Err(error) => match substitute(&classify(&error)) {
+                None => return Err(error),
+                Some(_) if end - start > 1 => step = (end - start).div_ceil(4),
+                Some(row) => {
+                    results.push(row)?;
+                    start = end;
+                }
+            },
         }
     }
     results.finish()
+}
+
+/// Whether a row's failure may be put off until the row is known to count. A limit of ours is then met again.
+pub(super) fn can_wait(code: ErrorCode) -> bool {
+    is_caught(code) || code == ErrorCode::NotSupported
 }
 
 fn is_caught(code: ErrorCode) -> bool {

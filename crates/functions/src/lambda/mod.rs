@@ -6,6 +6,7 @@
 
 mod attempt;
 mod callable;
+mod carried;
 mod closure;
 mod encoding;
 
@@ -13,6 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 pub use attempt::{fails, null_on_failure, true_on_failure, try_};
 pub use callable::Callable;
+pub use carried::{failure_of, unless_failed};
 pub use closure::Closure;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::expr::{Lambda as LambdaExpr, LambdaVariable};
@@ -23,6 +25,7 @@ use crate::{Context, Kernel, Registry, Type, Typed};
 
 pub fn register(registry: &mut Registry) {
     registry.kernels(&[attempt::TRY, attempt::TRUE_ON_FAILURE]);
+    carried::register(registry);
     registry
         .scalar("try", "The value, or NULL if it divides by zero, is out of range, or a cast or function refuses it.")
         .lower("T -> T", |mut call| {

@@ -205,14 +205,14 @@ impl<'a, Locate: Fn(&str) -> Result<Address>> History<'a, Locate> {
             return ManifestList::of_inline(self.storage, paths, snapshot.snapshot_id, &self.locate).await;
         }
         let (address, owned) = ((self.locate)(&snapshot.manifest_list)?, snapshot.clone());
-        let file = self.storage.read(&address).await?;
+        let (file, store_clock) = self.storage.read_with_clock(&address).await?;
         let (list, charge) =
             off_thread_for_a_while(move || decoding(address, || ManifestList::decode(&file, &owned))).await?;
         // An ancestor's list is dropped at once, so it need not count against the memory for planning.
         if self.is_kept && snapshot.snapshot_id == self.snapshot.snapshot_id {
             charge.keep();
         }
-        Ok(list)
+        Ok(ManifestList { store_clock, ..list })
     }
 
     /// Reads an ancestor's list, unless it is gone or unreadable. A table is valid without it.

@@ -5,6 +5,7 @@ mod inline;
 
 use bytes::Bytes;
 use holdfast_tables::error::Parsed;
+use holdfast_tables::overwrites::ClockReading;
 use iceberg::spec::{FieldSummary, ManifestContentType, ManifestFile};
 
 pub use self::completeness::Unverified;
@@ -70,6 +71,8 @@ pub struct ManifestList {
     pub manifests: Vec<ManifestFile>,
     /// Whether it says something of a manifest that `manifests` does not.
     pub has_unknown_values: bool,
+    /// Present if it was read from a store whose clock can be told.
+    pub store_clock: Option<ClockReading>,
     /// Whether the last Avro block is one that its writer puts only at the end of a file.
     ends_in_final_block: bool,
     /// Whether the last Avro block is so large that its writer may have ended it to begin another.

@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, ListArray, MapArray, StructArray, new_null_array};
 use arrow::buffer::OffsetBuffer;
+use arrow::compute::cast;
 use arrow::datatypes::{DataType, Fields};
 use arrow::error::ArrowError;
+use holdfast_functions::tagged_text::tagged;
 use holdfast_tables::convert::{Conversion, cast_exactly};
-use holdfast_tables::invalid_text::{InvalidText, to_text};
+use holdfast_tables::invalid_text::InvalidText;
 use holdfast_tables::schema::Identity;
 
 /// Struct fields are matched by identity at every depth. A cast would match them by name or position, and so give a
@@ -47,6 +49,20 @@ pub fn conform(
         }
         _ => conversion.apply(array, target)?,
     })
+}
+
+/// Makes text of the type `target` from bytes.
+fn to_text(bytes: &ArrayRef, target: &DataType, invalid: InvalidText) -> Result<ArrayRef, ArrowError> {
+    const REFUSAL: &str = "a text is not UTF-8, so it cannot be compared or copied as it is; \
+        to have U+FFFD for its invalid bytes, write from_utf8(to_utf8(...)) around the column";
+    let bytes = cast(bytes, &DataType::BinaryView)?;
+    let values = || bytes.as_binary_view().iter();
+    let texts = bytes.as_binary_view().clone().to_string_view().or_else(|_| match invalid {
+        InvalidText::Replace => Ok(values().map(|value| value.map(String::from_utf8_lossy)).collect()),
+        InvalidText::Tag => Ok(values().map(|value| value.map(tagged)).collect()),
+        InvalidText::Refuse | InvalidText::RefuseAfterFilters => Err(ArrowError::CastError(REFUSAL.into())),
+    });
+    cast(&texts?, target)
 }
 
 /// A slice of a list or a map still has the elements of the whole. This gives its offsets as they are without the others,

@@ -301,8 +301,14 @@ impl RowGroupReader {
     }
 
     /// Makes values from the current block of the column into values of the table's type, for a filter.
-    pub fn conform(&self, column: usize, take: impl FnOnce() -> Result<ArrayRef, ArrowError>) -> Result<ArrayRef> {
-        self.conform_with(column, self.file.columns[column].invalid_text.in_filters(), take)
+    /// See [`InvalidText::in_filter`] for `is_own`.
+    pub fn conform(
+        &self,
+        column: usize,
+        is_own: bool,
+        take: impl FnOnce() -> Result<ArrayRef, ArrowError>,
+    ) -> Result<ArrayRef> {
+        self.conform_with(column, self.file.columns[column].invalid_text.in_filter(is_own), take)
     }
 
     fn conform_with(

@@ -119,6 +119,16 @@ impl Estimate {
                 _ => inputs.remove(0),
             },
             LogicalPlan::SubqueryAlias(_) | LogicalPlan::Window(_) => inputs.remove(0),
+            LogicalPlan::Unnest(unnest) => {
+                let of_column = |column| match unnest.input.schema().maybe_index_of_column(&column) {
+                    Some(index) if !unnest.exec_columns.contains(&column) => inputs[0].columns[index],
+                    _ => Values::unknown(inputs[0].rows),
+                };
+                Self {
+                    columns: plan.schema().columns().into_iter().map(of_column).collect(),
+                    ..Self::new(inputs[0].rows)
+                }
+            }
             LogicalPlan::Values(values) => Self::exactly(values.values.len() as f64),
             LogicalPlan::EmptyRelation(_) => Self::exactly(1.),
             _ => Self::new(inputs.iter().map(|input| input.rows).reduce(f64::max).unwrap_or(UNKNOWN_ROWS)),

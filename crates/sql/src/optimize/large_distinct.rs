@@ -3,15 +3,19 @@
 //! All of a group's values would meet in one task. So each such value gets two groupings of its own, as it does in
 //! `single_distinct` when it is alone, and their results are joined by their keys.
 
+use std::collections::{HashMap, HashSet};
+
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Column, Result};
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, when};
+use holdfast_functions::Type;
 use holdfast_functions::aggregate::function;
 use itertools::Itertools;
 
 use super::cardinality::Values;
 use super::large_windows::attach;
+use super::stacked_distinct::count_stacked;
 use super::{Estimate, prune_columns};
 use crate::optimize::ExactExpr;
 use crate::plan::{Materializer, build, reads_work_table};
@@ -24,7 +28,7 @@ const VALUES_PER_GROUP: f64 = 100.;
 const TOO_MANY_VALUES: f64 = 1e6;
 /// Among more, a grouping spills by its keys.
 const FEW_GROUPS: f64 = 1000.;
-/// Each costs two groupings and a join, which is too much to spend on a doubt for a wide pivot.
+/// Each costs two groupings and a join, which is too much to spend on a doubt for a wide pivot. More counts are stacked.
 const MAX_DOUBTED_AGGREGATES: usize = 8;
 
 pub fn group_by_each_value(plan: LogicalPlan, materializer: &mut Materializer) -> Result<LogicalPlan> {
@@ -59,8 +63,17 @@ fn distinct_call(expr: &Expr) -> Option<(&str, Expr)> {
     }
 }
 
+/// The values that must not meet in one task.
+#[derive(Default)]
+struct LargeValues {
+    /// Each gets groupings of its own.
+    single: Vec<Expr>,
+    /// Those of one type share theirs. They are only counted.
+    stacked: Vec<(Type, Expr)>,
+}
+
 /// `None` if there are none.
-fn large_values(aggregate: &Aggregate) -> Option<Vec<Expr>> {
+fn large_values(aggregate: &Aggregate) -> Option<LargeValues> {
     let values = aggregate.aggr_expr.iter().filter_map(distinct_call).map(|(_, value)| value);
     let values = values.unique_by(|value| ExactExpr::of(value.clone())).collect_vec();
     let input = aggregate.input.schema();
@@ -73,29 +86,60 @@ fn large_values(aggregate: &Aggregate) -> Option<Vec<Expr>> {
     }
     let (rows, groups) =
         (Estimate::of(&aggregate.input), Estimate::of(&LogicalPlan::Aggregate(aggregate.clone())).rows);
-    let is_doubted = groups <= FEW_GROUPS && values.len() <= MAX_DOUBTED_AGGREGATES;
-    let is_large = |value: &Expr| {
-        let Values { distinct, most, .. } = rows.values(value, input);
-        (is_plain(value)
+    let counted = aggregate.aggr_expr.iter().filter_map(distinct_call).filter(|(name, _)| *name == "count");
+    let counted: HashSet<_> = counted.map(|(_, value)| ExactExpr::of(value)).collect();
+    let (are_few, mut large) = (values.len() <= MAX_DOUBTED_AGGREGATES, LargeValues::default());
+    for value in values.into_iter().filter(is_flat) {
+        let Values { distinct, most, .. } = rows.values(&value, input);
+        let is_large = is_plain(&value)
             && distinct.min(rows.rows / groups) >= VALUES_PER_GROUP
-            && (distinct * groups).min(rows.rows) >= MANY_VALUES)
-            || (is_doubted && most.min(rows.most_rows) >= TOO_MANY_VALUES)
-    };
-    Some(values.into_iter().filter(|value| is_flat(value) && is_large(value)).collect_vec()).filter(|it| !it.is_empty())
+            && (distinct * groups).min(rows.rows) >= MANY_VALUES;
+        let is_doubted = groups <= FEW_GROUPS && most.min(rows.most_rows) >= TOO_MANY_VALUES;
+        if is_large || (is_doubted && are_few) {
+            large.single.push(value);
+        } else if is_doubted
+            && counted.contains(&ExactExpr::of(value.clone()))
+            && let Ok(data_type) = value.get_type(input)
+            && let Some(ty) = Type::from_arrow(&data_type).filter(|it| it.to_arrow() == data_type)
+        {
+            large.stacked.push((ty, value));
+        }
+    }
+    Some(large).filter(|it| !it.single.is_empty() || !it.stacked.is_empty())
 }
 
-fn join_of_groupings(aggregate: &Aggregate, values: &[Expr], with: &mut Materializer) -> Result<LogicalPlan> {
+fn join_of_groupings(aggregate: &Aggregate, large: &LargeValues, with: &mut Materializer) -> Result<LogicalPlan> {
     let mut define = |name, expr: &Expr| (with.ids.fresh(name), expr.clone().unalias());
     let keys = aggregate.group_expr.iter().map(|key| define("key", key)).collect_vec();
-    let values = values.iter().map(|value| (define("value", value).0, value.clone())).collect_vec();
+    let values = large.single.iter().chain(large.stacked.iter().map(|(_, value)| value));
+    let mut values = values.map(|value| (define("value", value).0, value.clone())).collect_vec();
     let rows = build::extend(aggregate.input.as_ref().clone(), [&keys[..], &values].concat())?;
-    // A few rows are cheaper to keep than to find again.
-    let rows = if Estimate::of(&rows).rows < MANY_VALUES { with.materialize(rows)? } else { with.for_rereading(rows)? };
     let keys = keys.into_iter().map(|(name, _)| name).collect_vec();
 
     let mut key_names = aggregate.schema.columns();
     let mut calls = aggregate.aggr_expr.iter().zip(key_names.split_off(keys.len())).collect_vec();
-    let mut groupings = Vec::new();
+    let stacked = large.stacked.iter().map(|(ty, _)| ty).zip(values.split_off(large.single.len()));
+    let stacked: HashMap<_, _> = stacked.map(|(ty, (column, value))| (ExactExpr::of(value), (ty, column))).collect();
+    let mut stacks: Vec<(Type, Vec<_>)> = Vec::new();
+    calls.retain(|(call, name)| {
+        let counted = distinct_call(call).filter(|(function, _)| *function == "count");
+        let Some((ty, column)) = counted.and_then(|(_, value)| stacked.get(&ExactExpr::of(value))) else { return true };
+        match stacks.iter_mut().find(|(its, _)| its == *ty) {
+            Some((_, counts)) => counts.push((name.clone(), column.clone())),
+            None => stacks.push(((*ty).clone(), vec![(name.clone(), column.clone())])),
+        }
+        false
+    });
+    let rows = if stacks.len() == 1 && calls.is_empty() {
+        rows
+    } else if Estimate::of(&rows).rows < MANY_VALUES {
+        // A few rows are cheaper to keep than to find again.
+        with.materialize(rows)?
+    } else {
+        with.for_rereading(rows)?
+    };
+    let mut groupings: Vec<_> =
+        stacks.into_iter().map(|stack| count_stacked(rows.clone(), &keys, stack, with.ids)).try_collect()?;
     for (column, value) in values {
         let value = ExactExpr::of(value);
         let own =

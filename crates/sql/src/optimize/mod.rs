@@ -25,6 +25,7 @@ mod risky_conditions;
 mod selectivity;
 mod shared_scans;
 mod single_distinct;
+mod stacked_distinct;
 mod subfields;
 mod summarized_files;
 mod top_n_threshold;

@@ -20,7 +20,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, Result};
 use datafusion::datasource::{provider_as_source, source_as_provider};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Projection, TableScan, Union};
+use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, LogicalPlanBuilder, Projection, TableScan, Union};
 use holdfast_catalog::with_subfields;
 use holdfast_functions::cast::{as_import, import};
 use holdfast_functions::nested::as_field;
@@ -102,10 +102,16 @@ fn with_columns_for(plan: LogicalPlan, wanted: &[Subfield]) -> Result<LogicalPla
 
 /// Has an operator's inputs give the subfields that it uses itself, and those that are `passing` through it.
 fn read_in_inputs(plan: LogicalPlan, passing: &[Subfield]) -> Result<LogicalPlan> {
+    // A mark is qualified as the right side's columns are, so it would lose its name if only subfields were left of those.
+    let fixed = match &plan {
+        LogicalPlan::Join(join) if join.join_type == JoinType::LeftMark => Some(Arc::clone(join.right.schema())),
+        _ => None,
+    };
+    let movable = |part: &Expr| Subfield::of(part).filter(|it| !fixed.iter().any(|side| side.has_column(&it.column)));
     let mut needed = passing.to_vec();
     plan.apply_expressions(|expr| {
         expr.apply(|part| {
-            let Some(subfield) = Subfield::of(part) else { return Ok(TreeNodeRecursion::Continue) };
+            let Some(subfield) = movable(part) else { return Ok(TreeNodeRecursion::Continue) };
             needed.push(subfield);
             Ok(TreeNodeRecursion::Jump)
         })
@@ -119,7 +125,7 @@ fn read_in_inputs(plan: LogicalPlan, passing: &[Subfield]) -> Result<LogicalPlan
         return Ok(plan.data);
     }
     let names = NamePreserver::new(&plan.data);
-    let as_column = |part: Expr| match Subfield::of(&part) {
+    let as_column = |part: Expr| match movable(&part) {
         Some(subfield) => Ok(Transformed::yes(Expr::Column(subfield.name()))),
         None => Ok(Transformed::no(part)),
     };

@@ -31,7 +31,7 @@ use crate::file::{Metrics, PinnedFile, Version};
 use crate::footer_reader::EncodedFooter;
 use crate::leaves::{decoded_fields, has_arrow_schema, leaf_types, map_leaf_values, map_leaves, table_type};
 use crate::memory::ReadMemory;
-use crate::resized::{Resized, resized};
+use crate::overwrites::{FILE_NAME_PROPERTY, Written, resized};
 use crate::schema::canonical;
 use crate::subfields::StoredField;
 pub use cache::{Footers, WholeFile};
@@ -44,8 +44,8 @@ pub struct Footer {
     pub size: u64,
     /// When the store says that the file was written, in milliseconds since 1970.
     modified_ms: i64,
-    /// Present if `file` has another size.
-    pub resized: Option<Arc<Resized>>,
+    /// Present if only its time of writing can show an overwrite.
+    pub written: Option<Arc<Written>>,
     /// Stands for these contents of the file in the keys of a cache.
     pub fingerprint: u128,
     pub(crate) reader: ArrowReaderMetadata,
@@ -89,11 +89,14 @@ impl Footer {
             let metadata = checks::decode(&bytes)?;
             let row_groups = checks::row_groups(&metadata, data_bytes)?;
             let misdescribed = categories::with_wrong_statistics(metadata.file_metadata());
+            let own_name = calendar::property(metadata.file_metadata(), FILE_NAME_PROPERTY);
+            let is_iceberg = matches!(file.version, Version::Commit(..));
+            let written = is_iceberg.then(|| Written::new(&file, size, modified, own_name)).flatten().map(Arc::new);
             let (reader, narrow_reader) = (reader_metadata(metadata)?, OnceLock::new());
             let stored_fields = StoredField::all(reader.schema().fields());
             let fingerprint = xxh3_128(&codec::encode(&(&file, &e_tag)));
             Ok::<_, ParquetError>(Self {
-                resized: (size != file.size).then(|| Arc::new(Resized::new(file.clone(), size, modified))),
+                written,
                 file,
                 size,
                 modified_ms,

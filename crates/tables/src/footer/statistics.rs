@@ -1,13 +1,16 @@
 //! The bounds that a footer's statistics give, as far as they can be trusted.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray, Int64Array, UInt64Array};
 use arrow::compute::nullif;
+use arrow::datatypes::DataType;
 use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
 use parquet::basic::{SortOrder, Type};
 use parquet::errors::ParquetError;
 use parquet::file::metadata::ColumnChunkMetaData;
+use parquet::file::statistics::Statistics;
 
 use super::{ColumnOrigin, Footer, RowGroup, uses_dictionary};
 use crate::error::decoding;
@@ -31,6 +34,23 @@ impl Footer {
         bounds
             .and_then(|bounds| bounds.convert(data_type, column.conversion))
             .unwrap_or_else(|| Bounds::unknown(data_type, self.row_groups.len()))
+    }
+
+    /// What the footer claims of a field of signed integers. `None` in a file of ours, whose pages have checksums.
+    pub fn integer_bounds(&self, row_group: &RowGroup, field: usize) -> Option<RangeInclusive<i64>> {
+        let [chunk] = self.chunks(row_group, field) else { return None };
+        match (self.field(field).data_type(), chunk.statistics()?) {
+            _ if self.writer().starts_with("holdfast ") => None,
+            (DataType::Int32, Statistics::Int32(it)) => Some((*it.min_opt()?).into()..=(*it.max_opt()?).into()),
+            (DataType::Int64, Statistics::Int64(it)) => Some(*it.min_opt()?..=*it.max_opt()?),
+            _ => None,
+        }
+    }
+
+    /// Whether filters go by the bounds of this field in this row group.
+    pub fn trusts_bounds(&self, row_group: &RowGroup, field: usize) -> bool {
+        let position = self.row_groups.iter().position(|it| it.index == row_group.index);
+        self.stored_bounds(field).zip(position).is_some_and(|(bounds, at)| bounds.min.is_valid(at))
     }
 
     fn position_bounds(&self) -> Bounds {

@@ -5,6 +5,7 @@
 //! whatever is left, and is the oracle of the tests.
 
 mod ahead;
+mod bounds;
 mod codebook;
 mod cursor;
 mod dictionary;
@@ -115,7 +116,12 @@ impl Decoder {
     /// Like `block`, but only the `picked` rows get their values. They count from the first of `rows`, and there is at least
     /// one. `None` if the whole block has to be decoded, or if that is quicker.
     pub fn partial_block(&mut self, rows: Range<usize>, picked: &[u32]) -> Result<Option<Block>> {
-        if self.picking_pays(rows.len(), picked) { self.pick(rows, picked) } else { Ok(None) }
+        let block = if self.picking_pays(rows.len(), picked) { self.pick(rows.clone(), picked)? } else { None };
+        block.map(|block| self.within_bounds(block, rows.len())).transpose()
+    }
+
+    fn within_bounds(&self, block: Block, rows: usize) -> Result<Block> {
+        bounds::check(&self.footer, &self.row_group, self.field, &block, rows).map(|()| block)
     }
 
     fn picking_pays(&self, rows: usize, picked: &[u32]) -> bool {
@@ -149,13 +155,13 @@ impl Decoder {
     pub fn block(&mut self, rows: Range<usize>, is_for_cache: bool) -> Result<Block> {
         if self.is_dictionary_encoded {
             if let Some(block) = self.coded_block(rows.clone(), is_for_cache)? {
-                return Ok(block);
+                return self.within_bounds(block, rows.len());
             }
             (self.is_dictionary_encoded, self.codebook, self.cursor) = (false, None, Cursor::new(&self.source));
         }
-        let values = self.values_by_cursor(rows.clone())?.map_or_else(|| self.values_by_arrow(rows), Ok)?;
+        let values = self.values_by_cursor(rows.clone())?.map_or_else(|| self.values_by_arrow(rows.clone()), Ok)?;
         let make = if is_for_cache { Block::for_cache } else { Block::for_one_use };
-        Ok(Block::from_stored(&self.footer, self.field, values, make))
+        self.within_bounds(Block::from_stored(&self.footer, self.field, values, make), rows.len())
     }
 
     fn coded_block(&mut self, rows: Range<usize>, is_for_cache: bool) -> Result<Option<Block>> {

@@ -51,12 +51,8 @@ pub fn defer_failures(plan: &LogicalPlan, correlation: &Correlation, ids: &mut C
 fn of_filter(filter: &Filter, ids: &mut ColumnIds) -> Result<Deferred> {
     let (mut conditions, mut flags, mut kept, mut checks) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
     for condition in split_conjunction(&filter.predicate) {
-        let stays = condition.contains_outer()
-            || condition.contains_scalar_subquery()
-            || may_be_key(condition, &filter.input)
-            || !fails_by_its_row(condition)?;
-        let (false, Some(passes), Some(has_failed)) =
-            (stays, early_check(condition), early_check(&condition.clone().is_not_true()))
+        let (true, Some(passes), Some(has_failed)) =
+            (may_wait(condition, filter)?, early_check(condition), early_check(&condition.clone().is_not_true()))
         else {
             conditions.push(condition.clone());
             continue;
@@ -79,6 +75,13 @@ fn of_filter(filter: &Filter, ids: &mut ColumnIds) -> Result<Deferred> {
     }
     let passed = build::filter(filter.input.as_ref().clone(), conjunction(conditions))?;
     Ok(Deferred { plan: build::extend(build::extend(passed, flags)?, kept)?, checks })
+}
+
+/// Whether it is one of the filter's own conditions that may fail, and whose failure can be put off.
+pub fn may_wait(condition: &Expr, filter: &Filter) -> Result<bool> {
+    let stays =
+        condition.contains_outer() || condition.contains_scalar_subquery() || may_be_key(condition, &filter.input);
+    Ok(!stays && fails_by_its_row(condition)?)
 }
 
 /// Constants are not folded yet, and a comparison with `CAST('2027-01-01' AS date)` must still prune files.

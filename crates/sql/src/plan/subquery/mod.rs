@@ -4,6 +4,7 @@
 //! distinct values of the outer columns at once (`domain`). Where the correlation is only in conditions that can be
 //! lifted out, as it mostly is, those become the join's, and the outer side is read only once (`pull_up`).
 
+mod carried;
 mod deferred;
 mod domain;
 mod exact;

@@ -12,8 +12,10 @@ use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, JoinType, LogicalPlan, lit, when};
 use datafusion::physical_expr::aggregate::AggregateExprBuilder;
 use datafusion::physical_expr::create_physical_expr;
+use holdfast_functions::lambda::unless_failed;
 use holdfast_functions::{is_repeatable_aggregate, only_row, session};
 
+use super::carried::carry_failures;
 use super::outer::Correlation;
 use super::{Decorrelated, Reads, domain, only_column, prefers_domain, pull_up};
 use crate::plan::{ColumnIds, build};
@@ -59,21 +61,36 @@ pub fn join(left: LogicalPlan, right: &LogicalPlan, reads: Reads, ids: &mut Colu
             build::project(join(left, &projection.input, reads, ids)?, kept, computed)
         }
         LogicalPlan::Aggregate(aggregate) => {
-            let pulled = match prefers_domain(&left, right, &correlation, reads)? {
-                true => None,
-                false => pull_up::through_aggregate(aggregate, &correlation, ids)?,
-            };
-            let sides = match pulled {
-                Some(pulled) => {
+            if !prefers_domain(&left, right, &correlation, reads)? {
+                let (lifted, failure) = carry_failures(aggregate, &correlation, ids)?.unzip();
+                let lifted = lifted.as_ref().unwrap_or(aggregate);
+                if let Some(pulled) = pull_up::through_aggregate(lifted, &correlation, ids)? {
                     let conditions = pulled.conditions.into_iter().map(|condition| correlation.as_columns(condition));
-                    Decorrelated { left, right: pulled.plan, conditions: conditions.collect::<Result<_>>()? }
+                    let sides =
+                        Decorrelated { left, right: pulled.plan, conditions: conditions.collect::<Result<_>>()? };
+                    return match failure {
+                        Some(failure) => join_failing_groups(sides, lifted, (aggregate, failure), ids),
+                        None => join_groups(sides, aggregate, ids),
+                    };
                 }
-                None => domain::decorrelate_groups(left, aggregate, &correlation, ids)?,
-            };
-            join_groups(sides, aggregate, ids)
+            }
+            join_groups(domain::decorrelate_groups(left, aggregate, &correlation, ids)?, aggregate, ids)
         }
         other => internal_err!("{} may not have one row", other.display()),
     }
+}
+
+/// Like [`join_groups`] for the groups of `lifted`. Gives each value under its name in `written`, unless its group has failed.
+fn join_failing_groups(
+    sides: Decorrelated,
+    lifted: &Aggregate,
+    (written, failure): (&Aggregate, Column),
+    ids: &mut ColumnIds,
+) -> Result<LogicalPlan> {
+    let kept = sides.left.schema().columns();
+    let check = |(name, value): (Column, Column)| (name, unless_failed(value.into(), failure.clone().into()));
+    let checked = written.schema.columns().into_iter().zip(lifted.schema.columns()).map(check).collect();
+    build::project(join_groups(sides, lifted, ids)?, kept, checked)
 }
 
 /// Gives the left side's columns, and those of `aggregate`, whose groups the right side has.
