@@ -9,7 +9,7 @@ A backup of a busy warehouse [lost every version of a table](bugs/writes-metadat
 | Ask the gate in each commit | Loads every table for each commit, and does nothing for a backup. |
 | **Let the collector delete them after `--least-orphan-age-seconds`, through the gate** | Chosen. |
 
-The collector looks at a table that has been written once in ten minutes. It follows the oldest entry of each version's log, and so reads one file in a hundred. Going by version numbers in a listing would be simpler, but would
+The collector looks at a table ten minutes after a write. Each look lists all its versions, so the next waits until they may have doubled, or for a tenth of the time for which they are kept. It follows the oldest entry of each version's log, and so reads one file in a hundred. Going by version numbers in a listing would be simpler, but would
 delete the files of a twin in a catalog that we lack. Other tables are asked only if some files are due, and none of their manifests is read.
 
 A day of a commit every ten seconds would take 260 GB. So beyond 4 GiB only the versions that the walk passes through are kept for the day. A backup that is slower than that

@@ -127,7 +127,7 @@ impl Leftovers {
             Found::Nothing => None,
         };
         if let Some(log) = verdict {
-            let due_us = match self.collect(service, note, &log, stray_before).await? {
+            let due_us = match self.collect(service, note, (&log, true), stray_before).await? {
                 Next::Collected(due_us) => due_us,
                 Next::Deferred(due_us) => return Ok(Some(due_us)),
             };
@@ -138,7 +138,7 @@ impl Leftovers {
         }
         match found {
             Found::Query(reading) if is_its(&reading.log) => {
-                return Ok(match self.collect(service, note, &reading.log, stray_before).await? {
+                return Ok(match self.collect(service, note, (&reading.log, false), stray_before).await? {
                     Next::Collected(due_us) => due_us,
                     Next::Deferred(due_us) => Some(due_us),
                 });
@@ -166,7 +166,7 @@ impl Leftovers {
         &self,
         service: &QueryService,
         note: &ObjectMeta,
-        log: &QueryLog,
+        (log, has_verdict): (&QueryLog, bool),
         stray_before: SystemTime,
     ) -> Result<Next, QueryError> {
         let Some(ended_at_us) = log.ended_at_us() else { return Ok(Next::Collected(None)) };
@@ -219,7 +219,7 @@ impl Leftovers {
             }
         }
         if is_applied && !is_foreign {
-            self.outdated.note(service, &intent);
+            self.outdated.note(service, &intent, has_verdict);
         }
         if !intent.drops() {
             let is_garbage = |attempt| is_foreign || log.has_given_up_files_of(attempt);

@@ -6,10 +6,11 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
+use futures::TryStreamExt;
 use holdfast_store::{Address, Volume};
-use holdfast_tables::error::{Result, from_store};
+use holdfast_tables::error::{Result, from_listing, from_store};
 use holdfast_tables::storage::{Storage, parse_address};
-use object_store::ObjectStoreExt;
+use object_store::{ObjectMeta, ObjectStoreExt};
 
 use super::gate::Garbage;
 use super::manifests;
@@ -34,6 +35,13 @@ impl Files<'_> {
         let address = self.address(file)?;
         let store = self.storage.store(&address).await?;
         store.put(&address.path, bytes.into()).await.map(drop).map_err(|error| from_store(file, error))
+    }
+
+    /// The manifest lists in a table's folder of metadata. A bucket is not asked for the versions before them, which may be a day's.
+    pub async fn manifest_lists_in(self, folder: &Address) -> Result<Vec<ObjectMeta>> {
+        let (store, first) = (self.storage.store(folder).await?, folder.path.clone().join("snap"));
+        let listing = store.list_with_offset(Some(&folder.path), &first);
+        listing.try_collect().await.map_err(|error| from_listing(folder, error))
     }
 
     /// When the file was written, by the clock of its store.

@@ -109,7 +109,7 @@ impl TableWrite {
         snapshot_id: i64,
         ended_by: Option<NodeId>,
     ) -> Result<Leases> {
-        let mut lists = files.storage.descendants(&files.address(&manifests::folder(table))?).await?;
+        let mut lists = files.manifest_lists_in(&files.address(&manifests::folder(table))?).await?;
         lists.retain(|file| file.location.filename().is_some_and(|name| is_lease(name, snapshot_id, ended_by)));
         let Some(latest) = lists.iter().map(|list| list.last_modified).max() else { return Ok(Leases::None) };
         // Storage tells its time only on what it has just stored. Another collector may be asking too.

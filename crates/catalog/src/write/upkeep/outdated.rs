@@ -31,6 +31,8 @@ pub(crate) struct Outdated {
     /// Oldest first.
     pub due: Vec<Address>,
     pub waiting: usize,
+    /// Of both kinds.
+    bytes: u64,
 }
 
 /// Release 0.3 had the server of each table that it created through REST delete outdated metadata files, which asks nobody.
@@ -56,25 +58,27 @@ impl Intent {
 }
 
 impl Catalog {
-    /// Returns whether files are left for a later call.
-    pub async fn collect_metadata(&self, intent: &Intent, queries: &dyn Queries) -> Result<bool> {
-        let Operation::RemoveOrphans(removal) = &intent.operation else { return Ok(false) };
+    /// If files are left for a later call, returns after how many more commits their size may call for one.
+    pub async fn collect_metadata(&self, intent: &Intent, queries: &dyn Queries) -> Result<Option<usize>> {
+        let Operation::RemoveOrphans(removal) = &intent.operation else { return Ok(None) };
         let files = Files { storage: &self.readers.storage, grant: removal.grant.as_ref() };
         let table = match self.load_table(intent, removal).await {
-            Err(error) if error.code == ErrorCode::CommitConflict => return Ok(false),
+            Err(error) if error.code == ErrorCode::CommitConflict => return Ok(None),
             loaded => loaded?.0,
         };
         let is_ours =
             !self.writable(&intent.catalog)?.has_other_writers() || table.property(COLLECTS_METADATA).is_some();
         let is_wanted = table.property(DELETES_OLD_METADATA).is_none_or(|it| it.eq_ignore_ascii_case("true"));
         if !is_ours || !is_wanted || !allows_deletion(&table) {
-            return Ok(false);
+            return Ok(None);
         }
-        let Outdated { due, waiting } = Outdated::find(files, &table, removal.retention, MOST_BYTES_KEPT).await?;
+        let Outdated { due, waiting, bytes } =
+            Outdated::find(files, &table, removal.retention, MOST_BYTES_KEPT).await?;
         if due.len() > waiting / WAITING_PER_DUE {
             self.gate(queries).sift_metadata(files, table, due).await?.delete(files.storage).await?;
         }
-        Ok(waiting > 0)
+        // Twice as many versions take up to four times the room, since each repeats all snapshots.
+        Ok((waiting > 0).then_some(if bytes < MOST_BYTES_KEPT / 4 { waiting } else { waiting / WAITING_PER_DUE }))
     }
 }
 
@@ -106,7 +110,7 @@ impl Outdated {
         retention: Duration,
         most_bytes: u64,
     ) -> Result<Self> {
-        let (mut found, mut bytes) = (Self::default(), 0);
+        let mut found = Self::default();
         let mut next = table.metadata_log().first().map(|it| files.address(&it.metadata_file)).transpose()?;
         if next.as_ref().is_none_or(|oldest| oldest.path.filename().and_then(metadata_version) == Some(0)) {
             return Ok(found);
@@ -125,8 +129,8 @@ impl Outdated {
             }
             next = earlier.last().map(|(file, ..)| file.clone());
             for (file, size, age) in earlier {
-                bytes += size;
-                match age >= retention || (bytes > most_bytes && next.as_ref() != Some(&file)) {
+                found.bytes += size;
+                match age >= retention || (found.bytes > most_bytes && next.as_ref() != Some(&file)) {
                     true => found.due.push(file),
                     false => found.waiting += 1,
                 }

@@ -111,7 +111,7 @@ async fn outdated_metadata_files_are_collected_once_they_are_old_unless_the_tabl
         let write = plan(&catalog, "t", Request::Insert).await;
         for (hours, left) in [(1, 10), (0, files)] {
             let (_, intent) = write.metadata_collection(std::time::Duration::from_hours(hours)).unwrap();
-            assert_eq!(catalog.collect_metadata(&intent, &NoQueries).await, Ok(left > files));
+            assert_eq!(catalog.collect_metadata(&intent, &NoQueries).await, Ok((left > files).then(|| left - files)));
             assert_eq!(count_files(&*table(&catalog).await, ".json"), left);
         }
     }
