@@ -32,6 +32,7 @@ A statement that found nothing to do has an entry too. Otherwise a job that send
 
 ## What it rests on
 Through REST, the table still has the name and the snapshot, and [any other statement is made again](bugs/writes-forgotten-drop-is-made-again.md). Writes by 0.3.0 have no fingerprint.
+A restore sets the ledger's clock back, so the id of a forgotten write stays taken for longer by the time that was lost.
 A warehouse whose storage denies `_requests/` has only its snapshots too.
 
 ## The cost

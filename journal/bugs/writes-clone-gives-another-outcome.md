@@ -16,4 +16,4 @@ though a write must end while that is down.
 
 **Workaround.** Run `holdfast adopt` in a clone before it starts.
 
-**Test.** `tests/known_issues/test_undeclared_copies.py::test_a_write_that_a_clone_has_cancelled_is_not_made_by_the_original_through_rest`. For what is fixed: the last three tests of `tests/faults/test_clones.py`
+**Test.** `tests/known_issues/test_undeclared_copies.py::test_a_write_that_a_clone_has_cancelled_is_not_made_by_the_original_through_rest`. For what is fixed: `tests/faults/test_clones.py::test_a_write_that_a_clone_has_ended_is_not_made_by_the_original`, and the tests after it

@@ -6,6 +6,7 @@ A copy that is adopted as a move stands for a machine that was cloned with the s
 import contextlib
 import os
 import time
+from concurrent.futures import ThreadPoolExecutor
 from email.utils import formatdate
 from pathlib import Path
 
@@ -302,3 +303,14 @@ def test_a_clone_does_not_cancel_a_write_that_the_original_has_made_since_the_ta
         assert real.start(1, 1).client().wait_ended("w")["state"] == "complete"
         assert take_over_and_cancel(client) == "complete"
         assert client.result("w").rows == [(3,)]
+
+
+def test_the_refusals_of_many_cancelled_writes_do_not_race_each_other(new_cluster, s3):
+    with Gateway(s3.endpoint) as bucket, ThreadPoolExecutor(16) as pool:
+        settings = {"catalog": f"local=warehouse:{s3.new_url()}", "sweep_seconds": 3600}
+        client = new_cluster(None, env=s3_env(bucket.url), coordinator=settings).start(1, 0).client()
+        client.query("CREATE TABLE local.default.t (n bigint)")
+        writes, offers = [client.submit("INSERT INTO local.default.t VALUES 1")["id"] for _ in range(16)], []
+        bucket.on(REFUSAL, lambda it: offers.append(it) or it.forward(), ALWAYS)
+        assert {status["state"] for status in pool.map(client.cancel, writes)} == {"cancelled"}
+        assert len(offers) <= len(writes)

@@ -17,6 +17,7 @@ mod init;
 mod log;
 mod objects;
 mod record;
+mod refusal;
 mod repair;
 mod requests;
 #[cfg(test)]
@@ -32,7 +33,7 @@ use holdfast_tables::storage::{Storage, parse_address};
 
 pub use self::init::WarehouseSetup;
 use self::log::Log;
-use self::record::{Pointer, Receipt, State};
+use self::record::{Pointer, State};
 use super::{Definition, Metastore, refuse_overlap};
 use crate::aliases::{Alias, Location, Matters, Place};
 use crate::iceberg::{IcebergTable, TableMetadata, Update, read_metadata};
@@ -45,8 +46,6 @@ use crate::{Positions, TableName, View};
 
 /// What a URL starts with to be a warehouse's.
 pub const SCHEME: &str = "warehouse:";
-/// How many positions a refusal tries for, while other writers take them.
-const OFFERS_OF_REFUSAL: usize = 10;
 
 #[derive(Debug)]
 pub struct Warehouse {
@@ -54,13 +53,16 @@ pub struct Warehouse {
     storage: Storage,
     log: Log,
     waiting: WaitingAppends,
+    /// Held while a refusal is offered.
+    refusing: tokio::sync::Mutex<()>,
 }
 
 impl Warehouse {
     pub fn new(url: &str, storage: Storage, store: Option<&Address>) -> Result<Self> {
         let root = parse_address(url)?;
         store.map(|store| refuse_overlap(&root, store)).transpose()?;
-        Ok(Self { log: Log::new(storage.clone(), root.clone()), root, storage, waiting: WaitingAppends::default() })
+        let (waiting, refusing) = Default::default();
+        Ok(Self { log: Log::new(storage.clone(), root.clone()), root, storage, waiting, refusing })
     }
 
     /// The names are only there for people to find their way by.
@@ -290,24 +292,7 @@ impl Writable for Warehouse {
     }
 
     async fn rule_out(&self, intent: &Intent, query: &QueryId) -> Result<Option<Verdict>> {
-        if self.other_root(intent).is_some() {
-            return Ok(None);
-        }
-        let refusal = QueryError::new(
-            ErrorCode::CommitConflict,
-            format!(
-                "the write to '{intent}' has been given up, here or in a copy of this cluster; nothing was written"
-            ),
-        );
-        for _ in 0..OFFERS_OF_REFUSAL {
-            let (state, verdict) = self.verdict(intent).await?;
-            if verdict.is_some() {
-                return Ok(verdict);
-            }
-            let receipt = Receipt::new(&intent.token, query.to_string(), Err(refusal.clone()));
-            self.log.offer(&state, receipt).await.map_err(Unsettled::into_error)?;
-        }
-        Err(QueryError::new(ErrorCode::CatalogUnavailable, "other writers have kept a refusal out of the log"))
+        self.refuse(intent, query).await
     }
 
     async fn earlier_count(&self, request: &Fingerprint) -> Result<Option<u64>> {
