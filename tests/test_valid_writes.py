@@ -1,10 +1,13 @@
 """Valid writes are not refused for an unusual value, partition or storage."""
 
+import time
+
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import requests
 
+from harness import wait_until
 from harness.known_issues import outcome
 from harness.tables.iceberg import NAMESPACE, rest_catalog
 from harness.workloads.lake import Lake, lake_cluster
@@ -104,8 +107,29 @@ def test_rows_of_a_version_3_table_are_changed_on_seaweedfs(new_cluster, s3):
 
 def test_a_schema_on_seaweedfs_is_dropped_while_a_query_reads_it(new_cluster, s3):
     _, url, env = rest_catalog(s3)
-    client = new_cluster(None, env=s3.env | env, coordinator={"catalog": f"lake={url}"}).start(1, 1).client()
+    settings = {"catalog": f"lake={url}", "stall_seconds": 10}
+    client = new_cluster(None, env=s3.env | env, coordinator=settings).start(1, 1).client()
     client.query("CREATE SCHEMA lake.s")
     client.query("CREATE TABLE lake.s.t AS SELECT * FROM UNNEST(sequence(1, 9000)) u(n)")
     client.submit("SELECT sum((x.n + y.n + z.n) % 7) FROM lake.s.t x, lake.s.t y, lake.s.t z")
     assert outcome(client, "DROP SCHEMA lake.s CASCADE") == [(0,)]
+
+
+def read_beside_a_cascade_on_seaweedfs(new_cluster, s3, until, **settings):
+    """The reader has no worker until the drop's status passes the test. Returns how both have ended."""
+    _, url, env = rest_catalog(s3)
+    cluster = new_cluster(None, env=s3.env | env, coordinator={"catalog": f"lake={url}", **settings}).start(1, 1)
+    client, [worker] = cluster.client(), cluster.workers
+    client.query("CREATE SCHEMA lake.s")
+    client.query("CREATE TABLE lake.s.t AS SELECT * FROM UNNEST(sequence(1, 9)) u(n)")
+    worker.kill()
+    cluster.wait_until_gone(worker)
+    reader, began = client.submit("SELECT sum(n % 7) FROM lake.s.t")["id"], time.monotonic()
+    drop = client.submit("DROP SCHEMA lake.s CASCADE")["id"]
+    wait_until(lambda: until(client.status(drop), time.monotonic() - began), "the reader's turn")
+    cluster.add_worker()
+    return [client.wait_ended(query)["state"] for query in (reader, drop)]
+
+
+def test_a_schema_on_seaweedfs_waits_for_a_reader_of_a_quarter_of_a_minute(new_cluster, s3):
+    assert read_beside_a_cascade_on_seaweedfs(new_cluster, s3, lambda _, seconds: seconds > 15) == ["complete"] * 2

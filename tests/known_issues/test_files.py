@@ -1,13 +1,16 @@
 """What a deletion of files cannot know of other tables."""
 
+import shutil
+
 import pytest
 
 from harness import wait_until
-from harness.known_issues import scene
+from harness.known_issues import Submission, scene
 from harness.workloads.lake import ALWAYS, Lake, lake_cluster
 from harness.workloads.shared_files import import_files, needed_files, on_disk
 from tests.faults.test_rest_commits import PUBLISH, kill_owner_at, replace_owner
 from tests.test_shared_files import EXPIRE, create, create_in_warehouse, deny, load, missing
+from tests.test_valid_writes import read_beside_a_cascade_on_seaweedfs
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-import-races-a-deletion.md")
@@ -72,3 +75,23 @@ def test_an_inserts_lost_files_go_though_its_table_has_left_the_catalog(iceberg_
         wait_until(lambda: not (ledger / "live" / query).exists(), "the write to be retired")
         wait_until(lambda: not list(ledger.glob(f"verdict/{query}.*")), "the write to be collected")
     assert not list(folder.rglob(lost))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-seaweedfs-cascade-and-a-reader.md")
+def test_a_reader_outlasts_the_drop_of_its_schema_on_seaweedfs(new_cluster, s3):
+    with scene():
+        has_ended = lambda drop, _: drop["state"] == "complete"  # noqa: E731
+        reader, _ = read_beside_a_cascade_on_seaweedfs(new_cluster, s3, has_ended, stall_seconds=3)
+    assert reader == "complete"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/writes-unloadable-table-cannot-be-dropped.md"
+)
+def test_a_table_whose_folder_has_been_deleted_can_be_dropped(iceberg_rest, tmp_path):
+    with scene(), lake_cluster(tmp_path / "cluster", iceberg_rest.url) as own:
+        lake = Lake(*own, iceberg_rest.pyiceberg())
+        shutil.rmtree(on_disk(create(lake, "t").location()))
+        status = Submission(lake.cluster.coordinators[0].url, f"DROP TABLE lake.{lake.schema}.t").wait()
+        lake.other.drop_table((lake.schema, "t"))
+    assert status == 201

@@ -27,7 +27,8 @@ use crate::write::{Commit, Ended, Fence, Files, Identity, Intent, Kind, Operatio
 type Members = BTreeMap<String, Identity>;
 
 /// SeaweedFS cannot drop a schema and keep its files. So there the statement waits this long for the queries that read them.
-const READERS_GRACE: Duration = Duration::from_secs(10);
+/// It cannot be cancelled meanwhile, and would give up after a minute.
+const READERS_GRACE: Duration = Duration::from_secs(45);
 
 /// Stands for the queries that have had their time. They may fail with `SNAPSHOT_GONE`.
 struct Overruled;
@@ -60,7 +61,8 @@ pub async fn run(
     whole: &Commit<'_>,
     members: &Members,
 ) -> Result<Settled, Unsettled> {
-    let overrules = whole.lasted > READERS_GRACE && catalog.client.seaweed_bucket().await.is_ok_and(|it| it.is_some());
+    let has_waited = whole.lasted > READERS_GRACE || whole.is_overdue;
+    let overrules = has_waited && catalog.client.seaweed_bucket().await.is_ok_and(|it| it.is_some());
     let gate = if overrules { Gate { queries: &Overruled, ..gate } } else { gate };
     if whole.is_unsent()
         && let Err(error) = Box::pin(check_folder_may_go(catalog, storage, gate, whole.intent, members)).await
