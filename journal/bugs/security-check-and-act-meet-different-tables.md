@@ -10,4 +10,6 @@ So it did without a race if the table's latest snapshot was damaged.
 
 **Fix.** A pin tells which table it has found, even if that is damaged, and an intent which tables it changes. Former names are read by those ids, and a write's rights are checked again once it is planned.
 
-**Test.** `tests/test_races_and_rules.py`
+The first version no longer bound a table that was read by time travel, so one that another engine had rebuilt shed its inherited rule there.
+
+**Test.** `tests/test_races_and_rules.py`; `tests/test_bindings.py`

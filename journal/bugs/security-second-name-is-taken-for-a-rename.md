@@ -7,6 +7,6 @@ Kind: promise. State: fixed.
 
 **Cause.** Both names have one id, so each was the other's former name, and their columns were compared as if altered.
 
-**Fix.** When a table is first seen under a name, its other names are looked up. Those that it still has are second names: their rules count as for any [table with several names](security-second-names.md), and their columns are kept apart.
+**Fix.** A table's other names are looked up until their catalog has answered. Those that it still has are second names: their rules count as for any [table with several names](security-second-names.md), and their columns share only their former names.
 
-**Test.** `tests/test_two_present_names.py`
+**Test.** `tests/test_two_present_names.py`; `tests/test_bindings.py`

@@ -132,6 +132,19 @@ impl Lineage {
         self
     }
 
+    /// Adds the former names of the columns that the table has under a second name, where they may stand in another order.
+    pub fn share_former_names(&mut self, other: &Self) {
+        fn share(own: &mut [ColumnLineage], others: &[ColumnLineage]) {
+            let others: HashMap<_, _> = present(others).map(|it| (&it.name, it)).collect();
+            for column in own {
+                let Some(other) = others.get(&column.name) else { continue };
+                column.descend_from(other);
+                share(&mut column.fields, &other.fields);
+            }
+        }
+        share(&mut self.columns, &other.columns);
+    }
+
     pub fn columns(&self) -> impl Iterator<Item = &ColumnLineage> {
         present(&self.columns)
     }

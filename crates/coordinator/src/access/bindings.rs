@@ -4,7 +4,7 @@
 //! table's lasting id, that name, and the lineage of its columns. It is written before the statement goes on. Under any
 //! later name the table is found by its id, and is then also under the rules for its former names.
 //!
-//! A binding has no rule in it. So an edit of the file takes effect at once, and makes no rename forgotten.
+//! A binding has no rule in it, and takes nothing away by itself. So an edit of the file takes effect at once, and makes no rename forgotten.
 
 use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
@@ -23,7 +23,8 @@ use crate::service::QueryService;
 const DROPPED_IS_KEPT: Duration = Duration::from_secs(7 * 86_400);
 /// Of the earlier names that the same rules fit. Otherwise each rebuild could add one.
 const MOST_NAMES_ALIKE: usize = 4;
-/// A name whose catalog does not answer in this time is taken for a former one.
+const MOST_AUDIENCES: usize = 16;
+/// A name whose catalog does not answer in this time is taken for a former one, until it does.
 const PATIENCE_WITH_OTHER_NAMES: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -35,9 +36,15 @@ struct Binding {
     /// Its other names when it last had this one, and those that it has from the table which it is a rebuild of. A mask
     /// that has followed a table to this name so also holds for the next rebuild.
     came_from: Vec<[String; 3]>,
-    /// The names that it still had when it was first seen under this one. They are second names, and may show other columns.
+    /// The names that it has had at the same time as this one. They are second names, and may show other columns.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     beside: Vec<[String; 3]>,
+    /// The names that it was found to have left. Any other is looked up until it is in one of the two lists.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    left: Vec<[String; 3]>,
+    /// Whom the rules have allowed it under this name, the latest last. Such a rule may be moved to its next name.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    audiences: Vec<String>,
     /// Absent until a rule depends on the columns.
     columns: Option<Lineage>,
     /// Rises with each change of `columns`, under whichever of the table's names.
@@ -49,6 +56,10 @@ struct Binding {
 }
 
 impl Binding {
+    fn is_renamed_from_or_to(&self, other: &Self) -> bool {
+        self.left.contains(&other.name) || other.left.contains(&self.name)
+    }
+
     fn is_beside(&self, other: &Self) -> bool {
         self.beside.contains(&other.name) || other.beside.contains(&self.name)
     }
@@ -76,6 +87,8 @@ pub struct FormerName {
     pub is_inherited: bool,
     /// Whether the table has had it at the same time as its present one, and so was not renamed.
     pub is_second: bool,
+    /// Whom the rules have allowed the table under it.
+    pub audiences: Vec<String>,
 }
 
 /// Why a table is looked at. For all but the first, it is bound even if no rule restricts its name.
@@ -144,11 +157,31 @@ impl Bindings<'_> {
         Ok(self.past(Binding { came_from, columns, vacant_names, ..own }, &others))
     }
 
-    async fn still_has_its_name(self, binding: &Binding) -> bool {
+    /// `None` if its catalog does not say.
+    async fn still_has_its_name(self, binding: &Binding) -> Option<bool> {
         let ([catalog, schema, table], mut found) = (&binding.name, Found::default());
-        let Some(catalog) = self.service.catalogs.get(catalog) else { return false };
-        let described = timeout(PATIENCE_WITH_OTHER_NAMES, catalog.describe(schema, table, &mut found)).await;
-        matches!(described, Ok(Ok(Some(_)))) && found.lasting_id().await.as_ref() == Some(&binding.table)
+        let Some(catalog) = self.service.catalogs.get(catalog) else { return Some(false) };
+        match timeout(PATIENCE_WITH_OTHER_NAMES, catalog.describe(schema, table, &mut found)).await.ok()? {
+            Ok(Some(_)) => Some(found.lasting_id().await.as_ref() == Some(&binding.table)),
+            Err(error) if error.code.retryable() => None,
+            Ok(None) | Err(_) => Some(false),
+        }
+    }
+
+    /// Finds out which of the table's other names are second ones, and which it has left.
+    async fn sort_names(self, binding: &mut Binding, others: &[Binding]) {
+        for other in others {
+            if binding.is_beside(other) || binding.is_renamed_from_or_to(other) {
+                continue;
+            }
+            match self.still_has_its_name(other).await {
+                Some(false) => binding.left.push(other.name.clone()),
+                Some(true) if self.still_has_its_name(binding).await == Some(true) => {
+                    binding.beside.push(other.name.clone());
+                }
+                Some(true) | None => {}
+            }
+        }
     }
 
     /// Brings the ledger up to date with a table or a view that has been pinned as it is now.
@@ -183,12 +216,13 @@ impl Bindings<'_> {
         }
 
         let mut binding = before.clone().unwrap_or(Binding { table, name: own_name, ..Binding::default() });
-        for other in others.iter().filter(|_| before.is_none()) {
-            if self.still_has_its_name(other).await && self.still_has_its_name(&binding).await {
-                binding.beside.push(other.name.clone());
-            }
-        }
-        let earlier = before.iter().chain(others.iter().filter(|other| !binding.is_beside(other))).collect_vec();
+        self.sort_names(&mut binding, &others).await;
+        let (renamed, coexisting): (Vec<_>, Vec<_>) = others.iter().partition(|it| binding.is_renamed_from_or_to(it));
+        let earlier = before.iter().chain(renamed).collect_vec();
+        let audiences = self.rules.audiences_of(&self.with_twins(name.clone()));
+        binding.audiences.retain(|it| !audiences.contains(it));
+        binding.audiences.drain(..binding.audiences.len().saturating_sub(MOST_AUDIENCES));
+        binding.audiences.extend(audiences);
         let mut predecessor = None;
         if let Some(last) = last.as_ref().filter(|last| **last != binding.table) {
             let stored = self.stored(last).await?.into_iter().find(|it| it.name == binding.name);
@@ -207,6 +241,7 @@ impl Bindings<'_> {
                 columns.succeed(&earlier, concerns);
                 (binding.came_from, binding.vacant_names) = (came_from, vacant_names);
             }
+            coexisting.iter().filter_map(|it| it.columns.as_ref()).for_each(|other| columns.share_former_names(other));
             binding.vacant_names.extend(others.iter().flat_map(|other| other.vacant_names.iter().cloned()));
             let listed = names.iter().flat_map(|name| self.rules.listed_columns(name));
             let taken: BTreeSet<_> =
@@ -268,12 +303,16 @@ impl Bindings<'_> {
 
     fn past(self, own: Binding, others: &[Binding]) -> Past {
         let inherited = own.came_from.iter().filter(|name| others.iter().all(|other| other.name != **name));
-        let names = others.iter().map(|other| (&other.name, false, own.is_beside(other)));
-        let names = names.chain(inherited.map(|name| (name, true, false)));
-        let former = names.flat_map(|(name, is_inherited, is_second)| {
+        let names = others.iter().map(|other| (&other.name, Some(other))).chain(inherited.map(|name| (name, None)));
+        let former = names.flat_map(|(name, binding)| {
             let twins = self.as_named_now(name, &own.name[0]);
-            let former =
-                |name: &TableName| FormerName { name: name.clone(), twins: twins.clone(), is_inherited, is_second };
+            let former = |name: &TableName| FormerName {
+                name: name.clone(),
+                twins: twins.clone(),
+                is_inherited: binding.is_none(),
+                is_second: binding.is_some_and(|other| own.is_beside(other)),
+                audiences: binding.map(|other| other.audiences.clone()).unwrap_or_default(),
+            };
             twins.iter().map(former).collect_vec()
         });
         Past {

@@ -344,6 +344,12 @@ impl Tables for VisibleTables<'_> {
             })?;
         }
         let (bindings, others) = (self.bindings(), self.other_names(name));
+        // Only a table that is pinned as it is now can be bound by that pin.
+        match (&pinned, selection) {
+            (Ok(None), _) | (Ok(Some(_)), Selection::Current) => {}
+            (Err(_), _) if found.uuid.is_none() => {}
+            _ => _ = bindings.look(name, &others, Occasion::Use).await?,
+        }
         let past = match (&pinned, selection) {
             (Ok(None), _) => return Ok(None),
             (Ok(Some(table)), Selection::Current) => {

@@ -43,6 +43,11 @@ impl Rule {
         self.restricts_tables() && !(is_model || former.is_inherited || yields)
     }
 
+    /// Stands for whom it is.
+    fn audience(&self) -> String {
+        serde_json::json!([self.users, self.groups]).to_string()
+    }
+
     fn accepts(&self, former: &TableName) -> bool {
         self.renamed_from.iter().any(|pattern| pattern.fits(&format!("{}.{}", former.schema, former.table)))
     }
@@ -87,6 +92,12 @@ impl Rules {
     pub fn open_another_schema(&self, name: &TableName) -> bool {
         let opens = |rule: &Rule| !rule.allow.is_empty() && rule.table.fits_all() && !rule.schema.fits(&name.schema);
         self.rule.iter().any(|rule| rule.catalog.fits(&name.catalog) && opens(rule))
+    }
+
+    /// Of the rules that allow something under one of the names.
+    pub fn audiences_of(&self, names: &[TableName]) -> Vec<String> {
+        let allows = |rule: &&Rule| !rule.allow.is_empty() && names.iter().any(|name| rule.fits_table(name));
+        self.rule.iter().filter(allows).map(Rule::audience).unique().collect()
     }
 
     /// The positions of the rules that fit one of the names.
@@ -177,7 +188,10 @@ impl Rights {
             };
             let is_moved =
                 !former.is_second && former.name.catalog == name.catalog && former.name.schema != name.schema;
-            let opens_schema = own.is_some_and(|rule| rule.table.fits_all() && !rule.accepts(&former.name));
+            // A rule for the same people as one that allowed the former name may be that one, moved along.
+            let opens_schema = own.is_some_and(|rule| {
+                rule.table.fits_all() && !rule.accepts(&former.name) && !former.audiences.contains(&rule.audience())
+            });
             if is_moved && opens_schema && !former.is_inherited && former.twins.iter().all(is_closed) {
                 rules.push(&DENIES_ALL);
             }
