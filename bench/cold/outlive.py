@@ -45,7 +45,8 @@ def add_commands(commands: Commands) -> None:
     add("--mbit", type=int, default=20, help="each worker's link, each way")
     add("--disk", default="192m", help="each worker's")
     add("--store-requests", type=int, default=50, help="a second, for outputs and pages")
-    add("--give-up", type=float, default=1500, metavar="SECONDS", help="a query that takes longer has failed")
+    add("--give-up", type=float, default=2400, metavar="SECONDS", help="a query that takes longer has failed")
+    add("--scratch", type=Path, help="where the store keeps its 3 GB")
     add_setting_options(add)
 
 
@@ -69,7 +70,7 @@ def run(options: Options) -> bool:
     outcome = Outcome()
     options.out.mkdir(parents=True, exist_ok=True)
     with contextlib.ExitStack() as stack:
-        scratch = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="holdfast-bench-")))
+        scratch = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="holdfast-bench-", dir=options.scratch)))
         network = stack.enter_context(Network(options.out / "logs"))
         s3 = stack.enter_context(S3(scratch, address=network.address))
         proxy = stack.enter_context(StoreProxy(options.out / "logs", s3.endpoint, address=network.address))

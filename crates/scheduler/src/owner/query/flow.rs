@@ -24,12 +24,14 @@ const LEAST_GRANT_BYTES: u64 = 1 << 20;
 #[derive(Debug, Default)]
 pub(super) struct Flow {
     published_pages: u64,
-    /// For each segment that this owner has published and that has not been read to its end: its pages and bytes, by
+    /// For each segment that has not been read to its end: its pages and bytes, by
     /// the number of the page after it.
     unread: BTreeMap<u64, (u64, u64)>,
     read_bytes: u64,
     /// Of this owner's segments.
     published_bytes: u64,
+    /// Of earlier owners' segments.
+    inherited_bytes: u64,
     /// The pages before this one have been read.
     read_pages: u64,
     /// The latest request for a page that could not be served, and when it came.
@@ -43,6 +45,12 @@ pub(super) struct Flow {
 }
 
 impl Flow {
+    /// Takes what earlier owners have published for one segment, which is unread until its reader says how far it has got.
+    pub fn inherited(pages: u64, bytes: u64) -> Self {
+        let unread = BTreeMap::from_iter((pages > 0).then_some((pages, (pages, bytes))));
+        Self { published_pages: pages, inherited_bytes: if pages > 0 { bytes } else { 0 }, unread, ..Self::default() }
+    }
+
     pub fn note_published(&mut self, pages: u32, bytes: u64) {
         self.published_pages += u64::from(pages);
         self.published_bytes += bytes;
@@ -121,7 +129,7 @@ impl Query {
 
     fn room_bytes(&self) -> Option<u64> {
         let limit = self.context().limits.unread_bytes?;
-        let unread = self.result_bytes().saturating_sub(self.flow.read_bytes());
+        let unread = (self.flow.inherited_bytes + self.result_bytes()).saturating_sub(self.flow.read_bytes());
         Some(if self.flow.is_shelved { 0 } else { limit.saturating_sub(unread) })
     }
 

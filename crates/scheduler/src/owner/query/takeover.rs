@@ -12,6 +12,7 @@ use holdfast_protocol::{
     AttemptId, Entry, Epoch, Generation, Hold, Holding, NodeId, Output, Piece, QueryLog, StageId, ToWorker,
 };
 
+use super::flow::Flow;
 use super::homes;
 use super::{Phase, Query};
 use crate::Event;
@@ -93,9 +94,10 @@ impl Query {
         } else if query.phase == Phase::Running {
             query.phase = Phase::Claiming;
             query.graph.inherit_choices(log.choices.into_values());
+            let pages = log.segments.iter().map(|(_, segment)| u64::from(segment.pages)).sum();
+            query.flow = Flow::inherited(pages, log.stats.published_bytes);
             for (_, segment) in log.segments {
                 query.publication.begin();
-                query.flow.note_published(segment.pages, 0);
                 query.graph.note_published(segment.output.task);
             }
             log.released.into_iter().for_each(|(stage, before)| query.graph[stage].give_up_saves(before));
