@@ -196,6 +196,7 @@ pub enum MissReason {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "most orders are launches")]
 pub enum ToWorker {
     /// Answers `Hello`. A worker that was declared dead is `expelled`: it drops all that it has of this
     /// coordinator's queries.
