@@ -5,7 +5,7 @@ A ledger and its store are restored in place to a time when a write ran, and nob
 format version 1 was rolled back and expired, it shows nothing, and [the write was made again](bugs/writes-undone-before-a-restore.md). An ordinary restart looks the same, and there the write must run on.
 
 ## What was chosen
-Whatever mark a write leaves can be erased with it. An absence cannot. So such a write has a *ticket*, an empty file `_pending` in its folder, from before its acceptance until it has an outcome.
+Whatever mark a write leaves can be erased with it. An absence cannot. So such a write has a *ticket*, an empty file `_pending-TOKEN` in its own folder or its table's `metadata/`, from before its acceptance until it has an outcome.
 A coordinator that has inherited the write, finds no try in its log, no trace in the catalog and no ticket ends it with `COMMIT_UNKNOWN`.
 
 A write that was cancelled since the backup ends so too. It used to run again, though its client had been told that it never would.
@@ -23,6 +23,7 @@ These were judged on paper.
 ## What it rests on
 - Nobody else deletes the ticket while the write is live. Whoever does would delete its data files too.
 - Storage that refuses the file has no ticket. A probe tells that from a ticket that is gone.
+- A disk that is not mounted has no ticket either, [which the first version forgot](bugs/writes-ticket-and-a-missing-disk.md). So the intent has the inode of a folder above it. Where that has changed, tickets prove nothing.
 - SeaweedFS's table buckets take only Parquet's names, and its catalog is their folders. It gets no tickets.
 
 ## The cost

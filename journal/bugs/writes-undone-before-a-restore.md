@@ -10,7 +10,7 @@ Conversely, a `CREATE TABLE` that had failed since is reported as complete if it
 
 **Cause.** The ledger, the store and the catalog all look as they would if the cluster had merely been restarted before the statement's commit.
 
-**Fix.** In part. A `CREATE TABLE` and a write to a table of format version 1 have [a ticket](../tickets-of-writes.md) in their folder, and end with `COMMIT_UNKNOWN` if it is gone.
+**Fix.** In part. A `CREATE TABLE` and a write to a table of format version 1 have [a ticket](../tickets-of-writes.md) in their table's storage, and end with `COMMIT_UNKNOWN` if it is gone.
 Those are the statements that run long enough to be in most backups. SeaweedFS's catalog gets no tickets.
 
 Views, schemas, drops and renames have no folder, and are live only for the moment of their commit, or while their catalog is down. Take two histories: in one all coordinators are killed before that commit, and in the other the statement is made and undone,

@@ -1,12 +1,15 @@
 """A write that was made and undone since a backup is not made again, though its REST catalog keeps no trace of it."""
 
+import shutil
+
 import pytest
 
 from harness import wait_until
 from harness.services.gateway import Answer, Gateway, Request
 from harness.system.files import matches
-from harness.workloads.lake import ALWAYS
+from harness.workloads.lake import ALWAYS, Lake, lake_cluster
 from tests.faults.test_restored_writes import REST_COMMIT, WRITES, Backup, Scene
+from tests.test_shared_files import create
 
 
 def test_a_table_that_has_been_purged_is_not_created_again(iceberg_rest, tmp_path):
@@ -52,7 +55,7 @@ def test_nor_is_an_insert_that_format_version_1_has_forgotten(since, at_backup, 
 def test_no_ticket_stays_of_a_write_that_is_made_cancelled_or_submitted_twice(iceberg_rest, tmp_path):
     scene = Backup(tmp_path, iceberg_rest.url, "create")
     folder = iceberg_rest.warehouse / scene.schema
-    assert len(matches(folder, "**/_pending")) == 1
+    assert len(matches(folder, "**/_pending*")) == 1
     with scene.cluster("real") as real:
         client, session = real.start(1, 0).client(), {"catalog": "lake", "schema": scene.schema}
         client.submit(WRITES["create"], id="cancelled", **session)
@@ -69,7 +72,7 @@ def test_no_ticket_stays_of_a_write_that_is_made_cancelled_or_submitted_twice(ic
 
 def test_a_commit_that_has_begun_goes_on_though_a_clone_has_removed_the_ticket(iceberg_rest, tmp_path):
     def remove_ticket_and_fail(request: Request) -> Answer:
-        [ticket] = matches(iceberg_rest.warehouse / scene.schema, "**/_pending")
+        [ticket] = matches(iceberg_rest.warehouse / scene.schema, "**/_pending*")
         ticket.unlink(), request.forward()
         return Answer(503)
 
@@ -78,3 +81,25 @@ def test_a_commit_that_has_begun_goes_on_though_a_clone_has_removed_the_ticket(i
         gateway.on(REST_COMMIT, remove_ticket_and_fail)
         with scene.cluster("real") as real:
             assert real.start(1, 1).client().wait_ended("w")["state"] == "complete"
+
+
+def test_a_create_runs_on_though_its_disk_is_mounted_only_after_the_restart(iceberg_rest, tmp_path):
+    scene = Backup(tmp_path, iceberg_rest.url, "create")
+    # A second write is planned when the schema's folder, which stands for the mount, is there.
+    with scene.cluster("real") as real:
+        real.start(1, 0).client().submit("CREATE TABLE u AS SELECT 1 AS n", id="u", catalog="lake", schema=scene.schema)
+    (disk := iceberg_rest.warehouse / scene.schema).rename(tmp_path / "away"), disk.mkdir()
+    with scene.cluster("real") as real:
+        client = real.start(1, 0).client()
+        client.wait_for("u", lambda status: status["stats"]["takeovers"] or status["error"])
+        shutil.rmtree(disk), (tmp_path / "away").rename(disk)
+        real.add_worker()
+        assert client.wait_ended("u")["error"] is None
+
+
+def test_a_ticket_does_not_make_the_folder_of_a_disk_that_is_missing(iceberg_rest, tmp_path):
+    with lake_cluster(tmp_path / "cluster", iceberg_rest.url) as own:
+        lake = Lake(*own, iceberg_rest.pyiceberg())
+        create(lake, "t", properties={"write.data.path": f"file://{tmp_path}/disk/t", "format-version": "1"})
+        lake.direct("COMMENT ON TABLE t IS 'new'")
+    assert not (tmp_path / "disk").exists()

@@ -13,7 +13,6 @@ use object_store::path::Path;
 
 use super::gate::{Garbage, Gate, Queries, Subject, despite_expiry};
 use super::lease::{is_marker, list_stem};
-use super::ticket::is_ticket;
 use super::{Base, Files, Intent, Leases, Operation, TableWrite, Verdict, Whereabouts, will_pass};
 use crate::Catalog;
 use crate::iceberg::{TableMetadata, metadata_version, read_metadata};
@@ -58,12 +57,10 @@ impl Catalog {
         queries: &dyn Queries,
     ) -> Result<Collected> {
         let Operation::Write(write) = &intent.operation else { return Ok(Collected::Files(0)) };
+        self.remove_ticket(intent).await;
         let folder = write.files(&self.readers.storage).address(&write.folder)?;
         let files = self.readers.storage.descendants(&folder).await?.into_iter().map(|file| file.location);
         let (mut markers, mut garbage): (Vec<_>, Vec<_>) = files.partition(is_marker);
-        if garbage.iter().any(is_ticket) {
-            self.remove_ticket(intent).await;
-        }
         garbage.retain(|path| writer_of(path).is_some_and(&is_garbage));
         let count = garbage.len();
         let unnamed = async {

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Alteration;
 use super::rows::RowChange;
+use super::ticket::Ticket;
 use super::upkeep::{OrphanRemoval, Upkeep};
 use crate::TableName;
 use crate::iceberg::TableMetadata;
@@ -107,9 +108,9 @@ pub(crate) struct TableWrite {
     /// The token of the table's latest write at that time.
     #[serde(default)]
     pub latest_write: Option<String>,
-    /// See `write::ticket`. A stored intent may lack this.
+    /// A stored intent may lack this.
     #[serde(default)]
-    pub has_ticket: bool,
+    pub ticket: Option<Ticket>,
 }
 
 impl TableWrite {

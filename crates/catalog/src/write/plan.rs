@@ -14,6 +14,7 @@ use super::fingerprint::Fingerprint;
 use super::intent::Replacement;
 use super::layout::Rows;
 use super::rows::RowChange;
+use super::ticket::Ticket;
 use super::types::to_iceberg;
 use super::upkeep::Procedure;
 use super::{Alteration, manifests, replace};
@@ -152,8 +153,8 @@ impl Catalog {
         {
             Box::pin(write.transition(write.files(&self.readers.storage), intent, &table)).await?;
         }
-        if let Operation::Write(write) = &mut planner.plan.intent.operation {
-            write.has_ticket = write.needs_ticket(metastore).await?;
+        if let Intent { operation: Operation::Write(write), token, .. } = &mut planner.plan.intent {
+            write.ticket = Ticket::plan(write, token, planner.metadata_folder.as_ref(), metastore).await?;
         }
         if cascades && planner.plan.intent.changes_anything() {
             planner.plan.intent.operation = self.plan_cascade(metastore, &planner.plan.intent).await?;
@@ -386,7 +387,7 @@ impl Planner<'_> {
             sequence_number: table.next_sequence_number(),
             main: table.current_snapshot_id(),
             latest_write: super::latest_writes(table).next().map(str::to_owned),
-            has_ticket: false,
+            ticket: None,
         })))
     }
 

@@ -3,35 +3,67 @@
 //! A REST catalog forgets a table that is purged, and format version 1 forgets a snapshot that is rolled back and expired.
 //! Such a write would seem never to have been made. Any mark that it left could be erased too, so the evidence is an absence:
 //!
-//! **A write's *ticket*, an empty file in its folder, is there from before its acceptance until it has an outcome.**
+//! **A write's *ticket*, an empty file in its table's storage, is there from before its acceptance until it has an outcome.**
 //!
 //! So if a log knows of no try at the commit and the ticket is gone, another history of that log has ended the write.
 
+use std::os::unix::fs::MetadataExt;
+
 use bytes::Bytes;
 use holdfast_protocol::ErrorCode;
+use holdfast_store::{Address, Volume};
 use holdfast_tables::error::Result;
-use holdfast_tables::storage::Storage;
-use object_store::path::Path;
+use holdfast_tables::storage::{Storage, parse_address};
+use serde::{Deserialize, Serialize};
 
 use super::{Base, Commit, Intent, Operation, TableWrite, Writable, will_pass};
 use crate::Catalog;
 
-const TICKET: &str = "_pending";
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Ticket {
+    file: String,
+    /// On a disk, the nearest folder above it that was there at planning, and its inode. If that is another now, the disk
+    /// may not be mounted, and the ticket's absence proves nothing.
+    anchor: Option<(String, u64)>,
+}
 
-pub(super) fn is_ticket(file: &Path) -> bool {
-    file.filename() == Some(TICKET)
+impl Ticket {
+    /// `None` if the write needs none. A table that exists has a `metadata_folder`, and its data may be on another disk.
+    pub(super) async fn plan(
+        write: &TableWrite,
+        token: &str,
+        metadata_folder: Option<&Address>,
+        metastore: &dyn Writable,
+    ) -> Result<Option<Self>> {
+        let may_be_forgotten = matches!(write.base, Base::New(_)) || write.sequence_number.is_none();
+        if !may_be_forgotten || !metastore.has_other_writers() || metastore.takes_only_parquet_names().await? {
+            return Ok(None);
+        }
+        let file = format!("{}/_pending-{token}", metadata_folder.map_or(write.folder.clone(), Address::to_string));
+        let address = parse_address(&file)?;
+        if address.volume != Volume::Disk {
+            return Ok(Some(Self { file, anchor: None }));
+        }
+        let path = format!("/{}", address.path);
+        for folder in std::path::Path::new(&path).ancestors().filter_map(|it| it.to_str()) {
+            if let Some(inode) = inode_of(folder).await {
+                return Ok(Some(Self { file, anchor: Some((folder.into(), inode)) }));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn is_on_same_disk(&self) -> bool {
+        let Some((folder, inode)) = &self.anchor else { return true };
+        inode_of(folder).await == Some(*inode)
+    }
+}
+
+async fn inode_of(folder: &str) -> Option<u64> {
+    tokio::fs::metadata(folder).await.ok().map(|it| it.ino())
 }
 
 impl TableWrite {
-    pub(super) async fn needs_ticket(&self, metastore: &dyn Writable) -> Result<bool> {
-        let may_be_forgotten = matches!(self.base, Base::New(_)) || self.sequence_number.is_none();
-        Ok(may_be_forgotten && metastore.has_other_writers() && !metastore.takes_only_parquet_names().await?)
-    }
-
-    fn ticket(&self) -> Option<String> {
-        self.has_ticket.then(|| format!("{}/{TICKET}", self.folder))
-    }
-
     /// For a write that its catalog does not show. Fails with `COMMIT_UNKNOWN` if its ticket is gone.
     pub(crate) async fn check_ticket(&self, storage: &Storage, intent: &Intent) -> Result<()> {
         if self.lacks_ticket(storage).await? {
@@ -44,10 +76,15 @@ impl TableWrite {
 
     /// Storage that refuses such a file has never had it.
     async fn lacks_ticket(&self, storage: &Storage) -> Result<bool> {
-        let (Some(ticket), files) = (self.ticket(), self.files(storage)) else { return Ok(false) };
-        let probe = format!("{ticket}-{:x}", rand::random::<u64>());
-        let lack = match files.written_at(&ticket).await {
-            Err(error) if error.code == ErrorCode::SnapshotGone => files.put(&probe, Bytes::new()).await.map(|()| true),
+        let (Some(ticket), files) = (&self.ticket, self.files(storage)) else { return Ok(false) };
+        if !ticket.is_on_same_disk().await {
+            return Ok(false);
+        }
+        let probe = format!("{}-{:x}", ticket.file, rand::random::<u64>());
+        let lack = match files.written_at(&ticket.file).await {
+            Err(error) if error.code == ErrorCode::SnapshotGone && ticket.is_on_same_disk().await => {
+                files.put(&probe, Bytes::new()).await.map(|()| true)
+            }
             found => found.map(|_| false),
         };
         match lack {
@@ -63,8 +100,8 @@ impl Catalog {
     /// Before a write is accepted.
     pub async fn issue_ticket(&self, intent: &Intent) -> Result<()> {
         let Operation::Write(write) = &intent.operation else { return Ok(()) };
-        let Some(ticket) = write.ticket() else { return Ok(()) };
-        match write.files(&self.readers.storage).put(&ticket, Bytes::new()).await {
+        let Some(ticket) = &write.ticket else { return Ok(()) };
+        match write.files(&self.readers.storage).put(&ticket.file, Bytes::new()).await {
             Err(error) if will_pass(&error) => Err(error),
             _ => Ok(()),
         }
@@ -82,9 +119,9 @@ impl Catalog {
     /// For a write that has been made, or that never will be.
     pub async fn remove_ticket(&self, intent: &Intent) {
         if let Operation::Write(write) = &intent.operation
-            && let Some(ticket) = write.ticket()
+            && let Some(ticket) = &write.ticket
         {
-            write.files(&self.readers.storage).remove(&ticket).await;
+            write.files(&self.readers.storage).remove(&ticket.file).await;
         }
     }
 }
