@@ -18,7 +18,7 @@ It still breaks W2, as the state is `failed` though the change may be made. It i
 would change a final state, and would find nothing where the request was lost or the table is gone. A statement whose log shows that it never asked for its change now fails with
 `CATALOG_UNAVAILABLE`, though it was taken over or lost the answer to an earlier step.
 
-A write whose table is dropped just as its commit is sent fails with `COMMIT_CONFLICT` again, if the drop has left the table's last metadata file and that lacks the write. This does not help while a request is
+A write whose table is dropped just as its commit is sent fails with `COMMIT_CONFLICT` again, if the metadata file on which it was built is still there, and the newest in its folder. This does not help while a request is
 unanswered, since a table that has left the catalog can be registered again before that arrives.
 
 **Workaround.** Look at the table before you send the statement again. Each snapshot has its query's id as `holdfast.query-id`.

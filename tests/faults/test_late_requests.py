@@ -177,6 +177,21 @@ def test_an_insert_conflicts_with_a_drop_if_the_tables_last_metadata_lacks_it(is
     assert lake.run("INSERT INTO t VALUES 2") == ending
 
 
+@pytest.mark.parametrize("drop", ["drop", "purge"])
+def test_an_older_metadata_file_does_not_pass_for_the_last(drop, lake, tmp_path):
+    def repeat(request: Request) -> Answer:
+        assert request.forward().status == 200
+        getattr(lake.other, f"{drop}_table")((lake.schema, "t"))
+        return request.forward()
+
+    lake.direct(table(1))
+    moved, few = {"write.metadata.path": f"file://{tmp_path}/meta"}, {"write.metadata.previous-versions-max": "2"}
+    for properties in [moved if drop == "drop" else few, {"a": "1"}, {"a": "2"}, {"a": "3"}]:
+        lake.table().transaction().set_properties(properties).commit_transaction()
+    lake.gateway.on(COMMIT, repeat)
+    assert lake.run("INSERT INTO t VALUES 2") == "COMMIT_UNKNOWN"
+
+
 def test_no_table_gets_a_name_from_which_a_late_rename_would_take_it(lake):
     lake.direct(table(1), table(2, "fresh"))
     late = leave_unknown(lake, "ALTER TABLE t RENAME TO u", RENAME)

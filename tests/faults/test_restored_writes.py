@@ -158,6 +158,21 @@ def test_after_a_restart_a_cancel_is_too_late_while_the_catalog_is_down(ledger, 
             assert scene.query(client, "SELECT count(*) FROM t") == [(4,)]
 
 
+def test_no_later_cancel_wins_once_one_was_too_late(iceberg_rest, tmp_path):
+    with Gateway(iceberg_rest.url) as gateway:
+        waiting = Backup(tmp_path, gateway.url, "insert")
+        gateway.on(".", lambda _: Answer(503), ALWAYS)
+        with waiting.cluster("real") as cluster:
+            client = cluster.start(1, 0).client()
+            assert client.cancel("w")["committing"]
+            gateway.clear()
+            client.wait_for("w", lambda it: it["stats"]["takeovers"])
+            status = client.cancel("w")
+            assert (status["state"], status["committing"]) == ("running", True)
+            cluster.add_worker()
+            assert client.wait_ended("w")["state"] == "complete"
+
+
 def test_a_write_whose_rows_may_be_there_ends_unknown_while_its_catalog_is_down(iceberg_rest, tmp_path):
     with Gateway(iceberg_rest.url) as gateway:
         scene = Scene(tmp_path, gateway.url, "insert")
@@ -186,13 +201,6 @@ def test_nor_is_one_whose_traces_have_been_erased(keeps_metadata_files, ending, 
         assert (status["error"]["code"] if status["error"] else status["state"]) == ending
 
 
-def test_after_a_restart_a_cancel_wins_if_the_last_metadata_of_a_dropped_table_lacks_the_write(iceberg_rest, tmp_path):
-    waiting = Backup(tmp_path, iceberg_rest.url, "insert")
-    iceberg_rest.pyiceberg().drop_table((waiting.schema, "t"))
-    with waiting.cluster("real") as cluster:
-        assert cluster.start(1, 0).client().cancel("w")["state"] == "cancelled"
-
-
 def test_a_cancel_wins_without_the_catalog_if_a_peer_has_outlived_the_writes_owner(iceberg_rest, tmp_path):
     # The owner is frozen and never replaced, so the write has no owner that answers.
     with lake_cluster(tmp_path, iceberg_rest.url, takeover_after_ms=600_000) as (cluster, gateway):
@@ -206,7 +214,7 @@ def test_a_cancel_wins_without_the_catalog_if_a_peer_has_outlived_the_writes_own
         assert Client([newcomer.url]).cancel(query)["state"] == "cancelled"
 
 
-def test_a_newcomer_that_reaches_neither_that_peer_nor_the_catalog_leaves_the_cancel_to_it(iceberg_rest, tmp_path):
+def test_a_newcomer_that_reaches_neither_that_peer_nor_the_catalog_says_too_late_for_both(iceberg_rest, tmp_path):
     with lake_cluster(tmp_path, iceberg_rest.url, takeover_after_ms=600_000) as (cluster, gateway):
         lake = Lake(cluster, gateway, iceberg_rest.pyiceberg())
         lake.direct("CREATE TABLE t AS SELECT 1 AS n")
@@ -218,7 +226,8 @@ def test_a_newcomer_that_reaches_neither_that_peer_nor_the_catalog_leaves_the_ca
         newcomer = cluster.add_coordinator()
         gateway.on(".", lambda _: Answer(503), ALWAYS)
         assert Client([newcomer.url]).cancel(query)["state"] == "running"
-        assert Client([f"http://127.0.0.1:{port}"]).cancel(query)["state"] == "cancelled"
+        status = Client([f"http://127.0.0.1:{port}"]).cancel(query)
+        assert (status["state"], status["committing"]) == ("running", True)
 
 
 def test_after_a_restart_a_write_is_taken_over_though_its_catalog_is_slow(iceberg_rest, tmp_path):

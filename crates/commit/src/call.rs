@@ -27,9 +27,9 @@ pub enum Call {
     /// Reads a file of the current table's metadata log, counted from the newest, which is 0: `Earlier`. There is none
     /// if the log is shorter, or if the file is gone.
     ReadEarlier(usize),
-    /// Reads the newest metadata files in the folder of the statement's table, which a drop without a purge leaves:
-    /// `Remains`. There are several if commits have raced, and none if they cannot be read.
-    ReadRemains,
+    /// Asks whether the current table's metadata file is still there, and the newest in its folder, as a drop without a purge
+    /// leaves it: `Flag`. It is false if that cannot be told.
+    IsLastVersion,
     /// Asks whether the current table's manifests name a file of the write: `Flag`.
     FindFiles,
     /// Asks whether the statement's new relation has a name that SQL can reach: `Flag`.
@@ -79,7 +79,6 @@ pub enum Reply {
     Places(Vec<Place>),
     History(History),
     Earlier(Option<EarlierMetadata>),
-    Remains(Vec<EarlierMetadata>),
     Answer(Answer),
 }
 

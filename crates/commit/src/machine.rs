@@ -94,6 +94,5 @@ typed_calls! {
     places: Places(Vec<crate::Place>),
     history: History(crate::History),
     earlier: Earlier(Option<crate::EarlierMetadata>),
-    remains: Remains(Vec<crate::EarlierMetadata>),
     answer: Answer(crate::Answer),
 }

@@ -195,17 +195,12 @@ impl Committer<'_> {
         Ok(match self.may_be_made() {
             true if self.skips(Sabotage::Vanished) => Verdict::Applied.into(),
             true if !self.has_gone_without_write().await? => self.lost_track(),
-            _ if self.given.only_looks => Verdict::Skipped.into(),
             _ => self.refused(MOVED).into(),
         })
     }
 
-    /// Whether the table's last metadata proves that it never had the write. An unanswered request could still reach it.
+    /// Whether the table has gone as this try last saw it, without the write. An unanswered request could still reach it.
     async fn has_gone_without_write(&self) -> Result<bool> {
-        if self.in_doubt || self.was_accepted() {
-            return Ok(false);
-        }
-        let remains = self.port.remains(Call::ReadRemains).await?;
-        Ok(!remains.is_empty() && remains.iter().all(|last| !last.has_receipt && self.reaches_back(&last.history)))
+        Ok(!self.in_doubt && !self.was_accepted() && self.port.flag(Call::IsLastVersion).await?)
     }
 }

@@ -4,6 +4,7 @@
 //! for each rival that has a lower ticket, or none yet. Neither key ever changes, and both stay until the query is
 //! retired. So a successor has what its predecessor had, and no clock frees a lock.
 
+mod cancels;
 pub(crate) mod unknown_commits;
 
 use std::collections::HashMap;

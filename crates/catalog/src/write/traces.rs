@@ -12,18 +12,15 @@ use holdfast_protocol::ErrorCode;
 use holdfast_store::Volume;
 use holdfast_tables::error::{Result, decoding};
 use holdfast_tables::storage::Storage;
-use object_store::ObjectMeta;
 
 use super::lease::is_marker;
 use super::{Base, Files, Intent, TableWrite};
-use crate::iceberg::{ManifestList, Snapshot, TableMetadata, for_each_path, read_metadata};
+use crate::iceberg::{ManifestList, Snapshot, TableMetadata, for_each_path};
 use crate::off_thread::off_thread;
 
 /// The tokens of the latest writes. A snapshot can be expired by anybody, at any moment, and this outlives it.
 pub(super) const TOKENS: &str = "holdfast.latest-writes";
 const LOOKS_AT_ONCE: usize = 32;
-/// If more metadata files have one number, the server does not count its versions.
-const MOST_RACING_COMMITS: usize = 8;
 
 /// What a catalog knows of the table that a write means, under any name.
 pub(crate) enum Whereabouts {
@@ -94,30 +91,16 @@ impl TableWrite {
         }
     }
 
-    /// The table's metadata files that have the highest number or the latest time in its folder. One of them is its last
-    /// version, or was built on that. There are none if that cannot be told.
-    pub(crate) async fn last_metadata(&self, storage: &Storage) -> Result<Vec<TableMetadata>> {
-        let Some(folder) = self.metadata_folder() else { return Ok(Vec::new()) };
-        let folder = self.files(storage).address(&folder)?;
-        let mut files = storage.descendants(&folder).await?;
-        files.retain(|file| file.location.as_ref().trim_end_matches(".gz").ends_with(".metadata.json"));
-        let number_of = |file: &ObjectMeta| {
-            file.location.filename()?.trim_start_matches('v').split(['-', '.']).next()?.parse::<u64>().ok()
-        };
-        let highest = files.iter().filter_map(number_of).max();
-        let latest =
-            files.iter().max_by_key(|file| (file.last_modified, number_of(file))).map(|it| it.location.clone());
-        files.retain(|file| {
-            number_of(file).is_none_or(|it| Some(it) == highest) || latest.as_ref() == Some(&file.location)
-        });
-        let mut tables = Vec::new();
-        if files.len() <= MOST_RACING_COMMITS {
-            for file in files {
-                tables.push(read_metadata(storage, &folder.at(file.location)).await?);
-            }
-        }
-        tables.retain(|table| table.uuid().eq_ignore_ascii_case(&self.uuid));
-        Ok(tables)
+    /// Whether a metadata file of the table is still there, and every other in its folder has a lower number.
+    pub(crate) async fn is_last_version(&self, storage: &Storage, file: &str) -> Result<bool> {
+        // Such a write may send the table's next metadata file to another folder.
+        let may_move = self.base.replacement().is_some() || matches!(self.base, Base::Alter(_));
+        let Some((folder, name)) = file.rsplit_once('/').filter(|_| !may_move) else { return Ok(false) };
+        let found = storage.descendants(&self.files(storage).address(folder)?).await?;
+        let number_in = |name: &str| name.trim_start_matches('v').split(['-', '.']).next()?.parse::<u64>().ok();
+        let is_earlier = |other: &str| number_in(other).zip(number_in(name)).is_some_and(|(its, ours)| its < ours);
+        let names = found.iter().filter_map(|file| file.location.filename());
+        Ok(names.filter(|it| it.trim_end_matches(".gz").ends_with(".metadata.json") && !is_earlier(it)).eq([name]))
     }
 
     pub(crate) async fn remains(&self, storage: &Storage) -> Result<Remains> {

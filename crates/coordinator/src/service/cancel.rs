@@ -56,10 +56,18 @@ impl QueryService {
                 Ok(completion) => completion,
                 Err(error) => {
                     tracing::warn!(query = %reading.log.id, %error, "a write is not ended, as its catalog may have it");
-                    return Ok(reading);
+                    if outcome != Outcome::Cancelled || self.is_too_late(&reading.log, true).await? {
+                        return Ok(reading);
+                    }
+                    // Another cancel has found out more, and is ending the write.
+                    let reading = self.read_at_least_outline(user, &reading.log.id).await?;
+                    return if reading.log.can_be_cancelled() { Err(not_ended_yet()) } else { Ok(reading) };
                 }
             },
         };
+        if outcome == Outcome::Cancelled && completion.is_none() && self.is_too_late(&reading.log, false).await? {
+            return Ok(reading);
+        }
         // A cluster that has inherited the write may be a clone, whose original is at work on it. Any other rules it out
         // only once it has ended, so that its own owner never meets the refusal.
         let is_inherited = self.commits.inherited.may_contain(&reading.log.id);
@@ -69,7 +77,7 @@ impl QueryService {
         let (started, query) = (Instant::now(), &reading.log.id.clone());
         while reading.log.can_be_cancelled() {
             if started.elapsed() > GIVE_UP_AFTER {
-                return Err(QueryError::new(ErrorCode::LedgerUnavailable, "the query has not ended yet; ask again"));
+                return Err(not_ended_yet());
             }
             let log = &reading.log;
             let ending = Ending { stats: stats.unwrap_or(log.stats), ..self.ending(log, outcome.clone()) };
@@ -106,6 +114,14 @@ impl QueryService {
         Some(vec![Entry::Published(vec![count]), Entry::Ended(self.ending(log, Outcome::Complete))])
     }
 
+    /// Whether the first cancel of a write that is not prepared has said that it is too late. If this is the first, it says `proposal`.
+    async fn is_too_late(&self, log: &QueryLog, proposal: bool) -> Result<bool, QueryError> {
+        match log.acceptance.change.as_ref().filter(|_| log.can_be_cancelled()) {
+            Some(change) => Ok(self.ledger.decide_cancel(&log.id, &change.token, proposal).await?),
+            None => Ok(false),
+        }
+    }
+
     /// A query that is not in the ledger may be being planned, on any coordinator.
     pub fn withdraw(&self, user: &User, query: &QueryId) {
         self.being_planned.stop_submission(query, |submitter| user.may_see(submitter));
@@ -127,4 +143,8 @@ impl QueryService {
         let elapsed_us = self.ledger.clock().now_us().saturating_sub(log.acceptance.context.ledger_time_us);
         Ending::new(&log.acceptance.access, outcome, log.stats, elapsed_us.max(0) as u64 / 1000)
     }
+}
+
+fn not_ended_yet() -> QueryError {
+    QueryError::new(ErrorCode::LedgerUnavailable, "the query has not ended yet; ask again")
 }

@@ -358,7 +358,7 @@ fn look(catalog: &mut Catalog, this_try: &mut Try, call: Call) -> Reply {
         Call::ReadEarlier(age) => {
             Reply::Earlier(current.as_ref().and_then(|table| table.metadata_log.iter().nth_back(age).cloned()))
         }
-        Call::ReadRemains => Reply::Remains(Vec::from_iter(catalog.remains.clone())),
+        Call::IsLastVersion => Reply::Flag(current.as_ref().is_some_and(|it| Some(it.version) == catalog.remains)),
         // Every drop of a new table purges here.
         Call::FindCreated | Call::IsFolderIntact => Reply::Flag(catalog.shows_created()),
         // No disk is missing here, and renames are atomic.

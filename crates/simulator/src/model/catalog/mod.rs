@@ -32,8 +32,8 @@ pub struct Catalog {
     serial: i64,
     /// Whether it refuses a view's version for its guard, as servers built on Iceberg's Java library do.
     heeds_guards: bool,
-    /// The last metadata of the relation that the statement means, if that was dropped without a purge.
-    pub remains: Option<EarlierMetadata>,
+    /// The last version of the relation that the statement means, if that was dropped without a purge.
+    pub remains: Option<u32>,
     pub truth: Truth,
 }
 
@@ -90,7 +90,7 @@ pub struct Message {
 pub struct Entry {
     pub kind: Kind,
     uuid: String,
-    version: u32,
+    pub version: u32,
     pub history: History,
     /// The earlier metadata files that can still be read, oldest first.
     pub metadata_log: Vec<EarlierMetadata>,
@@ -124,7 +124,7 @@ impl Entry {
 
     /// `token` is that of one of Holdfast's writes.
     fn add_snapshot(&mut self, id: i64, token: Option<String>) {
-        self.metadata_log.push(self.metadata_file());
+        self.metadata_log.push(EarlierMetadata { has_receipt: self.has_receipt(), history: self.history.clone() });
         let History { main, next_sequence_number, snapshots, writes } = &mut self.history;
         snapshots.insert(id, Ancestor { previous: main.replace(id), sequence_number: *next_sequence_number });
         *next_sequence_number = next_sequence_number.map(|number| number + 1);
@@ -135,10 +135,6 @@ impl Entry {
             Some(rows) => rows.commit_as_rival(id),
             None => {}
         }
-    }
-
-    fn metadata_file(&self) -> EarlierMetadata {
-        EarlierMetadata { has_receipt: self.has_receipt(), history: self.history.clone() }
     }
 
     fn has_receipt(&self) -> bool {

@@ -46,7 +46,7 @@ impl Catalog {
             0 => {
                 if let Some(meant) = self.relations.remove(&from).filter(|entry| entry.uuid == MEANT) {
                     self.truth.was_moved = true;
-                    self.remains = random.chance(0.5).then(|| meant.metadata_file());
+                    self.remains = random.chance(0.5).then_some(meant.version);
                 }
             }
             1 | 2 if self.check_free(&to).is_ok() => {

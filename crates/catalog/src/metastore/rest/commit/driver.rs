@@ -104,9 +104,10 @@ impl<'a> Driver<'a> {
                 Ok(Reply::History(history(self.current()?.table()?)))
             }
             Call::ReadEarlier(age) => self.read_earlier(age).await.map(Reply::Earlier),
-            Call::ReadRemains => {
-                let last = self.write()?.last_metadata(self.storage).await.unwrap_or_default();
-                Ok(Reply::Remains(last.iter().map(|it| self.describe_earlier(it)).collect()))
+            Call::IsLastVersion => {
+                let is_last =
+                    async { self.write()?.is_last_version(self.storage, self.current()?.metadata_file()).await };
+                Ok(Reply::Flag(is_last.await.unwrap_or(false)))
             }
             Call::FindFiles => self.find_files().await.map(Reply::Flag),
             Call::FindCreated => self.find_created().await.map(Reply::Flag),
@@ -213,11 +214,7 @@ impl<'a> Driver<'a> {
             Err(error) if will_pass(&error) && error.code != ErrorCode::SnapshotGone => return Err(error),
             read => read.ok().filter(|earlier| earlier.uuid() == table.uuid()),
         };
-        Ok(earlier.map(|it| self.describe_earlier(&it)))
-    }
-
-    fn describe_earlier(&self, table: &TableMetadata) -> EarlierMetadata {
-        EarlierMetadata { has_receipt: self.commit.intent.is_in(table), history: history(table) }
+        Ok(earlier.map(|it| EarlierMetadata { has_receipt: self.commit.intent.is_in(&it), history: history(&it) }))
     }
 
     /// Only a file that is found proves anything, so manifests that cannot be read count as having none.
