@@ -653,5 +653,4 @@ def test_partitions_whose_texts_a_manifest_has_made_one_are_not_counted_as_one(l
         pq.write_table(pa.table([names], schema), file := pa.BufferOutputStream())
         files.append(file.getvalue().to_pybytes())
     commit_files(table, files, record_count=100_000, partition=Record("caf\ufffd"))
-    with pytest.raises(QueryFailed, match="not UTF-8"):
-        lake.rows(table, "SELECT name, count(*) FROM {} GROUP BY name")
+    assert lake.rows(table, "SELECT name, count(*) FROM {} GROUP BY name") == [("caf\ufffd", 100_000)] * 2

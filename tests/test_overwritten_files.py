@@ -63,14 +63,13 @@ def test_a_late_upload_of_a_file_of_ours_fails_nothing_but_another_file_in_its_p
         client.query(f"CREATE TABLE w.default.{name} AS SELECT {value} AS id")
         (paths[name],) = {*(tmp_path / "w").rglob("*.parquet")} - {*paths.values()}
     (worker,) = cluster.workers
-    worker.notice(5)
-    cluster.wait_until_gone(worker)
+    worker.freeze()
     for name in paths:
         client.submit(f"SELECT sum(id) FROM w.default.{name}", id=name)
     accepted, contents = time.time(), paths["repeated"].read_bytes()
     for path in paths.values():
         wait_until(lambda: path.write_bytes(contents) and path.stat().st_mtime > accepted, "a later time")  # noqa: B023
-    cluster.add_worker()
+    worker.thaw()
 
     outcomes = [outcome(client, f"SELECT sum(id) FROM w.default.{name}", id=name) for name in paths]
     assert outcomes == [[(1,)], "SNAPSHOT_GONE"]
