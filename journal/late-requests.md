@@ -28,9 +28,9 @@ choosing "the last added" when the view already had that very version. Together 
 makes it, and chooses the last added. Only the first request on X gets past that, and X leaves the history before its copy, the *guard*, does. The price is one more version for each change, so a history of ten holds five.
 
 X was at first Holdfast's latest version. But a server makes up the summary of a new view's, so after another engine's replacement two requests chose different versions, and both succeeded. X is now the oldest version that has no guard,
-which no later version changes. That also stops a request after another engine's replacement, once the history is full: X is then the version that this expires.
+which no later version changes. That also stops a request after another engine's replacement, from a view's ninth change on: X is then the version that this expires.
 
-| to stop a request before the history is full | why not |
+| to stop a request before that | why not |
 |---|---|
 | Keep a history of one version, or fill it with copies | It erases what users may want to roll back to. |
 | Ask for the next id, and fail if it is taken | The server takes the next free one instead, and the version that has the id is a valid choice. |

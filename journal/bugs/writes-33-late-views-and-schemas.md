@@ -20,7 +20,7 @@ with a request unaccounted for, it ends with `COMMIT_UNKNOWN`.
 undoes no replacement by Holdfast, and a statement that does not succeed stops its request before it ends. After `COMMIT_UNKNOWN` for a schema, for the comment on a whole view, or for a view on SeaweedFS, the cluster refuses for
 ten minutes what the request could undo. What remains:
 
-- Another engine's replacement of a view whose history is not full yet, if the catalog did not get the request that stops ours.
+- Another engine's replacement of a view that has been changed fewer than nine times, if the catalog did not get the request that stops ours.
 - A view on a server that lacks the Java library's checks.
 - A request for a schema or for the comment on a whole view that is later still, or that a gateway replays after it was answered. [A condition for that comment](../late-requests.md#comments-on-a-whole-view) would put the view's query at stake.
 

@@ -8,7 +8,7 @@ Kind: outcome. State: open.
 **Cause.** The request chooses its version by the id that it expects, and the first replacement has taken that id.
 
 **Fix.** In part, on servers built on Iceberg's Java library. The comment [stops its own request](../late-requests.md#views-have-a-condition-after-all) before it ends with `COMMIT_UNKNOWN`. If that does not get through either,
-any replacement by Holdfast stops it, and so does any other engine's once the view's history is full. What remains is a request that arrives within the 30 s for which the comment waits, a young view whose
+any replacement by Holdfast stops it, and so does any other engine's once the view has been changed nine times. What remains is a request that arrives within the 30 s for which the comment waits, a young view whose
 catalog took neither request, and other servers. No update fails because an id is taken, and the only other choice, the last version added, would bring back a still older text.
 
 **Workaround.** After a comment has ended with `COMMIT_UNKNOWN`, run it again. That shuts out the first request.

@@ -344,6 +344,19 @@ def test_in_a_full_history_another_engines_replacement_stops_a_late_one_too(lake
     assert (late.forward().status, current_text(lake)) == (400, "SELECT 20 AS n")
 
 
+def test_a_comment_on_a_column_erases_no_replacement_that_it_races(lake):
+    def race(request: Request) -> Answer:
+        replace_as_another_engine(lake, 99)
+        return request.forward()
+
+    # The history of ten is not full at the first, and is at the others.
+    for changes in (1, 4, 9):
+        lake.direct("DROP VIEW IF EXISTS t", *map(replacement, range(changes + 1)))
+        lake.gateway.on(NEW_VERSION, race)
+        assert lake.run("COMMENT ON COLUMN t.n IS 'a number'") == "complete"
+        assert (lake.contents(), current_text(lake)) == ({"t": [99]}, "SELECT 99 AS n")
+
+
 def test_a_comment_on_a_view_first_stops_a_late_replacement(lake):
     lake.direct(view(1))
     late = leave_unknown(lake, replacement(2), CHANGE_OF_VIEW)

@@ -185,7 +185,7 @@ impl ViewMetadata {
     /// the next change adds to the view's history without making it current.
     ///
     /// Other engines only add later versions, so two changes choose the same unless it has been guarded or has expired in
-    /// between. In a history that is full, it is the version that the next change of any engine expires.
+    /// between. A few changes after the history has filled, it is the version that the next change of any engine expires.
     pub fn guard(&self) -> Option<(i32, Version)> {
         let guarded = HashSet::<_>::from_iter(self.versions.iter().filter_map(|it| it.summary.get(SUPERSEDES)));
         let unguarded = self.versions.iter().filter(|it| !guarded.contains(&it.version_id.to_string()));

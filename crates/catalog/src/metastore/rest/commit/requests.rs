@@ -111,7 +111,15 @@ fn add_view_version(view: &ViewMetadata, old: &ViewMetadata, current: i32) -> Ve
     let (schema, mut version) = (&view.schemas[0], view.versions[0].clone());
     // Apache's server does not count a schema that it has already as the last one added.
     let known = old.schemas.iter().find(|known| known.as_struct() == schema.as_struct());
-    version.schema_id = known.map_or(LAST_ADDED, |known| known.schema_id());
+    // It also overwrites a version that has taken the id of one whose schema is "the last added". So a version that is chosen
+    // by its id names the schema's next id. If a rival has taken that, it has taken the version's too, and stays current.
+    let next_id = old.schemas.iter().map(|it| it.schema_id() + 1).max().unwrap_or(0);
+    let new_id = if current == LAST_ADDED { LAST_ADDED } else { next_id };
+    version.schema_id = known.map_or(new_id, |known| known.schema_id());
+    let mut numbered = json!(schema);
+    if current != LAST_ADDED {
+        numbered["schema-id"] = version.schema_id.into();
+    }
     let guard = old.guard();
     // Apache's server fails to renumber a version with a new schema, so one that follows the guard asks for a higher id.
     if let Some((_, guard)) = guard.as_ref().filter(|_| current == LAST_ADDED) {
@@ -120,7 +128,7 @@ fn add_view_version(view: &ViewMetadata, old: &ViewMetadata, current: i32) -> Ve
     let add = |version| json!({"action": "add-view-version", "view-version": version});
     let choose = |id| json!({"action": "set-current-view-version", "view-version-id": id});
     let own = vec![
-        json!({"action": "add-schema", "schema": schema, "last-column-id": schema.highest_field_id()}),
+        json!({"action": "add-schema", "schema": numbered, "last-column-id": schema.highest_field_id()}),
         add(version),
     ];
     let guard = guard.map_or_else(Vec::new, |(id, guard)| vec![choose(id), add(guard), choose(LAST_ADDED)]);
