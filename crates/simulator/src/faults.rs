@@ -215,21 +215,7 @@ impl World {
                 }
                 self.mischief.confuse(now, until);
             }
-            Fault::Ill { victims, illness, lasts } => {
-                for victim in self.resolve(victims) {
-                    let Endpoint::Worker(index) = victim else { continue };
-                    self.workers[index].bout = Some(Bout { illness, until: now + lasts, felt_since: None });
-                }
-                self.mischief.confuse(now, now + lasts);
-                let is_on_all =
-                    self.live_workers().all(|index| self.bout(index).is_some_and(|it| it.illness == illness));
-                if matches!(illness, Illness::HungTables | Illness::RefusedWrites)
-                    && is_on_all
-                    && lasts >= self.settings.owner.stall_timeout
-                {
-                    self.note_long_outage();
-                }
-            }
+            Fault::Ill { victims, illness, lasts } => self.sicken(victims, illness, lasts),
             Fault::CutOff { victims, lasts } => self.cut_off(victims, lasts),
             Fault::Noise { noise, lasts } => {
                 self.network.noise = Noise { until: now + lasts, ..noise };
@@ -292,6 +278,22 @@ impl World {
         for query in self.queries.iter_mut().filter(|query| query.planned_for <= self.now) {
             let gap = self.now - since.max(query.planned_for);
             query.history.long_cut_off |= gap + SLACK >= self.settings.owner.stall_timeout;
+        }
+    }
+
+    fn sicken(&mut self, victims: Victims, illness: Illness, lasts: Duration) {
+        let now = self.now;
+        for victim in self.resolve(victims) {
+            let Endpoint::Worker(index) = victim else { continue };
+            self.workers[index].bout = Some(Bout { illness, until: now + lasts, felt_since: None });
+        }
+        self.mischief.confuse(now, now + lasts);
+        let is_on_all = self.live_workers().all(|index| self.bout(index).is_some_and(|it| it.illness == illness));
+        if matches!(illness, Illness::HungTables | Illness::RefusedWrites)
+            && is_on_all
+            && lasts >= self.settings.owner.stall_timeout
+        {
+            self.note_long_outage();
         }
     }
 
