@@ -1,7 +1,6 @@
 """Rights stay as they were meant, and nothing leaks, when a catalog, the store or a file of settings misbehaves."""
 
 import json
-import subprocess
 
 import pyarrow as pa
 import pytest
@@ -97,16 +96,3 @@ def test_a_wrong_file_shows_at_once_and_stops_new_statements_after_a_minute(star
     (tmp_path / "access.toml").write_text(before)
     wait_until(lambda: not is_ignored(), "the mended file")
     assert bob.query("SELECT 2").rows == [(2,)]
-
-
-def test_an_edit_counts_though_the_files_time_is_then_set(cluster_with_users, security, write_table, tmp_path):
-    write_table("t", "SELECT 1 id")
-    (access := tmp_path / "access.toml").write_text("rule = [{ allow = ['read'] }]")
-    cluster = cluster_with_users(coordinator={"access": access})
-    bob = cluster.client(token=security.tokens["bob"])
-    assert outcome(bob, "TABLE t") == [(1,)]
-    cluster.coordinators[0].freeze()
-    access.write_text("rule = [{ allow = [] }]")
-    subprocess.run(["touch", "-c", "-m", access], check=True)
-    cluster.coordinators[0].thaw()
-    wait_until(lambda: outcome(bob, "TABLE t") == "PERMISSION_DENIED", "the edit", timeout=30)

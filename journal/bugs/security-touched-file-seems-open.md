@@ -1,5 +1,5 @@
 # An edit of the access or users file is not applied if only its modification time is set just afterwards
-Kind: hole. State: fixed.
+Kind: hole. State: open.
 
 **Found by** an independent test of the operator's tools.
 
@@ -7,7 +7,9 @@ Kind: hole. State: fixed.
 
 **Cause.** Linux reports that change of time as a write, and no closing follows. So the file seems [half written](security-half-written-rules.md).
 
-**Fix.** Openings and closings are counted, and a write that is reported while nobody has the file open is no write. Linux merges equal events only if they are adjacent,
-so the count goes by the folder's events, between which the file's own come. A write by way of another mount, or before any writer has finished, counts as before.
+**Fix.** Tried and undone. Openings and closings were counted, and a write while nobody had the file open was no write. But in a busy folder the openings overflowed
+the queue of events, and half a file was then applied. So was one that was moved into place while it was still open. Either is worse than this bug, which shows in a metric and ends in a refusal.
 
-**Test.** `tests/test_rules_under_faults.py::test_an_edit_counts_though_the_files_time_is_then_set`; `setting_the_time_is_no_write_and_hides_none` in `crates/net`
+**Workaround.** Write the file again, or replace it by renaming.
+
+**Test.** `tests/known_issues/test_watched_files.py`

@@ -8,7 +8,7 @@ Kind: hole. State: open.
 **Cause.** Only a rule for some schemas or tables followed a table.
 
 **Fix.** Made for schemas: the lack of a rule now follows a table into a schema that is allowed as a whole, unless `renamed_from` accepts it. For that, a table is bound
-whenever a statement meets it while some other schema is allowed. The binding says whom the rules allowed it then, so that a rule can be moved along with its schema.
+whenever a statement meets it while some other schema is allowed. The binding says which rules allowed it when it last had the name, so that a rule can be moved along with its schema.
 
 It cannot follow to a rule with a `table`. With only `orders` allowed, renaming `pay` to `orders` is the very statement by which `orders_new` is swapped in each night,
 and nothing in the rules or the tables tells the two apart. For that reason the denial of a whole schema does not follow a rename within it either.

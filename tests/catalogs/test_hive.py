@@ -283,7 +283,7 @@ def test_int96_with_both_nanoseconds_and_a_far_year_does_not_wrap_round(lakehous
 
 
 def test_a_file_is_read_whatever_its_name_ends_in(lakehouse, tmp_path):
-    for n, name in enumerate(["a.parquet", "b.log", "c.json", "d.tmp", "_e.txt", "f.parquet._COPYING_"]):
+    for n, name in enumerate(["a.parquet", "b.log", "c.json", "d.parquet.tmp", "_e.txt", "f.parquet._COPYING_"]):
         pq.write_table(pa.table({"n": [n]}), tmp_path / name)
     lakehouse.spark(f"CREATE EXTERNAL TABLE db.endings (n bigint) STORED AS PARQUET LOCATION 'file://{tmp_path}'")
     rows = lakehouse.holdfast("SELECT n FROM metastore.db.endings")

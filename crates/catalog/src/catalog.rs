@@ -130,6 +130,11 @@ impl Catalog {
         self.pin_as(schema, name, selection, wanted, found).await
     }
 
+    /// Whether it is REST, Hive or Glue, and so may be down while its tables' files are read under other names.
+    pub fn is_server(&self) -> bool {
+        self.locations.is_some()
+    }
+
     /// Only for its identity and its columns. Of an Iceberg table it reads no file but the metadata, and has no rows.
     pub async fn describe(
         &self,

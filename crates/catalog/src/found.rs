@@ -40,6 +40,12 @@ impl Found {
 }
 
 impl Intent {
+    /// Those of its [subjects](Self::subjects) that it drops.
+    pub fn dropped(&self) -> Vec<(TableName, Found)> {
+        let drops = matches!(self.operation, Operation::Drop(_) | Operation::DropSchemaCascade(_));
+        if drops { self.subjects() } else { Vec::new() }
+    }
+
     /// The tables and views that it changes, each with its UUID, whichever has that name by now.
     pub fn subjects(&self) -> Vec<(TableName, Found)> {
         let subject = |name: &str, uuid: &String| {

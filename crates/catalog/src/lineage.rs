@@ -17,6 +17,7 @@
 //! only a few are kept: any one of them has the same effect as all.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
+use std::ops::RangeInclusive;
 
 use arrow::datatypes::{DataType, FieldRef};
 use datafusion::catalog::TableProvider;
@@ -31,8 +32,10 @@ use crate::table::{iceberg_metadata_of, oldest_file_of, partition_columns_of};
 use crate::write::fields_within;
 use crate::write::types::to_sql;
 
-/// Of those that the rules treat alike, a column keeps this many former names, and a table this many dropped columns.
-const MOST_FORMER_NAMES: usize = 4;
+/// Of the former names that the rules treat alike, the columns share room for this many, and each has room for a few.
+const MOST_FORMER_NAMES: usize = 8192;
+const FORMER_NAMES_OF_EACH: RangeInclusive<usize> = 4..=128;
+/// Of those that the rules treat alike.
 const MOST_DROPPED: usize = 256;
 
 /// Which parts of the rules concern a column of this name. Names with equal answers are treated alike.
@@ -133,7 +136,7 @@ impl Lineage {
     }
 
     /// Adds the former names of the columns that the table has under a second name, where they may stand in another order.
-    pub fn share_former_names(&mut self, other: &Self) {
+    pub fn share_former_names(&mut self, other: &Self, pinned: &dyn TableProvider, concerns: Concerns) {
         fn share(own: &mut [ColumnLineage], others: &[ColumnLineage]) {
             let others: HashMap<_, _> = present(others).map(|it| (&it.name, it)).collect();
             for column in own {
@@ -142,7 +145,9 @@ impl Lineage {
                 share(&mut column.fields, &other.fields);
             }
         }
-        share(&mut self.columns, &other.columns);
+        // Field ids tell what has changed since the table was last seen there.
+        let altered = other.schema_id.map(|_| other.altered(pinned, concerns));
+        share(&mut self.columns, &altered.as_ref().unwrap_or(other).columns);
     }
 
     pub fn columns(&self) -> impl Iterator<Item = &ColumnLineage> {
@@ -240,8 +245,12 @@ fn schema_of_replacement(table: &TableMetadata) -> Option<&Schema> {
 /// A column that is dropped and added again is empty in older rows, so its name has changed its meaning. One that a
 /// replacement has `written` has its values, as in a table that was made anew.
 fn forget_earlier_selves(columns: &mut Vec<ColumnLineage>, written: &Schema) {
-    let is_written = |column: &&ColumnLineage| column.id.is_some_and(|id| written.field_by_id(id).is_some());
-    let names: HashSet<_> = present(columns).filter(is_written).map(|it| it.name.clone()).collect();
+    // A dropped column's fields are not kept, so they cannot be compared.
+    let is_itself = |column: &&ColumnLineage| column.former_names.is_empty() && column.fields.is_empty();
+    let is_written = |column: &&ColumnLineage| {
+        column.id.and_then(|id| written.field_by_id(id)).is_some_and(|field| field.name.to_lowercase() == column.name)
+    };
+    let names: HashSet<_> = present(columns).filter(is_itself).filter(is_written).map(|it| it.name.clone()).collect();
     columns.retain(|column| !(column.is_dropped && names.contains(&column.name)));
     columns.iter_mut().for_each(|column| forget_earlier_selves(&mut column.fields, written));
 }
@@ -269,9 +278,10 @@ fn inherit(old: &[ColumnLineage], new: &mut Vec<ColumnLineage>, evidence: Eviden
 
     // A name that a column has now is always kept, to show that it is reused.
     let in_use: HashSet<_> = present(new).map(|it| it.name.clone()).collect();
+    let most = (MOST_FORMER_NAMES / new_count.max(1)).clamp(*FORMER_NAMES_OF_EACH.start(), *FORMER_NAMES_OF_EACH.end());
     let thin = |names: &mut BTreeSet<String>| {
-        if names.len() > MOST_FORMER_NAMES {
-            let mut has_room = quota(MOST_FORMER_NAMES, evidence.concerns);
+        if names.len() > most {
+            let mut has_room = quota(most, evidence.concerns);
             names.retain(|name| in_use.contains(name) || has_room(name));
         }
     };
@@ -410,7 +420,9 @@ mod tests {
         let lineage = rebuilt(&format!("{} secret id", names("a")), &format!("{} id", names("b")));
         assert_eq!(lineage.columns.len(), 1001 + MOST_DROPPED + 1);
         for column in lineage.columns().take(1000) {
-            assert!(column.former_names.contains("secret") && column.former_names.len() == MOST_FORMER_NAMES + 1);
+            assert!(
+                column.former_names.contains("secret") && column.former_names.len() == MOST_FORMER_NAMES / 1001 + 1
+            );
         }
     }
 

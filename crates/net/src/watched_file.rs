@@ -81,16 +81,11 @@ mod writers {
     use nix::sys::inotify::{AddWatchFlags as Event, InitFlags, Inotify, WatchDescriptor};
 
     /// Whether the file has been changed by somebody who has not closed it since.
-    #[derive(Default)]
     pub struct Writers {
         path: PathBuf,
         events: Option<Inotify>,
         watch: Option<WatchDescriptor>,
         is_open: bool,
-        /// How often it is open by way of its folder, for reading too.
-        openings: u32,
-        /// Until then, `openings` may lack a writer that came before the watch.
-        has_been_closed: bool,
     }
 
     impl Writers {
@@ -98,7 +93,7 @@ mod writers {
             let events = Inotify::init(InitFlags::IN_NONBLOCK | InitFlags::IN_CLOEXEC).inspect_err(|error| {
                 tracing::warn!(%error, "cannot tell whether {flag} is being written; replace it by renaming");
             });
-            let mut writers = Self { path: path.into(), events: events.ok(), ..Self::default() };
+            let mut writers = Self { path: path.into(), events: events.ok(), watch: None, is_open: false };
             writers.are_at_work();
             writers
         }
@@ -106,32 +101,16 @@ mod writers {
         pub fn are_at_work(&mut self) -> bool {
             let (Some(events), Ok(file)) = (&self.events, self.path.canonicalize()) else { return false };
             // The folder tells of a file that is made anew, and the file of writes by way of another mount.
-            let kinds = Event::IN_OPEN | Event::IN_MODIFY | Event::IN_CLOSE | Event::IN_MOVED_TO;
+            let kinds = Event::IN_MODIFY | Event::IN_CLOSE_WRITE | Event::IN_MOVED_TO;
             let [of_file, of_folder] = [Some(&*file), file.parent()].map(|it| events.add_watch(it?, kinds).ok());
             if std::mem::replace(&mut self.watch, of_file) != of_file {
                 // Whoever had the file before this one open no longer matters.
-                (self.is_open, self.has_been_closed, self.openings) = (false, false, 0);
+                self.is_open = false;
             }
-            // Linux merges equal events that are adjacent. The folder's never are, as the file repeats each of them.
-            let mut to_be_repeated = None;
             for event in std::iter::from_fn(|| events.read_events().ok()).flatten() {
                 let is_named = Some(event.wd) == of_folder && event.name.as_deref() == file.file_name();
-                let is_repeated = std::mem::replace(&mut to_be_repeated, is_named.then_some(event.mask));
-                if event.mask.contains(Event::IN_Q_OVERFLOW) {
-                    (self.is_open, self.has_been_closed, self.openings) = (false, false, 0);
-                } else if !is_named && (Some(event.wd) != of_file || is_repeated == Some(event.mask)) {
-                    continue;
-                }
-                if event.mask.contains(Event::IN_MODIFY) {
-                    // Setting only the time of a file is reported as a write, too, though nobody has it open.
-                    self.is_open |= !(is_named && self.has_been_closed && self.openings == 0);
-                } else if event.mask.intersects(Event::IN_CLOSE_WRITE | Event::IN_MOVED_TO) {
-                    (self.is_open, self.has_been_closed) = (false, true);
-                }
-                if is_named && event.mask.contains(Event::IN_OPEN) {
-                    self.openings += 1;
-                } else if is_named && event.mask.intersects(Event::IN_CLOSE) {
-                    self.openings = self.openings.saturating_sub(1);
+                if is_named || Some(event.wd) == of_file || event.mask.contains(Event::IN_Q_OVERFLOW) {
+                    self.is_open = event.mask.contains(Event::IN_MODIFY);
                 }
             }
             self.is_open
@@ -191,35 +170,5 @@ fn neither_the_folders_time_nor_a_file_that_was_replaced_is_taken_for_a_writer()
     assert!(writers.are_at_work());
     fs::write(&next, "new").and_then(|()| fs::remove_file(&link)).and_then(|()| fs::rename(&next, &link)).unwrap();
     write!(old, "late").unwrap();
-    assert!(!writers.are_at_work());
-}
-
-#[cfg(all(test, target_os = "linux"))]
-#[test]
-fn setting_the_time_is_no_write_and_hides_none() {
-    use std::fs::{self, File};
-    use std::io::Write;
-
-    let dir = tempfile::tempdir().unwrap();
-    let [path, next] = ["rules", "next"].map(|name| dir.path().join(name));
-    let touch = || assert!(std::process::Command::new("touch").arg("-cm").arg(&path).status().unwrap().success());
-    let mut earlier = File::create(&path).unwrap();
-    let mut writers = Writers::of("--access", &path);
-    write!(earlier, "half").unwrap();
-    assert!(writers.are_at_work());
-    drop(earlier);
-    touch();
-    assert!(!writers.are_at_work());
-
-    // Two openings in a row.
-    let mut appender = File::options().append(true).open(&path).unwrap();
-    fs::read(&path).unwrap();
-    write!(appender, " and a quarter").unwrap();
-    touch();
-    assert!(writers.are_at_work());
-    drop(appender);
-
-    fs::write(&next, "new").and_then(|()| fs::rename(&next, &path)).unwrap();
-    touch();
     assert!(!writers.are_at_work());
 }

@@ -100,6 +100,7 @@ pub fn sort_out(location: &Address, objects: Vec<ObjectMeta>, strays: Strays) ->
         {
             other_file = Some(url);
         } else if follows_parquet
+            && !IGNORED_EXTENSIONS.contains(&extension)
             && ![PARQUET_EXTENSIONS, CODEC_EXTENSIONS].iter().any(|known| known.contains(&extension))
         {
             let remedy = "end its name with .parquet to have it read, or start it with _ to have it passed over";

@@ -7,12 +7,14 @@
 //! A binding has no rule in it, and takes nothing away by itself. So an edit of the file takes effect at once, and makes no rename forgotten.
 
 use std::collections::{BTreeSet, HashMap};
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use datafusion::catalog::TableProvider;
 use holdfast_catalog::{Found, Lineage, Location, TableName};
 use holdfast_protocol::{ErrorCode, QueryError};
 use itertools::Itertools;
+use moka::sync::Cache;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -23,9 +25,9 @@ use crate::service::QueryService;
 const DROPPED_IS_KEPT: Duration = Duration::from_secs(7 * 86_400);
 /// Of the earlier names that the same rules fit. Otherwise each rebuild could add one.
 const MOST_NAMES_ALIKE: usize = 4;
-const MOST_AUDIENCES: usize = 16;
 /// A name whose catalog does not answer in this time is taken for a former one, until it does.
 const PATIENCE_WITH_OTHER_NAMES: Duration = Duration::from_secs(5);
+const SPARE_A_HANGING_CATALOG: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -42,17 +44,26 @@ struct Binding {
     /// The names that it was found to have left. Any other is looked up until it is in one of the two lists.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     left: Vec<[String; 3]>,
-    /// Whom the rules have allowed it under this name, the latest last. Such a rule may be moved to its next name.
+    /// The rules that allowed it when it was last seen under this name. One may be moved to its next name.
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    audiences: Vec<String>,
+    grants: Vec<Grant>,
     /// Absent until a rule depends on the columns.
     columns: Option<Lineage>,
     /// Rises with each change of `columns`, under whichever of the table's names.
     revision: u64,
     /// The names that an `only_columns` has listed while no column had ever had them.
     vacant_names: BTreeSet<String>,
-    /// When a `DROP` was planned, by the ledger's clock, unless the table has been seen since.
+    /// When a `DROP` was made, by the ledger's clock, unless the table has been seen since.
     dropped_at_us: Option<i64>,
+}
+
+/// Where a rule allows something, and to whom.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Grant {
+    /// Its patterns for the catalog, the schema and the table.
+    pub place: [String; 3],
+    /// Its patterns for users and groups. Empty if it is for everybody.
+    pub audience: Vec<String>,
 }
 
 impl Binding {
@@ -87,8 +98,7 @@ pub struct FormerName {
     pub is_inherited: bool,
     /// Whether the table has had it at the same time as its present one, and so was not renamed.
     pub is_second: bool,
-    /// Whom the rules have allowed the table under it.
-    pub audiences: Vec<String>,
+    pub grants: Vec<Grant>,
 }
 
 /// Why a table is looked at. For all but the first, it is bound even if no rule restricts its name.
@@ -97,8 +107,8 @@ pub enum Occasion {
     Use,
     /// A filter or a mask reads it, or it lies beneath a restricted view.
     ReadByRule,
-    Rename,
-    Drop,
+    /// It is about to be renamed or dropped.
+    Departure,
 }
 
 #[derive(Clone, Copy)]
@@ -159,9 +169,15 @@ impl Bindings<'_> {
 
     /// `None` if its catalog does not say.
     async fn still_has_its_name(self, binding: &Binding) -> Option<bool> {
-        let ([catalog, schema, table], mut found) = (&binding.name, Found::default());
-        let Some(catalog) = self.service.catalogs.get(catalog) else { return Some(false) };
-        match timeout(PATIENCE_WITH_OTHER_NAMES, catalog.describe(schema, table, &mut found)).await.ok()? {
+        static HANGING: LazyLock<Cache<String, ()>> =
+            LazyLock::new(|| Cache::builder().time_to_live(SPARE_A_HANGING_CATALOG).build());
+        let ([name, schema, table], mut found) = (&binding.name, Found::default());
+        let Some(catalog) = self.service.catalogs.get(name) else { return Some(false) };
+        if HANGING.contains_key(name) {
+            return None;
+        }
+        let described = timeout(PATIENCE_WITH_OTHER_NAMES, catalog.describe(schema, table, &mut found)).await;
+        match described.inspect_err(|_| HANGING.insert(name.clone(), ())).ok()? {
             Ok(Some(_)) => Some(found.lasting_id().await.as_ref() == Some(&binding.table)),
             Err(error) if error.code.retryable() => None,
             Ok(None) | Err(_) => Some(false),
@@ -219,10 +235,7 @@ impl Bindings<'_> {
         self.sort_names(&mut binding, &others).await;
         let (renamed, coexisting): (Vec<_>, Vec<_>) = others.iter().partition(|it| binding.is_renamed_from_or_to(it));
         let earlier = before.iter().chain(renamed).collect_vec();
-        let audiences = self.rules.audiences_of(&self.with_twins(name.clone()));
-        binding.audiences.retain(|it| !audiences.contains(it));
-        binding.audiences.drain(..binding.audiences.len().saturating_sub(MOST_AUDIENCES));
-        binding.audiences.extend(audiences);
+        binding.grants = self.rules.grants_on(&self.with_twins(name.clone()));
         let mut predecessor = None;
         if let Some(last) = last.as_ref().filter(|last| **last != binding.table) {
             let stored = self.stored(last).await?.into_iter().find(|it| it.name == binding.name);
@@ -241,7 +254,10 @@ impl Bindings<'_> {
                 columns.succeed(&earlier, concerns);
                 (binding.came_from, binding.vacant_names) = (came_from, vacant_names);
             }
-            coexisting.iter().filter_map(|it| it.columns.as_ref()).for_each(|other| columns.share_former_names(other));
+            coexisting
+                .iter()
+                .filter_map(|it| it.columns.as_ref())
+                .for_each(|other| columns.share_former_names(other, pinned, concerns));
             binding.vacant_names.extend(others.iter().flat_map(|other| other.vacant_names.iter().cloned()));
             let listed = names.iter().flat_map(|name| self.rules.listed_columns(name));
             let taken: BTreeSet<_> =
@@ -252,14 +268,16 @@ impl Bindings<'_> {
             binding.revision = latest.revision + u64::from(latest.columns != binding.columns);
         }
         let of_others = others.iter().flat_map(|other| other.came_from.iter().chain([&other.name]));
+        let of_others = of_others.filter(|name| !others.iter().any(|it| it.name == **name && binding.is_beside(it)));
+        let of_others = of_others.cloned().collect_vec();
         let mut counts = HashMap::new();
         let has_room = |former: &[String; 3]| {
             let count = counts.entry(self.rules.fitting(&self.as_named_now(former, &name.catalog)));
             *count.and_modify(|count| *count += 1).or_insert(1) <= MOST_NAMES_ALIKE
         };
-        let came_from = binding.came_from.drain(..).chain(of_others.cloned()).filter(|it| *it != binding.name);
+        let came_from = binding.came_from.drain(..).chain(of_others).filter(|it| *it != binding.name);
         binding.came_from = came_from.unique().filter(has_room).collect();
-        binding.dropped_at_us = (occasion == Occasion::Drop).then(|| ledger.clock().now_us());
+        binding.dropped_at_us = None;
 
         for alive in others.iter().filter(|other| other.dropped_at_us.is_some()) {
             self.store(&Binding { dropped_at_us: None, ..alive.clone() }, false).await?;
@@ -270,19 +288,29 @@ impl Bindings<'_> {
         Ok(self.past(binding, &others))
     }
 
+    /// Once the drop is certain. If this is missed, the table's bindings only stay.
+    pub async fn mark_dropped(self, name: &TableName, found: &Found) -> Result<(), QueryError> {
+        let Some(table) = found.lasting_id().await.filter(|_| self.rules.restrict_tables()) else { return Ok(()) };
+        let (name, dropped_at_us) = (self.least_twin(name), Some(self.service.ledger.clock().now_us()));
+        match self.stored(&table).await?.into_iter().find(|it| it.name == name) {
+            Some(binding) => self.store(&Binding { dropped_at_us, ..binding }, false).await,
+            None => Ok(()),
+        }
+    }
+
     /// Deletes the bindings of dropped tables, once no next table needs them to be compared with.
     pub async fn forget_dropped(self) -> Result<(), QueryError> {
         let ledger = &self.service.ledger;
         let cutoff_us = ledger.clock().us_before(DROPPED_IS_KEPT);
-        let marked = |bytes: &[u8]| {
-            Binding::decode(bytes).ok().and_then(|it| Some((it.dropped_at_us?, it.table, table_name(&it.name))))
-        };
-        for (dropped_at_us, table, name) in ledger.find_bindings(marked).await? {
+        let marked = |bytes: &[u8]| Binding::decode(bytes).ok().and_then(|it| Some((it.dropped_at_us?, it.table)));
+        for (dropped_at_us, table) in ledger.find_bindings(marked).await? {
             if dropped_at_us >= cutoff_us && self.is_last_under_any_name(&table).await? {
                 continue;
             }
-            // If the `DROP` failed, this finds the table and takes the mark off.
-            self.look(&name, &[], Occasion::Use).await?;
+            // If it lives on under a second name, or has been registered again, this takes the mark off.
+            for binding in self.stored(&table).await? {
+                self.look(&table_name(&binding.name), &[], Occasion::Use).await?;
+            }
             let all = self.stored(&table).await?;
             let is_dropped = |binding: &Binding| binding.dropped_at_us == Some(dropped_at_us);
             for binding in all.iter().filter(|_| all.iter().any(is_dropped)).sorted_by_key(|it| is_dropped(it)) {
@@ -311,7 +339,7 @@ impl Bindings<'_> {
                 twins: twins.clone(),
                 is_inherited: binding.is_none(),
                 is_second: binding.is_some_and(|other| own.is_beside(other)),
-                audiences: binding.map(|other| other.audiences.clone()).unwrap_or_default(),
+                grants: binding.map(|other| other.grants.clone()).unwrap_or_default(),
             };
             twins.iter().map(former).collect_vec()
         });

@@ -22,7 +22,18 @@ const AFTER_A_FAILURE: Duration = Duration::from_secs(30);
 const REST_PER_LOOK: u32 = 4;
 
 pub async fn survey(service: Arc<QueryService>) {
-    tokio::join!(bind_all(&service), bind_new_names(&service));
+    tokio::join!(bind_all(&service), bind_new_names(&service), mark_dropped(&service));
+}
+
+async fn mark_dropped(service: &QueryService) {
+    let mut drops = service.commits.drops.subscribe();
+    loop {
+        let Ok(tables) = drops.recv().await else { continue };
+        let rules = service.access.borrow().clone();
+        for (name, found) in tables {
+            let _ = Bindings { service, rules: &rules }.mark_dropped(&name, &found).await;
+        }
+    }
 }
 
 /// Those that this coordinator has just committed. [`bind_all`] finds any that this misses.

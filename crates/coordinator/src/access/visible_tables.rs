@@ -136,7 +136,11 @@ impl<'a> VisibleTables<'a> {
     async fn add_sighting(&self, name: &TableName, past: Past, found: Found) -> Result<(), QueryError> {
         let (twins, mut of_aliases) = (self.bindings().with_twins(name.clone()), Vec::new());
         for alias in self.other_names(name).into_iter().filter(|it| !it.table.is_empty() && !twins.contains(it)) {
-            let past = self.bindings().look(&alias, &[], Occasion::Use).await?;
+            // No later read waits for a server. The survey has seen those of its tables that can be aliases.
+            let past = match self.service.catalogs.get(&alias.catalog).is_some_and(|catalog| catalog.is_server()) {
+                true => self.bindings().last_known(&alias).await?,
+                false => self.bindings().look(&alias, &[], Occasion::Use).await?,
+            };
             of_aliases.push((alias, past));
         }
         for loss in self.rights.losses(name, &past) {
@@ -308,17 +312,14 @@ impl Tables for VisibleTables<'_> {
         let catalogs = self.reach(&name.catalog)?;
         // The next table of this name will be compared with this one.
         match request {
-            Request::Drop { .. } => _ = self.bindings().look(name, &[], Occasion::Drop).await?,
+            Request::Drop { .. } => _ = self.bindings().look(name, &[], Occasion::Departure).await?,
             Request::Rename { ref to_schema, ref to_name, .. } => {
                 self.check_rename(name, TableName::new(&name.catalog, to_schema, to_name))?;
-                self.bindings().look(name, &[], Occasion::Rename).await?;
+                self.bindings().look(name, &[], Occasion::Departure).await?;
             }
             _ => {}
         }
         let plan = catalog_to_write(catalogs, name)?.plan_write(name, request, self.fingerprint).await?;
-        for member in plan.intent.cascades_to() {
-            self.bindings().look(&member, &[], Occasion::Drop).await?;
-        }
         // A name may have passed to another table since its rights were checked.
         for (name, found) in plan.intent.subjects().into_iter().filter(|_| !self.reader.admin) {
             self.add_sighting(&name, self.bindings().of_found(&name, &found).await?, found).await?;

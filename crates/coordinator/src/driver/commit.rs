@@ -61,6 +61,8 @@ pub struct Commits {
     with_ticket: Cache<String, ()>,
     /// Tells of each name that a commit here has given to a table or a view.
     pub new_names: broadcast::Sender<TableName>,
+    /// Likewise the tables and views that each commit has dropped.
+    pub drops: broadcast::Sender<Vec<(TableName, holdfast_catalog::Found)>>,
 }
 
 pub struct Try<'a> {
@@ -240,6 +242,7 @@ impl Commits {
             with_ticket: Cache::builder().time_to_idle(FORGET_AFTER).build(),
             outgrown: Cache::builder().time_to_idle(FORGET_AFTER).build(),
             new_names: broadcast::Sender::new(NEW_NAMES_KEPT),
+            drops: broadcast::Sender::new(NEW_NAMES_KEPT),
         }
     }
 
@@ -283,6 +286,9 @@ impl Commits {
         tracing::info!(query = %log.id, target = %intent, ?verdict, "committed");
         if let Some(name) = intent.new_name().filter(|_| verdict == Verdict::Applied) {
             let _ = self.new_names.send(name);
+        }
+        if let Some(dropped) = Some(intent.dropped()).filter(|it| verdict == Verdict::Applied && !it.is_empty()) {
+            let _ = self.drops.send(dropped);
         }
         let withdrawn = is_certain && verdict != Verdict::Applied;
         let rows = match (verdict, &commit.files) {

@@ -120,7 +120,8 @@ async fn a_file_that_one_fold_does_not_find_stays_in_the_table() {
     let history = History(Arc::new(InMemory::new()));
     deliver(&history, 0..1).await;
     history.maintain(|| MINUTE_US, 0).await.unwrap();
-    let (path, aside) = (history.latest_manifest().await.unwrap().files[0].path(), Path::from("aside"));
+    let (path, aside) =
+        (history.latest_manifest().await.unwrap().files[0].path(), object_store::path::Path::from("aside"));
 
     history.0.rename(&path, &aside).await.unwrap();
     deliver(&history, 1..2).await;

@@ -7,7 +7,7 @@ use holdfast_catalog::{ColumnLineage, Shift, TableName};
 use itertools::Itertools;
 
 use super::{Right, Rights, Rule, Rules, Verdict};
-use crate::access::bindings::{FormerName, Past};
+use crate::access::bindings::{FormerName, Grant, Past};
 
 /// dbt builds each model under its name with this added, and then renames it.
 const DBT_SUFFIX: &str = "__dbt_tmp";
@@ -43,9 +43,16 @@ impl Rule {
         self.restricts_tables() && !(is_model || former.is_inherited || yields)
     }
 
-    /// Stands for whom it is.
-    fn audience(&self) -> String {
-        serde_json::json!([self.users, self.groups]).to_string()
+    fn grant(&self) -> Grant {
+        let audience = self.users.iter().chain(&self.groups).flatten().cloned().collect();
+        Grant { place: [&self.catalog, &self.schema, &self.table].map(|it| it.0.clone()), audience }
+    }
+
+    /// Whether it may be the rule that `earlier` tells of, in a new place. `all` are those that it is one of.
+    fn is_moved_from(&self, earlier: &Grant, mut all: impl Iterator<Item = Grant>) -> bool {
+        let audience = self.grant().audience;
+        (audience == earlier.audience || audience.iter().any(|it| earlier.audience.contains(it)))
+            && all.all(|grant| grant.place != earlier.place)
     }
 
     fn accepts(&self, former: &TableName) -> bool {
@@ -94,10 +101,9 @@ impl Rules {
         self.rule.iter().any(|rule| rule.catalog.fits(&name.catalog) && opens(rule))
     }
 
-    /// Of the rules that allow something under one of the names.
-    pub fn audiences_of(&self, names: &[TableName]) -> Vec<String> {
+    pub fn grants_on(&self, names: &[TableName]) -> Vec<Grant> {
         let allows = |rule: &&Rule| !rule.allow.is_empty() && names.iter().any(|name| rule.fits_table(name));
-        self.rule.iter().filter(allows).map(Rule::audience).unique().collect()
+        self.rule.iter().filter(allows).map(Rule::grant).collect()
     }
 
     /// The positions of the rules that fit one of the names.
@@ -188,9 +194,9 @@ impl Rights {
             };
             let is_moved =
                 !former.is_second && former.name.catalog == name.catalog && former.name.schema != name.schema;
-            // A rule for the same people as one that allowed the former name may be that one, moved along.
             let opens_schema = own.is_some_and(|rule| {
-                rule.table.fits_all() && !rule.accepts(&former.name) && !former.audiences.contains(&rule.audience())
+                let came_along = |earlier| rule.is_moved_from(earlier, candidates.iter().map(|it| it.rule.grant()));
+                rule.table.fits_all() && !rule.accepts(&former.name) && !former.grants.iter().any(came_along)
             });
             if is_moved && opens_schema && !former.is_inherited && former.twins.iter().all(is_closed) {
                 rules.push(&DENIES_ALL);
