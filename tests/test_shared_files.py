@@ -587,3 +587,22 @@ def test_checks_that_run_side_by_side_share_their_loads(tmp_path, iceberg_rest):
         rest_of_pass = itertools.takewhile(lambda it: "/tables/" in it, map(str, lake.gateway.seen[before:]))
         # The catalog's client may have given up on the held ones, and sent them again.
         assert {it for it in rest_of_pass if "/tables/other" in it} <= set(map(str, held))
+
+
+def test_lost_files_go_after_a_denial_that_outlasts_their_query(tmp_path, iceberg_rest):
+    def lose_a_file_and_deny(request):
+        [file] = folder.rglob("s*.parquet")
+        file.with_name(lost).touch()
+        lake.gateway.on(r"^GET \S+/tables/t ", lambda it: it.forward() if is_over.is_set() else deny(it), ALWAYS)
+        return request.forward()
+
+    with lake_cluster(tmp_path, iceberg_rest.url, retention_seconds=4) as own:
+        lake, lost, is_over = Lake(*own, iceberg_rest.pyiceberg()), "s9-t9-e9-a9_0.parquet", threading.Event()
+        folder = on_disk(create(lake, "t").location())
+        lake.gateway.on("^POST .*add-snapshot", lose_a_file_and_deny)
+        query = lake.submit("INSERT INTO t VALUES 1")
+        wait_until(lambda: lake.client.request("GET", f"/v1/queries/{query}").status == 410, "the query to expire")
+        assert list(folder.rglob(lost))
+        is_over.set()
+        wait_until(lambda: not list(folder.rglob(lost)), "the lost file to go")
+        assert lake.contents() == {"t": [1]}

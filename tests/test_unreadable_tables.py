@@ -6,6 +6,7 @@ import shutil
 
 import pyarrow as pa
 import pytest
+import requests
 
 from harness import wait_until
 from harness.services.gateway import Answer, Gateway
@@ -48,6 +49,16 @@ def source_with_an_importer(lake: Lake, **options):
     import_files(importer := create(lake, "u", **options), lake.table())
     lake.direct("INSERT INTO t VALUES 2", "TRUNCATE TABLE t")
     return importer, data_files(importer), data_files(lake.table())
+
+
+def deny_to_one_check(lake: Lake, table: str) -> None:
+    def failed_checks() -> int:
+        return lake.cluster.coordinators[0].process.log.read_text().count(f'"lake.{lake.schema}.{table}"')
+
+    before = failed_checks()
+    lake.gateway.on(
+        rf"^GET \S+/tables/{table} ", lambda it: it.forward() if failed_checks() > before else deny(it), ALWAYS
+    )
 
 
 def rewrite_metadata(table, change) -> None:
@@ -127,19 +138,36 @@ def test_an_earlier_snapshot_on_a_disk_that_is_not_mounted_stops_deletion(lake, 
     assert (ending, missing(all_files)) == ("CORRUPT_FILE", set())
 
 
-@pytest.mark.parametrize("is_mounted", [True, False])
-def test_a_table_whose_folder_has_been_deleted_stops_nothing_if_its_disk_is_there(lake, tmp_path, is_mounted):
-    _, _, all_files = source_with_an_importer(lake, location=f"file://{tmp_path}/disk/u")
-    (tmp_path / "disk/u").rename(tmp_path / ("disk/another" if is_mounted else "away"))
+@pytest.mark.parametrize("place", ["beside it", "elsewhere", "behind a link"])
+def test_a_table_without_its_folder_counts_as_deleted_only_beside_the_deleter(lake, tmp_path, iceberg_rest, place):
+    for name in ("u", "another"):
+        (tmp_path / "disk" / name).mkdir(parents=True)
+    (schema := iceberg_rest.warehouse / lake.schema).mkdir(exist_ok=True)
+    folder = schema / "u" if place == "beside it" else tmp_path / "disk/u"
+    if place == "behind a link":
+        (schema / "u").symlink_to(folder)
+    _, _, all_files = source_with_an_importer(
+        lake, location=f"file://{folder if place == 'elsewhere' else schema / 'u'}"
+    )
+    folder.rename(tmp_path / "away")
     ending = lake.run(f"ALTER TABLE t {EXPIRE}")
-    lake.other.drop_table((lake.schema, "t"))
-    (tmp_path / ("disk/another" if is_mounted else "away")).rename(tmp_path / "disk/u")
-    assert (ending, missing(all_files)) == (("complete", all_files) if is_mounted else ("CORRUPT_FILE", set()))
+    (tmp_path / "away").rename(folder)
+    assert (ending, missing(all_files)) == (
+        ("complete", all_files) if place == "beside it" else ("CORRUPT_FILE", set())
+    )
+
+
+def test_a_link_to_a_disk_that_is_away_in_a_folder_of_tables_stops_deletion(lake, tmp_path, folder_of_tables):
+    lake.direct("CREATE TABLE t AS SELECT 1 AS n", "TRUNCATE TABLE t")
+    (folder_of_tables / "u").symlink_to(tmp_path / "disk/u")
+    error = lake.client.wait_ended(lake.submit(f"ALTER TABLE t {EXPIRE}"))["error"]
+    (folder_of_tables / "u").unlink()
+    assert "'files.default'" in error["message"]
 
 
 def test_a_denial_of_another_table_that_passes_after_the_commit_fails_no_expiry(lake):
     def commit(request):
-        lake.gateway.on(r"^GET \S+/tables/u ", deny, 2)
+        deny_to_one_check(lake, "u")
         return request.forward()
 
     _, imported, all_files = source_with_an_importer(lake)
@@ -189,15 +217,19 @@ def test_a_table_whose_snapshots_have_no_manifest_list_is_like_any_other(lake, i
     wait_until(lambda: missing(files) == files, "the dropped table's files to go")
 
 
-def test_an_expiry_that_cannot_see_its_data_files_changes_nothing(tmp_path, iceberg_rest):
+@pytest.mark.parametrize("version", ["1", "2"])
+def test_an_expiry_that_cannot_see_its_data_files_changes_nothing(tmp_path, iceberg_rest, version):
     iceberg_rest.clear()
     with lake_cluster(tmp_path, iceberg_rest.url, stall_seconds=4) as own:
         lake = Lake(*own, iceberg_rest.pyiceberg())
-        create(lake, "t", properties={"write.data.path": f"file://{tmp_path}/disk/t"}).append(ONE)
+        create(
+            lake, "t", properties={"write.data.path": f"file://{tmp_path}/disk/t", "format-version": version}
+        ).append(ONE)
         lake.direct("TRUNCATE TABLE t")
         files = data_files(lake.table())
         (tmp_path / "disk").rename(tmp_path / "away")
         assert lake.run(f"ALTER TABLE t {EXPIRE}") == "STORE_UNAVAILABLE"
+        (tmp_path / "disk").exists() and (tmp_path / "disk").rename(tmp_path / "beneath")
         (tmp_path / "away").rename(tmp_path / "disk")
         lake.direct(f"ALTER TABLE t {EXPIRE}")
         assert missing(files) == files
@@ -212,3 +244,33 @@ def test_a_damaged_table_of_a_warehouse_stops_nothing(lake):
     files = data_files(lake.table())
     lake.direct(f"ALTER TABLE t {EXPIRE}", f"DROP TABLE {name}")
     assert missing(files) == files
+
+
+def test_an_expiry_that_is_denied_to_its_first_try_alone_is_complete(lake):
+    lake.direct("CREATE TABLE t AS SELECT 1 AS n", "TRUNCATE TABLE t", "CREATE TABLE u (n int)")
+    deny_to_one_check(lake, "u")
+    assert lake.run(f"ALTER TABLE t {EXPIRE}") == "complete"
+
+
+def test_a_folder_of_tables_that_has_gone_stops_deletion(lake, folder_of_tables, tmp_path):
+    importer, _, all_files = source_with_an_importer(lake, location=f"file://{folder_of_tables}/u")
+    lake.other.drop_table(importer.name())
+    folder_of_tables.rename(tmp_path / "away")
+    ending = lake.run(f"ALTER TABLE t {EXPIRE}")
+    (tmp_path / "away").rename(folder_of_tables)
+    assert (ending, missing(all_files)) == ("CORRUPT_FILE", set())
+
+
+def test_a_twin_in_a_folder_of_tables_keeps_what_it_has_inherited_though_its_next_version_is_half_written(
+    lake, folder_of_tables, iceberg_rest
+):
+    lake.direct("CREATE TABLE t AS SELECT 1 AS n")
+    twin = lake.other.register_table((lake.schema, "u"), lake.table().metadata_location)
+    move = {"requirements": [], "updates": [{"action": "set-location", "location": f"file://{folder_of_tables}/u"}]}
+    requests.post(f"{iceberg_rest.url}/v1/namespaces/{lake.schema}/tables/u", json=move).raise_for_status()
+    twin.refresh().append(ONE)
+    needed = needed_files([twin])
+    lake.other.drop_table(twin.name())
+    on_disk(twin.metadata_location).with_name("00009-next.metadata.json").write_text("{")
+    lake.direct("TRUNCATE TABLE t", f"ALTER TABLE t {EXPIRE}")
+    assert not missing(needed)

@@ -8,6 +8,6 @@ Kind: promise. State: fixed.
 **Cause.** A file that is not found counts as deleted.
 
 **Fix.** A missing folder proves nothing by itself, since it goes with its last file. It does prove something while a snapshot that is to be expired has a file there.
-The expiry then leaves the commit to a peer, or fails without a change. It looks again before it deletes. An operator who has deleted those files by hand puts any file in the folder, as the error says.
+The expiry then leaves the commit to a peer, or fails without a change. It looks again before it deletes, and keeps a file of its own in the folder meanwhile, or a successor would take its work for a missing disk. An operator who has deleted those files by hand puts any file in the folder, as the error says.
 
 **Test.** `tests/test_unreadable_tables.py::test_an_expiry_that_cannot_see_its_data_files_changes_nothing`

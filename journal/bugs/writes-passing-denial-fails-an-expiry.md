@@ -7,6 +7,6 @@ Kind: promise. State: fixed.
 
 **Cause.** The doubt about that table outlived a later pass that had read it, and a denial was final.
 
-**Fix.** A later load of the same table replaces the doubt. After the commit, a denial of another table is tried again for a minute.
+**Fix.** A later load of the same table replaces the doubt. After the commit, a denial of another table is tried again for a minute. Any other denial fails a procedure only once the peers have tried.
 
 **Test.** `tests/test_unreadable_tables.py::test_a_denial_of_another_table_that_passes_after_the_commit_fails_no_expiry`

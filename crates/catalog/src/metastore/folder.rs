@@ -1,8 +1,10 @@
 //! A folder, on disk or in a bucket, with a folder in it for each table. It has one schema.
 
+use std::fmt::Display;
+
 use async_trait::async_trait;
-use holdfast_store::Address;
-use holdfast_tables::error::Result;
+use holdfast_store::{Address, Volume};
+use holdfast_tables::error::{Result, corrupt};
 use holdfast_tables::storage::{Storage, parse_address};
 use object_store::path::{Path, PathPart};
 
@@ -14,6 +16,8 @@ use crate::{DEFAULT_SCHEMA, TableName};
 pub struct FolderOfTables {
     root: Address,
     storage: Storage,
+    /// Whether the root was on a disk when the node started.
+    was_on_disk: bool,
 }
 
 impl FolderOfTables {
@@ -24,7 +28,26 @@ impl FolderOfTables {
         if let Some(store) = store.filter(|store| !store.below(&root).is_some_and(is_hidden)) {
             refuse_overlap(&root, store)?;
         }
-        Ok(Self { root, storage })
+        let was_on_disk = root.volume == Volume::Disk && std::path::Path::new(&format!("/{}", root.path)).is_dir();
+        Ok(Self { root, storage, was_on_disk })
+    }
+
+    /// Fails if the root has gone, or a table's link leads nowhere. A listing passes over both, and the disk may come back.
+    async fn check_mounted(&self) -> Result<()> {
+        let away =
+            |path: &dyn Display| corrupt(path, "it is missing, or is a link that leads nowhere; is its disk mounted?");
+        let Ok(mut entries) = tokio::fs::read_dir(format!("/{}", self.root.path)).await else {
+            return if self.was_on_disk { Err(away(&self.root)) } else { Ok(()) };
+        };
+        while let Ok(Some(entry)) = entries.next_entry().await {
+            if entry.file_name().to_str().and_then(folder_name).is_some()
+                && entry.file_type().await.is_ok_and(|it| it.is_symlink())
+                && matches!(tokio::fs::try_exists(entry.path()).await, Ok(false))
+            {
+                return Err(away(&entry.path().display()));
+            }
+        }
+        Ok(())
     }
 }
 
@@ -45,6 +68,14 @@ impl Metastore for FolderOfTables {
         let folders = self.storage.folders(&self.root).await?;
         let names = folders.iter().filter_map(|folder| folder.filename());
         Ok(names.filter(|name| folder_name(name).is_some()).map(str::to_owned).collect())
+    }
+
+    async fn all_tables(&self, schema: &str) -> Result<Vec<String>> {
+        let names = self.table_names(schema).await?;
+        if self.root.volume == Volume::Disk {
+            self.check_mounted().await?;
+        }
+        Ok(names)
     }
 
     async fn load(&self, schema: &str, name: &str) -> Result<Option<Definition>> {

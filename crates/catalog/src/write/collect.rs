@@ -78,7 +78,9 @@ impl Catalog {
         let removed = match unnamed.await {
             Err(error) if !will_pass(&error) => {
                 tracing::warn!(%error, folder = write.folder, "files are kept, as their table cannot be read");
-                return Ok(Collected::Files(0));
+                // A denial may pass, or be meant for this coordinator alone.
+                let may_pass = error.code == ErrorCode::PermissionDenied && !ended.is_overdue;
+                return Ok(if may_pass { Collected::NotYet } else { Collected::Files(0) });
             }
             Err(error) => return Err(error),
             Ok(None) => return Ok(Collected::NotYet),

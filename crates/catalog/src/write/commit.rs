@@ -18,6 +18,9 @@ use super::summary::changed_rows;
 use super::{Intent, Operation, Relation, Whereabouts};
 use crate::Catalog;
 
+/// For finding out which files may go. The statement cannot be cancelled, and nothing is in doubt if it gives up.
+const PATIENCE: Duration = Duration::from_secs(60);
+
 pub struct Commit<'a> {
     pub query: &'a QueryId,
     pub intent: &'a Intent,
@@ -93,13 +96,20 @@ impl Commit<'_> {
 
     /// The outcome of a try that has failed to find out which files may go, and has changed nothing in the catalog.
     pub(crate) async fn retry_or_refuse(&self, error: QueryError) -> Result<Settled, Unsettled> {
-        /// The statement cannot be cancelled, and nothing is in doubt if it gives up.
-        const PATIENCE: Duration = Duration::from_secs(60);
         let is_patient = !self.is_overdue && self.lasted < PATIENCE;
         let error = if is_patient { self.unless_only_ours(error).await } else { error };
         match is_patient && will_pass(&error) {
             true => Err(Unsettled::NotSent(error)),
             false => Ok(Verdict::Refused(error).into()),
+        }
+    }
+
+    /// For a procedure that deletes files, which any peer may be able to do though none can show that beforehand.
+    pub(crate) async fn unless_peers_remain(&self, error: QueryError) -> QueryError {
+        let may_pass = error.code == ErrorCode::PermissionDenied && !self.is_overdue && self.lasted < PATIENCE;
+        match may_pass && self.fence.doubts_denial().await {
+            true => QueryError { code: ErrorCode::StoreUnavailable, ..error },
+            false => error,
         }
     }
 

@@ -1,6 +1,6 @@
 //! A table's metadata files, reached with the credentials that go with the table.
 
-use std::io::ErrorKind;
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -68,11 +68,13 @@ impl Files<'_> {
         now_ms
     }
 
-    /// Whether the folder is on a disk, and is missing or empty, as it is if that disk is not mounted here.
+    /// Whether the folder is on a disk and has no file, as when that disk is not mounted here. Markers do not count, since a
+    /// statement may have left one beneath the mount point.
     pub async fn lacks_folder(self, folder: &str) -> bool {
         let Some(folder) = self.address(folder).ok().filter(|it| it.volume == Volume::Disk) else { return false };
-        let first = async { tokio::fs::read_dir(format!("/{}", folder.path)).await?.next_entry().await };
-        first.await.map_or_else(|error| error.kind() == ErrorKind::NotFound, |entry| entry.is_none())
+        let Ok(store) = self.storage.store(&folder).await else { return false };
+        let is_a_file = |it: ObjectMeta| ready(it.location.filename().is_some_and(|name| !name.starts_with('_')));
+        store.list(Some(&folder.path)).try_any(is_a_file).await.is_ok_and(|has_one| !has_one)
     }
 
     /// Fails if the table's storage refuses to delete.

@@ -2,12 +2,13 @@
 //!
 //! | what it lacks | what is concluded |
 //! |---|---|
-//! | Its whole folder, on storage that is there | It has been deleted, and has no files |
+//! | Its whole folder, in a bucket or beside the table that was asked about | It has been deleted, and has no files |
 //! | A list or manifest of an earlier snapshot, on storage that is there | It has whatever any manifest in its folder names |
 //! | In a folder of tables: a readable metadata file, or a way to tell which is current | The same |
 //! | Anything else | It may have any file: a [`Doubt`] |
 
 use std::collections::HashSet;
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -19,18 +20,23 @@ use holdfast_tables::error::Result;
 use holdfast_tables::storage::Storage;
 use itertools::Itertools;
 use moka::sync::Cache;
-use object_store::ListResult;
+use object_store::path::Path;
+use object_store::{ListResult, ObjectMeta};
 
 use super::reachable::{Purpose, Reachable, empty_if_missing, is_missing, named_by_metadata};
 use super::walk::Walk;
 use super::{FileId, folders_of, times_of};
 use crate::TableName;
-use crate::iceberg::{IcebergTable, MetadataFiles, Snapshot, TableMetadata};
+use crate::iceberg::{
+    IcebergTable, MetadataFiles, Snapshot, TableMetadata, metadata_version, read_metadata_for_a_while,
+};
 use crate::metastore::{Definition, Listed, Metastore};
 use crate::write::{Files, manifests};
 
 /// Of a table that lacks some of its files, as it does if it was loaded just before an expiry.
 const MOST_LOADS: usize = 6;
+/// The latest of a folder's metadata files, any of which may be the current one.
+const VERSIONS_SALVAGED: usize = 8;
 const MOST_REMEMBERED: u64 = 250_000;
 /// This only frees memory. A load never serves a check that listed its catalog later.
 const LOADS_SHARED_FOR: Duration = Duration::from_secs(60);
@@ -158,7 +164,7 @@ impl Claims {
             return Ok(None);
         }
         let common_prefixes = match self.storage.folders(folder).await {
-            // It is a link that leads nowhere, or has just been removed.
+            // It has just been removed, or has a name that no query could read.
             Err(error) if !matches!(error.code, ErrorCode::StoreUnavailable | ErrorCode::PermissionDenied) => {
                 Vec::new()
             }
@@ -182,9 +188,26 @@ impl Claims {
     async fn salvage(&self, folder: &Address, known: &Reachable, claim: &mut Claim) -> Result<()> {
         let files = Files { storage: &self.storage, grant: None };
         let mut walk = Walk::new(&self.self_contained, files, known, vec![FileId::of(folder)], None);
-        let followed = walk.follow_folder(&format!("{folder}/metadata")).await;
+        let metadata = format!("{folder}/metadata");
+        // They may name lists that the table has inherited, and that lie elsewhere.
+        let listed = self.storage.children(&files.address(&metadata)?).await?.objects;
+        let versions = listed.into_iter().filter(|it| it.location.as_ref().contains(".metadata.json"));
+        let order = |it: &ObjectMeta| (it.location.filename().and_then(metadata_version), it.last_modified);
+        for file in versions.k_largest_by_key(VERSIONS_SALVAGED, order) {
+            match read_metadata_for_a_while(&self.storage, &folder.at(file.location)).await {
+                Ok((table, _charge)) => {
+                    named_by_metadata(&table).for_each(|path| _ = walk.visit(path));
+                    walk.follow_snapshots(table.snapshots().map(AsRef::as_ref).collect()).await?;
+                }
+                Err(error) if matches!(error.code, ErrorCode::StoreUnavailable | ErrorCode::PermissionDenied) => {
+                    return Err(error);
+                }
+                Err(_) => {}
+            }
+        }
+        walk.follow_folder(&metadata).await?;
         claim.files.extend(walk.found);
-        followed
+        Ok(())
     }
 
     /// Adds to `claim` what the table leads to. `folder` is where it was found, if no catalog has it. Returns false if some
@@ -201,7 +224,7 @@ impl Claims {
         let (table, _charge) = match (pointer.read_for_a_while(&self.storage).await, folder) {
             (Ok(read), _) => read,
             (read, _) if is_missing(&read) => {
-                let missing = unless_deleted(files, vec![pointer.metadata_location.clone()]).await?;
+                let missing = unless_deleted(files, known, vec![pointer.metadata_location.clone()]).await?;
                 claim.doubt = Doubt::of_missing(&missing, i64::MAX);
                 return Ok(false);
             }
@@ -225,7 +248,7 @@ impl Claims {
         named_by_metadata(&table).chain([pointer.metadata_location.as_str()]).for_each(|path| _ = walk.visit(path));
         if known.purpose != Purpose::MetadataFiles {
             let written_ms = times_of(&table).fold(i64::MIN, i64::max);
-            claim.doubt = match follow_snapshots(&mut walk, files, &table).await {
+            claim.doubt = match follow_snapshots(&mut walk, files, known, &table).await {
                 Ok(missing) => Doubt::of_missing(&missing, written_ms),
                 Err(cause) => Some(Doubt { written_ms, cause, missing: Vec::new() }),
             };
@@ -240,7 +263,12 @@ impl Claims {
 }
 
 /// Returns the missing files that leave it open what the table has.
-async fn follow_snapshots(walk: &mut Walk<'_>, files: Files<'_>, table: &TableMetadata) -> Result<Vec<String>> {
+async fn follow_snapshots(
+    walk: &mut Walk<'_>,
+    files: Files<'_>,
+    known: &Reachable,
+    table: &TableMetadata,
+) -> Result<Vec<String>> {
     let heads: HashSet<_> = table.references().map(|it| it.1.snapshot_id).chain(table.current_snapshot_id()).collect();
     let (of_heads, earlier) =
         table.snapshots().map(AsRef::as_ref).partition(|it: &&Snapshot| heads.contains(&it.snapshot_id));
@@ -257,7 +285,7 @@ async fn follow_snapshots(walk: &mut Walk<'_>, files: Files<'_>, table: &TableMe
             open.push(file);
         }
     }
-    unless_deleted(files, open).await
+    unless_deleted(files, known, open).await
 }
 
 fn parent_of(path: &str) -> &str {
@@ -265,26 +293,33 @@ fn parent_of(path: &str) -> &str {
 }
 
 /// Those of the missing metadata files, lists and manifests that have not been deleted with their table's whole folder.
-async fn unless_deleted(files: Files<'_>, missing: Vec<String>) -> Result<Vec<String>> {
+async fn unless_deleted(files: Files<'_>, known: &Reachable, missing: Vec<String>) -> Result<Vec<String>> {
     let mut open = Vec::new();
     for (folder, within) in missing.iter().into_group_map_by(|file| parent_of(file)) {
-        if !is_deleted(files, folder.strip_suffix("/metadata").unwrap_or(folder)).await? {
+        if !is_deleted(files, known, folder.strip_suffix("/metadata").unwrap_or(folder)).await? {
             open.extend(within.into_iter().cloned());
         }
     }
     Ok(open)
 }
 
-/// A bucket that answers is there. A disk that is not mounted leaves an empty folder or none, so it is there only if the
-/// folder's parent has others.
-async fn is_deleted(files: Files<'_>, folder: &str) -> Result<bool> {
+/// A bucket that answers is there. A disk is known to be there only beside the table that was asked about: if that was made
+/// beneath a mount point since the disk has gone, it has no file which the other could have imported.
+async fn is_deleted(files: Files<'_>, known: &Reachable, folder: &str) -> Result<bool> {
     let address = files.address(folder)?;
     if address.volume == Volume::Disk {
         let beside = empty_if_missing(files.storage.folders(&files.address(parent_of(folder))?).await)?;
-        return Ok(!beside.is_empty() && beside.iter().all(|it| it.filename() != address.path.filename()));
+        let is_asked_about = |it: Path| known.folders.first() == Some(&FileId::of(&address.at(it)));
+        return Ok(beside.into_iter().any(is_asked_about) && !has_entry(&address).await);
     }
     match files.storage.all_children(&address).await {
         listing if is_missing(&listing) => Ok(true),
         listing => listing.map(|it| it.objects.is_empty() && it.common_prefixes.is_empty()),
     }
+}
+
+/// Whether a disk has something of that name, if only a symbolic link that leads nowhere.
+async fn has_entry(address: &Address) -> bool {
+    let entry = tokio::fs::symlink_metadata(format!("/{}", address.path)).await;
+    !entry.is_err_and(|error| error.kind() == ErrorKind::NotFound)
 }

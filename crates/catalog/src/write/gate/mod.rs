@@ -30,7 +30,7 @@ use async_trait::async_trait;
 use holdfast_commit::is_private;
 use holdfast_iceberg::ListSource;
 use holdfast_protocol::{ErrorCode, QueryError};
-use holdfast_store::Address;
+use holdfast_store::{Address, Volume};
 use holdfast_tables::error::Result;
 
 use self::claim::{Claim, Doubt};
@@ -133,6 +133,18 @@ pub(crate) async fn check_disks(files: Files<'_>, table: &TableMetadata, lists: 
     Ok(())
 }
 
+/// A file to put in each folder that [`check_disks`] has found, for as long as manifests name what is being deleted there.
+/// The folder would otherwise go with its last file, and the next try would take that for a missing disk.
+pub(crate) async fn placeholders(files: Files<'_>, table: &TableMetadata, token: &str) -> Vec<String> {
+    let mut paths = Vec::new();
+    for folder in PATH_PROPERTIES.iter().filter_map(|name| table.property(name)) {
+        if files.address(folder).is_ok_and(|it| it.volume == Volume::Disk) && !files.lacks_folder(folder).await {
+            paths.push(format!("{}/.expiring-{token}", folder.trim_end_matches('/')));
+        }
+    }
+    paths
+}
+
 /// The times of the commits that a table's metadata still shows.
 fn times_of(table: &TableMetadata) -> impl Iterator<Item = i64> {
     let of_versions = table.metadata_log().iter().map(|it| it.timestamp_ms).chain([table.last_updated_ms()]);
@@ -183,6 +195,7 @@ impl Gate<'_> {
 
     /// Like [`Commit::retry_or_refuse`], but it hardly waits for a catalog that the statement does not name.
     pub async fn retry_or_refuse(self, commit: &Commit<'_>, error: QueryError) -> Result<Settled, Unsettled> {
+        let error = commit.unless_peers_remain(error).await;
         let is_anothers_outage = commit.lasted > WAIT_FOR_OTHER_CATALOG
             && error.code == ErrorCode::CatalogUnavailable
             && self.neighbours.check_none_is_down(&commit.intent.catalog).await.is_err();

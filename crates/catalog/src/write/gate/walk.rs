@@ -105,6 +105,11 @@ impl<'a> Walk<'a> {
                 }
             }
         }
+        self.follow_lists(ids).await
+    }
+
+    /// `ids` has the snapshot of each list.
+    async fn follow_lists(&mut self, mut ids: HashMap<String, i64>) -> Result<()> {
         self.is_contained &= !ids.keys().any(|path| self.known.has_followed(path));
         ids.retain(|path, id| !self.known.has_followed(path) && !self.leads_elsewhere(path, *id));
         let lists = Vec::from_iter(ids);
@@ -120,21 +125,25 @@ impl<'a> Walk<'a> {
         Ok(())
     }
 
-    /// For a table whose metadata is not whole: follows every manifest that lies in `folder`. A file that only a lost manifest
+    /// For a table whose metadata is not whole: follows every list and manifest that lies in `folder`. A file that only a lost manifest
     /// had is still named, as deleted, by the manifest of the commit that removed it.
     pub async fn follow_folder(&mut self, folder: &str) -> Result<()> {
         let (folder, mut manifests) = (self.files.address(&self.locate(folder))?, Vec::new());
+        let mut lists = HashMap::new();
         for file in empty_if_missing(self.files.storage.descendants(&folder).await)? {
             let name = file.location.filename().unwrap_or_default();
-            // An empty one is a probe.
-            if name.ends_with(".avro") && snapshot_of_list(name).is_none() && file.size > 0 {
+            if let Some(id) = snapshot_of_list(name).filter(|_| name.ends_with(".avro")) {
+                lists.insert(folder.at(file.location).to_string(), id);
+            } else if name.ends_with(".avro") && file.size > 0 {
+                // An empty one is a probe.
                 let version = file.last_modified.timestamp_millis();
                 manifests.push(ManifestList::unlisted(folder.at(file.location).to_string(), version));
             }
         }
         self.counts_deleted = true;
         self.verdicts.clear();
-        self.follow_manifests(manifests).await.map(drop)
+        self.follow_manifests(manifests).await?;
+        self.follow_lists(lists).await
     }
 
     /// Returns whether all are known to be self-contained.

@@ -6,9 +6,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use futures::future::join_all;
 use holdfast_iceberg::ListSource;
 use holdfast_protocol::{ErrorCode, QueryError};
-use holdfast_tables::error::Result;
+use holdfast_tables::error::{Result, internal};
 use itertools::Itertools;
 
 use super::expiry::{Candidate, Expiry};
@@ -16,7 +18,7 @@ use super::lost_references::LostReferences;
 use super::{HistoryChange, Upkeep, check_owns_files};
 use crate::Catalog;
 use crate::iceberg::TableMetadata;
-use crate::write::gate::{Subject, check_disks, despite_expiry};
+use crate::write::gate::{Subject, check_disks, despite_expiry, placeholders};
 use crate::write::{Base, Commit, Intent, Operation, Settled, TableWrite, Unsettled, Verdict, Whereabouts, will_pass};
 
 /// Of commits that give lost references back. Each may lose a race with another writer.
@@ -57,7 +59,9 @@ impl Catalog {
             Err(error) if error.code == ErrorCode::TableNotFound => {
                 self.check_went_with_table(commit, write, expiry).await
             }
-            Err(error) if !commit.is_overdue => Err(commit.unless_only_ours(error).await),
+            Err(error) if !commit.is_overdue => {
+                Err(commit.unless_only_ours(commit.unless_peers_remain(error).await).await)
+            }
             purged => purged,
         };
         match purged {
@@ -124,14 +128,19 @@ impl Catalog {
         let expired = expiry.candidates.iter().filter(|it| is_removed(it.id)).collect_vec();
         let lists = expired.iter().map(|it| it.list()).collect_vec();
         let statistics = expired.iter().flat_map(|it| it.statistics.clone()).collect_vec();
-        if let Some(table) = survey.table() {
-            check_disks(files, table, lists.clone()).await?;
+        let table = survey.table().ok_or_else(|| internal("a live table has metadata"))?;
+        check_disks(files, table, lists.clone()).await?;
+        let placeholders = placeholders(files, table, &intent.token).await;
+        for file in &placeholders {
+            // A full disk must not keep an expiry from making room.
+            let _ = files.put(file, Bytes::new()).await;
         }
         let (beyond, mut count) = (survey.reachable().beyond(files, lists.clone()).await?, 0);
         let lists = lists.iter().filter_map(ListSource::file).map(str::to_owned).collect();
         for paths in [beyond.contents, beyond.manifests, statistics, lists] {
             count += survey.sift_paths(&paths).await.delete(files.storage).await?;
         }
+        join_all(placeholders.iter().map(|file| files.remove(file))).await;
         beyond.damage.map_or(Ok(count), Err)
     }
 
