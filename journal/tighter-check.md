@@ -41,8 +41,14 @@ Each had 24 cores of a machine that did other work, at a load of 30 to 330. A tr
 | `1bc9c3bc` | trial | 61002 | 215 | 991 | 198 | **Failed**, with 7 violations. The engine's: a `remove_orphan_files` that only its owner was denied, a conflict with a new column, and a private name. Four statements were late, at a load of up to 160, which is their likely cause. |
 | `1bc9c3bc` | plain, three times | 1 | 90 | 814 to 990 | 56 | Passed |
 | Near `1a16cd12` | harsh | 47002 | 120 | 4,087 | 111 | **Failed**, with 36 violations, and 182 forgeries caught. No row was wrong or lost. |
+| `71aa7ecf` | harsh, on 10 shared cores | 47002 | 600 | 4,913 | 533 | **Failed**, with 61 violations. No row was wrong or lost. |
+| `71aa7ecf` | harsh, on 10 shared cores | 50901 | 600 | 4,382 | 537 | **Failed**, with 126 violations. No row was wrong or lost. |
 
-| violations of that run | cause |
+The last two runs had fewer cores than the check asks for, and 171 of their violations are delays. The three slow reads that were looked at had waited for slots and changed owners often.
+Whether the rest are more than starvation is not known, though 14 in the first were expiries and removals of orphans. Four violations are floors that so slow a run did not reach, and one a slow answer from the archive.
+The others are the engine's: six of upkeep that failed while the store refused some nodes, two cancels that were told "too late" of writes that ended cancelled, two lost files that stayed, and a private name.
+
+| violations of the run of 120 s | cause |
 |---|---|
 | 26 counts and reads of one table | The judge's. An `UPDATE` read a truncated table, changed no row, and committed after a rollback. Such a statement has no conflict, and is serial where it read. The judge now puts it there, if DuckDB too finds no row in a version that it may have read, and only in the tables that are truncated. That table was judged again, without objection. |
 | Two expiries with `COMMIT_UNKNOWN`, one of which also had a snapshot | The store began to refuse their owner alone, so it could not check the other tables after the commit. No peer took them over. |

@@ -196,3 +196,15 @@ def test_a_name_beneath_a_view_is_not_reused_after_all_were_changed(start):
     for sql in ("DROP TABLE base", base.format("old_"), "ALTER TABLE base ADD COLUMN held varchar"):
         run(sql)
     assert bob("TABLE v") == DENIED
+
+
+def test_a_filter_is_refused_once_a_rollback_has_emptied_its_retyped_column(start, rest):
+    run, bob = start('{ table = "t", allow = ["read"], filter = "held IS NULL" }', rest.url)
+    run("CREATE SCHEMA s")
+    for kind in ("integer", "double"):
+        run(f"CREATE OR REPLACE TABLE s.t AS SELECT 1 id, CAST(7 AS {kind}) held")
+        assert bob("TABLE s.t") == []
+    table = rest.pyiceberg().load_table("s.t")
+    first = min(table.snapshots(), key=lambda it: it.sequence_number)
+    table.manage_snapshots().set_current_snapshot(first.snapshot_id).commit()
+    assert bob("TABLE s.t") == DENIED

@@ -9,6 +9,6 @@ Kind: promise. State: fixed.
 
 **Fix.** Elements, keys and values have Iceberg's names in every format. A column that a replacement has written is its earlier self. Only a `*` whose own columns are relabelled counts.
 
-The first version took any column of that replacement for its namesake, also one that had been renamed since, and so showed hidden rows. It must have been written under that name, and have no former names and no fields.
+The first version took any column of that replacement for its namesake, also one that had been renamed since, and so showed hidden rows. It must have been written under that name, have no former names and no fields, and not be rolled back.
 
 **Test.** `tests/test_sound_rebuilds.py::test_the_reader_still_reads`; `tests/test_bindings.py`

@@ -2,7 +2,8 @@
 
 import pytest
 
-from harness.known_issues import scene
+from harness import wait_until
+from harness.known_issues import outcome, scene
 from tests.test_rebuilds_and_filters import NARROW, WIDE, start  # noqa: F401
 
 BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/security-false-alarms-of-rebuilds.md")
@@ -14,3 +15,22 @@ def test_taking_a_new_column_back_ends_its_false_alarm(start):  # noqa: F811
     with scene():
         assert read_after(f"CREATE TABLE people AS {NARROW}") == [(1,)]
     assert read_after(*(f"CREATE OR REPLACE TABLE people AS {it}" for it in (WIDE, NARROW))) == [(1,)]
+
+
+@BUG
+def test_a_rename_that_the_list_of_columns_was_prepared_for_hides_nothing(cluster_with_users, security, tmp_path):
+    def list_columns(*names: str) -> None:
+        rules = f"{{ table = 'listing_{len(names)}', allow = [] }}, {{ allow = ['read'], only_columns = {[*names]} }}"
+        (tmp_path / "access.toml").write_text(f"rule = [{rules}]")
+
+    with scene():
+        list_columns("id", "town", "city")
+        settings = {"access": tmp_path / "access.toml", "catalog": f"w=warehouse:{tmp_path}/w"}
+        cluster = cluster_with_users(coordinator=settings)
+        root, bob = (cluster.client(token=security.tokens[name]) for name in ("root", "bob"))
+        root.query("CREATE TABLE w.default.t AS SELECT 1 id, 'Oslo' town")
+        assert outcome(bob, "TABLE w.default.t") == [(1, "Oslo")]
+        root.query("ALTER TABLE w.default.t RENAME COLUMN town TO city")
+        list_columns("id", "city")
+        wait_until(lambda: outcome(bob, "TABLE w.default.listing_2") == "PERMISSION_DENIED", "the edit")
+    assert outcome(bob, "TABLE w.default.t") == [(1, "Oslo")]

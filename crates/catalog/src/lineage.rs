@@ -22,7 +22,7 @@ use std::ops::RangeInclusive;
 use arrow::datatypes::{DataType, FieldRef};
 use datafusion::catalog::TableProvider;
 use holdfast_functions::Type;
-use holdfast_iceberg::TableMetadata;
+use holdfast_iceberg::Snapshot;
 use holdfast_tables::schema::children;
 use iceberg::spec::{NestedFieldRef, Schema};
 use itertools::Itertools;
@@ -71,6 +71,9 @@ pub struct ColumnLineage {
     /// remembered only for its former names and its place, in case it comes back.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     is_dropped: bool,
+    /// Of a dropped one, whether a replacement of the table has given its namesake its values.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    is_carried_over: bool,
     /// Of a dropped one, the next column that stayed. If it comes back, it does not push that from its place.
     #[serde(skip_serializing_if = "Option::is_none")]
     stood_before: Option<String>,
@@ -173,8 +176,9 @@ impl Lineage {
         let is_between = |id| self.schema_id < Some(id) && id < table.current_schema_id();
         let schemas = table.schemas().filter(|it| is_between(it.schema_id())).chain([table.current_schema()]);
         let mut lineage = schemas.fold(self.clone(), |old, schema| step(&old, Self::with_ids(schema)));
-        if let Some(schema) = schema_of_replacement(table) {
-            forget_earlier_selves(&mut lineage.columns, schema);
+        let oldest = table.current_snapshot_id().and_then(|current| table.ancestors(current).last());
+        if let Some((oldest, schema)) = oldest.and_then(|it| Some((it, table.schema_by_id(it.schema_id?)?))) {
+            note_carried_over(&mut lineage.columns, schema, is_replacement(oldest));
         }
         lineage
     }
@@ -234,25 +238,27 @@ fn present(columns: &[ColumnLineage]) -> impl Iterator<Item = &ColumnLineage> {
     columns.iter().filter(|column| !column.is_dropped)
 }
 
-/// The schema with which all rows were last written anew, as by `CREATE OR REPLACE`, if the table still shows that.
-fn schema_of_replacement(table: &TableMetadata) -> Option<&Schema> {
-    let first = table.ancestors(table.current_snapshot_id()?).last().filter(|it| it.parent_snapshot_id.is_none())?;
-    let is_compaction = first.summary.get("operation").is_none_or(|operation| operation == "replace");
-    let is_all_new = first.count("added-data-files").unwrap_or(0) == first.count("total-data-files")?;
-    table.schema_by_id(first.schema_id?).filter(|_| is_all_new && !is_compaction).map(AsRef::as_ref)
+/// Whether it has written all rows anew, as `CREATE OR REPLACE` does.
+fn is_replacement(snapshot: &Snapshot) -> bool {
+    snapshot.parent_snapshot_id.is_none()
+        && snapshot.summary.get("operation").is_some_and(|operation| operation != "replace")
+        && snapshot.count("total-data-files") == Some(snapshot.count("added-data-files").unwrap_or(0))
 }
 
 /// A column that is dropped and added again is empty in older rows, so its name has changed its meaning. One that a
-/// replacement has `written` has its values, as in a table that was made anew.
-fn forget_earlier_selves(columns: &mut Vec<ColumnLineage>, written: &Schema) {
+/// replacement has written has its values, until a rollback. `oldest` is the schema of the rows' oldest known snapshot.
+fn note_carried_over(columns: &mut [ColumnLineage], oldest: &Schema, is_replacement: bool) {
     // A dropped column's fields are not kept, so they cannot be compared.
     let is_itself = |column: &&ColumnLineage| column.former_names.is_empty() && column.fields.is_empty();
     let is_written = |column: &&ColumnLineage| {
-        column.id.and_then(|id| written.field_by_id(id)).is_some_and(|field| field.name.to_lowercase() == column.name)
+        column.id.and_then(|id| oldest.field_by_id(id)).is_some_and(|field| field.name.to_lowercase() == column.name)
     };
     let names: HashSet<_> = present(columns).filter(is_itself).filter(is_written).map(|it| it.name.clone()).collect();
-    columns.retain(|column| !(column.is_dropped && names.contains(&column.name)));
-    columns.iter_mut().for_each(|column| forget_earlier_selves(&mut column.fields, written));
+    for column in columns {
+        column.is_carried_over =
+            column.is_dropped && names.contains(&column.name) && (column.is_carried_over || is_replacement);
+        note_carried_over(&mut column.fields, oldest, is_replacement);
+    }
 }
 
 /// Lets `most` names pass of each kind that the rules tell apart.
@@ -360,7 +366,10 @@ fn displaced<'a>(
 /// Returns whether any of the columns has moved, at any depth.
 fn add_shifts<'a>(columns: &'a [ColumnLineage], accepted: &[String], shifts: &mut Vec<Shift<'a>>) -> bool {
     let mut of_others = HashSet::new();
-    for column in columns.iter().filter(|it| (!it.is_dropped || it.id.is_some()) && !accepted.contains(&it.name)) {
+    for column in columns
+        .iter()
+        .filter(|it| (!it.is_dropped || it.id.is_some() && !it.is_carried_over) && !accepted.contains(&it.name))
+    {
         of_others.extend(column.former_names.iter().chain(column.is_dropped.then_some(&column.name)));
     }
     let mut any_has_moved = false;
