@@ -45,7 +45,7 @@ Each had 24 cores of a machine that did other work, at a load of 30 to 330. A tr
 | `71aa7ecf` | harsh, on 10 shared cores | 50901 | 600 | 4,382 | 537 | **Failed**, with 126 violations. No row was wrong or lost. |
 
 The last two runs had fewer cores than the check asks for, and 171 of their violations are delays. The three slow reads that were looked at had waited for slots and changed owners often.
-Whether the rest are more than starvation is not known, though 14 in the first were expiries and removals of orphans. Four violations are floors that so slow a run did not reach, and one a slow answer from the archive.
+Whether the rest are more than starvation is not known, though about a dozen in the first were expiries and removals of orphans. Four violations are floors that so slow a run did not reach, and one a slow answer from the archive.
 The others are the engine's: six of upkeep that failed while the store refused some nodes, two cancels that were told "too late" of writes that ended cancelled, two lost files that stayed, and a private name.
 
 | violations of the run of 120 s | cause |
